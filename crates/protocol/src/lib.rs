@@ -1,0 +1,1 @@
+//! Formats, signing and sealing.
