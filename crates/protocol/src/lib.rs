@@ -1,1 +1,27 @@
-//! Formats, signing and sealing.
+//! The formats that sealrun's parties exchange, and how they are signed and sealed.
+//!
+//! From the outside in: a [`route`] carries an [`Envelope`]; a [`session`] seals it; inside are
+//! [`message`]s between a client and a worker, or [`mirror`] messages; and those carry the
+//! [`signed`] requests and statements of [`job`].
+
+pub mod cipher;
+pub mod codec;
+mod ids;
+mod invitation;
+pub mod job;
+pub mod keys;
+pub mod limits;
+pub mod message;
+pub mod mirror;
+mod rng;
+pub mod route;
+pub mod session;
+pub mod signed;
+mod time;
+
+pub use ids::{Address, BlobId, Epoch, GrantId, Hash, JobId, Secret, SessionId, TextError};
+pub use invitation::Invitation;
+pub use keys::{Identity, KeyProof, Label, PublicKeys, Signature};
+pub use rng::Rng;
+pub use session::Envelope;
+pub use time::Now;

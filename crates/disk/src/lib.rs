@@ -1,0 +1,50 @@
+//! One folder of files, behind an interface that a simulator can fake.
+
+mod files;
+mod real;
+
+pub use files::{create_private_dir, lock_dir, replace_file, sync_dir};
+pub use real::RealDisk;
+
+use std::io;
+
+/// Names one call of [`Disk::start_sync`]. They count up from 1 and finish in order.
+pub type SyncTicket = u64;
+
+/// Writes return at once and may be lost, in any part and order, until a later sync has finished.
+pub trait Disk {
+    /// File names, sorted.
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    fn len(&mut self, name: &str) -> io::Result<u64>;
+
+    /// Fills the whole buffer, or fails.
+    fn read_at(&mut self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Creates the file if need be. After an error, any part of the bytes may have been written.
+    fn write_at(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    fn truncate(&mut self, name: &str, len: u64) -> io::Result<()>;
+
+    fn remove(&mut self, name: &str) -> io::Result<()>;
+
+    /// Replaces a small file as a whole. It is durable on return.
+    fn replace(&mut self, name: &str, bytes: &[u8]) -> io::Result<()>;
+
+    /// Begins to make every change so far durable, without waiting.
+    fn start_sync(&mut self) -> SyncTicket;
+
+    /// The newest sync that has finished. Once one has failed, this fails for good, since the
+    /// kernel may report later ones as successful after dropping the data.
+    fn synced(&mut self) -> io::Result<SyncTicket>;
+
+    /// Makes every change so far durable, and waits.
+    fn sync_now(&mut self) -> io::Result<()>;
+
+    fn free_bytes(&self) -> io::Result<u64>;
+
+    fn read(&mut self, name: &str) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.len(name)? as usize];
+        self.read_at(name, 0, &mut bytes).map(|()| bytes)
+    }
+}

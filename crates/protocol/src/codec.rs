@@ -1,0 +1,56 @@
+//! CBOR behind a version byte. No encoding is relied on to be canonical: the exact bytes are what
+//! is signed, stored and verified.
+
+use minicbor::{Decode, Decoder, Encode};
+
+/// Names the formats and the one cipher suite together.
+pub const VERSION: u8 = 1;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error("format version {0} is not supported; this program reads version {VERSION}")]
+    Version(u8),
+    #[error("malformed data: {0}")]
+    Malformed(String),
+}
+
+pub fn encode<T: Encode<()> + ?Sized>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(256);
+    bytes.push(VERSION);
+    append(value, &mut bytes);
+    bytes
+}
+
+/// Adds bare CBOR, for formats that are a sequence of items.
+pub fn append<T: Encode<()> + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
+    minicbor::encode(value, bytes).expect("writing to memory cannot fail");
+}
+
+pub fn decode<'b, T: Decode<'b, ()>>(bytes: &'b [u8]) -> Result<T, DecodeError> {
+    match decode_prefix(bytes)? {
+        (value, []) => Ok(value),
+        _ => Err(DecodeError::Malformed("trailing bytes".into())),
+    }
+}
+
+/// Also returns the bytes after the value.
+pub fn decode_prefix<'b, T: Decode<'b, ()>>(bytes: &'b [u8]) -> Result<(T, &'b [u8]), DecodeError> {
+    let body = versioned(bytes)?;
+    let mut decoder = Decoder::new(body);
+    Ok((decoder.decode()?, &body[decoder.position()..]))
+}
+
+/// Checks the version byte and returns what follows it.
+pub fn versioned(bytes: &[u8]) -> Result<&[u8], DecodeError> {
+    match bytes {
+        [VERSION, body @ ..] => Ok(body),
+        [version, ..] => Err(DecodeError::Version(*version)),
+        [] => Err(DecodeError::Malformed("empty".into())),
+    }
+}
+
+impl From<minicbor::decode::Error> for DecodeError {
+    fn from(error: minicbor::decode::Error) -> Self {
+        Self::Malformed(error.to_string())
+    }
+}

@@ -1,0 +1,114 @@
+//! Fixed-size names. Each has its own type, so that one cannot pass for another.
+
+use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use std::{fmt, str::FromStr};
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("not a valid {0}: it may be mistyped or cut short")]
+pub struct TextError(pub(crate) &'static str);
+
+macro_rules! name {
+    ($(#[$doc:meta])* $name:ident, $len:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+        #[cbor(transparent)]
+        pub struct $name(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; $len]);
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{self:.12}")
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.collect_str(self)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+            }
+        }
+    };
+    ($(#[$doc:meta])* $name:ident, $len:literal, hex $what:literal) => {
+        name!($(#[$doc])* $name, $len);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = TextError;
+
+            fn from_str(text: &str) -> Result<Self, TextError> {
+                hex::FromHex::from_hex(text).map(Self).map_err(|_| TextError($what))
+            }
+        }
+    };
+}
+
+name!(/** The hash of a party's public keys. */ Address, 32);
+name!(/** A BLAKE3 digest. */ Hash, 32, hex "digest");
+name!(/** The digest of a request's body. */ JobId, 32, hex "job ID");
+name!(/** Names one unbroken history of a worker's journal. */ Epoch, 16, hex "epoch");
+name!(/** Names one grant. It is random, so it never comes back. */ GrantId, 16, hex "grant ID");
+name!(/** Random; it is all that a reader of sealed pieces needs. */ BlobId, 16, hex "blob ID");
+name!(/** Taken from the hash of a session's encapsulation. */ SessionId, 16, hex "session ID");
+
+/// Key material, which is never printed.
+#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Secret(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 32]);
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Secret")
+    }
+}
+
+impl Hash {
+    pub fn of(bytes: &[u8]) -> Self {
+        Self(blake3::hash(bytes).into())
+    }
+
+    /// Hashes `label`, a zero byte and the parts. Only the last part may vary in length.
+    pub fn labelled(label: &str, parts: &[&[u8]]) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(label.as_bytes()).update(&[0]);
+        for part in parts {
+            hasher.update(part);
+        }
+        Self(hasher.finalize().into())
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&to_text("sr", &self.0))
+    }
+}
+
+impl FromStr for Address {
+    type Err = TextError;
+
+    fn from_str(text: &str) -> Result<Self, TextError> {
+        from_text("sr", text).map(Self).ok_or(TextError("address (sr1...)"))
+    }
+}
+
+/// Bech32m, whose checksum catches a mistyped character.
+pub(crate) fn to_text(prefix: &str, bytes: &[u8]) -> String {
+    bech32::encode::<Bech32m>(Hrp::parse_unchecked(prefix), bytes).expect("keys are short")
+}
+
+pub(crate) fn from_text<const N: usize>(prefix: &str, text: &str) -> Option<[u8; N]> {
+    let parsed = CheckedHrpstring::new::<Bech32m>(text.trim()).ok()?;
+    let bytes: Vec<u8> = parsed.byte_iter().collect();
+    bytes.try_into().ok().filter(|_| parsed.hrp() == Hrp::parse_unchecked(prefix))
+}

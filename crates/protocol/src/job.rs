@@ -1,0 +1,230 @@
+//! What is signed about a job: the user's request, and the worker's statements.
+
+use crate::{
+    Address, BlobId, Epoch, GrantId, Hash, JobId, Label, Secret, codec,
+    limits::{MAX_NAME_BYTES, MAX_REQUEST_BYTES},
+    signed::{Signed, Verifier, VerifyError},
+};
+use minicbor::{Decode, Encode};
+use std::collections::BTreeMap;
+
+/// Values are text. The task's definition gives them their types.
+pub type Params = BTreeMap<String, String>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Request {
+    #[n(0)]
+    pub user: Address,
+    #[n(1)]
+    pub worker: Address,
+    #[n(2)]
+    pub epoch: Epoch,
+    #[n(3)]
+    pub grant: GrantId,
+    /// In worker time. The request is accepted only before it.
+    #[n(4)]
+    pub deadline_ms: u64,
+    #[cbor(n(5), with = "minicbor::bytes")]
+    pub nonce: [u8; 16],
+    /// Empty in a request that exists only to cancel whatever job has, or would have, its key.
+    #[n(6)]
+    pub task: String,
+    #[n(7)]
+    pub params: Params,
+    #[n(8)]
+    pub key: Option<String>,
+    #[n(9)]
+    pub inputs: Option<Payload>,
+}
+
+/// A request whose signature, signer, addressee and size have been checked.
+///
+/// Its deadline has not: a late retry must still get its stored result.
+pub struct VerifiedRequest {
+    request: Request,
+}
+
+/// An archive of inputs or results.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Payload {
+    #[n(0)]
+    Inline(#[cbor(n(0), with = "minicbor::bytes")] Vec<u8>),
+    #[n(1)]
+    Blob(#[n(0)] Blob),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Blob {
+    #[n(0)]
+    pub id: BlobId,
+    #[n(1)]
+    pub key: Secret,
+    /// Of the plaintext.
+    #[n(2)]
+    pub len: u64,
+    /// The BLAKE3 hash of each chunk's plaintext.
+    #[n(3)]
+    pub chunks: Vec<Hash>,
+}
+
+/// What a worker signs about a job.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Statement {
+    #[n(0)]
+    pub job: JobId,
+    /// Worker time.
+    #[n(1)]
+    pub time_ms: u64,
+    #[n(2)]
+    pub verdict: Verdict,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Verdict {
+    /// The receipt. The job starts at most once, and ends in one outcome.
+    #[n(0)]
+    Accepted,
+    #[n(1)]
+    Ended(#[n(0)] Outcome),
+    /// It never started and never will.
+    #[n(2)]
+    Refused(#[n(0)] Reason, #[n(1)] String),
+    /// It will not start now, but may have run.
+    #[n(3)]
+    Unknown(#[n(0)] String),
+    /// Its key belongs to this job with the same content, whose statements are its answer.
+    #[n(4)]
+    Alias(#[n(0)] JobId),
+    /// Its key belongs to this job with other content, which may have run.
+    #[n(5)]
+    Conflict(#[n(0)] JobId),
+    /// A keyed job whose outcome is past retention.
+    #[n(6)]
+    Expired(#[n(0)] Summary),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Outcome {
+    #[n(0)]
+    pub state: State,
+    /// `None` where the worker cannot tell.
+    #[n(1)]
+    pub started: Option<bool>,
+    #[n(2)]
+    pub exit_code: Option<i32>,
+    /// Why it ended as it did, for people. Often empty.
+    #[n(3)]
+    pub note: String,
+    #[n(4)]
+    pub output: Option<Payload>,
+}
+
+/// What the key ledger keeps of an outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Summary {
+    #[n(0)]
+    pub state: State,
+    #[n(1)]
+    pub started: Option<bool>,
+    #[n(2)]
+    pub exit_code: Option<i32>,
+    #[n(3)]
+    pub outcome_digest: Hash,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, serde::Serialize)]
+#[cbor(index_only)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    #[n(0)]
+    Succeeded,
+    #[n(1)]
+    Failed,
+    #[n(2)]
+    Cancelled,
+    #[n(3)]
+    Interrupted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, serde::Serialize)]
+#[cbor(index_only)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    #[n(0)]
+    Expired,
+    #[n(1)]
+    NotAllowed,
+    #[n(2)]
+    UnknownTask,
+    #[n(3)]
+    BadParameters,
+    #[n(4)]
+    KeyRequired,
+    #[n(5)]
+    LedgerFull,
+}
+
+impl Request {
+    pub fn id(signed: &Signed) -> JobId {
+        JobId(signed.leaf(Label::Request).0)
+    }
+
+    /// `user` holds the key of the request's signer.
+    pub fn verify(
+        signed: &Signed,
+        user: &mut Verifier,
+        worker: Address,
+    ) -> Result<VerifiedRequest, VerifyError> {
+        user.verify(Label::Request, signed)?;
+        let request: Self = codec::decode(&signed.body)?;
+        let longest_name = request.task.len().max(request.key.as_ref().map_or(0, String::len));
+        if signed.body.len() > MAX_REQUEST_BYTES || longest_name > MAX_NAME_BYTES {
+            Err(VerifyError::TooLarge)
+        } else if request.user != user.key().address() {
+            Err(VerifyError::WrongUser)
+        } else if request.worker != worker {
+            Err(VerifyError::WrongWorker)
+        } else {
+            Ok(VerifiedRequest { request })
+        }
+    }
+
+    /// Equal for two requests that ask for the same work.
+    pub fn content(&self) -> Hash {
+        let work = (&self.task, &self.params, self.inputs.as_ref().map(Payload::content));
+        Hash::labelled("sealrun/1/content", &[&codec::encode(&work)])
+    }
+}
+
+impl VerifiedRequest {
+    pub fn into_inner(self) -> Request {
+        self.request
+    }
+}
+
+impl Payload {
+    /// Depends on the archive's bytes, and not on a blob's key or ID.
+    pub fn content(&self) -> Hash {
+        match self {
+            Self::Inline(bytes) => Hash::labelled("sealrun/1/inline", &[bytes]),
+            Self::Blob(blob) => Hash::labelled("sealrun/1/blob", &[&codec::encode(&blob.chunks)]),
+        }
+    }
+
+    pub fn blob(&self) -> Option<&Blob> {
+        match self {
+            Self::Inline(_) => None,
+            Self::Blob(blob) => Some(blob),
+        }
+    }
+}
+
+impl Statement {
+    /// The caller must compare [`Statement::job`] with the job that it means.
+    pub fn verify(signed: &Signed, worker: &mut Verifier) -> Result<Self, VerifyError> {
+        worker.verify(Label::Statement, signed)?;
+        Ok(codec::decode(&signed.body)?)
+    }
+}

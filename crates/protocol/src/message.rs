@@ -1,0 +1,200 @@
+//! What a client and a worker say inside a session: lists of [`Ask`] one way, of [`Tell`] back.
+//!
+//! Any of them may be lost, repeated or late. Only a signed statement settles anything. A worker
+//! answers an empty list too, so that a client can learn its counter and notice a loss.
+
+use crate::{Address, Epoch, GrantId, JobId, PublicKeys, Secret, signed::Signed};
+use minicbor::{Decode, Encode};
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Ask {
+    /// The number comes back in the card, which dates it.
+    #[n(0)]
+    Card(#[n(0)] u64),
+    #[n(1)]
+    Tasks,
+    /// A signed request. Subscribes the session to its job.
+    #[n(2)]
+    Submit(#[n(0)] Signed),
+    /// Subscribes, and asks for the job's committed statements and progress. The flag says that
+    /// the client has the receipt already.
+    #[n(3)]
+    Watch(#[n(0)] JobId, #[n(1)] bool),
+    /// Carries the signed request, so that a cancel that arrives first is recorded too. For an
+    /// alias, it cancels the first job.
+    #[n(4)]
+    Cancel(#[n(0)] Signed),
+    /// Cancels a job that the worker already knows.
+    #[n(5)]
+    CancelId(#[n(0)] JobId),
+    /// Looks up a key, and watches its job.
+    #[n(6)]
+    Find(#[n(0)] String),
+    /// Asks for a job's signed request.
+    #[n(7)]
+    Request(#[n(0)] JobId),
+    /// Counters of replies that never came. Their statements are sent again.
+    #[n(8)]
+    Missed(#[n(0)] Vec<u64>),
+    /// Reads a running job's log from an offset.
+    #[n(9)]
+    Log(#[n(0)] JobId, #[n(1)] Stream, #[n(2)] u64),
+    /// The job's large result is safe at the client, so a mirror short of space may drop it.
+    #[n(10)]
+    Delivered(#[n(0)] JobId),
+    /// Spends an invitation. Answered, once committed, by a card with the number 0, or a denial.
+    #[n(11)]
+    Join(#[n(0)] Secret),
+    /// Moves this grant's name, keys and jobs to a new identity. Answered by [`Tell::Rotated`].
+    #[n(12)]
+    Rotate(#[n(0)] GrantId, #[n(1)] PublicKeys),
+    /// The owner's public keys, for a worker whose card asks for them.
+    #[n(13)]
+    Introduce(#[n(0)] PublicKeys),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Tell {
+    #[n(0)]
+    Card(#[n(0)] u64, #[n(1)] Card),
+    #[n(1)]
+    Tasks(#[n(0)] Vec<TaskInfo>),
+    #[n(2)]
+    Statement(#[n(0)] Signed),
+    /// Nothing was recorded, and the job may yet run.
+    #[n(3)]
+    NotNow(#[n(0)] JobId, #[n(1)] Wait),
+    #[n(4)]
+    Progress(#[n(0)] JobId, #[n(1)] Progress),
+    /// No record has this ID. That proves nothing: submit the saved request to get a statement.
+    #[n(5)]
+    Missing(#[n(0)] JobId),
+    #[n(6)]
+    Found(#[n(0)] String, #[n(1)] Option<JobId>),
+    #[n(7)]
+    Request(#[n(0)] Signed),
+    /// The worker no longer remembers what the missed replies held. Watch every open job again.
+    #[n(8)]
+    Resync,
+    /// Bytes from that offset; none if there are no more yet, or the job is not running.
+    #[n(9)]
+    Log(
+        #[n(0)] JobId,
+        #[n(1)] Stream,
+        #[n(2)] u64,
+        #[cbor(n(3), with = "minicbor::bytes")] Vec<u8>,
+    ),
+    #[n(10)]
+    Rotated(#[n(0)] Address),
+    /// A join or a rotation failed, and why.
+    #[n(11)]
+    Denied(#[n(0)] String),
+    /// The request is not a valid one from this session's user to this worker.
+    #[n(12)]
+    Invalid(#[n(0)] JobId, #[n(1)] String),
+}
+
+/// What a client needs before it signs a request.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Card {
+    #[n(0)]
+    pub epoch: Epoch,
+    #[n(1)]
+    pub time_ms: u64,
+    /// `None` for a user who may run nothing.
+    #[n(2)]
+    pub grant: Option<GrantId>,
+    /// Where large results can be fetched, besides the worker.
+    #[n(3)]
+    pub mirrors: Vec<Address>,
+    /// This user is the owner, and should send [`Ask::Introduce`].
+    #[n(4)]
+    pub wants_keys: bool,
+}
+
+/// Why a worker says "not now".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, thiserror::Error)]
+#[cbor(index_only)]
+pub enum Wait {
+    #[n(0)]
+    #[error("the worker's queue is full")]
+    Busy,
+    #[n(1)]
+    #[error("the worker's disk, or its space on the mirrors, is full")]
+    DiskFull,
+    #[n(2)]
+    #[error("the deadline is over 7 days ahead of the worker's clock")]
+    TooFarAhead,
+    /// The worker takes the upload from now on, and sends the receipt once it is stored.
+    #[n(3)]
+    #[error("the input files are still being uploaded")]
+    Inputs,
+    #[n(4)]
+    #[error("the worker is draining")]
+    Draining,
+    #[n(5)]
+    #[error("the worker's keys are not backed up yet; its owner should run `sealrun add` for it")]
+    NoRecovery,
+    #[n(6)]
+    #[error("the worker does not know the grant that this request names")]
+    NoGrant,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Progress {
+    /// Roughly how many jobs will start before it.
+    #[n(0)]
+    Queued(#[n(0)] u64),
+    /// Sent in answer to a watch, and unasked once a job has run for a moment.
+    #[n(1)]
+    Running,
+    /// It has exited, and its result is being stored.
+    #[n(2)]
+    Storing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Stream {
+    #[n(0)]
+    Stdout,
+    #[n(1)]
+    Stderr,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, serde::Serialize)]
+pub struct TaskInfo {
+    #[n(0)]
+    pub name: String,
+    #[n(1)]
+    pub description: String,
+    #[n(2)]
+    pub require_key: bool,
+    #[n(3)]
+    pub params: Vec<ParamInfo>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, serde::Serialize)]
+pub struct ParamInfo {
+    #[n(0)]
+    pub name: String,
+    /// `int`, `float`, `bool`, `string`, `choice` or `file`.
+    #[n(1)]
+    #[serde(rename = "type")]
+    pub kind: String,
+    #[n(2)]
+    pub description: String,
+    #[n(3)]
+    pub default: Option<String>,
+    #[n(4)]
+    pub min: Option<String>,
+    #[n(5)]
+    pub max: Option<String>,
+    #[n(6)]
+    pub pattern: Option<String>,
+    #[n(7)]
+    pub choices: Vec<String>,
+}

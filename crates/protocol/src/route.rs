@@ -1,0 +1,107 @@
+//! What a state machine and its link to the relay say to each other. All that comes back is a hint.
+
+use crate::{Address, PublicKeys};
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(flat)]
+pub enum Route {
+    /// The newest connection that serves this worker or mirror on this lane.
+    #[n(0)]
+    Service {
+        #[n(0)]
+        address: Address,
+        #[n(1)]
+        lane: Lane,
+    },
+    /// One connection, as the relay named it in a [`Delivery`].
+    #[n(1)]
+    Back {
+        #[n(0)]
+        node: u64,
+        #[n(1)]
+        connection: u64,
+    },
+}
+
+/// Large transfers have connections of their own, so that they never delay a receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Lane {
+    #[n(0)]
+    Control,
+    #[n(1)]
+    Bulk,
+}
+
+/// Each recipient gets its own head, an encoded [`crate::Envelope`], and the one cargo.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Parcel {
+    pub to: Vec<(Route, Bytes)>,
+    pub cargo: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Delivery {
+    pub from: Route,
+    pub head: Bytes,
+    pub cargo: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LinkCommand {
+    Send(Parcel),
+    /// Answered by [`LinkEvent::Mirrors`].
+    ListMirrors,
+    /// Puts one's own public keys in the relay's directory.
+    Publish(PublicKeys),
+    /// Answered by [`LinkEvent::Keys`] if any node has them.
+    Lookup(Address),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LinkEvent {
+    /// Logged in. Whatever was sent before may be lost, and the return route is new.
+    Up,
+    /// Not connected, and why. The link keeps trying.
+    Down(String),
+    Delivery(Delivery),
+    Mirrors(Vec<MirrorInfo>),
+    Keys(PublicKeys),
+    /// Nobody serves this address just now.
+    Absent(Address),
+}
+
+/// A relay node's mirror.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct MirrorInfo {
+    /// The node's name, which outlives its disk. New keys in a seat mean that it was wiped.
+    #[n(0)]
+    pub seat: String,
+    /// `None` for a node that is known of but has not been heard from.
+    #[n(1)]
+    pub keys: Option<PublicKeys>,
+    #[n(2)]
+    pub up: bool,
+    /// Workers should move off it.
+    #[n(3)]
+    pub draining: bool,
+}
+
+impl Route {
+    pub fn control(address: Address) -> Self {
+        Self::Service { address, lane: Lane::Control }
+    }
+
+    pub fn bulk(address: Address) -> Self {
+        Self::Service { address, lane: Lane::Bulk }
+    }
+}
+
+impl Parcel {
+    /// For one recipient, with no cargo.
+    pub fn new(to: Route, head: Bytes) -> Self {
+        Self { to: vec![(to, head)], cargo: Bytes::new() }
+    }
+}

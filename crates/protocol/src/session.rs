@@ -1,0 +1,330 @@
+//! Sealed, mutually authenticated messages, at one key encapsulation for many.
+//!
+//! ```text
+//! initiator                                              responder
+//!   Call + opening (encapsulation, sealed signature) ->
+//!   Call + opening ...                               ->  until the first reply
+//!                                                    <-  Reply
+//!   Call                                             ->
+//!                                                    <-  NoSession, once it has forgotten
+//! ```
+//! The first call already carries data. A responder drops repeats only while it remembers the
+//! session, so whatever a call asks for must be harmless to repeat.
+
+use crate::{
+    Address, Hash, Identity, KeyProof, Label, PublicKeys, Rng, SessionId, Signature,
+    cipher::{Cipher, OpenError},
+    codec::{self, DecodeError},
+    keys::KeyError,
+};
+use bytes::Bytes;
+use lru::LruCache;
+use minicbor::{Decode, Encode};
+use std::sync::Arc;
+
+const PURPOSE: &str = "sealrun/1/session";
+const OPENING_AAD: &[u8] = b"opening";
+
+/// The head of a parcel: all that the relay can see of it.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Envelope {
+    #[n(0)]
+    Call(#[n(0)] Sealed, #[n(1)] Option<Opening>),
+    #[n(1)]
+    Reply(#[n(0)] Sealed),
+    #[n(2)]
+    NoSession(#[n(0)] SessionId),
+    /// A message about sealed pieces, which need no session.
+    #[n(3)]
+    Bulk(#[cbor(n(0), with = "minicbor::bytes")] Vec<u8>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Sealed {
+    #[n(0)]
+    pub session: SessionId,
+    /// 0 in a call. In a reply, it changes when the responder accepts the opening anew.
+    #[n(1)]
+    pub instance: u64,
+    /// From 0, in each direction.
+    #[n(2)]
+    pub counter: u64,
+    #[cbor(n(3), with = "minicbor::bytes")]
+    pub ciphertext: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Opening {
+    #[cbor(n(0), with = "minicbor::bytes")]
+    pub encapsulation: Vec<u8>,
+    #[cbor(n(1), with = "minicbor::bytes")]
+    pub credentials: Vec<u8>,
+}
+
+/// The digest that ties a parcel's cargo to a sealed head. Hash once, and seal for many.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CargoDigest(Hash);
+
+/// The side that opens a session: a client to a worker, or a worker to a mirror.
+pub struct Initiator {
+    channel: Channel,
+    opening: Option<Opening>,
+    instance: Option<u64>,
+}
+
+/// The sessions that others have opened, each with its state `S`. The least used is forgotten.
+pub struct Responder<S> {
+    identity: Arc<Identity>,
+    sessions: LruCache<SessionId, Session<S>>,
+    capacity: usize,
+}
+
+pub struct Session<S> {
+    channel: Channel,
+    instance: u64,
+    peer: KeyProof,
+    address: Address,
+    pub state: S,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum SessionError {
+    /// Answer with [`Envelope::NoSession`].
+    #[error("no such session")]
+    NoSession,
+    #[error("a repeat, or too old to tell")]
+    Replayed,
+    /// Open a new session, and ask again for whatever is outstanding.
+    #[error("the responder lost the session's state")]
+    Restarted,
+    #[error(transparent)]
+    Open(#[from] OpenError),
+    #[error(transparent)]
+    Key(#[from] KeyError),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+}
+
+impl Envelope {
+    pub fn decode(head: &[u8]) -> Result<Self, DecodeError> {
+        codec::decode(head)
+    }
+
+    pub fn encode(&self) -> Bytes {
+        codec::encode(self).into()
+    }
+}
+
+impl CargoDigest {
+    pub const NONE: Self = Self(Hash([0; 32]));
+
+    pub fn of(cargo: &[u8]) -> Self {
+        if cargo.is_empty() { Self::NONE } else { Self(Hash::of(cargo)) }
+    }
+}
+
+impl Initiator {
+    pub fn new(identity: &Identity, peer: &PublicKeys, rng: &mut Rng) -> Result<Self, KeyError> {
+        let (encapsulation, key) = peer.encapsulate(PURPOSE, rng)?;
+        let transcript = transcript(peer.address(), &encapsulation);
+        let channel = Channel::new(session_id(transcript), Cipher::new(&key));
+        let signature = identity.sign(Label::Session, &transcript.0);
+        let mut credentials = codec::encode(&(identity.proof(), signature));
+        channel.cipher.seal(OPENING_AAD, &mut credentials, 0, rng);
+        Ok(Self { channel, opening: Some(Opening { encapsulation, credentials }), instance: None })
+    }
+
+    pub fn id(&self) -> SessionId {
+        self.channel.id
+    }
+
+    /// Whether any reply has come. Until then, ignore [`Envelope::NoSession`].
+    pub fn is_open(&self) -> bool {
+        self.instance.is_some()
+    }
+
+    /// Returns a parcel's head.
+    pub fn seal(&mut self, message: &impl Encode<()>, cargo: CargoDigest, rng: &mut Rng) -> Bytes {
+        Envelope::Call(self.channel.seal(0, message, cargo, rng), self.opening.clone()).encode()
+    }
+
+    pub fn open<T>(&mut self, reply: Sealed, cargo: CargoDigest) -> Result<T, SessionError>
+    where
+        T: for<'b> Decode<'b, ()>,
+    {
+        if reply.session != self.channel.id || reply.instance == 0 {
+            return Err(SessionError::NoSession);
+        }
+        let (instance, counter) = (reply.instance, reply.counter);
+        let plain = self.channel.decrypt(reply, cargo)?;
+        if *self.instance.get_or_insert(instance) != instance {
+            return Err(SessionError::Restarted);
+        }
+        self.opening = None;
+        self.channel.seen.insert(counter)?;
+        Ok(codec::decode(&plain)?)
+    }
+}
+
+impl<S> Responder<S> {
+    pub fn new(identity: Arc<Identity>, capacity: usize) -> Self {
+        Self { identity, sessions: LruCache::unbounded(), capacity }
+    }
+
+    /// Opens a call. `init` makes the state of a new session from its authenticated peer.
+    pub fn open<T>(
+        &mut self,
+        (call, opening): (Sealed, Option<Opening>),
+        cargo: CargoDigest,
+        rng: &mut Rng,
+        init: impl FnOnce(&KeyProof) -> S,
+    ) -> Result<(&mut Session<S>, T), SessionError>
+    where
+        T: for<'b> Decode<'b, ()>,
+    {
+        let (id, counter) = (call.session, call.counter);
+        if call.instance != 0 {
+            return Err(OpenError.into());
+        }
+        if !self.sessions.contains(&id) {
+            let session = self.accept(id, opening.ok_or(SessionError::NoSession)?, rng, init)?;
+            if self.sessions.len() >= self.capacity {
+                self.sessions.pop_lru();
+            }
+            self.sessions.put(id, session);
+        }
+        let session = self.sessions.get_mut(&id).expect("present or just added");
+        session.channel.seen.check(counter)?;
+        let plain = session.channel.decrypt(call, cargo)?;
+        session.channel.seen.insert(counter)?;
+        Ok((session, codec::decode(&plain)?))
+    }
+
+    pub fn get_mut(&mut self, id: &SessionId) -> Option<&mut Session<S>> {
+        self.sessions.get_mut(id)
+    }
+
+    pub fn contains(&self, id: &SessionId) -> bool {
+        self.sessions.contains(id)
+    }
+
+    fn accept(
+        &self,
+        id: SessionId,
+        mut opening: Opening,
+        rng: &mut Rng,
+        init: impl FnOnce(&KeyProof) -> S,
+    ) -> Result<Session<S>, SessionError> {
+        let transcript = transcript(self.identity.address(), &opening.encapsulation);
+        if session_id(transcript) != id {
+            return Err(OpenError.into());
+        }
+        let cipher = Cipher::new(&self.identity.decapsulate(PURPOSE, &opening.encapsulation)?);
+        let (peer, signature): (KeyProof, Signature) =
+            codec::decode(cipher.open(OPENING_AAD, &mut opening.credentials)?)?;
+        peer.verify(Label::Session, &transcript.0, &signature)?;
+        let (channel, instance) = (Channel::new(id, cipher), rng.u64().max(1));
+        Ok(Session { channel, instance, peer, address: peer.address(), state: init(&peer) })
+    }
+}
+
+impl<S> Session<S> {
+    pub fn id(&self) -> SessionId {
+        self.channel.id
+    }
+
+    pub fn peer(&self) -> &KeyProof {
+        &self.peer
+    }
+
+    /// The initiator's proven address.
+    pub fn address(&self) -> Address {
+        self.address
+    }
+
+    /// The counter that the next reply will have.
+    pub fn next_counter(&self) -> u64 {
+        self.channel.sent
+    }
+
+    /// Returns a parcel's head.
+    pub fn seal(&mut self, message: &impl Encode<()>, cargo: CargoDigest, rng: &mut Rng) -> Bytes {
+        Envelope::Reply(self.channel.seal(self.instance, message, cargo, rng)).encode()
+    }
+}
+
+struct Channel {
+    id: SessionId,
+    cipher: Cipher,
+    sent: u64,
+    seen: ReplayWindow,
+}
+
+impl Channel {
+    fn new(id: SessionId, cipher: Cipher) -> Self {
+        Self { id, cipher, sent: 0, seen: ReplayWindow::default() }
+    }
+
+    fn seal(
+        &mut self,
+        instance: u64,
+        message: &impl Encode<()>,
+        cargo: CargoDigest,
+        rng: &mut Rng,
+    ) -> Sealed {
+        let counter = self.sent;
+        self.sent += 1;
+        let mut ciphertext = codec::encode(message);
+        self.cipher.seal(&aad(instance, counter, cargo), &mut ciphertext, 0, rng);
+        Sealed { session: self.id, instance, counter, ciphertext }
+    }
+
+    fn decrypt(&self, sealed: Sealed, cargo: CargoDigest) -> Result<Vec<u8>, OpenError> {
+        let Sealed { instance, counter, mut ciphertext, .. } = sealed;
+        let len = self.cipher.open(&aad(instance, counter, cargo), &mut ciphertext)?.len();
+        ciphertext.truncate(len);
+        Ok(ciphertext)
+    }
+}
+
+/// Which of the last 128 counters have been seen.
+#[derive(Default)]
+struct ReplayWindow {
+    newest: u64,
+    seen: u128,
+}
+
+impl ReplayWindow {
+    fn check(&self, counter: u64) -> Result<(), SessionError> {
+        match self.newest.checked_sub(counter) {
+            Some(age) if age >= 128 || self.seen >> age & 1 == 1 => Err(SessionError::Replayed),
+            _ => Ok(()),
+        }
+    }
+
+    fn insert(&mut self, counter: u64) -> Result<(), SessionError> {
+        self.check(counter)?;
+        let advance = counter.saturating_sub(self.newest);
+        self.newest += advance;
+        self.seen = self.seen.unbounded_shl(advance.min(128) as u32) | 1 << (self.newest - counter);
+        Ok(())
+    }
+}
+
+/// The instance is 0 only in calls, which keeps a message from being reflected to its sender.
+fn aad(instance: u64, counter: u64, cargo: CargoDigest) -> [u8; 48] {
+    let mut aad = [0; 48];
+    aad[..8].copy_from_slice(&instance.to_be_bytes());
+    aad[8..16].copy_from_slice(&counter.to_be_bytes());
+    aad[16..].copy_from_slice(&cargo.0.0);
+    aad
+}
+
+fn transcript(responder: Address, encapsulation: &[u8]) -> Hash {
+    Hash::labelled("sealrun/1/transcript", &[&responder.0, encapsulation])
+}
+
+fn session_id(transcript: Hash) -> SessionId {
+    SessionId(*transcript.0.first_chunk().expect("a digest is longer"))
+}

@@ -1,0 +1,27 @@
+use std::{
+    sync::LazyLock,
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
+
+static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+/// The time, as a shell or a simulator hands it to a state machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// Monotonic, from an arbitrary start. All timeouts are in this scale.
+    pub tick: Duration,
+    /// Milliseconds since 1970 on a clock that may be wrong and may jump.
+    pub wall_ms: u64,
+}
+
+impl Now {
+    pub fn system() -> Self {
+        let wall = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        Self { tick: ORIGIN.elapsed(), wall_ms: wall.as_millis() as u64 }
+    }
+
+    /// The instant at which [`Now::system`] reaches `tick`.
+    pub fn instant(tick: Duration) -> Instant {
+        *ORIGIN + tick
+    }
+}
