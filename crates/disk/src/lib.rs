@@ -1,5 +1,7 @@
 //! One folder of files, behind an interface that a simulator can fake.
 
+#[cfg(any(test, feature = "fake"))]
+pub mod fake;
 mod files;
 mod real;
 
