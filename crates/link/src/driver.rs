@@ -1,0 +1,304 @@
+//! The task behind a [`crate::Link`]: it runs [`Line`] and [`Redial`] on real sockets.
+
+use crate::{
+    Alarm, FarEnd, LinkConfig, RelayUrl,
+    dial::{DialError, dial},
+    frame::Frame,
+    line::{Credentials, Line, LineError},
+    redial::Redial,
+    socket::Socket,
+};
+use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use sealrun_protocol::{
+    Identity, Now, Rng,
+    codec::DecodeError,
+    route::{Lane, LinkEvent},
+};
+use std::{
+    future::{pending, poll_fn},
+    io,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+/// How long queued commands may take to leave once the link is dropped.
+const FAREWELL: Duration = Duration::from_secs(1);
+/// Messages in one direction before the other gets a turn.
+const TURN: usize = 64;
+
+pub struct Driver {
+    config: Arc<LinkConfig>,
+    credentials: Arc<Credentials>,
+    far: FarEnd,
+    urls: Vec<RelayUrl>,
+    redial: Redial,
+    current: Option<Connection>,
+    dials: FuturesUnordered<BoxFuture<'static, (usize, Result<Connection, Failure>)>>,
+    /// Why each URL last failed.
+    failures: Vec<Option<String>>,
+    reported: Option<String>,
+}
+
+struct Connection {
+    url: usize,
+    socket: Socket,
+    line: Line,
+    alarm: Alarm,
+    /// The version in the last frame, if this program cannot read it.
+    other_version: Option<u8>,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    Dial(#[from] DialError),
+    #[error(transparent)]
+    Line(#[from] LineError),
+    #[error("the connection was lost ({0})")]
+    Io(#[from] io::Error),
+    #[error("the relay speaks version {0}: install the same release of sealrun as its host")]
+    Version(u8),
+    #[error("the node stopped answering or is being drained; moving to another")]
+    Left,
+}
+
+impl Driver {
+    pub fn new(
+        config: LinkConfig,
+        identity: Arc<Identity>,
+        serve: Option<Lane>,
+        lane: Lane,
+        far: FarEnd,
+    ) -> Self {
+        let urls = config.urls().unwrap_or_else(|error| {
+            far.emit(LinkEvent::Down(error.to_string()));
+            Vec::new()
+        });
+        Self {
+            credentials: Arc::new(Credentials {
+                identity,
+                token: config.token.clone(),
+                serve,
+                lane,
+            }),
+            config: Arc::new(config),
+            far,
+            redial: Redial::new(urls.len(), Rng::system()),
+            current: None,
+            dials: FuturesUnordered::new(),
+            failures: vec![None; urls.len()],
+            reported: None,
+            urls,
+        }
+    }
+
+    pub async fn run(mut self) {
+        loop {
+            let searching = self.current.as_ref().is_none_or(Connection::wants_out);
+            let next_dial = if searching { self.start_dials() } else { self.abandon_dials() };
+            let was_open = self.current.as_ref().is_some_and(|current| current.line.is_open());
+            let change = poll_fn(|cx| {
+                let Some(current) = &mut self.current else { return Poll::Pending };
+                current.poll(cx, Some(&self.far))?;
+                let same = current.wants_out() == searching && current.line.is_open() == was_open;
+                if same { Poll::Pending } else { Poll::Ready(Ok(())) }
+            });
+            tokio::select! {
+                // The present connection gets the last word before a new one replaces it.
+                biased;
+                change = change => match change {
+                    Ok(()) => self.handle_change(),
+                    Err(failure) => self.handle_lost(failure),
+                },
+                Some((url, dialled)) = self.dials.next() => self.handle_dialled(url, dialled),
+                () = self.far.closed() => break,
+                () = self.far.retry_wanted(), if searching => self.redial.handle_retry(),
+                () = sleep_until(next_dial) => {}
+            }
+        }
+        if let Some(current) = self.current.take().filter(|current| current.line.is_open()) {
+            let _ = Box::pin(tokio::time::timeout(FAREWELL, current.finish(&self.far))).await;
+        }
+    }
+
+    /// Returns when to look again.
+    fn start_dials(&mut self) -> Option<Duration> {
+        while let Some(index) = self.redial.poll_dial(Now::system()) {
+            let (url, config) = (self.urls[index].clone(), self.config.clone());
+            let open = Connection::open(index, url, config, self.credentials.clone());
+            self.dials.push(open.map(move |dialled| (index, dialled)).boxed());
+        }
+        self.redial.poll_timeout()
+    }
+
+    fn abandon_dials(&mut self) -> Option<Duration> {
+        self.dials.clear();
+        self.redial.handle_abandoned();
+        None
+    }
+
+    fn handle_change(&mut self) {
+        if self.current.as_ref().is_some_and(|current| current.line.is_open()) {
+            self.failures.fill(None);
+            self.reported = None;
+        }
+    }
+
+    fn handle_dialled(&mut self, url: usize, dialled: Result<Connection, Failure>) {
+        let now = Now::system();
+        let content = self.current.as_ref().is_some_and(|current| !current.line.is_suspect());
+        match dialled {
+            Ok(new) if new.line.is_draining() && content => self.redial.handle_failure(url, now),
+            Ok(new) => {
+                self.handle_lost(Failure::Left);
+                self.dials.clear();
+                self.redial.handle_chosen(url, now);
+                self.current = Some(new);
+            }
+            Err(failure) => {
+                self.redial.handle_failure(url, now);
+                self.failures[url] = Some(self.describe(url, &failure));
+                if self.current.is_none() && self.failures.iter().all(Option::is_some) {
+                    let reasons: Vec<_> = self.failures.iter().flatten().cloned().collect();
+                    self.report(reasons.join("; "));
+                }
+            }
+        }
+    }
+
+    fn handle_lost(&mut self, failure: Failure) {
+        let Some(lost) = self.current.take() else { return };
+        self.redial.handle_lost(lost.url, Now::system());
+        let reason = self.describe(lost.url, &failure);
+        self.failures[lost.url] = Some(reason.clone());
+        if lost.line.is_open() {
+            self.reported = None;
+        }
+        self.report(reason);
+    }
+
+    fn report(&mut self, reason: String) {
+        self.far.discard_commands();
+        if self.reported.as_ref() != Some(&reason) {
+            self.reported = Some(reason.clone());
+            self.far.emit(LinkEvent::Down(reason));
+        }
+    }
+
+    fn describe(&self, url: usize, failure: &Failure) -> String {
+        let reason = format!("relay {}: {failure}", self.urls[url]);
+        tracing::debug!("{reason}");
+        reason
+    }
+}
+
+impl Connection {
+    /// Stops short of the login, so that a dial that loses its race disturbs no routes.
+    async fn open(
+        index: usize,
+        url: RelayUrl,
+        config: Arc<LinkConfig>,
+        credentials: Arc<Credentials>,
+    ) -> Result<Self, Failure> {
+        let socket = dial(&url, &config).await?;
+        let line = Line::new(credentials, Rng::system().u64(), Now::system());
+        let mut new =
+            Self { url: index, socket, line, alarm: Alarm::default(), other_version: None };
+        let challenged = poll_fn(|cx| {
+            new.poll(cx, None)?;
+            if new.line.is_challenged() { Poll::Ready(Ok(())) } else { Poll::Pending }
+        });
+        match (challenged.await, new.other_version) {
+            (Ok(()), _) => Ok(new),
+            (Err(_), Some(version)) => Err(Failure::Version(version)),
+            (Err(failure), None) => Err(failure),
+        }
+    }
+
+    fn wants_out(&self) -> bool {
+        self.line.is_suspect() || self.line.is_draining()
+    }
+
+    /// Does all that can be done now. Without `far`, it only waits for the challenge.
+    fn poll(&mut self, cx: &mut Context<'_>, far: Option<&FarEnd>) -> Result<(), Failure> {
+        let now = Now::system();
+        self.read(cx, far, now)?;
+        self.line.handle_timeout(now)?;
+        if far.is_some() || !self.line.is_challenged() {
+            self.write(cx, far, now)?;
+        }
+        self.alarm.set(cx, self.line.poll_timeout());
+        Ok(())
+    }
+
+    fn read(
+        &mut self,
+        cx: &mut Context<'_>,
+        far: Option<&FarEnd>,
+        now: Now,
+    ) -> Result<(), Failure> {
+        for turn in 1..=TURN {
+            if far.is_some_and(|far| far.poll_room(cx).is_pending()) {
+                self.line.handle_activity(now);
+                break;
+            }
+            let Poll::Ready(message) = self.socket.poll_recv(cx)? else { break };
+            match Frame::decode(&message) {
+                Ok(frame) => self.line.handle_frame(frame, now)?,
+                Err(DecodeError::Version(version)) => self.other_version = Some(version),
+                Err(error) => tracing::debug!(%error, "ignored a frame"),
+            }
+            if let Some(far) = far {
+                std::iter::from_fn(|| self.line.poll_event()).for_each(|event| far.emit(event));
+            }
+            if turn == TURN {
+                cx.waker().wake_by_ref();
+            }
+        }
+        if self.socket.take_activity() {
+            self.line.handle_activity(now);
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, cx: &mut Context<'_>, far: Option<&FarEnd>, now: Now) -> io::Result<()> {
+        for turn in 1..=TURN {
+            if self.socket.poll_ready(cx)?.is_pending() {
+                return Ok(());
+            }
+            let frame = match (self.line.poll_frame(), far) {
+                (Some(frame), _) => frame,
+                (None, Some(far)) if self.line.is_open() => {
+                    let Poll::Ready(Some(command)) = far.poll_command(cx) else { break };
+                    self.line.handle_sent(now);
+                    command.into()
+                }
+                (None, _) => break,
+            };
+            self.socket.queue(frame.size_hint(), |out| frame.encode_into(out))?;
+            if turn == TURN {
+                cx.waker().wake_by_ref();
+            }
+        }
+        let _ = self.socket.poll_flush(cx)?;
+        Ok(())
+    }
+
+    async fn finish(mut self, far: &FarEnd) -> io::Result<()> {
+        while let Some(command) = far.command().await {
+            poll_fn(|cx| self.socket.poll_ready(cx)).await?;
+            let frame = Frame::from(command);
+            self.socket.queue(frame.size_hint(), |out| frame.encode_into(out))?;
+        }
+        self.socket.close().await;
+        Ok(())
+    }
+}
+
+async fn sleep_until(tick: Option<Duration>) {
+    match tick {
+        Some(tick) => tokio::time::sleep_until(Now::instant(tick).into()).await,
+        None => pending().await,
+    }
+}

@@ -1,0 +1,236 @@
+//! One WebSocket message between a party and a relay node.
+//!
+//! ```text
+//! version (1 byte) | head (CBOR) | CRC-32 of those two (4 bytes, little-endian) | cargo
+//!
+//! node  -> party   Challenge
+//! party -> node    Login
+//! node  -> party   Welcome or Refused
+//! then             Send, Publish, Lookup, ListMirrors, Ping
+//!                  Deliver, Keys, Mirrors, Absent, Pong
+//! ```
+//!
+//! The checksum keeps a damaged route or hint from being believed. Cargo is sealed end to end and
+//! needs none. Decoding copies neither sealed heads nor cargo.
+
+mod recipients;
+pub mod shared;
+
+use bytes::Bytes;
+use minicbor::{Decode, Decoder, Encode};
+use sealrun_protocol::{
+    Address, Identity, KeyProof, Label, PublicKeys, Signature,
+    codec::{self, DecodeError},
+    limits::{MAX_MESSAGE_BYTES, MAX_PARCEL_BYTES},
+    route::{Delivery, Lane, LinkCommand, LinkEvent, MirrorInfo, Parcel, Route},
+};
+
+/// Recipients of one parcel.
+pub const MAX_RECIPIENTS: usize = 64;
+/// An encoded route with the framing of its head.
+const ROUTE_BYTES: usize = 48;
+const _: () = assert!(MAX_PARCEL_BYTES + MAX_RECIPIENTS * ROUTE_BYTES + 512 <= MAX_MESSAGE_BYTES);
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat, context_bound = "shared::Source")]
+pub enum Frame {
+    /// Sent on connecting, and again in answer to anything but a login that fits it.
+    #[n(0)]
+    Challenge {
+        #[cbor(n(0), with = "minicbor::bytes")]
+        nonce: [u8; 32],
+        #[n(1)]
+        draining: bool,
+    },
+    #[n(1)]
+    Login(#[n(0)] Box<Login>),
+    #[n(2)]
+    Welcome {
+        #[n(0)]
+        attempt: u64,
+    },
+    #[n(3)]
+    Refused {
+        #[n(0)]
+        attempt: u64,
+        #[n(1)]
+        reason: String,
+    },
+    #[n(4)]
+    Ping {
+        #[n(0)]
+        id: u64,
+    },
+    /// With ID 0 it answers no ping, and only says that the node is alive.
+    #[n(5)]
+    Pong {
+        #[n(0)]
+        id: u64,
+        /// The party should move to another node, if it can find one.
+        #[n(1)]
+        draining: bool,
+    },
+    #[n(6)]
+    Send {
+        #[cbor(n(0), with = "recipients")]
+        to: Vec<(Route, Bytes)>,
+        #[cbor(skip)]
+        cargo: Bytes,
+    },
+    #[n(7)]
+    Deliver {
+        #[n(0)]
+        from: Route,
+        #[cbor(n(1), with = "shared")]
+        head: Bytes,
+        #[cbor(skip)]
+        cargo: Bytes,
+    },
+    #[n(8)]
+    Absent(#[n(0)] Address),
+    #[n(9)]
+    Publish(#[n(0)] PublicKeys),
+    #[n(10)]
+    Lookup(#[n(0)] Address),
+    #[n(11)]
+    Keys(#[n(0)] PublicKeys),
+    #[n(12)]
+    ListMirrors,
+    #[n(13)]
+    Mirrors(#[n(0)] Vec<MirrorInfo>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Login {
+    /// Random for each connection and repeated in the answer, which tells it from a replayed one.
+    #[n(0)]
+    pub attempt: u64,
+    #[cbor(n(1), with = "minicbor::bytes")]
+    pub nonce: [u8; 32],
+    #[n(2)]
+    pub key: KeyProof,
+    #[n(3)]
+    pub signature: Signature,
+    #[n(4)]
+    pub lane: Lane,
+    #[n(5)]
+    pub serve: Option<Lane>,
+    #[n(6)]
+    pub token: Option<String>,
+}
+
+impl Frame {
+    pub fn encode(&self) -> Bytes {
+        let mut message = Vec::with_capacity(self.size_hint());
+        self.encode_into(&mut message);
+        message.into()
+    }
+
+    /// Appends the message to `out`.
+    pub fn encode_into(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Send { cargo, .. } | Self::Deliver { cargo, .. } => pack(self, cargo, out),
+            _ => pack(self, &[], out),
+        }
+    }
+
+    pub fn decode(message: &Bytes) -> Result<Self, DecodeError> {
+        let (mut frame, rest) = unpack(message)?;
+        match &mut frame {
+            Self::Send { cargo, .. } | Self::Deliver { cargo, .. } => *cargo = rest,
+            _ if rest.is_empty() => {}
+            _ => return Err(DecodeError::Malformed("cargo on a frame that takes none".into())),
+        }
+        Ok(frame)
+    }
+
+    /// About the encoded size.
+    pub fn size_hint(&self) -> usize {
+        64 + match self {
+            Self::Send { to, cargo } => {
+                to.iter().map(|(_, head)| ROUTE_BYTES + head.len()).sum::<usize>() + cargo.len()
+            }
+            Self::Deliver { head, cargo, .. } => head.len() + cargo.len(),
+            Self::Publish(keys) | Self::Keys(keys) => keys.sealing.len(),
+            Self::Mirrors(mirrors) => mirrors.len() * 1400,
+            _ => 0,
+        }
+    }
+
+    /// What the frame means to a party's state machine, if anything.
+    pub fn into_event(self) -> Option<LinkEvent> {
+        Some(match self {
+            Self::Welcome { .. } => LinkEvent::Up,
+            Self::Deliver { from, head, cargo } => {
+                LinkEvent::Delivery(Delivery { from, head, cargo })
+            }
+            Self::Absent(address) => LinkEvent::Absent(address),
+            Self::Keys(keys) => LinkEvent::Keys(keys),
+            Self::Mirrors(mirrors) => LinkEvent::Mirrors(mirrors),
+            _ => return None,
+        })
+    }
+}
+
+impl From<LinkCommand> for Frame {
+    fn from(command: LinkCommand) -> Self {
+        match command {
+            LinkCommand::Send(Parcel { to, cargo }) => Self::Send { to, cargo },
+            LinkCommand::ListMirrors => Self::ListMirrors,
+            LinkCommand::Publish(keys) => Self::Publish(keys),
+            LinkCommand::Lookup(address) => Self::Lookup(address),
+        }
+    }
+}
+
+impl Login {
+    pub fn sign(
+        identity: &Identity,
+        nonce: [u8; 32],
+        attempt: u64,
+        lane: Lane,
+        serve: Option<Lane>,
+        token: Option<String>,
+    ) -> Self {
+        let signature = identity.sign(Label::Login, &Self::signed_bytes(&nonce, serve));
+        Self { attempt, nonce, key: identity.proof(), signature, lane, serve, token }
+    }
+
+    /// The address whose key signed [`Self::nonce`].
+    pub fn verify(&self) -> Option<Address> {
+        let signed = Self::signed_bytes(&self.nonce, self.serve);
+        self.key.verify(Label::Login, &signed, &self.signature).ok().map(|()| self.key.address())
+    }
+
+    fn signed_bytes(nonce: &[u8; 32], serve: Option<Lane>) -> Vec<u8> {
+        [&nonce[..], &[serve.map_or(0, |lane| 1 + lane as u8)]].concat()
+    }
+}
+
+/// The bytes of a parcel's heads and cargo, or `None` if it breaks a limit.
+pub fn parcel_bytes(to: &[(Route, Bytes)], cargo: &[u8]) -> Option<usize> {
+    let bytes = to.iter().map(|(_, head)| head.len()).sum::<usize>() + cargo.len();
+    (bytes <= MAX_PARCEL_BYTES && to.len() <= MAX_RECIPIENTS).then_some(bytes)
+}
+
+/// Appends a message with any kind of head. The relay's nodes use this among themselves.
+pub fn pack<H: Encode<Bytes>>(head: &H, cargo: &[u8], out: &mut Vec<u8>) {
+    let start = out.len();
+    out.push(codec::VERSION);
+    minicbor::encode_with(head, &mut *out, &mut Bytes::new())
+        .expect("writing to memory cannot fail");
+    let checksum = crc32fast::hash(&out[start..]);
+    out.extend_from_slice(&checksum.to_le_bytes());
+    out.extend_from_slice(cargo);
+}
+
+/// Splits a message into its head and its cargo.
+pub fn unpack<'b, H: Decode<'b, Bytes>>(message: &'b Bytes) -> Result<(H, Bytes), DecodeError> {
+    let mut decoder = Decoder::new(codec::versioned(message)?);
+    let head = decoder.decode_with(&mut message.clone())?;
+    let (checked, rest) = message.split_at(1 + decoder.position());
+    match rest.strip_prefix(&crc32fast::hash(checked).to_le_bytes()) {
+        Some(cargo) => Ok((head, message.slice_ref(cargo))),
+        None => Err(DecodeError::Malformed("the checksum does not match".into())),
+    }
+}

@@ -1,0 +1,21 @@
+//! A connection to a relay that keeps itself up.
+//!
+//! [`Link`] is all that clients, workers and mirrors need. Under it, [`frame`] is the wire format,
+//! [`line`] decides about one connection and [`redial`] about the next one, both with no I/O, and
+//! [`dial`] and [`socket`] own the sockets.
+
+mod alarm;
+mod config;
+pub mod dial;
+mod driver;
+pub mod frame;
+pub mod line;
+mod link;
+mod pipe;
+pub mod redial;
+pub mod socket;
+
+pub use alarm::Alarm;
+pub use config::{LinkConfig, RelayUrl, UrlError};
+pub use link::{FarEnd, Link, LinkSender};
+pub use sealrun_protocol::route::{Lane, LinkCommand, LinkEvent};

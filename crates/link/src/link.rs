@@ -1,0 +1,194 @@
+//! The handle through which a party sends commands and receives events.
+
+use crate::{LinkConfig, driver::Driver, frame, pipe::Pipe};
+use sealrun_protocol::{
+    Identity,
+    route::{Lane, LinkCommand, LinkEvent},
+};
+use std::{
+    future::poll_fn,
+    sync::Arc,
+    task::{Context, Poll},
+};
+use tokio::sync::Notify;
+
+/// Commands beyond this are dropped, as the network might drop them.
+const COMMAND_BYTES: usize = 32 << 20;
+/// A sender that can wait does so here, which leaves room for those that cannot.
+const PATIENT_COMMAND_BYTES: usize = 2 << 20;
+/// Beyond this the link stops reading, and the relay's queues take over.
+const EVENT_BYTES: usize = 4 << 20;
+
+/// A logged-in connection to one of the relay's nodes, replaced whenever it fails.
+///
+/// Nothing is sent twice. Commands given while the link is down wait only for the dial in progress,
+/// so send what matters again on [`LinkEvent::Up`]. Dropping the link ends it.
+pub struct Link {
+    sender: LinkSender,
+}
+
+/// Sends through a [`Link`] from any task or thread.
+#[derive(Clone)]
+pub struct LinkSender(Arc<Shared>);
+
+/// The relay's side of a [`Link`].
+pub struct FarEnd(Arc<Shared>);
+
+struct Shared {
+    commands: Pipe<LinkCommand>,
+    events: Pipe<LinkEvent>,
+    retry: Notify,
+}
+
+impl Link {
+    /// Returns at once and connects in the background, so it must be called inside tokio.
+    ///
+    /// With `serve`, the link receives what is sent to the identity's address on that lane.
+    /// `lane` is the kind of traffic that it carries.
+    pub fn connect(
+        config: LinkConfig,
+        identity: Arc<Identity>,
+        serve: Option<Lane>,
+        lane: Lane,
+    ) -> Self {
+        let (link, far) = Self::pair();
+        tokio::spawn(Driver::new(config, identity, serve, lane, far).run());
+        link
+    }
+
+    /// A link with no socket, whose other end is in this process.
+    pub fn pair() -> (Self, FarEnd) {
+        let shared =
+            Arc::new(Shared { commands: Pipe::new(), events: Pipe::new(), retry: Notify::new() });
+        (Self { sender: LinkSender(shared.clone()) }, FarEnd(shared))
+    }
+
+    /// See [`LinkSender::send`].
+    pub fn send(&self, command: LinkCommand) -> bool {
+        self.sender.send(command)
+    }
+
+    /// See [`LinkSender::send_wait`].
+    pub async fn send_wait(&self, command: LinkCommand) -> bool {
+        self.sender.send_wait(command).await
+    }
+
+    /// The next event. Cancelling the call loses none.
+    pub async fn recv(&self) -> LinkEvent {
+        poll_fn(|cx| self.poll_recv(cx)).await
+    }
+
+    pub fn poll_recv(&self, cx: &mut Context<'_>) -> Poll<LinkEvent> {
+        match self.sender.0.events.poll_pop(cx) {
+            Poll::Ready(Some(event)) => Poll::Ready(event),
+            _ => Poll::Pending,
+        }
+    }
+
+    pub fn try_recv(&self) -> Option<LinkEvent> {
+        self.sender.0.events.pop()
+    }
+
+    pub fn sender(&self) -> LinkSender {
+        self.sender.clone()
+    }
+
+    /// See [`LinkSender::retry_now`].
+    pub fn retry_now(&self) {
+        self.sender.retry_now();
+    }
+
+    /// Ends the link, and waits up to a second for queued commands to leave.
+    pub async fn close(self) {
+        self.sender.0.commands.close();
+        while poll_fn(|cx| self.sender.0.events.poll_pop(cx)).await.is_some() {}
+    }
+}
+
+impl LinkSender {
+    /// Never waits. Returns false if the command was dropped, because it is too large for a
+    /// message, the queue is full or the link has ended.
+    pub fn send(&self, command: LinkCommand) -> bool {
+        let bytes = match &command {
+            LinkCommand::Send(parcel) => match frame::parcel_bytes(&parcel.to, &parcel.cargo) {
+                Some(bytes) => bytes,
+                None => {
+                    tracing::error!("dropped a parcel that does not fit in one message");
+                    return false;
+                }
+            },
+            LinkCommand::Publish(keys) => keys.sealing.len(),
+            LinkCommand::ListMirrors | LinkCommand::Lookup(_) => 0,
+        };
+        self.0.commands.push(command, bytes, COMMAND_BYTES)
+    }
+
+    /// Waits until the queue is short, so that a transfer runs at the speed of the network.
+    pub async fn send_wait(&self, command: LinkCommand) -> bool {
+        poll_fn(|cx| self.0.commands.poll_room(cx, PATIENT_COMMAND_BYTES)).await;
+        self.send(command)
+    }
+
+    /// Bytes that have not yet been handed to the socket.
+    pub fn queued_bytes(&self) -> usize {
+        self.0.commands.bytes()
+    }
+
+    /// Cuts short the wait before the next dial, for a caller that knows the relay is back.
+    pub fn retry_now(&self) {
+        self.0.retry.notify_one();
+    }
+}
+
+impl FarEnd {
+    /// `None` once the link has ended and every command has been taken.
+    pub fn poll_command(&self, cx: &mut Context<'_>) -> Poll<Option<LinkCommand>> {
+        self.0.commands.poll_pop(cx)
+    }
+
+    pub async fn command(&self) -> Option<LinkCommand> {
+        poll_fn(|cx| self.poll_command(cx)).await
+    }
+
+    /// Ready while the link's owner keeps up with its events. Ask before each [`Self::emit`].
+    pub fn poll_room(&self, cx: &mut Context<'_>) -> Poll<()> {
+        self.0.events.poll_room(cx, EVENT_BYTES)
+    }
+
+    pub fn emit(&self, event: LinkEvent) {
+        let bytes = match &event {
+            LinkEvent::Delivery(delivery) => delivery.head.len() + delivery.cargo.len(),
+            LinkEvent::Keys(keys) => keys.sealing.len(),
+            LinkEvent::Mirrors(mirrors) => mirrors.len() * 2048,
+            LinkEvent::Down(reason) => reason.len(),
+            LinkEvent::Up | LinkEvent::Absent(_) => 0,
+        };
+        self.0.events.push(event, bytes, 2 * EVENT_BYTES);
+    }
+
+    pub(crate) fn discard_commands(&self) {
+        while self.0.commands.pop().is_some() {}
+    }
+
+    pub(crate) async fn closed(&self) {
+        poll_fn(|cx| self.0.commands.poll_closed(cx)).await;
+    }
+
+    pub(crate) async fn retry_wanted(&self) {
+        self.0.retry.notified().await;
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.sender.0.commands.close();
+        self.sender.0.events.close();
+    }
+}
+
+impl Drop for FarEnd {
+    fn drop(&mut self) {
+        self.0.commands.close();
+        self.0.events.close();
+    }
+}
