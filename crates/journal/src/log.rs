@@ -1,0 +1,257 @@
+//! The log on the worker's own disk. It knows nothing of mirrors or of what is committed.
+
+mod chain;
+mod frame;
+mod marks;
+mod reserve;
+mod scan;
+
+pub use marks::release;
+
+use crate::{Error, Repair, Result, Settings, manifest::Manifest};
+use chain::{Chain, file_name};
+use frame::{Frame, Kind, Sealer};
+use marks::Marks;
+use reserve::Reserve;
+use scan::Scan;
+use sealrun_disk::{Disk, SyncTicket};
+use sealrun_protocol::{
+    Identity, Rng, codec,
+    mirror::{Entry, Position},
+};
+use std::collections::VecDeque;
+
+const REPLAY_BYTES: usize = 1 << 20;
+
+pub(crate) struct Log<D> {
+    disk: D,
+    sealer: Sealer,
+    rng: Rng,
+    reserve: Reserve,
+    marks: Marks,
+    /// Whether the disk had room for `marks`.
+    marks_saved: bool,
+    chain: Chain,
+    segment_bytes: usize,
+    next_number: u64,
+    /// The next entry begins a segment.
+    roll: bool,
+    /// The last entry that the disk has been given.
+    written: u64,
+    /// The disk had no room for some entries.
+    stalled: bool,
+    syncing: VecDeque<(SyncTicket, u64)>,
+    synced: u64,
+    /// The first entry of the last term that was written here.
+    term_start: u64,
+}
+
+impl<D: Disk> Log<D> {
+    pub fn open(
+        mut disk: D,
+        identity: &Identity,
+        settings: &Settings,
+        rng: Rng,
+    ) -> Result<(Self, Option<Repair>)> {
+        let sealer = Sealer::new(identity);
+        let loaded = Marks::load(&mut disk)?;
+        let Scan { best, synced, tail_bytes, next_number } = Scan::of(&mut disk, &sealer)?;
+        let Position { term, seq, .. } = best.last;
+        let mut marks = loaded.unwrap_or(Marks { held: (1, 1), ..Marks::default() });
+        marks.held = marks.held.max(synced).max((term, seq));
+        marks.term = marks.term.max(marks.held.0);
+        let repair = match marks.held > (term, seq) || loaded.is_none() {
+            true => Some(Repair::Damage { intact_through: seq }),
+            false => (tail_bytes > 0).then_some(Repair::TornTail { bytes: tail_bytes }),
+        };
+        let mut log = Self {
+            reserve: Reserve::open(&mut disk, settings.reserve_bytes)?,
+            disk,
+            sealer,
+            rng,
+            marks,
+            marks_saved: true,
+            chain: best,
+            segment_bytes: settings.segment_bytes.min(1 << 30),
+            next_number,
+            roll: false,
+            written: seq,
+            stalled: false,
+            syncing: VecDeque::new(),
+            synced: seq,
+            term_start: u64::MAX,
+        };
+        if matches!(repair, Some(Repair::Damage { .. })) {
+            // The evidence is about to be removed.
+            log.save_marks()?;
+        }
+        log.chain.remove_others(&mut log.disk)?;
+        if let Some(last) = log.chain.segments.back().filter(|_| tail_bytes > 0) {
+            log.disk.truncate(&file_name(last.number), last.len() as u64)?;
+        }
+        log.reserve.refill(&mut log.disk)?;
+        log.disk.sync_now()?;
+        Ok((log, repair))
+    }
+
+    /// The oldest entry on disk.
+    pub fn first_seq(&self) -> u64 {
+        self.chain.first_seq()
+    }
+
+    pub fn last(&self) -> Position {
+        self.chain.last
+    }
+
+    pub fn synced(&self) -> u64 {
+        self.synced
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.chain.bytes()
+    }
+
+    /// `None` only for an empty log.
+    pub fn manifest(&self) -> Option<&Manifest> {
+        self.chain.manifest.as_ref().map(|(_, manifest)| manifest)
+    }
+
+    pub fn manifest_seq(&self) -> u64 {
+        self.chain.manifest.as_ref().map_or(0, |&(seq, _)| seq)
+    }
+
+    /// The highest term that this disk has bid for or seen in an entry.
+    pub fn term(&self) -> u64 {
+        self.marks.term.max(self.last().term)
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        self.marks.fenced
+    }
+
+    /// Whether the disk is known to have held more than it does now.
+    pub fn is_damaged(&self) -> bool {
+        self.marks.held > (self.last().term, self.last().seq)
+    }
+
+    pub fn has_room(&self) -> bool {
+        !self.stalled && self.reserve.has_room(&self.disk)
+    }
+
+    /// Whether [`Self::use_freed_space`] has anything to do.
+    pub fn wants_space(&self) -> bool {
+        self.stalled || !self.marks_saved || !self.reserve.is_whole()
+    }
+
+    pub fn use_freed_space(&mut self) -> Result<()> {
+        if !self.marks_saved {
+            self.save_marks()?;
+        }
+        if self.stalled {
+            self.flush()?;
+        }
+        if !self.stalled {
+            self.reserve.refill(&mut self.disk)?;
+        }
+        Ok(())
+    }
+
+    /// Durably notes a term. False means that the disk is full.
+    pub fn save_term(&mut self, term: u64) -> Result<bool> {
+        self.marks.term = term;
+        self.save_marks()
+    }
+
+    pub fn append(&mut self, term: u64, payload: &[u8]) -> u64 {
+        self.seal(term, Kind::Payload, payload)
+    }
+
+    pub fn append_manifest(&mut self, term: u64, manifest: Manifest) -> u64 {
+        // A quiet worker would otherwise never fill a segment, and so never free one.
+        self.roll |= self.manifest().is_some_and(|last| last.first_seq != manifest.first_seq);
+        let seq = self.seal(term, Kind::Manifest, &codec::encode(&manifest));
+        self.chain.manifest = Some((seq, manifest));
+        seq
+    }
+
+    /// Writes what has been appended, and starts to sync it.
+    pub fn flush(&mut self) -> Result<()> {
+        let written = self.chain.write(&mut self.disk, &mut self.reserve)?;
+        self.stalled = written < self.last().seq;
+        if written > self.written {
+            self.written = written;
+            self.syncing.push_back((self.disk.start_sync(), written));
+        }
+        Ok(())
+    }
+
+    pub fn handle_synced(&mut self) -> Result<()> {
+        let done = self.disk.synced()?;
+        while let Some((_, seq)) = self.syncing.pop_front_if(|(ticket, _)| *ticket <= done) {
+            self.synced = seq;
+        }
+        Ok(())
+    }
+
+    /// Frees the segments that hold nothing from `seq` on.
+    pub fn drop_before(&mut self, seq: u64) -> Result<()> {
+        self.chain.drop_before(&mut self.disk, seq)
+    }
+
+    pub fn read(&mut self, seq: u64) -> Result<Option<Vec<u8>>> {
+        let mut found = None;
+        self.read_payloads(seq, 0, |_, payload| found = Some(payload.to_vec()))?;
+        Ok(found)
+    }
+
+    pub fn replay(&mut self, mut from: u64, mut visit: impl FnMut(u64, &[u8])) -> Result<()> {
+        while from <= self.last().seq {
+            from = self.read_payloads(from, REPLAY_BYTES, &mut visit)? + 1;
+        }
+        Ok(())
+    }
+
+    fn read_payloads(
+        &mut self,
+        from: u64,
+        max_bytes: usize,
+        mut visit: impl FnMut(u64, &[u8]),
+    ) -> Result<u64> {
+        let mut scratch = Vec::new();
+        self.chain.read(&mut self.disk, from, max_bytes, |Frame { entry, .. }| {
+            let opened = self.sealer.open(&entry, &mut scratch);
+            if let (Kind::Payload, payload) = opened.ok_or(Error::Damaged(entry.seq))? {
+                visit(entry.seq, payload);
+            }
+            Ok(())
+        })
+    }
+
+    fn seal(&mut self, term: u64, kind: Kind, body: &[u8]) -> u64 {
+        let bytes = self.sealer.seal(self.last(), term, kind, body, &mut self.rng);
+        let (entry, _) = Entry::parse(&bytes).expect("just made");
+        if term != self.last().term {
+            self.term_start = entry.seq;
+        }
+        let synced = if self.synced >= self.term_start { self.synced } else { 0 };
+        let new_segment = self.segment_for(self.chain.segments.back().map(|last| last.len()));
+        self.chain.push(Frame { kind, synced, entry }, new_segment);
+        entry.seq
+    }
+
+    /// Numbers a new segment, unless the next entry belongs in the last, which has this length.
+    fn segment_for(&mut self, last_len: Option<usize>) -> Option<u64> {
+        if !std::mem::take(&mut self.roll) && last_len.is_some_and(|len| len < self.segment_bytes) {
+            return None;
+        }
+        self.next_number += 1;
+        Some(self.next_number - 1)
+    }
+
+    fn save_marks(&mut self) -> Result<bool> {
+        let bytes = self.marks.encode();
+        let replace = |disk: &mut D| disk.replace(marks::FILE, &bytes);
+        self.marks_saved = self.reserve.spend(&mut self.disk, bytes.len(), replace)?;
+        Ok(self.marks_saved)
+    }
+}

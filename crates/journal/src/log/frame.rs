@@ -1,0 +1,107 @@
+//! How an entry lies in a segment file, and how it is sealed.
+//!
+//! ```text
+//! frame:     "SRJ1" | CRC-32 of the rest u32 | kind u8 | synced seq u64 | entry
+//! plaintext: kind u8 | body
+//! ```
+
+use sealrun_protocol::{
+    Identity, Rng,
+    cipher::{Cipher, OVERHEAD_BYTES},
+    mirror::{Entry, Position},
+};
+
+const MAGIC: &[u8; 4] = b"SRJ1";
+const HEADER_BYTES: usize = 17;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Payload = 0,
+    Manifest = 1,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Frame<'a> {
+    /// Repeated from the plaintext, so that opening a log decrypts only its last manifest.
+    pub kind: Kind,
+    /// The last entry of this term that was synced before this was written, or 0. It tells
+    /// damage from a torn tail.
+    pub synced: u64,
+    pub entry: Entry<'a>,
+}
+
+pub(crate) struct Sealer(Cipher);
+
+impl Kind {
+    fn from_byte(byte: u8) -> Option<Self> {
+        [Self::Payload, Self::Manifest].into_iter().find(|&kind| kind as u8 == byte)
+    }
+}
+
+impl<'a> Frame<'a> {
+    /// Returns the intact frame at the start of `bytes`, if there is one.
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let (crc, checked) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
+        let (&kind, rest) = checked.split_first()?;
+        let (synced, rest) = rest.split_first_chunk()?;
+        let (entry, after) = Entry::parse(rest).ok()?;
+        let intact = crc32fast::hash(&checked[..checked.len() - after.len()]).to_be_bytes() == *crc;
+        let (kind, synced) = (Kind::from_byte(kind)?, u64::from_be_bytes(*synced));
+        intact.then_some(Self { kind, synced, entry })
+    }
+
+    pub fn len(&self) -> usize {
+        HEADER_BYTES + self.entry.bytes.len()
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.reserve(self.len());
+        out.extend_from_slice(MAGIC);
+        out.extend_from_slice(&[0; 4]);
+        let checked = out.len();
+        out.push(self.kind as u8);
+        out.extend_from_slice(&self.synced.to_be_bytes());
+        out.extend_from_slice(self.entry.bytes);
+        let crc = crc32fast::hash(&out[checked..]);
+        out[checked - 4..checked].copy_from_slice(&crc.to_be_bytes());
+    }
+}
+
+impl Sealer {
+    pub fn new(identity: &Identity) -> Self {
+        Self(Cipher::new(&identity.derive("sealrun/1/journal")))
+    }
+
+    /// Makes the entry that follows `last`.
+    pub fn seal(
+        &self,
+        last: Position,
+        term: u64,
+        kind: Kind,
+        body: &[u8],
+        rng: &mut Rng,
+    ) -> Vec<u8> {
+        let sealed_len = 1 + body.len() + OVERHEAD_BYTES;
+        let header = Entry::header(term, last.seq + 1, last.link, sealed_len);
+        let mut bytes = Vec::with_capacity(header.len() + sealed_len);
+        bytes.extend_from_slice(&header);
+        bytes.push(kind as u8);
+        bytes.extend_from_slice(body);
+        self.0.seal(&header, &mut bytes, header.len(), rng);
+        bytes
+    }
+
+    /// Returns `None` unless this worker made the entry.
+    pub fn open<'b>(&self, entry: &Entry, scratch: &'b mut Vec<u8>) -> Option<(Kind, &'b [u8])> {
+        let (header, sealed) = entry.bytes.split_at(Entry::HEADER_BYTES);
+        scratch.clear();
+        scratch.extend_from_slice(sealed);
+        let (&kind, body) = self.0.open(header, scratch).ok()?.split_first()?;
+        Some((Kind::from_byte(kind)?, body))
+    }
+}
+
+/// Whether `entry` comes straight after `last` in one history.
+pub(crate) fn follows(entry: &Entry, last: Position) -> bool {
+    entry.seq == last.seq + 1 && entry.previous == last.link
+}

@@ -1,0 +1,71 @@
+//! A file of filler that is given up bit by bit, so that accepted jobs can end on a full disk.
+
+use sealrun_disk::Disk;
+use std::io::{self, ErrorKind};
+
+const FILE: &str = "reserve";
+/// Space is freed in blocks, and a write may need some for the file system's own records.
+const SLACK_BYTES: u64 = 16 * 1024;
+
+pub(super) struct Reserve {
+    wanted: u64,
+    held: u64,
+}
+
+impl Reserve {
+    pub fn open(disk: &mut impl Disk, wanted: u64) -> io::Result<Self> {
+        let exists = disk.list()?.iter().any(|name| name == FILE);
+        Ok(Self { wanted, held: if exists { disk.len(FILE)? } else { 0 } })
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.held >= self.wanted
+    }
+
+    /// Whether it is whole, with as much again free beside it.
+    pub fn has_room(&self, disk: &impl Disk) -> bool {
+        self.is_whole() && disk.free_bytes().is_ok_and(|free| free >= self.wanted)
+    }
+
+    /// Runs a write of about `bytes`, drawing on the reserve. False means that even that is spent.
+    pub fn spend<D: Disk>(
+        &mut self,
+        disk: &mut D,
+        bytes: usize,
+        mut write: impl FnMut(&mut D) -> io::Result<()>,
+    ) -> io::Result<bool> {
+        while !fitted(write(disk))? {
+            let left = self.held.saturating_sub(bytes as u64 + SLACK_BYTES);
+            if self.held == 0 || !fitted(disk.truncate(FILE, left))? {
+                return Ok(false);
+            }
+            self.held = left;
+        }
+        Ok(true)
+    }
+
+    pub fn refill(&mut self, disk: &mut impl Disk) -> io::Result<()> {
+        let missing = self.wanted.saturating_sub(self.held);
+        if missing == 0 || disk.free_bytes()? < missing + SLACK_BYTES {
+            return Ok(());
+        }
+        // A compressing file system would give zeros no space.
+        let mut filler = vec![0; missing as usize];
+        sealrun_protocol::Rng::seeded(self.held).fill(&mut filler);
+        if fitted(disk.write_at(FILE, self.held, &filler))? {
+            self.held = self.wanted;
+        } else if let Ok(len) = disk.len(FILE) {
+            self.held = len;
+        }
+        Ok(())
+    }
+}
+
+fn fitted(result: io::Result<()>) -> io::Result<bool> {
+    match result {
+        Err(e) if matches!(e.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+            Ok(false)
+        }
+        other => other.map(|()| true),
+    }
+}

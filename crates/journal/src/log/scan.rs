@@ -1,0 +1,95 @@
+//! Finds the best complete log among the segment files, whatever a crash or damage has left.
+
+use super::{
+    chain::{Chain, Segment, segment_files},
+    frame::{Frame, Kind, Sealer, follows},
+};
+use crate::{Error, Result};
+use sealrun_disk::Disk;
+use sealrun_protocol::{codec, mirror::Entry};
+use std::mem;
+
+#[derive(Default)]
+pub(super) struct Scan {
+    pub best: Chain,
+    /// The furthest term and sequence number that any intact frame says was synced.
+    pub synced: (u64, u64),
+    /// Bytes that are not part of `best`, in its last segment or after it.
+    pub tail_bytes: u64,
+    pub next_number: u64,
+}
+
+/// The chain being read, and its last manifest, still sealed.
+#[derive(Default)]
+struct Run {
+    chain: Chain,
+    manifest: Vec<u8>,
+}
+
+impl Scan {
+    pub fn of(disk: &mut impl Disk, sealer: &Sealer) -> Result<Self> {
+        let (mut scan, mut run) = (Self::default(), Run::default());
+        for (number, name) in segment_files(disk)? {
+            let bytes = disk.read(&name)?;
+            let first = Frame::parse(&bytes);
+            if first.is_none_or(|first| !follows(&first.entry, run.chain.last)) {
+                scan.consider(mem::take(&mut run), sealer)?;
+            }
+            let intact = scan.read_frames(&mut run, number, &bytes);
+            scan.search(&bytes[intact..]);
+            scan.next_number = number + 1;
+        }
+        scan.consider(run, sealer)?;
+        let (last, kept) = scan.best.segments.back().map_or((0, 0), |s| (s.number, s.len() as u64));
+        for (_, name) in segment_files(disk)?.iter().filter(|(number, _)| *number >= last) {
+            scan.tail_bytes += disk.len(name)?;
+        }
+        scan.tail_bytes -= kept;
+        Ok(scan)
+    }
+
+    /// Adds a file's intact prefix to the run, and returns its length.
+    fn read_frames(&mut self, run: &mut Run, number: u64, bytes: &[u8]) -> usize {
+        let Some(first) = Frame::parse(bytes) else { return 0 };
+        let mut segment = Segment::new(number, first.entry.seq);
+        while let Some(frame) = Frame::parse(&bytes[segment.len()..]) {
+            if !segment.ends.is_empty() && !follows(&frame.entry, run.chain.last) {
+                break;
+            }
+            self.note(&frame);
+            if frame.kind == Kind::Manifest {
+                frame.entry.bytes.clone_into(&mut run.manifest);
+            }
+            run.chain.last = frame.entry.position();
+            segment.ends.push((segment.len() + frame.len()) as u32);
+        }
+        let len = segment.len();
+        run.chain.segments.push_back(segment);
+        len
+    }
+
+    /// Looks past a bad frame for evidence that it had been synced.
+    fn search(&mut self, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            let frame = Frame::parse(bytes).inspect(|frame| self.note(frame));
+            bytes = &bytes[frame.map_or(1, |frame| frame.len())..];
+        }
+    }
+
+    fn note(&mut self, frame: &Frame) {
+        if frame.synced > 0 {
+            self.synced = self.synced.max((frame.entry.term, frame.synced));
+        }
+    }
+
+    fn consider(&mut self, mut run: Run, sealer: &Sealer) -> Result<()> {
+        let Ok((entry, _)) = Entry::parse(&run.manifest) else { return Ok(()) };
+        let mut scratch = Vec::new();
+        let (_, body) = sealer.open(&entry, &mut scratch).ok_or(Error::WrongKey)?;
+        run.chain.manifest = Some((entry.seq, codec::decode(body)?));
+        if run.chain.is_complete() && run.chain.last > self.best.last {
+            self.best = run.chain;
+        }
+        Ok(())
+    }
+}
