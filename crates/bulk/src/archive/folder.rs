@@ -1,0 +1,62 @@
+//! Paths inside a folder, resolved one name at a time so that no link is ever followed.
+
+use super::manifest::split;
+use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, Stat};
+use std::{fs::File, io, path::Path};
+
+/// `NONBLOCK` keeps a FIFO from holding up the call, and means nothing to a regular file.
+const CAREFUL: OFlags =
+    OFlags::CLOEXEC.union(OFlags::NOFOLLOW).union(OFlags::NONBLOCK).union(OFlags::NOCTTY);
+
+pub(super) struct Folder(pub File);
+
+impl Folder {
+    /// The path itself is the caller's choice, and may go through links.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        Ok(Self(fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into()))
+    }
+
+    pub fn folder(&self, path: &[u8]) -> io::Result<Self> {
+        let step = |from: &Self, name: &[u8]| -> io::Result<Self> {
+            Ok(Self(fs::openat(&from.0, name, CAREFUL | OFlags::DIRECTORY, Mode::empty())?.into()))
+        };
+        let mut names = path.split(|&byte| byte == b'/');
+        let first = step(self, names.next().unwrap_or_default())?;
+        names.try_fold(first, |folder, name| step(&folder, name))
+    }
+
+    /// Opens a regular file. `mode` applies only if `flags` create it.
+    pub fn file(&self, path: &[u8], flags: OFlags, mode: Mode) -> io::Result<File> {
+        let file: File =
+            self.within(path, |dir, name| fs::openat(dir, name, CAREFUL | flags, mode))?.into();
+        if file.metadata()?.is_file() { Ok(file) } else { Err(io::Error::other("not a file")) }
+    }
+
+    pub fn read(&self, path: &[u8]) -> io::Result<File> {
+        self.file(path, OFlags::RDONLY, Mode::empty())
+    }
+
+    /// The type and length of whatever has this path.
+    pub fn stat(&self, path: &[u8]) -> io::Result<(FileType, u64)> {
+        let stat: Stat =
+            self.within(path, |dir, name| fs::statat(dir, name, AtFlags::SYMLINK_NOFOLLOW))?;
+        Ok((FileType::from_raw_mode(stat.st_mode), stat.st_size as u64))
+    }
+
+    pub fn names(&self) -> io::Result<impl Iterator<Item = io::Result<Vec<u8>>> + use<>> {
+        let names = fs::Dir::read_from(&self.0)?.map(|e| Ok(e?.file_name().to_bytes().to_vec()));
+        Ok(names.filter(|name| !matches!(name.as_deref(), Ok(b"." | b".."))))
+    }
+
+    /// Calls `act` with the folder that holds `path`, and its last name.
+    pub fn within<T>(
+        &self,
+        path: &[u8],
+        act: impl FnOnce(&File, &[u8]) -> rustix::io::Result<T>,
+    ) -> io::Result<T> {
+        Ok(match split(path) {
+            (Some(parent), name) => act(&self.folder(parent)?.0, name)?,
+            (None, name) => act(&self.0, name)?,
+        })
+    }
+}

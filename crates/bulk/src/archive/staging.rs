@@ -1,0 +1,224 @@
+//! Unpacking, in any order and across restarts.
+//!
+//! Members grow as numbered files in a hidden folder inside the destination, and are moved to
+//! their names at the end. No record of progress is kept: the files themselves are read back and
+//! checked against the signed hashes, so a crash cannot leave a record that lies.
+
+use super::{
+    Saved,
+    folder::Folder,
+    manifest::{Entry, Kind, Manifest, Overlap, STREAM_NAMES, split},
+};
+use crate::{
+    Error,
+    direct::{self, Scratch},
+    error::At,
+};
+use rustix::{
+    fs::{self, AtFlags, FileType, Mode, OFlags, RenameFlags},
+    io::Errno,
+};
+use sealrun_protocol::Hash;
+use std::{
+    collections::BTreeSet,
+    fs::{File, TryLockError},
+    io::{self, ErrorKind},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+/// Above this many members, one sync of the whole file system beats a sync for each.
+#[cfg(target_os = "linux")]
+const SEPARATE_SYNCS: usize = 256;
+
+pub(crate) struct Staging {
+    manifest: Arc<Manifest>,
+    dir: PathBuf,
+    root: Folder,
+    /// Locked.
+    stage: Folder,
+    stage_name: String,
+    /// For each member, whether it is already under its final name. It is then only compared.
+    in_place: Vec<bool>,
+}
+
+impl Staging {
+    /// How often to look whether another process has finished with a folder.
+    pub const BUSY_PAUSE: Duration = Duration::from_millis(50);
+
+    /// `content` names the archive, so that a later call finds the same partial files.
+    pub fn open(dir: &Path, content: Hash, manifest: Arc<Manifest>) -> Result<Self, Error> {
+        std::fs::create_dir_all(dir).at(dir)?;
+        let root = Folder::open(dir).at(dir)?;
+        let stage_name = format!(".sealrun-partial-{content:.16}");
+        let stage = lock(&root, &stage_name).at(dir)?.ok_or_else(|| Error::Busy(dir.into()))?;
+        let mut staging =
+            Self { manifest, dir: dir.into(), root, stage, stage_name, in_place: Vec::new() };
+        let members = staging.manifest.members().iter().enumerate();
+        staging.in_place = members
+            .map(|(index, member)| Ok(!is_saved(index, member) || staging.is_in_place(member)?))
+            .collect::<Result<_, Error>>()?;
+        Ok(staging)
+    }
+
+    pub fn open_when_free(
+        dir: &Path,
+        content: Hash,
+        manifest: Arc<Manifest>,
+    ) -> Result<Self, Error> {
+        loop {
+            match Self::open(dir, content, manifest.clone()) {
+                Err(Error::Busy(_)) => std::thread::sleep(Self::BUSY_PAUSE),
+                result => return result,
+            }
+        }
+    }
+
+    /// Reads back a stretch of the archive. Parts never written are zeros, or an error.
+    pub fn read_at(&self, bytes: &mut [u8], offset: u64) -> Result<(), Error> {
+        self.manifest.assemble(bytes, offset, |member, part, offset| {
+            self.read(member, part, offset).at(self.path(member))
+        })
+    }
+
+    pub fn write_at(&self, bytes: &[u8], offset: u64) -> Result<(), Error> {
+        for Overlap { member, offset, part } in self.manifest.overlaps(offset, bytes.len()) {
+            let (part, path) = (&bytes[part], self.path(member));
+            if self.in_place[member] {
+                let mut there = Scratch::new(part.len());
+                self.read(member, &mut there, offset).at(&path)?;
+                if *there != *part {
+                    return Err(Error::Exists(path));
+                }
+            } else {
+                self.create(member).and_then(|to| direct::write_at(&to, part, offset)).at(path)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives every member its name. The caller vouches that all bytes are written and verified.
+    pub fn finish(&self) -> Result<Saved, Error> {
+        let members = self.manifest.members();
+        let new: Vec<usize> = (0..members.len()).filter(|&index| !self.in_place[index]).collect();
+        let files = new.iter().filter(|&&member| members[member].kind != Kind::Folder);
+        self.sync(files.map(|&member| self.create(member)))?;
+        for &member in &new {
+            match self.place(member) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                    return Err(Error::Exists(self.path(member)));
+                }
+                result => result.at(self.path(member))?,
+            }
+        }
+        let parents: BTreeSet<_> = new.iter().map(|&index| split(&members[index].path).0).collect();
+        self.sync(parents.iter().map(|path| Ok(self.root.folder(path.unwrap_or(b"."))?.0)))?;
+        for leftover in self.stage.names().at(&self.dir)?.flatten() {
+            fs::unlinkat(&self.stage.0, leftover, AtFlags::empty()).at(&self.dir)?;
+        }
+        let [stdout, stderr] = [0, 1].map(|at| (members[at].len > 0).then(|| self.path(at)));
+        Ok(Saved { stdout, stderr, files: self.manifest.files().to_vec() })
+    }
+
+    fn is_in_place(&self, member: &Entry) -> Result<bool, Error> {
+        let path = || self.dir.join(member.as_path());
+        match (self.root.stat(&member.path), member.kind) {
+            (Ok((FileType::Directory, _)), Kind::Folder) => Ok(true),
+            (Ok((FileType::RegularFile, len)), Kind::File | Kind::Program) if len == member.len => {
+                Ok(true)
+            }
+            (Ok(_), _) => Err(Error::Exists(path())),
+            (Err(error), _) if error.kind() == ErrorKind::NotFound => Ok(false),
+            (Err(error), _) => Err(error).at(path()),
+        }
+    }
+
+    fn read(&self, member: usize, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        let file = match self.in_place[member] {
+            true => self.root.read(&self.manifest.members()[member].path)?,
+            false => self.stage.read(member.to_string().as_bytes())?,
+        };
+        direct::read_at(&file, bytes, offset)
+    }
+
+    /// Opens a partial file, which has its full length from the start.
+    fn create(&self, member: usize) -> io::Result<File> {
+        let entry = &self.manifest.members()[member];
+        let mode = Mode::from_raw_mode(if entry.kind == Kind::Program { 0o777 } else { 0o666 });
+        let flags = OFlags::WRONLY | OFlags::CREATE;
+        let file = self.stage.file(member.to_string().as_bytes(), flags, mode)?;
+        if file.metadata()?.len() != entry.len {
+            file.set_len(entry.len)?;
+        }
+        Ok(file)
+    }
+
+    /// Never replaces anything, even what appeared since the start.
+    fn place(&self, member: usize) -> io::Result<()> {
+        let (entry, stage) = (&self.manifest.members()[member], &self.stage.0);
+        self.root.within(&entry.path, |dir, name| {
+            if entry.kind == Kind::Folder {
+                return make_folder(dir, name, 0o777);
+            }
+            let partial = member.to_string();
+            match fs::renameat_with(stage, &partial, dir, name, RenameFlags::NOREPLACE) {
+                // NFS, for one, has no such rename. A link is as careful.
+                Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => {
+                    fs::linkat(stage, &partial, dir, name, AtFlags::empty())
+                }
+                result => result,
+            }
+        })
+    }
+
+    fn sync(&self, mut files: impl Iterator<Item = io::Result<File>>) -> Result<(), Error> {
+        #[cfg(target_os = "linux")]
+        if self.in_place.len() > SEPARATE_SYNCS {
+            files.try_for_each(|file| file.map(drop)).at(&self.dir)?;
+            return fs::syncfs(&self.root.0).at(&self.dir);
+        }
+        files.try_for_each(|file| file?.sync_all()).at(&self.dir)
+    }
+
+    fn path(&self, member: usize) -> PathBuf {
+        self.dir.join(self.manifest.members()[member].as_path())
+    }
+}
+
+impl Drop for Staging {
+    fn drop(&mut self) {
+        // This fails, as it should, while there are partial files to resume from.
+        let _ = fs::unlinkat(&self.root.0, &self.stage_name, AtFlags::REMOVEDIR);
+    }
+}
+
+fn is_saved(index: usize, member: &Entry) -> bool {
+    index >= STREAM_NAMES.len() || member.len > 0
+}
+
+/// `None` if another process has the folder, or has just finished with it and removed it.
+fn lock(root: &Folder, name: &str) -> io::Result<Option<Folder>> {
+    make_folder(&root.0, name.as_bytes(), 0o700)?;
+    let stage = match root.folder(name.as_bytes()) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    // Some network file systems cannot lock a folder. Two writers would write the same bytes.
+    let taken = matches!(stage.0.try_lock(), Err(TryLockError::WouldBlock));
+    Ok((!taken && stage.0.metadata()?.nlink() > 0).then_some(stage))
+}
+
+/// A folder that is already there will do, but not a link to one.
+fn make_folder(dir: &File, name: &[u8], mode: fs::RawMode) -> rustix::io::Result<()> {
+    let is_other = |stat: fs::Stat| FileType::from_raw_mode(stat.st_mode) != FileType::Directory;
+    match fs::mkdirat(dir, name, Mode::from_raw_mode(mode)) {
+        Err(Errno::EXIST)
+            if !fs::statat(dir, name, AtFlags::SYMLINK_NOFOLLOW).is_ok_and(is_other) =>
+        {
+            Ok(())
+        }
+        result => result,
+    }
+}

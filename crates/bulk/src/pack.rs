@@ -1,0 +1,103 @@
+//! Turns files into a payload: inline if they are small, and otherwise sealed pieces.
+
+use crate::{
+    Error,
+    archive::Source,
+    blob::{Piece, PieceKey, Shape, id_of},
+    direct,
+    error::At,
+    slots::Slots,
+};
+use sealrun_protocol::{
+    Hash, Rng, Secret,
+    job::{Blob, Payload},
+    limits::{MAX_INLINE_BYTES, PIECE_BYTES},
+};
+use std::{
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU32, Ordering},
+    thread,
+};
+
+/// One thread seals while another waits for the disk.
+const THREADS: u32 = 2;
+
+/// Packed inputs.
+#[derive(Clone, Debug)]
+pub struct Inputs {
+    pub payload: Payload,
+    /// The same for the same files, whatever the key.
+    pub content: Hash,
+}
+
+/// Packs each local file or folder under its name. Blocks.
+///
+/// If the payload is a blob, its sealed pieces are synced in the one file `spool`, for
+/// [`Courier::upload`](crate::Courier::upload). The caller deletes it.
+pub fn pack_inputs(inputs: &[(String, PathBuf)], spool: &Path) -> Result<Inputs, Error> {
+    let source = Source::inputs(inputs)?;
+    let payload = match inline(&source)? {
+        Some(payload) => payload,
+        None => Payload::Blob(seal_into(&source, spool).inspect_err(|_| {
+            let _ = std::fs::remove_file(spool);
+        })?),
+    };
+    Ok(Inputs { content: payload.content(), payload })
+}
+
+pub(crate) fn inline(source: &Source) -> Result<Option<Payload>, Error> {
+    if source.manifest.len() > MAX_INLINE_BYTES as u64 {
+        return Ok(None);
+    }
+    let mut bytes = vec![0; source.manifest.len() as usize];
+    source.read_at(&mut bytes, 0)?;
+    Ok(Some(Payload::Inline(bytes)))
+}
+
+/// Hands `store` each chunk's pieces, roughly in order. `key` must be fresh, even for a retry.
+pub(crate) fn seal(
+    source: &Source,
+    key: Secret,
+    store: impl Fn(&[Piece]) -> Result<(), Error> + Sync,
+) -> Result<Blob, Error> {
+    let (shape, cipher) = (Shape { len: source.manifest.len() }, PieceKey::new(&key));
+    let seal_chunk = |chunk| {
+        let mut pieces = Vec::new();
+        let hash = shape.hash_chunk(chunk, |bytes, offset| {
+            source.read_at(bytes, offset)?;
+            let indexed = ((offset / PIECE_BYTES as u64) as u32..).zip(bytes.chunks(PIECE_BYTES));
+            pieces.extend(indexed.map(|(index, plain)| (index, cipher.seal(index, plain))));
+            Ok(())
+        })?;
+        store(&pieces).map(|()| (chunk, hash))
+    };
+    let next = AtomicU32::new(0);
+    let work = || -> Result<Vec<(u32, Hash)>, Error> {
+        std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed))
+            .take_while(|&chunk| chunk < shape.chunks())
+            .map(seal_chunk)
+            .collect::<Result<_, _>>()
+            .inspect_err(|_| next.store(shape.chunks(), Ordering::Relaxed))
+    };
+    let mut hashes = thread::scope(|scope| {
+        let others: Vec<_> = (1..THREADS.min(shape.chunks())).map(|_| scope.spawn(work)).collect();
+        let mut hashes = work()?;
+        for other in others {
+            hashes.extend(other.join().expect("sealing does not panic")?);
+        }
+        Ok::<_, Error>(hashes)
+    })?;
+    hashes.sort_unstable();
+    let chunks = hashes.into_iter().map(|(_, hash)| hash).collect();
+    Ok(Blob { id: id_of(&key), key, len: shape.len, chunks })
+}
+
+fn seal_into(source: &Source, spool: &Path) -> Result<Blob, Error> {
+    let key = Secret(Rng::system().bytes());
+    let open = || Slots::create(spool, id_of(&key));
+    open().and_then(|slots| slots.file.set_len(0)).at(spool)?;
+    let blob = seal(source, key, |pieces| open().and_then(|slots| slots.write(pieces)).at(spool))?;
+    open().and_then(|slots| slots.file.sync_all()).at(spool)?;
+    direct::sync_dir(spool.parent().unwrap_or(spool)).at(spool)?;
+    Ok(blob)
+}
