@@ -1,0 +1,232 @@
+//! What each call of a worker does to the store.
+
+use crate::{
+    Error,
+    store::{Change, Placement, Record, Store, Worker},
+};
+use sealrun_disk::Disk;
+use sealrun_protocol::{
+    Address, Hash,
+    limits::{MAX_ENTRY_PAYLOAD_BYTES, MAX_PARCEL_BYTES},
+    mirror::{Answer, Ballot, Entry, MirrorState, ToMirror},
+};
+use std::sync::LazyLock;
+
+/// These two stay in memory, and go into every checkpoint or reply.
+const MAX_RECOVERY_BYTES: usize = 16 * 1024;
+const MAX_SUCCESSORS: usize = 64;
+
+static STRANGER: LazyLock<Worker> = LazyLock::new(Worker::default);
+
+/// One authenticated call.
+pub struct Call<'a, D> {
+    pub store: &'a mut Store<D>,
+    pub caller: Address,
+    pub number: u64,
+    /// How many bytes of entries the caller may add. `None` if it may change nothing at all.
+    pub room: Option<u64>,
+}
+
+/// How a run of entries meets the log.
+enum Fit {
+    /// The log already has this many of them, and the rest follow on.
+    After(usize),
+    Apart,
+    /// The log's oldest entry, and so all of it, belongs to another history.
+    Foreign,
+}
+
+impl<D: Disk> Call<'_, D> {
+    /// Returns the answer and its cargo, or `None` for a call that no worker would make.
+    pub fn serve(
+        &mut self,
+        call: ToMirror,
+        cargo: &[u8],
+    ) -> Result<Option<(Answer, Vec<u8>)>, Error> {
+        let answer = match call {
+            ToMirror::Probe => Answer::Done,
+            ToMirror::Read(from) => return Ok(Some((Answer::Done, self.read(from)?))),
+            ToMirror::GetRecovery(worker) => {
+                let recovery = self.store.worker(&worker).and_then(|found| found.recovery.as_ref());
+                let own = recovery.filter(|recovery| recovery.owner == self.caller);
+                Answer::Recovery(own.map(|recovery| recovery.envelope.clone()))
+            }
+            ToMirror::Vote(ballot) if ballot.term <= self.worker().ballot.term => Answer::Done,
+            ToMirror::Vote(ballot) => self.under(ballot, |_| Ok(Answer::Done))?,
+            ToMirror::Append { ballot, restart } => match parse_chain(cargo, ballot) {
+                Some(entries) => self.under(ballot, |call| call.append(&entries, restart))?,
+                None => return Ok(None),
+            },
+            ToMirror::Trim(ballot, first) => self.under(ballot, |call| {
+                let is_news = first.seq > call.worker().first_seq();
+                if is_news && call.stored(first.seq, |entry| entry.position())? == Some(first) {
+                    call.change(Change::Trim(first.seq))?;
+                }
+                Ok(Answer::Done)
+            })?,
+            ToMirror::SetRecovery(_, _, envelope) if envelope.len() > MAX_RECOVERY_BYTES => {
+                Answer::Full
+            }
+            ToMirror::SetRecovery(ballot, owner, envelope) => self.under(ballot, |call| {
+                let stored = call.worker().recovery.as_ref().map(|old| (old.owner, old.hash));
+                if stored != Some((owner, Hash::of(&envelope))) {
+                    call.change(Change::Recovery(owner, envelope))?;
+                }
+                Ok(Answer::Done)
+            })?,
+            ToMirror::Retire(_, successors) if successors.len() > MAX_SUCCESSORS => {
+                return Ok(None);
+            }
+            ToMirror::Retire(ballot, successors) => self.under(ballot, |call| {
+                if !call.is_late() && call.worker().successors.as_ref() != Some(&successors) {
+                    call.change(Change::Call(call.number))?;
+                    call.change(Change::Retire(successors))?;
+                }
+                Ok(Answer::Done)
+            })?,
+        };
+        Ok(Some((answer, Vec::new())))
+    }
+
+    pub fn state(&self, short_of_space: bool) -> MirrorState {
+        let worker = self.worker();
+        MirrorState {
+            ballot: worker.ballot,
+            first_seq: worker.first_seq(),
+            last: worker.last,
+            recovery: worker.recovery.as_ref().map(|recovery| recovery.hash),
+            successors: worker.successors.clone(),
+            short_of_space,
+        }
+    }
+
+    /// Takes the ballot as the mirror's own and acts, unless a later one has fenced it.
+    fn under(
+        &mut self,
+        ballot: Ballot,
+        act: impl FnOnce(&mut Self) -> Result<Answer, Error>,
+    ) -> Result<Answer, Error> {
+        if ballot.term < self.worker().ballot.term {
+            return Ok(Answer::Stale);
+        }
+        if self.room.is_none() {
+            return Ok(Answer::Full);
+        }
+        if ballot != self.worker().ballot {
+            self.change(Change::Ballot(ballot))?;
+        }
+        act(self)
+    }
+
+    fn append(&mut self, entries: &[Entry], restart: bool) -> Result<Answer, Error> {
+        let (Some(first), Some(last)) = (entries.first(), entries.last()) else {
+            return Ok(Answer::Done);
+        };
+        let (known, mut placement) = match self.fit(entries)? {
+            Fit::After(known) => (known, Placement::Next),
+            _ if self.is_late() => return Ok(Answer::Gap),
+            _ if restart || first.seq == 1 => (0, Placement::First),
+            Fit::Apart => return Ok(Answer::Gap),
+            Fit::Foreign => {
+                self.change(Change::Retire(Vec::new()))?;
+                return Ok(Answer::Gap);
+            }
+        };
+        let new = &entries[known..];
+        let freed = if placement == Placement::First { self.worker().bytes } else { 0 };
+        let bytes: u64 = new.iter().map(|entry| entry.bytes.len() as u64).sum();
+        if Some(bytes.saturating_sub(freed)) > self.room {
+            return Ok(Answer::Full);
+        }
+        if placement == Placement::First {
+            self.change(Change::Call(self.number))?;
+        }
+        for &entry in new {
+            self.store.add(&Record::Entry(self.caller, placement, entry))?;
+            placement = Placement::Next;
+        }
+        if let Some(worker) = self.store.index.workers.get_mut(&self.caller) {
+            worker.newest_call = worker.newest_call.max(self.number);
+        }
+        Ok(Answer::Appended(last.position()))
+    }
+
+    fn fit(&mut self, entries: &[Entry]) -> Result<Fit, Error> {
+        let (first_seq, last) = (self.worker().first_seq(), self.worker().last);
+        for (known, entry) in entries.iter().enumerate() {
+            if first_seq == 0 || entry.seq - 1 > last.seq {
+                return Ok(Fit::Apart);
+            }
+            if entry.seq - 1 == last.seq {
+                return Ok(if entry.previous == last.link {
+                    Fit::After(known)
+                } else {
+                    Fit::Apart
+                });
+            }
+            let header = |stored: Entry| (stored.position(), stored.previous);
+            let (stored, previous) =
+                self.stored(entry.seq.max(first_seq), header)?.expect("in range");
+            if entry.seq < first_seq {
+                // Only committed entries are trimmed, so this was one, unless its term is too high.
+                if entry.term > stored.term {
+                    return Ok(Fit::Foreign);
+                }
+            } else if entry.previous != previous {
+                return Ok(if entry.seq == first_seq { Fit::Foreign } else { Fit::Apart });
+            } else if entry.position() != stored {
+                return Ok(Fit::After(known));
+            }
+        }
+        Ok(Fit::After(entries.len()))
+    }
+
+    fn read(&mut self, from: u64) -> Result<Vec<u8>, Error> {
+        let (mut cargo, mut bytes) = (Vec::new(), Vec::new());
+        for seq in from..=u64::MAX {
+            let Some(at) = self.worker().locate(seq) else { break };
+            if !cargo.is_empty() && cargo.len() + at.bytes() as usize > MAX_ENTRY_PAYLOAD_BYTES {
+                break;
+            }
+            cargo.extend_from_slice(self.store.read(at, &mut bytes)?.bytes);
+        }
+        Ok(cargo)
+    }
+
+    /// Whether the relay has held this call until after a newer one changed the log.
+    fn is_late(&self) -> bool {
+        self.number < self.worker().newest_call
+    }
+
+    fn stored<T>(&mut self, seq: u64, pick: impl FnOnce(Entry) -> T) -> Result<Option<T>, Error> {
+        let Some(at) = self.worker().locate(seq) else { return Ok(None) };
+        Ok(Some(pick(self.store.read(at, &mut Vec::new())?)))
+    }
+
+    fn change(&mut self, change: Change) -> Result<(), Error> {
+        self.store.add(&Record::Change(self.caller, change))
+    }
+
+    fn worker(&self) -> &Worker {
+        self.store.worker(&self.caller).unwrap_or(&STRANGER)
+    }
+}
+
+/// `None` unless the cargo is a run of entries, each linked to the one before.
+fn parse_chain(mut cargo: &[u8], ballot: Ballot) -> Option<Vec<Entry<'_>>> {
+    if cargo.len() > MAX_PARCEL_BYTES {
+        return None;
+    }
+    let mut entries: Vec<Entry> = Vec::new();
+    while !cargo.is_empty() {
+        let (entry, rest) = Entry::parse(cargo).ok()?;
+        let follows =
+            |before: &Entry| entry.seq - 1 == before.seq && entry.previous == before.link();
+        if entry.seq == 0 || entry.term > ballot.term || !entries.last().is_none_or(follows) {
+            return None;
+        }
+        entries.push(entry);
+        cargo = rest;
+    }
+    Some(entries)
+}

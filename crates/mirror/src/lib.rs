@@ -1,0 +1,86 @@
+//! Keeps sealed copies of many workers' journals. It votes, appends, reads and trims, and decides
+//! nothing. It holds no key that opens an entry.
+//!
+//! [`Mirror`] is the state machine, with no I/O but its [`sealrun_disk::Disk`].
+
+mod calls;
+mod machine;
+mod store;
+
+pub use machine::Mirror;
+
+use std::{io, time::Duration};
+
+const MIB: u64 = 1 << 20;
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Past this many bytes of journal, a worker is told to accept no new work. Its appends are
+    /// refused only at twice this, which leaves room to finish jobs and to compact.
+    pub quota_bytes: u64,
+    /// Appends are refused when the disk has less than this free, and workers are told to accept
+    /// no new work at twice this.
+    pub min_free_bytes: u64,
+    /// A worker's log is dropped once this mirror has run so long without hearing from it.
+    pub retention: Duration,
+    pub max_workers: usize,
+    /// The size at which a file of the store is closed. At most 128 MiB.
+    pub segment_bytes: u64,
+    /// Roughly the most that a restart reads, besides the checkpoint.
+    pub checkpoint_bytes: u64,
+    /// Space is zeroed this far ahead of a slow trickle of appends, which makes their syncs faster.
+    pub runway_bytes: u64,
+    /// How often to look for old workers and for space to reclaim.
+    pub chore_interval: Duration,
+    /// The rest between two checks of every stored entry.
+    pub scrub_interval: Duration,
+}
+
+/// Gauges, then counters since the mirror was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    pub workers: u64,
+    pub entries: u64,
+    /// The size of the entries that are still needed.
+    pub live_bytes: u64,
+    pub disk_bytes: u64,
+    pub free_bytes: u64,
+
+    pub calls: u64,
+    /// Messages that were malformed, repeated or not authentic.
+    pub rejected: u64,
+    pub full_replies: u64,
+    pub written_bytes: u64,
+    /// Entries copied forward so that an old file could be deleted.
+    pub moved_bytes: u64,
+    pub syncs: u64,
+}
+
+/// After any of these the mirror must not be used again.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Something that was confirmed is gone, so this identity must never answer again.
+    #[error("the mirror's store is damaged: {0}")]
+    Damaged(String),
+    #[error("the mirror's store has format version {0}; use the program that wrote it")]
+    Version(u8),
+    #[error("the mirror's disk failed: {0}")]
+    Io(#[from] io::Error),
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            quota_bytes: 16 * 1024 * MIB,
+            min_free_bytes: 64 * MIB,
+            retention: 90 * DAY,
+            max_workers: 200_000,
+            segment_bytes: 64 * MIB,
+            checkpoint_bytes: 512 * MIB,
+            runway_bytes: MIB / 4,
+            chore_interval: Duration::from_secs(10),
+            scrub_interval: DAY,
+        }
+    }
+}

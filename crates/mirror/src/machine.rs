@@ -1,0 +1,329 @@
+//! Opens calls, holds each reply until what it reports is synced, and times the chores.
+
+use crate::{
+    DAY, Error, Settings, Stats,
+    calls::Call,
+    store::{Change, Cleaner, Place, Record, Store},
+};
+use bytes::Bytes;
+use sealrun_disk::Disk;
+use sealrun_protocol::{
+    Address, Envelope, Identity, Now, Rng,
+    mirror::{Answer, MirrorCall, MirrorReply, ToMirror},
+    route::{Delivery, LinkCommand, LinkEvent, Parcel},
+    session::{CargoDigest, Responder, SessionError},
+};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+/// Past this many unsynced bytes, or bytes of replies, the shell should stop reading.
+const MAX_PENDING_BYTES: u64 = 32 << 20;
+/// Any worker may write this much more after it is put over its quota from outside.
+const GRACE_BYTES: u64 = 1 << 20;
+/// The wait to try a full disk again, and to sync a mark that no append has carried along.
+const FOLLOW_UP: Duration = Duration::from_millis(200);
+
+/// Feed it with the `handle_*` methods, call [`Mirror::flush`] once nothing more is waiting, then
+/// drain [`Mirror::poll_command`].
+pub struct Mirror<D> {
+    identity: Arc<Identity>,
+    settings: Settings,
+    rng: Rng,
+    store: Store<D>,
+    cleaner: Cleaner,
+    sessions: Responder<()>,
+    /// Replies in order, each with the place that must be synced first.
+    held: VecDeque<(Place, Parcel)>,
+    held_bytes: u64,
+    commands: VecDeque<LinkCommand>,
+    /// Hard limits of workers whom the host has put over their quota.
+    over_quota: BTreeMap<Address, u64>,
+    /// The disk's free space, and the log's written bytes when it was measured.
+    free: (u64, u64),
+    stats: Stats,
+    /// The tick and the store's uptime at opening.
+    opened: (Duration, u64),
+    uptime_saved_at: Duration,
+    chore_at: Duration,
+    clean_at: Option<Duration>,
+    follow_up_at: Option<Duration>,
+}
+
+impl<D: Disk> Mirror<D> {
+    /// An empty disk gets a new, random identity. On [`Error::Damaged`], go on with an empty disk.
+    pub fn open(disk: D, settings: Settings, mut rng: Rng, now: Now) -> Result<Self, Error> {
+        let store = Store::open(disk, &settings, &mut rng)?;
+        let identity = Arc::new(store.identity());
+        Ok(Self {
+            sessions: Responder::new(identity.clone(), settings.max_workers.min(1 << 16) + 16),
+            identity,
+            rng,
+            cleaner: Cleaner::default(),
+            held: VecDeque::new(),
+            held_bytes: 0,
+            commands: VecDeque::new(),
+            over_quota: BTreeMap::new(),
+            free: (store.log.disk.free_bytes()?, store.log.written_bytes),
+            stats: Stats::default(),
+            opened: (now.tick, store.index.uptime_ms),
+            uptime_saved_at: now.tick,
+            chore_at: now.tick + settings.chore_interval,
+            clean_at: None,
+            follow_up_at: None,
+            store,
+            settings,
+        })
+    }
+
+    pub fn identity(&self) -> &Arc<Identity> {
+        &self.identity
+    }
+
+    pub fn handle_link(&mut self, event: &LinkEvent, now: Now) -> Result<(), Error> {
+        self.advance_uptime(now);
+        match event {
+            LinkEvent::Up => {
+                self.commands.push_back(LinkCommand::Publish(self.identity.public().clone()));
+            }
+            LinkEvent::Delivery(delivery) => self.handle_delivery(delivery)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Writes what the calls so far have changed, and starts one sync for all of them.
+    pub fn flush(&mut self, now: Now) -> Result<(), Error> {
+        self.store.write()?;
+        if self.store.log.needs_sync() {
+            self.store.log.start_sync();
+            self.stats.syncs += 1;
+            self.follow_up_at = None;
+        }
+        if self.store.is_blocked() {
+            self.follow_up_at.get_or_insert(now.tick + FOLLOW_UP);
+        }
+        Ok(())
+    }
+
+    pub fn handle_synced(&mut self, now: Now) -> Result<(), Error> {
+        if self.store.log.handle_synced()? {
+            self.follow_up_at = Some(now.tick + FOLLOW_UP);
+        }
+        self.release();
+        if self.store.log.written_bytes - self.free.1 > self.settings.segment_bytes {
+            self.chore_at = now.tick;
+        }
+        Ok(())
+    }
+
+    pub fn handle_timeout(&mut self, now: Now) -> Result<(), Error> {
+        self.advance_uptime(now);
+        if self.follow_up_at.take_if(|at| *at <= now.tick).is_some() && !self.store.is_blocked() {
+            self.store.log.start_sync();
+        }
+        if self.chore_at <= now.tick {
+            self.do_chores(now)?;
+        }
+        if self.clean_at.is_some_and(|at| at <= now.tick) {
+            let state = (now.tick, self.is_disk_short());
+            let pause = self.cleaner.step(&mut self.store, &self.settings, state)?;
+            self.clean_at = pause.map(|pause| now.tick + pause);
+        }
+        self.flush(now)
+    }
+
+    pub fn poll_command(&mut self) -> Option<LinkCommand> {
+        self.commands.pop_front()
+    }
+
+    /// When to call [`Mirror::handle_timeout`], as a [`Now::tick`].
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        [Some(self.chore_at), self.clean_at, self.follow_up_at].into_iter().flatten().min()
+    }
+
+    /// Whether to leave further calls on the link until a sync has finished.
+    pub fn is_busy(&self) -> bool {
+        let pending = self.store.log.unsynced_bytes() + self.held_bytes;
+        pending > MAX_PENDING_BYTES && !self.store.is_blocked()
+    }
+
+    /// Treats these workers, and no others, as having reached their quota.
+    pub fn set_over_quota(&mut self, workers: impl IntoIterator<Item = Address>) {
+        let limit = |address| {
+            let old = self.over_quota.get(&address).copied();
+            (address, old.unwrap_or_else(|| 2 * self.bytes_of(&address) + GRACE_BYTES))
+        };
+        self.over_quota = workers.into_iter().map(limit).collect();
+    }
+
+    /// The bytes kept for each worker.
+    pub fn usage(&self) -> impl Iterator<Item = (Address, u64)> {
+        self.store.index.workers.iter().map(|(&address, worker)| (address, worker.bytes))
+    }
+
+    /// Visits every worker, so call it for metrics and not for each message.
+    pub fn stats(&self) -> Stats {
+        let (log, index) = (&self.store.log, &self.store.index);
+        Stats {
+            workers: self.usage().filter(|&(_, bytes)| bytes > 0).count() as u64,
+            entries: index.workers.values().map(|worker| worker.entries().len() as u64).sum(),
+            live_bytes: index.live_bytes(),
+            disk_bytes: log.disk_bytes(),
+            free_bytes: self.free_bytes(),
+            written_bytes: log.written_bytes,
+            moved_bytes: self.cleaner.moved_bytes,
+            ..self.stats
+        }
+    }
+
+    fn handle_delivery(&mut self, delivery: &Delivery) -> Result<(), Error> {
+        let Ok(Envelope::Call(sealed, opening)) = Envelope::decode(&delivery.head) else {
+            return self.reject();
+        };
+        if self.held_bytes > 2 * MAX_PENDING_BYTES {
+            // Only a full disk lets replies pile up this far. The worker will call again.
+            return Ok(());
+        }
+        let (id, digest) = (sealed.session, CargoDigest::of(&delivery.cargo));
+        let (caller, MirrorCall(number, call)) =
+            match self.sessions.open((sealed, opening), digest, &mut self.rng, |_| ()) {
+                Ok((session, call)) => (session.address(), call),
+                Err(SessionError::NoSession) => {
+                    let parcel = Parcel::new(delivery.from, Envelope::NoSession(id).encode());
+                    self.commands.push_back(LinkCommand::Send(parcel));
+                    return Ok(());
+                }
+                Err(_) => return self.reject(),
+            };
+        let subject = if let ToMirror::GetRecovery(worker) = call { worker } else { caller };
+        if self.is_disk_short() {
+            self.measure_disk()?;
+        }
+        let (room, short_of_space) = (self.room_for(&caller), self.is_short(&caller));
+        let mut context = Call { store: &mut self.store, caller, number, room };
+        let Some((answer, cargo)) = context.serve(call, &delivery.cargo)? else {
+            return self.reject();
+        };
+        let is_full = answer == Answer::Full;
+        let reply =
+            MirrorReply { call: number, state: context.state(short_of_space || is_full), answer };
+        self.stats.calls += 1;
+        self.stats.full_replies += u64::from(is_full);
+        if let Some(worker) = self.store.index.workers.get_mut(&caller) {
+            worker.heard_ms = self.store.index.uptime_ms;
+        }
+        let session = self.sessions.get_mut(&id).expect("just used");
+        let head = session.seal(&reply, CargoDigest::of(&cargo), &mut self.rng);
+        self.reply(
+            [caller, subject],
+            Parcel { to: vec![(delivery.from, head)], cargo: Bytes::from(cargo) },
+        );
+        self.store.spill()
+    }
+
+    fn reject(&mut self) -> Result<(), Error> {
+        self.stats.rejected += 1;
+        Ok(())
+    }
+
+    fn reply(&mut self, about: [Address; 2], parcel: Parcel) {
+        let mut workers = about.iter().filter_map(|address| self.store.worker(address));
+        if workers.any(|worker| worker.changed_at >= self.store.log.durable()) {
+            self.held_bytes += size(&parcel);
+            self.held.push_back((self.store.log.tail(), parcel));
+        } else {
+            self.commands.push_back(LinkCommand::Send(parcel));
+        }
+    }
+
+    fn release(&mut self) {
+        let durable = self.store.log.durable();
+        while let Some((_, parcel)) = self.held.pop_front_if(|(place, _)| *place <= durable) {
+            self.held_bytes -= size(&parcel);
+            self.commands.push_back(LinkCommand::Send(parcel));
+        }
+    }
+
+    fn do_chores(&mut self, now: Now) -> Result<(), Error> {
+        self.chore_at = now.tick + self.settings.chore_interval;
+        self.clean_at.get_or_insert(now.tick);
+        self.measure_disk()?;
+        self.drop_old_workers()?;
+        // Only a checkpoint records the uptime, which retention is counted in.
+        let is_stale = now.tick >= self.uptime_saved_at + DAY;
+        if is_stale || self.store.needs_checkpoint(&self.settings, self.is_disk_short()) {
+            self.store.checkpoint()?;
+            self.uptime_saved_at = now.tick;
+            self.release();
+            self.measure_disk()?;
+        }
+        Ok(())
+    }
+
+    /// Their ballots stay, and they are told "I don't know" if they come back.
+    fn drop_old_workers(&mut self) -> Result<(), Error> {
+        let index = &self.store.index;
+        let cutoff = index.uptime_ms.saturating_sub(self.settings.retention.as_millis() as u64);
+        let old =
+            index.workers.iter().filter(|(_, worker)| worker.bytes > 0 && worker.heard_ms < cutoff);
+        for (address, call) in old.map(|(&at, worker)| (at, worker.newest_call)).collect::<Vec<_>>()
+        {
+            if !self.store.is_blocked() {
+                tracing::info!(worker = %address, "dropping the journal of a worker that is long gone");
+                self.store.add(&Record::Change(address, Change::Call(call.saturating_add(1))))?;
+                self.store.add(&Record::Change(address, Change::Retire(Vec::new())))?;
+                self.store.spill()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The reserve on the disk is for votes, trims and cleaning, which are how space comes back.
+    fn room_for(&self, address: &Address) -> Option<u64> {
+        let on_disk = self.free_bytes().saturating_sub(self.settings.min_free_bytes);
+        let is_crowded =
+            on_disk == 0 || self.store.index.workers.len() >= self.settings.max_workers;
+        if self.store.is_blocked() || is_crowded && self.store.worker(address).is_none() {
+            return None;
+        }
+        let outside = self.over_quota.get(address).copied().unwrap_or(u64::MAX);
+        let limit = self.settings.quota_bytes.saturating_mul(2).min(outside);
+        Some(limit.saturating_sub(self.bytes_of(address)).min(on_disk))
+    }
+
+    fn is_short(&self, address: &Address) -> bool {
+        self.is_disk_short()
+            || self.bytes_of(address) >= self.settings.quota_bytes
+            || self.over_quota.contains_key(address)
+    }
+
+    fn is_disk_short(&self) -> bool {
+        self.store.is_blocked() || self.free_bytes() / 2 < self.settings.min_free_bytes
+    }
+
+    fn bytes_of(&self, address: &Address) -> u64 {
+        self.store.worker(address).map_or(0, |worker| worker.bytes)
+    }
+
+    fn free_bytes(&self) -> u64 {
+        let since = self.store.log.written_bytes - self.free.1;
+        self.free.0.saturating_sub(since + self.store.log.buffered_bytes() as u64)
+    }
+
+    fn measure_disk(&mut self) -> Result<(), Error> {
+        self.free = (self.store.log.disk.free_bytes()?, self.store.log.written_bytes);
+        Ok(())
+    }
+
+    fn advance_uptime(&mut self, now: Now) {
+        let running = now.tick.saturating_sub(self.opened.0);
+        self.store.index.uptime_ms = self.opened.1 + running.as_millis() as u64;
+    }
+}
+
+fn size(parcel: &Parcel) -> u64 {
+    (parcel.cargo.len() + parcel.to.iter().map(|(_, head)| head.len()).sum::<usize>()) as u64
+}

@@ -1,0 +1,164 @@
+//! What the records add up to. Serving a call and replaying the log change it by the same code.
+
+use super::{
+    log::damage_at,
+    record::{Change, Location, Place, Placement, Record},
+};
+use crate::Error;
+use minicbor::{Decode, Encode};
+use sealrun_protocol::{
+    Address, Hash,
+    mirror::{Ballot, Position},
+};
+use std::collections::{BTreeMap, VecDeque};
+
+#[derive(Default, Encode, Decode)]
+pub struct Index {
+    #[n(0)]
+    pub workers: BTreeMap<Address, Worker>,
+    /// The bytes still needed in each segment that has any.
+    #[n(1)]
+    pub live: BTreeMap<u32, u64>,
+    /// How long this store has been served in all. Unlike a wall clock, it cannot jump.
+    #[n(2)]
+    pub uptime_ms: u64,
+}
+
+#[derive(Default, Encode, Decode)]
+pub struct Worker {
+    #[n(0)]
+    pub ballot: Ballot,
+    /// The newest call under this ballot that changed the log.
+    #[n(1)]
+    pub newest_call: u64,
+    #[n(2)]
+    pub last: Position,
+    /// Consecutive, up to `last`.
+    #[n(3)]
+    entries: VecDeque<Location>,
+    #[n(4)]
+    pub bytes: u64,
+    #[n(5)]
+    pub recovery: Option<Recovery>,
+    #[n(6)]
+    pub successors: Option<Vec<Address>>,
+    /// In [`Index::uptime_ms`].
+    #[n(7)]
+    pub heard_ms: u64,
+    /// The place of its newest record. Replies wait until that is synced.
+    #[cbor(skip)]
+    pub changed_at: Place,
+}
+
+#[derive(Encode, Decode)]
+pub struct Recovery {
+    #[n(0)]
+    pub owner: Address,
+    #[cbor(n(1), with = "minicbor::bytes")]
+    pub envelope: Vec<u8>,
+    #[n(2)]
+    pub hash: Hash,
+}
+
+impl Index {
+    pub fn apply(&mut self, record: &Record, at: Location) -> Result<(), Error> {
+        let (Record::Entry(address, ..) | Record::Change(address, _)) = record else {
+            return Ok(());
+        };
+        let (worker, live) = (self.workers.entry(*address).or_default(), &mut self.live);
+        let index_of = |seq| worker.index_of(seq).ok_or_else(|| damage_at(at.place()));
+        match record {
+            Record::Entry(_, Placement::Moved, entry) => {
+                let index = index_of(entry.seq)?;
+                release(live, std::mem::replace(&mut worker.entries[index], at));
+                *live.entry(at.place().segment).or_default() += at.bytes();
+                return Ok(());
+            }
+            Record::Entry(_, placement, entry) => {
+                if *placement == Placement::First {
+                    worker.drop_entries(.., live);
+                    worker.successors = None;
+                } else if entry.seq.checked_sub(1) != Some(worker.last.seq) {
+                    let conflict = index_of(entry.seq)?;
+                    worker.drop_entries(conflict.., live);
+                }
+                worker.push(at, entry.position());
+                *live.entry(at.place().segment).or_default() += at.bytes();
+            }
+            Record::Change(_, Change::Ballot(ballot)) => {
+                (worker.ballot, worker.newest_call) = (*ballot, 0);
+            }
+            Record::Change(_, Change::Call(call)) => worker.newest_call = *call,
+            Record::Change(_, Change::Trim(seq)) => {
+                let first = index_of(*seq)?;
+                worker.drop_entries(..first, live);
+            }
+            Record::Change(_, Change::Retire(successors)) => {
+                worker.drop_entries(.., live);
+                (worker.last, worker.successors) = (Position::default(), Some(successors.clone()));
+            }
+            Record::Change(_, Change::Recovery(owner, envelope)) => {
+                let (envelope, hash) = (envelope.clone(), Hash::of(envelope));
+                worker.recovery = Some(Recovery { owner: *owner, envelope, hash });
+            }
+            Record::End => {}
+        }
+        (worker.changed_at, worker.heard_ms) = (at.place(), self.uptime_ms);
+        Ok(())
+    }
+
+    pub fn live_bytes(&self) -> u64 {
+        self.live.values().sum()
+    }
+}
+
+impl Worker {
+    /// The oldest entry, or 0.
+    pub fn first_seq(&self) -> u64 {
+        self.entries.len().checked_sub(1).map_or(0, |older| self.last.seq - older as u64)
+    }
+
+    pub fn locate(&self, seq: u64) -> Option<Location> {
+        self.index_of(seq).map(|index| self.entries[index])
+    }
+
+    pub fn entries(&self) -> impl ExactSizeIterator<Item = Location> {
+        self.entries.iter().copied()
+    }
+
+    fn index_of(&self, seq: u64) -> Option<usize> {
+        let index = usize::try_from(seq.checked_sub(self.first_seq())?).ok()?;
+        (index < self.entries.len()).then_some(index)
+    }
+
+    fn push(&mut self, at: Location, position: Position) {
+        // Doubling would waste up to half of the mirror's memory.
+        if self.entries.len() == self.entries.capacity() {
+            self.entries.reserve_exact(self.entries.len() / 8 + 4);
+        }
+        self.entries.push_back(at);
+        self.bytes += at.bytes();
+        self.last = position;
+    }
+
+    fn drop_entries(
+        &mut self,
+        range: impl std::ops::RangeBounds<usize>,
+        live: &mut BTreeMap<u32, u64>,
+    ) {
+        for at in self.entries.drain(range) {
+            self.bytes -= at.bytes();
+            release(live, at);
+        }
+        self.entries.shrink_to(self.entries.len() + self.entries.len() / 4);
+    }
+}
+
+fn release(live: &mut BTreeMap<u32, u64>, at: Location) {
+    let segment = at.place().segment;
+    let bytes = live.get_mut(&segment).expect("counted when it was stored");
+    *bytes -= at.bytes();
+    if *bytes == 0 {
+        live.remove(&segment);
+    }
+}

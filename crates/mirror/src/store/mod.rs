@@ -1,0 +1,150 @@
+//! Every worker's entries and votes in one log, so that one sync covers them all.
+//!
+//! The file `checkpoint` holds the mirror's key, the list of closed segments and the index as of
+//! one place in the log, then a CRC-32. A restart reads it and replays what follows. Since the key
+//! is in it, the identity cannot outlive the votes.
+
+mod cleaner;
+mod index;
+mod log;
+mod record;
+
+pub use cleaner::Cleaner;
+pub use index::Worker;
+pub use record::{Change, Place, Placement, Record};
+
+use crate::{Error, Settings};
+use index::Index;
+use log::{Log, damage_at, is_full};
+use record::Location;
+use sealrun_disk::Disk;
+use sealrun_protocol::{
+    Address, Identity, Rng, Secret,
+    codec::{self, DecodeError},
+    mirror::Entry,
+};
+use std::collections::BTreeMap;
+
+const CHECKPOINT: &str = "checkpoint";
+/// Checkpoints take at most this share of all that is written.
+const CHECKPOINT_SHARE: u64 = 16;
+/// Small enough to stay in the processor's cache until it is written.
+const BUFFER_BYTES: usize = 256 * 1024;
+
+pub struct Store<D> {
+    pub log: Log<D>,
+    pub index: Index,
+    seed: Secret,
+    /// The disk refused the last write for lack of room. Nothing may be added until it succeeds.
+    blocked: bool,
+    checkpoint_len: u64,
+    checkpoint_at_bytes: u64,
+}
+
+impl<D: Disk> Store<D> {
+    pub fn open(mut disk: D, settings: &Settings, rng: &mut Rng) -> Result<Self, Error> {
+        if !disk.list()?.iter().any(|name| name == CHECKPOINT) {
+            Log::create(&mut disk)?;
+            let empty = (Secret(rng.bytes()), Log::<D>::START, &BTreeMap::new(), &Index::default());
+            disk.replace(CHECKPOINT, &encode_checkpoint(empty))?;
+        }
+        let bytes = disk.read(CHECKPOINT)?;
+        let (seed, from, closed, mut index) = decode_checkpoint(&bytes)?;
+        let log = Log::open(disk, settings, (from, closed), |record, at| index.apply(record, at))?;
+        let checkpoint_len = bytes.len() as u64;
+        Ok(Self { log, index, seed, blocked: false, checkpoint_len, checkpoint_at_bytes: 0 })
+    }
+
+    pub fn identity(&self) -> Identity {
+        Identity::from_seed(self.seed)
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.blocked
+    }
+
+    pub fn worker(&self, address: &Address) -> Option<&Worker> {
+        self.index.workers.get(address)
+    }
+
+    /// Takes effect in memory at once. Nothing may report it until it is synced.
+    pub fn add(&mut self, record: &Record) -> Result<(), Error> {
+        let at = self.log.push(record);
+        self.index.apply(record, at)
+    }
+
+    pub fn read<'a>(&mut self, at: Location, bytes: &'a mut Vec<u8>) -> Result<Entry<'a>, Error> {
+        match self.log.read(at, bytes)? {
+            Record::Entry(_, _, entry) => Ok(entry),
+            _ => Err(damage_at(at.place())),
+        }
+    }
+
+    /// Writes the buffer if it has grown large.
+    pub fn spill(&mut self) -> Result<(), Error> {
+        if self.log.buffered_bytes() >= BUFFER_BYTES && !self.blocked {
+            self.write()
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn write(&mut self) -> Result<(), Error> {
+        self.blocked = match self.log.write() {
+            Ok(()) => false,
+            Err(error) if is_full(&error) => true,
+            Err(error) => return Err(error.into()),
+        };
+        Ok(())
+    }
+
+    /// Whether a restart would take too long, or enough space would be freed to be worth the cost.
+    pub fn needs_checkpoint(&self, settings: &Settings, short_of_space: bool) -> bool {
+        let cost = CHECKPOINT_SHARE * self.checkpoint_len;
+        let unread = self.log.written_bytes - self.checkpoint_at_bytes;
+        let closed = self.log.closed.iter();
+        let dead = closed.filter(|(segment, _)| !self.index.live.contains_key(segment));
+        let freed: u64 = dead.map(|(_, &len)| u64::from(len)).sum();
+        unread >= settings.checkpoint_bytes.max(cost)
+            || freed > if short_of_space { 0 } else { cost }
+    }
+
+    /// Saves the index and deletes the segments that it no longer needs. It waits for the disk, and
+    /// does nothing if that is full.
+    pub fn checkpoint(&mut self) -> Result<(), Error> {
+        self.write()?;
+        if self.blocked {
+            return Ok(());
+        }
+        self.log.start_sync();
+        self.log.disk.sync_now()?;
+        self.log.handle_synced()?;
+        let (kept, dead): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            self.log.closed.iter().partition(|(segment, _)| self.index.live.contains_key(segment));
+        let bytes = encode_checkpoint((self.seed, self.log.tail(), &kept, &self.index));
+        match self.log.disk.replace(CHECKPOINT, &bytes) {
+            Err(error) if is_full(&error) => return Ok(()),
+            other => other?,
+        }
+        (self.checkpoint_len, self.checkpoint_at_bytes) =
+            (bytes.len() as u64, self.log.written_bytes);
+        Ok(dead.into_keys().try_for_each(|segment| self.log.remove(segment))?)
+    }
+}
+
+fn encode_checkpoint(checkpoint: (Secret, Place, &BTreeMap<u32, u32>, &Index)) -> Vec<u8> {
+    let mut bytes = codec::encode(&checkpoint);
+    bytes.extend_from_slice(&crc32fast::hash(&bytes).to_be_bytes());
+    bytes
+}
+
+fn decode_checkpoint(bytes: &[u8]) -> Result<(Secret, Place, BTreeMap<u32, u32>, Index), Error> {
+    let checked = bytes
+        .split_last_chunk()
+        .filter(|(body, sum)| !body.is_empty() && crc32fast::hash(body).to_be_bytes() == **sum);
+    match checked.map(|(body, _)| codec::decode(body)) {
+        Some(Ok(checkpoint)) => Ok(checkpoint),
+        Some(Err(DecodeError::Version(version))) => Err(Error::Version(version)),
+        _ => Err(Error::Damaged("the checkpoint is unreadable".into())),
+    }
+}
