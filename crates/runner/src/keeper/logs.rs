@@ -1,0 +1,96 @@
+//! A task's standard output and error, on their way from pipes to memory or to disk.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use sealrun_protocol::{JobId, message::Stream};
+
+use crate::folders::{self, Folders};
+use crate::{Output, os};
+
+/// The most that a short job's logs may hold, together, without touching the disk.
+pub const MEMORY_BYTES: usize = 64 * 1024;
+const READ_BYTES: usize = 64 * 1024;
+const STREAMS: [Stream; 2] = [Stream::Stdout, Stream::Stderr];
+
+pub struct Logs {
+    job: JobId,
+    pipes: [Option<OwnedFd>; 2],
+    unsaved: [Vec<u8>; 2],
+    files: Option<[File; 2]>,
+    total_bytes: u64,
+}
+
+impl Logs {
+    /// Also returns the task's ends of the pipes.
+    pub fn new(job: JobId) -> io::Result<(Self, [OwnedFd; 2])> {
+        let (stdout, stderr) = (os::pipe()?, os::pipe()?);
+        let pipes = [Some(stdout.0), Some(stderr.0)];
+        Ok((Self { pipes, ..Self::holding(job, Default::default()) }, [stdout.1, stderr.1]))
+    }
+
+    pub fn holding(job: JobId, unsaved: [Vec<u8>; 2]) -> Self {
+        Self { job, pipes: [None, None], unsaved, files: None, total_bytes: 0 }
+    }
+
+    /// The pipes that are still open, each with its index for [`Self::read`].
+    pub fn pipes(&self) -> impl Iterator<Item = (usize, BorrowedFd<'_>)> {
+        self.pipes.iter().enumerate().filter_map(|(i, pipe)| Some((i, pipe.as_ref()?.as_fd())))
+    }
+
+    pub fn total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
+    pub fn unsaved_bytes(&self) -> usize {
+        self.unsaved.iter().map(Vec::len).sum()
+    }
+
+    pub fn is_on_disk(&self) -> bool {
+        self.files.is_some()
+    }
+
+    /// Reads once from a pipe, without waiting. Returns whether it held anything.
+    pub fn read(&mut self, index: usize) -> bool {
+        let Some(pipe) = &self.pipes[index] else { return false };
+        self.unsaved[index].reserve(READ_BYTES);
+        match os::read_more(pipe.as_fd(), &mut self.unsaved[index]) {
+            Ok(bytes) if bytes > 0 => {
+                self.total_bytes += bytes as u64;
+                return true;
+            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            _ => self.pipes[index] = None,
+        }
+        false
+    }
+
+    pub fn drop_unsaved(&mut self) {
+        self.unsaved.iter_mut().for_each(Vec::clear);
+    }
+
+    /// Appends what is in memory to the job's files. After an error, it can be called again.
+    pub fn save(&mut self, folders: &Folders) -> io::Result<()> {
+        if self.files.is_none() {
+            folders::make_dir(&folders.job(self.job))?;
+            let [stdout, stderr] =
+                STREAMS.map(|s| folders::open_private(&folders.log(self.job, s)));
+            self.files = Some([stdout?, stderr?]);
+        }
+        for (file, unsaved) in self.files.iter_mut().flatten().zip(&mut self.unsaved) {
+            while !unsaved.is_empty() {
+                match file.write(unsaved)? {
+                    0 => return Err(io::ErrorKind::WriteZero.into()),
+                    written => drop(unsaved.drain(..written)),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn into_memory(self) -> Output {
+        let [stdout, stderr] = self.unsaved;
+        Output::Memory { stdout, stderr }
+    }
+}

@@ -1,0 +1,153 @@
+//! The process that minds one slot.
+//!
+//! A keeper adopts every orphan that its task leaves, so it knows that the task is wholly gone
+//! when it has no children. It is a process of its own so that it can still kill them after the
+//! worker has been killed.
+
+mod logs;
+mod watch;
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::time::Instant;
+
+use crate::folders::{self, Folders};
+use crate::os::{self, Channel, Children, Claims, Command, Sandbox, Spawner};
+use crate::task::INPUTS_TOKEN;
+use crate::wire::{self, MAX_MESSAGE_BYTES, Offer, Report, Setup};
+use crate::{End, Finished, Launch, Output};
+use logs::Logs;
+
+/// The only argument of a keeper.
+pub const FLAG: &str = "--sealrun-keeper";
+
+/// Every program that starts a [`Runner`](crate::Runner) calls this first in `main`. It returns
+/// at once, unless the runner started this process as a keeper: then it never returns.
+pub fn helper_main() {
+    if std::env::args_os().nth(1).is_none_or(|argument| argument != FLAG) {
+        return;
+    }
+    let served = os::take_channels().and_then(|(offers, worker)| {
+        let served = Keeper::set_up(&worker).and_then(|keeper| keeper.serve(&offers));
+        served.or_else(|error| report(&worker, &Report::Broken(error.to_string())))
+    });
+    std::process::exit(served.is_err().into());
+}
+
+struct Keeper<'a> {
+    setup: Setup,
+    worker: &'a Channel,
+    claims: Claims,
+    /// Relative to the working folder, which the sandbox does not hide from the keeper itself.
+    folders: Folders,
+    /// The same folders by their full names, for tasks and for the worker.
+    public: Folders,
+    marker: File,
+    children: Children,
+    spawner: Spawner,
+    sandbox: Option<Sandbox>,
+}
+
+impl<'a> Keeper<'a> {
+    fn set_up(worker: &'a Channel) -> io::Result<Self> {
+        let (message, claims) = worker.receive_with_file()?;
+        let setup: Setup = wire::decode(&message)?;
+        let children = Children::adopt_orphans()?;
+        os::Mark::of(&setup.dir).wear(setup.slot)?;
+        std::env::set_current_dir(&setup.dir)?;
+        let (folders, public) = (Folders { root: ".".into() }, Folders { root: setup.dir.clone() });
+        let marker = folders::open_private(&folders.marker(setup.slot))?;
+        marker.lock()?;
+        if !os::is_parent(setup.worker_pid) {
+            return Err(io::Error::other("the worker is gone"));
+        }
+        folders.rescue(setup.slot)?;
+        let enter = |private| Sandbox::prepare(private, &public.slot(setup.slot));
+        let sandbox = setup.private.as_deref().map(enter).transpose()?;
+        let (claims, spawner) = (Claims::open(&claims)?, Spawner::new());
+        Ok(Self { setup, worker, claims, folders, public, marker, children, spawner, sandbox })
+    }
+
+    fn serve(mut self, offers: &Channel) -> io::Result<()> {
+        let slot = self.setup.slot;
+        let mut buffer = vec![0; MAX_MESSAGE_BYTES];
+        report(self.worker, &Report::Ready)?;
+        // Offers outlive the worker in their socket, and must not start once it is dead.
+        while let Some(message) = offers.receive(&mut buffer)
+            && os::is_parent(self.setup.worker_pid)
+        {
+            let offer: Offer = wire::decode(message)?;
+            if !self.claims.claim(offer.ticket, slot) {
+                report(self.worker, &Report::Skipped)?;
+                continue;
+            }
+            let finished = self.run(&offer);
+            let dirty = offer.launch.has_inputs || matches!(finished.output, Output::Folder(_));
+            let done = Report::Done(offer.ticket, finished);
+            if let Err(error) = report(self.worker, &done) {
+                self.save_unheard(done)?;
+                return Err(error);
+            }
+            if dirty {
+                self.folders.reset(slot)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn run(&mut self, offer: &Offer) -> Finished {
+        let (launch, began) = (&offer.launch, Instant::now());
+        match self.spawn(launch) {
+            Ok((pid, logs)) => watch::watch(self, offer, pid, logs, began),
+            Err(error) => Finished::unstarted(launch.job, self.explain(launch, &error)),
+        }
+    }
+
+    fn spawn(&mut self, launch: &Launch) -> io::Result<(os::Pid, Logs)> {
+        let slot = self.setup.slot;
+        self.marker.write_all_at(folders::marker_text(launch.job).as_bytes(), 0)?;
+        if launch.has_inputs {
+            fs::rename(self.folders.inputs(launch.job), self.folders.slot_inputs(slot))
+                .map_err(|error| io::Error::other(format!("its inputs are missing: {error}")))?;
+        }
+        let is_missing = |name: &&String| !self.folders.slot_inputs(slot).join(name).exists();
+        if let Some(name) = launch.input_files.iter().find(is_missing) {
+            return Err(io::Error::other(format!("{name:?} is not among the job's inputs")));
+        }
+        let (inputs, out) = (self.public.slot_inputs(slot), self.public.slot_out(slot));
+        let inputs = inputs.to_string_lossy();
+        let fill = |text: &String| text.replace(INPUTS_TOKEN, &inputs);
+        let mut env: Vec<String> = launch.env.iter().map(fill).collect();
+        env.push(format!("SEALRUN_JOB_ID={}", launch.job));
+        env.push(format!("SEALRUN_OUT={}", out.display()));
+        let (logs, outputs) = Logs::new(launch.job)?;
+        let rules = self.sandbox.as_mut().map(Sandbox::rules).transpose()?;
+        let args = launch.args.iter().map(fill).collect();
+        Ok((self.spawner.spawn(Command { args, env, dir: &out, outputs, rules })?, logs))
+    }
+
+    fn explain(&self, launch: &Launch, error: &io::Error) -> End {
+        let program = launch.args.first().map_or("", String::as_str);
+        let is_hidden = |path: &_| std::path::Path::new(program).starts_with(path);
+        End::NotStarted(if self.setup.private.iter().flatten().any(is_hidden) {
+            format!("cannot start {program}: tasks cannot see the worker's folder; move it out")
+        } else {
+            format!("cannot start {program}: {error}")
+        })
+    }
+
+    /// The worker died before it heard of this job, so its next run will want to salvage it.
+    fn save_unheard(&self, done: Report) -> io::Result<()> {
+        match done {
+            Report::Done(_, Finished { job, output: Output::Memory { stdout, stderr }, .. }) => {
+                Logs::holding(job, [stdout, stderr]).save(&self.folders)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn report(worker: &Channel, report: &Report) -> io::Result<()> {
+    worker.send(&wire::encode(report)?)
+}

@@ -1,0 +1,97 @@
+//! Task definitions, and the processes that run them.
+//!
+//! [`Tasks`] turns a job's parameters into a [`Launch`], with no I/O. A [`Runner`] offers each
+//! launch to its *keepers*: one small process for each slot, which spawns the task, collects its
+//! output, and outlives every descendant of it.
+//!
+//! ```text
+//! Runner::launch ─► queue ─► keeper ─► task
+//!    callback ◄─ supervisor ◄──┘
+//! ```
+
+mod folders;
+mod keeper;
+#[allow(unsafe_code)]
+mod os;
+mod queue;
+mod runner;
+mod supervisor;
+mod task;
+mod wire;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use minicbor::{Decode, Encode};
+use sealrun_protocol::JobId;
+
+pub use keeper::helper_main;
+pub use runner::{Config, Runner};
+pub use task::{Launch, ParamError, Task, Tasks, ValueError, check_value};
+
+/// The end of one launch. No process of the task is alive by the time it is delivered.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct Finished {
+    #[n(0)]
+    pub job: JobId,
+    #[n(1)]
+    pub end: End,
+    #[n(2)]
+    pub ran_for: Duration,
+    #[n(3)]
+    pub output: Output,
+}
+
+/// Why a launch is over.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub enum End {
+    /// The task's program provably never ran, for this reason.
+    #[n(0)]
+    NotStarted(#[n(0)] String),
+    #[n(1)]
+    Exited(#[n(0)] i32),
+    /// Ended by a signal that the runner did not send.
+    #[n(2)]
+    Signalled(#[n(0)] i32),
+    #[n(3)]
+    Cancelled {
+        #[n(0)]
+        started: bool,
+    },
+    #[n(4)]
+    TimedOut,
+    /// Logs and files together passed `max_output`. The output is always a folder.
+    #[n(5)]
+    OutputLimit,
+    /// The keeper died, so the task was killed. It may have started.
+    #[n(6)]
+    Lost,
+}
+
+/// What a task left behind.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub enum Output {
+    /// A short job with small logs and no files. Nothing of it is on disk.
+    #[n(0)]
+    Memory {
+        #[cbor(n(0), with = "minicbor::bytes")]
+        stdout: Vec<u8>,
+        #[cbor(n(1), with = "minicbor::bytes")]
+        stderr: Vec<u8>,
+    },
+    /// Holds `stdout`, `stderr` and `out/`, not yet synced, until [`Runner::discard`].
+    #[n(1)]
+    Folder(#[n(0)] PathBuf),
+}
+
+impl Finished {
+    fn unstarted(job: JobId, end: End) -> Self {
+        Self { job, end, ran_for: Duration::ZERO, output: Output::default() }
+    }
+}
+
+impl Default for Output {
+    fn default() -> Self {
+        Self::Memory { stdout: Vec::new(), stderr: Vec::new() }
+    }
+}

@@ -1,0 +1,111 @@
+//! Sockets that keep messages whole, and a way to wake a thread.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use rustix::event::EventfdFlags;
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::{
+    self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, Shutdown, SocketFlags, SocketType,
+};
+
+use crate::wire::MAX_MESSAGE_BYTES;
+
+pub struct Channel(pub(super) OwnedFd);
+
+impl Channel {
+    pub fn pair() -> io::Result<(Self, Self)> {
+        let (a, b) = net::socketpair(
+            AddressFamily::UNIX,
+            SocketType::SEQPACKET,
+            SocketFlags::CLOEXEC,
+            None,
+        )?;
+        Ok((Self(a), Self(b)))
+    }
+
+    pub fn send(&self, message: &[u8]) -> io::Result<()> {
+        retry_on_intr(|| net::send(self, message, SendFlags::NOSIGNAL))?;
+        Ok(())
+    }
+
+    /// Fails with `WouldBlock` when the socket is full.
+    pub fn try_send(&self, message: &[u8]) -> io::Result<()> {
+        if message.len() > MAX_MESSAGE_BYTES {
+            return Err(Errno::MSGSIZE.into());
+        }
+        net::send(self, message, SendFlags::NOSIGNAL | SendFlags::DONTWAIT)?;
+        Ok(())
+    }
+
+    /// Waits for a message. `None` means that the other end is gone.
+    pub fn receive<'b>(&self, buffer: &'b mut [u8]) -> Option<&'b [u8]> {
+        loop {
+            match net::recv(self, &mut *buffer, RecvFlags::empty()) {
+                // A peer that closes with mail unread causes one reset, ahead of its last words.
+                Err(Errno::INTR | Errno::CONNRESET) => {}
+                Ok((0, _)) | Err(_) => return None,
+                Ok((length, _)) => return Some(&buffer[..length]),
+            }
+        }
+    }
+
+    pub fn send_with_file(&self, message: &[u8], file: BorrowedFd) -> io::Result<()> {
+        let files = [file];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(&files));
+        net::sendmsg(self, &[IoSlice::new(message)], &mut control, SendFlags::NOSIGNAL)?;
+        Ok(())
+    }
+
+    pub fn receive_with_file(&self) -> io::Result<(Vec<u8>, OwnedFd)> {
+        let mut message = vec![0; MAX_MESSAGE_BYTES];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let parts = &mut [IoSliceMut::new(&mut message)];
+        let received = net::recvmsg(self, parts, &mut control, RecvFlags::CMSG_CLOEXEC)?;
+        message.truncate(received.bytes);
+        let file = control.drain().find_map(|part| match part {
+            RecvAncillaryMessage::ScmRights(mut files) => files.next(),
+            _ => None,
+        });
+        Ok((message, file.ok_or(io::ErrorKind::UnexpectedEof)?))
+    }
+
+    /// Ends both directions for every process that holds either end.
+    pub fn shut_down(&self) {
+        let _ = net::shutdown(self, Shutdown::Both);
+    }
+}
+
+impl AsFd for Channel {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+/// Readable from when it is rung until it is cleared.
+pub struct Bell(OwnedFd);
+
+impl Bell {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self(rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?))
+    }
+
+    pub fn ring(&self) {
+        let _ = rustix::io::write(self, &1u64.to_ne_bytes());
+    }
+
+    pub fn clear(&self) {
+        let _ = rustix::io::read(self, &mut [0; 8]);
+    }
+}
+
+impl AsFd for Bell {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}

@@ -1,0 +1,163 @@
+//! The handle that a worker holds.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use sealrun_protocol::{JobId, message::Stream};
+
+use crate::folders::{self, Folders};
+use crate::queue::SharedQueue;
+use crate::supervisor::Supervisor;
+use crate::wire::Setup;
+use crate::{Finished, Launch, Output, os};
+
+/// How long the keepers of an earlier run get to save their output and leave.
+const EARLIER_RUN_GRACE: Duration = Duration::from_secs(2);
+const MAX_SLOTS: u16 = 4096;
+
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// A folder for the runner alone. It may lie inside a private path.
+    pub dir: PathBuf,
+    /// How many tasks may run at once.
+    pub slots: u32,
+    /// Files and folders that tasks must not read. `dir` is always one of them.
+    pub private: Vec<PathBuf>,
+    /// With `false`, tasks can do all that the worker's account can.
+    pub sandbox: bool,
+}
+
+/// Runs launches, first in first out. Dropping the last clone kills every task.
+#[derive(Clone)]
+pub struct Runner(Arc<Inner>);
+
+struct Inner {
+    folders: Folders,
+    queue: Arc<SharedQueue>,
+    supervisor: Option<JoinHandle<()>>,
+}
+
+impl Runner {
+    /// Returns once no task of an earlier run in this folder is alive. `on_finished` is called
+    /// from the runner's own thread, and may call the runner.
+    pub fn start(
+        config: Config,
+        on_finished: impl Fn(Finished) + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        let slots = u16::try_from(config.slots).ok().filter(|n| (1..=MAX_SLOTS).contains(n));
+        let slots =
+            slots.ok_or_else(|| io::Error::other(format!("`slots` must be 1 to {MAX_SLOTS}")))?;
+        let folders = Folders::create(&config.dir)?;
+        end_earlier_run(&folders)?;
+
+        let mut private = vec![folders.root.clone()];
+        for path in &config.private {
+            private.push(path.canonicalize().map_err(|error| {
+                io::Error::new(error.kind(), format!("private path {}: {error}", path.display()))
+            })?);
+        }
+        let setup = Setup {
+            dir: folders.root.clone(),
+            slot: 0,
+            worker_pid: std::process::id(),
+            private: config.sandbox.then_some(private),
+        };
+        let supervisor = Supervisor::start(setup, slots)?;
+        let queue = supervisor.queue();
+        let thread = thread::Builder::new().name("runner".into());
+        let supervisor = Some(thread.spawn(move || supervisor.run(on_finished))?);
+        Ok(Self(Arc::new(Inner { folders, queue, supervisor })))
+    }
+
+    /// Never blocks. Gives exactly one [`Finished`], unless the launch is recalled.
+    pub fn launch(&self, launch: Launch) {
+        self.0.queue.change(|queue| queue.push(launch));
+    }
+
+    /// Takes back every launch that has no slot yet, oldest first. None of them ever spawns.
+    pub fn recall(&self) -> Vec<JobId> {
+        self.0.queue.change(|queue| queue.recall())
+    }
+
+    /// Sends SIGTERM to the job's processes, and SIGKILL after the task's `stop_grace`. A launch
+    /// that has no slot yet ends without starting. Other jobs are ignored.
+    pub fn cancel(&self, job: JobId) {
+        self.0.queue.change(|queue| queue.cancel(job));
+    }
+
+    /// Cancels every launch, with SIGKILL at once. Each still gives its [`Finished`].
+    pub fn kill_all(&self) {
+        self.0.queue.change(|queue| queue.kill_all());
+    }
+
+    /// Where the caller puts the job's inputs before it launches. They go when the job ends.
+    pub fn inputs_dir(&self, job: JobId) -> PathBuf {
+        self.0.folders.inputs(job)
+    }
+
+    /// Up to `max` bytes of the log of a running job, or of one whose output is a folder.
+    pub fn read_log(&self, job: JobId, stream: Stream, offset: u64, max: usize) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        if let Ok(mut file) = File::open(self.0.folders.log(job, stream))
+            && file.seek(SeekFrom::Start(offset)).is_ok()
+            && let Err(error) = file.take(max as u64).read_to_end(&mut bytes)
+        {
+            tracing::warn!(%job, %error, "cannot read the job's log");
+        }
+        bytes
+    }
+
+    /// The logs and files that an earlier run left of this job.
+    pub fn salvage(&self, job: JobId) -> Output {
+        self.0.folders.salvage(job)
+    }
+
+    /// The jobs that have inputs or output on disk.
+    pub fn leftovers(&self) -> Vec<JobId> {
+        self.0.folders.jobs()
+    }
+
+    /// Deletes the inputs and output of a job that is not running. Blocks while it does so.
+    pub fn discard(&self, job: JobId) {
+        for path in [self.0.folders.job(job), self.0.folders.inputs(job)] {
+            if let Err(error) = folders::remove(&path) {
+                tracing::warn!(%job, %error, "cannot delete the job's folder");
+            }
+        }
+    }
+}
+
+impl Drop for Inner {
+    fn drop(&mut self) {
+        self.queue.change(|queue| queue.close());
+        if let Some(supervisor) = self.supervisor.take()
+            && supervisor.thread().id() != thread::current().id()
+        {
+            let _ = supervisor.join();
+        }
+    }
+}
+
+fn end_earlier_run(folders: &Folders) -> io::Result<()> {
+    let deadline = Instant::now() + EARLIER_RUN_GRACE;
+    for slot in folders.slots() {
+        let Ok(marker) = File::open(folders.marker(slot)) else { continue };
+        while matches!(marker.try_lock(), Err(fs::TryLockError::WouldBlock))
+            && Instant::now() < deadline
+        {
+            thread::sleep(Duration::from_millis(2));
+        }
+    }
+    os::Mark::of(&folders.root).kill_bearers(None)?;
+    for slot in folders.slots() {
+        // The slot's keeper tries again before it takes a job.
+        if let Err(error) = folders.rescue(slot) {
+            tracing::warn!(slot, %error, "cannot save what an earlier run left in a slot");
+        }
+    }
+    Ok(())
+}

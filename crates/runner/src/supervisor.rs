@@ -1,0 +1,192 @@
+//! The thread that starts keepers, hears their reports and clears up after dead ones.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::process::Child;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crate::folders::Folders;
+use crate::os::{self, Channel, Claims};
+use crate::queue::SharedQueue;
+use crate::wire::{self, MAX_MESSAGE_BYTES, Report, Setup};
+use crate::{End, Finished, keeper};
+
+/// An idle runner keeps one keeper, so that its next job need not wait for one.
+const RETIRE_AFTER: Duration = Duration::from_secs(60);
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+pub struct Supervisor {
+    setup: Setup,
+    queue: Arc<SharedQueue>,
+    /// The keepers' end of the queue, and their table of claims.
+    offers: Channel,
+    claims: OwnedFd,
+    keepers: Vec<Keeper>,
+    /// After a keeper failed to start, none is started before this.
+    retry_at: Option<Instant>,
+    buffer: Vec<u8>,
+}
+
+struct Keeper {
+    slot: u16,
+    process: Child,
+    channel: Arc<Channel>,
+    /// Why it is not working, until it says that it is.
+    trouble: Option<String>,
+}
+
+impl Supervisor {
+    /// Also starts the first keeper, which shows whether the sandbox works here.
+    pub fn start(setup: Setup, slots: u16) -> io::Result<Self> {
+        let (ours, offers) = Channel::pair()?;
+        let (table, claims) = Claims::create(slots)?;
+        let queue = Arc::new(SharedQueue::new(ours, table, slots)?);
+        let buffer = vec![0; MAX_MESSAGE_BYTES];
+        let mut this =
+            Self { setup, queue, offers, claims, keepers: Vec::new(), retry_at: None, buffer };
+        this.start_keeper(0)?;
+        os::wait_readable(&[this.keepers[0].channel.as_fd()], None);
+        this.hear(0);
+        match this.keepers[0].trouble.take() {
+            None => Ok(this),
+            Some(trouble) => Err(io::Error::other(trouble)),
+        }
+    }
+
+    pub fn queue(&self) -> Arc<SharedQueue> {
+        self.queue.clone()
+    }
+
+    pub fn run(mut self, on_finished: impl Fn(Finished)) {
+        loop {
+            self.start_wanted_keepers();
+            let (finished, closed) = self.queue.with(|queue| {
+                queue.refill();
+                (queue.take_finished(), queue.is_closed())
+            });
+            if closed {
+                return;
+            }
+            finished.into_iter().for_each(&on_finished);
+            self.wait_and_hear();
+        }
+    }
+
+    fn wait_and_hear(&mut self) {
+        let timeout = match self.retry_at {
+            Some(_) => Some(RETRY_AFTER),
+            None => (self.keepers.len() > 1).then_some(RETIRE_AFTER),
+        };
+        let mut sources: Vec<_> = self.keepers.iter().map(|k| k.channel.as_fd()).collect();
+        sources.push(self.queue.bell.as_fd());
+        let mut ready = os::wait_readable(&sources, timeout);
+        if timeout == Some(RETIRE_AFTER) && !ready.contains(&true) {
+            return self.retire_spare_keepers();
+        }
+        if ready.pop() == Some(true) {
+            self.queue.bell.clear();
+        }
+        for index in (0..ready.len()).rev().filter(|&index| ready[index]) {
+            if !self.hear(index) {
+                let keeper = self.keepers.remove(index);
+                self.bury(keeper);
+            }
+        }
+    }
+
+    /// Reads one report. Returns false if the keeper is gone.
+    fn hear(&mut self, index: usize) -> bool {
+        let keeper = &mut self.keepers[index];
+        let Some(message) = keeper.channel.receive(&mut self.buffer) else { return false };
+        match wire::decode(message) {
+            Ok(Report::Ready) => keeper.trouble = None,
+            Ok(Report::Broken(trouble)) => keeper.trouble = Some(trouble),
+            Ok(Report::Skipped) => {}
+            Ok(Report::Done(ticket, finished)) => self.queue.with(|q| q.finish(ticket, finished)),
+            Err(_) => return false,
+        }
+        true
+    }
+
+    fn start_wanted_keepers(&mut self) {
+        self.retry_at.take_if(|at| *at <= Instant::now());
+        while self.retry_at.is_none()
+            && let Some(slot) = self.queue.with(|queue| queue.wanted_slot())
+        {
+            if let Err(error) = self.start_keeper(slot) {
+                self.back_off(format!("cannot start a keeper: {error}"));
+            }
+        }
+    }
+
+    fn start_keeper(&mut self, slot: u16) -> io::Result<()> {
+        let (ours, theirs) = Channel::pair()?;
+        let setup = wire::encode(&Setup { slot, ..self.setup.clone() })?;
+        ours.send_with_file(&setup, self.claims.as_fd())?;
+        let process = os::spawn_self(keeper::FLAG, self.offers.as_fd(), theirs.as_fd())?;
+        let channel = Arc::new(ours);
+        self.queue.with(|queue| queue.add_keeper(slot, channel.clone()));
+        let trouble = Some("a keeper died as it started: does `main` call `helper_main`?".into());
+        self.keepers.push(Keeper { slot, process, channel, trouble });
+        Ok(())
+    }
+
+    /// With no keeper at all, launches fail rather than wait for ever.
+    fn back_off(&mut self, trouble: String) {
+        tracing::warn!("{trouble}");
+        self.retry_at = Some(Instant::now() + RETRY_AFTER);
+        if self.keepers.is_empty() {
+            self.queue.with(|queue| queue.end_waiting(&End::NotStarted(trouble)));
+        }
+    }
+
+    fn retire_spare_keepers(&mut self) {
+        // Under the lock, so that none of them can be given a launch.
+        self.queue.with(|queue| {
+            if queue.is_idle() {
+                for mut keeper in self.keepers.drain(1..) {
+                    let _ = keeper.process.kill();
+                    let _ = keeper.process.wait();
+                    queue.remove_keeper(keeper.slot);
+                }
+            }
+        });
+    }
+
+    fn bury(&mut self, mut keeper: Keeper) {
+        let _ = keeper.process.kill();
+        let _ = keeper.process.wait();
+        let lost = self.queue.with(|queue| queue.remove_keeper(keeper.slot));
+        if !lost.is_empty() {
+            tracing::warn!(slot = keeper.slot, "a keeper died with a job in its slot");
+            let folders = Folders { root: self.setup.dir.clone() };
+            while let Err(error) = os::Mark::of(&folders.root).kill_bearers(Some(keeper.slot)) {
+                tracing::warn!(%error, "cannot yet kill a dead keeper's task");
+                std::thread::sleep(RETRY_AFTER);
+            }
+            if let Err(error) = folders.rescue(keeper.slot) {
+                tracing::warn!(%error, "cannot save what a dead keeper left");
+            }
+            for (ticket, job) in lost {
+                let output = folders.salvage(job);
+                let finished = Finished { job, end: End::Lost, ran_for: Duration::ZERO, output };
+                self.queue.with(|queue| queue.finish(ticket, finished));
+            }
+        }
+        if let Some(trouble) = keeper.trouble {
+            self.back_off(trouble);
+        }
+    }
+}
+
+impl Drop for Supervisor {
+    /// To keepers this looks like the worker's death.
+    fn drop(&mut self) {
+        self.keepers.iter().for_each(|keeper| keeper.channel.shut_down());
+        self.offers.shut_down();
+        for keeper in &mut self.keepers {
+            let _ = keeper.process.wait();
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! The `[tasks]` table of `worker.toml`, and the commands that it allows.
+
+mod param;
+mod template;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use minicbor::{Decode, Encode};
+use sealrun_protocol::job::Params;
+use sealrun_protocol::limits::{MAX_NAME_BYTES, MAX_PAYLOAD_BYTES};
+use sealrun_protocol::message::{ParamInfo, TaskInfo};
+use sealrun_protocol::{Hash, JobId, codec};
+use serde::Deserialize;
+
+use param::{Param, Scalar};
+pub use param::{ValueError, check_value};
+use template::Template;
+
+/// Stands for the folder of inputs, which depends on the slot. No value can contain it.
+pub(crate) const INPUTS_TOKEN: &str = "\0";
+
+/// Leaves room under the limit of a payload for the archive's own entries.
+const DEFAULT_MAX_OUTPUT: u64 = 16 << 30;
+const DEFAULT_STOP_GRACE: Duration = Duration::from_secs(5);
+const DEFAULT_PATH: &str = "/usr/local/bin:/usr/bin:/bin";
+/// Arguments and variables together. Linux refuses any one of them that is longer.
+const MAX_COMMAND_BYTES: usize = 127 * 1024;
+
+const _: () = assert!(DEFAULT_MAX_OUTPUT < MAX_PAYLOAD_BYTES);
+
+/// The approved tasks, by name.
+#[derive(Debug, Clone, Default, Deserialize)]
+#[serde(try_from = "BTreeMap<String, Task>")]
+pub struct Tasks(BTreeMap<String, Task>);
+
+/// A definition that has passed every check.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(try_from = "Definition")]
+pub struct Task {
+    /// At most this many jobs of the task run at once. The caller enforces it.
+    pub slots: Option<u32>,
+    pub require_key: bool,
+    description: String,
+    command: Vec<Template>,
+    env: BTreeMap<String, Template>,
+    params: BTreeMap<String, Param>,
+    timeout: Option<Duration>,
+    stop_grace: Duration,
+    max_output: u64,
+    digest: Hash,
+}
+
+/// One job's command, ready to run.
+#[derive(Debug, Clone, Encode, Decode)]
+pub struct Launch {
+    #[n(0)]
+    pub job: JobId,
+    /// Whether the task takes files, so that the caller must first fill
+    /// [`Runner::inputs_dir`](crate::Runner::inputs_dir).
+    #[n(1)]
+    pub has_inputs: bool,
+    #[n(2)]
+    pub(crate) args: Vec<String>,
+    #[n(3)]
+    pub(crate) env: Vec<String>,
+    #[n(4)]
+    pub(crate) input_files: Vec<String>,
+    #[n(5)]
+    pub(crate) timeout: Option<Duration>,
+    #[n(6)]
+    pub(crate) stop_grace: Duration,
+    #[n(7)]
+    pub(crate) max_output: u64,
+}
+
+/// Why a job's parameters do not fit its task.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ParamError {
+    #[error("the task has no parameter {name:?}; it takes {known}")]
+    Unknown { name: String, known: String },
+    #[error("parameter `{0}` is missing, and has no default")]
+    Missing(String),
+    #[error("parameter `{0}` {1}")]
+    Invalid(String, ValueError),
+    #[error("parameter `{0}` would make an argument start with `-`, like an option")]
+    LooksLikeOption(String),
+    #[error("the parameters make a command of over {MAX_COMMAND_BYTES} bytes; send a file instead")]
+    TooLong,
+}
+
+impl Tasks {
+    pub fn get(&self, name: &str) -> Option<&Task> {
+        self.0.get(name)
+    }
+
+    /// What users may know of the tasks. Commands and variables stay on the worker.
+    pub fn describe(&self) -> Vec<TaskInfo> {
+        let describe = |(name, task): (&String, &Task)| TaskInfo {
+            name: name.clone(),
+            description: task.description.clone(),
+            require_key: task.require_key,
+            params: task.params.values().map(|param| param.info.clone()).collect(),
+        };
+        self.0.iter().map(describe).collect()
+    }
+}
+
+impl Task {
+    /// Changes with anything that changes what a job does, but not with descriptions,
+    /// `slots`, `require_key` or `stop_grace`.
+    pub fn digest(&self) -> Hash {
+        self.digest
+    }
+
+    /// Passes exactly when [`Self::launch`] does.
+    pub fn check(&self, params: &Params) -> Result<(), ParamError> {
+        self.launch(JobId::default(), params).map(drop)
+    }
+
+    pub fn launch(&self, job: JobId, params: &Params) -> Result<Launch, ParamError> {
+        let values = self.values(params)?;
+        let mut args = Vec::with_capacity(self.command.len());
+        for template in &self.command {
+            let arg = template.fill(&values);
+            if arg.starts_with('-')
+                && let Some(name) = template.blame_for_dash(&values, &self.params)
+            {
+                return Err(ParamError::LooksLikeOption(name.to_owned()));
+            }
+            args.push(arg);
+        }
+        let env: Vec<_> =
+            self.env.iter().map(|(k, v)| format!("{k}={}", v.fill(&values))).collect();
+        if args.iter().chain(&env).map(String::len).sum::<usize>() > MAX_COMMAND_BYTES {
+            return Err(ParamError::TooLong);
+        }
+        let in_inputs = |value: &String| Some(value.strip_prefix(INPUTS_TOKEN)?[1..].to_owned());
+        let input_files: Vec<_> = values.values().filter_map(in_inputs).collect();
+        Ok(Launch {
+            job,
+            has_inputs: !input_files.is_empty(),
+            args,
+            env,
+            input_files,
+            timeout: self.timeout,
+            stop_grace: self.stop_grace,
+            max_output: self.max_output,
+        })
+    }
+
+    /// The text that stands for each parameter.
+    fn values(&self, given: &Params) -> Result<BTreeMap<&str, String>, ParamError> {
+        if let Some(name) = given.keys().find(|name| !self.params.contains_key(*name)) {
+            let known: Vec<_> = self.params.keys().map(String::as_str).collect();
+            let known = if known.is_empty() { "none".into() } else { known.join(", ") };
+            return Err(ParamError::Unknown { name: name.chars().take(64).collect(), known });
+        }
+        let mut values = BTreeMap::new();
+        for (name, param) in &self.params {
+            let value = given.get(name).or(param.info.default.as_ref());
+            let value = value.ok_or_else(|| ParamError::Missing(name.clone()))?;
+            let text = param.text(value).map_err(|e| ParamError::Invalid(name.clone(), e))?;
+            values.insert(name.as_str(), text);
+        }
+        Ok(values)
+    }
+}
+
+/// A task as it is written.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Definition {
+    command: Vec<String>,
+    #[serde(default)]
+    description: String,
+    #[serde(default)]
+    params: BTreeMap<String, Param>,
+    #[serde(default)]
+    env: BTreeMap<String, String>,
+    timeout: Option<String>,
+    stop_grace: Option<String>,
+    max_output: Option<Scalar>,
+    slots: Option<u32>,
+    #[serde(default)]
+    require_key: bool,
+}
+
+impl TryFrom<BTreeMap<String, Task>> for Tasks {
+    type Error = String;
+
+    fn try_from(tasks: BTreeMap<String, Task>) -> Result<Self, String> {
+        match tasks.keys().find(|name| name.is_empty() || name.len() > MAX_NAME_BYTES) {
+            Some(name) => Err(format!("task name {name:?} must have 1 to {MAX_NAME_BYTES} bytes")),
+            None => Ok(Self(tasks)),
+        }
+    }
+}
+
+impl TryFrom<Definition> for Task {
+    type Error = String;
+
+    fn try_from(mut written: Definition) -> Result<Self, String> {
+        if written.slots == Some(0) {
+            return Err("`slots` must be at least 1".into());
+        }
+        for (name, param) in &mut written.params {
+            if !template::is_name(name) {
+                return Err(format!("parameter {name:?} must be named with letters, digits, _, -"));
+            }
+            param.info.name.clone_from(name);
+        }
+        written.env.entry("PATH".into()).or_insert_with(|| DEFAULT_PATH.into());
+        let timeout = duration("timeout", written.timeout)?;
+        let max_output = written.max_output.map_or(Ok(DEFAULT_MAX_OUTPUT), max_output)?;
+
+        let undescribed = |p: &Param| ParamInfo { description: String::new(), ..p.info.clone() };
+        let params: Vec<_> = written.params.values().map(undescribed).collect();
+        let behaviour = (&written.command, &written.env, params, timeout, max_output);
+        Ok(Self {
+            digest: Hash::labelled("sealrun/1/task", &[&codec::encode(&behaviour)]),
+            command: template::command(&written.command, &written.params)?,
+            env: template::env(&written.env, &written.params)?,
+            stop_grace: duration("stop_grace", written.stop_grace)?.unwrap_or(DEFAULT_STOP_GRACE),
+            slots: written.slots,
+            require_key: written.require_key,
+            description: written.description,
+            params: written.params,
+            timeout,
+            max_output,
+        })
+    }
+}
+
+fn duration(field: &str, text: Option<String>) -> Result<Option<Duration>, String> {
+    const LONGEST: Duration = Duration::from_secs(10 * 366 * 24 * 3600);
+    let Some(text) = text else { return Ok(None) };
+    match humantime::parse_duration(&text) {
+        Ok(duration) if !duration.is_zero() && duration <= LONGEST => Ok(Some(duration)),
+        Ok(_) => Err(format!("`{field}` must be more than zero and at most 10 years")),
+        Err(error) => Err(format!("`{field}` is not a time such as \"90s\" or \"48h\": {error}")),
+    }
+}
+
+fn max_output(Scalar(text): Scalar) -> Result<u64, String> {
+    match text.parse() {
+        Ok(bytesize::ByteSize(bytes)) if bytes <= MAX_PAYLOAD_BYTES => Ok(bytes),
+        Ok(_) => Err(format!("`max_output` can be at most {} GiB", MAX_PAYLOAD_BYTES >> 30)),
+        Err(_) => Err(format!("`max_output` is not a size such as \"2GiB\": {text:?}")),
+    }
+}
+
+#[cfg(test)]
+mod tests;

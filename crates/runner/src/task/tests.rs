@@ -1,0 +1,123 @@
+use super::*;
+
+const SEQUENCE: &str = r#"
+    command = ["/opt/sequence", "--cycles", "{cycles}", "--gain={gain}", "{mode}", "{sample}"]
+    env.DRY = "{dry}"
+    params.cycles = { type = "int", min = 1, max = 600 }
+    params.gain = { type = "float", max = 2, default = 0.5 }
+    params.mode = { type = "choice", choices = ["--fast", "--slow"], default = "--slow" }
+    params.dry = { type = "bool", default = false }
+    params.sample = { type = "string" }
+"#;
+
+fn task(text: &str) -> Task {
+    toml::from_str(text).unwrap()
+}
+
+fn launch(text: &str, params: &[(&str, &str)]) -> Result<Launch, ParamError> {
+    let params = params.iter().map(|(k, v)| (k.to_string(), v.to_string())).collect();
+    task(text).launch(JobId::default(), &params)
+}
+
+/// The arguments that `template` gives with one parameter, `x`.
+fn arg(template: &str, param: &str, value: &str) -> Result<String, ParamError> {
+    let text = format!("command = ['p', '''{template}''']\nparams.x = {{ {param} }}");
+    launch(&text, &[("x", value)]).map(|launch| launch.args[1].clone())
+}
+
+#[test]
+fn values_and_defaults_fill_the_command() {
+    let given = [("cycles", "+010"), ("sample", "5' a;{dry}"), ("dry", "TRUE")];
+    let launch = launch(SEQUENCE, &given).unwrap();
+    assert_eq!(launch.args[1..], ["--cycles", "10", "--gain=0.5", "--slow", "5' a;{dry}"]);
+    assert_eq!(launch.env, ["DRY=true", "PATH=/usr/local/bin:/usr/bin:/bin"]);
+    assert!(!launch.has_inputs);
+}
+
+#[test]
+fn each_bad_value_gets_its_own_error() {
+    use ValueError::*;
+    for (param, value, error) in [
+        ("type = 'int'", "1.5", NotInt),
+        ("type = 'int'", "99999999999999999999", NotInt),
+        ("type = 'int', min = 1", "0", BelowMin("1".into())),
+        ("type = 'float', max = 2", "2.1", AboveMax("2".into())),
+        ("type = 'float', max = 2", "NaN", NotFloat),
+        ("type = 'bool'", "maybe", NotBool),
+        ("type = 'string'", "a\0b", ZeroByte),
+        ("type = 'string', pattern = 'a|b'", "ab", NoMatch("a|b".into())),
+        ("type = 'string', pattern = '^a$'", "a\n", NoMatch("^a$".into())),
+        ("type = 'choice', choices = [1, 'b']", "c", NotAChoice("1, b".into())),
+        ("type = 'file'", "../keys", NotAnInput),
+        ("type = 'file'", "/etc/hosts", NotAnInput),
+        ("type = 'file'", "", NotAnInput),
+    ] {
+        let described: Param = toml::from_str(
+            &param.replace(", p", "\np").replace(", m", "\nm").replace(", c", "\nc"),
+        )
+        .unwrap();
+        assert_eq!(check_value(&described.info, value).as_ref(), Err(&error));
+        assert_eq!(arg("{x}", param, value), Err(ParamError::Invalid("x".into(), error)));
+    }
+    assert_eq!(launch(SEQUENCE, &[]).err(), Some(ParamError::Missing("cycles".into())));
+    assert_eq!(
+        launch(SEQUENCE, &[("cycle", "1")]).unwrap_err().to_string(),
+        "the task has no parameter \"cycle\"; it takes cycles, dry, gain, mode, sample"
+    );
+    assert_eq!(arg("{x}{x}", "type = 'string'", &"a".repeat(70_000)), Err(ParamError::TooLong));
+}
+
+#[test]
+fn a_value_never_becomes_an_option() {
+    let refused = Err(ParamError::LooksLikeOption("x".into()));
+    assert_eq!(arg("{x}", "type = 'string'", "--delete"), refused);
+    assert_eq!(arg("{x}-rf", "type = 'string'", ""), refused);
+    assert_eq!(arg("{x}", "type = 'int'", "-9"), refused);
+    assert_eq!(arg("{x}", "type = 'int', min = -20", "-9").unwrap(), "-9");
+    assert_eq!(arg("--name={x}", "type = 'string'", "-a").unwrap(), "--name=-a");
+    assert_eq!(arg("{x}", "type = 'file'", "-a").unwrap(), "\0/-a");
+}
+
+#[test]
+fn other_braces_are_left_alone() {
+    for script in ["echo ${x} ${HOME}", "{ print $1 }", r#"{"a":{"b":1}}"#, "print(f'{y}')", "{}"] {
+        assert_eq!(arg(script, "type = 'int'", "1").unwrap(), script);
+    }
+    assert_eq!(arg("{{x}}{x}{{print}}", "type = 'int'", "1").unwrap(), "{x}1{print}");
+}
+
+#[test]
+fn a_bad_definition_names_its_cause() {
+    for (text, cause) in [
+        ("command = []", "must start with a program"),
+        ("command = ['./run']", "full path"),
+        ("command = ['p', '{smaple}']", "{smaple} is not a parameter"),
+        ("command = ['{x}']\nparams.x.type = 'string'", "cannot choose the program"),
+        ("command = ['p', '--{x}']\nparams.x.type = 'string'", "pick any option"),
+        ("command = ['p']\nenv.PATH = '{x}'\nparams.x.type = 'string'", "choose the program"),
+        ("command = ['p']\nenv.SEALRUN_OUT = 'a'", "sets SEALRUN_OUT itself"),
+        ("command = ['p']\ntimeuot = '1h'", "unknown field `timeuot`"),
+        ("command = ['p']\ntimeout = 'soon'", "`timeout` is not a time"),
+        ("command = ['p']\nmax_output = '1TiB'", "at most 20 GiB"),
+        ("command = ['p']\nslots = 0", "at least 1"),
+        ("command = ['p']\nparams.x.type = 'text'", "unknown type \"text\""),
+        ("command = ['p']\nparams.x = { type = 'int', min = 2, max = 1 }", "above `max`"),
+        ("command = ['p']\nparams.x = { type = 'int', max = 1, default = 2 }", "default must be"),
+        ("command = ['p']\nparams.x = { type = 'string', min = 1 }", "`min` does not apply"),
+        ("command = ['p']\nparams.x = { type = 'string', pattern = 'a)|(b' }", "bad `pattern`"),
+    ] {
+        let error = toml::from_str::<Task>(text).unwrap_err().to_string();
+        assert!(error.contains(cause), "{text}: {error}");
+    }
+}
+
+#[test]
+fn the_digest_follows_behaviour_only() {
+    let digest = |extra: &str| task(&format!("{extra}\n{SEQUENCE}")).digest();
+    assert_eq!(digest(""), digest("description = 'new words'\nslots = 2"));
+    for change in ["timeout = '1h'", "max_output = 5", "env.A = 'b'", "params.z.type = 'int'"] {
+        assert_ne!(digest(""), digest(change), "{change}");
+    }
+    assert_ne!(digest(""), task(&SEQUENCE.replace("0.5", "0.6")).digest());
+    assert_ne!(digest(""), task(&SEQUENCE.replace("--cycles", "-c")).digest());
+}

@@ -1,0 +1,70 @@
+//! What a runner and its keepers say to each other. Both are the same executable file, even
+//! across an upgrade, so these messages need no version.
+
+use std::io;
+use std::path::PathBuf;
+
+use minicbor::{Decode, Encode};
+
+use crate::{Finished, Launch};
+
+/// More than a socket's default buffer carries, so no message is cut short.
+pub const MAX_MESSAGE_BYTES: usize = 256 * 1024;
+
+/// Names one offer of a launch. Never repeats within a run.
+pub type Ticket = u64;
+
+/// The first message to a keeper. The table of claims travels with it.
+#[derive(Clone, Encode, Decode)]
+pub struct Setup {
+    #[n(0)]
+    pub dir: PathBuf,
+    #[n(1)]
+    pub slot: u16,
+    #[n(2)]
+    pub worker_pid: u32,
+    /// The paths to keep from tasks, or `None` for no sandbox.
+    #[n(3)]
+    pub private: Option<Vec<PathBuf>>,
+}
+
+/// Sent on the queue that all keepers share.
+#[derive(Encode, Decode)]
+pub struct Offer {
+    #[n(0)]
+    pub ticket: Ticket,
+    #[n(1)]
+    pub launch: Launch,
+}
+
+/// Sent to the keeper that claimed the ticket.
+#[derive(Encode, Decode)]
+pub struct Stop {
+    #[n(0)]
+    pub ticket: Ticket,
+    #[n(1)]
+    pub politely: bool,
+}
+
+/// From a keeper.
+#[derive(Encode, Decode)]
+pub enum Report {
+    #[n(0)]
+    Ready,
+    /// The keeper cannot work, and exits.
+    #[n(1)]
+    Broken(#[n(0)] String),
+    /// It read an offer that had been withdrawn, which made room in the queue.
+    #[n(2)]
+    Skipped,
+    #[n(3)]
+    Done(#[n(0)] Ticket, #[n(1)] Finished),
+}
+
+pub fn encode(message: &impl Encode<()>) -> io::Result<Vec<u8>> {
+    minicbor::to_vec(message).map_err(|error| io::Error::other(error.to_string()))
+}
+
+pub fn decode<'b, T: Decode<'b, ()>>(bytes: &'b [u8]) -> io::Result<T> {
+    minicbor::decode(bytes).map_err(io::Error::other)
+}

@@ -1,0 +1,321 @@
+//! Real tasks under a real runner. This binary is also the keeper, and a worker to be killed.
+
+mod rig;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use landlock::{AccessFs, PathBeneath, PathFd, Ruleset, RulesetAttr, RulesetCreatedAttr};
+use libtest_mimic::{Arguments, Trial};
+use rig::{Rig, STUBBORN, alive, job, kill, until};
+use sealrun_protocol::message::Stream;
+use sealrun_runner::{End, Output};
+
+macro_rules! trials {
+    ($($test:ident),* $(,)?) => {
+        vec![$(Trial::test(stringify!($test), || { $test(); Ok(()) })),*]
+    };
+}
+
+fn main() {
+    sealrun_runner::helper_main();
+    rig::doomed_worker_main();
+    let mut trials = trials![
+        a_short_job_stays_in_memory,
+        the_environment_is_clean,
+        files_go_to_their_own_job_only,
+        a_task_cannot_spoil_the_slot,
+        inputs_reach_the_task_and_then_go,
+        a_missing_program_or_input_never_starts,
+        logs_can_be_read_while_the_job_runs,
+        large_logs_arrive_whole,
+        one_byte_over_the_limit_is_reported_and_kept,
+        endless_output_is_stopped,
+        timeout_and_cancel_leave_no_descendant,
+        descendants_may_finish_but_not_stay,
+        launches_run_in_order_within_their_slots,
+        recall_is_exact_under_load,
+        kill_all_ends_running_and_waiting_jobs,
+        a_dead_keeper_loses_one_job_and_no_process,
+        a_dead_worker_takes_its_tasks_along,
+        the_next_start_kills_what_a_dead_worker_and_keeper_left,
+        the_sandbox_hides_the_worker_and_nothing_else,
+        without_the_sandbox_nothing_is_hidden,
+    ];
+    if std::env::var_os("NESTED").is_none() {
+        trials.extend(trials![all_of_this_holds_where_mounts_are_forbidden]);
+        if rustix::process::geteuid().is_root() {
+            trials.extend(trials![all_of_this_holds_for_an_ordinary_account]);
+        }
+    }
+    libtest_mimic::run(&Arguments::from_args(), trials).exit();
+}
+
+fn a_short_job_stays_in_memory() {
+    let rig = Rig::new(1);
+    let done = rig.run(1, "echo out; echo err >&2; exit 3", "");
+    assert_eq!((done.job, &done.end), (job(1), &End::Exited(3)));
+    assert_eq!(rig::logs(&done.output), ("out\n".into(), "err\n".into()));
+    assert_eq!(rig.run(2, "kill -SEGV $$", "").end, End::Signalled(11));
+    let silent = rig.run(3, "true", "");
+    // Only a job that lasts a second gets a folder for no output.
+    assert!(silent.output == Output::default() || silent.ran_for.as_secs() >= 1);
+}
+
+fn the_environment_is_clean() {
+    let rig = Rig::new(1);
+    rig.launch(1, "command = ['env']\nenv.A = 'b'", &[]);
+    let (env, _) = rig::logs(&rig.next().output);
+    let names: Vec<_> = env.lines().map(|line| line.split('=').next().unwrap()).collect();
+    assert_eq!(names, ["A", "PATH", "SEALRUN_JOB_ID", "SEALRUN_OUT"]);
+    assert!(env.contains(&format!("SEALRUN_JOB_ID={}\n", job(1))));
+    // `ls` itself opens the fourth.
+    assert_eq!(rig.stdout(2, "cat; ls /proc/self/fd"), "0\n1\n2\n3\n");
+    rig.launch(3, "command = ['grep', '-cE', '^Sig(Blk|Ign):.0*$', '/proc/self/status']", &[]);
+    assert_eq!(rig::logs(&rig.next().output).0, "2\n");
+}
+
+fn files_go_to_their_own_job_only() {
+    let rig = Rig::new(1);
+    let done = rig.run(1, "mkdir d; echo 1 >d/a; mv d/a $SEALRUN_OUT/a; chmod 500 d .", "");
+    assert_eq!(done.end, End::Exited(0));
+    assert_eq!(fs::read(rig::folder(&done.output).join("out/a")).unwrap(), b"1\n");
+    assert!(rig.runner.leftovers().contains(&job(1)));
+    assert_eq!(rig.stdout(2, "ls -A $SEALRUN_OUT"), "");
+    rig.runner.discard(job(1));
+    assert!(!rig.runner.leftovers().contains(&job(1)));
+}
+
+fn a_task_cannot_spoil_the_slot() {
+    let rig = Rig::new(1);
+    let spoilers = ["rmdir $SEALRUN_OUT", "chmod 0 .", "cd ..; rmdir out; ln -s $LAB out"];
+    for (n, spoiler) in (0..).step_by(2).zip(spoilers) {
+        let done = rig.run(n, spoiler, "");
+        let out = rig::folder(&done.output).join("out");
+        assert!(!out.is_symlink() && fs::read_dir(out).unwrap().count() == 0);
+        assert_eq!(rig.stdout(n + 1, "touch a; ls -A $SEALRUN_OUT"), "a\n");
+    }
+}
+
+const CAT: &str = "command = ['cat', '{reads}']\nparams.reads.type = 'file'";
+
+fn inputs_reach_the_task_and_then_go() {
+    let rig = Rig::new(1);
+    let inputs = rig.runner.inputs_dir(job(1));
+    fs::create_dir_all(&inputs).unwrap();
+    fs::write(inputs.join("-5' a;b"), "ACGT").unwrap();
+    rig.launch(1, CAT, &[("reads", "-5' a;b")]);
+    assert_eq!(rig::logs(&rig.next().output).0, "ACGT");
+    assert_eq!(rig.stdout(2, "ls .."), "out\n");
+    assert!(!inputs.exists());
+}
+
+fn a_missing_program_or_input_never_starts() {
+    let rig = Rig::new(1);
+    fs::create_dir_all(rig.runner.inputs_dir(job(3))).unwrap();
+    rig.launch(1, "command = ['/no/such']", &[]);
+    rig.launch(2, "command = ['no-such']", &[]);
+    rig.launch(3, CAT, &[("reads", "a")]);
+    for cause in ["/no/such: No such file", "not in the task's PATH", "not among the job's inputs"]
+    {
+        let end = rig.next().end;
+        assert!(matches!(&end, End::NotStarted(why) if why.contains(cause)), "{end:?}");
+    }
+    assert_eq!(rig.stdout(4, "echo fine"), "fine\n");
+}
+
+fn logs_can_be_read_while_the_job_runs() {
+    let rig = Rig::new(1);
+    rig.script(1, "echo first; until [ -e $LAB/go ]; do sleep 0.01; done; echo second", "");
+    until(|| rig.runner.read_log(job(1), Stream::Stdout, 1, 3) == b"irs");
+    fs::write(rig.lab().join("go"), "").unwrap();
+    assert_eq!(rig::logs(&rig.next().output).0, "first\nsecond\n");
+}
+
+fn large_logs_arrive_whole() {
+    let rig = Rig::new(1);
+    let logs = rig::logs(&rig.run(1, "seq 500000; seq 300000 >&2", "").output);
+    let lines = |count| (1..=count).map(|n| format!("{n}\n")).collect::<String>();
+    assert!(logs == (lines(500_000), lines(300_000)));
+}
+
+fn one_byte_over_the_limit_is_reported_and_kept() {
+    let rig = Rig::new(1);
+    let limit = "max_output = 10";
+    assert_eq!(rig.run(1, "printf 12345; printf 67890 >a", limit).end, End::Exited(0));
+    let done = rig.run(2, "printf 12345; printf 678901 >a", limit);
+    assert_eq!(done.end, End::OutputLimit);
+    assert_eq!(fs::read(rig::folder(&done.output).join("out/a")).unwrap(), b"678901");
+    let done = rig.run(3, "printf 12345678901", limit);
+    assert_eq!(done.end, End::OutputLimit);
+    assert_eq!(fs::read(rig::folder(&done.output).join("stdout")).unwrap(), b"12345678901");
+}
+
+fn endless_output_is_stopped() {
+    let rig = Rig::new(1);
+    let done = rig.run(1, "trap '' TERM; yes", "max_output = '1MB'\nstop_grace = '200ms'");
+    assert_eq!(done.end, End::OutputLimit);
+    assert!((1_000_001..1_200_000).contains(&rig::logs(&done.output).0.len()));
+    assert_eq!(rig.run(2, "seq 99 >a; sleep 600", "max_output = 10").end, End::OutputLimit);
+}
+
+fn timeout_and_cancel_leave_no_descendant() {
+    let rig = Rig::new(1);
+    rig.script(1, STUBBORN, "stop_grace = '100ms'");
+    rig.script(2, "touch $LAB/ran", "");
+    let pids = rig.stubborn_pids();
+    rig.runner.cancel(job(2));
+    assert_eq!(rig.next().end, End::Cancelled { started: false });
+    rig.runner.cancel(job(1));
+    assert_eq!(rig.next().end, End::Cancelled { started: true });
+    assert!(!alive(pids.task) && !alive(pids.daemon));
+
+    assert_eq!(rig.run(3, "sleep 600", "timeout = '100ms'").end, End::TimedOut);
+    let polite = "trap 'echo parked; exit' TERM; echo up; while :; do sleep 0.01; done";
+    rig.script(4, polite, "stop_grace = '1h'");
+    until(|| !rig.runner.read_log(job(4), Stream::Stdout, 0, 9).is_empty());
+    rig.runner.cancel(job(4));
+    assert_eq!(rig::logs(&rig.next().output).0, "up\nparked\n");
+    assert!(!rig.lab().join("ran").exists());
+}
+
+fn descendants_may_finish_but_not_stay() {
+    let rig = Rig::new(1);
+    assert_eq!(rig.stdout(1, "(sleep 0.05; echo late) & exit"), "late\n");
+    let done = rig.run(2, &STUBBORN.replace("; wait; sleep 600", ""), "stop_grace = '100ms'");
+    assert_eq!(done.end, End::Exited(0));
+    assert!(!alive(rig.stubborn_pids().daemon));
+}
+
+fn launches_run_in_order_within_their_slots() {
+    let rig = Rig::new(1);
+    // More than the socket and the table of claims hold.
+    (0..700).for_each(|n| rig.launch(n, "command = ['true']", &[]));
+    (0..700).for_each(|n| assert_eq!(rig.next().job, job(n)));
+
+    let rig = Rig::new(3);
+    let hold = "echo >>$LAB/in; until [ -e $LAB/go ]; do sleep 0.01; done";
+    (0..5).for_each(|n| rig.script(n, hold, ""));
+    until(|| rig.read("in").len() == 3);
+    assert_eq!(rig.runner.recall(), [job(3), job(4)]);
+}
+
+fn recall_is_exact_under_load() {
+    let rig = Rig::new(4);
+    let mut expected = BTreeSet::new();
+    for round in 0..40 {
+        let numbers = round * 50..(round + 1) * 50;
+        numbers.clone().for_each(|n| rig.script(n, "echo $SEALRUN_JOB_ID >>$LAB/counter", ""));
+        let mut finished = vec![rig.next().job];
+        let recalled = rig.runner.recall();
+        finished.extend((recalled.len() + 1..50).map(|_| rig.next().job));
+        let all: BTreeSet<_> = finished.iter().chain(&recalled).copied().collect();
+        assert_eq!(all, numbers.map(job).collect());
+        expected.extend(finished.iter().map(ToString::to_string));
+    }
+    let mut counter: Vec<_> = rig.read("counter").lines().map(String::from).collect();
+    counter.sort();
+    assert_eq!(counter, Vec::from_iter(expected));
+}
+
+fn kill_all_ends_running_and_waiting_jobs() {
+    let rig = Rig::new(1);
+    (1..=2).for_each(|n| rig.script(n, STUBBORN, "stop_grace = '1h'"));
+    let pids = rig.stubborn_pids();
+    rig.runner.kill_all();
+    let mut ends = [rig.next(), rig.next()].map(|done| (done.job, done.end));
+    ends.sort_by_key(|(job, _)| *job);
+    assert_eq!(ends.map(|(_, end)| end), [true, false].map(|started| End::Cancelled { started }));
+    assert!(!alive(pids.task) && !alive(pids.daemon));
+}
+
+fn a_dead_keeper_loses_one_job_and_no_process() {
+    let rig = Rig::new(1);
+    rig.script(1, STUBBORN, "");
+    rig.script(2, "echo next", "");
+    let pids = rig.stubborn_pids();
+    kill(pids.keeper);
+    let done = rig.next();
+    assert_eq!((done.job, done.end), (job(1), End::Lost));
+    assert!(!alive(pids.task) && !alive(pids.daemon));
+    assert!(rig::folder(&done.output).join("out/partial").exists());
+    assert_eq!(rig::logs(&rig.next().output).0, "next\n");
+}
+
+fn a_dead_worker_takes_its_tasks_along() {
+    let (lab, mut worker, pids) = rig::doomed_worker();
+    worker.kill().unwrap();
+    worker.wait().unwrap();
+    until(|| !alive(pids.task) && !alive(pids.daemon) && !alive(pids.keeper));
+    let rig = Rig::within(lab, 1, true);
+    let output = rig.runner.salvage(job(1));
+    assert_eq!(rig::logs(&output).0, "begun\n");
+    assert!(rig::folder(&output).join("out/partial").exists());
+    assert!(!rig.lab().join("ran").exists(), "a waiting launch started with no worker");
+}
+
+fn the_next_start_kills_what_a_dead_worker_and_keeper_left() {
+    let (lab, mut worker, pids) = rig::doomed_worker();
+    let bystander = Rig::new(1);
+    bystander.script(1, STUBBORN, "");
+    let spared = bystander.stubborn_pids();
+    rig::freeze(worker.id() as i32);
+    kill(pids.keeper);
+    worker.kill().unwrap();
+    worker.wait().unwrap();
+    assert!(alive(pids.daemon));
+    let rig = Rig::within(lab, 1, true);
+    assert!(!alive(pids.task) && !alive(pids.daemon) && alive(spared.daemon));
+    assert!(rig::folder(&rig.runner.salvage(job(1))).join("out/partial").exists());
+    assert_eq!(rig.runner.leftovers(), [job(1)]);
+    drop(bystander);
+    assert!(!alive(spared.daemon));
+}
+
+fn the_sandbox_hides_the_worker_and_nothing_else() {
+    let rig = Rig::new(1);
+    let earlier = rig::folder(&rig.run(1, "echo secret >a", "").output).join("out/a");
+    let key = rig.lab().join("worker/key");
+    let own_memory = format!("/proc/{}/environ", std::process::id());
+    for (n, path) in (2..).zip([earlier.to_str().unwrap(), key.to_str().unwrap(), &own_memory]) {
+        assert_eq!(rig.run(n, &format!("cat {path} >/dev/null"), "").end, End::Exited(1), "{path}");
+    }
+    // These appear only after the keeper has started.
+    fs::write(rig.lab().join("samples"), "S1\n").unwrap();
+    fs::copy("/bin/cat", rig.lab().join("tool")).unwrap();
+    let script = "echo 1 >>$LAB/counter && head -c1 /dev/zero >/dev/null && $LAB/tool $LAB/samples";
+    assert_eq!(rig.stdout(9, script), "S1\n");
+    assert_eq!(rig.stdout(10, "cat $LAB/counter"), "1\n");
+}
+
+fn without_the_sandbox_nothing_is_hidden() {
+    let rig = Rig::within(rig::new_lab(), 1, false);
+    assert_eq!(rig.stdout(1, "cat $LAB/worker/key"), "secret");
+}
+
+fn all_of_this_holds_for_an_ordinary_account() {
+    run_again(true);
+}
+
+fn all_of_this_holds_where_mounts_are_forbidden() {
+    // A Landlock domain forbids mounts to this thread, and to all that it starts.
+    let confined = std::thread::spawn(|| {
+        let everything = PathBeneath::new(PathFd::new("/").unwrap(), AccessFs::Refer);
+        let rules = Ruleset::default().handle_access(AccessFs::Refer).unwrap().create().unwrap();
+        rules.add_rule(everything).unwrap().restrict_self().unwrap();
+        run_again(rustix::process::geteuid().is_root());
+    });
+    confined.join().unwrap();
+}
+
+fn run_again(as_nobody: bool) {
+    // By this name, another account needs no access to the build folder.
+    let mut command = Command::new("/proc/self/exe");
+    if as_nobody {
+        command.uid(65534).gid(65534).current_dir("/").env_remove("TMPDIR");
+    }
+    let run = command.env("NESTED", "1").output().unwrap();
+    assert!(run.status.success(), "{}", String::from_utf8_lossy(&run.stdout));
+}
