@@ -51,11 +51,11 @@ proptest! {
     }
 
     #[test]
-    fn a_flipped_bit_never_changes_what_a_call_says(at: Index, bit in 0..8) {
+    fn a_flipped_bit_never_changes_what_a_call_says(at: Index, bit in 0u32..8) {
         let rng = &mut Rng::seeded(1);
         let (mut initiator, worker) = pair(rng);
         let mut head = initiator.seal(&7u8, NONE, rng).to_vec();
-        *at.get_mut(&mut head) ^= 1 << bit;
+        *at.get_mut(&mut head) ^= 1u8 << bit;
         let mut sessions = Responder::new(worker, 1);
         let opened = call(&head).and_then(|call| sessions.open::<u8>(call, NONE, rng, |_| ()).ok());
         prop_assert!(opened.is_none_or(|(_, value)| value == 7));
