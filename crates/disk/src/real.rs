@@ -141,7 +141,12 @@ impl Changes {
     }
 
     fn sync(&self, dir: &Path) -> io::Result<SyncTicket> {
-        self.files.iter().try_for_each(|file| file.sync_data())?;
+        for file in &self.files {
+            // After a failure Linux marks the pages clean, and a restart would read them as saved.
+            let evict =
+                |_: &_| _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+            file.sync_data().inspect_err(evict)?;
+        }
         if self.names {
             sync_dir(dir)?;
         }
