@@ -70,6 +70,15 @@ pub fn pieces(range: Range<u32>) -> Pieces {
     Some(range).into_iter().filter(|range| !range.is_empty()).collect()
 }
 
+pub fn subtract(from: &mut Pieces, these: &Pieces) {
+    these.iter().for_each(|range| from.remove(range.clone()));
+}
+
+/// Whether `held` has all of `range`.
+pub fn covers(held: &Pieces, range: Range<u32>) -> bool {
+    held.gaps(&range).next().is_none()
+}
+
 impl Shape {
     /// Refuses a blob whose fields disagree.
     pub fn of(blob: &Blob) -> Result<Self, Error> {

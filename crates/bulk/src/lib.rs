@@ -1,12 +1,29 @@
 //! Inputs and large results: how they are packed, sealed, stored and moved.
-#![allow(dead_code)] // Until the transfers land.
+//!
+//! Files become an [`archive`]. A small one travels inline. A large one becomes a *blob*: pieces
+//! that are sealed one by one, in chunks whose hashes are signed.
+//!
+//! ```text
+//!  Courier  <-- pulls results --  Shelf  <-- writes, fanned out --  Vault
+//!  (client)                      (mirror)  -- pulled for repair -->  (worker)
+//!      `------------- inputs are offered, and the vault pulls them ------'
+//! ```
+//! `docs/transfers.md` specifies the formats and messages.
 
 pub mod archive;
 mod blob;
+mod courier;
 mod direct;
 mod error;
 mod pack;
+mod shelf;
 mod slots;
+mod stored;
+mod transfer;
+mod vault;
 
+pub use courier::{Courier, Progress, Sources};
 pub use error::Error;
 pub use pack::{Inputs, pack_inputs};
+pub use shelf::{Shelf, ShelfConfig};
+pub use vault::{Vault, VaultConfig, VaultEvent};

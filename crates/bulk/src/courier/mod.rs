@@ -1,0 +1,152 @@
+//! The client's side: downloads results and uploads inputs.
+
+mod download;
+mod reader;
+mod upload;
+
+use crate::{
+    Error,
+    archive::{Saved, Summary},
+    error::At,
+    transfer::{
+        exchange::Exchange,
+        fetch::Fetch,
+        server::{Lookup, Stock},
+    },
+};
+use reader::Reader;
+use sealrun_link::{Link, LinkConfig};
+use sealrun_protocol::{Address, BlobId, Identity, job::Blob, route::Lane};
+use std::{
+    collections::HashMap,
+    io::Write,
+    path::Path,
+    sync::{Arc, Mutex, OnceLock, Weak},
+};
+use tokio::sync::Semaphore;
+
+/// Each of these holds some chunks in memory.
+static READERS: Semaphore = Semaphore::const_new(8);
+
+/// Opens its connection on first use, and any number of transfers share it.
+///
+/// A transfer never gives up on the network. Bound it with a timeout, drop it to stop, and call
+/// again to resume.
+#[derive(Clone)]
+pub struct Courier(Arc<Inner>);
+
+/// Where a result can be had. The worker is asked only for what no mirror gives.
+#[derive(Clone, Debug)]
+pub struct Sources {
+    pub worker: Address,
+    pub mirrors: Vec<Address>,
+}
+
+/// In bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub done: u64,
+    pub total: u64,
+    /// What crossed the network in this call, repeats included.
+    pub received: u64,
+}
+
+struct Inner {
+    identity: Arc<Identity>,
+    link: LinkConfig,
+    exchange: OnceLock<Exchange>,
+    spools: Arc<Mutex<HashMap<BlobId, Weak<upload::Spool>>>>,
+}
+
+impl Courier {
+    pub fn new(identity: Arc<Identity>, link: LinkConfig) -> Self {
+        Self(Arc::new(Inner { identity, link, exchange: OnceLock::new(), spools: Arc::default() }))
+    }
+
+    /// Saves a result in `dir`, as [`Inline::unpack`](crate::archive::Inline::unpack) does.
+    /// Whatever is already there and matches the signed hashes is not fetched again.
+    pub async fn download(
+        &self,
+        blob: &Blob,
+        from: &Sources,
+        dir: &Path,
+        progress: impl FnMut(Progress) + Send,
+    ) -> Result<Saved, Error> {
+        download::download(self.fetch(blob, from), blob, dir, progress).await
+    }
+
+    /// The listing, and each stream that is at most `limit` bytes, without fetching the files.
+    pub async fn summary(&self, blob: &Blob, from: &Sources, limit: u64) -> Result<Summary, Error> {
+        let _permit = READERS.acquire().await;
+        let mut reader = Reader::new(self.fetch(blob, from), blob)?;
+        let manifest = reader.manifest().await?;
+        let [stdout_len, stderr_len] = manifest.streams().map(|span| span.end - span.start);
+        let mut streams = [None, None];
+        for (span, stream) in manifest.streams().into_iter().zip(&mut streams) {
+            if span.end - span.start <= limit {
+                *stream = Some(reader.bytes(span).await?);
+            }
+        }
+        let [stdout, stderr] = streams;
+        Ok(Summary { stdout, stderr, stdout_len, stderr_len, files: manifest.into_files() })
+    }
+
+    /// Writes both streams, however long, without fetching the files. All that is written has been
+    /// verified. Calling again starts from the beginning.
+    pub async fn streams(
+        &self,
+        blob: &Blob,
+        from: &Sources,
+        mut stdout: impl Write + Send,
+        mut stderr: impl Write + Send,
+    ) -> Result<(), Error> {
+        let _permit = READERS.acquire().await;
+        let mut reader = Reader::new(self.fetch(blob, from), blob)?;
+        let [out, err] = reader.manifest().await?.streams();
+        reader.read(out, |bytes| stdout.write_all(bytes).at("standard output")).await?;
+        reader.read(err, |bytes| stderr.write_all(bytes).at("standard error")).await
+    }
+
+    /// Offers the inputs that [`pack_inputs`](crate::pack_inputs) left in `spool`, until the worker
+    /// says that it has them all. That is only a hint: the receipt is the proof.
+    ///
+    /// A worker takes inputs only for a request that it has seen, so run this beside the
+    /// submission, and drop it when the receipt comes.
+    pub async fn upload(
+        &self,
+        blob: &Blob,
+        spool: &Path,
+        worker: Address,
+        progress: impl FnMut(Progress) + Send,
+    ) -> Result<(), Error> {
+        let spool = {
+            let mut spools = self.0.spools.lock().expect("no panic under this lock");
+            spools.retain(|_, spool| spool.strong_count() > 0);
+            let shared = spools.get(&blob.id).and_then(Weak::upgrade);
+            let spool = shared.map_or_else(|| upload::Spool::new(blob, spool), Ok)?;
+            spools.insert(blob.id, Arc::downgrade(&spool));
+            spool
+        };
+        spool.offer(self.exchange(), worker, progress).await
+    }
+
+    fn fetch(&self, blob: &Blob, from: &Sources) -> Fetch {
+        let mut fetch = Fetch::new(self.exchange(), from.worker, blob.id);
+        from.mirrors.iter().for_each(|&mirror| fetch.add_source(mirror, false));
+        fetch.add_source(from.worker, true);
+        fetch
+    }
+
+    fn exchange(&self) -> &Exchange {
+        self.0.exchange.get_or_init(|| {
+            let spools = self.0.spools.clone();
+            let lookup: Lookup = Arc::new(move |_, blob| {
+                let spool = spools.lock().expect("no panic under this lock").get(&blob)?.upgrade();
+                Some(spool? as Arc<dyn Stock>)
+            });
+            let link =
+                Link::connect(self.0.link.clone(), self.0.identity.clone(), None, Lane::Bulk);
+            Exchange::start(link, lookup, drop)
+        })
+    }
+}

@@ -1,0 +1,130 @@
+//! Carries out workers' orders. Whatever is waiting shares one sync and one report.
+
+use super::Shelf;
+use crate::{
+    blob::{MAX_PIECES, Piece, Pieces, covers},
+    slots::MAX_SEALED_BYTES,
+    transfer::wire::{Holding, Item, MAX_ORDER_ITEMS, MAX_SPANS, Order, Report, Spans, Wish},
+};
+use bytes::Bytes;
+use sealrun_link::LinkSender;
+use sealrun_protocol::{
+    Address, BlobId, Envelope, Rng, SessionId,
+    route::{LinkCommand, Parcel, Route},
+    session::{CargoDigest, Opening, Responder, Sealed, SessionError},
+};
+use std::collections::BTreeMap;
+
+const SESSIONS: usize = 4096;
+
+pub struct Call {
+    pub from: Route,
+    pub sealed: Sealed,
+    pub opening: Option<Opening>,
+    pub cargo: Bytes,
+}
+
+pub struct Clerk {
+    shelf: Shelf,
+    link: LinkSender,
+    sessions: Responder<()>,
+    rng: Rng,
+}
+
+/// One session's orders in a batch.
+struct Work {
+    from: Route,
+    worker: Address,
+    stamp: u64,
+    blobs: BTreeMap<BlobId, (Item, Vec<Piece>)>,
+}
+
+impl Clerk {
+    pub fn new(shelf: Shelf, link: LinkSender) -> Self {
+        let sessions = Responder::new(shelf.identity.clone(), SESSIONS);
+        Self { shelf, link, sessions, rng: Rng::system() }
+    }
+
+    /// Blocks.
+    pub fn handle(&mut self, calls: Vec<Call>) {
+        let mut batch = BTreeMap::new();
+        calls.into_iter().for_each(|call| self.read(call, &mut batch));
+        for (id, Work { from, worker, stamp, blobs }) in batch {
+            let (mut holdings, mut spans) = (Vec::new(), 0);
+            for (item, pieces) in blobs.into_values() {
+                let Some(holding) = self.carry_out(worker, item, pieces) else { continue };
+                // Each report must fit in a message.
+                if holdings.len() == MAX_ORDER_ITEMS || spans + holding.pieces.0.len() > MAX_SPANS {
+                    self.reply(id, from, Report { stamp, holdings: std::mem::take(&mut holdings) });
+                    spans = 0;
+                }
+                spans += holding.pieces.0.len();
+                holdings.push(holding);
+            }
+            self.reply(id, from, Report { stamp, holdings });
+        }
+    }
+
+    fn read(&mut self, call: Call, batch: &mut BTreeMap<SessionId, Work>) {
+        let Call { from, sealed, opening, cargo } = call;
+        let (id, digest) = (sealed.session, CargoDigest::of(&cargo));
+        let (worker, order) =
+            match self.sessions.open::<Order>((sealed, opening), digest, &mut self.rng, |_| ()) {
+                Ok((session, order)) => (session.address(), order),
+                Err(SessionError::NoSession) => {
+                    return self.send(from, Envelope::NoSession(id).encode());
+                }
+                Err(error) => return tracing::debug!(%error, "dropped an order"),
+            };
+        let work =
+            batch.entry(id).or_insert(Work { from, worker, stamp: 0, blobs: BTreeMap::new() });
+        (work.from, work.stamp) = (from, work.stamp.max(order.stamp));
+        let mut piece = order.piece.filter(|_| cargo.len() <= MAX_SEALED_BYTES).zip(Some(cargo));
+        for item in order.items.into_iter().take(MAX_ORDER_ITEMS) {
+            let (latest, pieces) = work.blobs.entry(item.blob).or_insert((item, Vec::new()));
+            *latest = item;
+            pieces.extend(piece.take());
+        }
+    }
+
+    /// `None` if the disk cannot say what it holds, which must not be reported as nothing.
+    fn carry_out(&self, worker: Address, item: Item, mut pieces: Vec<Piece>) -> Option<Holding> {
+        let holding = |held: &Pieces, full: bool| {
+            let full = full && !covers(held, 0..item.count);
+            Some(Holding { blob: item.blob, pieces: Spans::of(held), full })
+        };
+        if item.wish == Wish::Drop || item.count > MAX_PIECES {
+            let removed = self.shelf.ledger().remove(worker, item.blob);
+            removed.inspect(|stored| stored.remove());
+            return holding(&Pieces::new(), item.wish != Wish::Drop);
+        }
+        let admission = self.shelf.ledger().admit(worker, item, !pieces.is_empty());
+        admission.evicted.iter().for_each(|stored| stored.remove());
+        let Some(stored) = admission.stored else { return holding(&Pieces::new(), admission.full) };
+        if admission.full || pieces.is_empty() {
+            return holding(&stored.try_held().ok()?, admission.full);
+        }
+        pieces.sort_by_key(|piece| piece.0);
+        match stored.write(item.count, &pieces) {
+            Ok(held) => {
+                self.shelf.ledger().written(worker, item.blob, &held);
+                holding(&held, false)
+            }
+            Err(error) => {
+                tracing::warn!(%worker, %error, "cannot store pieces");
+                holding(&stored.try_held().ok()?, true)
+            }
+        }
+    }
+
+    fn reply(&mut self, id: SessionId, to: Route, report: Report) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            let head = session.seal(&report, CargoDigest::NONE, &mut self.rng);
+            self.send(to, head);
+        }
+    }
+
+    fn send(&self, to: Route, head: Bytes) {
+        self.link.send(LinkCommand::Send(Parcel::new(to, head)));
+    }
+}

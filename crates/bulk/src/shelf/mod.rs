@@ -1,0 +1,143 @@
+//! The mirror's side: keeps sealed pieces for workers, and serves them to whoever knows their ID.
+
+mod clerk;
+mod ledger;
+
+use crate::{
+    stored::SCRUB_EVERY,
+    transfer::{
+        Task, on_disk,
+        server::{Lookup, Server, Stock},
+        wire::Message,
+    },
+};
+use clerk::{Call, Clerk};
+use ledger::Ledger;
+use sealrun_link::{Link, LinkSender};
+use sealrun_protocol::{Address, Envelope, Identity, codec, route::LinkEvent};
+use std::{
+    collections::HashSet,
+    io,
+    path::PathBuf,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+use tokio::{sync::mpsc, time::sleep};
+
+/// Workers that are written for at once. One session keeps to one clerk, and so stays in order.
+const CLERKS: usize = 4;
+/// Beyond this many calls for one clerk, 8 MiB of pieces, the shelf stops reading its link.
+const QUEUED_CALLS: usize = 64;
+const TIDY_EVERY: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Debug)]
+pub struct ShelfConfig {
+    pub dir: PathBuf,
+    /// For each worker.
+    pub quota_bytes: u64,
+    /// Left free for journals, or a twentieth of the disk if that is less.
+    pub min_free_bytes: u64,
+    /// How much of this mirror's running time a blob outlasts its worker's last word about it.
+    pub retention: Duration,
+}
+
+#[derive(Clone)]
+pub struct Shelf {
+    identity: Arc<Identity>,
+    ledger: Arc<Mutex<Ledger>>,
+}
+
+impl ShelfConfig {
+    pub fn new(dir: PathBuf) -> Self {
+        let retention = Duration::from_secs(30 * 24 * 3600);
+        Self { dir, quota_bytes: 256 << 30, min_free_bytes: 1 << 30, retention }
+    }
+}
+
+impl Shelf {
+    pub fn open(config: ShelfConfig, identity: Arc<Identity>) -> io::Result<Self> {
+        Ok(Self { identity, ledger: Arc::new(Mutex::new(Ledger::open(config)?)) })
+    }
+
+    /// Answers for ever on `link`, which must serve the mirror's address on the bulk lane.
+    pub async fn run(&self, link: Link) {
+        let shelf = self.clone();
+        let lookup: Lookup =
+            Arc::new(move |worker, blob| Some(shelf.ledger().get(worker, blob)? as Arc<dyn Stock>));
+        let server = Server::start(link.sender(), lookup);
+        let clerks: Vec<_> = (0..CLERKS).map(|_| self.start_clerk(link.sender())).collect();
+        let _chores = [Task::spawn(self.clone().tidy()), Task::spawn(self.clone().scrub())];
+        loop {
+            let LinkEvent::Delivery(delivery) = link.recv().await else { continue };
+            let (from, cargo) = (delivery.from, delivery.cargo);
+            match Envelope::decode(&delivery.head) {
+                Ok(Envelope::Call(sealed, opening)) => {
+                    let (clerk, _) = &clerks[sealed.session.0[0] as usize % CLERKS];
+                    let _ = clerk.send(Call { from, sealed, opening, cargo }).await;
+                }
+                Ok(Envelope::Bulk(bytes)) => {
+                    if let Ok(Message::Pull(pull)) = codec::decode(&bytes) {
+                        server.handle(from, pull);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Bytes held or promised, for each worker.
+    pub fn usage(&self) -> Vec<(Address, u64)> {
+        self.ledger().usage()
+    }
+
+    /// These workers get room for a new blob only in place of their delivered ones.
+    pub fn set_over_quota(&self, workers: HashSet<Address>) {
+        self.ledger().over_quota = workers;
+    }
+
+    fn start_clerk(&self, link: LinkSender) -> (mpsc::Sender<Call>, Task) {
+        let (sender, mut queue) = mpsc::channel(QUEUED_CALLS);
+        let mut clerk = Clerk::new(self.clone(), link);
+        let work = async move {
+            let mut calls = Vec::new();
+            while queue.recv_many(&mut calls, QUEUED_CALLS / 2).await > 0 {
+                let batch = std::mem::take(&mut calls);
+                clerk = on_disk(move || {
+                    clerk.handle(batch);
+                    clerk
+                })
+                .await;
+            }
+        };
+        (sender, Task::spawn(work))
+    }
+
+    async fn tidy(self) {
+        let period = TIDY_EVERY.min(self.ledger().config.retention / 4);
+        loop {
+            sleep(period).await;
+            let shelf = self.clone();
+            on_disk(move || {
+                let (expired, save) = shelf.ledger().age(period);
+                expired.iter().for_each(|stored| stored.remove());
+                save();
+            })
+            .await;
+        }
+    }
+
+    /// Damage that this finds shows in the next report, and the worker then sends the piece again.
+    async fn scrub(self) {
+        loop {
+            sleep(SCRUB_EVERY).await;
+            let all = self.ledger().all();
+            for stored in all {
+                stored.scrub().await;
+            }
+        }
+    }
+
+    fn ledger(&self) -> MutexGuard<'_, Ledger> {
+        self.ledger.lock().expect("no panic under this lock")
+    }
+}

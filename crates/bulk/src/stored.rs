@@ -1,0 +1,244 @@
+//! One blob at rest, on a worker or a mirror.
+//!
+//! The file is `ID.part` until every piece is synced, and then `ID`. The name is all the state
+//! there is: a partial file is scanned when first used, and a whole one goes back to being
+//! partial when a read finds damage.
+
+use crate::{
+    blob::{Piece, Pieces, covers, pieces, runs},
+    direct,
+    slots::Slots,
+    transfer::{on_disk, server::Stock},
+};
+use sealrun_protocol::BlobId;
+use std::{
+    fs::{self, DirBuilder},
+    io::{self, ErrorKind},
+    ops::Range,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+/// How often everything at rest is read again, to find rot while other copies exist.
+pub const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
+/// Between two runs of a scrub, which holds it to about 50 MB/s.
+const SCRUB_PAUSE: Duration = Duration::from_millis(20);
+
+/// All calls but [`Stored::new`] may block.
+pub struct Stored {
+    dir: PathBuf,
+    id: BlobId,
+    /// `None` until first used.
+    state: Mutex<Option<State>>,
+    /// Told what is held when that is first known and whenever it changes, in order.
+    on_change: Box<dyn Fn(&Pieces) + Send + Sync>,
+}
+
+struct State {
+    /// Synced, and not known to be damaged.
+    held: Pieces,
+    place: Place,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Nowhere,
+    Partial,
+    Whole,
+    Removed,
+}
+
+/// The blobs in a folder, each with the length of its file.
+pub fn list(dir: &Path) -> io::Result<Vec<(BlobId, u64)>> {
+    let mut blobs = Vec::new();
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        if let Some(Ok(id)) = name.to_str().map(|name| name.trim_end_matches(".part").parse()) {
+            blobs.push((id, entry.metadata().map_or(0, |metadata| metadata.len())));
+        }
+    }
+    Ok(blobs)
+}
+
+pub fn make_dir(dir: &Path) -> io::Result<()> {
+    if !dir.is_dir() {
+        DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+        direct::sync_dir(dir.parent().unwrap_or(dir))?;
+    }
+    Ok(())
+}
+
+impl Stored {
+    pub fn new(
+        dir: PathBuf,
+        id: BlobId,
+        on_change: impl Fn(&Pieces) + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        Arc::new(Self { dir, id, state: Mutex::new(None), on_change: Box::new(on_change) })
+    }
+
+    pub fn try_held(&self) -> io::Result<Pieces> {
+        self.with_state(|state| Ok(state.held.clone()))
+    }
+
+    /// Syncs the pieces that are new, of a blob with `count` in all. Returns all that is held.
+    pub fn write(&self, count: u32, pieces: &[Piece]) -> io::Result<Pieces> {
+        let mut new = pieces.to_vec();
+        let slots = self.with_state(|state| {
+            new.retain(|(index, _)| *index < count && !state.held.contains(index));
+            if new.is_empty() { Ok(None) } else { self.open_to_write(state).map(Some) }
+        })?;
+        if let Some(slots) = slots {
+            slots.write(&new)?;
+            slots.file.sync_data()?;
+        }
+        self.with_state(|state| {
+            state.held.extend(new.iter().map(|&(index, _)| index..index + 1));
+            // If a crash undoes this, the next start only has to scan.
+            if state.place == Place::Partial && covers(&state.held, 0..count) {
+                self.rename(state, Place::Whole)?;
+            }
+            Ok(state.held.clone())
+        })
+    }
+
+    /// For good: later writes fail.
+    pub fn remove(&self) {
+        let mut state = self.lock();
+        *state = Some(State { held: Pieces::new(), place: Place::Removed });
+        for place in [Place::Partial, Place::Whole] {
+            match fs::remove_file(self.path(place)) {
+                Err(error) if error.kind() != ErrorKind::NotFound => {
+                    tracing::warn!(blob = %self.id, %error, "cannot delete a blob");
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Stops holding pieces that proved bad, so that they can be written again.
+    pub fn discard(&self, bad: impl IntoIterator<Item = u32>) {
+        let result = self.with_state(|state| {
+            bad.into_iter().for_each(|index| state.held.remove(index..index + 1));
+            match state.place {
+                Place::Whole => self.rename(state, Place::Partial),
+                _ => Ok(()),
+            }
+        });
+        tracing::warn!(blob = %self.id, error = ?result.err(), "found damage in a stored blob");
+    }
+
+    /// Reads everything, slowly, for the damage that it may find.
+    pub async fn scrub(self: Arc<Self>) {
+        let this = self.clone();
+        for run in on_disk(move || this.held()).await.into_iter().flat_map(runs) {
+            let this = self.clone();
+            on_disk(move || drop(this.read(run))).await;
+            tokio::time::sleep(SCRUB_PAUSE).await;
+        }
+    }
+
+    fn try_read(&self, run: Range<u32>) -> io::Result<Vec<Piece>> {
+        let mut expected = Vec::new();
+        let slots = self.with_state(|state| {
+            expected.extend(run.clone().filter(|index| state.held.contains(index)));
+            match Slots::open(&self.path(state.place), self.id) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {
+                    let gone = !std::mem::take(&mut state.held).is_empty();
+                    state.place = if gone { Place::Nowhere } else { state.place };
+                    Ok(None)
+                }
+                slots => slots.map(Some),
+            }
+        })?;
+        let mut found = slots.map_or(Ok(Vec::new()), |slots| slots.read(run))?;
+        found.retain(|(index, _)| expected.contains(index));
+        expected.retain(|&index| found.iter().all(|piece| piece.0 != index));
+        if !expected.is_empty() {
+            self.discard(expected);
+        }
+        Ok(found)
+    }
+
+    fn open_to_write(&self, state: &mut State) -> io::Result<Slots> {
+        match state.place {
+            Place::Removed => return Err(io::Error::other("the blob was deleted")),
+            // It was cut short.
+            Place::Whole => self.rename(state, Place::Partial)?,
+            Place::Partial if self.path(Place::Partial).exists() => {}
+            Place::Partial | Place::Nowhere => {
+                make_dir(&self.dir)?;
+                Slots::create(&self.path(Place::Partial), self.id)?;
+                direct::sync_dir(&self.dir)?;
+                *state = State { held: Pieces::new(), place: Place::Partial };
+            }
+        }
+        Slots::create(&self.path(Place::Partial), self.id)
+    }
+
+    fn with_state<T>(&self, act: impl FnOnce(&mut State) -> io::Result<T>) -> io::Result<T> {
+        let mut guard = self.lock();
+        let (before, state) = match &mut *guard {
+            Some(state) => (Some(state.held.clone()), state),
+            unknown => (None, unknown.insert(self.load()?)),
+        };
+        let result = act(state);
+        if before.as_ref() != Some(&state.held) && state.place != Place::Removed {
+            (self.on_change)(&state.held);
+        }
+        result
+    }
+
+    fn load(&self) -> io::Result<State> {
+        for place in [Place::Whole, Place::Partial] {
+            let slots = match Slots::open(&self.path(place), self.id) {
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                slots => slots?,
+            };
+            let all = 0..Slots::count(slots.file.metadata()?.len());
+            if place == Place::Whole {
+                return Ok(State { held: pieces(all), place });
+            }
+            // The last process may have died between a write and its sync.
+            slots.file.sync_data()?;
+            direct::sync_dir(&self.dir)?;
+            let mut held = Pieces::new();
+            for run in runs(all) {
+                held.extend(slots.read(run)?.into_iter().map(|(index, _)| index..index + 1));
+            }
+            return Ok(State { held, place });
+        }
+        Ok(State { held: Pieces::new(), place: Place::Nowhere })
+    }
+
+    fn rename(&self, state: &mut State, to: Place) -> io::Result<()> {
+        fs::rename(self.path(state.place), self.path(to))?;
+        state.place = to;
+        Ok(())
+    }
+
+    fn path(&self, place: Place) -> PathBuf {
+        let suffix = if place == Place::Whole { "" } else { ".part" };
+        self.dir.join(format!("{}{suffix}", self.id))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Option<State>> {
+        self.state.lock().expect("no panic under this lock")
+    }
+}
+
+impl Stock for Stored {
+    fn held(&self) -> Pieces {
+        self.try_held().unwrap_or_default()
+    }
+
+    fn read(&self, run: Range<u32>) -> Vec<Piece> {
+        self.try_read(run).unwrap_or_else(|error| {
+            tracing::warn!(blob = %self.id, %error, "cannot read a stored blob");
+            Vec::new()
+        })
+    }
+}

@@ -1,0 +1,174 @@
+//! The asking end of a pull: runs a [`Puller`] on a link, and hands what comes to a sink.
+
+use super::{
+    exchange::{Arrival, Exchange, Mailbox},
+    now, on_disk,
+    puller::{Puller, Request},
+    sleep_until,
+    window::MAX_WINDOW,
+    wire::{Message, Pull, Spans, Ticket},
+};
+use crate::{
+    Error,
+    blob::{Piece, Pieces, TAG_BYTES},
+};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use sealrun_protocol::{Address, BlobId, route::Route};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering},
+};
+
+/// Pieces that all of an exchange's transfers together may have asked for and not yet stored.
+const SHARED_PIECES: usize = 384;
+const LEAST_SHARE: usize = 2;
+/// One batch is opened while another is written.
+const BATCHES: usize = 2;
+const BATCH_PIECES: usize = 32;
+
+/// Checks and stores pieces, which are in order. Returns the indexes of those that were bad.
+pub type Sink = Arc<dyn Fn(&[Piece]) -> Result<Vec<u32>, Error> + Send + Sync>;
+
+/// One blob's transfer. What it learns about its sources lasts from one `run` to the next.
+pub struct Fetch {
+    /// Bytes of pieces that have arrived, repeats included.
+    pub received: u64,
+    exchange: Exchange,
+    mailbox: Mailbox,
+    worker: Address,
+    blob: BlobId,
+    puller: Puller,
+    takes_offers: bool,
+    /// Arrived and not yet stored, each with its source.
+    waiting: BTreeMap<u32, (u32, Bytes)>,
+    busy: bool,
+}
+
+impl Fetch {
+    pub fn new(exchange: &Exchange, worker: Address, blob: BlobId) -> Self {
+        Self {
+            received: 0,
+            exchange: exchange.clone(),
+            mailbox: exchange.mailbox(blob),
+            worker,
+            blob,
+            puller: Puller::default(),
+            takes_offers: false,
+            waiting: BTreeMap::new(),
+            busy: false,
+        }
+    }
+
+    pub fn add_source(&mut self, address: Address, reserve: bool) {
+        self.puller.add_source(Route::bulk(address), reserve, now());
+    }
+
+    /// Makes a source of whoever offers the blob.
+    pub fn take_offers(&mut self) {
+        self.takes_offers = true;
+    }
+
+    /// Returns once `sink` has taken all of `wanted`, or fails. After each batch, `progress` gets
+    /// the bytes of plaintext in it, and [`Self::received`].
+    pub async fn run(
+        &mut self,
+        wanted: &Pieces,
+        sink: Sink,
+        mut progress: impl FnMut(u64, u64),
+    ) -> Result<(), Error> {
+        self.puller.want(wanted);
+        let (mut batches, mut storing) = (FuturesUnordered::new(), 0);
+        loop {
+            while batches.len() < BATCHES && !self.waiting.is_empty() {
+                let batch = std::iter::from_fn(|| self.waiting.pop_first()).take(BATCH_PIECES);
+                let (sources, pieces): (Vec<u32>, Vec<Piece>) =
+                    batch.map(|(index, (source, sealed))| (source, (index, sealed))).unzip();
+                storing += pieces.len();
+                let sink = sink.clone();
+                batches.push(on_disk(move || (sink(&pieces), sources, pieces)));
+            }
+            if self.puller.is_done() && batches.is_empty() {
+                self.set_busy(false);
+                return Ok(());
+            }
+            let asked_at = self.ask(self.waiting.len() + storing);
+            tokio::select! {
+                biased;
+                Some((bad, sources, pieces)) = batches.next() => {
+                    let (bad, mut stored) = (bad?, 0);
+                    storing -= pieces.len();
+                    for (source, (index, sealed)) in sources.into_iter().zip(pieces) {
+                        match bad.contains(&index) {
+                            true => self.puller.handle_bad(source, index, now()),
+                            false => stored += (sealed.len() - TAG_BYTES) as u64,
+                        }
+                    }
+                    progress(stored, self.received);
+                }
+                Some(arrival) = self.mailbox.arrivals.recv() => self.handle(arrival),
+                () = sleep_until(self.puller.poll_timeout(asked_at)) => {}
+            }
+            // Nothing may be called lost while it waits here.
+            while let Ok(arrival) = self.mailbox.arrivals.try_recv() {
+                self.handle(arrival);
+            }
+        }
+    }
+
+    /// Returns the time at which the puller had nothing more to ask.
+    fn ask(&mut self, unstored: usize) -> std::time::Duration {
+        let others = self.exchange.busy.load(Ordering::Relaxed) - usize::from(self.busy);
+        let share = (SHARED_PIECES / (others + 1)).max(LEAST_SHARE);
+        loop {
+            let now = now();
+            let Some(request) = self.puller.poll_request(share.saturating_sub(unstored), now)
+            else {
+                self.set_busy(unstored + self.puller.in_flight() > 0);
+                return now;
+            };
+            let Request { source, route, stamp, pieces } = request;
+            let ticket = Ticket { transfer: self.mailbox.transfer, source, stamp };
+            let (worker, blob, pieces) = (self.worker, self.blob, Spans::of(&pieces));
+            let pull = Message::Pull(Pull { ticket, worker, blob, pieces });
+            self.exchange.link.send(pull.to(route, Bytes::new()));
+        }
+    }
+
+    fn handle(&mut self, arrival: Arrival) {
+        let now = now();
+        match arrival {
+            Arrival::Message(_, Message::Piece(Ticket { source, stamp, .. }, index), sealed) => {
+                self.received += sealed.len() as u64;
+                // Only a relay that sends what nobody asked for can fill this.
+                let has_room = self.waiting.len() < 2 * MAX_WINDOW;
+                if has_room && self.puller.handle_piece(source, stamp, index, now) {
+                    self.waiting.insert(index, (source, sealed));
+                }
+            }
+            Arrival::Message(_, Message::Has(ticket, spans), _) => {
+                self.puller.handle_has(ticket.source, ticket.stamp, spans.pieces(), now);
+            }
+            Arrival::Message(from, Message::Offer(_), _) if self.takes_offers => {
+                self.puller.add_source(from, false, now);
+            }
+            Arrival::Message(..) => {}
+            Arrival::Up => self.puller.handle_up(now),
+            Arrival::Absent(route) => self.puller.handle_absent(route),
+        }
+    }
+
+    fn set_busy(&mut self, busy: bool) {
+        match (std::mem::replace(&mut self.busy, busy), busy) {
+            (false, true) => self.exchange.busy.fetch_add(1, Ordering::Relaxed),
+            (true, false) => self.exchange.busy.fetch_sub(1, Ordering::Relaxed),
+            _ => 0,
+        };
+    }
+}
+
+impl Drop for Fetch {
+    fn drop(&mut self) {
+        self.set_busy(false);
+    }
+}

@@ -1,0 +1,75 @@
+//! The answering end of a pull.
+
+use super::{
+    Task, on_disk,
+    wire::{MAX_PULL_PIECES, Message, Pull, Spans},
+};
+use crate::blob::{Piece, Pieces, runs};
+use bytes::Bytes;
+use sealrun_link::LinkSender;
+use sealrun_protocol::{Address, BlobId, route::Route};
+use std::{ops::Range, sync::Arc};
+use tokio::sync::mpsc;
+
+/// Transfers that are read for at once. One transfer keeps to one lane, and so stays in order.
+const LANES: u64 = 4;
+/// Pulls beyond this in a lane are dropped, and asked again.
+const QUEUED_PULLS: usize = 1024;
+
+/// Sealed pieces that can be served. Both calls may block.
+pub trait Stock: Send + Sync {
+    fn held(&self) -> Pieces;
+    /// Those pieces of one run that are there and intact.
+    fn read(&self, run: Range<u32>) -> Vec<Piece>;
+}
+
+/// Finds a worker's blob.
+pub type Lookup = Arc<dyn Fn(Address, BlobId) -> Option<Arc<dyn Stock>> + Send + Sync>;
+
+pub struct Server {
+    lanes: Vec<(mpsc::Sender<(Route, Pull)>, Task)>,
+}
+
+impl Server {
+    pub fn start(link: LinkSender, lookup: Lookup) -> Self {
+        let lane = |_| {
+            let (sender, mut pulls) = mpsc::channel::<(Route, Pull)>(QUEUED_PULLS);
+            let (link, lookup) = (link.clone(), lookup.clone());
+            let serve = async move {
+                while let Some((from, pull)) = pulls.recv().await {
+                    answer(&link, lookup(pull.worker, pull.blob), from, pull).await;
+                }
+            };
+            (sender, Task::spawn(serve))
+        };
+        Self { lanes: (0..LANES).map(lane).collect() }
+    }
+
+    pub fn handle(&self, from: Route, mut pull: Pull) {
+        pull.pieces.0.truncate(MAX_PULL_PIECES);
+        pull.pieces.0.shrink_to_fit();
+        let _ = self.lanes[(pull.ticket.transfer % LANES) as usize].0.try_send((from, pull));
+    }
+}
+
+async fn answer(link: &LinkSender, stock: Option<Arc<dyn Stock>>, from: Route, pull: Pull) {
+    let mut held = Pieces::new();
+    if let Some(stock) = stock {
+        let asked = pull.pieces.pieces().into_iter().flatten().take(MAX_PULL_PIECES);
+        let asked: Pieces = asked.map(|piece| piece..piece + 1).collect();
+        let mut served_all = !asked.is_empty();
+        for run in asked.into_iter().flat_map(runs) {
+            let (stock, wanted) = (stock.clone(), run.len());
+            let pieces = on_disk(move || stock.read(run)).await;
+            served_all &= pieces.len() == wanted;
+            for (index, sealed) in pieces {
+                link.send_wait(Message::Piece(pull.ticket, index).to(from, sealed)).await;
+            }
+        }
+        if served_all {
+            return;
+        }
+        held = on_disk(move || stock.held()).await;
+    }
+    link.send_wait(Message::Has(pull.ticket, Spans::of(&held)).to(from, Bytes::new())).await;
+}

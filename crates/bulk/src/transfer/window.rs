@@ -1,0 +1,226 @@
+//! How many pieces to have under way with one peer, and which of them were lost.
+//!
+//! Every request carries a stamp, its time of sending, which the answer repeats. A peer answers in
+//! order, so a piece is lost once a later request has been answered. Silence alone never repeats
+//! a piece: it brings a small probe, whose answer settles the matter.
+//!
+//! The size follows delay and ignores loss. Each hop is TCP, where congestion shows as delay, so
+//! a lost message says nothing about the path's capacity.
+
+use std::{collections::VecDeque, time::Duration};
+
+/// 32 MiB: enough for 800 MB/s at a 40 ms round trip.
+pub const MAX_WINDOW: usize = 256;
+const MIN_WINDOW: usize = 4;
+/// The window grows while a round trip takes under twice the shortest, plus this.
+const QUEUE_ALLOWANCE: Duration = Duration::from_millis(10);
+const FIRST_PROBE_GAP: Duration = Duration::from_millis(100);
+const LONGEST_PROBE_GAP: Duration = Duration::from_secs(1);
+/// The least silence after which a peer's pieces are given to others.
+const SILENCE: Duration = Duration::from_secs(1);
+/// How long an overtaken piece may still arrive: at first, and after many have come late.
+const LEAST_PATIENCE: Duration = Duration::from_millis(10);
+const MOST_PATIENCE: Duration = Duration::from_secs(1);
+
+/// `K` names a piece. Call the `handle_*` methods, then the `poll_*` methods until they are done.
+pub struct Window<K> {
+    /// In the order of sending.
+    flights: VecDeque<Flight<K>>,
+    size: f64,
+    /// Whether the peer has answered since the start, or since it fell silent.
+    live: bool,
+    shortest_trip: Duration,
+    usual_trip: Option<Duration>,
+    /// The last answer, or the first request after a pause.
+    quiet_since: Duration,
+    probe_at: Duration,
+    unanswered_probes: u32,
+    patience: Duration,
+}
+
+struct Flight<K> {
+    key: K,
+    stamp: u64,
+    lost_at: Option<Duration>,
+}
+
+pub fn stamp(now: Duration) -> u64 {
+    now.as_micros() as u64
+}
+
+impl<K: Copy + PartialEq> Window<K> {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            flights: VecDeque::new(),
+            size: MIN_WINDOW as f64,
+            live: false,
+            shortest_trip: Duration::MAX,
+            usual_trip: None,
+            quiet_since: now,
+            probe_at: now,
+            unanswered_probes: 0,
+            patience: LEAST_PATIENCE,
+        }
+    }
+
+    pub fn size(&self) -> usize {
+        if self.live { self.size as usize } else { 0 }
+    }
+
+    pub fn in_flight(&self) -> impl ExactSizeIterator<Item = K> {
+        self.flights.iter().map(|flight| flight.key)
+    }
+
+    /// How many pieces to send now. It waits for a few, so that they share a disk operation.
+    pub fn room(&self) -> usize {
+        let room = self.size().saturating_sub(self.flights.len());
+        if room >= (self.size() / 4).min(8) { room } else { 0 }
+    }
+
+    /// Whether a probe has gone unanswered for as long as an answer should take.
+    pub fn is_stalled(&self) -> bool {
+        self.unanswered_probes >= 2
+    }
+
+    /// Whether it is time to count on others.
+    pub fn is_silent(&self, now: Duration) -> bool {
+        !self.live && now >= self.silent_at()
+    }
+
+    /// The request has the stamp of `now`.
+    pub fn handle_sent(&mut self, key: K, now: Duration) {
+        if self.flights.is_empty() {
+            self.quiet_since = now;
+            self.probe_at = self.probe_at.max(now + self.probe_gap());
+        }
+        self.flights.push_back(Flight { key, stamp: stamp(now), lost_at: None });
+    }
+
+    /// The peer answered the request with this stamp, and `arrived` says which pieces are done.
+    pub fn handle_answer(&mut self, stamp: u64, arrived: impl Fn(K) -> bool, now: Duration) {
+        let Some(trip) = now.checked_sub(Duration::from_micros(stamp)) else { return };
+        self.shortest_trip = self.shortest_trip.min(trip);
+        // A probe that the relay held for an absent peer must not set the pace for long.
+        let sample = if self.live { trip } else { trip.min(SILENCE) };
+        self.usual_trip = Some(self.usual_trip.map_or(sample, |usual| (usual * 7 + sample) / 8));
+        (self.live, self.quiet_since, self.unanswered_probes) = (true, now, 0);
+        self.probe_at = now + self.probe_gap();
+
+        let before = self.flights.len();
+        self.flights.retain(|flight| !arrived(flight.key));
+        let done = (before - self.flights.len()) as f64;
+        if trip > self.shortest_trip * 2 + QUEUE_ALLOWANCE {
+            self.size = (self.size - done / 2.0).max(MIN_WINDOW as f64);
+        } else if before as f64 >= self.size / 2.0 {
+            self.size = (self.size + done).min(MAX_WINDOW as f64);
+        }
+        let lost_at = now + self.patience.max(self.usual_trip.unwrap_or_default() / 4);
+        for flight in self.flights.iter_mut().take_while(|flight| flight.stamp < stamp) {
+            flight.lost_at.get_or_insert(lost_at);
+        }
+    }
+
+    /// A piece that was called lost came after all, so this path reorders.
+    pub fn handle_late(&mut self) {
+        self.patience = (self.patience * 3 / 2).min(MOST_PATIENCE);
+    }
+
+    /// The connection or the session is new, so nothing that is under way will arrive.
+    pub fn handle_reset(&mut self, now: Duration) {
+        self.give_up(now);
+        (self.quiet_since, self.shortest_trip, self.unanswered_probes) = (now, Duration::MAX, 0);
+        self.probe_at = now;
+    }
+
+    /// Brings the next probe forward, unless the peer is not answering them.
+    pub fn hurry(&mut self, now: Duration) {
+        if self.unanswered_probes == 0 {
+            self.probe_at = now;
+        }
+    }
+
+    pub fn poll_lost(&mut self, now: Duration) -> Option<K> {
+        if self.live && !self.flights.is_empty() && now >= self.silent_at() {
+            self.give_up(now);
+        }
+        let lost =
+            self.flights.pop_front_if(|flight| flight.lost_at.is_some_and(|at| at <= now))?;
+        self.patience = (self.patience * 63 / 64).max(LEAST_PATIENCE);
+        Some(lost.key)
+    }
+
+    /// Whether to send a probe now. `curious` says that the caller wants an answer even though
+    /// nothing is in flight.
+    pub fn poll_probe(&mut self, curious: bool, now: Duration) -> bool {
+        let due = (curious || !self.flights.is_empty()) && now >= self.probe_at;
+        if due {
+            self.unanswered_probes += 1;
+            self.probe_at = now + self.probe_gap();
+        }
+        due
+    }
+
+    pub fn poll_timeout(&self, curious: bool) -> Option<Duration> {
+        match self.flights.front() {
+            Some(first) => Some(first.lost_at.unwrap_or(self.silent_at()).min(self.probe_at)),
+            None => curious.then_some(self.probe_at),
+        }
+    }
+
+    fn give_up(&mut self, now: Duration) {
+        (self.live, self.size) = (false, MIN_WINDOW as f64);
+        self.flights.iter_mut().for_each(|flight| flight.lost_at = Some(now));
+    }
+
+    fn silent_at(&self) -> Duration {
+        self.quiet_since + SILENCE.max(self.usual_trip.unwrap_or_default() * 4)
+    }
+
+    fn probe_gap(&self) -> Duration {
+        let gap = self.usual_trip.map_or(FIRST_PROBE_GAP, |trip| trip + QUEUE_ALLOWANCE);
+        (gap * (1 << self.unanswered_probes.min(8))).min(LONGEST_PROBE_GAP)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const fn ms(n: u64) -> Duration {
+        Duration::from_millis(n)
+    }
+
+    /// Pieces 0, 1 and 2 were sent at 40, 41 and 42 ms, on a path of 40 ms.
+    fn three_in_flight() -> Window<u64> {
+        let mut window = Window::new(ms(0));
+        assert!(window.room() == 0 && window.poll_probe(true, ms(0)));
+        window.handle_answer(0, |_| false, ms(40));
+        (0..3).for_each(|piece| window.handle_sent(piece, ms(40 + piece)));
+        window
+    }
+
+    #[test]
+    fn a_gap_is_a_loss_after_a_short_wait() {
+        let mut window = three_in_flight();
+        window.handle_answer(stamp(ms(41)), |piece| piece == 1, ms(81));
+        assert_eq!(window.poll_lost(ms(82)), None);
+        assert_eq!(window.poll_timeout(false), Some(ms(91)));
+        assert_eq!([(); 2].map(|()| window.poll_lost(ms(91))), [Some(0), None]);
+    }
+
+    #[test]
+    fn a_stall_brings_probes_and_repeats_nothing() {
+        let mut window = three_in_flight();
+        assert!(window.poll_probe(false, ms(900)));
+        assert_eq!(window.poll_lost(ms(900)), None);
+        window.handle_answer(stamp(ms(900)), |piece| piece < 2, ms(940));
+        assert_eq!(window.poll_lost(ms(960)), Some(2));
+    }
+
+    #[test]
+    fn a_silent_peer_loses_its_pieces_and_gets_no_more() {
+        let mut window = three_in_flight();
+        assert_eq!(std::iter::from_fn(|| window.poll_lost(ms(1040))).count(), 3);
+        assert!(window.is_silent(ms(1040)) && window.room() == 0);
+    }
+}

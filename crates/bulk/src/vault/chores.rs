@@ -1,0 +1,223 @@
+//! The vault's long work. Each chore reports to the keeper by post.
+
+use super::{Post, VaultEvent, keeper::Event};
+use crate::{
+    Error,
+    archive::{Header, Inline, Manifest, Source, Staging},
+    blob::{Opener, Piece, Pieces, Shape, covers, id_of, runs},
+    direct,
+    error::At,
+    pack,
+    slots::SLOT_BYTES,
+    stored::Stored,
+    transfer::{
+        fetch::{Fetch, Sink},
+        on_disk, on_thread,
+        server::Stock,
+    },
+};
+use sealrun_protocol::{
+    BlobId, JobId, Rng, Secret,
+    job::{Blob, Payload},
+};
+use std::{
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::{sync::Semaphore, time::sleep};
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// After this many failures that are not for lack of room, output is given up as unreadable.
+const PACK_TRIES: u32 = 10;
+
+/// Limits on chores that run at once. Small ones have their own, and never wait for large ones.
+#[derive(Clone)]
+pub struct Chores {
+    pub dir: PathBuf,
+    pub post: Post,
+    small: Arc<Semaphore>,
+    large: Arc<Semaphore>,
+}
+
+impl Chores {
+    pub fn new(dir: PathBuf, post: Post) -> Self {
+        Self { dir, post, small: Semaphore::new(4).into(), large: Semaphore::new(2).into() }
+    }
+
+    pub fn stored(&self, id: BlobId) -> Arc<Stored> {
+        let post = self.post.clone();
+        Stored::new(self.dir.clone(), id, move |held| post.send(Event::Held(id, held.clone())))
+    }
+
+    pub async fn pack(self, job: JobId, folder: PathBuf) {
+        let (mut tries, mut warned) = (0, false);
+        let (payload, note) = loop {
+            let error = match self.try_pack(folder.clone()).await {
+                Ok(packed) => break packed,
+                Err(error) => error,
+            };
+            tries += u32::from(!is_full(&error));
+            if tries == PACK_TRIES {
+                let empty = crate::archive::inline(b"", b"").expect("nothing is small");
+                break (empty, Some(format!("the output could not be read: {error}")));
+            } else if !std::mem::replace(&mut warned, true) {
+                tracing::warn!(%job, %error, "cannot pack a result yet");
+            }
+            sleep(RETRY_PAUSE).await;
+        };
+        self.post.send(Event::Emit(VaultEvent::Packed { job, payload, note }));
+    }
+
+    /// Has a blob find out, and post, what this disk holds of it.
+    pub async fn look(id: BlobId, stored: Arc<Stored>) {
+        loop {
+            let stored = stored.clone();
+            match on_disk(move || stored.try_held()).await {
+                Ok(_) => return,
+                Err(error) => tracing::warn!(blob = %id, %error, "cannot read a stored blob"),
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Pulls, checks and stores what the disk lacks.
+    pub async fn fill(self, mut fetch: Fetch, blob: Arc<Blob>, stored: Arc<Stored>) {
+        let result = async {
+            let opener = Opener::new(&blob)?;
+            let (dir, shape, into) = (self.dir.clone(), opener.shape, stored.clone());
+            let sink: Sink = Arc::new(move |batch: &[Piece]| {
+                let mut good = Vec::new();
+                let bad = opener.open(batch, |run, _, _| {
+                    good.extend_from_slice(run);
+                    Ok(())
+                })?;
+                into.write(shape.pieces(), &good).at(&dir)?;
+                Ok(bad)
+            });
+            // Whole chunks, since their hashes are checked as they pass.
+            let held = on_disk(move || stored.held()).await;
+            let chunks = (0..shape.chunks()).map(|chunk| shape.pieces_of(chunk));
+            let wanted: Pieces = chunks.filter(|chunk| !covers(&held, chunk.clone())).collect();
+
+            fetch.run(&wanted, sink, |_, _| {}).await
+        };
+        let result = result.await;
+        if let Err(error @ Error::Io { .. }) = &result {
+            tracing::warn!(blob = %blob.id, %error, "cannot store a blob yet");
+            sleep(RETRY_PAUSE).await;
+        }
+        let invalid = matches!(result, Err(Error::Mismatch(_) | Error::Malformed(_)));
+        self.post.send(Event::Filled { id: blob.id, invalid });
+    }
+
+    /// `stored` is the blob, if the payload is one.
+    pub async fn unpack(
+        self,
+        job: JobId,
+        payload: Payload,
+        dest: PathBuf,
+        stored: Option<Arc<Stored>>,
+    ) {
+        let shape = Shape { len: payload.blob().map_or(0, |blob| blob.len) };
+        let result = loop {
+            let permit = self.permits(shape).acquire().await;
+            let (payload, dest, stored) = (payload.clone(), dest.clone(), stored.clone());
+            let result = on_thread(move || match (&payload, stored) {
+                (Payload::Inline(bytes), _) => Inline::read(bytes)?.unpack(&dest).map(|_| true),
+                (Payload::Blob(blob), Some(stored)) => unpack(blob, &stored, &dest),
+                (Payload::Blob(_), None) => Ok(false),
+            });
+            match result.await {
+                Err(error) if is_full(&error) => tracing::warn!(%job, %error, "cannot unpack yet"),
+                result => break result,
+            }
+            drop(permit);
+            sleep(RETRY_PAUSE).await;
+        };
+        if let Ok(false) = result {
+            // The keeper has heard of any damage, and holds this back until it is mended.
+            sleep(RETRY_PAUSE / 10).await;
+            return self.post.send(Event::Unpack(job, payload, dest));
+        }
+        let result = result.map(drop).map_err(|error| error.to_string());
+        self.post.send(Event::Emit(VaultEvent::Unpacked { job, result }));
+    }
+
+    async fn try_pack(&self, folder: PathBuf) -> Result<(Payload, Option<String>), Error> {
+        let permit = self.small.acquire().await;
+        let (source, inline) = on_thread(move || {
+            let source = Source::job(&folder)?;
+            pack::inline(&source).map(|inline| (source, inline))
+        })
+        .await?;
+        drop(permit);
+        let (note, shape) = (source.note.clone(), Shape { len: source.manifest.len() });
+        if let Some(payload) = inline {
+            return Ok((payload, note));
+        }
+        let _permit = self.permits(shape).acquire().await;
+        // Filling the disk, only to fail, would starve the journal each time.
+        let needed = u64::from(shape.pieces()) * SLOT_BYTES as u64;
+        if direct::free_bytes(&self.dir).at(&self.dir)? < needed {
+            return Err(io::Error::from(ErrorKind::StorageFull)).at(&self.dir);
+        }
+        let key = Secret(Rng::system().bytes());
+        let (id, count, dir) = (id_of(&key), shape.pieces(), self.dir.clone());
+        let stored = self.stored(id);
+        self.post.send(Event::Packing { id, count, stored: stored.clone() });
+        let store = move |pieces: &[Piece]| stored.write(count, pieces).map(drop).at(&dir);
+        let blob = on_thread(move || pack::seal(&source, key, store)).await;
+        Ok((Payload::Blob(blob.inspect_err(|_| self.post.send(Event::Forget(id)))?), note))
+    }
+
+    fn permits(&self, shape: Shape) -> &Semaphore {
+        if shape.chunks() <= 4 { &self.small } else { &self.large }
+    }
+}
+
+/// Returns false if a piece is missing or damaged.
+fn unpack(blob: &Blob, stored: &Stored, dest: &Path) -> Result<bool, Error> {
+    let opener = Opener::new(blob)?;
+    let (mut head, mut staging) = (Vec::new(), None::<Staging>);
+    let mut take = |plain: &[u8], offset| {
+        if let Some(staging) = &staging {
+            return staging.write_at(plain, offset);
+        }
+        head.extend_from_slice(plain);
+        if head.len() >= Header::decode(&head)?.manifest_len() {
+            let (manifest, content) =
+                (Manifest::decode(&head, blob.len)?, Payload::Blob(blob.clone()).content());
+            staging
+                .insert(Staging::open_when_free(dest, content, manifest.into())?)
+                .write_at(&head, 0)?;
+        }
+        Ok(())
+    };
+    for run in runs(0..opener.shape.pieces()) {
+        let pieces = stored.read(run.clone());
+        if pieces.len() < run.len() {
+            return Ok(false);
+        }
+        let mut next = opener.shape.span(run).start;
+        let bad = opener.open(&pieces, |_, plain, offset| {
+            // Nothing after a bad piece is used.
+            if offset == next {
+                next += plain.len() as u64;
+                take(plain, offset)?;
+            }
+            Ok(())
+        })?;
+        if !bad.is_empty() {
+            stored.discard(bad);
+            return Ok(false);
+        }
+    }
+    staging.ok_or(Error::Malformed("the listing is cut short"))?.finish().map(|_| true)
+}
+
+fn is_full(error: &Error) -> bool {
+    let full = [ErrorKind::StorageFull, ErrorKind::QuotaExceeded];
+    matches!(error, Error::Io { cause, .. } if full.contains(&cause.kind()))
+}

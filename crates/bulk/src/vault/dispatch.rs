@@ -1,0 +1,125 @@
+//! Turns the replicator's steps into parcels, and mirrors' replies into reports.
+
+use super::{Blobs, replicator::Step};
+use crate::transfer::{
+    on_disk,
+    server::Stock,
+    wire::{Order, Report},
+};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use sealrun_link::LinkSender;
+use sealrun_protocol::{
+    Address, Envelope, Identity, PublicKeys, Rng,
+    route::{LinkCommand, Parcel, Route},
+    session::{CargoDigest, Initiator, SessionError},
+};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard},
+};
+use tokio::sync::mpsc;
+
+/// Runs that are read from the disk at once.
+const READ_AHEAD: usize = 3;
+
+/// A session with each mirror, opened when first needed.
+#[derive(Clone)]
+pub struct Sessions {
+    identity: Arc<Identity>,
+    peers: Arc<Mutex<BTreeMap<Address, Peer>>>,
+}
+
+pub enum Reply {
+    Report(Address, Report),
+    /// The mirror lost the session, and perhaps more.
+    Restarted(Address),
+}
+
+struct Peer {
+    keys: PublicKeys,
+    session: Option<Initiator>,
+}
+
+/// Sends steps in order until their channel closes.
+pub async fn dispatch(
+    mut steps: mpsc::UnboundedReceiver<Step>,
+    blobs: Blobs,
+    sessions: Sessions,
+    link: LinkSender,
+) {
+    let prepare = |step| prepare(step, blobs.clone());
+    let mut ready = stream::poll_fn(|cx| steps.poll_recv(cx)).map(prepare).buffered(READ_AHEAD);
+    while let Some((mirrors, orders)) = ready.next().await {
+        for (order, cargo, digest) in orders {
+            let heads = mirrors.iter().filter_map(|&mirror| sessions.seal(mirror, &order, digest));
+            link.send_wait(LinkCommand::Send(Parcel { to: heads.collect(), cargo })).await;
+        }
+    }
+}
+
+/// A piece that cannot be read is left out, and so is seen as lost.
+async fn prepare(step: Step, blobs: Blobs) -> (Vec<Address>, Vec<(Order, Bytes, CargoDigest)>) {
+    match step {
+        Step::Ask { to, order } => (vec![to], vec![(order, Bytes::new(), CargoDigest::NONE)]),
+        Step::Write { to, stamp, item, run } => {
+            let order = move |(index, sealed): (u32, Bytes)| {
+                let digest = CargoDigest::of(&sealed);
+                (Order { stamp, items: vec![item], piece: Some(index) }, sealed, digest)
+            };
+            let read = move || {
+                let pieces = blobs.get(item.blob).map(|stored| stored.read(run));
+                pieces.into_iter().flatten().map(order).collect()
+            };
+            (to, on_disk(read).await)
+        }
+    }
+}
+
+impl Sessions {
+    pub fn new(identity: Arc<Identity>) -> Self {
+        Self { identity, peers: Arc::default() }
+    }
+
+    pub fn set_mirrors(&self, mirrors: Vec<PublicKeys>) {
+        let mut peers = self.peers();
+        peers.retain(|_, peer| mirrors.contains(&peer.keys));
+        for keys in mirrors {
+            peers.entry(keys.address()).or_insert(Peer { keys, session: None });
+        }
+    }
+
+    /// `None` for anything forged, replayed or stale.
+    pub fn open(&self, envelope: Envelope) -> Option<Reply> {
+        let id = match &envelope {
+            Envelope::Reply(sealed) => sealed.session,
+            Envelope::NoSession(id) => *id,
+            _ => return None,
+        };
+        let mut peers = self.peers();
+        let has_id = |peer: &Peer| peer.session.as_ref().is_some_and(|session| session.id() == id);
+        let (&mirror, peer) = peers.iter_mut().find(|(_, peer)| has_id(peer))?;
+        let session = peer.session.as_mut()?;
+        let restarted = match envelope {
+            Envelope::Reply(sealed) => match session.open(sealed, CargoDigest::NONE) {
+                Ok(report) => return Some(Reply::Report(mirror, report)),
+                Err(error) => error == SessionError::Restarted,
+            },
+            _ => session.is_open(),
+        };
+        peer.session.take_if(|_| restarted).map(|_| Reply::Restarted(mirror))
+    }
+
+    fn seal(&self, mirror: Address, order: &Order, cargo: CargoDigest) -> Option<(Route, Bytes)> {
+        let (mut peers, rng) = (self.peers(), &mut Rng::system());
+        let peer = peers.get_mut(&mirror)?;
+        if peer.session.is_none() {
+            peer.session = Initiator::new(&self.identity, &peer.keys, rng).ok();
+        }
+        Some((Route::bulk(mirror), peer.session.as_mut()?.seal(order, cargo, rng)))
+    }
+
+    fn peers(&self) -> MutexGuard<'_, BTreeMap<Address, Peer>> {
+        self.peers.lock().expect("no panic under this lock")
+    }
+}

@@ -1,0 +1,441 @@
+//! The vault's one task. It knows each blob's state, and starts whatever that state calls for.
+
+use super::{
+    Blobs, Post, VaultConfig, VaultEvent,
+    chores::Chores,
+    dispatch::{Reply, Sessions, dispatch},
+    replicator::{Replicator, Step},
+};
+use crate::{
+    blob::{Pieces, Shape, covers},
+    stored::{self, SCRUB_EVERY, Stored},
+    transfer::{
+        Task,
+        exchange::{Exchange, Other},
+        fetch::Fetch,
+        now, on_disk,
+        server::{Lookup, Stock},
+        sleep_until,
+        wire::Message,
+    },
+};
+use bytes::Bytes;
+use sealrun_link::Link;
+use sealrun_protocol::{
+    BlobId, JobId, PublicKeys,
+    job::{Blob, Payload},
+    route::{Lane, Route},
+};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet, btree_map},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
+use tokio::{sync::mpsc, task::JoinSet};
+
+/// How often every mirror is asked about every blob. That also tells it to keep them.
+const AUDIT_EVERY: Duration = Duration::from_secs(600);
+/// How often mirrors are asked about a blob under repair, and so how long a minority that does
+/// not answer is waited for before the blob is called lost.
+const REVIEW_EVERY: Duration = Duration::from_secs(5);
+/// Repairs at once, apart from those that a job is waiting for.
+const REPAIRS: usize = 4;
+
+pub enum Event {
+    Mirrors(Vec<PublicKeys>),
+    Pack(JobId, PathBuf),
+    Keep {
+        job: JobId,
+        blob: Blob,
+        upload: bool,
+    },
+    Unpack(JobId, Payload, PathBuf),
+    Delivered(BlobId),
+    Forget(BlobId),
+    Sweep(HashSet<BlobId>),
+    /// Blobs on the disk that were not live at a sweep.
+    Strays(Vec<BlobId>),
+    Packing {
+        id: BlobId,
+        count: u32,
+        stored: Arc<Stored>,
+    },
+
+    /// The disk has just these pieces.
+    Held(BlobId, Pieces),
+    Removed(BlobId),
+    Filled {
+        id: BlobId,
+        invalid: bool,
+    },
+    Link(Other),
+    Emit(VaultEvent),
+}
+
+pub struct Keeper {
+    config: VaultConfig,
+    emit: Box<dyn Fn(VaultEvent) + Send + Sync>,
+    chores: Chores,
+    running: JoinSet<()>,
+    entries: BTreeMap<BlobId, Entry>,
+    blobs: Blobs,
+    replicator: Replicator,
+    sessions: Sessions,
+    network: Option<Network>,
+    /// Blobs that the mirrors can mend, and those being mended.
+    to_repair: BTreeSet<BlobId>,
+    repairing: BTreeSet<BlobId>,
+    /// Blobs whose files are being deleted, with the calls that must wait for that.
+    removing: BTreeMap<BlobId, Vec<Event>>,
+    review_at: Duration,
+    audit_at: Duration,
+}
+
+struct Network {
+    exchange: Exchange,
+    steps: mpsc::UnboundedSender<Step>,
+    _tasks: [Task; 2],
+}
+
+struct Entry {
+    /// `None` while it is being packed.
+    blob: Option<Arc<Blob>>,
+    count: u32,
+    stored: Arc<Stored>,
+    /// `None` while the disk is being asked.
+    local: Option<Pieces>,
+    /// A client is to supply it.
+    upload: bool,
+    /// Jobs that await `Kept` or `Lost`.
+    waiting: Vec<JobId>,
+    unpacks: Vec<(JobId, PathBuf)>,
+    filling: Option<Task>,
+    /// Where to say that the upload is complete.
+    offered_by: Option<Route>,
+    /// When the mirrors were last asked because this disk lacks it.
+    missed_at: Option<Duration>,
+}
+
+impl Keeper {
+    pub fn new(
+        config: VaultConfig,
+        post: Post,
+        emit: Box<dyn Fn(VaultEvent) + Send + Sync>,
+    ) -> Self {
+        Self {
+            emit,
+            chores: Chores::new(config.dir.clone(), post),
+            running: JoinSet::new(),
+            entries: BTreeMap::new(),
+            blobs: Blobs::default(),
+            replicator: Replicator::default(),
+            sessions: Sessions::new(config.identity.clone()),
+            network: None,
+            to_repair: BTreeSet::new(),
+            repairing: BTreeSet::new(),
+            removing: BTreeMap::new(),
+            review_at: now(),
+            audit_at: now() + AUDIT_EVERY,
+            config,
+        }
+    }
+
+    pub async fn run(mut self, mut events: mpsc::UnboundedReceiver<Event>) {
+        loop {
+            let review = (!self.entries.is_empty()).then_some(self.review_at);
+            let deadline = self.replicator.poll_timeout().into_iter().chain(review).min();
+            tokio::select! {
+                Some(event) = events.recv() => self.handle(event),
+                Some(_) = self.running.join_next() => {}
+                () = sleep_until(deadline) => {}
+            }
+            // Only what is waiting now, so that a stream of events cannot hold up the steps.
+            for _ in 0..events.len() {
+                let Ok(event) = events.try_recv() else { break };
+                self.handle(event);
+            }
+            self.review();
+            while self.repairing.len() < REPAIRS
+                && let Some(id) = self.to_repair.pop_first()
+            {
+                self.fill(id);
+            }
+            while let Some(step) = self.replicator.poll_step(now()) {
+                let _ = self.network().steps.send(step);
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        if let Some(deferred) = event.blob().and_then(|id| self.removing.get_mut(&id)) {
+            return deferred.push(event);
+        }
+        match event {
+            Event::Mirrors(mirrors) => self.set_mirrors(mirrors),
+            Event::Pack(job, folder) => {
+                drop(self.running.spawn(self.chores.clone().pack(job, folder)))
+            }
+            Event::Keep { job, blob, upload } => match self.adopt(blob, upload) {
+                Some(id) => self.update(id, |entry| {
+                    entry.waiting.retain(|&other| other != job);
+                    entry.waiting.push(job);
+                }),
+                None => (self.emit)(VaultEvent::Lost(job)),
+            },
+            Event::Unpack(job, Payload::Blob(blob), dest) => match self.adopt(blob, false) {
+                Some(id) => self.update(id, |entry| entry.unpacks.push((job, dest))),
+                None => (self.emit)(not_unpacked(job)),
+            },
+            Event::Unpack(job, inline, dest) => {
+                self.running.spawn(self.chores.clone().unpack(job, inline, dest, None));
+            }
+            Event::Delivered(id) => self.replicator.delivered(id, now()),
+            Event::Forget(id) => self.forget(id),
+            Event::Sweep(live) => {
+                let (dir, post) = (self.config.dir.clone(), self.chores.post.clone());
+                self.running.spawn(on_disk(move || {
+                    let all = stored::list(&dir).unwrap_or_default().into_iter().map(|blob| blob.0);
+                    post.send(Event::Strays(all.filter(|id| !live.contains(id)).collect()));
+                }));
+            }
+            Event::Strays(mut strays) => {
+                strays.retain(|id| !self.entries.contains_key(id));
+                strays.into_iter().for_each(|id| self.forget(id));
+            }
+            Event::Packing { id, count, stored } => self.insert(id, count, stored, true),
+
+            Event::Held(id, held) => self.update(id, |entry| entry.local = Some(held)),
+            Event::Removed(id) => {
+                self.removing.remove(&id).into_iter().flatten().for_each(|event| self.handle(event))
+            }
+            Event::Filled { id, invalid: true } => {
+                tracing::warn!(blob = %id, "a blob does not match its signed hashes");
+                self.give_up(id);
+                self.forget(id);
+            }
+            Event::Filled { id, invalid: false } => {
+                self.stop_filling(id);
+                self.update(id, |_| {});
+            }
+            Event::Link(Other::Up) => self.replicator.handle_reset(None, now()),
+            Event::Link(Other::Offer(from, id)) => self.update(id, |e| e.offered_by = Some(from)),
+            Event::Link(Other::Sealed(envelope)) => match self.sessions.open(envelope) {
+                Some(Reply::Report(mirror, report)) => {
+                    self.replicator.handle_report(mirror, &report, now());
+                    report.holdings.iter().for_each(|holding| self.advance(holding.blob));
+                }
+                Some(Reply::Restarted(mirror)) => self.replicator.handle_reset(Some(mirror), now()),
+                None => {}
+            },
+            Event::Emit(event) => (self.emit)(event),
+        }
+    }
+
+    fn set_mirrors(&mut self, mirrors: Vec<PublicKeys>) {
+        let addresses: Vec<_> = mirrors.iter().map(PublicKeys::address).collect();
+        let known: BTreeSet<_> = self.replicator.mirrors().collect();
+        if known == addresses.iter().copied().collect() {
+            return;
+        }
+        self.sessions.set_mirrors(mirrors);
+        self.replicator.set_mirrors(&addresses, now());
+        self.repairing.clone().into_iter().for_each(|id| self.stop_filling(id));
+        self.ids().into_iter().for_each(|id| self.advance(id));
+    }
+
+    /// Makes sure that the blob has an entry. `None` if it is malformed, or its ID is another's.
+    fn adopt(&mut self, blob: Blob, upload: bool) -> Option<BlobId> {
+        let (id, count) = (blob.id, Shape::of(&blob).ok()?.pieces());
+        if !self.entries.contains_key(&id) {
+            let stored = self.chores.stored(id);
+            self.insert(id, count, stored.clone(), false);
+            self.running.spawn(Chores::look(id, stored));
+        }
+        let entry = self.entries.get_mut(&id)?;
+        let is_same = **entry.blob.get_or_insert_with(|| blob.clone().into()) == blob;
+        entry.upload |= upload && is_same && !entry.is_whole();
+        is_same.then_some(id)
+    }
+
+    fn insert(&mut self, id: BlobId, count: u32, stored: Arc<Stored>, packing: bool) {
+        self.blobs.lock().insert(id, stored.clone());
+        self.replicator.track(id, count, packing, now());
+        let entry = Entry {
+            blob: None,
+            count,
+            stored,
+            local: packing.then(Pieces::new),
+            upload: false,
+            waiting: Vec::new(),
+            unpacks: Vec::new(),
+            filling: None,
+            offered_by: None,
+            missed_at: None,
+        };
+        self.entries.insert(id, entry);
+        self.network();
+    }
+
+    fn update(&mut self, id: BlobId, change: impl FnOnce(&mut Entry)) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        change(entry);
+        self.replicator.set_local(id, entry.local.clone().unwrap_or_default());
+        self.advance(id);
+    }
+
+    /// Does whatever a blob's state now allows.
+    fn advance(&mut self, id: BlobId) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        let (Some(blob), Some(_)) = (entry.blob.clone(), &entry.local) else { return };
+        let is_whole = entry.is_whole();
+        if is_whole {
+            (entry.upload, entry.missed_at) = (false, None);
+        } else if !entry.upload && entry.missed_at.is_none() {
+            entry.missed_at = Some(now());
+            self.replicator.survey(id, now());
+        }
+        let census = self.replicator.census(id);
+        if census.kept && !entry.upload {
+            entry.waiting.drain(..).for_each(|job| (self.emit)(VaultEvent::Kept(job)));
+        }
+        let patience_over = entry.missed_at.is_some_and(|at| now() >= at + REVIEW_EVERY);
+        if is_whole {
+            for (job, dest) in entry.unpacks.drain(..) {
+                let (payload, stored) =
+                    (Payload::Blob((*blob).clone()), Some(entry.stored.clone()));
+                self.running.spawn(self.chores.clone().unpack(job, payload, dest, stored));
+            }
+            if let Some((client, network)) = entry.offered_by.take().zip(self.network.as_ref()) {
+                network.exchange.link.send(Message::Taken(id).to(client, Bytes::new()));
+            }
+            self.stop_filling(id);
+        } else if entry.upload || (census.recoverable && !entry.unpacks.is_empty()) {
+            self.fill(id);
+        } else if census.recoverable {
+            self.to_repair.insert(id);
+        } else if census.all_answered || (census.majority_answered && patience_over) {
+            self.give_up(id);
+        }
+    }
+
+    fn fill(&mut self, id: BlobId) {
+        let exchange = self.network().exchange.clone();
+        let Some(entry) = self.entries.get_mut(&id).filter(|e| e.filling.is_none()) else { return };
+        let Some(blob) = entry.blob.clone() else { return };
+        let mut fetch = Fetch::new(&exchange, self.config.identity.address(), id);
+        fetch.take_offers();
+        if !entry.upload {
+            self.replicator.mirrors().for_each(|mirror| fetch.add_source(mirror, false));
+            self.repairing.insert(id);
+        }
+        let fill = self.chores.clone().fill(fetch, blob, entry.stored.clone());
+        entry.filling = Some(Task::spawn(fill));
+    }
+
+    fn stop_filling(&mut self, id: BlobId) {
+        self.to_repair.remove(&id);
+        self.repairing.remove(&id);
+        self.entries.entry(id).and_modify(|entry| entry.filling = None);
+    }
+
+    /// The entry stays, so that a mirror which comes back with the blob can still mend it.
+    fn give_up(&mut self, id: BlobId) {
+        self.stop_filling(id);
+        if let Some(entry) = self.entries.get_mut(&id) {
+            entry.waiting.drain(..).for_each(|job| (self.emit)(VaultEvent::Lost(job)));
+            entry.unpacks.drain(..).for_each(|(job, _)| (self.emit)(not_unpacked(job)));
+        }
+    }
+
+    fn forget(&mut self, id: BlobId) {
+        self.stop_filling(id);
+        self.replicator.forget(id, now());
+        self.blobs.lock().remove(&id);
+        let stored = match self.entries.remove(&id) {
+            Some(Entry { stored, unpacks, .. }) => {
+                unpacks.into_iter().for_each(|(job, _)| (self.emit)(not_unpacked(job)));
+                stored
+            }
+            None => self.chores.stored(id),
+        };
+        if let btree_map::Entry::Vacant(removing) = self.removing.entry(id) {
+            removing.insert(Vec::new());
+            let post = self.chores.post.clone();
+            self.running.spawn(on_disk(move || {
+                stored.remove();
+                post.send(Event::Removed(id));
+            }));
+        }
+    }
+
+    fn review(&mut self) {
+        if now() < self.review_at {
+            return;
+        }
+        self.review_at = now() + REVIEW_EVERY;
+        let audit = now() >= self.audit_at;
+        if audit {
+            self.audit_at = now() + AUDIT_EVERY;
+        }
+        let is_awaited = |entry: &Entry| !entry.waiting.is_empty() || !entry.unpacks.is_empty();
+        let troubled = self.entries.iter().filter(|(id, entry)| {
+            entry.missed_at.is_some() && (is_awaited(entry) || self.repairing.contains(id))
+        });
+        for id in if audit { self.ids() } else { troubled.map(|(&id, _)| id).collect() } {
+            self.advance(id);
+            self.replicator.survey(id, now());
+        }
+    }
+
+    fn ids(&self) -> Vec<BlobId> {
+        self.entries.keys().copied().collect()
+    }
+
+    fn network(&mut self) -> &Network {
+        self.network.get_or_insert_with(|| {
+            let VaultConfig { identity, link, .. } = &self.config;
+            let link = Link::connect(link.clone(), identity.clone(), Some(Lane::Bulk), Lane::Bulk);
+            let (blobs, post) = (self.blobs.clone(), self.chores.post.clone());
+            let lookup: Lookup = Arc::new(move |_, id| Some(blobs.get(id)? as Arc<dyn Stock>));
+            let exchange =
+                Exchange::start(link, lookup, move |other| post.send(Event::Link(other)));
+            let (steps, queue) = mpsc::unbounded_channel();
+            let (blobs, link) = (self.blobs.clone(), exchange.link.clone());
+            let sending = Task::spawn(dispatch(queue, blobs.clone(), self.sessions.clone(), link));
+            Network { exchange, steps, _tasks: [sending, Task::spawn(scrub(blobs))] }
+        })
+    }
+}
+
+impl Event {
+    /// The blob that a call from the worker is about.
+    fn blob(&self) -> Option<BlobId> {
+        match self {
+            Self::Keep { blob, .. } | Self::Unpack(_, Payload::Blob(blob), _) => Some(blob.id),
+            Self::Forget(id) => Some(*id),
+            _ => None,
+        }
+    }
+}
+
+impl Entry {
+    fn is_whole(&self) -> bool {
+        self.local.as_ref().is_some_and(|local| covers(local, 0..self.count))
+    }
+}
+
+fn not_unpacked(job: JobId) -> VaultEvent {
+    let why = "neither the worker's disk nor its mirrors have the inputs";
+    VaultEvent::Unpacked { job, result: Err(why.into()) }
+}
+
+async fn scrub(blobs: Blobs) {
+    loop {
+        tokio::time::sleep(SCRUB_EVERY).await;
+        let all: Vec<_> = blobs.lock().values().cloned().collect();
+        for stored in all {
+            stored.scrub().await;
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The worker's side: packs results, takes inputs, and keeps both on its disk and its mirrors.
+//!
+//! A [`Vault`] only posts to the [`keeper`], one task that owns all state. Long work is done by
+//! [`chores`], and the [`replicator`] decides what [`dispatch`] sends to mirrors.
+
+mod chores;
+mod dispatch;
+mod keeper;
+mod replicator;
+
+use crate::{
+    direct,
+    stored::{self, Stored},
+    transfer::Task,
+};
+use keeper::{Event, Keeper};
+use sealrun_link::LinkConfig;
+use sealrun_protocol::{
+    Address, BlobId, Identity, JobId, PublicKeys,
+    job::{Blob, Payload},
+};
+use std::{
+    collections::{HashMap, HashSet},
+    io,
+    path::PathBuf,
+    sync::{Arc, Mutex, MutexGuard},
+};
+use tokio::sync::mpsc;
+
+pub struct VaultConfig {
+    pub dir: PathBuf,
+    pub identity: Arc<Identity>,
+    pub link: LinkConfig,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum VaultEvent {
+    /// The payload is inline, or synced on this disk. The note names what was left out.
+    Packed {
+        job: JobId,
+        payload: Payload,
+        note: Option<String>,
+    },
+    /// The blob is synced on a majority of the mirrors.
+    Kept(JobId),
+    /// Neither this disk nor the mirrors have the blob, or it does not match its own hashes.
+    Lost(JobId),
+    Unpacked {
+        job: JobId,
+        result: Result<(), String>,
+    },
+}
+
+/// No call blocks. It has no connection until it has a blob, and stops with its last clone.
+#[derive(Clone)]
+pub struct Vault {
+    dir: PathBuf,
+    post: Post,
+    _keeper: Arc<Task>,
+}
+
+/// The keeper's inbox. The worker's own limits on jobs, and the windows, bound it.
+#[derive(Clone)]
+struct Post(mpsc::UnboundedSender<Event>);
+
+/// The blobs that can be read, shared with the tasks that read them.
+#[derive(Clone, Default)]
+struct Blobs(Arc<Mutex<HashMap<BlobId, Arc<Stored>>>>);
+
+impl Vault {
+    /// Must be called inside tokio. `on_event` must not block.
+    pub fn start(
+        config: VaultConfig,
+        on_event: impl Fn(VaultEvent) + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        stored::make_dir(&config.dir)?;
+        let (sender, events) = mpsc::unbounded_channel();
+        let (dir, post) = (config.dir.clone(), Post(sender));
+        let keeper = Keeper::new(config, post.clone(), Box::new(on_event));
+        Ok(Self { dir, post, _keeper: Arc::new(Task::spawn(keeper.run(events))) })
+    }
+
+    pub fn set_mirrors(&self, mirrors: Vec<PublicKeys>) {
+        self.post.send(Event::Mirrors(mirrors));
+    }
+
+    /// Packs a folder with `stdout`, `stderr` and `out/`, and answers [`VaultEvent::Packed`].
+    /// Mirroring starts meanwhile. While the disk is full it keeps trying.
+    pub fn pack(&self, job: JobId, folder: PathBuf) {
+        self.post.send(Event::Pack(job, folder));
+    }
+
+    /// Answers [`VaultEvent::Kept`] or [`VaultEvent::Lost`]. From now on the blob is kept whole
+    /// on this disk and on every mirror, new ones included. Call it again after each start.
+    pub fn keep(&self, job: JobId, blob: Blob) {
+        self.post.send(Event::Keep { job, blob, upload: false });
+    }
+
+    /// Like [`Self::keep`], for a blob that a client has yet to upload. Harmless to repeat.
+    ///
+    /// Whoever has the sealed pieces may supply them, since each is checked against the request.
+    pub fn expect(&self, job: JobId, blob: Blob, user: Address) {
+        tracing::debug!(%job, %user, bytes = blob.len, "expecting inputs");
+        self.post.send(Event::Keep { job, blob, upload: true });
+    }
+
+    /// Unpacks into `dest`, from the mirrors if need be, and answers [`VaultEvent::Unpacked`].
+    pub fn unpack(&self, job: JobId, payload: Payload, dest: PathBuf) {
+        self.post.send(Event::Unpack(job, payload, dest));
+    }
+
+    /// The client has the blob, so a mirror that is short of space may drop it.
+    pub fn delivered(&self, blob: BlobId) {
+        self.post.send(Event::Delivered(blob));
+    }
+
+    /// Deletes a blob, here and on the mirrors.
+    pub fn forget(&self, blob: BlobId) {
+        self.post.send(Event::Forget(blob));
+    }
+
+    /// Forgets each blob on this disk that is neither in `live` nor named in an earlier call.
+    pub fn sweep(&self, live: HashSet<BlobId>) {
+        self.post.send(Event::Sweep(live));
+    }
+
+    /// On the vault's disk, or 0 if that cannot be told.
+    pub fn free_bytes(&self) -> u64 {
+        direct::free_bytes(&self.dir).unwrap_or(0)
+    }
+}
+
+impl Post {
+    fn send(&self, event: Event) {
+        // It fails only when the vault has stopped.
+        let _ = self.0.send(event);
+    }
+}
+
+impl Blobs {
+    fn get(&self, id: BlobId) -> Option<Arc<Stored>> {
+        self.lock().get(&id).cloned()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, HashMap<BlobId, Arc<Stored>>> {
+        self.0.lock().expect("no panic under this lock")
+    }
+}

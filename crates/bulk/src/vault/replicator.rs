@@ -1,0 +1,304 @@
+//! Decides what to send to which mirrors, so that each holds every blob.
+//!
+//! A piece goes to all the mirrors that want it in one parcel, and so crosses the uplink once.
+//! The pace is that of the faster half. A mirror that falls further behind is skipped, and later
+//! gets what it missed on its own.
+
+use crate::{
+    blob::{Pieces, RUN_PIECES, covers, pieces, subtract},
+    transfer::{
+        window::{Window, stamp},
+        wire::{Item, MAX_ORDER_ITEMS, Order, Report, Wish},
+    },
+};
+use sealrun_protocol::{Address, BlobId};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::{Bound, Range},
+    time::Duration,
+};
+
+/// How often a mirror that had no room is asked again.
+const FULL_PAUSE: Duration = Duration::from_secs(1);
+/// How far beyond its window a mirror may lag and still share in what the others get.
+const LAG_PIECES: usize = 192;
+
+#[derive(Default)]
+pub struct Replicator {
+    mirrors: Vec<Mirror>,
+    blobs: BTreeMap<BlobId, Tracked>,
+    /// The blob that was sent from last. They take turns, so a small one never waits for a large.
+    turn: BlobId,
+}
+
+/// Steps must leave in the order that they were polled.
+#[derive(Debug)]
+pub enum Step {
+    Write { to: Vec<Address>, stamp: u64, item: Item, run: Range<u32> },
+    Ask { to: Address, order: Order },
+}
+
+/// What the mirrors' latest answers say about a blob.
+#[derive(Debug, Default)]
+pub struct Census {
+    /// A majority has all of it.
+    pub kept: bool,
+    /// The mirrors that have answered, and this disk, have each piece between them.
+    pub recoverable: bool,
+    pub majority_answered: bool,
+    pub all_answered: bool,
+}
+
+struct Tracked {
+    item: Item,
+    local: Pieces,
+}
+
+struct Mirror {
+    address: Address,
+    window: Window<(BlobId, u32)>,
+    /// As last reported.
+    copies: BTreeMap<BlobId, Pieces>,
+    latest_stamp: u64,
+    /// What it lacks and is not in flight. No set is empty.
+    unsent: BTreeMap<BlobId, Pieces>,
+    /// Blobs to name in each probe until a report does. One that is not tracked is to be dropped.
+    questions: BTreeSet<BlobId>,
+    /// Undelivered blobs for which it had no room.
+    refused: BTreeSet<BlobId>,
+    retry_at: Duration,
+}
+
+impl Replicator {
+    pub fn mirrors(&self) -> impl Iterator<Item = Address> {
+        self.mirrors.iter().map(|mirror| mirror.address)
+    }
+
+    pub fn set_mirrors(&mut self, addresses: &[Address], now: Duration) {
+        self.mirrors.retain(|mirror| addresses.contains(&mirror.address));
+        for &address in addresses {
+            if !self.mirrors().any(|known| known == address) {
+                self.mirrors.push(Mirror::new(address, self.blobs.keys().copied().collect(), now));
+            }
+        }
+    }
+
+    /// Starts to look after a blob. If it is `new`, no mirror needs asking what it has.
+    pub fn track(&mut self, blob: BlobId, count: u32, new: bool, now: Duration) {
+        let item = Item { blob, count, wish: Wish::Keep };
+        self.blobs.insert(blob, Tracked { item, local: Pieces::new() });
+        if new {
+            self.mirrors.iter_mut().for_each(|mirror| mirror.set_unsent(blob, pieces(0..count)));
+        } else {
+            self.survey(blob, now);
+        }
+    }
+
+    /// What this disk has to send.
+    pub fn set_local(&mut self, blob: BlobId, local: Pieces) {
+        if let Some(tracked) = self.blobs.get_mut(&blob) {
+            tracked.local = local;
+        }
+    }
+
+    pub fn delivered(&mut self, blob: BlobId, now: Duration) {
+        if let Some(tracked) = self.blobs.get_mut(&blob).filter(|t| t.item.wish == Wish::Keep) {
+            tracked.item.wish = Wish::Delivered;
+            self.survey(blob, now);
+        }
+    }
+
+    /// Has the mirrors drop a blob, tracked or not.
+    pub fn forget(&mut self, blob: BlobId, now: Duration) {
+        self.blobs.remove(&blob);
+        for mirror in &mut self.mirrors {
+            mirror.copies.remove(&blob);
+            mirror.unsent.remove(&blob);
+            mirror.refused.remove(&blob);
+        }
+        self.survey(blob, now);
+    }
+
+    /// Asks every mirror afresh what it has.
+    pub fn survey(&mut self, blob: BlobId, now: Duration) {
+        self.mirrors.iter_mut().for_each(|mirror| mirror.ask([blob], now));
+    }
+
+    /// What is under way to this mirror, or to all, is lost. If the mirror `restarted`, it may
+    /// also have lost what it had.
+    pub fn handle_reset(&mut self, restarted: Option<Address>, now: Duration) {
+        for mirror in &mut self.mirrors {
+            if restarted == Some(mirror.address) {
+                mirror.copies.clear();
+                mirror.ask(self.blobs.keys().copied(), now);
+            }
+            if restarted.is_none_or(|address| address == mirror.address) {
+                mirror.window.handle_reset(now);
+            }
+        }
+    }
+
+    pub fn handle_report(&mut self, from: Address, report: &Report, now: Duration) {
+        let Some(mirror) = self.mirrors.iter_mut().find(|m| m.address == from) else { return };
+        // A report that was overtaken can add to what is known, but not take from it.
+        let is_latest = report.stamp > mirror.latest_stamp;
+        mirror.latest_stamp = mirror.latest_stamp.max(report.stamp);
+        let mut answered = false;
+        for holding in &report.holdings {
+            let (blob, held) = (holding.blob, holding.pieces.pieces());
+            let Some(Tracked { item, .. }) = self.blobs.get(&blob) else {
+                answered |= held.is_empty() && mirror.questions.remove(&blob);
+                continue;
+            };
+            answered |= mirror.questions.remove(&blob);
+            let copy = mirror.copies.entry(blob).or_default();
+            if is_latest {
+                copy.clear();
+            }
+            copy.extend(held);
+            let mut unsent = pieces(0..if holding.full { 0 } else { item.count });
+            subtract(&mut unsent, copy);
+            for (_, piece) in mirror.window.in_flight().filter(|key| key.0 == blob) {
+                unsent.remove(piece..piece + 1);
+            }
+            mirror.set_unsent(blob, unsent);
+            if !holding.full || item.wish != Wish::Keep {
+                mirror.refused.remove(&blob);
+            } else if mirror.refused.insert(blob) {
+                tracing::warn!(mirror = %from, %blob, "a mirror has no room for a blob");
+                mirror.retry_at = now + FULL_PAUSE;
+            }
+        }
+        let (copies, blobs) = (&mirror.copies, &self.blobs);
+        let settled = |(blob, piece): (BlobId, u32)| {
+            let is_refused = || report.holdings.iter().any(|held| held.blob == blob && held.full);
+            copies.get(&blob).is_some_and(|copy| copy.contains(&piece))
+                || !blobs.contains_key(&blob)
+                || is_refused()
+        };
+        mirror.window.handle_answer(report.stamp, settled, now);
+        if answered && !mirror.questions.is_empty() {
+            mirror.window.hurry(now);
+        }
+    }
+
+    pub fn census(&self, blob: BlobId) -> Census {
+        let Some(Tracked { item, local }) = self.blobs.get(&blob) else { return Census::default() };
+        let copies = || self.mirrors.iter().filter_map(|mirror| mirror.copies.get(&blob));
+        let whole = copies().filter(|copy| covers(copy, 0..item.count)).count();
+        let answered = self.mirrors.iter().filter(|m| !m.questions.contains(&blob)).count();
+        let anywhere = copies().chain([local]).flat_map(|copy| copy.iter().cloned()).collect();
+        Census {
+            kept: whole * 2 > self.mirrors.len(),
+            recoverable: covers(&anywhere, 0..item.count),
+            majority_answered: answered * 2 > self.mirrors.len(),
+            all_answered: answered > 0 && answered == self.mirrors.len(),
+        }
+    }
+
+    pub fn poll_step(&mut self, now: Duration) -> Option<Step> {
+        for mirror in &mut self.mirrors {
+            while let Some((blob, piece)) = mirror.window.poll_lost(now) {
+                if self.blobs.contains_key(&blob) {
+                    mirror.unsent.entry(blob).or_default().insert(piece..piece + 1);
+                }
+            }
+            if !mirror.refused.is_empty() && now >= mirror.retry_at {
+                mirror.retry_at = now + FULL_PAUSE;
+                mirror.ask(mirror.refused.clone(), now);
+            }
+            if mirror.window.poll_probe(mirror.is_curious(), now) {
+                // Naming what is in flight means that a lost report repeats no piece.
+                let flying: BTreeSet<_> = mirror.window.in_flight().map(|key| key.0).collect();
+                let item = |&blob| match self.blobs.get(&blob) {
+                    Some(tracked) => tracked.item,
+                    None => Item { blob, count: 0, wish: Wish::Drop },
+                };
+                let blobs = flying.iter().chain(mirror.questions.difference(&flying));
+                let items = blobs.take(MAX_ORDER_ITEMS).map(item).collect();
+                let order = Order { stamp: stamp(now), items, piece: None };
+                return Some(Step::Ask { to: mirror.address, order });
+            }
+        }
+        let (item, run) = self.mirrors.iter().find_map(|mirror| self.choose(mirror))?;
+        let mut to = Vec::new();
+        for mirror in self.mirrors.iter_mut().filter(|m| m.wants(item.blob, &run) && m.keeps_up()) {
+            let mut unsent = mirror.unsent.remove(&item.blob).unwrap_or_default();
+            unsent.remove(run.clone());
+            mirror.set_unsent(item.blob, unsent);
+            run.clone().for_each(|piece| mirror.window.handle_sent((item.blob, piece), now));
+            to.push(mirror.address);
+        }
+        self.turn = item.blob;
+        Some(Step::Write { to, stamp: stamp(now), item, run })
+    }
+
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        let retry = |mirror: &Mirror| (!mirror.refused.is_empty()).then_some(mirror.retry_at);
+        let timeouts = |m: &Mirror| [m.window.poll_timeout(m.is_curious()), retry(m)];
+        self.mirrors.iter().flat_map(timeouts).flatten().min()
+    }
+
+    /// The next run for a mirror with room, if half of those who want it have room too.
+    fn choose(&self, mirror: &Mirror) -> Option<(Item, Range<u32>)> {
+        let room = RUN_PIECES.min(mirror.window.room() as u32);
+        if room == 0 {
+            return None;
+        }
+        let later = mirror.unsent.range((Bound::Excluded(self.turn), Bound::Unbounded));
+        later.chain(mirror.unsent.range(..=self.turn)).find_map(|(blob, unsent)| {
+            let Tracked { item, local } = self.blobs.get(blob)?;
+            let first = unsent.intersection(local).next()?;
+            let run = first.start..first.end.min(first.start + room);
+            let (mut wanting, mut ready) = (0, 0);
+            for other in self.mirrors.iter().filter(|other| other.wants(*blob, &run)) {
+                wanting += usize::from(other.window.size() > 0);
+                ready += usize::from(other.window.room() > 0);
+            }
+            (ready * 2 >= wanting).then_some((*item, run))
+        })
+    }
+}
+
+impl Mirror {
+    fn new(address: Address, questions: BTreeSet<BlobId>, now: Duration) -> Self {
+        Self {
+            address,
+            window: Window::new(now),
+            copies: BTreeMap::new(),
+            latest_stamp: 0,
+            unsent: BTreeMap::new(),
+            questions,
+            refused: BTreeSet::new(),
+            retry_at: now,
+        }
+    }
+
+    fn ask(&mut self, blobs: impl IntoIterator<Item = BlobId>, now: Duration) {
+        self.questions.extend(blobs);
+        self.window.hurry(now);
+    }
+
+    fn set_unsent(&mut self, blob: BlobId, unsent: Pieces) {
+        match unsent.is_empty() {
+            true => self.unsent.remove(&blob),
+            false => self.unsent.insert(blob, unsent),
+        };
+    }
+
+    fn wants(&self, blob: BlobId, run: &Range<u32>) -> bool {
+        self.unsent.get(&blob).is_some_and(|unsent| covers(unsent, run.clone()))
+    }
+
+    /// Whether it may share in a run that others set the pace for.
+    fn keeps_up(&self) -> bool {
+        self.window.size() > 0 && self.window.in_flight().len() < self.window.size() + LAG_PIECES
+    }
+
+    fn is_curious(&self) -> bool {
+        !self.questions.is_empty() || (self.window.size() == 0 && !self.unsent.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests;
