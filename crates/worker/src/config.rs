@@ -1,0 +1,93 @@
+//! `worker.toml`.
+
+use sealrun_link::{LinkConfig, UrlError};
+use sealrun_protocol::{Address, codec, limits::MAX_REQUEST_BYTES};
+use sealrun_runner::Tasks;
+use serde::Deserialize;
+use std::path::PathBuf;
+
+/// The text is one journal record, and the tasks' descriptions are one message.
+const MAX_TEXT_BYTES: usize = MAX_REQUEST_BYTES;
+const MAX_SLOTS: usize = 4096;
+const MAX_MIRRORS: usize = 7;
+
+#[derive(Clone, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    pub relays: Vec<String>,
+    pub token: Option<String>,
+    pub ca: Option<PathBuf>,
+    pub proxy: Option<String>,
+    /// Mirrors that the lab runs itself, in place of the relay's.
+    pub mirrors: Vec<Address>,
+    /// Jobs that may run at once.
+    pub slots: usize,
+    pub max_keys: usize,
+    /// Whether tasks are kept out of the worker's folder.
+    pub sandbox: bool,
+    pub tasks: Tasks,
+    /// Empty only while a worker is being recovered.
+    #[serde(skip)]
+    pub text: String,
+    /// The text has changed since this disk's journal last took it.
+    #[serde(skip)]
+    pub edited: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error(transparent)]
+    Toml(#[from] toml::de::Error),
+    #[error("relays: {0}")]
+    Relays(#[from] UrlError),
+    #[error("slots must be from 1 to {MAX_SLOTS}")]
+    Slots,
+    #[error("mirrors must name at most {MAX_MIRRORS} mirrors, each once")]
+    Mirrors,
+    #[error("it is over the limit of {} KiB", MAX_TEXT_BYTES / 1024)]
+    TooLarge,
+}
+
+impl Config {
+    pub fn parse(text: &str) -> Result<Self, ConfigError> {
+        if text.len() > MAX_TEXT_BYTES {
+            return Err(ConfigError::TooLarge);
+        }
+        let config = Self { text: text.into(), edited: true, ..toml::from_str(text)? };
+        config.link().urls()?;
+        let mirrors = &config.mirrors;
+        let repeated = (1..mirrors.len()).any(|index| mirrors[..index].contains(&mirrors[index]));
+        if !(1..=MAX_SLOTS).contains(&config.slots) {
+            Err(ConfigError::Slots)
+        } else if repeated || mirrors.len() > MAX_MIRRORS {
+            Err(ConfigError::Mirrors)
+        } else if codec::encode(&config.tasks.describe()).len() > MAX_TEXT_BYTES {
+            Err(ConfigError::TooLarge)
+        } else {
+            Ok(config)
+        }
+    }
+
+    pub fn link(&self) -> LinkConfig {
+        let Self { relays, token, ca, proxy, .. } = self.clone();
+        LinkConfig { relays, token, ca, proxy }
+    }
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            relays: Vec::new(),
+            token: None,
+            ca: None,
+            proxy: None,
+            mirrors: Vec::new(),
+            slots: 4,
+            max_keys: 1_000_000,
+            sandbox: true,
+            tasks: Tasks::default(),
+            text: String::new(),
+            edited: false,
+        }
+    }
+}

@@ -1,0 +1,15 @@
+//! The worker: one process, one journal, and the only authority on its own jobs.
+//!
+//! [`machine`] decides, `state` is what its journal adds up to, and `shell` connects it to the
+//! relay, the disk, the task runner and the administrator's socket.
+
+mod config;
+pub mod machine;
+mod setup;
+mod shell;
+mod state;
+
+pub use config::{Config, ConfigError};
+pub use machine::Command;
+pub use setup::{InitOptions, address, check, init, release, unseal_recovery};
+pub use shell::{admin, run};

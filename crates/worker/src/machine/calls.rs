@@ -1,0 +1,142 @@
+//! Opens a client's call and hands each thing that it asks to the part that decides it.
+
+use super::{Command, Effect, Result, Worker, commit::Step, replies::Peer};
+use crate::state::{Phase, Subject};
+use sealrun_disk::Disk;
+use sealrun_protocol::{
+    Address, Envelope, JobId, SessionId,
+    limits::MAX_NAME_BYTES,
+    message::{Ask, Card, Stream, Tell},
+    route::{LinkCommand, Parcel, Route},
+    session::{CargoDigest, Opening, Sealed, SessionError},
+    signed::Verifier,
+};
+
+const MAX_EARLY_BYTES: usize = 4 << 20;
+const MAX_QUEUED_COMMANDS: usize = 1024;
+
+type Call = (Sealed, Option<Opening>);
+
+/// Who is asking. The session proves the address.
+#[derive(Clone, Copy)]
+pub struct Caller {
+    pub session: SessionId,
+    pub user: Address,
+}
+
+#[derive(Default)]
+pub struct Early {
+    pub commands: Vec<(u64, Command)>,
+    pub calls: Vec<(Route, Call)>,
+    bytes: usize,
+}
+
+impl<D: Disk> Worker<D> {
+    pub fn handle_log(&mut self, to: SessionId, at: (JobId, Stream, u64), bytes: Vec<u8>) {
+        self.replies.tell(to, Tell::Log(at.0, at.1, at.2, bytes));
+    }
+
+    pub(super) fn handle_call(&mut self, from: Route, call: Call) -> Result {
+        if !self.serving {
+            self.early.bytes += call.0.ciphertext.len() + 2048;
+            if self.early.bytes < MAX_EARLY_BYTES {
+                self.early.calls.push((from, call));
+            }
+            return Ok(());
+        }
+        let id = call.0.session;
+        let peer = |key: &_| Peer::new(from, Verifier::new(*key));
+        match self.replies.sessions.open::<Vec<Ask>>(call, CargoDigest::NONE, &mut self.rng, peer) {
+            Ok((session, asks)) => {
+                session.state.route = from;
+                let caller = Caller { session: id, user: session.address() };
+                if asks.is_empty() {
+                    self.replies.wake(id);
+                }
+                asks.into_iter().try_for_each(|ask| self.handle_ask(caller, ask))?;
+            }
+            Err(SessionError::NoSession) if self.commands.len() < MAX_QUEUED_COMMANDS => {
+                let head = Envelope::NoSession(id).encode();
+                self.commands.push_back(LinkCommand::Send(Parcel::new(from, head)));
+            }
+            Err(error) => tracing::debug!(%error, "dropped a call"),
+        }
+        Ok(())
+    }
+
+    /// A card names a grant, so it waits for that grant's commit.
+    pub(super) fn send_card(&mut self, caller: Caller, number: u64) {
+        let grant = self.state.grant_of(caller.user).map(|grant| grant.id);
+        let home = grant.and_then(|id| self.state.homes.get(&Subject::Grant(id)));
+        let committed = home.is_none_or(|&seq| seq <= self.journal.committed());
+        let card = Card {
+            epoch: self.journal.epoch(),
+            time_ms: self.state.clock.time_ms(),
+            grant,
+            mirrors: self.replies.mirrors.clone(),
+            wants_keys: self.owner_keys_wanted() == Some(caller.user),
+        };
+        if committed {
+            self.replies.tell(caller.session, Tell::Card(number, card));
+        } else {
+            self.after_commit(Step::Tell(caller.session, Tell::Card(number, card)));
+        }
+    }
+
+    pub(super) fn watch(&mut self, session: SessionId, job: JobId, wants_receipt: bool) {
+        self.answer(session, job, wants_receipt);
+        if let Some(progress) = self.progress(&job) {
+            self.replies.tell(session, Tell::Progress(job, progress));
+        }
+    }
+
+    fn handle_ask(&mut self, caller: Caller, ask: Ask) -> Result {
+        let Caller { session, user } = caller;
+        match ask {
+            Ask::Card(number) => self.send_card(caller, number),
+            Ask::Tasks => {
+                let mut tasks = self.config.tasks.describe();
+                let grant = self.state.grant_of(user);
+                tasks.retain(|task| grant.is_some_and(|grant| grant.allows(&task.name)));
+                self.replies.tell(session, Tell::Tasks(tasks));
+            }
+            Ask::Submit(request) => self.submit(caller, request, false)?,
+            Ask::Cancel(request) => self.submit(caller, request, true)?,
+            Ask::Find(key) if key.len() <= MAX_NAME_BYTES => self.find_key(caller, key)?,
+            Ask::Find(_) => {}
+            Ask::Missed(counters) => self.send_missed(session, counters),
+            Ask::Join(secret) => self.join(caller, secret)?,
+            Ask::Rotate(grant, keys) => self.rotate(caller, grant, &keys)?,
+            Ask::Introduce(keys) => self.introduce(&keys)?,
+            Ask::Watch(job, _)
+            | Ask::CancelId(job)
+            | Ask::Request(job)
+            | Ask::Log(job, ..)
+            | Ask::Delivered(job)
+                if self.state.job_of(user, &job).is_none() =>
+            {
+                self.replies.tell(session, Tell::Missing(job));
+            }
+            Ask::Watch(job, has_receipt) => self.watch(session, job, !has_receipt),
+            Ask::CancelId(job) => self.cancel_known(caller, job)?,
+            Ask::Request(job) if self.state.jobs[&job].phase == Phase::Settled => {}
+            Ask::Request(job) => self.replies.send_request(session, job),
+            Ask::Log(job, stream, offset) => {
+                self.effects.push_back(Effect::ReadLog { session, job, stream, offset });
+            }
+            Ask::Delivered(job) => {
+                self.effects.extend(self.state.blobs.get(&job).copied().map(Effect::Delivered));
+            }
+        }
+        Ok(())
+    }
+
+    fn send_missed(&mut self, session: SessionId, counters: Vec<u64>) {
+        self.replies.wake(session);
+        let peer = self.replies.sessions.get_mut(&session);
+        match peer.and_then(|peer| peer.state.take_missed(counters)) {
+            Some(jobs) => jobs.into_iter().for_each(|job| self.answer(session, job, true)),
+            None => self.replies.tell(session, Tell::Resync),
+        }
+    }
+}

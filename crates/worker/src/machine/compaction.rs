@@ -1,0 +1,150 @@
+//! Keeps the journal bounded.
+//!
+//! The oldest entries are read once they are past retention. What is still needed is appended
+//! again, finished jobs are dropped behind the floor, and then those entries are trimmed. The log
+//! is whole at every step, so a crash only repeats some of the work.
+
+use super::{Effect, Result, Worker, admission::content, commit::Step};
+use crate::state::{
+    Job, KeyHome, Phase, Subject, UNWRITTEN,
+    record::{Head, Record, SpentKey},
+};
+use sealrun_disk::Disk;
+use sealrun_protocol::job::{Summary, Verdict};
+
+/// Entries read between two looks at the sockets.
+const ENTRIES_PER_STEP: u64 = 16;
+
+pub struct Compaction {
+    next: u64,
+    /// The first entry that stays.
+    upto: u64,
+    floor_ms: u64,
+}
+
+impl<D: Disk> Worker<D> {
+    pub(super) fn compaction_can_go_on(&self) -> bool {
+        self.compaction.is_some() && !self.commits.is_backed_up()
+    }
+
+    pub(super) fn compact(&mut self) -> Result {
+        if self.compaction.is_none()
+            && let Some(expired) = self.state.clock.take_expired()
+        {
+            let next = self.journal.first_seq().max(self.compacted_to);
+            self.compaction = Some(Compaction { next, upto: expired + 1, floor_ms: 0 });
+        }
+        let go_on = self.compaction_can_go_on();
+        let Some(mut run) = self.compaction.take_if(|_| go_on) else { return Ok(()) };
+        let step = run.next..run.upto.min(run.next + ENTRIES_PER_STEP);
+        for seq in step.clone() {
+            for record in self.entry(seq)?.to_vec() {
+                self.review(record, seq, &mut run)?;
+            }
+        }
+        // No request is judged between a drop and this, and no answer leaves before it commits.
+        if run.floor_ms > self.state.floor_ms {
+            self.record(Record::Floor(run.floor_ms))?;
+        }
+        run.next = step.end;
+        if run.next < run.upto {
+            self.compaction = Some(run);
+        } else if !step.is_empty() {
+            self.reserve(0)?;
+            self.append_batch()?;
+            self.journal.trim(run.upto)?;
+            self.compacted_to = run.upto;
+        }
+        Ok(())
+    }
+
+    fn review(&mut self, record: Record, seq: u64, run: &mut Compaction) -> Result {
+        if let Some(subject) = Subject::of(&record) {
+            return self.review_subject(subject, seq);
+        }
+        let head = match &record {
+            Record::Accepted(accepted) => accepted.head,
+            Record::Settled(head, _) => *head,
+            Record::SpentKey(spent)
+                if self.state.keys.get(&spent.key) == Some(&KeyHome::Spent(seq)) =>
+            {
+                return self.record(record);
+            }
+            _ => return Ok(()),
+        };
+        // A crash can cut a carry in two, and leave the job's last record behind its first.
+        let needed = |job: &&Job| job.first_seq == seq || job.last_seq < job.first_seq;
+        let Some(&known) = self.state.jobs.get(&head.job).filter(needed) else { return Ok(()) };
+        let mut record = record;
+        if let Record::Accepted(accepted) = &mut record {
+            // The owner may have had the key forgotten since.
+            accepted.key.take_if(|key| self.state.keys.get(key) != Some(&KeyHome::Job(head.job)));
+        }
+        if known.phase.is_final()
+            && known.first_seq.max(known.last_seq) < run.upto
+            && head.deadline_ms <= self.state.clock.time_ms()
+        {
+            run.floor_ms = run.floor_ms.max(head.deadline_ms);
+            self.drop_job(record, head, known)
+        } else {
+            self.carry_job(record, head)
+        }
+    }
+
+    fn review_subject(&mut self, subject: Subject, seq: u64) -> Result {
+        if self.state.homes.get(&subject) != Some(&seq) {
+            return Ok(());
+        }
+        match self.state.current(subject) {
+            Some(Record::Invite(invite)) if invite.expires_ms <= self.state.clock.time_ms() => {
+                self.state.invites.remove(&invite.secret_hash);
+                self.state.homes.remove(&subject);
+                Ok(())
+            }
+            current => current.map_or(Ok(()), |record| self.record(record)),
+        }
+    }
+
+    fn drop_job(&mut self, first: Record, Head { job, .. }: Head, known: Job) -> Result {
+        if let Record::Accepted(accepted) = first
+            && let Some(key) = accepted.key
+            && let Verdict::Ended(outcome) = self.last_verdict(job, known)?.verdict
+        {
+            let summary = Summary {
+                state: outcome.state,
+                started: outcome.started,
+                exit_code: outcome.exit_code,
+                outcome_digest: self.last_statement(job, known)?.digest(),
+            };
+            let content = content(&accepted.request)?;
+            self.record(Record::SpentKey(SpentKey { key, job, content, summary }))?;
+        }
+        self.state.jobs.remove(&job);
+        self.replies.unwatch(&job);
+        if let Some(blob) = self.state.blobs.remove(&job) {
+            self.after_commit(Step::Effect(Effect::Forget(blob)));
+        }
+        Ok(())
+    }
+
+    fn carry_job(&mut self, first: Record, Head { job, .. }: Head) -> Result {
+        // A record in the open batch may not be signed yet, and must not be signed twice.
+        if self.state.jobs[&job].last_seq == UNWRITTEN {
+            self.append_batch()?;
+        }
+        let known = self.state.jobs[&job];
+        let last = match known.phase {
+            Phase::Accepted | Phase::Settled => None,
+            Phase::Started { ahead } => Some(Record::Started { job, ahead }),
+            Phase::Exited | Phase::Ended => {
+                Some(self.find(known.last_seq, |record| match record {
+                    Record::Exited(id, _) | Record::Ended(id, ..) if *id == job => {
+                        Some(record.clone())
+                    }
+                    _ => None,
+                })?)
+            }
+        };
+        [first].into_iter().chain(last).try_for_each(|record| self.record(record))
+    }
+}

@@ -1,0 +1,307 @@
+//! The worker's decisions, with no I/O but through [`Disk`].
+//!
+//! Feed it with `handle_*`. After any number of those, call [`Worker::advance`], which starts jobs
+//! and commits what they caused as one group. Then drain [`Worker::poll_effect`],
+//! [`Worker::poll_command`] and [`Worker::poll_reply`], and sleep until [`Worker::poll_timeout`].
+//! Any error stops the worker.
+//!
+//! A request passes through `calls`, `admission`, `queue`, `running` and `replies`, in that order,
+//! and waits in `commit` before each step that the world can see.
+
+mod admin;
+mod admission;
+mod calls;
+mod commit;
+mod compaction;
+mod grants;
+mod pace;
+mod queue;
+mod recovery;
+mod replies;
+mod report;
+mod running;
+
+pub use admin::{Answer, Command};
+
+use crate::{Config, state::State, state::clock::READING_INTERVAL_MS};
+use sealrun_disk::Disk;
+use sealrun_journal::{Journal, Phase, Settings};
+use sealrun_protocol::{
+    Address, BlobId, Envelope, Identity, JobId, Now, PublicKeys, Rng, SessionId,
+    codec::DecodeError,
+    job::{Blob, Payload},
+    message::Stream,
+    route::{LinkCommand, LinkEvent},
+};
+use sealrun_runner::Launch;
+use std::{
+    collections::{BTreeMap, HashSet, VecDeque},
+    mem,
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
+
+/// How often a worker looks again at something that sends no event, such as a full disk.
+const RECHECK: Duration = Duration::from_secs(1);
+
+pub struct Worker<D: Disk> {
+    identity: Arc<Identity>,
+    config: Config,
+    first_owner: (Address, Option<PublicKeys>),
+    journal: Journal<D>,
+    state: State,
+    /// False until the journal leads and its records have been applied.
+    serving: bool,
+    draining: bool,
+    stopping: bool,
+    /// A grant has ended, and jobs that needed it are still to be cancelled.
+    grants_narrowed: bool,
+    commits: commit::Commits,
+    replies: replies::Replies,
+    queue: queue::Queue,
+    active: BTreeMap<JobId, running::Active>,
+    slots: running::Slots,
+    pace: pace::Pace,
+    uploads: BTreeMap<JobId, admission::Upload>,
+    compaction: Option<compaction::Compaction>,
+    /// Entries before this one have been compacted, even if their trim is not committed yet.
+    compacted_to: u64,
+    /// Calls and commands that came before the worker was serving.
+    early: calls::Early,
+    mirrors: Vec<PublicKeys>,
+    effects: VecDeque<Effect>,
+    recall: bool,
+    commands: VecDeque<LinkCommand>,
+    recheck_at: Duration,
+    rng: Rng,
+    now: Now,
+}
+
+/// Work for the shell's runner and vault. Some have an answer, named here.
+#[derive(Debug)]
+pub enum Effect {
+    /// The job's start is committed. Answer: [`Worker::handle_finished`].
+    Launch(Launch),
+    Cancel(JobId),
+    /// Answer: [`Worker::handle_recalled`], before any other call.
+    Recall,
+    /// Answer: [`Worker::handle_salvaged`].
+    Salvage(JobId),
+    /// Answer: [`Worker::handle_log`].
+    ReadLog {
+        session: SessionId,
+        job: JobId,
+        stream: Stream,
+        offset: u64,
+    },
+    /// The job's folder is no longer needed.
+    Discard(JobId),
+    /// Output too large to send, which stays for the lab's administrator.
+    SetAside(JobId, PathBuf),
+    /// This effect and the next three are answered through [`Worker::handle_vault`].
+    Pack(JobId, PathBuf),
+    Keep(JobId, Blob),
+    Expect(JobId, Blob, Address),
+    Unpack(JobId, Payload),
+    Delivered(BlobId),
+    Forget(BlobId),
+    /// Recovery is over. All other blobs and job folders can go.
+    Sweep {
+        blobs: HashSet<BlobId>,
+        jobs: HashSet<JobId>,
+    },
+    SetMirrors(Vec<PublicKeys>),
+    /// The journal holds this text of `worker.toml`. With `restore`, the file is out of date.
+    SettingsSaved {
+        text: String,
+        restore: bool,
+    },
+    /// The answer to the [`Command`] with this number.
+    Answer(u64, Answer),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Journal(#[from] sealrun_journal::Error),
+    #[error("a journal record cannot be read: {0}")]
+    Record(#[from] DecodeError),
+    #[error("the journal's copy of worker.toml cannot be used: {0}")]
+    Settings(#[from] crate::ConfigError),
+    #[error("journal entry {0} lacks a record that it should hold")]
+    MissingRecord(u64),
+    #[error(
+        "another copy of this worker has taken over, so this one stays stopped. If this is the \
+         copy to keep, stop the other and run `sealrun worker release`"
+    )]
+    Fenced,
+}
+
+type Result<T = ()> = std::result::Result<T, Error>;
+
+impl<D: Disk> Worker<D> {
+    /// `owner` counts only if the journal names none yet.
+    pub fn open(
+        disk: D,
+        identity: Arc<Identity>,
+        config: Config,
+        owner: (Address, Option<PublicKeys>),
+        mut rng: Rng,
+        now: Now,
+    ) -> Result<Self> {
+        let (own_mirrors, recovering) = (config.mirrors.clone(), config.text.is_empty());
+        let settings = Settings { own_mirrors, recovering, ..Settings::default() };
+        Ok(Self {
+            journal: Journal::open(disk, identity.clone(), settings, rng.fork(), now)?,
+            replies: replies::Replies::new(identity.clone()),
+            identity,
+            config,
+            first_owner: owner,
+            state: State::default(),
+            serving: false,
+            draining: false,
+            stopping: false,
+            grants_narrowed: false,
+            commits: Default::default(),
+            queue: Default::default(),
+            active: BTreeMap::new(),
+            slots: Default::default(),
+            pace: Default::default(),
+            uploads: BTreeMap::new(),
+            compaction: None,
+            compacted_to: 0,
+            early: Default::default(),
+            mirrors: Vec::new(),
+            effects: VecDeque::new(),
+            recall: false,
+            commands: VecDeque::new(),
+            recheck_at: now.tick,
+            rng,
+            now,
+        })
+    }
+
+    pub fn handle_link(&mut self, event: LinkEvent, now: Now) -> Result {
+        self.set_time(now);
+        match &event {
+            LinkEvent::Delivery(delivery) => match Envelope::decode(&delivery.head) {
+                Ok(Envelope::Call(call, opening)) => {
+                    return self.handle_call(delivery.from, (call, opening));
+                }
+                Ok(Envelope::Reply(_) | Envelope::NoSession(_)) => {}
+                Ok(Envelope::Bulk(_)) | Err(_) => return Ok(()),
+            },
+            LinkEvent::Up => {
+                self.commands.push_back(LinkCommand::Publish(self.identity.public().clone()));
+            }
+            LinkEvent::Keys(keys) => self.introduce(keys)?,
+            _ => {}
+        }
+        Ok(self.journal.handle_link(&event, now)?)
+    }
+
+    /// The disk has finished a sync.
+    pub fn handle_synced(&mut self, now: Now) -> Result {
+        Ok(self.journal.handle_synced(now)?)
+    }
+
+    /// Starts no more jobs, and lets the running ones finish.
+    pub fn handle_stop(&mut self) {
+        self.stopping = true;
+        self.recall = true;
+    }
+
+    pub fn advance(&mut self, now: Now) -> Result {
+        self.set_time(now);
+        if self.journal.poll_timeout().is_some_and(|at| at <= now.tick) {
+            self.journal.handle_timeout(now)?;
+        }
+        match self.journal.phase() {
+            Phase::Fenced => return Err(Error::Fenced),
+            Phase::Starting => return Ok(()),
+            Phase::Leading if !self.serving => self.recover()?,
+            Phase::Leading => {}
+        }
+        if now.tick >= self.recheck_at {
+            self.recheck()?;
+        }
+        self.release_committed();
+        self.watch_slots();
+        self.start_jobs()?;
+        self.compact()?;
+        self.flush()
+    }
+
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        // A recall comes last, so that it covers every launch before it.
+        self.effects.pop_front().or_else(|| mem::take(&mut self.recall).then_some(Effect::Recall))
+    }
+
+    pub fn poll_command(&mut self) -> Option<LinkCommand> {
+        self.journal.poll_command().or_else(|| self.commands.pop_front())
+    }
+
+    /// Replies to clients are read and sealed only when polled, so stop while the link is full.
+    pub fn poll_reply(&mut self) -> Result<Option<LinkCommand>> {
+        Ok(self.next_reply()?.map(LinkCommand::Send))
+    }
+
+    /// The tick at which to call [`Worker::advance`] if nothing else happens.
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        let recheck = self.serving.then(|| match self.needs_rechecks() {
+            true => self.recheck_at,
+            false => self.recheck_at + Duration::from_millis(READING_INTERVAL_MS),
+        });
+        let compact = self.compaction_can_go_on().then_some(self.now.tick);
+        let timers = [recheck, compact, self.flush_at(), self.slots.watch_at];
+        timers.into_iter().chain([self.journal.poll_timeout()]).flatten().min()
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.serving
+    }
+
+    /// No job is between its start and the record of its end.
+    pub fn is_idle(&self) -> bool {
+        self.slots.is_empty() && self.slots.packing == 0
+    }
+
+    pub fn is_all_committed(&self) -> bool {
+        self.commits.is_empty()
+    }
+
+    fn set_time(&mut self, now: Now) {
+        self.now = now;
+        if self.serving {
+            self.state.clock.advance(now);
+        }
+    }
+
+    fn needs_rechecks(&self) -> bool {
+        !self.uploads.is_empty()
+            || self.active.len() > self.queue.len() + self.slots.len()
+            || self.owner_keys_wanted().is_some()
+            || (!self.queue.is_empty() && self.slots.len() < self.config.slots)
+    }
+
+    fn recheck(&mut self) -> Result {
+        self.recheck_at = self.now.tick + RECHECK;
+        self.commands.extend(self.owner_keys_wanted().map(LinkCommand::Lookup));
+        self.expire_uploads();
+        self.track_mirrors();
+        if self.state.clock.needs_saving() {
+            self.reserve(0)?;
+        }
+        Ok(())
+    }
+
+    fn track_mirrors(&mut self) {
+        let mirrors = self.journal.mirrors();
+        if mirrors != self.mirrors {
+            self.replies.mirrors = mirrors.iter().map(PublicKeys::address).collect();
+            self.mirrors = mirrors.clone();
+            self.effects.push_back(Effect::SetMirrors(mirrors));
+        }
+    }
+}

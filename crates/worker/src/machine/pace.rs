@@ -1,0 +1,81 @@
+//! When to commit, and how many starts to commit before a slot is free for them.
+//!
+//! A slot that waited for a commit before each short job would mostly idle. Starting ahead fixes
+//! that, at a price: a crash ends those jobs as interrupted although they never ran. So it is
+//! done only while short jobs are flowing, and only for as many as the next commits need.
+
+use super::Worker;
+use sealrun_disk::Disk;
+use std::{collections::HashMap, time::Duration};
+
+/// A run under this is short. With no job ending for this long, starts made ahead are taken back.
+pub const SHORT: Duration = Duration::from_millis(250);
+/// Short runs in a row before a task counts as short.
+const STREAK: u32 = 4;
+const MAX_AHEAD: usize = 512;
+/// The gap between commits while slots have work in hand. Syncs are the scarcest resource.
+const BUSY_GAP: Duration = Duration::from_millis(25);
+
+#[derive(Default)]
+pub struct Pace {
+    streaks: HashMap<String, u32>,
+    /// Moving averages.
+    run_time: Duration,
+    commit_time: Duration,
+    pub longest_commit: Duration,
+    /// When a short job last ended.
+    pub flowed_at: Option<Duration>,
+}
+
+impl Pace {
+    pub fn note_run(&mut self, task: &str, ran_for: Duration, tick: Duration) {
+        if !self.streaks.contains_key(task) {
+            self.streaks.insert(task.into(), 0);
+        }
+        let streak = self.streaks.get_mut(task).expect("just added");
+        if ran_for < SHORT {
+            *streak = streak.saturating_add(1);
+            self.run_time = average(self.run_time, ran_for, 16);
+            self.flowed_at = Some(tick);
+        } else {
+            *streak = 0;
+        }
+    }
+
+    pub fn note_commit(&mut self, took: Duration) {
+        self.commit_time = average(self.commit_time, took.min(SHORT), 8);
+        self.longest_commit = self.longest_commit.max(took);
+    }
+
+    pub fn is_short(&self, task: &str) -> bool {
+        self.streaks.get(task).is_some_and(|&streak| streak >= STREAK)
+    }
+
+    pub fn is_flowing(&self, tick: Duration) -> bool {
+        self.flowed_at.is_some_and(|at| tick < at + SHORT)
+    }
+
+    /// How many jobs `slots` get through in two commits.
+    pub fn lookahead(&self, slots: usize) -> usize {
+        let horizon = 2 * (self.commit_time + BUSY_GAP);
+        let rounds = horizon.div_duration_f64(self.run_time.max(Duration::from_micros(100)));
+        ((rounds * slots as f64) as usize).min(MAX_AHEAD)
+    }
+}
+
+impl<D: Disk> Worker<D> {
+    /// The least time from one commit's beginning to the next one's.
+    pub(super) fn commit_gap(&self, in_flight: bool) -> Duration {
+        if self.slots.launched > 2 * self.config.slots {
+            BUSY_GAP
+        } else if in_flight {
+            (self.pace.commit_time / 2).min(BUSY_GAP)
+        } else {
+            Duration::ZERO
+        }
+    }
+}
+
+fn average(old: Duration, sample: Duration, weight: u32) -> Duration {
+    if old.is_zero() { sample } else { (old * (weight - 1) + sample) / weight }
+}

@@ -1,0 +1,122 @@
+//! Accepted jobs that wait for a slot. Users take turns, and each user's jobs go in order.
+
+use sealrun_protocol::JobId;
+use std::collections::{BTreeMap, HashMap, VecDeque};
+
+/// Memory for waiting jobs. One user may take three quarters of it.
+const MAX_BYTES: usize = 96 << 20;
+const BYTES_PER_JOB: usize = 1024;
+/// A turn is one job, or this many short ones, whose outcomes then share a message.
+const SHORT_JOBS_PER_TURN: u32 = 32;
+
+#[derive(Default)]
+pub struct Queue {
+    users: HashMap<String, User>,
+    turns: VecDeque<String>,
+    /// Short jobs that the user at the front has had in this turn.
+    taken: u32,
+    len: usize,
+    bytes: usize,
+}
+
+#[derive(Default)]
+struct User {
+    /// By task, so that a task at its own limit holds up no other.
+    tasks: BTreeMap<String, VecDeque<(u64, JobId)>>,
+    bytes: usize,
+}
+
+/// Where a job belongs in the queue.
+pub struct Place {
+    pub user: String,
+    pub task: String,
+    /// Counts up as jobs are accepted.
+    pub order: u64,
+    pub request_bytes: usize,
+}
+
+impl Queue {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    pub fn is_full_for(&self, user: &str) -> bool {
+        self.bytes > MAX_BYTES || self.users.get(user).is_some_and(|u| u.bytes > MAX_BYTES / 4 * 3)
+    }
+
+    pub fn push(&mut self, job: JobId, place: &Place) {
+        let user = self.users.entry(place.user.clone()).or_insert_with(|| {
+            self.turns.push_back(place.user.clone());
+            User::default()
+        });
+        let jobs = user.tasks.entry(place.task.clone()).or_default();
+        jobs.insert(jobs.partition_point(|&(order, _)| order < place.order), (place.order, job));
+        user.bytes += place.bytes();
+        self.bytes += place.bytes();
+        self.len += 1;
+    }
+
+    /// The next job among the tasks that can start. A user with none of those keeps their place.
+    pub fn peek(&self, can_start: impl Fn(&str) -> bool) -> Option<JobId> {
+        self.turns.iter().find_map(|user| {
+            let tasks = self.users[user].tasks.iter().filter(|(task, _)| can_start(task));
+            tasks.filter_map(|(_, jobs)| jobs.front()).min().map(|&(_, job)| job)
+        })
+    }
+
+    /// Removes a job that is starting, and passes the turn on.
+    pub fn take(&mut self, place: &Place, short: bool) {
+        self.taken += 1;
+        let keeps_turn = short && self.taken < SHORT_JOBS_PER_TURN;
+        if !keeps_turn && let Some(index) = self.turns.iter().position(|user| *user == place.user) {
+            let user = self.turns.remove(index);
+            self.turns.extend(user);
+            self.taken = 0;
+        }
+        self.remove(place);
+    }
+
+    pub fn remove(&mut self, place: &Place) {
+        let Some(index) = self.index(place) else { return };
+        let user = self.users.get_mut(&place.user).expect("it has an index");
+        let jobs = user.tasks.get_mut(&place.task).expect("it has an index");
+        jobs.remove(index);
+        if jobs.is_empty() {
+            user.tasks.remove(&place.task);
+        }
+        user.bytes -= place.bytes();
+        self.bytes -= place.bytes();
+        self.len -= 1;
+        if user.tasks.is_empty() {
+            self.users.remove(&place.user);
+            if self.turns.pop_back_if(|user| *user == place.user).is_none()
+                && let Some(index) = self.turns.iter().position(|user| *user == place.user)
+            {
+                self.turns.remove(index);
+                self.taken = 0;
+            }
+        }
+    }
+
+    /// An upper estimate of how many jobs start before this one.
+    pub fn jobs_ahead(&self, place: &Place) -> u64 {
+        let tasks = self.users.get(&place.user).into_iter().flat_map(|user| user.tasks.values());
+        let mine: usize = tasks.map(|jobs| jobs.partition_point(|job| job.0 < place.order)).sum();
+        ((mine + 1) * self.turns.len()).min(self.len).saturating_sub(1) as u64
+    }
+
+    fn index(&self, place: &Place) -> Option<usize> {
+        let jobs = self.users.get(&place.user)?.tasks.get(&place.task)?;
+        jobs.binary_search_by_key(&place.order, |&(order, _)| order).ok()
+    }
+}
+
+impl Place {
+    fn bytes(&self) -> usize {
+        self.request_bytes + BYTES_PER_JOB
+    }
+}

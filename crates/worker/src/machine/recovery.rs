@@ -1,0 +1,115 @@
+//! What becomes of unfinished jobs when the worker starts.
+//!
+//! | Last record | Same epoch | Older epoch |
+//! |---|---|---|
+//! | accepted, or requeued | queued again | interrupted, `started: null` |
+//! | started | interrupted, with its output so far | the same |
+//! | started ahead | the same, `started: null` | the same |
+//! | exited | its true outcome; interrupted if its blob is lost | the same |
+//!
+//! No row launches a job whose last record is a start.
+
+use super::{Effect, Result, Worker, admission::ticket, running::Stage};
+use crate::state::{Job, Phase, record::Record};
+use sealrun_disk::Disk;
+use sealrun_protocol::{
+    JobId, codec,
+    job::{Outcome, Payload, Request, State, Verdict},
+};
+use std::{collections::HashSet, mem};
+
+impl<D: Disk> Worker<D> {
+    pub(super) fn recover(&mut self) -> Result {
+        let (state, mut failure, mut order) = (&mut self.state, Ok(()), Vec::new());
+        self.journal.replay(|seq, payload| match Record::decode_all(payload) {
+            Ok(records) => records.iter().for_each(|record| state.apply(record, seq)),
+            Err(error) => failure = Err(error),
+        })?;
+        failure?;
+        self.serving = true;
+        self.state.clock.advance(self.now);
+        self.track_mirrors();
+        self.establish_owner()?;
+        self.reconcile_settings()?;
+
+        let open = self.state.jobs.iter().filter(|(_, job)| !job.phase.is_final());
+        let mut open: Vec<_> = open.map(|(_, job)| job.first_seq).collect();
+        open.sort_unstable();
+        open.dedup();
+        for seq in open {
+            let accepted = self.entry(seq)?.iter().filter_map(Record::statement);
+            order.extend(accepted.filter(|(.., last)| !last).map(|(job, ..)| (job, seq)));
+        }
+        let mut blobs = HashSet::new();
+        for (job, seq) in order {
+            if let Some(&known) = self.state.jobs.get(&job)
+                && known.first_seq == seq
+                && !known.phase.is_final()
+            {
+                self.resume(job, known)?;
+            }
+        }
+        self.state.blobs.retain(|job, _| self.state.jobs.contains_key(job));
+        for job in self.state.blobs.keys().copied().collect::<Vec<_>>() {
+            if let Verdict::Ended(Outcome { output: Some(Payload::Blob(blob)), .. }) =
+                self.last_verdict(job, self.state.jobs[&job])?.verdict
+            {
+                self.effects.push_back(Effect::Keep(job, blob));
+            }
+        }
+        for effect in &self.effects {
+            if let Effect::Keep(_, blob) = effect {
+                blobs.insert(blob.id);
+            }
+        }
+        let with_files = self.active.iter().filter(|(_, active)| active.has_files);
+        let jobs = with_files.map(|(job, _)| *job).collect();
+        self.effects.push_back(Effect::Sweep { blobs, jobs });
+        tracing::info!(jobs = self.state.jobs.len(), queued = self.queue.len(), "serving");
+
+        // A revocation that waited must come before any start.
+        let early = mem::take(&mut self.early);
+        for (number, command) in early.commands {
+            self.handle_command(number, command, self.now)?;
+        }
+        early.calls.into_iter().try_for_each(|(from, call)| self.handle_call(from, call))
+    }
+
+    fn resume(&mut self, job: JobId, known: Job) -> Result {
+        let accepted = self.accepted(job, known)?;
+        let request: Request = codec::decode(&accepted.request.body)?;
+        let same_epoch = request.epoch == self.journal.epoch();
+        let inputs = request.inputs.as_ref().and_then(Payload::blob).cloned();
+        let upload = inputs.as_ref().map(|blob| blob.id);
+        self.enqueue(job, request, accepted.task, accepted.request.body.len(), upload);
+        let (started, note) = match known.phase {
+            Phase::Accepted if same_epoch => {
+                self.effects.extend(inputs.map(|blob| Effect::Keep(ticket(job), blob)));
+                return Ok(());
+            }
+            Phase::Exited => return self.resume_exited(job, known),
+            Phase::Started { ahead: false } => (Some(true), "the worker stopped while it ran"),
+            Phase::Started { ahead: true } => {
+                (None, "the worker stopped as it was about to run, or ran")
+            }
+            _ => (None, "the worker's mirrors were lost, so it cannot tell whether the job ran"),
+        };
+        let (state, note) = (State::Interrupted, note.into());
+        let outcome = Outcome { state, started, exit_code: None, note, output: None };
+        self.set_stage(job, Stage::Packing(Box::new(outcome)));
+        self.active.entry(job).and_modify(|active| active.has_files = true);
+        self.effects.push_back(Effect::Salvage(job));
+        Ok(())
+    }
+
+    fn resume_exited(&mut self, job: JobId, known: Job) -> Result {
+        let outcome = self.find(known.last_seq, |record| match record {
+            Record::Exited(id, outcome) if *id == job => Some(outcome.clone()),
+            _ => None,
+        })?;
+        let blob = outcome.output.as_ref().and_then(Payload::blob).cloned();
+        self.set_stage(job, Stage::Exited(Box::new(outcome)));
+        self.effects.extend(blob.map(|blob| Effect::Keep(job, blob)));
+        Ok(())
+    }
+}

@@ -1,0 +1,107 @@
+//! What the worker shows its administrator.
+
+use super::{Result, Worker};
+use crate::state::{
+    Phase,
+    record::{Accepted, Grant, Record},
+};
+use sealrun_disk::Disk;
+use sealrun_protocol::{
+    codec,
+    job::{Request, Statement, Verdict},
+};
+use serde_json::{Value, json};
+use std::time::{Duration, UNIX_EPOCH};
+
+/// An export is read in parts, so that jobs go on meanwhile.
+const ENTRIES_PER_PART: u64 = 32;
+
+impl<D: Disk> Worker<D> {
+    pub fn status(&self) -> Value {
+        let state = match (self.serving, self.stopping, self.draining) {
+            (false, ..) => "starting",
+            (_, true, _) => "stopping",
+            (.., true) => "draining",
+            _ => "serving",
+        };
+        let running = self.slots.len().min(self.config.slots);
+        json!({
+            "address": self.identity.address(),
+            "state": state,
+            "queued": self.queue.len() + self.slots.len() - running,
+            "running": running,
+            "storing": self.active.len() - self.queue.len() - self.slots.len(),
+            "slots": self.config.slots,
+            "jobs": self.state.jobs.len(),
+            "keys": self.state.keys.len(),
+            "max_keys": self.config.max_keys,
+            "users": self.state.live_grants().count(),
+            "owner": self.state.owner.as_ref().map(|owner| owner.address),
+            "recoverable": self.journal.has_recovery(),
+            "has_room": self.journal.has_room(),
+            "clock_offset_ms": self.state.clock.reading(0).offset_ms,
+            "floor_ms": self.state.floor_ms,
+            "longest_commit_ms": self.pace.longest_commit.as_millis() as u64,
+            "journal": self.journal.status(),
+        })
+    }
+
+    pub(super) fn users(&self) -> Value {
+        let row = |g: &Grant| json!({ "name": g.name, "address": g.address, "tasks": g.tasks });
+        self.state.live_grants().map(row).collect()
+    }
+
+    pub(super) fn export(&mut self, from: u64) -> Result<Value> {
+        let from = from.max(self.journal.first_seq());
+        let end = (from + ENTRIES_PER_PART).min(self.journal.committed() + 1);
+        let mut rows = Vec::new();
+        for seq in from..end {
+            for record in self.entry(seq)?.to_vec() {
+                if let Record::Accepted(accepted) = record
+                    && self
+                        .state
+                        .jobs
+                        .get(&accepted.head.job)
+                        .is_some_and(|job| job.first_seq == seq)
+                {
+                    rows.push(self.row(&accepted)?);
+                }
+            }
+        }
+        Ok(json!({ "rows": rows, "next": (end <= self.journal.committed()).then_some(end) }))
+    }
+
+    fn row(&mut self, accepted: &Accepted) -> Result<Value> {
+        let (job, known) = (accepted.head.job, self.state.jobs[&accepted.head.job]);
+        let request: Request = codec::decode(&accepted.request.body)?;
+        let receipt: Statement = codec::decode(&accepted.receipt.body)?;
+        let mut row = json!({
+            "job": job,
+            "user": self.state.grants.get(&known.grant).map(|grant| &grant.name),
+            "address": request.user,
+            "task": request.task,
+            "params": request.params,
+            "key": request.key,
+            "accepted_at": timestamp(receipt.time_ms),
+            "state": if known.phase == Phase::Accepted { "accepted" } else { "running" },
+            "started": null,
+            "exit_code": null,
+            "ended_at": null,
+        });
+        if known.phase.is_final()
+            && known.last_seq <= self.journal.committed()
+            && let Statement { verdict: Verdict::Ended(outcome), time_ms, .. } =
+                self.last_verdict(job, known)?
+        {
+            row["state"] = json!(outcome.state);
+            row["started"] = json!(outcome.started);
+            row["exit_code"] = json!(outcome.exit_code);
+            row["ended_at"] = json!(timestamp(time_ms));
+        }
+        Ok(row)
+    }
+}
+
+fn timestamp(time_ms: u64) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time_ms)).to_string()
+}

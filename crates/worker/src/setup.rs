@@ -1,0 +1,137 @@
+//! A worker's folder: making one, and reading what is in it.
+
+use crate::Config;
+use anyhow::{Context, Result, ensure};
+use sealrun_disk::{RealDisk, create_private_dir, lock_dir, replace_file};
+use sealrun_link::LinkConfig;
+use sealrun_protocol::{Address, Identity, PublicKeys, Rng, codec, keys::KeyError};
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+};
+
+pub const SETTINGS: &str = "worker.toml";
+/// The text that the journal last took, which tells an edit from a restored file.
+pub const APPLIED_SETTINGS: &str = "worker.toml.applied";
+pub const IDENTITY: &str = "identity";
+/// The first owner. Once the worker has run, its journal knows better.
+pub const OWNER: &str = "owner";
+pub const JOURNAL: &str = "journal";
+const RECOVERY_PURPOSE: &str = "sealrun/1/recovery";
+
+const TEMPLATE: &str = r#"
+# How many jobs may run at once. Settings go above the first task.
+# slots = 4
+
+# Add tasks below, then run `sealrun worker reload`. For example:
+#
+#   [tasks.sequence]
+#   command = ["/opt/lab/sequence", "--cycles", "{cycles}", "{sample}"]
+#   params.cycles = { type = "int", min = 1, max = 600 }
+#   params.sample = { type = "string" }
+#   require_key = true
+#   slots = 1
+"#;
+
+pub struct InitOptions {
+    pub relays: Vec<String>,
+    pub owner: Address,
+    /// Without them, the worker asks the relay's directory, or waits for the owner to call.
+    pub owner_keys: Option<PublicKeys>,
+    pub token: Option<String>,
+    pub ca: Option<PathBuf>,
+}
+
+/// Makes a new worker in `dir`.
+pub fn init(dir: &Path, options: InitOptions) -> Result<Address> {
+    let InitOptions { relays, owner, owner_keys, token, ca } = options;
+    let ca = ca.map(std::path::absolute).transpose()?;
+    let text = toml::to_string(&LinkConfig { relays, token, ca, proxy: None })? + TEMPLATE;
+    Config::parse(&text)?;
+    let _lock = create(dir)?;
+    for name in [IDENTITY, SETTINGS] {
+        ensure!(!dir.join(name).exists(), "{} already holds a worker's {name}", dir.display());
+    }
+    let identity = Identity::generate(&mut Rng::system());
+    replace_file(&dir.join(SETTINGS), text.as_bytes())?;
+    save_identity(dir, &identity, (owner, owner_keys))?;
+    Ok(identity.address())
+}
+
+/// Reads and checks `worker.toml`.
+pub fn check(dir: &Path) -> Result<Config> {
+    let path = dir.join(SETTINGS);
+    let text = read(dir, SETTINGS, fs::read_to_string)?;
+    let mut config = Config::parse(&text).with_context(|| format!("in {}", path.display()))?;
+    config.edited = fs::read_to_string(dir.join(APPLIED_SETTINGS)).ok() != Some(text);
+    Ok(config)
+}
+
+pub fn address(dir: &Path) -> Result<Address> {
+    Ok(identity(dir)?.address())
+}
+
+/// Lets a fenced copy run again. It will take over from any other.
+pub fn release(dir: &Path) -> Result<()> {
+    identity(dir)?;
+    let _lock = lock(dir)?;
+    sealrun_journal::release(&mut RealDisk::open(&dir.join(JOURNAL), || ())?)?;
+    Ok(())
+}
+
+/// Opens a recovery envelope. Anyone can seal one, so its keys must match the worker's address.
+pub fn unseal_recovery(owner: &Identity, worker: Address, envelope: &[u8]) -> Option<Identity> {
+    let text = String::from_utf8(owner.unseal(RECOVERY_PURPOSE, envelope).ok()?).ok()?;
+    Identity::from_text(&text).ok().filter(|identity| identity.address() == worker)
+}
+
+pub fn seal_recovery(
+    worker: &Identity,
+    owner: &PublicKeys,
+    rng: &mut Rng,
+) -> Result<Vec<u8>, KeyError> {
+    owner.seal(RECOVERY_PURPOSE, worker.to_text().as_bytes(), rng)
+}
+
+pub fn create(dir: &Path) -> Result<File> {
+    create_private_dir(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    lock(dir)
+}
+
+pub fn lock(dir: &Path) -> Result<File> {
+    let lock = lock_dir(dir).with_context(|| format!("cannot open {}", dir.display()))?;
+    lock.with_context(|| format!("another worker is already running in {}", dir.display()))
+}
+
+pub fn save_identity(
+    dir: &Path,
+    identity: &Identity,
+    owner: (Address, Option<PublicKeys>),
+) -> Result<()> {
+    replace_file(&dir.join(OWNER), &codec::encode(&owner))?;
+    Ok(replace_file(&dir.join(IDENTITY), identity.to_text().as_bytes())?)
+}
+
+pub fn identity(dir: &Path) -> Result<Identity> {
+    let identity = Identity::from_text(&read(dir, IDENTITY, fs::read_to_string)?);
+    identity.with_context(|| damaged(dir, IDENTITY))
+}
+
+pub fn first_owner(dir: &Path) -> Result<(Address, Option<PublicKeys>)> {
+    codec::decode(&read(dir, OWNER, fs::read)?).with_context(|| damaged(dir, OWNER))
+}
+
+fn read<T>(dir: &Path, name: &str, how: fn(PathBuf) -> std::io::Result<T>) -> Result<T> {
+    how(dir.join(name)).with_context(|| {
+        let path = dir.join(name);
+        format!(
+            "cannot read {} (`sealrun worker init` or `recover` makes a worker)",
+            path.display()
+        )
+    })
+}
+
+fn damaged(dir: &Path, name: &str) -> String {
+    let path = dir.join(name);
+    format!("{} is damaged; run `sealrun worker recover` with an empty folder", path.display())
+}

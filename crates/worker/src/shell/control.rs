@@ -1,0 +1,118 @@
+//! The administrator's socket: one JSON command in, one JSON answer out.
+//!
+//! A command carries a token made from the worker's key. Tasks run under the same account and may
+//! reach the socket, but they cannot read the key.
+
+use super::{Answer, Event};
+use crate::{Command, setup};
+use anyhow::{Context, Result, anyhow, bail};
+use sealrun_protocol::{Hash, Identity};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use std::{
+    fs::{self, File},
+    os::fd::AsRawFd,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{UnixListener, UnixStream},
+    sync::{mpsc, oneshot},
+    time::{sleep, timeout},
+};
+
+const VERSION: u32 = 1;
+const MAX_COMMAND_BYTES: u64 = 1 << 20;
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Serialize, Deserialize)]
+struct Call {
+    version: u32,
+    token: Hash,
+    command: Command,
+}
+
+/// Sends a command to the worker that is running in `dir`.
+pub async fn admin(dir: &Path, command: Command) -> Result<Value> {
+    let token = token(&setup::identity(dir)?);
+    if !matches!(command, Command::Export) {
+        return call(dir, token, command).await;
+    }
+    let (mut rows, mut next) = (Vec::new(), Some(0));
+    while let Some(entry) = next {
+        let mut part = call(dir, token, Command::ExportFrom { entry }).await?;
+        rows.append(part["rows"].as_array_mut().context("malformed export")?);
+        next = part["next"].as_u64();
+    }
+    Ok(rows.into())
+}
+
+/// The caller holds the folder's lock, so any socket there is stale.
+pub(super) fn listen(
+    dir: &Path,
+    identity: &Identity,
+    events: mpsc::UnboundedSender<Event>,
+) -> Result<impl Future<Output = ()> + use<>> {
+    let folder = File::open(dir)?;
+    let _ = fs::remove_file(socket_path(&folder));
+    let listener = UnixListener::bind(socket_path(&folder)).context("cannot make admin.sock")?;
+    let token = token(identity);
+    Ok(async move {
+        loop {
+            match listener.accept().await {
+                Ok((stream, _)) => drop(tokio::spawn(answer(stream, token, events.clone()))),
+                Err(_) => sleep(Duration::from_millis(100)).await,
+            }
+        }
+    })
+}
+
+async fn call(dir: &Path, token: Hash, command: Command) -> Result<Value> {
+    let not_running =
+        || format!("no worker is running in {}; start it with `sealrun worker run`", dir.display());
+    let folder = File::open(dir)?;
+    let mut stream = UnixStream::connect(socket_path(&folder)).await.with_context(not_running)?;
+    stream.write_all(&serde_json::to_vec(&Call { version: VERSION, token, command })?).await?;
+    stream.shutdown().await?;
+    let mut bytes = Vec::new();
+    match timeout(PATIENCE, stream.read_to_end(&mut bytes)).await {
+        Ok(Ok(1..)) => serde_json::from_slice::<Answer>(&bytes)?.map_err(|why| anyhow!(why)),
+        Ok(_) => bail!("the worker stopped before it confirmed the command; run it again"),
+        Err(_) => bail!(
+            "the worker's mirrors have not confirmed the command, so it is not saved yet. A \
+             revocation already stops new starts. See `sealrun worker status`, and run it again"
+        ),
+    }
+}
+
+async fn answer(
+    mut stream: UnixStream,
+    token: Hash,
+    events: mpsc::UnboundedSender<Event>,
+) -> Result<()> {
+    let mut bytes = Vec::new();
+    timeout(PATIENCE, (&mut stream).take(MAX_COMMAND_BYTES).read_to_end(&mut bytes)).await??;
+    let answer: Answer = match serde_json::from_slice(&bytes) {
+        // Hashing both sides keeps the comparison's time from telling anything.
+        Ok(Call { version: VERSION, token: given, command })
+            if Hash::of(&given.0) == Hash::of(&token.0) =>
+        {
+            let (asker, answer) = oneshot::channel();
+            let _ = events.send(Event::Command(command, asker));
+            answer.await?
+        }
+        Ok(_) => Err("the command is from another version, or lacks this worker's key".into()),
+        Err(error) => Err(format!("the worker cannot read the command: {error}")),
+    };
+    Ok(stream.write_all(&serde_json::to_vec(&answer)?).await?)
+}
+
+fn token(identity: &Identity) -> Hash {
+    Hash(identity.derive("sealrun/1/admin").0)
+}
+
+/// A socket's path may have only 107 bytes, which a deep folder would exceed.
+fn socket_path(folder: &File) -> PathBuf {
+    format!("/proc/self/fd/{}/admin.sock", folder.as_raw_fd()).into()
+}

@@ -1,0 +1,263 @@
+//! The worker as a process: one loop that feeds the state machine and carries out its effects.
+
+mod control;
+mod effects;
+
+pub use control::admin;
+
+use crate::{
+    Command, Config,
+    machine::{Answer, Worker},
+    setup,
+};
+use anyhow::{Context as _, Result, bail};
+use sealrun_bulk::{Vault, VaultConfig, VaultEvent};
+use sealrun_disk::RealDisk;
+use sealrun_link::{Alarm, Lane, Link, LinkEvent};
+use sealrun_protocol::{Now, Rng};
+use sealrun_runner::{Finished, Runner};
+use std::{
+    collections::HashMap,
+    future::poll_fn,
+    path::{Path, PathBuf},
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::{mpsc, oneshot},
+    task::JoinSet,
+};
+
+/// Input is taken for this long at most before commits and starts get their turn.
+const TURN: Duration = Duration::from_millis(2);
+/// Replies wait in the state machine, which holds them more cheaply, while the link has this much.
+const LINK_BACKLOG_BYTES: usize = 1 << 20;
+/// How long a stopping worker waits for its mirrors. Its own disk has everything by then.
+const LAST_COMMIT_WAIT: Duration = Duration::from_secs(5);
+
+enum Event {
+    Synced,
+    Finished(Finished),
+    Vault(VaultEvent),
+    Command(Command, oneshot::Sender<Answer>),
+    Stop,
+    Reload,
+}
+
+struct Shell {
+    dir: PathBuf,
+    worker: Worker<RealDisk>,
+    link: Link,
+    runner: Runner,
+    vault: Vault,
+    events: mpsc::UnboundedReceiver<Event>,
+    askers: HashMap<u64, oneshot::Sender<Answer>>,
+    commands: u64,
+    /// Why the relay cannot be reached, if it cannot.
+    offline: Option<String>,
+    /// The settings that only a restart changes, as they were at the start.
+    started_with: Config,
+    alarm: Alarm,
+    stopping: bool,
+    give_up_at: Option<Duration>,
+}
+
+/// Runs the worker in `dir` until SIGTERM or SIGINT, which let running jobs finish. A second one
+/// kills them. SIGHUP reloads `worker.toml`.
+pub async fn run(dir: &Path) -> Result<()> {
+    let config = setup::check(dir)?;
+    let _lock = setup::lock(dir)?;
+    serve(dir, config).await
+}
+
+async fn serve(dir: &Path, config: Config) -> Result<()> {
+    let dir = dir.canonicalize()?;
+    let identity = Arc::new(setup::identity(&dir)?);
+    let (sender, events) = mpsc::unbounded_channel();
+    let mut helpers = JoinSet::new();
+    let signals = [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()];
+    for kind in signals {
+        let (mut signal, sender) = (signal(kind)?, sender.clone());
+        helpers.spawn(async move {
+            while signal.recv().await.is_some() {
+                let _ = sender.send(if kind == SignalKind::hangup() {
+                    Event::Reload
+                } else {
+                    Event::Stop
+                });
+            }
+        });
+    }
+    helpers.spawn(control::listen(&dir, &identity, sender.clone())?);
+
+    let tasks = sealrun_runner::Config {
+        dir: dir.join("jobs"),
+        slots: config.slots as u32,
+        private: vec![dir.clone()],
+        sandbox: config.sandbox,
+    };
+    let runner = Runner::start(tasks, forward(&sender, Event::Finished))
+        .context("cannot prepare to run tasks")?;
+    let blobs =
+        VaultConfig { dir: dir.join("blobs"), identity: identity.clone(), link: config.link() };
+    let vault = Vault::start(blobs, forward(&sender, Event::Vault))?;
+    let synced = forward(&sender, |()| Event::Synced);
+    let disk = RealDisk::open(&dir.join(setup::JOURNAL), move || synced(()))?;
+    let link = Link::connect(config.link(), identity.clone(), Some(Lane::Control), Lane::Control);
+    tracing::info!(address = %identity.address(), "starting");
+
+    let owner = setup::first_owner(&dir)?;
+    let mut worker =
+        Worker::open(disk, identity, config.clone(), owner, Rng::system(), Now::system())?;
+    // A worker that is being recovered catches up, restores its settings and stops.
+    let stopping = config.text.is_empty();
+    if stopping {
+        worker.handle_stop();
+    }
+    let mut shell = Shell {
+        dir,
+        worker,
+        link,
+        runner,
+        vault,
+        events,
+        askers: HashMap::new(),
+        commands: 0,
+        offline: Some("connecting".into()),
+        started_with: config,
+        alarm: Alarm::default(),
+        stopping,
+        give_up_at: None,
+    };
+    let result = poll_fn(|cx| shell.poll(cx)).await;
+    shell.runner.kill_all();
+    shell.link.close().await;
+    result
+}
+
+fn forward<T: 'static>(
+    sender: &mpsc::UnboundedSender<Event>,
+    wrap: fn(T) -> Event,
+) -> impl Fn(T) + Send + Sync + use<T> {
+    let sender = sender.clone();
+    move |item| drop(sender.send(wrap(item)))
+}
+
+impl Shell {
+    fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<()>> {
+        let began = Now::system();
+        while let Poll::Ready(Some(event)) = self.events.poll_recv(cx) {
+            self.handle(event, began)?;
+            self.carry_out_effects()?;
+        }
+        while let Poll::Ready(event) = self.link.poll_recv(cx) {
+            let now = Now::system();
+            self.note_link(&event);
+            self.worker.handle_link(event, now)?;
+            self.carry_out_effects()?;
+            if now.tick > began.tick + TURN {
+                cx.waker().wake_by_ref();
+                break;
+            }
+        }
+        let now = Now::system();
+        self.worker.advance(now)?;
+        if self.carry_out_effects()? {
+            cx.waker().wake_by_ref();
+        }
+        let backlog = self.send()?.then_some(now.tick + TURN);
+        if self.is_done(now) {
+            return Poll::Ready(Ok(()));
+        }
+        if let Some(at) =
+            [self.worker.poll_timeout(), backlog, self.give_up_at].into_iter().flatten().min()
+        {
+            self.alarm.set(cx, at);
+        }
+        Poll::Pending
+    }
+
+    /// Returns whether replies are left waiting for the link.
+    fn send(&mut self) -> Result<bool> {
+        let link = self.link.sender();
+        while let Some(command) = self.worker.poll_command() {
+            link.send(command);
+        }
+        while link.queued_bytes() < LINK_BACKLOG_BYTES {
+            let Some(reply) = self.worker.poll_reply()? else { return Ok(false) };
+            link.send(reply);
+        }
+        Ok(true)
+    }
+
+    fn handle(&mut self, event: Event, now: Now) -> Result<()> {
+        match event {
+            Event::Synced => self.worker.handle_synced(now)?,
+            Event::Finished(finished) => self.worker.handle_finished(finished, now)?,
+            Event::Vault(event) => self.worker.handle_vault(event, now)?,
+            Event::Command(command, asker) => {
+                if matches!(command, Command::Reload)
+                    && let Err(why) = self.reload()?
+                {
+                    let _ = asker.send(Err(why));
+                    return Ok(());
+                }
+                self.commands += 1;
+                self.askers.insert(self.commands, asker);
+                self.worker.handle_command(self.commands, command, now)?;
+            }
+            Event::Reload => match self.reload()? {
+                Ok(()) => tracing::info!("reloaded worker.toml"),
+                Err(why) => tracing::error!("{why}"),
+            },
+            Event::Stop if self.stopping => bail!("stopped at once; running jobs are interrupted"),
+            Event::Stop => {
+                tracing::info!(
+                    "stopping once running jobs have finished; signal again to kill them"
+                );
+                self.stopping = true;
+                self.worker.handle_stop();
+            }
+        }
+        Ok(())
+    }
+
+    /// The inner error leaves the old settings in force.
+    fn reload(&mut self) -> Result<std::result::Result<(), String>> {
+        let config = match setup::check(&self.dir) {
+            Ok(config) => config,
+            Err(error) => return Ok(Err(format!("nothing was reloaded: {error:#}"))),
+        };
+        let fixed = |config: &Config| (config.link(), config.slots, config.sandbox);
+        let needs_restart = fixed(&config) != fixed(&self.started_with);
+        self.worker.handle_config(config)?;
+        let note = "the tasks were reloaded, but a change of relays, token, ca, proxy, slots or \
+                    sandbox needs a restart";
+        Ok(if needs_restart { Err(note.into()) } else { Ok(()) })
+    }
+
+    fn note_link(&mut self, event: &LinkEvent) {
+        match event {
+            LinkEvent::Up => {
+                tracing::info!("connected to the relay");
+                self.offline = None;
+            }
+            LinkEvent::Down(why) if self.offline.as_ref() != Some(why) => {
+                tracing::warn!("no connection to the relay: {why}");
+                self.offline = Some(why.clone());
+            }
+            _ => {}
+        }
+    }
+
+    fn is_done(&mut self, now: Now) -> bool {
+        let recovering = self.started_with.text.is_empty() && !self.worker.is_serving();
+        if !self.stopping || recovering || !self.worker.is_idle() {
+            return false;
+        }
+        let give_up_at = *self.give_up_at.get_or_insert(now.tick + LAST_COMMIT_WAIT);
+        self.worker.is_all_committed() || now.tick >= give_up_at
+    }
+}

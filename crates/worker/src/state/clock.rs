@@ -1,0 +1,69 @@
+//! Worker time, which never goes back, and how old the journal's entries are.
+
+use super::record::Reading;
+use sealrun_protocol::{Now, limits::RETENTION_MS};
+use std::{collections::VecDeque, time::Duration};
+
+/// Idle workers write a reading this often, so that their running time counts.
+pub const READING_INTERVAL_MS: u64 = 3600 * 1000;
+const MARK_INTERVAL_MS: u64 = 600 * 1000;
+
+#[derive(Default)]
+pub struct Clock {
+    current: Reading,
+    /// The newest reading in the journal.
+    saved: Reading,
+    /// The tick that `current.ran_ms` was last advanced to.
+    counted: Option<Duration>,
+    marks: VecDeque<Reading>,
+}
+
+impl Clock {
+    pub fn advance(&mut self, now: Now) {
+        let counted = self.counted.get_or_insert(now.tick);
+        let elapsed_ms = now.tick.saturating_sub(*counted).as_millis() as u64;
+        *counted += Duration::from_millis(elapsed_ms);
+        let reading = &mut self.current;
+        reading.ran_ms += elapsed_ms;
+        if now.wall_ms + reading.offset_ms < reading.time_ms {
+            reading.offset_ms = reading.time_ms + elapsed_ms - now.wall_ms;
+        }
+        reading.time_ms = now.wall_ms + reading.offset_ms;
+    }
+
+    pub fn time_ms(&self) -> u64 {
+        self.current.time_ms
+    }
+
+    pub fn reading(&self, committed: u64) -> Reading {
+        Reading { committed, ..self.current }
+    }
+
+    /// True when a restart would now lose an hour, or a step of the wall clock.
+    pub fn needs_saving(&self) -> bool {
+        self.current.time_ms - self.saved.time_ms >= READING_INTERVAL_MS
+            || self.current.ran_ms - self.saved.ran_ms >= READING_INTERVAL_MS
+            || self.current.offset_ms.abs_diff(self.saved.offset_ms) > 1000
+    }
+
+    /// Takes note of a reading in the journal.
+    pub fn apply(&mut self, reading: Reading) {
+        if self.counted.is_none() {
+            self.current = reading;
+        }
+        self.saved = reading;
+        if self.marks.back().is_none_or(|mark| reading.ran_ms >= mark.ran_ms + MARK_INTERVAL_MS) {
+            self.marks.push_back(reading);
+        }
+    }
+
+    /// Takes the newest entry that has been committed for the whole retention period, both by
+    /// worker time and by running time, if there is a new one.
+    pub fn take_expired(&mut self) -> Option<u64> {
+        let Reading { time_ms, ran_ms, .. } = self.current;
+        let old = |mark: &mut Reading| {
+            mark.time_ms + RETENTION_MS <= time_ms && mark.ran_ms + RETENTION_MS <= ran_ms
+        };
+        std::iter::from_fn(|| self.marks.pop_front_if(old)).last().map(|mark| mark.committed)
+    }
+}

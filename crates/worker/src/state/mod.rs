@@ -1,0 +1,179 @@
+//! What the journal's records add up to. Recovery and a running worker apply them the same way.
+//!
+//! Only an index is in memory. Requests and statements are read from the entry that it names.
+
+pub mod clock;
+pub mod record;
+
+use clock::Clock;
+use record::{Grant, Head, Invite, KeyId, Owner, Record};
+use sealrun_protocol::{Address, BlobId, GrantId, Hash, JobId};
+use std::collections::{BTreeMap, HashMap};
+
+/// The sequence number of a record that is in the open batch. It is above every committed one.
+pub const UNWRITTEN: u64 = u64::MAX;
+
+#[derive(Default)]
+pub struct State {
+    pub clock: Clock,
+    pub floor_ms: u64,
+    pub settings: Option<String>,
+    pub owner: Option<Owner>,
+    pub grants: BTreeMap<GrantId, Grant>,
+    pub invites: BTreeMap<Hash, Invite>,
+    /// A tree, because a hash table of this size stalls and doubles its memory when it grows.
+    pub jobs: BTreeMap<JobId, Job>,
+    pub keys: BTreeMap<KeyId, KeyHome>,
+    /// The blobs of signed outcomes.
+    pub blobs: BTreeMap<JobId, BlobId>,
+    /// The entry with the newest record of each thing that is neither a job nor a key.
+    pub homes: HashMap<Subject, u64>,
+    by_name: BTreeMap<String, GrantId>,
+    by_address: HashMap<Address, GrantId>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Job {
+    pub grant: GrantId,
+    pub phase: Phase,
+    /// The entry with its `Accepted` or `Settled` record.
+    pub first_seq: u64,
+    /// The entry with the record that set its phase.
+    pub last_seq: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    Accepted,
+    Started { ahead: bool },
+    Exited,
+    Ended,
+    Settled,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum KeyHome {
+    Job(JobId),
+    /// The job is dropped, and this entry has its `SpentKey` record.
+    Spent(u64),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Subject {
+    Settings,
+    Owner,
+    Floor,
+    Grant(GrantId),
+    Invite(Hash),
+}
+
+impl State {
+    /// Applying a record again only moves it to a new entry. That is how a record in the open
+    /// batch gets its number, and how compaction carries one forward.
+    pub fn apply(&mut self, record: &Record, seq: u64) {
+        if let Some(subject) = Subject::of(record) {
+            self.homes.insert(subject, seq);
+        }
+        match record {
+            Record::Clock(reading) => self.clock.apply(*reading),
+            Record::Settings(text) => self.settings = Some(text.clone()),
+            Record::Owner(owner) => self.owner = Some(owner.clone()),
+            Record::Grant(grant) => self.apply_grant(grant),
+            Record::Invite(invite) => drop(self.invites.insert(invite.secret_hash, invite.clone())),
+            Record::Floor(floor_ms) => self.floor_ms = self.floor_ms.max(*floor_ms),
+            Record::Accepted(accepted) => {
+                self.begin(accepted.head, Phase::Accepted, seq);
+                self.keys.extend(accepted.key.map(|key| (key, KeyHome::Job(accepted.head.job))));
+            }
+            Record::Settled(head, _) => self.begin(*head, Phase::Settled, seq),
+            Record::Started { job, ahead } => self.step(job, Phase::Started { ahead: *ahead }, seq),
+            Record::Requeued(job) => self.step(job, Phase::Accepted, seq),
+            Record::Exited(job, _) => self.step(job, Phase::Exited, seq),
+            Record::Ended(job, _, blob) => {
+                self.step(job, Phase::Ended, seq);
+                self.blobs.extend(blob.map(|blob| (*job, blob)));
+            }
+            Record::SpentKey(spent) => drop(self.keys.insert(spent.key, KeyHome::Spent(seq))),
+            Record::ForgetKeys(low, high) => {
+                self.keys.extract_if(*low..=*high, |_, _| true).for_each(drop);
+            }
+        }
+    }
+
+    /// The record that says what a subject is now.
+    pub fn current(&self, subject: Subject) -> Option<Record> {
+        match subject {
+            Subject::Settings => self.settings.clone().map(Record::Settings),
+            Subject::Owner => self.owner.clone().map(Record::Owner),
+            Subject::Floor => Some(Record::Floor(self.floor_ms)),
+            Subject::Grant(id) => self.grants.get(&id).cloned().map(Record::Grant),
+            Subject::Invite(hash) => self.invites.get(&hash).cloned().map(Record::Invite),
+        }
+    }
+
+    pub fn grant_of(&self, user: Address) -> Option<&Grant> {
+        self.grants.get(self.by_address.get(&user)?)
+    }
+
+    pub fn grant_named(&self, name: &str) -> Option<&Grant> {
+        self.grants.get(self.by_name.get(name)?)
+    }
+
+    pub fn live_grants(&self) -> impl Iterator<Item = &Grant> {
+        self.by_name.values().filter_map(|id| self.grants.get(id))
+    }
+
+    /// A job is visible to the address that sent it, and to whoever now has that user's name.
+    pub fn job_of(&self, user: Address, job: &JobId) -> Option<Job> {
+        let job = *self.jobs.get(job)?;
+        let sender = self.grants.get(&job.grant)?;
+        let same_name = || self.grant_of(user).is_some_and(|grant| grant.name == sender.name);
+        (sender.address == user || same_name()).then_some(job)
+    }
+
+    fn begin(&mut self, head: Head, phase: Phase, seq: u64) {
+        let new = Job { grant: head.grant, phase, first_seq: seq, last_seq: seq };
+        let job = self.jobs.entry(head.job).or_insert(new);
+        job.first_seq = seq;
+        if job.phase == phase {
+            job.last_seq = seq;
+        }
+    }
+
+    fn step(&mut self, job: &JobId, phase: Phase, seq: u64) {
+        // A job whose first record was trimmed is carried forward whole, later in the log.
+        if let Some(job) = self.jobs.get_mut(job) {
+            (job.phase, job.last_seq) = (phase, seq);
+        }
+    }
+
+    fn apply_grant(&mut self, grant: &Grant) {
+        if grant.live {
+            self.by_name.insert(grant.name.clone(), grant.id);
+            self.by_address.insert(grant.address, grant.id);
+        } else if self.by_name.get(&grant.name) == Some(&grant.id) {
+            self.by_name.remove(&grant.name);
+            self.by_address.remove(&grant.address);
+        }
+        self.grants.insert(grant.id, grant.clone());
+    }
+}
+
+impl Phase {
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::Ended | Self::Settled)
+    }
+}
+
+impl Subject {
+    pub fn of(record: &Record) -> Option<Self> {
+        match record {
+            Record::Settings(_) => Some(Self::Settings),
+            Record::Owner(_) => Some(Self::Owner),
+            Record::Floor(_) => Some(Self::Floor),
+            Record::Grant(grant) => Some(Self::Grant(grant.id)),
+            Record::Invite(invite) => Some(Self::Invite(invite.secret_hash)),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,178 @@
+use crate::bench::*;
+use sealrun_protocol::{
+    Epoch,
+    job::{Reason, Request, State, Verdict},
+    message::{Ask, Tell, Wait},
+};
+use sealrun_worker::{Command, Config};
+use std::time::Duration;
+
+#[test]
+fn nothing_is_told_or_launched_before_its_commit() {
+    let mut bench = Bench::new();
+    let request = bench.request(OWNER, "echo", |_| ());
+    bench.syncs = false;
+    let job = bench.submit(OWNER, &request);
+    bench.submit(OWNER, &request);
+    assert_eq!((bench.verdict(job), bench.runs(job)), (None, 0));
+    bench.syncs = true;
+    bench.pass(Duration::from_millis(100));
+    assert_eq!((bench.verdict(job), bench.runs(job)), (Some(Verdict::Accepted), 1));
+    bench.syncs = false;
+    bench.finish(job);
+    bench.submit(OWNER, &request);
+    assert_eq!(bench.verdict(job), Some(Verdict::Accepted));
+}
+
+#[test]
+fn retries_get_the_same_bytes_and_write_nothing() {
+    let mut bench = Bench::new();
+    let request = bench.request(OWNER, "echo", |_| ());
+    let job = bench.submit(OWNER, &request);
+    bench.finish(job);
+    bench.pass(DAY);
+    bench.restart();
+    let written = bench.worker.status()["journal"]["last_seq"].clone();
+    (0..5).for_each(|_| _ = bench.submit(OWNER, &request));
+    assert_eq!(bench.worker.status()["journal"]["last_seq"], written);
+    let statements = bench.statements(job);
+    assert_eq!(statements.len(), 12);
+    assert!(statements.chunks(2).all(|pair| pair == &statements[..2]));
+    assert_eq!(bench.runs(job), 1);
+}
+
+#[test]
+fn refusals_name_their_cause_and_are_final() {
+    let mut bench = Bench::new();
+    let cases = [
+        (Reason::UnknownTask, bench.request(OWNER, "later", |_| ())),
+        (Reason::KeyRequired, bench.request(OWNER, "sequence", |_| ())),
+        (Reason::Expired, bench.request(OWNER, "echo", |r| r.deadline_ms -= 3_600_000)),
+        (
+            Reason::BadParameters,
+            bench.request(OWNER, "echo", |r| _ = r.params.insert("n".into(), "10".into())),
+        ),
+    ];
+    for round in 0..2 {
+        for (reason, request) in &cases {
+            let job = bench.submit(OWNER, request);
+            assert!(
+                matches!(bench.verdict(job), Some(Verdict::Refused(r, _)) if r == *reason),
+                "{round}"
+            );
+        }
+        bench.settings += "[tasks.later]\ncommand = [\"/bin/true\"]\n".repeat(1 - round).as_str();
+        bench.restart();
+    }
+    assert!(bench.spawned.is_empty());
+}
+
+#[test]
+fn foreign_requests_never_run_and_write_nothing() {
+    let mut bench = Bench::new();
+    let written = bench.worker.status()["journal"]["last_seq"].clone();
+    let owners = bench.request(OWNER, "echo", |_| ());
+    let mut altered = owners.clone();
+    *altered.body.last_mut().unwrap() ^= 1;
+    let misaddressed = bench.request(OWNER, "echo", |r| r.worker.0[0] ^= 1);
+    for (user, request) in [(1, owners), (OWNER, altered), (OWNER, misaddressed)] {
+        assert!(matches!(bench.ask(user, Ask::Submit(request))[..], [Tell::Invalid(..)]));
+    }
+    let grant = bench.card(OWNER).grant.unwrap();
+    let borrowed = bench.request(1, "echo", |r| r.grant = grant);
+    assert!(matches!(bench.ask(1, Ask::Submit(borrowed))[..], [Tell::NotNow(_, Wait::NoGrant)]));
+    let other_epoch = bench.request(OWNER, "echo", |r| r.epoch = Epoch([9; 16]));
+    let job = bench.submit(OWNER, &other_epoch);
+    assert!(matches!(bench.verdict(job), Some(Verdict::Unknown(_))));
+    assert!(bench.spawned.is_empty());
+    assert_eq!(bench.worker.status()["journal"]["last_seq"], written);
+}
+
+#[test]
+fn not_now_leaves_the_job_free_to_run_later() {
+    let mut bench = Bench::new();
+    let request = bench.request(OWNER, "echo", |r| r.deadline_ms += 7 * DAY.as_millis() as u64);
+    let answer = bench.ask(OWNER, Ask::Submit(request.clone()));
+    assert!(matches!(answer[..], [Tell::NotNow(_, Wait::TooFarAhead)]));
+    bench.pass(2 * HOUR);
+    bench.command(Command::Drain);
+    let answer = bench.ask(OWNER, Ask::Submit(request.clone()));
+    assert!(matches!(answer[..], [Tell::NotNow(_, Wait::Draining)]));
+    bench.command(Command::Reload);
+    let job = bench.submit(OWNER, &request);
+    assert_eq!(bench.runs(job), 1);
+}
+
+#[test]
+fn a_key_leads_to_one_job() {
+    let mut bench = Bench::new();
+    let (first, again, other) =
+        (bench.keyed("sequence", "K"), bench.keyed("sequence", "K"), bench.keyed("echo", "K"));
+    let job = bench.submit(OWNER, &first);
+    let (alias, conflict) = (bench.submit(OWNER, &again), bench.submit(OWNER, &other));
+    assert_eq!(bench.verdict(alias), Some(Verdict::Alias(job)));
+    assert_eq!(bench.verdict(conflict), Some(Verdict::Conflict(job)));
+    assert!(bench.ask(OWNER, Ask::Find("K".into())).contains(&Tell::Found("K".into(), Some(job))));
+
+    // A held copy of the alias stays an alias after the key is forgotten.
+    bench.command(Command::ForgetKeys { name: "owner".into(), keys: Vec::new() });
+    bench.restart();
+    bench.submit(OWNER, &again);
+    assert_eq!(bench.spawned, [job]);
+    let fresh = bench.keyed("sequence", "K");
+    let second = bench.submit(OWNER, &fresh);
+    assert_eq!(bench.spawned, [job, second]);
+}
+
+#[test]
+fn a_refusal_spends_no_key_and_the_ledger_has_a_cap() {
+    let mut bench = Bench::new();
+    for (task, key) in
+        [("nothing", "a"), ("echo", "a"), ("echo", "b"), ("echo", "c"), ("echo", "d")]
+    {
+        let request = bench.keyed(task, key);
+        let job = bench.submit(OWNER, &request);
+        match (task, key, bench.verdict(job).unwrap()) {
+            ("nothing", _, Verdict::Refused(Reason::UnknownTask, _)) => {}
+            (_, "d", verdict) => {
+                assert!(matches!(verdict, Verdict::Refused(Reason::LedgerFull, _)))
+            }
+            (.., verdict) => assert_eq!(verdict, Verdict::Accepted),
+        }
+    }
+}
+
+#[test]
+fn a_cancel_that_arrives_first_holds_across_a_restart() {
+    let mut bench = Bench::new();
+    let (request, by_key) = (bench.request(OWNER, "echo", |_| ()), bench.keyed("", "K"));
+    bench.ask(OWNER, Ask::Cancel(request.clone()));
+    bench.ask(OWNER, Ask::Cancel(by_key.clone()));
+    bench.restart();
+    let job = bench.submit(OWNER, &request);
+    assert_eq!(bench.ending(job), (State::Cancelled, Some(false)));
+    let keyed = bench.keyed("sequence", "K");
+    let late = bench.submit(OWNER, &keyed);
+    assert_eq!(bench.verdict(late), Some(Verdict::Alias(Request::id(&by_key))));
+    assert!(bench.spawned.is_empty());
+}
+
+#[test]
+fn a_lost_reply_is_sent_again() {
+    let mut bench = Bench::new();
+    let job = bench.start(OWNER, "echo");
+    bench.finish(job);
+    bench.told.clear();
+    bench.ask(OWNER, Ask::Missed(vec![0, 1, 2, 3]));
+    assert!(matches!(bench.verdict(job), Some(Verdict::Ended(_))));
+}
+
+#[test]
+fn a_mistyped_setting_is_named() {
+    for (text, cause) in [("slot = 2", "unknown field `slot`"), ("slots = 0", "slots must be")] {
+        let error =
+            Config::parse(&format!("relays = [\"ws://127.0.0.1:1\"]\n{text}")).err().unwrap();
+        assert!(error.to_string().contains(cause), "{error}");
+    }
+    assert!(Config::parse(&format!("\u{feff}{}", SETTINGS.replace('\n', "\r\n"))).is_ok());
+}

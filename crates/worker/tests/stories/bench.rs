@@ -1,0 +1,345 @@
+//! A worker and one mirror on fake disks. The test plays the clients, the runner and the vault.
+
+use sealrun_disk::fake::FakeDisk;
+use sealrun_mirror::Mirror;
+use sealrun_protocol::{
+    Envelope, Identity, JobId, Label, Now, Rng, codec,
+    job::{Outcome, Request, State, Statement, Verdict},
+    message::{Ask, Card, Tell},
+    route::{Delivery, LinkCommand, LinkEvent, MirrorInfo, Route},
+    session::{CargoDigest, Initiator},
+    signed::{Signed, Verifier},
+};
+use sealrun_runner::{End, Finished, Output};
+use sealrun_worker::{
+    Command, Config,
+    machine::{Answer, Effect, Worker},
+};
+use std::{sync::Arc, time::Duration};
+
+pub const HOUR: Duration = Duration::from_secs(3600);
+pub const DAY: Duration = Duration::from_secs(24 * 3600);
+pub const OWNER: usize = 0;
+pub const SETTINGS: &str = r#"
+relays = ["ws://127.0.0.1:1"]
+slots = 2
+max_keys = 3
+[tasks.echo]
+command = ["/bin/echo", "{n}"]
+params.n = { type = "int", min = 1, max = 9, default = 1 }
+[tasks.sequence]
+command = ["/bin/true"]
+require_key = true
+[tasks.single]
+command = ["/bin/true"]
+slots = 1
+"#;
+
+pub struct Bench {
+    pub worker: Worker<FakeDisk>,
+    pub disk: FakeDisk,
+    pub users: Vec<Identity>,
+    pub now: Now,
+    /// While false, nothing can be committed.
+    pub syncs: bool,
+    /// Every launch that got a slot: the side-effect counter.
+    pub spawned: Vec<JobId>,
+    pub running: Vec<JobId>,
+    /// Launches that wait for a slot.
+    pub waiting: Vec<JobId>,
+    pub effects: Vec<Effect>,
+    pub told: Vec<Tell>,
+    pub settings: String,
+    identity: Arc<Identity>,
+    mirror: Mirror<FakeDisk>,
+    mirror_disk: FakeDisk,
+    sessions: Vec<Initiator>,
+    rng: Rng,
+}
+
+impl Bench {
+    pub fn new() -> Self {
+        let mut rng = Rng::seeded(1);
+        let now = Now { tick: Duration::ZERO, wall_ms: 1_800_000_000_000 };
+        let users: Vec<_> = (0..3).map(|_| Identity::generate(&mut rng)).collect();
+        let identity = Arc::new(Identity::generate(&mut rng));
+        let (disk, mirror_disk) = (FakeDisk::new(), FakeDisk::new());
+        let mut bench = Self {
+            worker: open(&disk, &identity, &users[OWNER], SETTINGS, &mut rng, now),
+            mirror: Mirror::open(mirror_disk.clone(), Default::default(), rng.fork(), now).unwrap(),
+            disk,
+            users,
+            now,
+            syncs: true,
+            spawned: Vec::new(),
+            running: Vec::new(),
+            waiting: Vec::new(),
+            effects: Vec::new(),
+            told: Vec::new(),
+            settings: SETTINGS.into(),
+            identity,
+            mirror_disk,
+            sessions: Vec::new(),
+            rng,
+        };
+        bench.connect();
+        bench
+    }
+
+    /// Cuts the power, and starts the worker again.
+    pub fn restart(&mut self) {
+        self.disk.power_loss(0);
+        (self.running, self.waiting, self.syncs) = (Vec::new(), Vec::new(), true);
+        let owner = &self.users[OWNER];
+        self.worker =
+            open(&self.disk, &self.identity, owner, &self.settings, &mut self.rng, self.now);
+        self.connect();
+    }
+
+    pub fn wipe_mirror(&mut self) {
+        self.mirror_disk = FakeDisk::new();
+        let disk = self.mirror_disk.clone();
+        self.mirror = Mirror::open(disk, Default::default(), self.rng.fork(), self.now).unwrap();
+    }
+
+    pub fn pass(&mut self, time: Duration) {
+        let step = if time > HOUR { HOUR } else { time / 10 };
+        for _ in 0..time.div_duration_f64(step).round() as u32 {
+            self.now.tick += step;
+            self.now.wall_ms += step.as_millis() as u64;
+            self.settle();
+        }
+    }
+
+    pub fn card(&mut self, user: usize) -> Card {
+        match self.ask(user, Ask::Card(7)).into_iter().find(|tell| matches!(tell, Tell::Card(..))) {
+            Some(Tell::Card(7, card)) => card,
+            other => panic!("no card: {other:?}"),
+        }
+    }
+
+    pub fn request(
+        &mut self,
+        user: usize,
+        task: &str,
+        change: impl FnOnce(&mut Request),
+    ) -> Signed {
+        let card = self.card(user);
+        let mut request = Request {
+            user: self.users[user].address(),
+            worker: self.identity.address(),
+            epoch: card.epoch,
+            grant: card.grant.unwrap_or_default(),
+            deadline_ms: card.time_ms + 3_600_000,
+            nonce: self.rng.bytes(),
+            task: task.into(),
+            params: Default::default(),
+            key: None,
+            inputs: None,
+        };
+        change(&mut request);
+        Signed::batch(&self.users[user], Label::Request, vec![codec::encode(&request)]).remove(0)
+    }
+
+    pub fn keyed(&mut self, task: &str, key: &str) -> Signed {
+        self.request(OWNER, task, |request| request.key = Some(key.into()))
+    }
+
+    /// Returns what the worker said in answer.
+    pub fn ask(&mut self, user: usize, ask: Ask) -> Vec<Tell> {
+        let before = self.told.len();
+        let head = self.sessions[user].seal(&[ask], CargoDigest::NONE, &mut self.rng);
+        let from = Route::Back { node: 0, connection: user as u64 };
+        let delivery = Delivery { from, head, cargo: Default::default() };
+        self.worker.handle_link(LinkEvent::Delivery(delivery), self.now).unwrap();
+        self.pass(Duration::from_millis(30));
+        self.told[before..].to_vec()
+    }
+
+    pub fn submit(&mut self, user: usize, request: &Signed) -> JobId {
+        self.ask(user, Ask::Submit(request.clone()));
+        Request::id(request)
+    }
+
+    pub fn start(&mut self, user: usize, task: &str) -> JobId {
+        let request = self.request(user, task, |_| ());
+        self.submit(user, &request)
+    }
+
+    pub fn command(&mut self, command: Command) -> Option<Answer> {
+        self.worker.handle_command(0, command, self.now).unwrap();
+        self.pass(Duration::from_millis(30));
+        let mut answers =
+            self.effects.extract_if(.., |effect| matches!(effect, Effect::Answer(..)));
+        answers.next().and_then(|effect| {
+            if let Effect::Answer(_, answer) = effect { Some(answer) } else { None }
+        })
+    }
+
+    pub fn allow(&mut self, name: &str, user: usize) {
+        let (name, address) = (name.into(), self.users[user].address());
+        self.command(Command::Allow { name, address, tasks: Vec::new() }).unwrap().unwrap();
+    }
+
+    pub fn finish(&mut self, job: JobId) {
+        self.finish_with(job, End::Exited(0), Output::default());
+    }
+
+    pub fn finish_with(&mut self, job: JobId, end: End, output: Output) {
+        assert!(self.running.contains(&job));
+        self.running.retain(|&running| running != job);
+        let finished = Finished { job, end, ran_for: Duration::from_millis(1), output };
+        self.worker.handle_finished(finished, self.now).unwrap();
+        self.pass(Duration::from_millis(30));
+    }
+
+    /// Every verified statement that any client has had about a job.
+    pub fn statements(&self, job: JobId) -> Vec<(Verdict, Signed)> {
+        let mut verifier = Verifier::new(self.identity.proof());
+        let all = self.told.iter().filter_map(|tell| match tell {
+            Tell::Statement(signed) => {
+                Some((Statement::verify(signed, &mut verifier).unwrap(), signed))
+            }
+            _ => None,
+        });
+        all.filter(|(s, _)| s.job == job).map(|(s, signed)| (s.verdict, signed.clone())).collect()
+    }
+
+    pub fn verdict(&self, job: JobId) -> Option<Verdict> {
+        self.statements(job).pop().map(|(verdict, _)| verdict)
+    }
+
+    /// Asks again, and checks that all the outcomes ever sent are the same bytes.
+    pub fn outcome(&mut self, user: usize, job: JobId) -> Outcome {
+        self.ask(user, Ask::Watch(job, true));
+        let mut all = self.statements(job);
+        all.retain(|(verdict, _)| *verdict != Verdict::Accepted);
+        all.dedup();
+        match &all[..] {
+            [(Verdict::Ended(outcome), _)] => outcome.clone(),
+            other => panic!("expected one outcome: {other:?}"),
+        }
+    }
+
+    pub fn ending(&mut self, job: JobId) -> (State, Option<bool>) {
+        let outcome = self.outcome(OWNER, job);
+        (outcome.state, outcome.started)
+    }
+
+    pub fn runs(&self, job: JobId) -> usize {
+        self.spawned.iter().filter(|&&spawned| spawned == job).count()
+    }
+
+    fn connect(&mut self) {
+        let open = |user| Initiator::new(user, self.identity.public(), &mut self.rng).unwrap();
+        self.sessions = self.users.iter().map(open).collect();
+        self.worker.handle_link(LinkEvent::Up, self.now).unwrap();
+        for _ in 0..60 {
+            self.pass(Duration::from_secs(1));
+            if self.worker.status()["recoverable"] == true && self.worker.is_serving() {
+                return;
+            }
+        }
+        panic!("the worker did not start: {}", self.worker.status());
+    }
+
+    fn settle(&mut self) {
+        loop {
+            self.worker.advance(self.now).unwrap();
+            let mut busy = self.run_effects() | self.run_mirror();
+            if self.syncs && self.disk.finish_syncs() {
+                self.worker.handle_synced(self.now).unwrap();
+                busy = true;
+            }
+            while let Some(command) =
+                self.worker.poll_command().or_else(|| self.worker.poll_reply().unwrap())
+            {
+                self.route(command);
+                busy = true;
+            }
+            if !busy && self.worker.poll_timeout().is_none_or(|at| at > self.now.tick) {
+                return;
+            }
+        }
+    }
+
+    fn run_effects(&mut self) -> bool {
+        let mut any = false;
+        loop {
+            while self.running.len() < 2 && !self.waiting.is_empty() {
+                self.running.push(self.waiting[0]);
+                self.spawned.push(self.waiting.remove(0));
+            }
+            match self.worker.poll_effect() {
+                None => return any,
+                Some(Effect::Launch(launch)) => self.waiting.push(launch.job),
+                Some(Effect::Recall) => {
+                    self.worker.handle_recalled(self.waiting.split_off(0)).unwrap()
+                }
+                Some(Effect::Salvage(job)) => {
+                    let output = Output::Memory { stdout: b"so far".into(), stderr: Vec::new() };
+                    self.worker.handle_salvaged(job, output).unwrap();
+                }
+                Some(other) => self.effects.push(other),
+            }
+            any = true;
+        }
+    }
+
+    fn run_mirror(&mut self) -> bool {
+        if self.mirror.poll_timeout().is_some_and(|at| at <= self.now.tick) {
+            self.mirror.handle_timeout(self.now).unwrap();
+        }
+        self.mirror.flush(self.now).unwrap();
+        let mut any = self.mirror_disk.finish_syncs();
+        self.mirror.handle_synced(self.now).unwrap();
+        while let Some(command) = self.mirror.poll_command() {
+            if let LinkCommand::Send(mut parcel) = command {
+                let from = Route::control(self.mirror.identity().address());
+                let delivery = Delivery { from, head: parcel.to.remove(0).1, cargo: parcel.cargo };
+                self.worker.handle_link(LinkEvent::Delivery(delivery), self.now).unwrap();
+            }
+            any = true;
+        }
+        any
+    }
+
+    fn route(&mut self, command: LinkCommand) {
+        let keys = self.mirror.identity().public().clone();
+        let parcel = match command {
+            LinkCommand::Send(parcel) => parcel,
+            LinkCommand::ListMirrors => {
+                let seat =
+                    MirrorInfo { seat: "a".into(), keys: Some(keys), up: true, draining: false };
+                return self.worker.handle_link(LinkEvent::Mirrors(vec![seat]), self.now).unwrap();
+            }
+            _ => return,
+        };
+        for (route, head) in parcel.to {
+            if route == Route::control(keys.address()) {
+                let from = Route::control(self.identity.address());
+                let delivery = Delivery { from, head, cargo: parcel.cargo.clone() };
+                self.mirror.handle_link(&LinkEvent::Delivery(delivery), self.now).unwrap();
+            } else if let Route::Back { connection, .. } = route
+                && let Ok(Envelope::Reply(reply)) = Envelope::decode(&head)
+            {
+                let tells: Vec<Tell> =
+                    self.sessions[connection as usize].open(reply, CargoDigest::NONE).unwrap();
+                self.told.extend(tells);
+            }
+        }
+    }
+}
+
+fn open(
+    disk: &FakeDisk,
+    identity: &Arc<Identity>,
+    owner: &Identity,
+    settings: &str,
+    rng: &mut Rng,
+    now: Now,
+) -> Worker<FakeDisk> {
+    let (owner, config) =
+        ((owner.address(), Some(owner.public().clone())), Config::parse(settings).unwrap());
+    Worker::open(disk.clone(), identity.clone(), config, owner, rng.fork(), now).unwrap()
+}

@@ -1,0 +1,83 @@
+use crate::bench::*;
+use sealrun_protocol::{
+    Invitation,
+    job::{Reason, State, Verdict},
+    message::{Ask, Tell},
+};
+use sealrun_worker::Command;
+
+#[test]
+fn a_revocation_stops_starts_even_when_nothing_commits() {
+    let mut bench = Bench::new();
+    bench.allow("bob", 1);
+    let (held, starting) = (bench.request(1, "echo", |_| ()), bench.request(1, "echo", |_| ()));
+    let (running, queued) = (bench.start(1, "single"), bench.start(1, "single"));
+    bench.syncs = false;
+    let starting = bench.submit(1, &starting);
+    assert!(bench.command(Command::Revoke { name: "bob".into() }).is_none());
+    bench.syncs = true;
+    bench.finish(running);
+    for job in [queued, starting] {
+        let outcome = bench.outcome(1, job);
+        assert_eq!((outcome.state, outcome.started), (State::Cancelled, Some(false)));
+    }
+
+    // A request from before the revocation does not become valid under a new grant.
+    bench.allow("bob", 1);
+    let held = bench.submit(1, &held);
+    assert!(matches!(bench.verdict(held), Some(Verdict::Refused(Reason::NotAllowed, _))));
+    assert_eq!(bench.spawned, [running]);
+}
+
+#[test]
+fn users_see_only_their_own_jobs_and_keys() {
+    let mut bench = Bench::new();
+    bench.allow("bob", 1);
+    let request = bench.keyed("sequence", "K");
+    let job = bench.submit(OWNER, &request);
+    for ask in [Ask::Watch(job, false), Ask::CancelId(job), Ask::Request(job)] {
+        assert_eq!(bench.ask(1, ask), [Tell::Missing(job)]);
+    }
+    assert_eq!(bench.ask(1, Ask::Find("K".into())), [Tell::Found("K".into(), None)]);
+    assert_eq!(bench.ask(2, Ask::Tasks), [Tell::Tasks(Vec::new())]);
+}
+
+#[test]
+fn an_invitation_works_once_and_expires() {
+    let mut bench = Bench::new();
+    let [bob, late] = ["bob", "late"].map(|name| {
+        let answer =
+            bench.command(Command::Invite { name: name.into(), tasks: Vec::new(), ttl: HOUR });
+        answer.unwrap().unwrap()["invitation"]
+            .as_str()
+            .unwrap()
+            .parse::<Invitation>()
+            .unwrap()
+            .secret
+    });
+    for _ in 0..2 {
+        assert!(
+            matches!(&bench.ask(1, Ask::Join(bob))[..], [Tell::Card(0, card)] if card.grant.is_some())
+        );
+        assert!(matches!(bench.ask(2, Ask::Join(bob))[..], [Tell::Denied(_)]));
+        bench.restart();
+    }
+    bench.pass(2 * HOUR);
+    assert!(matches!(bench.ask(2, Ask::Join(late))[..], [Tell::Denied(_)]));
+}
+
+#[test]
+fn a_new_identity_keeps_its_keys_and_results() {
+    let mut bench = Bench::new();
+    let request = bench.keyed("sequence", "K");
+    let job = bench.submit(OWNER, &request);
+    bench.finish(job);
+    let rotate = Ask::Rotate(bench.card(OWNER).grant.unwrap(), bench.users[1].public().clone());
+    assert_eq!(bench.ask(OWNER, rotate), [Tell::Rotated(bench.users[1].address())]);
+    bench.restart();
+    assert_eq!(bench.card(OWNER).grant, None);
+    let again = bench.request(1, "sequence", |request| request.key = Some("K".into()));
+    let again = bench.submit(1, &again);
+    assert_eq!(bench.verdict(again), Some(Verdict::Alias(job)));
+    assert_eq!(bench.outcome(1, job).state, State::Succeeded);
+}

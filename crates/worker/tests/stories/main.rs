@@ -1,0 +1,8 @@
+//! Each test tells one story in virtual time, and counts launches outside the worker.
+
+mod admission;
+mod bench;
+mod grants;
+mod recovery;
+mod retention;
+mod scheduling;

@@ -1,0 +1,104 @@
+//! One test for each row of the recovery table.
+
+use crate::bench::*;
+use sealrun_bulk::{VaultEvent, archive::Inline};
+use sealrun_protocol::{
+    BlobId, Hash, JobId, Secret,
+    job::{Blob, Payload, State, Verdict},
+};
+use sealrun_runner::{End, Output};
+use sealrun_worker::machine::Effect;
+use std::time::Duration;
+
+#[test]
+fn accepted_is_queued_again_and_started_is_interrupted() {
+    let mut bench = Bench::new();
+    let (started, queued) = (bench.start(OWNER, "single"), bench.start(OWNER, "single"));
+    assert_eq!(bench.spawned, [started]);
+    bench.restart();
+    assert_eq!(bench.spawned, [started, queued]);
+    let outcome = bench.outcome(OWNER, started);
+    assert_eq!((outcome.state, outcome.started), (State::Interrupted, Some(true)));
+    let Some(Payload::Inline(archive)) = outcome.output else { panic!("no output") };
+    assert_eq!(Inline::read(&archive).unwrap().stdout, b"so far");
+}
+
+#[test]
+fn started_ahead_is_interrupted_and_may_not_have_run() {
+    let mut bench = Bench::new();
+    let ahead = crate::scheduling::start_one_ahead(&mut bench);
+    bench.restart();
+    assert_eq!((bench.ending(ahead), bench.runs(ahead)), ((State::Interrupted, None), 0));
+}
+
+#[test]
+fn requeued_is_queued_again() {
+    let mut bench = Bench::new();
+    let ahead = crate::scheduling::start_one_ahead(&mut bench);
+    bench.pass(Duration::from_secs(1));
+    bench.restart();
+    assert_eq!(bench.runs(ahead), 1);
+}
+
+#[test]
+fn exited_gets_its_true_outcome_once_its_blob_is_mirrored() {
+    let (mut bench, job) = exited_then_restarted();
+    assert_eq!(bench.verdict(job), Some(Verdict::Accepted));
+    bench.worker.handle_vault(VaultEvent::Kept(job), bench.now).unwrap();
+    let outcome = bench.outcome(OWNER, job);
+    assert_eq!((outcome.state, outcome.exit_code), (State::Failed, Some(3)));
+    assert_eq!(outcome.output, Some(Payload::Blob(blob())));
+}
+
+#[test]
+fn exited_with_its_blob_lost_is_interrupted_with_its_exit_code() {
+    let (mut bench, job) = exited_then_restarted();
+    bench.worker.handle_vault(VaultEvent::Lost(job), bench.now).unwrap();
+    let outcome = bench.outcome(OWNER, job);
+    assert_eq!(
+        (outcome.state, outcome.exit_code, outcome.output),
+        (State::Interrupted, Some(3), None)
+    );
+}
+
+#[test]
+fn a_changed_definition_fails_a_queued_job_without_starting_it() {
+    let mut bench = Bench::new();
+    let (_, queued) = (bench.start(OWNER, "single"), bench.start(OWNER, "single"));
+    bench.settings = bench.settings.replace("/bin/true", "/bin/false");
+    bench.restart();
+    assert_eq!((bench.ending(queued), bench.runs(queued)), ((State::Failed, Some(false)), 0));
+}
+
+fn blob() -> Blob {
+    Blob { id: BlobId([1; 16]), key: Secret([2; 32]), len: 1 << 20, chunks: vec![Hash([3; 32])] }
+}
+
+fn exited_then_restarted() -> (Bench, JobId) {
+    let mut bench = Bench::new();
+    let job = bench.start(OWNER, "echo");
+    bench.finish_with(job, End::Exited(3), Output::Folder("out".into()));
+    let packed = VaultEvent::Packed { job, payload: Payload::Blob(blob()), note: None };
+    bench.worker.handle_vault(packed, bench.now).unwrap();
+    bench.pass(Duration::from_secs(1));
+    bench.effects.clear();
+    bench.restart();
+    assert!(bench.effects.iter().any(|effect| matches!(effect, Effect::Keep(id, _) if *id == job)));
+    (bench, job)
+}
+
+#[test]
+fn in_a_new_epoch_nothing_old_starts_and_outcomes_are_still_served() {
+    let mut bench = Bench::new();
+    let (done, held) = (bench.start(OWNER, "echo"), bench.request(OWNER, "echo", |_| ()));
+    bench.finish(done);
+    let (started, queued) = (bench.start(OWNER, "single"), bench.start(OWNER, "single"));
+    bench.wipe_mirror();
+    bench.restart();
+    assert_eq!(bench.ending(done), (State::Succeeded, Some(true)));
+    assert_eq!(bench.ending(started), (State::Interrupted, Some(true)));
+    assert_eq!(bench.ending(queued), (State::Interrupted, None));
+    let held = bench.submit(OWNER, &held);
+    assert!(matches!(bench.verdict(held), Some(Verdict::Unknown(_))));
+    assert_eq!(bench.spawned, [done, started]);
+}

@@ -1,0 +1,83 @@
+use crate::bench::*;
+use sealrun_protocol::{
+    job::{State, Verdict},
+    message::Ask,
+};
+
+const YEAR_MS: u64 = 365 * 24 * 3_600_000;
+
+#[test]
+fn after_seven_days_a_job_is_unknown_and_its_key_stays_spent() {
+    let mut bench = Bench::new();
+    let (plain, keyed) = (bench.request(OWNER, "echo", |_| ()), bench.keyed("sequence", "K"));
+    let jobs = [bench.submit(OWNER, &plain), bench.submit(OWNER, &keyed)];
+    jobs.into_iter().for_each(|job| bench.finish(job));
+    let digest = bench.statements(jobs[1]).pop().unwrap().1.digest();
+    bench.pass(7 * DAY - HOUR);
+    bench.told.clear();
+    assert_eq!(bench.ending(jobs[0]).0, State::Succeeded);
+
+    for _ in 0..3 {
+        bench.pass(8 * DAY);
+        bench.now.wall_ms -= YEAR_MS;
+        bench.restart();
+        assert_eq!(bench.worker.status()["jobs"], 0);
+        bench.told.clear();
+        bench.submit(OWNER, &plain);
+        bench.submit(OWNER, &keyed);
+        assert!(matches!(bench.verdict(jobs[0]), Some(Verdict::Unknown(_))));
+        assert!(
+            matches!(bench.verdict(jobs[1]), Some(Verdict::Expired(s)) if s.outcome_digest == digest)
+        );
+    }
+    let again = bench.keyed("sequence", "K");
+    let again = bench.submit(OWNER, &again);
+    assert_eq!(bench.verdict(again), Some(Verdict::Alias(jobs[1])));
+    assert_eq!(bench.spawned, jobs);
+    assert!(bench.worker.status()["journal"]["entries"].as_u64().unwrap() < 600);
+}
+
+#[test]
+fn unfinished_jobs_outlive_compaction() {
+    let mut bench = Bench::new();
+    let (long, queued) = (bench.start(OWNER, "single"), bench.start(OWNER, "single"));
+    let receipt = bench.statements(long).remove(0);
+    bench.pass(20 * DAY);
+    bench.restart();
+    assert_eq!(bench.spawned, [long, queued]);
+    assert_eq!(bench.ending(long), (State::Interrupted, Some(true)));
+    bench.told.clear();
+    bench.ask(OWNER, Ask::Watch(long, false));
+    assert_eq!(bench.statements(long)[0], receipt);
+}
+
+#[test]
+fn an_outcome_is_kept_for_seven_days_from_its_own_commit() {
+    let mut bench = Bench::new();
+    let job = bench.start(OWNER, "single");
+    bench.pass(3 * DAY);
+    bench.finish(job);
+    bench.pass(7 * DAY - HOUR);
+    bench.restart();
+    assert_eq!(bench.ending(job).0, State::Succeeded);
+    assert_eq!(bench.statements(job).len(), 3);
+    bench.pass(8 * DAY);
+    assert_eq!(bench.worker.status()["jobs"], 0);
+}
+
+#[test]
+fn a_clock_that_jumps_a_year_and_back_loses_nothing() {
+    let mut bench = Bench::new();
+    let job = bench.start(OWNER, "echo");
+    bench.finish(job);
+    bench.now.wall_ms += YEAR_MS;
+    bench.pass(2 * HOUR);
+    let ahead = bench.card(OWNER).time_ms;
+    bench.now.wall_ms -= YEAR_MS;
+    bench.restart();
+    assert!(bench.card(OWNER).time_ms >= ahead);
+    bench.told.clear();
+    assert_eq!(bench.ending(job).0, State::Succeeded);
+    let fresh = bench.start(OWNER, "echo");
+    assert_eq!(bench.runs(fresh), 1);
+}

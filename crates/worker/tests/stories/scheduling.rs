@@ -1,0 +1,91 @@
+use crate::bench::*;
+use sealrun_protocol::{JobId, job::State, message::Ask};
+use sealrun_runner::{End, Output};
+use sealrun_worker::machine::Effect;
+use std::time::Duration;
+
+/// Shows the worker that `echo` is short, fills both slots, and returns a third job.
+pub fn start_one_ahead(bench: &mut Bench) -> JobId {
+    fill_slots_after_short_runs(bench, "echo", None)
+}
+
+fn fill_slots_after_short_runs(bench: &mut Bench, task: &str, key: Option<&str>) -> JobId {
+    let last = bench.request(OWNER, task, |request| request.key = key.map(Into::into));
+    bench.start(OWNER, "echo");
+    for _ in 0..4 {
+        let job = bench.start(OWNER, "echo");
+        bench.finish(job);
+    }
+    bench.start(OWNER, "echo");
+    bench.submit(OWNER, &last)
+}
+
+#[test]
+fn a_start_made_ahead_is_taken_back_behind_long_jobs() {
+    let mut bench = Bench::new();
+    let ahead = start_one_ahead(&mut bench);
+    assert_eq!(bench.waiting, [ahead]);
+    bench.pass(Duration::from_secs(1));
+    assert!(bench.waiting.is_empty());
+    bench.finish(bench.running[0]);
+    assert_eq!(bench.runs(ahead), 1);
+}
+
+#[test]
+fn a_task_that_needs_a_key_never_starts_ahead() {
+    let mut bench = Bench::new();
+    bench.settings = bench.settings.replace("max_keys = 3", "");
+    bench.restart();
+    for key in ["a", "b", "c", "d", "e"] {
+        let request = bench.keyed("sequence", key);
+        let job = bench.submit(OWNER, &request);
+        bench.finish(job);
+    }
+    let job = fill_slots_after_short_runs(&mut bench, "sequence", Some("K"));
+    assert!(bench.waiting.is_empty());
+    bench.restart();
+    assert_eq!(bench.runs(job), 1);
+}
+
+#[test]
+fn users_take_turns() {
+    let mut bench = Bench::new();
+    bench.allow("bob", 1);
+    let sweep: Vec<_> = (0..4).map(|_| bench.start(OWNER, "single")).collect();
+    let bobs = bench.start(1, "single");
+    (0..2).for_each(|_| bench.finish(bench.running[0]));
+    assert_eq!(bench.spawned, [sweep[0], sweep[1], bobs]);
+}
+
+#[test]
+fn a_task_at_its_own_limit_holds_up_no_other() {
+    let mut bench = Bench::new();
+    let jobs = ["single", "single", "echo"].map(|task| bench.start(OWNER, task));
+    assert_eq!(bench.spawned, [jobs[0], jobs[2]]);
+}
+
+#[test]
+fn a_cancel_says_truthfully_whether_the_job_started() {
+    let mut bench = Bench::new();
+    let (running, queued) = (bench.start(OWNER, "single"), bench.start(OWNER, "single"));
+    [queued, running].into_iter().for_each(|job| _ = bench.ask(OWNER, Ask::CancelId(job)));
+    assert!(
+        bench.effects.iter().any(|effect| matches!(effect, Effect::Cancel(job) if *job == running))
+    );
+    bench.finish_with(running, End::Cancelled { started: true }, Output::default());
+    assert_eq!(bench.ending(running), (State::Cancelled, Some(true)));
+    assert_eq!((bench.ending(queued), bench.runs(queued)), ((State::Cancelled, Some(false)), 0));
+}
+
+#[test]
+fn stopping_finishes_running_jobs_and_keeps_the_rest() {
+    let mut bench = Bench::new();
+    let ahead = start_one_ahead(&mut bench);
+    bench.worker.handle_stop();
+    bench.pass(Duration::from_millis(30));
+    let running = bench.running.clone();
+    running.iter().for_each(|&job| bench.finish(job));
+    assert!(bench.worker.is_idle() && bench.worker.is_all_committed() && bench.runs(ahead) == 0);
+    bench.restart();
+    assert_eq!((bench.ending(running[0]).0, bench.runs(ahead)), (State::Succeeded, 1));
+}
