@@ -168,7 +168,12 @@ pub enum Reason {
 
 impl Request {
     pub fn id(signed: &Signed) -> JobId {
-        JobId(signed.leaf(Label::Request).0)
+        Self::id_of(&signed.body)
+    }
+
+    /// The ID that an encoded request has, before or after it is signed.
+    pub fn id_of(body: &[u8]) -> JobId {
+        JobId(Hash::labelled(Label::Request.text(), &[body]).0)
     }
 
     /// `user` holds the key of the request's signer.

@@ -1,0 +1,280 @@
+//! The task that runs the core on the link, and passes its events to those who wait.
+
+use super::{Client, Shared};
+use crate::{
+    Job, JobState, Upload,
+    core::{Core, Event, Hint, QueryId, Record},
+};
+use sealrun_link::{Alarm, Lane, Link, LinkEvent, LinkSender};
+use sealrun_protocol::{
+    Address, JobId, Now,
+    job::{Blob, Payload},
+    message::{Ask, Tell, Wait},
+};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    future::poll_fn,
+    mem,
+    pin::pin,
+    sync::{Arc, Weak},
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+use tokio::{
+    sync::{mpsc::UnboundedSender, oneshot},
+    task::AbortHandle,
+};
+
+/// Link events in one turn, before other tasks get theirs.
+const TURN: usize = 64;
+/// How soon to try again when another process holds the outbox.
+const SAVE_RETRY: Duration = Duration::from_millis(5);
+
+pub(super) struct State {
+    pub core: Core,
+    /// Applied, but not yet in the outbox.
+    pub unsaved: Vec<Record>,
+    pub watchers: HashMap<JobId, Vec<UnboundedSender<JobId>>>,
+    /// Workers whose keys are being looked up. No others are taken from the relay.
+    pub wanted_keys: HashSet<Address>,
+    /// One refresh of a worker's card at a time, and when the last one failed.
+    pub refreshes: HashMap<Address, Arc<tokio::sync::Mutex<Option<Duration>>>>,
+    /// Why the link is down, unless it is up or on its first dial.
+    pub down: Option<String>,
+    answers: BTreeMap<QueryId, oneshot::Sender<Tell>>,
+    uploads: HashMap<JobId, Uploading>,
+    /// Changed jobs that have large inputs.
+    with_inputs: Vec<JobId>,
+    waker: Option<Waker>,
+}
+
+struct Uploading {
+    task: AbortHandle,
+    progress: Upload,
+    failure: Option<String>,
+}
+
+/// Withdraws a query when its caller stops waiting.
+struct Asking<'a>(&'a Client, QueryId);
+
+impl State {
+    pub fn new(core: Core) -> Self {
+        Self {
+            core,
+            unsaved: Vec::new(),
+            watchers: HashMap::new(),
+            wanted_keys: HashSet::new(),
+            refreshes: HashMap::new(),
+            down: None,
+            answers: BTreeMap::new(),
+            uploads: HashMap::new(),
+            with_inputs: Vec::new(),
+            waker: None,
+        }
+    }
+
+    pub fn wake(&mut self) {
+        self.waker.take().into_iter().for_each(Waker::wake);
+    }
+
+    /// The book's view, with what only this process knows.
+    pub fn view(&self, id: JobId) -> Option<Job> {
+        let mut job = Job::of(self.core.book(), id, Now::system().wall_ms)?;
+        if !job.state.is_over() {
+            let upload = self.uploads.get(&id).filter(|_| job.state == JobState::Pending);
+            let failure = upload.and_then(|upload| upload.failure.clone());
+            job.upload = upload.map(|upload| upload.progress);
+            job.waiting = failure.or(self.obstacle(job.worker_address)).or(job.waiting);
+        }
+        Some(job)
+    }
+
+    /// Why the worker cannot be reached, if the relay has said so.
+    pub fn obstacle(&self, worker: Address) -> Option<String> {
+        let absent = || "the worker is not connected to the relay".to_string();
+        self.down.clone().or_else(|| self.core.is_absent(worker).then(absent))
+    }
+
+    pub fn take_events(&mut self) {
+        while let Some(event) = self.core.poll_event() {
+            match event {
+                Event::Save(record) => self.unsaved.push(record),
+                Event::Changed(job) => {
+                    self.notify(job);
+                    self.with_inputs.extend(self.inputs(job).map(|_| job));
+                }
+                Event::Answer(query, tell) => {
+                    self.answers.remove(&query).map(|asker| asker.send(tell));
+                }
+            }
+        }
+    }
+
+    fn notify(&self, job: JobId) {
+        for job in self.core.book().aliases_of(job).chain([job]) {
+            for watcher in self.watchers.get(&job).into_iter().flatten() {
+                let _ = watcher.send(job);
+            }
+        }
+    }
+
+    fn inputs(&self, job: JobId) -> Option<&Blob> {
+        let (request, _) = self.core.book().job(job)?.request.as_ref()?;
+        request.inputs.as_ref().and_then(Payload::blob)
+    }
+
+    fn handle_link(&mut self, event: LinkEvent, now: Now) {
+        self.core.handle_link(&event, now);
+        match event {
+            LinkEvent::Up => self.down = None,
+            LinkEvent::Down(why) => self.down = Some(why),
+            LinkEvent::Keys(keys) if self.wanted_keys.remove(&keys.address()) => {
+                self.unsaved.push(Record::Worker(keys.clone()));
+                self.core.apply(Record::Worker(keys));
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Drop for Uploading {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl Drop for Asking<'_> {
+    fn drop(&mut self) {
+        let mut state = self.0.state();
+        state.core.abandon(self.1);
+        state.answers.remove(&self.1);
+    }
+}
+
+impl Client {
+    /// Dials if nothing has yet. The state must not be locked.
+    pub(super) fn link(&self) -> &LinkSender {
+        self.0.link.get_or_init(|| {
+            // A cancel that an earlier process could not deliver must not wait to be asked for.
+            let core = &mut self.state().core;
+            let cancelled = core.book().jobs().into_iter().filter(|(_, entry)| entry.cancel);
+            let cancelled: Vec<_> = cancelled.map(|(job, _)| job).collect();
+            cancelled.into_iter().for_each(|job| core.track(job));
+
+            let (home, _inside) = (self.home(), self.0.runtime.enter());
+            let link = Link::connect(home.relays().clone(), home.identity(), None, Lane::Control);
+            let sender = link.sender();
+            tokio::spawn(drive(Arc::downgrade(&self.0), link));
+            sender
+        })
+    }
+
+    /// Has the driver send whatever the core now wants sent.
+    pub(super) fn send(&self) {
+        self.link();
+        self.state().wake();
+    }
+
+    /// Asks until the worker answers, however long that takes.
+    pub(super) async fn query(&self, worker: Address, ask: Ask) -> Tell {
+        let (sender, answer) = oneshot::channel();
+        let _asking = {
+            let mut state = self.state();
+            let query = state.core.query(worker, ask);
+            state.answers.insert(query, sender);
+            Asking(self, query)
+        };
+        self.send();
+        answer.await.expect("the sender is kept until it is used")
+    }
+
+    /// Waits until `check` has a value, looking whenever the relay says something.
+    pub(super) async fn on_link_news<T>(&self, check: impl Fn(&State) -> Option<T>) -> T {
+        loop {
+            let news = pin!(self.0.link_news.notified());
+            if let Some(value) = check(&self.state()) {
+                return value;
+            }
+            news.await;
+        }
+    }
+}
+
+async fn drive(shared: Weak<Shared>, link: Link) {
+    let mut alarm = Alarm::default();
+    poll_fn(|cx| match shared.upgrade() {
+        Some(shared) => {
+            shared.turn(cx, &link, &mut alarm);
+            Poll::Pending
+        }
+        None => Poll::Ready(()),
+    })
+    .await;
+}
+
+impl Shared {
+    fn turn(self: &Arc<Self>, cx: &mut Context<'_>, link: &Link, alarm: &mut Alarm) {
+        let (now, mut state) = (Now::system(), self.state());
+        state.waker = Some(cx.waker().clone());
+        for turn in 1..=TURN {
+            let Poll::Ready(event) = link.poll_recv(cx) else { break };
+            if !matches!(event, LinkEvent::Delivery(_)) {
+                self.link_news.notify_waiters();
+            }
+            state.handle_link(event, now);
+            if turn == TURN {
+                cx.waker().wake_by_ref();
+            }
+        }
+        state.core.handle_timeout(now);
+        while let Some(command) = state.core.poll_command(now) {
+            link.send(command);
+        }
+        state.take_events();
+        for job in mem::take(&mut state.with_inputs) {
+            self.tend_upload(&mut state, job);
+        }
+        let timeout = state.core.poll_timeout();
+        let has_news = !state.unsaved.is_empty();
+        drop(state);
+        let retry = (has_news && !self.save_news(false)).then_some(now.tick + SAVE_RETRY);
+        if let Some(tick) = timeout.into_iter().chain(retry).min() {
+            alarm.set(cx, tick);
+        }
+    }
+
+    /// Uploads while the worker waits for the inputs, and deletes them once it has signed anything.
+    fn tend_upload(self: &Arc<Self>, state: &mut State, job: JobId) {
+        let (Some(entry), Some(blob)) = (state.core.book().job(job), state.inputs(job)) else {
+            return;
+        };
+        let (worker, spool) = (entry.worker, self.home.spool(blob.id));
+        if entry.receipt.is_some() || !entry.is_open() {
+            state.uploads.remove(&job);
+            self.runtime.spawn_blocking(|| std::fs::remove_file(spool));
+        } else if entry.hint == Some(Hint::NotNow(Wait::Inputs))
+            && state.uploads.get(&job).is_none_or(|upload| upload.task.is_finished())
+        {
+            let (courier, blob, shared) =
+                (self.courier.clone(), blob.clone(), Arc::downgrade(self));
+            let earlier =
+                state.uploads.get(&job).map(|upload| (upload.progress, upload.failure.clone()));
+            let (progress, failure) =
+                earlier.unwrap_or((Upload { done: 0, total: blob.len }, None));
+            let report = move |change: &dyn Fn(&mut Uploading)| {
+                let Some(shared) = shared.upgrade() else { return };
+                let mut state = shared.state();
+                state.uploads.get_mut(&job).map(change);
+                state.notify(job);
+            };
+            let task = self.runtime.spawn(async move {
+                let progress = |now: crate::Progress| {
+                    report(&|upload| upload.progress = Upload { done: now.done, total: now.total });
+                };
+                let failure = courier.upload(&blob, &spool, worker, progress).await.err();
+                report(&|upload| upload.failure = failure.as_ref().map(ToString::to_string));
+            });
+            state.uploads.insert(job, Uploading { task: task.abort_handle(), progress, failure });
+        }
+    }
+}

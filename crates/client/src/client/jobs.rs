@@ -1,0 +1,194 @@
+//! Finding jobs, and asking how they are.
+
+use super::{Client, store::Transaction, updates::Goal};
+use crate::{
+    Error, Job, Proof, Result,
+    core::{Book, Record, key_tag},
+};
+use sealrun_protocol::{
+    Address, Hash, JobId, Now, codec,
+    job::Statement,
+    limits::RETENTION_MS,
+    message::{Ask, Tell},
+    signed::Signed,
+};
+use std::{collections::BTreeSet, time::Duration};
+
+impl Client {
+    /// Sends and follows every open job in the outbox, and returns them, oldest first.
+    pub async fn resume(&self) -> Result<Vec<JobId>> {
+        self.link();
+        self.transact(|transaction| {
+            let core = &mut transaction.state().core;
+            let mut jobs: Vec<_> = listed(core.book()).collect();
+            jobs.retain(|job| core.book().is_open(*job));
+            jobs.iter().for_each(|job| core.track(*job));
+            Ok(jobs)
+        })
+        .await
+    }
+
+    /// Takes a job's ID, a unique prefix of it, or `WORKER/KEY`, which may come from any machine.
+    pub async fn resolve(&self, reference: &str) -> Result<JobId> {
+        if let Some((worker, key)) = reference.split_once('/') {
+            let found = self.find_key(self.find_worker(worker).await?, key).await?;
+            return found.ok_or_else(|| Error::NoSuchKey(reference.into()));
+        } else if let Ok(job) = reference.parse() {
+            return self.with_jobs(vec![job], move |_| job).await;
+        }
+        let prefix = reference.to_string();
+        self.transact(move |transaction| find_prefix(transaction, prefix)).await
+    }
+
+    /// What is saved about a job. Asks nobody.
+    pub async fn job(&self, id: JobId) -> Result<Job> {
+        let job = self.with_jobs(vec![id], move |state| state.view(id)).await?;
+        job.ok_or_else(|| Error::NoSuchJob(id.to_string()))
+    }
+
+    /// What is saved about the newest `limit` jobs and all open ones, oldest first. Asks nobody.
+    pub async fn jobs(&self, limit: usize) -> Result<Vec<Job>> {
+        self.transact(move |transaction| list(transaction, limit)).await
+    }
+
+    /// Asks the worker about a job. If it does not answer soon, gives what is saved.
+    pub async fn status(&self, id: JobId) -> Result<Job> {
+        let mut job = self.job(id).await?;
+        if !job.state.is_over() {
+            self.briefly(job.worker_address, self.reach(id, Goal::Reply)).await.transpose()?;
+            job = self.job(id).await?;
+        }
+        if job.contradiction {
+            return Err(Error::Contradiction(job.job));
+        }
+        self.briefly(job.worker_address, self.describe_result(&mut job)).await;
+        Ok(job)
+    }
+
+    /// Jobs whose results are not here, and which the worker may drop within this time.
+    ///
+    /// That includes jobs that were accepted long ago, and have not been asked about since.
+    pub fn expiring(&self, within: Duration) -> Vec<Job> {
+        let (state, now_ms) = (self.state(), Now::system().wall_ms);
+        let book = state.core.book();
+        let soon = now_ms..=now_ms.saturating_add(within.as_millis().try_into().unwrap_or(!0));
+        let is_expiring = |job: &JobId| {
+            let Some((_, entry)) = book.answering(*job) else { return false };
+            let accepted = entry.receipt.as_ref().filter(|_| entry.is_open());
+            let earliest = accepted.map(|said| book.local_ms(entry.worker, said.statement.time_ms));
+            let until = earliest.map(|ms| ms.saturating_add(RETENTION_MS));
+            until.or(book.unfetched_until(entry)).is_some_and(|until| soon.contains(&until))
+        };
+        listed(book).filter(is_expiring).filter_map(|job| state.view(job)).collect()
+    }
+
+    /// The signed request, receipt and outcome. Asks the worker for any that are not here.
+    pub async fn proof(&self, id: JobId) -> Result<Proof> {
+        let job = match self.status(id).await {
+            Err(Error::Contradiction(_)) => self.job(id).await?,
+            job => job?,
+        };
+        let (worker, is_kept) = (job.worker_address, job.outcome_digest.is_some() && !job.expired);
+        if is_kept && job.receipt_digest.is_none() {
+            self.briefly(worker, self.query(worker, Ask::Watch(job.job, false))).await;
+        }
+        if is_kept && job.user.is_none() {
+            self.briefly(worker, self.query(worker, Ask::Request(job.job))).await;
+        }
+        let user = self.home().identity().proof();
+        let proof = self.with_jobs(vec![id], move |state| Proof::of(state.core.book(), id, user));
+        let is_signed = |proof: &Proof| proof.receipt.is_some() || proof.outcome.is_some();
+        proof.await?.filter(is_signed).ok_or(Error::NotOver(id))
+    }
+
+    /// Sends a saved request again, and returns the last word that the worker gives for it now.
+    pub async fn ask_again(&self, id: JobId) -> Result<(Statement, Signed)> {
+        let saved = self.with_jobs(vec![id], move |state| {
+            let entry = state.core.book().job(id).filter(|entry| entry.made_ms.is_some())?;
+            Some((entry.worker, entry.request.as_ref()?.1.clone()))
+        });
+        let (worker, request) = saved.await?.ok_or(Error::NotOurs(id))?;
+        match self.query(worker, Ask::Submit(request)).await {
+            Tell::Statement(signed) => Ok((codec::decode(&signed.body).expect("verified"), signed)),
+            _ => Err(Error::NotOurs(id)),
+        }
+    }
+
+    async fn find_key(&self, worker: Address, key: &str) -> Result<Option<JobId>> {
+        let tag = key_tag(worker, key);
+        let (holder, newest) = self
+            .transact(move |transaction| {
+                transaction.recall_tagged(tag)?;
+                let state = transaction.state();
+                let newest = state.core.book().tagged(tag).next().map(|(job, _)| job);
+                Ok((state.core.book().key_holder(tag), newest))
+            })
+            .await?;
+        let find = self.query(worker, Ask::Find(key.into()));
+        let answer = match (holder, newest) {
+            (Some(job), _) => return Ok(Some(job)),
+            (None, Some(_)) => self.briefly(worker, find).await,
+            (None, None) => Some(self.patiently(worker, find).await?),
+        };
+        Ok(if let Some(Tell::Found(_, Some(job))) = answer { Some(job) } else { newest })
+    }
+}
+
+/// Every job once: by the request that was made here, if there is one.
+fn listed(book: &Book) -> impl Iterator<Item = JobId> {
+    book.jobs().into_iter().filter_map(|(job, entry)| {
+        let is_repeat = match entry.alias().and_then(|first| book.job(first)) {
+            Some(first) => first.made_ms.is_some(),
+            None => entry.made_ms.is_none() && book.aliases_of(job).next().is_some(),
+        };
+        (!is_repeat).then_some(job)
+    })
+}
+
+fn list(transaction: &mut Transaction, limit: usize) -> Result<Vec<Job>> {
+    let state = transaction.state();
+    let mut jobs: Vec<_> = listed(state.core.book()).filter_map(|job| state.view(job)).collect();
+    let workers = state.core.book().worker_records();
+    drop(state);
+    let mut seen = BTreeSet::new();
+    jobs.retain(|job| seen.insert(job.job));
+    jobs.reverse();
+    // Old jobs that are still live do not count, or they would hide newer ones in history.
+    let mut finished = jobs.iter().filter(|job| job.state.is_over()).count();
+    let mut segments = transaction.history()?.segments();
+    while finished < limit
+        && let Some(records) = segments.next()
+    {
+        let mut book = Book::default();
+        let about_jobs = records?.into_iter().filter(|record| matches!(record, Record::Job(..)));
+        workers.iter().cloned().chain(about_jobs).for_each(|record| book.apply(record));
+        let older = listed(&book).filter_map(|job| Job::of(&book, job, Now::system().wall_ms));
+        let older: Vec<_> = older.filter(|job| seen.insert(job.job)).collect();
+        finished += older.len();
+        jobs.extend(older.into_iter().rev());
+    }
+    jobs.reverse();
+    jobs.sort_by_key(|job| job.submitted_at.or(job.ended_at));
+    let mut left = jobs.len();
+    jobs.retain(|job| {
+        left -= 1;
+        left < limit || !job.state.is_over()
+    });
+    Ok(jobs)
+}
+
+fn find_prefix(transaction: &mut Transaction, prefix: String) -> Result<JobId> {
+    let (first, last) = (format!("{prefix:0<64}").parse(), format!("{prefix:f<64}").parse());
+    let (Ok(first), Ok(last), false) = (first, last, prefix.is_empty()) else {
+        return Err(Error::NoSuchJob(prefix));
+    };
+    let range = first..=last;
+    let mut jobs = transaction.history()?.find(&range)?;
+    jobs.extend(transaction.state().core.book().jobs().iter().map(|(job, _)| *job));
+    jobs.retain(|job| range.contains(&Hash(job.0)));
+    match (jobs.pop_first(), jobs.is_empty()) {
+        (Some(job), true) => Ok(job),
+        (Some(_), false) => Err(Error::Ambiguous(prefix)),
+        (None, _) => Err(Error::NoSuchJob(prefix)),
+    }
+}

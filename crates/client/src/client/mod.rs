@@ -1,0 +1,141 @@
+//! The shell around the core: it owns the link, the outbox and the clock.
+
+mod driver;
+mod jobs;
+mod results;
+mod store;
+mod submit;
+mod updates;
+mod workers;
+
+pub use submit::Spec;
+pub use updates::Updates;
+pub use workers::Worker;
+
+use crate::{
+    Home, Observer, Result,
+    core::{Core, Settings},
+    outbox::Outbox,
+};
+use driver::State;
+use sealrun_bulk::Courier;
+use sealrun_link::LinkSender;
+use sealrun_protocol::{Address, Rng};
+use std::{
+    path::Path,
+    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
+    time::Duration,
+};
+use store::Store;
+use tokio::{runtime::Handle, sync::Notify};
+
+/// A user's handle on their workers and jobs. Clones share everything.
+///
+/// It has no thread of its own, holds one file, and dials the relay when it first needs to.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+#[derive(Clone)]
+pub struct Options {
+    /// How many times each request is sent at first, each sealed afresh. For load tests.
+    pub copies: u32,
+    /// How long to wait for an answer that a call cannot do without.
+    pub patience: Duration,
+    /// A worker's card is refreshed before signing, if it can be, once it is older than this.
+    pub card_max_age: Duration,
+    pub observer: Option<Observer>,
+}
+
+/// `store` is locked before `state`.
+struct Shared {
+    home: Home,
+    options: Options,
+    runtime: Handle,
+    store: Arc<tokio::sync::Mutex<Store>>,
+    state: Mutex<State>,
+    link: OnceLock<LinkSender>,
+    /// Rung when the relay says anything about itself or a worker.
+    link_news: Notify,
+    courier: Courier,
+}
+
+impl Client {
+    pub async fn open(dir: &Path) -> Result<Self> {
+        Self::open_with(Home::open(dir)?, Options::default()).await
+    }
+
+    pub async fn open_with(home: Home, options: Options) -> Result<Self> {
+        let dir = home.outbox_dir();
+        let store = Store::new(blocking(move || Outbox::open(&dir)).await?);
+        let (extra_copies, observer) = (options.copies.saturating_sub(1), options.observer.clone());
+        let core = Core::new(home.identity(), Settings { extra_copies, observer }, Rng::system());
+        let client = Self(Arc::new(Shared {
+            courier: Courier::new(home.identity(), home.relays().clone()),
+            home,
+            options,
+            runtime: Handle::current(),
+            store: Arc::new(store.into()),
+            state: Mutex::new(State::new(core)),
+            link: OnceLock::new(),
+            link_news: Notify::new(),
+        }));
+        client.transact(|_| Ok(())).await?;
+        Ok(client)
+    }
+
+    pub fn home(&self) -> &Home {
+        &self.0.home
+    }
+
+    pub fn address(&self) -> Address {
+        self.0.home.address()
+    }
+
+    /// Saves what is unsaved and tidies the outbox, so that the next start is quick.
+    pub async fn close(&self) -> Result<()> {
+        self.transact(|transaction| {
+            transaction.consider_rolling();
+            Ok(())
+        })
+        .await
+    }
+
+    /// Dials now, however long the link meant to wait.
+    pub fn reconnect(&self) {
+        self.link().retry_now();
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.state()
+    }
+}
+
+impl Shared {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.save_news(true);
+        self.state().wake();
+    }
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let (patience, card_max_age) = (Duration::from_secs(10), Duration::from_secs(60));
+        Self { copies: 1, patience, card_max_age, observer: None }
+    }
+}
+
+/// Runs to its end even if the caller is dropped.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop the caller.
+        Err(_) => std::future::pending().await,
+    }
+}

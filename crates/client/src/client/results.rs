@@ -1,0 +1,201 @@
+//! A job's output: its logs while it runs, and its result afterwards.
+
+use super::{Client, blocking, updates::Goal};
+use crate::{
+    Error, Job, Progress, Result, Saved,
+    core::{Fact, Record},
+    job::MAX_TEXT_BYTES,
+};
+use sealrun_bulk::{Sources, archive::Inline};
+use sealrun_protocol::{
+    JobId,
+    job::Payload,
+    message::{Ask, Stream, Tell},
+};
+use std::{
+    io::{self, Write},
+    path::Path,
+    sync::Mutex,
+    time::Duration,
+};
+use tokio::time::{sleep, timeout};
+
+const LOG_POLL: Duration = Duration::from_millis(200);
+/// A download does not wait longer than this to tell the worker, which only saves mirrors space.
+const DELIVERED_PATIENCE: Duration = Duration::from_millis(250);
+
+/// Passes on each stream from where the last call left off.
+struct Tail<F> {
+    sink: F,
+    passed: [u64; 2],
+    failure: Option<io::Error>,
+}
+
+/// One whole stream, on its way into a [`Tail`].
+struct Replay<'a, F> {
+    tail: &'a Mutex<Tail<F>>,
+    stream: Stream,
+    offset: u64,
+}
+
+impl Client {
+    /// Saves a finished job's files and output in `dir`, verified. Calling it again resumes.
+    pub async fn fetch(
+        &self,
+        id: JobId,
+        dir: &Path,
+        progress: impl FnMut(Progress) + Send,
+    ) -> Result<Saved> {
+        let job = self.over(id).await?;
+        let blob = match self.result(&job).await? {
+            Some(Payload::Blob(blob)) => blob,
+            Some(Payload::Inline(bytes)) => {
+                let dir = dir.to_owned();
+                return Ok(blocking(move || Inline::read(&bytes)?.unpack(&dir)).await?);
+            }
+            None if job.outcome_digest.is_some() => return Ok(Saved::default()),
+            None => return Err(Error::NoResult(job.job)),
+        };
+        let saved = self.0.courier.download(&blob, &self.sources(&job), dir, progress).await?;
+        let fetched = vec![Record::Job(job.job, Fact::Fetched)];
+        self.transact(move |transaction| transaction.commit(fetched)).await?;
+        let told = self.query(job.worker_address, Ask::Delivered(job.job));
+        let _ = timeout(DELIVERED_PATIENCE, self.briefly(job.worker_address, told)).await;
+        Ok(saved)
+    }
+
+    /// Passes on the job's output so far or, with `follow`, as it comes until the job is over.
+    ///
+    /// For a job that is over, that is its whole verified output, of any size.
+    pub async fn logs(
+        &self,
+        id: JobId,
+        follow: bool,
+        sink: impl FnMut(Stream, &[u8]) -> io::Result<()> + Send,
+    ) -> Result<()> {
+        let mut tail = Tail { sink, passed: [0; 2], failure: None };
+        let mut job = self.job(id).await?;
+        if !job.state.is_over() {
+            job = tokio::select! {
+                biased;
+                job = self.reach(id, Goal::End) => job?,
+                live = self.live_logs(id, follow, &mut tail) => return live,
+            };
+        }
+        let (tail, result) = (Mutex::new(tail), self.result(&job).await?);
+        let replay = |stream| Replay { tail: &tail, stream, offset: 0 };
+        let (mut stdout, mut stderr) = (replay(Stream::Stdout), replay(Stream::Stderr));
+        let outcome = match result {
+            Some(Payload::Inline(bytes)) => {
+                let all = Inline::read(&bytes)?;
+                let written = stdout.write_all(all.stdout).and(stderr.write_all(all.stderr));
+                written.map_err(Error::Output)
+            }
+            Some(Payload::Blob(blob)) => {
+                let sources = self.sources(&job);
+                self.0.courier.streams(&blob, &sources, stdout, stderr).await.map_err(Error::Files)
+            }
+            None => Ok(()),
+        };
+        let failure = tail.into_inner().ok().and_then(|tail| tail.failure);
+        failure.map_or(outcome, |failure| Err(Error::Output(failure)))
+    }
+
+    /// Adds the text and the file names of a large result, if they can be had in good time.
+    pub(super) async fn describe_result(&self, job: &mut Job) {
+        let blob = self.state().core.book().job(job.job).and_then(|entry| entry.blob().cloned());
+        let Some(blob) = blob.filter(|_| !job.expired) else { return };
+        let sources = self.sources(job);
+        let summary = self.0.courier.summary(&blob, &sources, MAX_TEXT_BYTES as u64);
+        match timeout(self.0.options.patience, summary).await {
+            Ok(Ok(all)) => {
+                job.show_output([all.stdout.as_deref(), all.stderr.as_deref()], &all.files)
+            }
+            Ok(Err(error)) => tracing::warn!(job = %job.job, %error, "cannot read the result"),
+            Err(_) => tracing::warn!(job = %job.job, "the result's text is slow to come; fetch it"),
+        }
+    }
+
+    async fn live_logs<F>(&self, id: JobId, follow: bool, tail: &mut Tail<F>) -> Result<()>
+    where
+        F: FnMut(Stream, &[u8]) -> io::Result<()>,
+    {
+        loop {
+            let Job { job, worker_address: worker, .. } = self.job(id).await?;
+            for stream in [Stream::Stdout, Stream::Stderr] {
+                loop {
+                    let ask = Ask::Log(job, stream, tail.passed[stream as usize]);
+                    let answer = if follow {
+                        self.query(worker, ask).await
+                    } else {
+                        self.ask(worker, ask).await?
+                    };
+                    let Tell::Log(_, _, offset, bytes) = answer else { break };
+                    tail.pass(stream, offset, &bytes).map_err(Error::Output)?;
+                    if bytes.is_empty() {
+                        break;
+                    }
+                }
+            }
+            if !follow {
+                return Ok(());
+            }
+            sleep(LOG_POLL).await;
+        }
+    }
+
+    async fn over(&self, id: JobId) -> Result<Job> {
+        let mut job = self.job(id).await?;
+        if !job.state.is_over() {
+            self.patiently(job.worker_address, self.reach(id, Goal::Reply)).await??;
+            job = self.job(id).await?;
+        }
+        if job.state.is_over() { Ok(job) } else { Err(Error::NotOver(job.job)) }
+    }
+
+    /// The result of a job that is over, if it can still be had.
+    async fn result(&self, job: &Job) -> Result<Option<Payload>> {
+        let (id, worker) = (job.job, job.worker_address);
+        let result = self.with_jobs(vec![id], move |state| state.core.book().job(id)?.result());
+        match result.await? {
+            _ if job.contradiction => Err(Error::Contradiction(id)),
+            None if job.expired => Err(Error::Expired(id)),
+            // No clock can say that it is gone, but a download would wait for ever.
+            Some(Payload::Blob(blob)) if job.expired => {
+                let answer = self.ask(worker, Ask::Watch(id, true)).await?;
+                let is_kept = matches!(answer, Tell::Statement(signed) if Some(signed.digest()) == job.outcome_digest);
+                if is_kept { Ok(Some(Payload::Blob(blob))) } else { Err(Error::Expired(id)) }
+            }
+            result => Ok(result),
+        }
+    }
+
+    fn sources(&self, job: &Job) -> Sources {
+        let (state, worker) = (self.state(), job.worker_address);
+        let card = state.core.book().worker(worker).and_then(|pinned| pinned.card.as_ref());
+        Sources { worker, mirrors: card.map(|card| card.mirrors.clone()).unwrap_or_default() }
+    }
+}
+
+impl<F: FnMut(Stream, &[u8]) -> io::Result<()>> Tail<F> {
+    fn pass(&mut self, stream: Stream, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let passed = &mut self.passed[stream as usize];
+        let new = &bytes[passed.saturating_sub(offset).min(bytes.len() as u64) as usize..];
+        *passed += new.len() as u64;
+        if new.is_empty() { Ok(()) } else { (self.sink)(stream, new) }
+    }
+}
+
+impl<F: FnMut(Stream, &[u8]) -> io::Result<()>> Write for Replay<'_, F> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let mut tail = self.tail.lock().map_err(|_| io::ErrorKind::Other)?;
+        tail.pass(self.stream, self.offset, bytes)
+            .map_err(|error| tail.failure.insert(error).kind())?;
+        self.offset += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

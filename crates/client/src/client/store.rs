@@ -1,0 +1,203 @@
+//! Keeps the core's book and the outbox in step.
+
+use super::{Client, Shared, State, blocking};
+use crate::{
+    Error, Result,
+    core::{Book, Record},
+    outbox::{History, Locked, Outbox},
+};
+use sealrun_protocol::{Hash, JobId, Now, limits::MAX_LIFETIME_MS};
+use std::{collections::HashSet, fs, mem, sync::MutexGuard, time::Duration};
+
+/// A segment is left alone below this size, which takes about a millisecond to read.
+const ROLL_BYTES: u64 = 1 << 20;
+
+pub(super) struct Store {
+    outbox: Outbox,
+    /// Counting what is live takes a pass over the book, so it waits for the segment to grow.
+    next_count_bytes: u64,
+}
+
+/// The book is up to date, and no other process can add to the outbox.
+pub(super) struct Transaction<'a> {
+    shared: &'a Shared,
+    outbox: Locked<'a>,
+    next_count_bytes: &'a mut u64,
+}
+
+impl Store {
+    pub fn new(outbox: Outbox) -> Self {
+        Self { outbox, next_count_bytes: 0 }
+    }
+}
+
+impl Client {
+    pub(super) async fn transact<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Transaction) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (mut store, shared) = (self.0.store.clone().lock_owned().await, self.0.clone());
+        blocking(move || {
+            let mut transaction = Transaction::begin(&shared, &mut store, true)?.expect("waited");
+            let value = work(&mut transaction);
+            if let Err(error) = transaction.roll_if_due() {
+                tracing::warn!(%error, "cannot tidy the outbox");
+            }
+            shared.state().wake();
+            value
+        })
+        .await
+    }
+
+    /// Runs `work` at a moment when all these jobs are in the book.
+    pub(super) async fn with_jobs<T: Send + 'static>(
+        &self,
+        jobs: Vec<JobId>,
+        work: impl FnOnce(&mut State) -> T + Send + 'static,
+    ) -> Result<T> {
+        {
+            let mut state = self.state();
+            if jobs.iter().all(|job| is_whole(state.core.book(), *job)) {
+                return Ok(work(&mut state));
+            }
+        }
+        self.transact(move |transaction| {
+            jobs.into_iter().try_for_each(|job| transaction.recall(job))?;
+            Ok(work(&mut transaction.state()))
+        })
+        .await
+    }
+}
+
+impl Shared {
+    /// Returns false if the outbox was busy.
+    pub(super) fn save_news(&self, wait: bool) -> bool {
+        if self.state().unsaved.is_empty() {
+            return true;
+        }
+        let Ok(mut store) = self.store.try_lock() else { return false };
+        Transaction::begin(self, &mut store, wait).map(|begun| begun.is_some()).unwrap_or_else(
+            |error| {
+                self.state().unsaved.clear();
+                tracing::warn!(%error, "cannot save what workers said; they can be asked again");
+                true
+            },
+        )
+    }
+}
+
+impl<'a> Transaction<'a> {
+    pub fn state(&self) -> MutexGuard<'a, State> {
+        self.shared.state()
+    }
+
+    pub fn history(&mut self) -> Result<&History> {
+        self.outbox.history()
+    }
+
+    /// Saves the records, durably if any is vital, and only then applies them.
+    pub fn commit(&mut self, records: Vec<Record>) -> Result<()> {
+        self.append(&records)?;
+        let mut state = self.state();
+        records.into_iter().for_each(|record| state.core.apply(record));
+        Ok(())
+    }
+
+    /// Brings a job back from history, with the one that answers for it.
+    pub fn recall(&mut self, job: JobId) -> Result<()> {
+        self.recall_one(job)?;
+        let first = self.state().core.book().answering(job).map(|(first, _)| first);
+        self.recall_one(first.ok_or_else(|| Error::NoSuchJob(job.to_string()))?)
+    }
+
+    pub fn recall_tagged(&mut self, tag: Hash) -> Result<()> {
+        self.history()?.find(&(tag..=tag))?.into_iter().try_for_each(|job| self.recall(job))
+    }
+
+    pub fn consider_rolling(&mut self) {
+        *self.next_count_bytes = 0;
+    }
+
+    fn begin(shared: &'a Shared, store: &'a mut Store, wait: bool) -> Result<Option<Self>> {
+        let Some(mut outbox) = store.outbox.lock(wait)? else { return Ok(None) };
+        let mut state = shared.state();
+        mem::take(&mut outbox.news).into_iter().for_each(|record| state.core.apply(record));
+        state.take_events();
+        let unsaved = mem::take(&mut state.unsaved);
+        drop(state);
+        let mut begun = Self { shared, outbox, next_count_bytes: &mut store.next_count_bytes };
+        if let Err(error) = begun.append(&unsaved) {
+            tracing::warn!(%error, "cannot save what workers said; they can be asked again");
+        }
+        if begun.outbox.moved {
+            begun.consider_rolling();
+            let State { core, watchers, .. } = &mut *begun.state();
+            core.retain(|job| begun.outbox.has(job) || watchers.contains_key(&job));
+        }
+        Ok(Some(begun))
+    }
+
+    /// A job that the newest segment lacks goes in whole, so that no segment depends on another.
+    fn append(&mut self, records: &[Record]) -> Result<()> {
+        let (mut whole, mut seen, state) = (Vec::new(), HashSet::new(), self.state());
+        for record in records {
+            if let Record::Job(job, _) = record
+                && !self.outbox.has(*job)
+                && seen.insert(*job)
+            {
+                whole.extend(state.core.book().records_of(*job));
+            }
+        }
+        drop(state);
+        if whole.is_empty() {
+            return self.outbox.append(records);
+        }
+        whole.extend_from_slice(records);
+        self.outbox.append(&whole)
+    }
+
+    fn recall_one(&mut self, job: JobId) -> Result<()> {
+        if !is_whole(self.state().core.book(), job) {
+            let records = self.history()?.records(&(Hash(job.0)..=Hash(job.0)))?;
+            let mut state = self.state();
+            records.into_iter().for_each(|record| state.core.apply(record));
+        }
+        Ok(())
+    }
+
+    fn roll_if_due(self) -> Result<()> {
+        let bytes = self.outbox.bytes();
+        if bytes < ROLL_BYTES.max(*self.next_count_bytes) {
+            return Ok(());
+        }
+        *self.next_count_bytes = bytes + bytes / 4;
+        let state = self.state();
+        let book = state.core.book();
+        let (jobs, job_bytes) = book.live(Now::system().wall_ms);
+        let worker_bytes = 2048 * book.workers().count() as u64;
+        if job_bytes + worker_bytes > bytes / 2 {
+            return Ok(());
+        }
+        let mut records = book.worker_records();
+        records.extend(jobs.into_iter().flat_map(|job| book.records_of(job)));
+        drop(state);
+        self.sweep_spool();
+        self.outbox.roll(&records)
+    }
+
+    /// Deletes inputs that were left by a crash, once no request can still want them.
+    fn sweep_spool(&self) {
+        let too_old = Duration::from_millis(2 * MAX_LIFETIME_MS);
+        for file in fs::read_dir(self.shared.home.spool_dir()).into_iter().flatten().flatten() {
+            let age = file.metadata().and_then(|facts| facts.modified()).map(|at| at.elapsed());
+            if matches!(age, Ok(Ok(age)) if age > too_old) {
+                let _ = fs::remove_file(file.path());
+            }
+        }
+    }
+}
+
+/// False also for a job that is only known by name, of which history may know more.
+fn is_whole(book: &Book, job: JobId) -> bool {
+    book.answering(job).is_some_and(|(_, entry)| entry.request.is_some() || !entry.is_open())
+}

@@ -1,0 +1,223 @@
+//! From what a user asks for to durable, signed requests.
+
+use super::{Client, blocking, store::Transaction};
+use crate::{
+    Error, Home, Result,
+    core::{Draft, Fact, Record, key_tag},
+    error::At,
+};
+use futures_util::future::join_all;
+use sealrun_protocol::{
+    Address, BlobId, Hash, JobId, Now, Rng,
+    job::{Params, Payload},
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+/// A cancel by key stays valid for as long as is safe against the worker's limit of 7 days.
+const CANCEL_LIFETIME_MS: u64 = 6 * 24 * 3600 * 1000;
+
+/// A job to submit.
+#[derive(Clone, Debug, Default)]
+pub struct Spec {
+    /// A local name or an address.
+    pub worker: String,
+    pub task: String,
+    /// The value of a `file` parameter is the path of a local file or folder, which is sent along.
+    pub params: Params,
+    /// What such paths are relative to, in place of the current folder.
+    pub dir: Option<PathBuf>,
+    /// Submitting the same key again leads to the same job, from any machine.
+    pub key: Option<String>,
+    /// For how long the worker may accept the request. An hour by default.
+    pub ttl: Option<Duration>,
+    /// A second run is meant, although an identical request without a key is still open.
+    pub again: bool,
+    /// A name that only this home knows, for resuming a batch without keys. Submitting it again
+    /// leads to the same job, unless that was refused.
+    pub intent: Option<[u8; 32]>,
+}
+
+/// Sealed inputs, which are deleted unless a saved request claims them.
+struct Spool(Option<(BlobId, PathBuf)>);
+
+impl Spec {
+    pub fn new(worker: &str, task: &str) -> Self {
+        Self { worker: worker.into(), task: task.into(), ..Self::default() }
+    }
+
+    pub fn param(mut self, name: &str, value: impl ToString) -> Self {
+        self.params.insert(name.into(), value.to_string());
+        self
+    }
+
+    pub fn key(self, key: &str) -> Self {
+        Self { key: Some(key.into()), ..self }
+    }
+}
+
+impl Client {
+    /// Returns once the request is durable, with or without a relay. It is sent in the background.
+    pub async fn submit(&self, spec: Spec) -> Result<JobId> {
+        self.submit_many(vec![spec]).await.map(|jobs| jobs[0]).map_err(without_index)
+    }
+
+    /// Submits all or none, under one sync and one signature for every 256.
+    pub async fn submit_many(&self, specs: Vec<Spec>) -> Result<Vec<JobId>> {
+        let workers = self.prepare_workers(&specs).await?;
+        let (mut drafts, mut spools) = (Vec::with_capacity(specs.len()), Vec::new());
+        for (index, spec) in specs.into_iter().enumerate() {
+            let worker = workers[&spec.worker];
+            let (draft, spool) = self.draft(worker, spec).await.map_err(at_index(index))?;
+            drafts.push(draft);
+            spools.extend(spool);
+        }
+        self.link();
+        self.transact(move |transaction| save(transaction, drafts, spools)).await
+    }
+
+    /// Cancels a job, given as for [`Client::resolve`]. Returns once the wish is durable.
+    ///
+    /// Wait for the returned job to learn whether it had started. Cancelling `WORKER/KEY` before any
+    /// request has that key spends it, so that none ever runs.
+    pub async fn cancel(&self, reference: &str) -> Result<JobId> {
+        let Some((worker, key)) = reference.split_once('/') else {
+            let job = self.resolve(reference).await?;
+            self.link();
+            return self.transact(move |transaction| cancel(transaction, job).map(|()| job)).await;
+        };
+        let (worker, key) = (self.find_worker(worker).await?, key.to_string());
+        self.freshen(worker, &[]).await?;
+        self.link();
+        self.transact(move |transaction| cancel_key(transaction, worker, key)).await
+    }
+
+    /// Finds each worker, and refreshes the cards side by side.
+    async fn prepare_workers(&self, specs: &[Spec]) -> Result<BTreeMap<String, Address>> {
+        let mut wanted = BTreeMap::<&str, (usize, BTreeSet<&str>)>::new();
+        for (index, spec) in specs.iter().enumerate() {
+            wanted.entry(&spec.worker).or_insert((index, BTreeSet::new())).1.insert(&spec.task);
+        }
+        let mut prepared = Vec::new();
+        for (name, (index, tasks)) in wanted {
+            prepared.push(async move {
+                let worker = self.find_worker(name).await.map_err(at_index(index))?;
+                self.freshen(worker, &Vec::from_iter(tasks)).await.map_err(at_index(index))?;
+                Ok((name.to_string(), worker))
+            });
+        }
+        join_all(prepared).await.into_iter().collect()
+    }
+
+    async fn draft(&self, worker: Address, spec: Spec) -> Result<(Draft, Option<Spool>)> {
+        let Spec { task, mut params, dir, key, ttl, again, intent, .. } = spec;
+        // An empty task would mean a cancel.
+        if task.is_empty() {
+            return Err(crate::PlanError::Name.into());
+        }
+        let mut files = Vec::new();
+        for name in self.file_params(worker, &task) {
+            let Some(value) = params.get_mut(&name) else { continue };
+            let path = dir.as_deref().unwrap_or(Path::new("")).join(&*value);
+            // Tools go by a file's extension, so it keeps its name, in a folder of its own.
+            let file = path.file_name().map_or("input".into(), |file| file.to_string_lossy());
+            *value = format!("{name}/{file}");
+            files.push((value.clone(), path));
+        }
+        let (mut inputs, mut spool) = (None, None);
+        if !files.is_empty() {
+            let home = self.home().clone();
+            let packed = blocking(move || pack(&home, &files)).await?;
+            (inputs, spool) = (Some(packed.0), Some(packed.1));
+        }
+        let lifetime_ms = ttl.map(|ttl| ttl.as_millis().try_into().unwrap_or(u64::MAX));
+        let intent = intent.map(|intent| Hash::labelled("sealrun/1/client/intent", &[&intent]));
+        Ok((Draft { worker, task, params, key, inputs, lifetime_ms, again, intent }, spool))
+    }
+
+    fn file_params(&self, worker: Address, task: &str) -> Vec<String> {
+        let state = self.state();
+        let tasks = state.core.book().worker(worker).into_iter().flat_map(|pinned| &pinned.tasks);
+        let params = tasks.filter(|info| info.name == task).flat_map(|info| &info.params);
+        params.filter(|param| param.kind == "file").map(|param| param.name.clone()).collect()
+    }
+}
+
+impl Drop for Spool {
+    fn drop(&mut self) {
+        if let Some((_, path)) = &self.0 {
+            let _ = fs::remove_file(path);
+        }
+    }
+}
+
+fn save(
+    transaction: &mut Transaction,
+    drafts: Vec<Draft>,
+    mut spools: Vec<Spool>,
+) -> Result<Vec<JobId>> {
+    drafts.iter().flat_map(Draft::tags).try_for_each(|tag| transaction.recall_tagged(tag))?;
+    let plan = transaction.state().core.plan(drafts, Now::system());
+    let plan = plan.map_err(|(index, error)| at_index(index)(error.into()))?;
+    transaction.commit(plan.records)?;
+    let core = &mut transaction.state().core;
+    plan.jobs.iter().for_each(|job| core.track(*job));
+    let requests = plan.jobs.iter().filter_map(|job| core.book().job(*job)?.request.as_ref());
+    let claimed: BTreeSet<_> =
+        requests.filter_map(|(request, _)| Some(request.inputs.as_ref()?.blob()?.id)).collect();
+    spools.iter_mut().for_each(|spool| drop(spool.0.take_if(|(blob, _)| claimed.contains(blob))));
+    Ok(plan.jobs)
+}
+
+fn cancel(transaction: &mut Transaction, job: JobId) -> Result<()> {
+    transaction.recall(job)?;
+    if transaction.state().core.book().is_open(job) {
+        transaction.commit(vec![Record::Job(job, Fact::Cancel)])?;
+        transaction.state().core.track(job);
+    }
+    Ok(())
+}
+
+fn cancel_key(transaction: &mut Transaction, worker: Address, key: String) -> Result<JobId> {
+    let tag = key_tag(worker, &key);
+    transaction.recall_tagged(tag)?;
+    let state = transaction.state();
+    let holder = state.core.book().key_holder(tag);
+    let known: Vec<_> = state.core.book().tagged(tag).map(|(job, _)| job).collect();
+    drop(state);
+    known.into_iter().try_for_each(|job| cancel(transaction, job))?;
+    if let Some(job) = holder {
+        return Ok(job);
+    }
+    // A pending request from here may yet lose the key to another, so name the key itself.
+    let lifetime_ms = Some(CANCEL_LIFETIME_MS);
+    let draft = Draft { worker, key: Some(key), lifetime_ms, ..Draft::default() };
+    save(transaction, vec![draft], Vec::new()).map(|jobs| jobs[0]).map_err(without_index)
+}
+
+fn pack(home: &Home, files: &[(String, PathBuf)]) -> Result<(Payload, Spool)> {
+    let dir = home.spool_dir();
+    sealrun_disk::create_private_dir(&dir).at(&dir)?;
+    let scratch = home.spool(BlobId(Rng::system().bytes()));
+    let payload = sealrun_bulk::pack_inputs(files, &scratch)?.payload;
+    let spool = Spool(payload.blob().map(|blob| (blob.id, home.spool(blob.id))));
+    if let Some((_, path)) = &spool.0 {
+        fs::rename(&scratch, path).and_then(|()| sealrun_disk::sync_dir(&dir)).at(path)?;
+    }
+    Ok((payload, spool))
+}
+
+fn at_index(index: usize) -> impl Fn(Error) -> Error {
+    move |error| Error::Spec { index, source: Box::new(error) }
+}
+
+fn without_index(error: Error) -> Error {
+    match error {
+        Error::Spec { source, .. } => *source,
+        other => other,
+    }
+}

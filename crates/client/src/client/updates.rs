@@ -1,0 +1,178 @@
+//! Waiting for jobs to change.
+
+use super::Client;
+use crate::{Error, Job, JobState, Result};
+use sealrun_protocol::JobId;
+use std::{collections::HashMap, pin::pin};
+use tokio::sync::mpsc::{self, UnboundedReceiver};
+
+/// A stream of jobs, which ends when all of them have.
+pub struct Updates {
+    client: Client,
+    goal: Goal,
+    /// With the last view that was passed on.
+    remaining: HashMap<JobId, Option<Box<Job>>>,
+    /// A job gets a few notices in its life, and one each time that it is asked about.
+    changed: UnboundedReceiver<JobId>,
+    finished: Vec<JobId>,
+    /// Has ended, and waits for the text of a large result.
+    ending: Option<Box<Job>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Goal {
+    /// Every change, up to the end.
+    Changes,
+    Receipt,
+    End,
+    /// The end, with the text and the file names of a large result.
+    Described,
+    /// Anything that the worker says when it is asked afresh.
+    Reply,
+}
+
+impl Client {
+    /// Waits until the job has its receipt, or is over.
+    pub async fn accepted(&self, id: JobId) -> Result<Job> {
+        self.reach(id, Goal::Receipt).await
+    }
+
+    /// Waits until the job is over. A failure or a refusal is no error: see [`Job::state`].
+    pub async fn wait(&self, id: JobId) -> Result<Job> {
+        self.reach(id, Goal::Described).await
+    }
+
+    /// Gives each job once, as it ends.
+    pub async fn endings(&self, ids: &[JobId]) -> Result<Updates> {
+        self.follow(ids, Goal::Described).await
+    }
+
+    /// Gives each job now, and whenever it has changed. A slow reader skips to the latest view.
+    pub async fn updates(&self, ids: &[JobId]) -> Result<Updates> {
+        self.follow(ids, Goal::Changes).await
+    }
+
+    pub(super) async fn reach(&self, id: JobId, goal: Goal) -> Result<Job> {
+        self.follow(&[id], goal).await?.next().await.expect("one job is followed")
+    }
+
+    async fn follow(&self, ids: &[JobId], goal: Goal) -> Result<Updates> {
+        let ((sender, changed), jobs) = (mpsc::unbounded_channel(), ids.to_vec());
+        let remaining = ids.iter().map(|id| (*id, None)).collect();
+        // Made first, so that dropping this call unsubscribes.
+        let updates = Updates {
+            client: self.clone(),
+            goal,
+            remaining,
+            changed,
+            finished: Vec::new(),
+            ending: None,
+        };
+        let subscribe = move |state: &mut super::State| {
+            let mut any_open = false;
+            for job in jobs {
+                let is_open = state.core.book().is_open(job);
+                any_open |= is_open;
+                state.watchers.entry(job).or_default().push(sender.clone());
+                if goal == Goal::Reply && is_open {
+                    state.core.refresh(job);
+                } else {
+                    state.core.track(job);
+                    let _ = sender.send(job);
+                }
+            }
+            any_open
+        };
+        if self.with_jobs(ids.to_vec(), subscribe).await? {
+            self.send();
+        }
+        Ok(updates)
+    }
+}
+
+impl Updates {
+    /// Dropping the call loses nothing.
+    pub async fn next(&mut self) -> Option<Result<Job>> {
+        loop {
+            if let Some(job) = &mut self.ending {
+                self.client.describe_result(job).await;
+                let job = *self.ending.take()?;
+                self.finish(job.request);
+                return Some(Ok(job));
+            }
+            let id = self.changed_job().await?;
+            if let Some(update) = self.look_at(id) {
+                return Some(update);
+            }
+        }
+    }
+
+    /// The jobs whose last update has not been given yet.
+    pub fn remaining(&self) -> Vec<JobId> {
+        self.remaining.keys().copied().collect()
+    }
+
+    async fn changed_job(&mut self) -> Option<JobId> {
+        match self.remaining.len() {
+            0 => None,
+            // Someone is watching one job, and wants to know if the link is what holds it up.
+            1 if self.goal == Goal::Changes => {
+                let link_news = pin!(self.client.0.link_news.notified());
+                tokio::select! {
+                    biased;
+                    id = self.changed.recv() => id,
+                    () = link_news => self.remaining.keys().next().copied(),
+                }
+            }
+            _ => self.changed.recv().await,
+        }
+    }
+
+    fn look_at(&mut self, id: JobId) -> Option<Result<Job>> {
+        let last = self.remaining.get_mut(&id)?;
+        let state = self.client.state();
+        let (_, entry) = state.core.book().answering(id)?;
+        let is_done = !entry.is_open()
+            || match self.goal {
+                Goal::Receipt => entry.receipt.is_some(),
+                Goal::Reply => JobState::of(entry) != JobState::Pending || entry.is_held_up(),
+                Goal::Changes | Goal::End | Goal::Described => false,
+            };
+        if !is_done && self.goal != Goal::Changes {
+            return None;
+        }
+        let (is_large, job) = (entry.blob().is_some(), state.view(id)?);
+        drop(state);
+        if !is_done && !job.contradiction {
+            let differs = |last: &Job| Job { last_seen: last.last_seen, ..job.clone() } != *last;
+            let is_new =
+                last.as_deref().is_none_or(|last| last.state != job.state || differs(last));
+            return is_new.then(|| Ok(Job::clone(last.insert(Box::new(job)))));
+        } else if is_large && self.goal == Goal::Described && !job.contradiction {
+            self.ending = Some(Box::new(job));
+            return None;
+        }
+        self.finish(id);
+        Some(if job.contradiction { Err(Error::Contradiction(job.job)) } else { Ok(job) })
+    }
+
+    fn finish(&mut self, id: JobId) {
+        self.remaining.remove(&id);
+        self.finished.push(id);
+    }
+}
+
+impl Drop for Updates {
+    fn drop(&mut self) {
+        self.changed.close();
+        let watchers = &mut self.client.state().watchers;
+        for id in self.remaining.keys().chain(&self.finished) {
+            if let Some(senders) = watchers.get_mut(id) {
+                senders.retain(|sender| !sender.is_closed());
+                if senders.is_empty() {
+                    watchers.remove(id);
+                }
+            }
+        }
+    }
+}

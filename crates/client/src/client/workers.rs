@@ -1,0 +1,199 @@
+//! Pinning workers, and asking them things.
+
+use super::Client;
+use crate::{Error, Result, Time, core::Record};
+use sealrun_link::LinkCommand;
+use sealrun_protocol::{
+    Address, GrantId, Now,
+    message::{Ask, TaskInfo, Tell},
+};
+use serde::Serialize;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+/// How long to wait for a worker when what is saved will do.
+const BRIEF_PATIENCE: Duration = Duration::from_secs(3);
+/// After a refresh has failed, submissions use the saved card for this long without trying again.
+const REFRESH_PAUSE: Duration = Duration::from_secs(5);
+const LOOKUP_RETRY: Duration = Duration::from_millis(250);
+
+/// A pinned worker, as of its last answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Worker {
+    pub name: String,
+    pub address: Address,
+    /// Whether this user may run anything there.
+    pub allowed: bool,
+    /// Whether it answered during the call that returned this.
+    pub online: bool,
+    pub last_seen: Option<Time>,
+    /// How far its clock is ahead of this machine's.
+    pub clock_offset_ms: Option<i64>,
+    pub tasks: Vec<TaskInfo>,
+}
+
+impl Client {
+    /// Contacts a worker, pins it and gives it a local name.
+    pub async fn add(&self, name: &str, address: Address) -> Result<Worker> {
+        self.check_name(name, address)?;
+        self.pin(address).await?;
+        self.ask(address, Ask::Tasks).await?;
+        let card = self.state().core.book().worker(address).and_then(|w| w.card.clone());
+        if card.is_some_and(|card| card.wants_keys) {
+            self.ask(address, Ask::Introduce(self.home().identity().public().clone())).await?;
+        }
+        let (client, owned) = (self.clone(), name.to_string());
+        self.transact(move |transaction| {
+            client.check_name(&owned, address)?;
+            transaction.commit(vec![Record::Name(owned, Some(address))])
+        })
+        .await?;
+        Ok(Worker { name: name.into(), ..self.describe(address, true) })
+    }
+
+    /// Forgets a local name. The worker's jobs stay.
+    pub async fn remove(&self, name: &str) -> Result<()> {
+        let name = name.to_string();
+        self.transact(move |transaction| {
+            if !transaction.state().core.book().names().contains_key(&name) {
+                return Err(Error::UnknownWorker(name));
+            }
+            transaction.commit(vec![Record::Name(name, None)])
+        })
+        .await
+    }
+
+    /// The named workers, as saved.
+    pub fn workers(&self) -> Vec<Worker> {
+        let names = self.state().core.book().names().clone();
+        names.into_iter().map(|(name, to)| Worker { name, ..self.describe(to, false) }).collect()
+    }
+
+    /// Asks a worker, given by name or address, for its card and tasks. Falls back on saved ones.
+    pub async fn worker(&self, worker: &str) -> Result<Worker> {
+        let address = self.find_worker(worker).await?;
+        let online = self.refresh_card(address).await?;
+        Ok(self.describe(address, online))
+    }
+
+    pub async fn tasks(&self, worker: &str) -> Result<Vec<TaskInfo>> {
+        Ok(self.worker(worker).await?.tasks)
+    }
+
+    /// Asks a worker something that the caller cannot do without.
+    pub(crate) async fn ask(&self, worker: Address, ask: Ask) -> Result<Tell> {
+        self.patiently(worker, self.query(worker, ask)).await
+    }
+
+    pub(crate) fn grant(&self, worker: Address) -> Option<GrantId> {
+        self.state().core.book().worker(worker)?.card.as_ref()?.grant
+    }
+
+    pub(crate) fn check_name(&self, name: &str, address: Address) -> Result<()> {
+        let is_plain = name.chars().all(|c| c.is_alphanumeric() || "-_.".contains(c));
+        // A name that looks like an address could pass for another worker.
+        if !is_plain || !(1..=128).contains(&name.len()) || name.parse::<Address>().is_ok() {
+            return Err(Error::BadName(name.into()));
+        }
+        match self.state().core.book().names().get(name) {
+            Some(other) if *other != address => Err(Error::NameTaken(name.into())),
+            _ => Ok(()),
+        }
+    }
+
+    /// Gets the keys behind an address. They certify themselves, so the relay has no say.
+    pub(crate) async fn pin(&self, worker: Address) -> Result<()> {
+        if self.state().core.book().worker(worker).is_some() {
+            return Ok(());
+        }
+        self.state().wanted_keys.insert(worker);
+        let found = self.on_link_news(|state| state.core.book().worker(worker).map(drop));
+        let look = async {
+            loop {
+                self.link().send(LinkCommand::Lookup(worker));
+                sleep(LOOKUP_RETRY).await;
+            }
+        };
+        self.patiently(worker, async { tokio::select!(() = found => {}, () = look => {}) }).await
+    }
+
+    pub(super) async fn find_worker(&self, worker: &str) -> Result<Address> {
+        let named = || self.state().core.book().names().get(worker).copied();
+        if let Some(address) = named() {
+            return Ok(address);
+        } else if let Ok(address) = worker.parse() {
+            return self.pin(address).await.map(|()| address);
+        }
+        // Another process may have added it.
+        self.transact(|_| Ok(())).await?;
+        named().ok_or_else(|| Error::UnknownWorker(worker.into()))
+    }
+
+    /// Makes the card and tasks fit for signing, if the worker can be reached.
+    pub(super) async fn freshen(&self, worker: Address, tasks: &[&str]) -> Result<()> {
+        let turn = self.state().refreshes.entry(worker).or_default().clone();
+        let mut failed_at = turn.lock().await;
+        let now = Now::system();
+        let is_fresh = {
+            let core = &self.state().core;
+            let known = core.book().worker(worker).map_or(&[][..], |pinned| &pinned.tasks);
+            core.card_age(worker, now).is_some_and(|age| age < self.0.options.card_max_age)
+                && tasks.iter().all(|task| known.iter().any(|info| info.name == *task))
+        };
+        if !is_fresh && failed_at.is_none_or(|at| now.tick > at + REFRESH_PAUSE) {
+            *failed_at = (!self.refresh_card(worker).await?).then(|| Now::system().tick);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn patiently<T>(
+        &self,
+        worker: Address,
+        answer: impl Future<Output = T>,
+    ) -> Result<T> {
+        timeout(self.0.options.patience, answer).await.map_err(|_| {
+            let state = self.state();
+            let why = state.obstacle(worker).unwrap_or_else(|| {
+                "check its address, and that it runs and uses the same relay".into()
+            });
+            Error::Unreachable { worker: state.core.book().name_of(worker), why }
+        })
+    }
+
+    /// Gives up soon, and at once if the relay says that the worker is out of reach.
+    pub(super) async fn briefly<T>(
+        &self,
+        worker: Address,
+        answer: impl Future<Output = T>,
+    ) -> Option<T> {
+        tokio::select! {
+            biased;
+            answer = timeout(BRIEF_PATIENCE.min(self.0.options.patience), answer) => answer.ok(),
+            _ = self.on_link_news(|state| state.obstacle(worker)) => None,
+        }
+    }
+
+    /// Returns whether the worker answered. It is an error only if no card is saved either.
+    async fn refresh_card(&self, worker: Address) -> Result<bool> {
+        if self.state().core.book().worker(worker).is_some_and(|pinned| pinned.card.is_some()) {
+            Ok(self.briefly(worker, self.query(worker, Ask::Tasks)).await.is_some())
+        } else {
+            self.ask(worker, Ask::Tasks).await.map(|_| true)
+        }
+    }
+
+    fn describe(&self, address: Address, online: bool) -> Worker {
+        let state = self.state();
+        let pinned = state.core.book().worker(address);
+        let card = pinned.and_then(|pinned| pinned.card.as_ref());
+        Worker {
+            name: state.core.book().name_of(address),
+            address,
+            allowed: card.is_some_and(|card| card.grant.is_some()),
+            online,
+            last_seen: card.and(pinned).map(|pinned| Time(pinned.seen_ms)),
+            clock_offset_ms: pinned.and_then(|pinned| pinned.clock_offset_ms()),
+            tasks: pinned.map(|pinned| pinned.tasks.clone()).unwrap_or_default(),
+        }
+    }
+}

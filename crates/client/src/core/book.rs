@@ -1,0 +1,238 @@
+//! All that a client knows: a pure function of the records that it has applied.
+
+use super::{Entry, Fact, Record, key_tag, record::work_tag};
+use sealrun_protocol::{
+    Address, Hash, JobId, PublicKeys, codec,
+    job::{Request, Statement, Verdict},
+    limits::RETENTION_MS,
+    message::{Card, TaskInfo},
+    signed::Signed,
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub struct Book {
+    workers: BTreeMap<Address, Pinned>,
+    names: BTreeMap<String, Address>,
+    jobs: BTreeMap<JobId, Box<Entry>>,
+    tagged: BTreeSet<(Hash, u64, JobId)>,
+    /// Pairs of a job and a request that is its alias.
+    aliases: BTreeSet<(JobId, JobId)>,
+    next_order: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Pinned {
+    pub keys: PublicKeys,
+    pub card: Option<Card>,
+    /// This machine's clock when the card came.
+    pub seen_ms: u64,
+    pub tasks: Vec<TaskInfo>,
+}
+
+impl Book {
+    pub fn apply(&mut self, record: Record) {
+        match record {
+            Record::Worker(keys) => {
+                let pinned = Pinned { keys, card: None, seen_ms: 0, tasks: Vec::new() };
+                self.workers.entry(pinned.keys.address()).or_insert(pinned);
+            }
+            Record::Name(name, Some(address)) => drop(self.names.insert(name, address)),
+            Record::Name(name, None) => drop(self.names.remove(&name)),
+            Record::Card(address, card, seen_ms) => {
+                if let Some(pinned) = self.workers.get_mut(&address) {
+                    (pinned.card, pinned.seen_ms) = (Some(card), seen_ms);
+                }
+            }
+            Record::Tasks(address, tasks) => {
+                if let Some(pinned) = self.workers.get_mut(&address) {
+                    pinned.tasks = tasks;
+                }
+            }
+            Record::Job(job, fact) => self.learn(job, fact),
+        }
+    }
+
+    pub fn worker(&self, address: Address) -> Option<&Pinned> {
+        self.workers.get(&address)
+    }
+
+    pub fn workers(&self) -> impl Iterator<Item = (Address, &Pinned)> {
+        self.workers.iter().map(|(address, pinned)| (*address, pinned))
+    }
+
+    pub fn names(&self) -> &BTreeMap<String, Address> {
+        &self.names
+    }
+
+    /// The worker's local name, or else its address.
+    pub fn name_of(&self, address: Address) -> String {
+        let named = self.names.iter().find(|(_, named)| **named == address);
+        named.map_or_else(|| address.to_string(), |(name, _)| name.clone())
+    }
+
+    pub fn job(&self, job: JobId) -> Option<&Entry> {
+        self.jobs.get(&job).map(|entry| &**entry)
+    }
+
+    /// The job whose statements answer for `job`: itself, or the first one with its key.
+    pub fn answering(&self, job: JobId) -> Option<(JobId, &Entry)> {
+        let id = self.job(job)?.alias().unwrap_or(job);
+        Some((id, self.job(id)?))
+    }
+
+    /// Whether neither the job, nor the one that answers for it, is settled.
+    pub fn is_open(&self, job: JobId) -> bool {
+        self.answering(job).is_some_and(|(_, entry)| entry.is_open())
+    }
+
+    pub fn aliases_of(&self, job: JobId) -> impl Iterator<Item = JobId> {
+        self.aliases.range((job, JobId::default())..=(job, JobId([!0; 32]))).map(|pair| pair.1)
+    }
+
+    /// In the order in which they became known.
+    pub fn jobs(&self) -> Vec<(JobId, &Entry)> {
+        let mut jobs: Vec<_> = self.jobs.iter().map(|(id, entry)| (*id, &**entry)).collect();
+        jobs.sort_by_key(|(_, entry)| entry.order);
+        jobs
+    }
+
+    /// Jobs with a key's, an intent's or a piece of work's tag, newest first.
+    pub fn tagged(&self, tag: Hash) -> impl Iterator<Item = (JobId, &Entry)> {
+        let range = (tag, 0, JobId::default())..(tag, u64::MAX, JobId::default());
+        self.tagged.range(range).rev().filter_map(|(_, _, id)| Some((*id, self.job(*id)?)))
+    }
+
+    /// The job that is known to have spent a key, given the key's tag.
+    pub fn key_holder(&self, tag: Hash) -> Option<JobId> {
+        let has_spent = |entry: &Entry| match entry.verdict() {
+            Some(Verdict::Ended(_) | Verdict::Expired(_)) => true,
+            _ => entry.receipt.is_some() || entry.made_ms.is_none(),
+        };
+        self.tagged(tag).find(|(_, entry)| has_spent(entry)).map(|(job, _)| job)
+    }
+
+    /// Records that rebuild one job.
+    pub fn records_of(&self, job: JobId) -> impl Iterator<Item = Record> + use<> {
+        let facts = self.job(job).map(Entry::facts).unwrap_or_default();
+        facts.into_iter().map(move |fact| Record::Job(job, fact))
+    }
+
+    /// Records that rebuild the workers.
+    pub fn worker_records(&self) -> Vec<Record> {
+        let mut records = Vec::new();
+        for (address, pinned) in self.workers() {
+            records.push(Record::Worker(pinned.keys.clone()));
+            records.extend(pinned.card.clone().map(|c| Record::Card(address, c, pinned.seen_ms)));
+            records.push(Record::Tasks(address, pinned.tasks.clone()));
+        }
+        records.extend(self.names.iter().map(|(name, to)| Record::Name(name.clone(), Some(*to))));
+        records
+    }
+
+    /// Jobs that still need attention: open, or with a large result that awaits its download.
+    /// Also returns roughly the size of their records.
+    pub fn live(&self, wall_ms: u64) -> (Vec<JobId>, u64) {
+        let is_live = |job| {
+            self.answering(job).is_some_and(|(_, entry)| {
+                entry.is_open() || self.unfetched_until(entry).is_some_and(|end| end > wall_ms)
+            })
+        };
+        let mut live = self.jobs();
+        live.retain(|(job, _)| is_live(*job));
+        let bytes: usize = live.iter().map(|(_, entry)| entry.saved_bytes()).sum();
+        (live.into_iter().map(|(job, _)| job).collect(), bytes as u64)
+    }
+
+    /// From when, on this machine's clock, the worker may drop a large result that is not here yet.
+    pub fn unfetched_until(&self, entry: &Entry) -> Option<u64> {
+        entry.blob().filter(|_| !entry.fetched && entry.dropped.is_none())?;
+        let ended_ms = entry.last_word.as_ref()?.statement.time_ms;
+        Some(self.local_ms(entry.worker, ended_ms).saturating_add(RETENTION_MS))
+    }
+
+    /// Converts a worker's time to this machine's.
+    pub fn local_ms(&self, worker: Address, time_ms: u64) -> u64 {
+        let offset = self.worker(worker).and_then(Pinned::clock_offset_ms).unwrap_or(0);
+        time_ms.saturating_add_signed(offset.saturating_neg())
+    }
+
+    /// Drops jobs from memory. An alias that is kept keeps the job that answers for it.
+    pub(super) fn retain(&mut self, keep: impl Fn(JobId) -> bool) {
+        self.aliases.retain(|(_, alias)| keep(*alias));
+        let firsts: BTreeSet<_> = self.aliases.iter().map(|(first, _)| *first).collect();
+        self.jobs.retain(|job, _| keep(*job) || firsts.contains(job));
+        self.tagged.retain(|(_, _, job)| self.jobs.contains_key(job));
+    }
+
+    pub(super) fn job_mut(&mut self, job: JobId) -> Option<&mut Entry> {
+        self.jobs.get_mut(&job).map(|entry| &mut **entry)
+    }
+
+    /// `statement` must be the verified content of `signed`.
+    pub(super) fn add_statement(&mut self, statement: Statement, signed: Signed) {
+        let job = statement.job;
+        let Some(entry) = self.job_mut(job) else { return };
+        entry.add(statement, signed);
+        if let Some(first) = entry.alias() {
+            let (worker, key, cancel) = (entry.worker, entry.key.clone(), entry.cancel);
+            self.entry(first, worker, key).cancel |= cancel;
+            self.aliases.insert((first, job));
+        }
+    }
+
+    fn learn(&mut self, job: JobId, fact: Fact) {
+        match fact {
+            Fact::Request { signed, made_ms, intent } => {
+                let Some(entry) = self.add_request(job, signed) else { return };
+                (entry.made_ms, entry.intent) = (Some(made_ms), intent);
+                let order = entry.order;
+                self.tagged.extend(intent.map(|tag| (tag, order, job)));
+            }
+            Fact::Found(worker, key) => drop(self.entry(job, worker, key)),
+            Fact::Body(signed) => drop(self.add_request(job, signed)),
+            Fact::Statement(signed) => {
+                if let Ok(statement) = codec::decode(&signed.body) {
+                    self.add_statement(statement, signed);
+                }
+            }
+            Fact::Cancel => {
+                let first = self.job(job).and_then(Entry::alias);
+                first.into_iter().chain([job]).for_each(|job| self.set(job, |e| e.cancel = true));
+            }
+            Fact::Running => self.set(job, |entry| entry.running = true),
+            Fact::Fetched => self.set(job, |entry| entry.fetched = true),
+        }
+    }
+
+    fn set(&mut self, job: JobId, change: impl FnOnce(&mut Entry)) {
+        if let Some(entry) = self.job_mut(job) {
+            change(entry);
+        }
+    }
+
+    fn add_request(&mut self, job: JobId, signed: Signed) -> Option<&mut Entry> {
+        let request: Request = codec::decode(&signed.body).ok()?;
+        let order = self.entry(job, request.worker, request.key.clone()).order;
+        self.tagged.insert((work_tag(&request), order, job));
+        let entry = self.job_mut(job)?;
+        entry.request = Some((request, signed));
+        Some(entry)
+    }
+
+    fn entry(&mut self, job: JobId, worker: Address, key: Option<String>) -> &mut Entry {
+        self.jobs.entry(job).or_insert_with(|| {
+            self.next_order += 1;
+            let order = self.next_order;
+            self.tagged.extend(key.as_ref().map(|key| (key_tag(worker, key), order, job)));
+            Box::new(Entry { worker, key, order, ..Entry::default() })
+        })
+    }
+}
+
+impl Pinned {
+    /// How far the worker's clock is ahead of this machine's.
+    pub fn clock_offset_ms(&self) -> Option<i64> {
+        self.card.as_ref().map(|card| card.time_ms.wrapping_sub(self.seen_ms) as i64)
+    }
+}

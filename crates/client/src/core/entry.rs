@@ -1,0 +1,197 @@
+//! One job, as far as this client knows. Its state only moves forward.
+
+use super::Fact;
+use sealrun_protocol::{
+    Address, Hash, JobId, codec,
+    job::{Blob, Payload, Request, Statement, Verdict},
+    message::Wait,
+    signed::Signed,
+};
+
+#[derive(Debug, Default)]
+pub struct Entry {
+    pub worker: Address,
+    pub key: Option<String>,
+    pub request: Option<(Request, Signed)>,
+    /// This machine's clock when the request was made here. `None` for one made elsewhere.
+    pub made_ms: Option<u64>,
+    pub receipt: Option<Said>,
+    /// The statement that settles the job.
+    pub last_word: Option<Said>,
+    /// A later statement that the worker no longer has the result.
+    pub dropped: Option<Signed>,
+    /// A validly signed statement that cannot be true together with the others.
+    pub contradiction: Option<Signed>,
+    pub cancel: bool,
+    pub running: bool,
+    pub fetched: bool,
+    pub hint: Option<Hint>,
+    pub(super) intent: Option<Hash>,
+    /// Its place in the order in which jobs became known.
+    pub(super) order: u64,
+}
+
+/// A verified statement.
+#[derive(Debug)]
+pub struct Said {
+    pub signed: Signed,
+    /// An inline result is left empty here, so that it is held only once. See [`Said::whole`].
+    pub statement: Statement,
+}
+
+/// The worker's latest unsigned word on a job. It settles nothing, and is not saved.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Hint {
+    NotNow(Wait),
+    Queued(u64),
+    Storing,
+    Missing,
+    Invalid(String),
+}
+
+/// How a statement relates to what is known.
+#[derive(Debug, PartialEq, Eq)]
+enum Fit {
+    Stale,
+    Receipt,
+    LastWord,
+    Dropped,
+    Contradiction,
+}
+
+impl Entry {
+    pub fn verdict(&self) -> Option<&Verdict> {
+        self.last_word.as_ref().map(|said| &said.statement.verdict)
+    }
+
+    /// Whether the worker has still to settle it.
+    pub fn is_open(&self) -> bool {
+        self.last_word.is_none() && self.contradiction.is_none()
+    }
+
+    /// The job that answers for this one, because it had the key first.
+    pub fn alias(&self) -> Option<JobId> {
+        match self.verdict() {
+            Some(Verdict::Alias(first)) => Some(*first),
+            _ => None,
+        }
+    }
+
+    /// The large result, if that is what the job left.
+    pub fn blob(&self) -> Option<&Blob> {
+        match self.verdict() {
+            Some(Verdict::Ended(outcome)) => outcome.output.as_ref()?.blob(),
+            _ => None,
+        }
+    }
+
+    /// The result, small or large.
+    pub fn result(&self) -> Option<Payload> {
+        match self.last_word.as_ref()?.whole().verdict {
+            Verdict::Ended(outcome) => outcome.output,
+            _ => None,
+        }
+    }
+
+    /// Whether the worker has said that it cannot take the request at present.
+    pub fn is_held_up(&self) -> bool {
+        matches!(self.hint, Some(Hint::NotNow(_) | Hint::Invalid(_)))
+    }
+
+    /// Whether the request was turned away without taking its key.
+    pub fn is_turned_away(&self) -> bool {
+        matches!(self.verdict(), Some(Verdict::Refused(..) | Verdict::Conflict(_)))
+    }
+
+    /// Whether saving the statement would add anything.
+    pub(super) fn is_news(&self, statement: &Statement, signed: &Signed) -> bool {
+        self.fit(statement, signed) != Fit::Stale
+    }
+
+    pub(super) fn add(&mut self, mut statement: Statement, signed: Signed) {
+        let fit = self.fit(&statement, &signed);
+        if let Verdict::Ended(outcome) = &mut statement.verdict
+            && let Some(Payload::Inline(bytes)) = &mut outcome.output
+        {
+            *bytes = Vec::new();
+        }
+        match fit {
+            Fit::Stale => return,
+            Fit::Receipt => self.receipt = Some(Said { signed, statement }),
+            Fit::LastWord => self.last_word = Some(Said { signed, statement }),
+            Fit::Dropped => self.dropped = Some(signed),
+            Fit::Contradiction => self.contradiction = Some(signed),
+        }
+        self.hint.take_if(|hint| fit != Fit::Receipt || !matches!(hint, Hint::Queued(_)));
+    }
+
+    /// Facts that rebuild the entry.
+    pub(super) fn facts(&self) -> Vec<Fact> {
+        let signed = self.request.as_ref().map(|(_, signed)| signed.clone());
+        let mut facts = match (signed, self.made_ms) {
+            (Some(signed), Some(made_ms)) => {
+                vec![Fact::Request { signed, made_ms, intent: self.intent }]
+            }
+            (signed, _) => {
+                let found = Fact::Found(self.worker, self.key.clone());
+                [found].into_iter().chain(signed.map(Fact::Body)).collect()
+            }
+        };
+        let flags = [
+            (self.cancel, Fact::Cancel),
+            (self.running, Fact::Running),
+            (self.fetched, Fact::Fetched),
+        ];
+        facts.extend(flags.into_iter().filter_map(|(set, fact)| set.then_some(fact)));
+        facts.extend(self.statements().cloned().map(Fact::Statement));
+        facts
+    }
+
+    /// Roughly the size of [`Entry::facts`].
+    pub(super) fn saved_bytes(&self) -> usize {
+        let all = self.statements().chain(self.request.as_ref().map(|(_, signed)| signed));
+        all.map(|signed| signed.body.len() + 34 * signed.path.len() + 128).sum()
+    }
+
+    fn statements(&self) -> impl Iterator<Item = &Signed> {
+        let said = self.receipt.iter().chain(&self.last_word).map(|said| &said.signed);
+        said.chain(&self.dropped).chain(&self.contradiction)
+    }
+
+    fn fit(&self, statement: &Statement, signed: &Signed) -> Fit {
+        use Verdict::*;
+        let unless = |known: bool, fit| if known { Fit::Stale } else { fit };
+        let contradiction = unless(self.contradiction.is_some(), Fit::Contradiction);
+        let dropped = unless(self.dropped.is_some(), Fit::Dropped);
+        let digest = || self.last_word.as_ref().map(|said| said.signed.digest());
+        match (self.verdict(), &statement.verdict) {
+            (Some(Refused(..) | Alias(_) | Conflict(_)), Accepted | Ended(_) | Expired(_)) => {
+                contradiction
+            }
+            (_, Accepted) => unless(self.receipt.is_some(), Fit::Receipt),
+            (None | Some(Unknown(_)), Refused(..) | Alias(_) | Conflict(_))
+                if self.receipt.is_some() =>
+            {
+                contradiction
+            }
+            (Some(Unknown(_)), Unknown(_)) => Fit::Stale,
+            (None | Some(Unknown(_)), _) => Fit::LastWord,
+            (Some(Ended(_)), Ended(_)) if digest() == Some(signed.digest()) => Fit::Stale,
+            (Some(Ended(_)), Expired(kept)) if digest() == Some(kept.outcome_digest) => dropped,
+            (Some(Expired(kept)), Ended(_)) if kept.outcome_digest == signed.digest() => {
+                Fit::LastWord
+            }
+            (Some(Expired(kept)), Expired(again)) if kept == again => Fit::Stale,
+            (Some(Ended(_) | Expired(_)), Ended(_) | Expired(_) | Refused(..)) => contradiction,
+            (Some(Ended(_)), Unknown(_)) => dropped,
+            _ => Fit::Stale,
+        }
+    }
+}
+
+impl Said {
+    /// The statement with its inline result.
+    pub fn whole(&self) -> Statement {
+        codec::decode(&self.signed.body).expect("it was decoded before")
+    }
+}

@@ -1,0 +1,316 @@
+//! The client's decisions, with no I/O.
+//!
+//! A caller does these in turn:
+//! 1. [`Core::apply`] every saved [`Record`], in order.
+//! 2. To submit: [`Core::plan`], make the plan's records durable, apply them, [`Core::track`] its
+//!    jobs. To cancel: the same with a [`Fact::Cancel`]. After a restart: track the open jobs.
+//! 3. Pass on [`Core::handle_link`] and [`Core::handle_timeout`].
+//! 4. After any of these, drain [`Core::poll_command`] and [`Core::poll_event`], and wake at
+//!    [`Core::poll_timeout`].
+//!
+//! A request needs the worker's card. To get one, apply a [`Record::Worker`] and
+//! [`Core::query`] with [`Ask::Tasks`].
+
+mod book;
+mod entry;
+mod pace;
+mod peer;
+mod plan;
+mod record;
+mod tells;
+
+pub use book::{Book, Pinned};
+pub use entry::{Entry, Hint, Said};
+pub use plan::{Draft, Plan, PlanError};
+pub use record::{Fact, Record, key_tag};
+
+use peer::{Peer, Query};
+use sealrun_protocol::{
+    Address, Envelope, Identity, JobId, Now, Rng, SessionId,
+    job::Statement,
+    message::{Ask, Tell},
+    route::{LinkCommand, LinkEvent, Parcel, Route},
+    session::{CargoDigest, Initiator, Sealed, SessionError},
+    signed::{Signed, Verifier},
+};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+pub struct Core {
+    identity: Arc<Identity>,
+    settings: Settings,
+    rng: Rng,
+    book: Book,
+    peers: BTreeMap<Address, Peer>,
+    sessions: BTreeMap<SessionId, Address>,
+    /// Workers for which there may be something to send.
+    active: BTreeSet<Address>,
+    link_is_up: bool,
+    last_query: u64,
+    commands: VecDeque<LinkCommand>,
+    events: VecDeque<Event>,
+}
+
+#[derive(Clone, Default)]
+pub struct Settings {
+    /// Sends each request this many more times at first, each sealed afresh. For load tests.
+    pub extra_copies: u32,
+    pub observer: Option<Observer>,
+}
+
+/// Sees what is sent and received, as it happens. It must not call the client.
+pub type Observer = Arc<dyn Fn(Observed<'_>) + Send + Sync>;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Observed<'a> {
+    Sent {
+        worker: Address,
+        job: JobId,
+        request: &'a Signed,
+        cancel: bool,
+    },
+    /// Every verified statement, repeats included.
+    Received {
+        worker: Address,
+        statement: &'a Statement,
+        signed: &'a Signed,
+    },
+}
+
+#[derive(Debug)]
+pub enum Event {
+    /// Already applied. Save it, with no need to sync.
+    Save(Record),
+    /// The job's [`Entry`] has changed, or the worker has confirmed it.
+    Changed(JobId),
+    Answer(QueryId, Tell),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct QueryId(u64, Address);
+
+impl Core {
+    pub fn new(identity: Arc<Identity>, settings: Settings, rng: Rng) -> Self {
+        Self {
+            identity,
+            settings,
+            rng,
+            book: Book::default(),
+            peers: BTreeMap::new(),
+            sessions: BTreeMap::new(),
+            active: BTreeSet::new(),
+            link_is_up: false,
+            last_query: 0,
+            commands: VecDeque::new(),
+            events: VecDeque::new(),
+        }
+    }
+
+    pub fn book(&self) -> &Book {
+        &self.book
+    }
+
+    /// Takes in a record that is saved, by this process or another.
+    pub fn apply(&mut self, record: Record) {
+        let Record::Job(job, fact) = &record else { return self.book.apply(record) };
+        let (job, cancels) = (*job, *fact == Fact::Cancel);
+        self.book.apply(record);
+        if self.is_tracked(job) {
+            self.settle(job);
+            self.events.push_back(Event::Changed(job));
+        }
+        if cancels && self.book.answering(job).is_some_and(|(job, _)| self.is_tracked(job)) {
+            self.refresh(job);
+        }
+    }
+
+    /// Sends the job if need be, and follows it until it is settled. Its records must be durable.
+    pub fn track(&mut self, job: JobId) {
+        if self.book.answering(job).is_some_and(|(job, _)| !self.is_tracked(job)) {
+            self.refresh(job);
+        }
+    }
+
+    /// Like [`Core::track`], but asks again even if the job is being followed.
+    pub fn refresh(&mut self, job: JobId) {
+        let Some((job, entry)) = self.book.answering(job).filter(|(_, e)| e.is_open()) else {
+            return;
+        };
+        let worker = entry.worker;
+        self.activate(worker);
+        if let (Some(peer), Some(entry)) = (self.peers.get_mut(&worker), self.book.job(job)) {
+            peer.ask_about(job, entry);
+        }
+    }
+
+    /// Repeats `ask` to a pinned worker until its [`Event::Answer`] or [`Core::abandon`].
+    pub fn query(&mut self, worker: Address, ask: Ask) -> QueryId {
+        self.last_query += 1;
+        let id = QueryId(self.last_query, worker);
+        if let Some(peer) = self.activate(worker) {
+            peer.absent = false;
+            peer.queries.insert(id, Query { ask, due_at: None, attempts: 0 });
+        }
+        id
+    }
+
+    pub fn abandon(&mut self, query: QueryId) {
+        if let Some(peer) = self.peers.get_mut(&query.1) {
+            peer.queries.remove(&query);
+        }
+    }
+
+    /// How long ago the worker's card came. `None` if none has since this core was made.
+    pub fn card_age(&self, worker: Address, now: Now) -> Option<Duration> {
+        let (came, _) = self.peers.get(&worker)?.card?;
+        // The two clocks part when the machine sleeps, or when its wall clock is set.
+        let on_the_wall = now.wall_ms.abs_diff(self.book.worker(worker)?.seen_ms);
+        Some(now.tick.saturating_sub(came).max(Duration::from_millis(on_the_wall)))
+    }
+
+    /// Whether the relay's last word was that the worker is not connected.
+    pub fn is_absent(&self, worker: Address) -> bool {
+        self.peers.get(&worker).is_some_and(|peer| peer.absent)
+    }
+
+    /// Drops from memory the jobs that are neither followed nor wanted by `keep`.
+    pub fn retain(&mut self, keep: impl Fn(JobId) -> bool) {
+        let followed = self.book.jobs().into_iter().map(|(job, _)| job).filter(|job| {
+            self.book.answering(*job).is_some_and(|(first, _)| self.is_tracked(first))
+        });
+        let followed: BTreeSet<_> = followed.collect();
+        self.book.retain(|job| followed.contains(&job) || keep(job));
+    }
+
+    pub fn handle_link(&mut self, event: &LinkEvent, now: Now) {
+        match event {
+            LinkEvent::Up => {
+                self.link_is_up = true;
+                self.peers.values_mut().for_each(|peer| peer.reconnected(&self.book));
+                self.active.extend(self.peers.keys());
+            }
+            LinkEvent::Down(_) => self.link_is_up = false,
+            LinkEvent::Absent(worker) => {
+                if let Some(peer) = self.peers.get_mut(worker) {
+                    peer.absent = true;
+                }
+            }
+            LinkEvent::Delivery(delivery) => match Envelope::decode(&delivery.head) {
+                Ok(Envelope::Reply(reply)) => self.handle_reply(reply, now),
+                Ok(Envelope::NoSession(session)) => self.restart(session),
+                _ => {}
+            },
+            LinkEvent::Mirrors(_) | LinkEvent::Keys(_) => {}
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Now) {
+        for (worker, peer) in &mut self.peers {
+            if peer.timeout().is_some_and(|at| at <= now.tick) {
+                peer.handle_timeout(now.tick, &self.book);
+                self.active.insert(*worker);
+            }
+        }
+    }
+
+    pub fn poll_command(&mut self, now: Now) -> Option<LinkCommand> {
+        while self.link_is_up && self.commands.is_empty() {
+            let worker = *self.active.first()?;
+            if self.send_to(worker, now).is_none() {
+                self.active.remove(&worker);
+            }
+        }
+        self.commands.pop_front()
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// An absolute [`Now::tick`]. Valid once [`Core::poll_command`] has returned `None`.
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        self.peers.values().filter(|_| self.link_is_up).filter_map(Peer::timeout).min()
+    }
+
+    fn is_tracked(&self, job: JobId) -> bool {
+        let peer = self.book.job(job).and_then(|entry| self.peers.get(&entry.worker));
+        peer.is_some_and(|peer| peer.tracks(job))
+    }
+
+    /// Brings the conversation in line with what is signed about a job that was being followed.
+    fn settle(&mut self, job: JobId) {
+        let Some(entry) = self.book.job(job) else { return };
+        if let Some(peer) = self.peers.get_mut(&entry.worker)
+            && (entry.receipt.is_some() || !entry.is_open())
+        {
+            peer.answered(job, entry);
+            self.active.insert(entry.worker);
+        }
+        match entry.alias() {
+            Some(_) if entry.cancel => self.refresh(job),
+            Some(_) => self.track(job),
+            None => {}
+        }
+    }
+
+    /// Makes sure of a session, even before the link is up, so that its cost overlaps the dialling.
+    fn activate(&mut self, worker: Address) -> Option<&mut Peer> {
+        let keys = &self.book.worker(worker)?.keys;
+        let peer =
+            self.peers.entry(worker).or_insert_with(|| Peer::new(Verifier::new(keys.proof())));
+        if peer.session.is_none() {
+            let session = Initiator::new(&self.identity, keys, &mut self.rng).ok()?;
+            self.sessions.insert(session.id(), worker);
+            peer.session = Some(session);
+        }
+        self.active.insert(worker);
+        Some(peer)
+    }
+
+    fn restart(&mut self, session: SessionId) {
+        if let Some(&worker) = self.sessions.get(&session)
+            && let Some(peer) = self.peers.get_mut(&worker)
+            && peer.session.as_ref().is_some_and(Initiator::is_open)
+        {
+            self.sessions.remove(&session);
+            peer.restart(&self.book);
+            self.activate(worker);
+        }
+    }
+
+    fn handle_reply(&mut self, reply: Sealed, now: Now) {
+        let (id, counter) = (reply.session, reply.counter);
+        let Some(&worker) = self.sessions.get(&id) else { return };
+        let Some(peer) = self.peers.get_mut(&worker) else { return };
+        let Some(session) = &mut peer.session else { return };
+        match session.open::<Vec<Tell>>(reply, CargoDigest::NONE) {
+            Ok(tells) => {
+                peer.heard(counter, &self.book);
+                self.active.insert(worker);
+                tells.into_iter().for_each(|tell| self.handle_tell(worker, tell, now));
+            }
+            Err(SessionError::Restarted) => self.restart(id),
+            Err(error) => tracing::trace!(%error, "dropped a reply"),
+        }
+    }
+
+    fn send_to(&mut self, worker: Address, now: Now) -> Option<()> {
+        let peer = self.peers.get_mut(&worker)?;
+        let user = self.identity.address();
+        let message = peer.next_message(&self.book, user, now.tick, &mut self.rng)?;
+        for _ in 0..=if message.has_new { self.settings.extra_copies } else { 0 } {
+            let head = peer.session.as_mut()?.seal(&message.asks, CargoDigest::NONE, &mut self.rng);
+            self.commands.push_back(LinkCommand::Send(Parcel::new(Route::control(worker), head)));
+            let Some(observer) = &self.settings.observer else { continue };
+            for &(job, cancel) in &message.requests {
+                if let Some((_, request)) = self.book.job(job).and_then(|e| e.request.as_ref()) {
+                    observer(Observed::Sent { worker, job, request, cancel });
+                }
+            }
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,372 @@
+//! The conversation with one worker: what to send, when, and what was lost.
+//!
+//! Every message starts with a numbered [`Ask::Card`], so the card that comes back is its
+//! acknowledgement. On silence only such a probe is sent. Requests go again once a later number is
+//! acknowledged and theirs is not, so a slow worker never gets more work from being slow.
+
+use super::{Book, Entry, Hint, QueryId, pace::Pace};
+use sealrun_protocol::{
+    Address, JobId, Rng,
+    limits::BATCH_BYTES,
+    message::{Ask, Wait},
+    session::Initiator,
+    signed::{Signed, Verifier},
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
+
+/// Requests that are sent and not answered.
+const MAX_WINDOW: usize = 1024;
+const MIN_WINDOW: usize = 4;
+const MAX_UNACKNOWLEDGED_BYTES: usize = 8 * BATCH_BYTES;
+const MAX_FLIGHTS: usize = 256;
+/// Past this many lost replies, asking about every job again is cheaper.
+const MAX_MISSED: u64 = 512;
+/// Every open job is asked about this often, in case the worker forgot a subscription.
+const SWEEP: Duration = Duration::from_secs(30);
+const SWEEP_PER_JOB: Duration = Duration::from_millis(5);
+
+pub(super) struct Peer {
+    pub session: Option<Initiator>,
+    pub verifier: Verifier,
+    /// When the newest card came, and its number.
+    pub card: Option<(Duration, u64)>,
+    /// The wall clock when a card was last saved.
+    pub card_saved_ms: Option<u64>,
+    pub absent: bool,
+    pub introduced: bool,
+    pub queries: BTreeMap<QueryId, Query>,
+    /// Sent once, with the next message.
+    pub extras: Vec<Ask>,
+    jobs: BTreeMap<JobId, Tracked>,
+    /// Jobs to ask about. Submissions (`true`) come last, so they never delay a cancel.
+    due: BTreeSet<(bool, u64, JobId)>,
+    unanswered: BTreeSet<JobId>,
+    window: usize,
+    /// Jobs that got a "not now", and wait for `retry_at`.
+    parked: BTreeSet<JobId>,
+    /// The "not now" holds for any job, so others wait too.
+    blocked: bool,
+    flights: BTreeMap<u64, Flight>,
+    last_number: u64,
+    next_reply: u64,
+    missed: BTreeSet<u64>,
+    pace: Pace,
+    probe: bool,
+    probe_at: Option<Duration>,
+    retry_at: Option<Duration>,
+    sweep_at: Option<Duration>,
+    probes: u32,
+    polls: u32,
+    retries: u32,
+}
+
+pub(super) struct Query {
+    pub ask: Ask,
+    pub due_at: Option<Duration>,
+    pub attempts: u32,
+}
+
+pub(super) struct Message {
+    pub asks: Vec<Ask>,
+    /// The jobs whose signed requests it holds, and whether each is a cancel.
+    pub requests: Vec<(JobId, bool)>,
+    /// Whether any of them goes out for the first time.
+    pub has_new: bool,
+}
+
+#[derive(Default)]
+struct Tracked {
+    submitted: bool,
+}
+
+/// A message that has not been acknowledged.
+#[derive(Default)]
+struct Flight {
+    sent: Duration,
+    bytes: usize,
+    submits: Vec<JobId>,
+    others: Vec<JobId>,
+    missed: Vec<u64>,
+}
+
+impl Peer {
+    pub fn new(verifier: Verifier) -> Self {
+        Self {
+            session: None,
+            verifier,
+            card: None,
+            card_saved_ms: None,
+            absent: false,
+            introduced: false,
+            queries: BTreeMap::new(),
+            extras: Vec::new(),
+            jobs: BTreeMap::new(),
+            due: BTreeSet::new(),
+            unanswered: BTreeSet::new(),
+            window: MAX_WINDOW,
+            parked: BTreeSet::new(),
+            blocked: false,
+            flights: BTreeMap::new(),
+            last_number: 0,
+            next_reply: 0,
+            missed: BTreeSet::new(),
+            pace: Pace::default(),
+            probe: false,
+            probe_at: None,
+            retry_at: None,
+            sweep_at: None,
+            probes: 0,
+            polls: 0,
+            retries: 0,
+        }
+    }
+
+    pub fn tracks(&self, job: JobId) -> bool {
+        self.jobs.contains_key(&job)
+    }
+
+    /// Follows the job until it is settled, and asks about it now.
+    pub fn ask_about(&mut self, job: JobId, entry: &Entry) {
+        self.jobs.entry(job).or_default();
+        let submits = !entry.cancel && entry.receipt.is_none() && entry.made_ms.is_some();
+        self.unanswered.remove(&job);
+        self.due.remove(&(!submits, entry.order, job));
+        self.due.insert((submits, entry.order, job));
+    }
+
+    /// The worker has signed something about the job.
+    pub fn answered(&mut self, job: JobId, entry: &Entry) {
+        if self.unanswered.remove(&job) {
+            self.window = (self.window + 1).min(MAX_WINDOW);
+            self.retries = 0;
+        }
+        self.parked.remove(&job);
+        if !entry.is_open() {
+            self.jobs.remove(&job);
+        }
+    }
+
+    pub fn park(&mut self, job: JobId, why: Option<Wait>, now: Duration, rng: &mut Rng) {
+        self.unanswered.remove(&job);
+        self.parked.insert(job);
+        if let Some(Wait::Busy | Wait::DiskFull | Wait::Draining | Wait::NoRecovery) = why {
+            (self.blocked, self.window) = (true, MIN_WINDOW);
+        }
+        if self.retry_at.is_none() {
+            self.retry_at = Some(now + self.pace.retry(self.retries, rng));
+            self.retries += 1;
+        }
+    }
+
+    /// Notes an authentic reply, and the gap before it.
+    pub fn heard(&mut self, counter: u64, book: &Book) {
+        (self.absent, self.probes, self.probe_at) = (false, 0, None);
+        self.missed.remove(&counter);
+        match counter.checked_sub(self.next_reply) {
+            None => return,
+            Some(0) => {}
+            Some(1..=MAX_MISSED) => self.missed.extend(self.next_reply..counter),
+            Some(_) => self.ask_about_all(book),
+        }
+        self.next_reply = counter.saturating_add(1);
+    }
+
+    pub fn acknowledge(&mut self, number: u64, now: Duration, book: &Book) {
+        let later = self.flights.split_off(&number);
+        let overtaken = mem::replace(&mut self.flights, later);
+        if let Some(flight) = self.flights.remove(&number) {
+            self.pace.sample(now.saturating_sub(flight.sent));
+        }
+        overtaken.into_values().for_each(|flight| self.lose(flight, book));
+    }
+
+    /// The connection is new: what was on its way may be lost, and the worker must learn the route.
+    pub fn reconnected(&mut self, book: &Book) {
+        mem::take(&mut self.flights).into_values().for_each(|flight| self.lose(flight, book));
+        self.queries.values_mut().for_each(|query| (query.due_at, query.attempts) = (None, 0));
+        (self.probe, self.probe_at, self.probes) = (!self.jobs.is_empty(), None, 0);
+        self.absent = false;
+    }
+
+    /// The worker has forgotten the session, and with it every subscription.
+    pub fn restart(&mut self, book: &Book) {
+        self.reconnected(book);
+        self.ask_about_all(book);
+        self.missed.clear();
+        (self.session, self.next_reply, self.introduced) = (None, 0, false);
+    }
+
+    pub fn ask_about_all(&mut self, book: &Book) {
+        self.ask_again(self.jobs.keys().copied().collect::<Vec<_>>(), book);
+    }
+
+    pub fn timeout(&self) -> Option<Duration> {
+        let queries = self.queries.values().filter_map(|query| query.due_at);
+        [self.probe_at, self.retry_at, self.sweep_at].into_iter().flatten().chain(queries).min()
+    }
+
+    pub fn handle_timeout(&mut self, now: Duration, book: &Book) {
+        let has_passed = |at: &mut Duration| *at <= now;
+        if self.probe_at.take_if(has_passed).is_some() && !self.is_idle() {
+            self.probe = true;
+            *(if self.flights.is_empty() { &mut self.polls } else { &mut self.probes }) += 1;
+        }
+        if self.retry_at.take_if(has_passed).is_some() {
+            self.blocked = false;
+            let parked = mem::take(&mut self.parked);
+            self.ask_again(parked, book);
+        }
+        // While a message is unacknowledged, probes are finding out what was lost.
+        if self.sweep_at.take_if(has_passed).is_some() && self.flights.is_empty() {
+            self.ask_about_all(book);
+        }
+        for query in self.queries.values_mut() {
+            query.due_at.take_if(has_passed);
+        }
+    }
+
+    /// Returns `None` once there is nothing that may be sent now, and then sets the timers.
+    pub fn next_message(
+        &mut self,
+        book: &Book,
+        user: Address,
+        now: Duration,
+        rng: &mut Rng,
+    ) -> Option<Message> {
+        let number = self.last_number + 1;
+        let mut message =
+            Message { asks: vec![Ask::Card(number)], requests: Vec::new(), has_new: false };
+        let mut flight = Flight { sent: now, ..Flight::default() };
+        message.asks.append(&mut self.extras);
+        if !self.missed.is_empty() {
+            flight.missed = mem::take(&mut self.missed).into_iter().collect();
+            message.asks.push(Ask::Missed(flight.missed.clone()));
+            self.polls = 0;
+        }
+        let unacknowledged: usize = self.flights.values().map(|flight| flight.bytes).sum();
+        if unacknowledged < MAX_UNACKNOWLEDGED_BYTES {
+            self.add_queries(&mut message, &mut flight, now, rng);
+            self.add_jobs(&mut message, &mut flight, book, user);
+        }
+        if !mem::take(&mut self.probe) && message.asks.len() == 1 {
+            self.set_timers(now, rng);
+            return None;
+        }
+        if self.flights.is_empty() {
+            self.probe_at = None;
+        }
+        self.last_number = number;
+        self.remember(number, flight);
+        Some(message)
+    }
+
+    fn add_queries(&mut self, to: &mut Message, flight: &mut Flight, now: Duration, rng: &mut Rng) {
+        for query in self.queries.values_mut().filter(|query| query.due_at.is_none()) {
+            let signed = if let Ask::Submit(signed) = &query.ask { Some(signed) } else { None };
+            if !flight.make_room(signed) {
+                return;
+            }
+            to.requests.extend(signed.map(|s| (sealrun_protocol::job::Request::id(s), false)));
+            to.asks.push(query.ask.clone());
+            query.due_at = Some(now + self.pace.retry(query.attempts, rng));
+            query.attempts += 1;
+        }
+    }
+
+    fn add_jobs(&mut self, to: &mut Message, flight: &mut Flight, book: &Book, user: Address) {
+        while let Some(&(last, _, job)) = self.due.first() {
+            let (Some(tracked), Some(entry)) = (self.jobs.get_mut(&job), book.job(job)) else {
+                self.due.pop_first();
+                continue;
+            };
+            // A request signed with an earlier key of this user can only be watched.
+            let own =
+                entry.request.as_ref().filter(|(r, _)| entry.made_ms.is_some() && r.user == user);
+            let unrecorded = entry.receipt.is_none() || entry.hint == Some(Hint::Missing);
+            let signed = own.map(|(_, signed)| signed).filter(|_| unrecorded);
+            let must_wait = self.blocked || self.unanswered.len() >= self.window;
+            if (last && signed.is_some() && must_wait) || !flight.make_room(signed) {
+                return;
+            }
+            self.due.pop_first();
+            match signed {
+                Some(signed) if entry.cancel => to.asks.push(Ask::Cancel(signed.clone())),
+                Some(signed) => to.asks.push(Ask::Submit(signed.clone())),
+                None => {
+                    to.asks.extend(entry.cancel.then_some(Ask::CancelId(job)));
+                    to.asks.extend(entry.request.is_none().then_some(Ask::Request(job)));
+                    to.asks.push(Ask::Watch(job, entry.receipt.is_some()));
+                }
+            }
+            to.requests.extend(signed.map(|_| (job, entry.cancel)));
+            if signed.is_some() && !entry.cancel {
+                self.unanswered.insert(job);
+                flight.submits.push(job);
+            } else {
+                flight.others.push(job);
+            }
+            if signed.is_some() && !mem::replace(&mut tracked.submitted, true) {
+                (to.has_new, self.polls) = (true, 0);
+            }
+        }
+    }
+
+    fn remember(&mut self, number: u64, flight: Flight) {
+        self.flights.insert(number, flight);
+        // Probes pile up while a worker is away. Merging the oldest keeps what they must resend.
+        if self.flights.len() > MAX_FLIGHTS
+            && let Some((_, mut oldest)) = self.flights.pop_first()
+            && let Some(next) = self.flights.values_mut().next()
+        {
+            next.bytes += oldest.bytes;
+            next.submits.append(&mut oldest.submits);
+            next.others.append(&mut oldest.others);
+            next.missed.append(&mut oldest.missed);
+        }
+    }
+
+    fn set_timers(&mut self, now: Duration, rng: &mut Rng) {
+        if self.is_idle() {
+            (self.probe_at, self.sweep_at) = (None, None);
+            return;
+        }
+        self.probe_at.get_or_insert_with(|| match self.flights.is_empty() {
+            true => now + self.pace.poll(self.polls, rng),
+            false => now + self.pace.retry(self.probes, rng),
+        });
+        let interval = SWEEP + SWEEP_PER_JOB * self.jobs.len() as u32;
+        self.sweep_at.get_or_insert_with(|| now + rng.jitter(interval));
+    }
+
+    fn is_idle(&self) -> bool {
+        self.jobs.is_empty() && self.queries.is_empty()
+    }
+
+    fn lose(&mut self, mut flight: Flight, book: &Book) {
+        flight.submits.retain(|job| self.unanswered.contains(job));
+        self.ask_again(flight.submits.into_iter().chain(flight.others), book);
+        self.missed.extend(flight.missed);
+    }
+
+    fn ask_again(&mut self, jobs: impl IntoIterator<Item = JobId>, book: &Book) {
+        for job in jobs {
+            if let Some(entry) = book.job(job).filter(|_| self.tracks(job)) {
+                self.ask_about(job, entry);
+            }
+        }
+    }
+}
+
+impl Flight {
+    /// Counts one more ask, unless the message is full. A large request travels alone.
+    fn make_room(&mut self, request: Option<&Signed>) -> bool {
+        let bytes = 112 + request.map_or(0, |signed| signed.body.len() + 34 * signed.path.len());
+        let fits = self.bytes == 0 || self.bytes + bytes <= BATCH_BYTES;
+        self.bytes += if fits { bytes } else { 0 };
+        fits
+    }
+}

@@ -1,0 +1,94 @@
+//! What a client saves. Applying a record twice, or late, changes nothing.
+
+use minicbor::{Decode, Encode};
+use sealrun_protocol::{
+    Address, Hash, JobId, PublicKeys, codec,
+    job::Request,
+    message::{Card, TaskInfo},
+    signed::Signed,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Record {
+    /// Pins a worker. Keys certify their own address.
+    #[n(0)]
+    Worker(#[n(0)] PublicKeys),
+    /// Gives a worker a local name, or takes it away.
+    #[n(1)]
+    Name(#[n(0)] String, #[n(1)] Option<Address>),
+    /// With this machine's clock when it came.
+    #[n(2)]
+    Card(#[n(0)] Address, #[n(1)] Card, #[n(2)] u64),
+    #[n(3)]
+    Tasks(#[n(0)] Address, #[n(1)] Vec<TaskInfo>),
+    #[n(4)]
+    Job(#[n(0)] JobId, #[n(1)] Fact),
+}
+
+/// Something known about one job.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Fact {
+    /// A request that was made here.
+    #[n(0)]
+    Request {
+        #[n(0)]
+        signed: Signed,
+        #[n(1)]
+        made_ms: u64,
+        #[n(2)]
+        intent: Option<Hash>,
+    },
+    /// A job that was made elsewhere, and found by its key.
+    #[n(1)]
+    Found(#[n(0)] Address, #[n(1)] Option<String>),
+    /// The request of such a job.
+    #[n(2)]
+    Body(#[n(0)] Signed),
+    /// Verified before it was saved.
+    #[n(3)]
+    Statement(#[n(0)] Signed),
+    #[n(4)]
+    Cancel,
+    #[n(5)]
+    Running,
+    /// The large result has been downloaded.
+    #[n(6)]
+    Fetched,
+}
+
+impl Record {
+    /// Whether nobody could supply it again, so that it must be synced before it is acted on.
+    pub fn is_vital(&self) -> bool {
+        matches!(self, Self::Name(..) | Self::Job(_, Fact::Request { .. } | Fact::Cancel))
+    }
+
+    /// What the record is looked up by, once it is history.
+    pub fn tags(&self) -> Vec<Hash> {
+        let Self::Job(job, fact) = self else { return Vec::new() };
+        let mut tags = vec![Hash(job.0)];
+        match fact {
+            Fact::Request { signed, intent, .. } => {
+                if let Ok(Request { worker, key: Some(key), .. }) = codec::decode(&signed.body) {
+                    tags.push(key_tag(worker, &key));
+                }
+                tags.extend(intent);
+            }
+            Fact::Found(worker, Some(key)) => tags.push(key_tag(*worker, key)),
+            _ => {}
+        }
+        tags
+    }
+}
+
+/// Shared by every job with this key at this worker.
+pub fn key_tag(worker: Address, key: &str) -> Hash {
+    Hash::labelled("sealrun/1/client/key", &[&worker.0, key.as_bytes()])
+}
+
+/// Shared by every request that asks one worker for the same work under the same key, or none.
+pub(super) fn work_tag(request: &Request) -> Hash {
+    let (content, key) = (request.content(), codec::encode(&request.key));
+    Hash::labelled("sealrun/1/client/work", &[&request.worker.0, &content.0, &key])
+}

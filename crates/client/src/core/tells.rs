@@ -1,0 +1,189 @@
+//! What the client makes of each thing that a worker says.
+
+use super::{Core, Entry, Event, Fact, Hint, Observed, Record};
+use sealrun_protocol::{
+    Address, JobId, Now,
+    job::{Request, Statement, Verdict},
+    message::{Ask, Card, Progress, Tell},
+    signed::Signed,
+};
+
+/// A card that differs only in its time is saved no more often than this.
+const CARD_SAVE_INTERVAL_MS: u64 = 60_000;
+
+impl Core {
+    pub(super) fn handle_tell(&mut self, worker: Address, tell: Tell, now: Now) {
+        if let Tell::Statement(signed) = tell {
+            return self.handle_statement(worker, signed);
+        }
+        self.answer_queries(worker, |ask| answers(&tell, ask), || tell.clone());
+        match tell {
+            Tell::Card(number, card) => self.handle_card(worker, number, card, now),
+            Tell::Tasks(tasks) if self.book.worker(worker).is_some_and(|w| w.tasks != tasks) => {
+                self.save(Record::Tasks(worker, tasks));
+            }
+            Tell::NotNow(job, why) => self.postpone(worker, job, Hint::NotNow(why), now),
+            Tell::Invalid(job, why) => self.postpone(worker, job, Hint::Invalid(why), now),
+            Tell::Missing(job) => self.handle_missing(worker, job),
+            Tell::Progress(job, progress) => self.handle_progress(worker, job, progress),
+            Tell::Found(key, Some(job)) if self.book.job(job).is_none() => {
+                self.save(Record::Job(job, Fact::Found(worker, Some(key))));
+            }
+            Tell::Request(signed) => {
+                // The job's ID is the digest of this body, so nobody can have changed it.
+                let job = Request::id(&signed);
+                if self.entry(worker, job).is_some_and(|entry| entry.request.is_none()) {
+                    self.save(Record::Job(job, Fact::Body(signed)));
+                }
+            }
+            Tell::Resync => {
+                if let Some(peer) = self.peers.get_mut(&worker) {
+                    peer.ask_about_all(&self.book);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_statement(&mut self, worker: Address, signed: Signed) {
+        let Some(peer) = self.peers.get_mut(&worker) else { return };
+        let statement = match Statement::verify(&signed, &mut peer.verifier) {
+            Ok(statement) => statement,
+            Err(error) => return tracing::warn!(%worker, %error, "ignored a worker's statement"),
+        };
+        if let Some(observer) = &self.settings.observer {
+            observer(Observed::Received { worker, statement: &statement, signed: &signed });
+        }
+        let (job, is_receipt) = (statement.job, statement.verdict == Verdict::Accepted);
+        let is_asked = |ask: &Ask| match ask {
+            Ask::Submit(request) => !is_receipt && Request::id(request) == job,
+            Ask::Watch(watched, has_receipt) => *watched == job && is_receipt != *has_receipt,
+            _ => false,
+        };
+        self.answer_queries(worker, is_asked, || Tell::Statement(signed.clone()));
+        let Some(entry) = self.entry(worker, job) else { return };
+        if entry.is_news(&statement, &signed) {
+            self.events.push_back(Event::Save(Record::Job(job, Fact::Statement(signed.clone()))));
+            self.book.add_statement(statement, signed);
+        } else {
+            entry.hint.take_if(|hint| *hint == Hint::Missing);
+        }
+        self.events.push_back(Event::Changed(job));
+        if self.is_tracked(job) {
+            self.settle(job);
+        }
+    }
+
+    fn handle_card(&mut self, worker: Address, number: u64, card: Card, now: Now) {
+        let (Some(peer), Some(pinned)) = (self.peers.get_mut(&worker), self.book.worker(worker))
+        else {
+            return;
+        };
+        peer.acknowledge(number, now.tick, &self.book);
+        let newest = peer.card.map_or(0, |(_, newest)| newest);
+        // A card with the number 0 answers a join, and brings the new grant.
+        if (1..=newest).contains(&number) {
+            return;
+        }
+        peer.card = Some((now.tick, newest.max(number)));
+        if card.wants_keys && !std::mem::replace(&mut peer.introduced, true) {
+            peer.extras.push(Ask::Introduce(self.identity.public().clone()));
+        }
+        let undated = |card: &Card| Card { time_ms: 0, ..card.clone() };
+        let same = pinned.card.as_ref().map(undated) == Some(undated(&card));
+        let recent = |saved: u64| saved.abs_diff(now.wall_ms) < CARD_SAVE_INTERVAL_MS;
+        let record = Record::Card(worker, card, now.wall_ms);
+        if same && peer.card_saved_ms.is_some_and(recent) {
+            self.book.apply(record);
+        } else {
+            peer.card_saved_ms = Some(now.wall_ms);
+            self.save(record);
+        }
+    }
+
+    fn handle_progress(&mut self, worker: Address, job: JobId, progress: Progress) {
+        let hint = match progress {
+            Progress::Queued(ahead) => Some(Hint::Queued(ahead)),
+            Progress::Running => None,
+            Progress::Storing => Some(Hint::Storing),
+        };
+        let has_started = !matches!(progress, Progress::Queued(_));
+        if self.hint(worker, job, hint).is_some_and(|entry| has_started && !entry.running) {
+            self.save(Record::Job(job, Fact::Running));
+        }
+    }
+
+    /// The worker has no record, which proves nothing. The request or its key gets a signed answer.
+    fn handle_missing(&mut self, worker: Address, job: JobId) {
+        // A second "missing" in a row waits for the next sweep, or the two would chase each other.
+        let repeated = self.book.job(job).is_some_and(|entry| entry.hint == Some(Hint::Missing));
+        let Some(entry) = self.hint(worker, job, Some(Hint::Missing)) else { return };
+        let find = entry.key.clone().map(Ask::Find);
+        if !repeated && self.is_tracked(job) {
+            self.peers.entry(worker).and_modify(|peer| peer.extras.extend(find));
+            self.refresh(job);
+        }
+    }
+
+    fn postpone(&mut self, worker: Address, job: JobId, hint: Hint, now: Now) {
+        // A "not now" that was overtaken by the receipt is no longer true.
+        let accepted = |e: &Entry| e.receipt.is_some() && e.hint != Some(Hint::Missing);
+        if self.book.job(job).is_some_and(accepted) {
+            return;
+        }
+        let why = if let Hint::NotNow(why) = hint { Some(why) } else { None };
+        if self.hint(worker, job, Some(hint)).is_some()
+            && let Some(peer) = self.peers.get_mut(&worker).filter(|peer| peer.tracks(job))
+        {
+            peer.park(job, why, now.tick, &mut self.rng);
+        }
+    }
+
+    fn hint(&mut self, worker: Address, job: JobId, hint: Option<Hint>) -> Option<&Entry> {
+        let entry = self.entry(worker, job).filter(|entry| entry.is_open())?;
+        entry.hint = hint;
+        self.events.push_back(Event::Changed(job));
+        self.book.job(job)
+    }
+
+    /// A worker is believed about its own jobs only.
+    fn entry(&mut self, worker: Address, job: JobId) -> Option<&mut Entry> {
+        self.book.job_mut(job).filter(|entry| entry.worker == worker)
+    }
+
+    fn save(&mut self, record: Record) {
+        self.events.push_back(Event::Save(record.clone()));
+        self.book.apply(record);
+    }
+
+    fn answer_queries(
+        &mut self,
+        worker: Address,
+        is_asked: impl Fn(&Ask) -> bool,
+        answer: impl Fn() -> Tell,
+    ) {
+        let Some(peer) = self.peers.get_mut(&worker) else { return };
+        let answered = peer.queries.extract_if(.., |_, query| is_asked(&query.ask));
+        self.events.extend(answered.map(|(id, _)| Event::Answer(id, answer())));
+    }
+}
+
+fn answers(tell: &Tell, ask: &Ask) -> bool {
+    match (ask, tell) {
+        (Ask::Tasks, Tell::Tasks(_))
+        | (Ask::Join(_), Tell::Card(0, _))
+        | (Ask::Join(_) | Ask::Rotate(..), Tell::Denied(_))
+        // The card of the same message is all the answer that this gets.
+        | (Ask::Delivered(_), Tell::Card(..)) => true,
+        (Ask::Introduce(_), Tell::Card(_, card)) => !card.wants_keys,
+        (Ask::Rotate(_, keys), Tell::Rotated(address)) => keys.address() == *address,
+        (Ask::Find(key), Tell::Found(found, _)) => key == found,
+        (Ask::Request(job), Tell::Request(signed)) => *job == Request::id(signed),
+        (Ask::Request(job) | Ask::Watch(job, _), Tell::Missing(missing)) => job == missing,
+        (Ask::Submit(request), Tell::Invalid(job, _)) => Request::id(request) == *job,
+        (Ask::Log(job, stream, offset), Tell::Log(of, from, at, _)) => {
+            (job, stream, offset) == (of, from, at)
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,89 @@
+use crate::core::PlanError;
+use sealrun_protocol::JobId;
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a call failed. How a job ended is never an error: see [`crate::JobState`].
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    #[error(
+        "there is no identity in {0:?}; run `sealrun init --relay URL` or `sealrun join` first"
+    )]
+    NoHome(PathBuf),
+    #[error("neither SEALRUN_HOME nor HOME is set")]
+    NoHomeVariable,
+    #[error("{path:?}: {problem}")]
+    BadFile { path: PathBuf, problem: String },
+    #[error(transparent)]
+    Url(#[from] sealrun_link::UrlError),
+    #[error("no worker is called {0:?}; see `sealrun workers`, or add it with `sealrun add`")]
+    UnknownWorker(String),
+    #[error("{0:?} cannot name a worker: use letters, digits, '-', '_' and '.'")]
+    BadName(String),
+    #[error("{0:?} already names another worker; choose another name, or remove that one")]
+    NameTaken(String),
+    #[error("no answer from worker {worker}: {why}")]
+    Unreachable { worker: String, why: String },
+    #[error("worker {0} said no: {1}")]
+    Denied(String, String),
+    #[error("nothing was sent: {0}")]
+    Plan(#[from] PlanError),
+    /// `index` counts from 0. No job of the batch was sent.
+    #[error("job {} of the batch: {source}", index + 1)]
+    Spec { index: usize, source: Box<Error> },
+    #[error("no job here matches {0:?}; see `sealrun jobs`, or name it as WORKER/KEY")]
+    NoSuchJob(String),
+    #[error(
+        "the worker has no job with the key in {0:?} so far, though a request may be on its way; \
+         cancel that key to be sure that none ever runs"
+    )]
+    NoSuchKey(String),
+    #[error("more than one job starts with {0:?}; give more of its ID")]
+    Ambiguous(String),
+    #[error("job {0} is not known to be over, and may be running; wait for it first")]
+    NotOver(JobId),
+    #[error("job {0} has no result to fetch; see its status")]
+    NoResult(JobId),
+    #[error("the worker no longer has the result of job {0}: results are kept for 7 days")]
+    Expired(JobId),
+    #[error("job {0} was not submitted from here with this identity, so it cannot be sent again")]
+    NotOurs(JobId),
+    #[error(
+        "the worker signed two statements about job {0} that cannot both be true, so the job may \
+         have run more than once; keep `sealrun proof` of it, and tell the worker's owner"
+    )]
+    Contradiction(JobId),
+    #[error(
+        "job {0} has no receipt yet and is signed with the present key; wait for it or cancel it"
+    )]
+    PendingJob(JobId),
+    #[error(
+        "the outbox {path:?} is damaged at byte {offset}, so a request that was sent may be missing \
+         from it; `sealrun repair` keeps all that is readable"
+    )]
+    Damaged { path: PathBuf, offset: u64 },
+    #[error("the proof is not valid: {0}")]
+    BadProof(String),
+    #[error(transparent)]
+    Files(#[from] sealrun_bulk::Error),
+    #[error("cannot pass on the job's output: {0}")]
+    Output(io::Error),
+    #[error("{path:?}: {cause}")]
+    Io { path: PathBuf, cause: io::Error },
+}
+
+/// Names the path that an I/O error is about.
+pub(crate) trait At<T> {
+    fn at(self, path: &Path) -> Result<T>;
+}
+
+impl<T> At<T> for io::Result<T> {
+    fn at(self, path: &Path) -> Result<T> {
+        self.map_err(|cause| Error::Io { path: path.into(), cause })
+    }
+}

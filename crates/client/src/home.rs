@@ -1,0 +1,138 @@
+//! A user's folder: `identity`, `relays.json`, the `outbox` and the `spool` of sealed inputs.
+
+use crate::{Error, Result, error::At};
+use sealrun_disk::{create_private_dir, replace_file, sync_dir};
+use sealrun_link::LinkConfig;
+use sealrun_protocol::{Address, BlobId, Identity, Rng};
+use serde::{Deserialize, Serialize};
+use std::{
+    env,
+    fs::{self, File},
+    io,
+    path::{self, Path, PathBuf},
+    sync::Arc,
+};
+
+const IDENTITY: &str = "identity";
+const NEXT_IDENTITY: &str = "identity.next";
+const RELAYS: &str = "relays.json";
+const RELAYS_VERSION: u32 = 1;
+
+/// A user's identity and relay settings.
+#[derive(Clone)]
+pub struct Home {
+    dir: PathBuf,
+    identity: Arc<Identity>,
+    relays: LinkConfig,
+}
+
+#[derive(Serialize, Deserialize)]
+struct RelaysFile {
+    version: u32,
+    #[serde(flatten)]
+    link: LinkConfig,
+}
+
+impl Home {
+    /// `$SEALRUN_HOME`, or else `~/.sealrun`.
+    pub fn default_dir() -> Result<PathBuf> {
+        let variable =
+            |name| env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from);
+        let usual = || variable("HOME").map(|home| home.join(".sealrun"));
+        variable("SEALRUN_HOME").or_else(usual).ok_or(Error::NoHomeVariable)
+    }
+
+    /// Replaces the relay settings, and makes an identity only if there is none.
+    pub fn create(dir: &Path, mut relays: LinkConfig) -> Result<Self> {
+        relays.urls()?;
+        relays.ca = relays.ca.map(|ca| fs::canonicalize(&ca).at(&ca)).transpose()?;
+        create_private_dir(dir).at(dir)?;
+        let _lock = lock(dir)?;
+        let (path, file) = (dir.join(RELAYS), RelaysFile { version: RELAYS_VERSION, link: relays });
+        let text = serde_json::to_string_pretty(&file).map_err(|error| bad(&path, error))?;
+        replace_file(&path, (text + "\n").as_bytes()).at(&path)?;
+        create_identity(&dir.join(IDENTITY))?;
+        Self::open(dir)
+    }
+
+    pub fn open(dir: &Path) -> Result<Self> {
+        let identity = read_identity(&dir.join(IDENTITY))?;
+        let identity = Arc::new(identity.ok_or_else(|| Error::NoHome(dir.into()))?);
+        let path = dir.join(RELAYS);
+        let file: RelaysFile =
+            serde_json::from_slice(&fs::read(&path).at(&path)?).map_err(|e| bad(&path, e))?;
+        if file.version != RELAYS_VERSION {
+            return Err(bad(&path, format!("version {} needs a newer sealrun", file.version)));
+        }
+        Ok(Self { dir: path::absolute(dir).at(dir)?, identity, relays: file.link })
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn identity(&self) -> Arc<Identity> {
+        self.identity.clone()
+    }
+
+    pub fn address(&self) -> Address {
+        self.identity.address()
+    }
+
+    pub fn relays(&self) -> &LinkConfig {
+        &self.relays
+    }
+
+    pub(crate) fn outbox_dir(&self) -> PathBuf {
+        self.dir.join("outbox")
+    }
+
+    pub(crate) fn spool_dir(&self) -> PathBuf {
+        self.dir.join("spool")
+    }
+
+    pub(crate) fn spool(&self, blob: BlobId) -> PathBuf {
+        self.spool_dir().join(blob.to_string())
+    }
+
+    /// This home under the identity that a rotation moves to. It is durable before anyone sees it.
+    pub(crate) fn with_next_identity(&self) -> Result<Self> {
+        let _lock = lock(&self.dir)?;
+        let identity = Arc::new(create_identity(&self.dir.join(NEXT_IDENTITY))?);
+        Ok(Self { identity, ..self.clone() })
+    }
+
+    /// Ends a rotation. The old key is kept, since a worker's backup may still be sealed to it.
+    pub(crate) fn adopt_next_identity(&self) -> Result<()> {
+        let _lock = lock(&self.dir)?;
+        let retired = self.dir.join(format!("{IDENTITY}.{}", self.address()));
+        replace_file(&retired, self.identity.to_text().as_bytes()).at(&retired)?;
+        fs::rename(self.dir.join(NEXT_IDENTITY), self.dir.join(IDENTITY)).at(&self.dir)?;
+        sync_dir(&self.dir).at(&self.dir)
+    }
+}
+
+/// Waits until no other process is changing the folder's files.
+pub(crate) fn lock(dir: &Path) -> Result<File> {
+    File::open(dir).and_then(|handle| handle.lock().map(|()| handle)).at(dir)
+}
+
+fn create_identity(path: &Path) -> Result<Identity> {
+    if let Some(identity) = read_identity(path)? {
+        return Ok(identity);
+    }
+    let identity = Identity::generate(&mut Rng::system());
+    replace_file(path, identity.to_text().as_bytes()).at(path)?;
+    Ok(identity)
+}
+
+fn read_identity(path: &Path) -> Result<Option<Identity>> {
+    match fs::read_to_string(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        text => Identity::from_text(&text.at(path)?).map(Some).map_err(|error| bad(path, error)),
+    }
+}
+
+fn bad(path: &Path, problem: impl ToString) -> Error {
+    Error::BadFile { path: path.into(), problem: problem.to_string() }
+}

@@ -1,0 +1,270 @@
+//! A job as users see it.
+
+use crate::core::{Book, Entry, Hint};
+use sealrun_bulk::archive::{self, Inline};
+use sealrun_protocol::{
+    Address, Hash, JobId,
+    job::{Params, Payload, Reason, State, Verdict},
+    limits::RETENTION_MS,
+};
+use serde::{Serialize, Serializer};
+use std::{
+    fmt,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+/// Longer output is left to `logs` and `fetch`.
+pub(crate) const MAX_TEXT_BYTES: usize = 64 * 1024;
+/// The last millisecond that RFC 3339 can write.
+const END_OF_9999_MS: u64 = 253_402_300_799_999;
+
+/// What is known of a job. Times are on this machine's clock.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Job {
+    pub job: JobId,
+    /// The ID that was asked about. It differs from `job` when a key led to an earlier job.
+    pub request: JobId,
+    pub key: Option<String>,
+    pub state: JobState,
+    /// `None` where it may have started.
+    pub started: Option<bool>,
+    pub exit_code: Option<i32>,
+    /// Where it is UTF-8 of at most 64 KiB.
+    pub stdout: Option<String>,
+    pub stderr: Option<String>,
+    pub outcome_digest: Option<Hash>,
+    pub receipt_digest: Option<Hash>,
+    /// The 7 days for which the worker keeps the result are over.
+    pub expired: bool,
+    /// The worker's local name, or else its address.
+    pub worker: String,
+    pub worker_address: Address,
+    pub user: Option<Address>,
+    pub task: Option<String>,
+    pub params: Params,
+    /// The worker's words on why it ended so.
+    pub note: Option<String>,
+    /// Why it was refused.
+    pub reason: Option<Reason>,
+    /// The job that has the key.
+    pub conflicts_with: Option<JobId>,
+    /// Roughly how many jobs will start before it.
+    pub queue_place: Option<u64>,
+    /// What holds it up, if that is known. A hint only.
+    pub waiting: Option<String>,
+    pub cancel_requested: bool,
+    pub upload: Option<Upload>,
+    pub submitted_at: Option<Time>,
+    /// For a pending request: the worker will not accept it after this. It may have already.
+    pub may_start_until: Option<Time>,
+    pub ended_at: Option<Time>,
+    /// When the worker last answered.
+    pub last_seen: Option<Time>,
+    /// For a large result that has not been fetched: from when the worker may drop it.
+    pub expires_at: Option<Time>,
+    pub result_bytes: Option<u64>,
+    /// The files that it left, with bytes that are not UTF-8 replaced.
+    pub files: Vec<String>,
+    /// The worker signed statements that cannot both be true.
+    pub contradiction: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum JobState {
+    /// No receipt yet. It may still run, and may have started.
+    #[default]
+    Pending,
+    Accepted,
+    Running,
+    Succeeded,
+    Failed,
+    Cancelled,
+    Interrupted,
+    /// It never started and never will.
+    Refused,
+    /// The worker can no longer tell whether it ran.
+    Unknown,
+    /// Its key belongs to a job with other content, which may have run.
+    Conflict,
+}
+
+/// Bytes of input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Upload {
+    pub done: u64,
+    pub total: u64,
+}
+
+/// Milliseconds since 1970. It is shown and serialised as RFC 3339.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Time(pub u64);
+
+impl Job {
+    /// The view of a job in a book, at `wall_ms` on this machine's clock.
+    pub fn of(book: &Book, request: JobId, wall_ms: u64) -> Option<Self> {
+        let (job, entry) = book.answering(request)?;
+        let local = |time_ms| Time(book.local_ms(entry.worker, time_ms));
+        // An alias has the same content, and its request is always at hand.
+        let asked = book.job(request)?;
+        let body = entry.request.as_ref().map(|(body, _)| body);
+        let content = body.or(asked.request.as_ref().map(|r| &r.0)).filter(|r| !r.task.is_empty());
+        let pinned = book.worker(entry.worker).filter(|pinned| pinned.card.is_some());
+        let mut view = Self {
+            job,
+            request,
+            key: entry.key.clone(),
+            state: JobState::of(entry),
+            started: entry.running.then_some(true),
+            receipt_digest: entry.receipt.as_ref().map(|said| said.signed.digest()),
+            worker: book.name_of(entry.worker),
+            worker_address: entry.worker,
+            user: body.map(|body| body.user),
+            task: content.map(|body| body.task.clone()),
+            params: content.map(|body| body.params.clone()).unwrap_or_default(),
+            cancel_requested: entry.cancel,
+            submitted_at: entry.made_ms.or(asked.made_ms).map(Time),
+            ended_at: entry.last_word.as_ref().map(|said| local(said.statement.time_ms)),
+            last_seen: pinned.map(|pinned| Time(pinned.seen_ms)),
+            expires_at: book.unfetched_until(entry).map(Time),
+            contradiction: entry.contradiction.is_some() || asked.contradiction.is_some(),
+            ..Self::default()
+        };
+        if view.state == JobState::Pending {
+            view.may_start_until = body.map(|body| local(body.deadline_ms));
+        }
+        match &entry.last_word {
+            Some(_) => view.settle(entry, wall_ms),
+            None => view.explain(entry),
+        }
+        Some(view)
+    }
+
+    pub(crate) fn show_output(&mut self, streams: [Option<&[u8]>; 2], files: &[archive::Entry]) {
+        [self.stdout, self.stderr] = streams.map(|bytes| {
+            str::from_utf8(bytes.filter(|b| b.len() <= MAX_TEXT_BYTES)?).ok().map(Into::into)
+        });
+        let files = files.iter().filter(|file| file.kind != archive::Kind::Folder);
+        self.files = files.map(|file| String::from_utf8_lossy(&file.path).into()).collect();
+    }
+
+    fn settle(&mut self, entry: &Entry, wall_ms: u64) {
+        let Some(said) = &entry.last_word else { return };
+        match said.whole().verdict {
+            Verdict::Ended(outcome) => {
+                (self.started, self.exit_code) = (outcome.started, outcome.exit_code);
+                self.note = Some(outcome.note).filter(|note| !note.is_empty());
+                self.outcome_digest = Some(said.signed.digest());
+                let is_old = |ended: Time| wall_ms.saturating_sub(ended.0) > RETENTION_MS;
+                self.expired = entry.dropped.is_some() || self.ended_at.is_some_and(is_old);
+                match outcome.output {
+                    Some(Payload::Inline(bytes)) => {
+                        self.result_bytes = Some(bytes.len() as u64);
+                        if let Ok(all) = Inline::read(&bytes) {
+                            self.show_output([Some(all.stdout), Some(all.stderr)], &all.files);
+                        }
+                    }
+                    Some(Payload::Blob(blob)) => self.result_bytes = Some(blob.len),
+                    None => self.show_output([Some(&[]); 2], &[]),
+                }
+            }
+            Verdict::Expired(summary) => {
+                (self.started, self.exit_code) = (summary.started, summary.exit_code);
+                self.outcome_digest = Some(summary.outcome_digest);
+                (self.expired, self.ended_at) = (true, None);
+            }
+            Verdict::Refused(reason, note) => {
+                (self.started, self.reason, self.note) = (Some(false), Some(reason), Some(note));
+            }
+            Verdict::Unknown(note) => self.note = Some(note),
+            Verdict::Conflict(first) => self.conflicts_with = Some(first),
+            Verdict::Accepted | Verdict::Alias(_) => {}
+        }
+    }
+
+    fn explain(&mut self, entry: &Entry) {
+        self.waiting = match &entry.hint {
+            Some(Hint::NotNow(why)) => Some(why.to_string()),
+            Some(Hint::Storing) => {
+                Some("the task has exited, and its result is being stored".into())
+            }
+            Some(Hint::Missing) => Some("the worker has no record of it at present".into()),
+            Some(Hint::Invalid(why)) => Some(format!("the worker cannot use the request: {why}")),
+            Some(Hint::Queued(ahead)) => {
+                self.queue_place = Some(*ahead).filter(|_| !entry.running);
+                None
+            }
+            None => None,
+        };
+    }
+}
+
+impl JobState {
+    /// Whether the worker has signed its last word.
+    pub fn is_over(self) -> bool {
+        self > Self::Running
+    }
+
+    /// What the command line exits with.
+    pub fn exit_code(self) -> u8 {
+        match self {
+            Self::Succeeded => 0,
+            Self::Failed => 10,
+            Self::Cancelled => 11,
+            Self::Interrupted => 12,
+            Self::Refused => 13,
+            Self::Pending | Self::Accepted | Self::Running => 14,
+            Self::Unknown => 15,
+            Self::Conflict => 16,
+        }
+    }
+
+    pub(crate) fn of(entry: &Entry) -> Self {
+        match entry.verdict() {
+            Some(Verdict::Ended(outcome)) => outcome.state.into(),
+            Some(Verdict::Expired(summary)) => summary.state.into(),
+            Some(Verdict::Refused(..)) => Self::Refused,
+            Some(Verdict::Conflict(_)) => Self::Conflict,
+            // An honest worker never makes an alias of an alias.
+            Some(Verdict::Unknown(_) | Verdict::Alias(_)) => Self::Unknown,
+            _ if entry.receipt.is_none() => Self::Pending,
+            _ if entry.running => Self::Running,
+            _ => Self::Accepted,
+        }
+    }
+}
+
+impl From<State> for JobState {
+    fn from(state: State) -> Self {
+        match state {
+            State::Succeeded => Self::Succeeded,
+            State::Failed => Self::Failed,
+            State::Cancelled => Self::Cancelled,
+            State::Interrupted => Self::Interrupted,
+        }
+    }
+}
+
+impl fmt::Display for JobState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl Time {
+    pub fn system(self) -> SystemTime {
+        UNIX_EPOCH + Duration::from_millis(self.0.min(END_OF_9999_MS))
+    }
+}
+
+impl fmt::Display for Time {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        humantime::format_rfc3339_millis(self.system()).fmt(f)
+    }
+}
+
+impl Serialize for Time {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}

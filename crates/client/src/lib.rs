@@ -1,0 +1,37 @@
+//! Submits sealed jobs to workers, keeps them in a durable outbox, and verifies what comes back.
+//!
+//! ```no_run
+//! use sealrun_client::{Client, Home, JobState, Spec};
+//!
+//! # async fn example() -> sealrun_client::Result<()> {
+//! let client = Client::open(&Home::default_dir()?).await?;
+//! let id = client.submit(Spec::new("lab", "sequence").param("cycles", 150).key("FC8812")).await?;
+//! if client.wait(id).await?.state == JobState::Succeeded {
+//!     client.fetch(id, "results".as_ref(), |_| {}).await?;
+//! }
+//! client.close().await
+//! # }
+//! ```
+//!
+//! [`Client`] is a thin shell around [`core`], which decides and does no I/O, and the outbox, a log
+//! of its records that several processes can share. Every method may be dropped at any point, so
+//! bound a wait with a timeout of your own: the job is left alone.
+
+mod client;
+pub mod core;
+mod error;
+mod home;
+mod job;
+mod outbox;
+mod proof;
+mod setup;
+
+pub use self::core::{Observed, Observer, PlanError};
+pub use client::{Client, Options, Spec, Updates, Worker};
+pub use error::{Error, Result};
+pub use home::Home;
+pub use job::{Job, JobState, Time, Upload};
+pub use proof::Proof;
+pub use sealrun_bulk::{Progress, archive::Saved};
+pub use sealrun_link::LinkConfig;
+pub use setup::{init, join, repair, rotate};

@@ -1,0 +1,131 @@
+//! Closed segments, which are read only to find a job that is over.
+//!
+//! Beside each lies an index: a version byte, sorted pairs of a tag's first 8 bytes and a record's
+//! offset, and a CRC-32. It is a cache, and is made again if it is missing or bad.
+
+use super::{
+    numbers,
+    segment::{HEADER_BYTES, Segment},
+    segment_path,
+};
+use crate::{Result, core::Record, error::At};
+use sealrun_protocol::{Hash, JobId};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+/// A segment is deleted only once it is both this old and beyond this much newer history.
+const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
+const KEPT_BYTES: u64 = 256 << 20;
+const INDEX_VERSION: u8 = 1;
+
+/// Both halves are big-endian, so that rows sort as bytes.
+type Row = [u8; 16];
+
+pub struct History {
+    dir: PathBuf,
+    indexes: BTreeMap<u64, Vec<Row>>,
+}
+
+impl History {
+    /// The segments before number `active`.
+    pub fn open(dir: &Path, active: u64) -> Result<Self> {
+        let closed = numbers(dir)?.into_iter().filter(|&number| number < active);
+        let indexes = closed.map(|number| Ok((number, index(&segment_path(dir, number))?)));
+        Ok(Self { dir: dir.into(), indexes: indexes.collect::<Result<_>>()? })
+    }
+
+    /// The jobs with a record that has a tag in the range.
+    pub fn find(&self, tags: &RangeInclusive<Hash>) -> Result<BTreeSet<JobId>> {
+        let jobs = self.records(tags)?.into_iter().filter_map(|record| match record {
+            Record::Job(job, _) => Some(job),
+            _ => None,
+        });
+        Ok(jobs.collect())
+    }
+
+    /// The records with a tag in the range, oldest first. A job's ID is a tag of all its records.
+    pub fn records(&self, tags: &RangeInclusive<Hash>) -> Result<Vec<Record>> {
+        let (first, last) = (row(tags.start(), 0), row(tags.end(), u64::MAX));
+        let mut records = Vec::new();
+        for (number, rows) in &self.indexes {
+            let rows =
+                &rows[rows.partition_point(|r| *r < first)..rows.partition_point(|r| *r <= last)];
+            if rows.is_empty() {
+                continue;
+            }
+            let segment = Segment::open(segment_path(&self.dir, *number))?;
+            for row in rows {
+                records.push(segment.read(u128::from_be_bytes(*row) as u64)?);
+            }
+        }
+        records.retain(|record| record.tags().iter().any(|tag| tags.contains(tag)));
+        Ok(records)
+    }
+
+    /// Each segment's records, newest segment first.
+    pub fn segments(&self) -> impl Iterator<Item = Result<Vec<Record>>> {
+        self.indexes.keys().rev().map(|number| {
+            let records = read_all(&segment_path(&self.dir, *number))?;
+            Ok(records.into_iter().map(|(_, record)| record).collect())
+        })
+    }
+}
+
+/// Indexes the newest closed segment, and deletes those that are past keeping.
+pub fn tidy(dir: &Path, active: u64) -> Result<()> {
+    let mut newer_bytes = 0;
+    for number in numbers(dir)?.into_iter().rev().filter(|&number| number < active) {
+        let path = segment_path(dir, number);
+        let facts = fs::metadata(&path).at(&path)?;
+        let age = facts.modified().ok().and_then(|time| time.elapsed().ok()).unwrap_or_default();
+        if newer_bytes == 0 {
+            index(&path)?;
+        } else if newer_bytes > KEPT_BYTES && age > KEPT_FOR {
+            forget_index(&path);
+            fs::remove_file(&path).at(&path)?;
+        }
+        newer_bytes += facts.len();
+    }
+    Ok(())
+}
+
+pub fn forget_index(segment: &Path) {
+    let _ = fs::remove_file(segment.with_extension("index"));
+}
+
+fn index(segment: &Path) -> Result<Vec<Row>> {
+    let path = segment.with_extension("index");
+    if let Ok(bytes) = fs::read(&path)
+        && let Some((all @ [INDEX_VERSION, rows @ ..], sum)) = bytes.split_last_chunk()
+        && crc32fast::hash(all).to_le_bytes() == *sum
+    {
+        return Ok(rows.as_chunks().0.to_vec());
+    }
+    let mut rows = Vec::new();
+    for (offset, record) in read_all(segment)? {
+        rows.extend(record.tags().iter().map(|tag| row(tag, offset)));
+    }
+    rows.sort_unstable();
+    let mut bytes = [&[INDEX_VERSION], rows.as_flattened()].concat();
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    // An index must not outlast the records that it points to. On a full disk, do without.
+    let _ = Segment::open(segment.into())?.file.sync_data().and_then(|()| fs::write(&path, bytes));
+    Ok(rows)
+}
+
+fn read_all(path: &Path) -> Result<Vec<(u64, Record)>> {
+    let segment = Segment::open(path.into())?;
+    Ok(segment.scan(HEADER_BYTES, segment.header()?)?.records)
+}
+
+fn row(tag: &Hash, offset: u64) -> Row {
+    let mut row = [0; 16];
+    row[..8].copy_from_slice(&tag.0[..8]);
+    row[8..].copy_from_slice(&offset.to_be_bytes());
+    row
+}

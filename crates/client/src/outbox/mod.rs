@@ -1,0 +1,223 @@
+//! The durable log of a client's records, shared by all processes that use one home.
+//!
+//! Only the newest segment is written, or read at start. Whoever holds its file lock first reads
+//! what others have added. Once it is mostly finished jobs, a new one begins with a copy of what is
+//! still live, and the old one becomes [`History`].
+
+mod history;
+mod segment;
+#[cfg(test)]
+mod tests;
+
+pub use history::History;
+
+use crate::{Error, Result, core::Record, error::At, home};
+use sealrun_protocol::JobId;
+use segment::{HEADER_BYTES, Header, Segment};
+use std::{
+    collections::HashSet,
+    fs::{self, TryLockError},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+pub struct Outbox {
+    dir: PathBuf,
+    number: u64,
+    segment: Segment,
+    /// How far this process has read or written the segment.
+    len: u64,
+    jobs: HashSet<JobId>,
+    history: Option<History>,
+}
+
+/// The outbox, while no other process can touch it.
+pub struct Locked<'a> {
+    outbox: &'a mut Outbox,
+    /// What others have saved since the last lock.
+    pub news: Vec<Record>,
+    /// Whether a new segment has begun since then. Whatever it lacks is history.
+    pub moved: bool,
+}
+
+impl Outbox {
+    /// Reads no records: the first lock brings them.
+    pub fn open(dir: &Path) -> Result<Self> {
+        sealrun_disk::create_private_dir(dir).at(dir)?;
+        let mut number = newest(dir)?;
+        if number == 0 {
+            let _lock = home::lock(dir)?;
+            if newest(dir)? == 0 {
+                Segment::create(&segment_path(dir, 1), &[])?;
+            }
+            number = newest(dir)?;
+        }
+        let segment = Segment::open(segment_path(dir, number))?;
+        let (dir, jobs) = (dir.into(), HashSet::new());
+        Ok(Self { dir, number, segment, len: HEADER_BYTES, jobs, history: None })
+    }
+
+    /// Returns `None` only if `wait` is false and another process has the lock.
+    pub fn lock(&mut self, wait: bool) -> Result<Option<Locked<'_>>> {
+        let mut locked = Locked { outbox: self, news: Vec::new(), moved: false };
+        loop {
+            let Segment { file, path } = &locked.outbox.segment;
+            match if wait { file.lock().map_err(TryLockError::Error) } else { file.try_lock() } {
+                Err(TryLockError::WouldBlock) => return Ok(None),
+                result => result.map_err(Into::into).at(path)?,
+            }
+            let header = locked.outbox.segment.header();
+            // A segment that was repaired has been replaced too, whatever its header says.
+            if !header.as_ref().is_ok_and(|header| !header.closed) {
+                let number = newest(&locked.outbox.dir)?;
+                if number > locked.outbox.number {
+                    locked.outbox.move_to(number)?;
+                    continue;
+                }
+            }
+            locked.moved = locked.outbox.len == HEADER_BYTES;
+            locked.catch_up(header?)?;
+            return Ok(Some(locked));
+        }
+    }
+
+    /// Closing the old file gives up its lock.
+    fn move_to(&mut self, number: u64) -> Result<()> {
+        self.segment = Segment::open(segment_path(&self.dir, number))?;
+        (self.number, self.len, self.history) = (number, HEADER_BYTES, None);
+        self.jobs.clear();
+        Ok(())
+    }
+
+    fn note(&mut self, records: &[Record]) {
+        self.jobs.extend(records.iter().filter_map(|record| match record {
+            Record::Job(job, _) => Some(*job),
+            _ => None,
+        }));
+    }
+}
+
+impl Locked<'_> {
+    /// Whether the newest segment has the job. A job's first record there must say what it is.
+    pub fn has(&self, job: JobId) -> bool {
+        self.outbox.jobs.contains(&job)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.outbox.len
+    }
+
+    /// Syncs if any record is vital. After an error, none of them is in the outbox.
+    pub fn append(&mut self, records: &[Record]) -> Result<()> {
+        let (bytes, start) = (segment::frames(records), self.outbox.len);
+        let end = start + bytes.len() as u64;
+        let Segment { file, path } = &self.outbox.segment;
+        let mut saved = file.write_all_at(&bytes, start).at(path);
+        if records.iter().any(Record::is_vital) {
+            saved = saved.and_then(|()| self.sync(end));
+        }
+        if saved.is_err() {
+            let _ = file.set_len(start);
+            return saved;
+        }
+        self.outbox.len = end;
+        self.outbox.note(records);
+        Ok(())
+    }
+
+    /// Begins a new segment with these records, and gives up the lock.
+    pub fn roll(self, live: &[Record]) -> Result<()> {
+        let Outbox { dir, number, segment, .. } = &*self.outbox;
+        // Closed first: after a crash in between, the next holder finds no successor and reopens it.
+        segment.set_header(Header { closed: true, ..segment.header()? })?;
+        Segment::create(&segment_path(dir, number + 1), live)?;
+        history::tidy(dir, number + 1)
+    }
+
+    pub fn history(&mut self) -> Result<&History> {
+        let Outbox { history, dir, number, .. } = &mut *self.outbox;
+        Ok(match history {
+            Some(history) => history,
+            None => history.insert(History::open(dir, *number)?),
+        })
+    }
+
+    fn catch_up(&mut self, header: Header) -> Result<()> {
+        let segment = &self.outbox.segment;
+        if header.closed {
+            segment.set_header(Header { closed: false, ..header })?;
+        }
+        let scan = segment.scan(self.outbox.len, header)?;
+        if scan.is_torn {
+            segment.file.set_len(scan.end).at(&segment.path)?;
+        }
+        // Its writer died before the sync, and this process may go on to send it.
+        if scan.records.iter().any(|(at, record)| *at >= header.synced && record.is_vital()) {
+            self.sync(scan.end)?;
+        }
+        self.news = scan.records.into_iter().map(|(_, record)| record).collect();
+        self.outbox.len = scan.end;
+        self.outbox.note(&self.news);
+        Ok(())
+    }
+
+    fn sync(&self, synced: u64) -> Result<()> {
+        let segment = &self.outbox.segment;
+        segment.file.sync_data().at(&segment.path)?;
+        segment.set_header(Header { synced, closed: false })
+    }
+}
+
+impl Drop for Locked<'_> {
+    fn drop(&mut self) {
+        let _ = self.outbox.segment.file.unlock();
+    }
+}
+
+/// Rewrites each damaged segment with its readable records, and keeps the original beside it.
+pub fn repair(dir: &Path) -> Result<u64> {
+    let (mut all_lost, active) = (0, newest(dir)?);
+    for number in numbers(dir)? {
+        let segment = Segment::open(segment_path(dir, number))?;
+        let Segment { file, path } = &segment;
+        file.lock().at(path)?;
+        match segment.header().and_then(|header| segment.scan(HEADER_BYTES, header)) {
+            Err(Error::Damaged { .. }) => {}
+            other => {
+                other?;
+                continue;
+            }
+        }
+        let (records, lost) = segment.salvage()?;
+        all_lost += lost;
+        fs::copy(path, path.with_extension("damaged")).at(path)?;
+        if number == active {
+            // A new number sends the processes that have the old file open to the new one.
+            Segment::create(&segment_path(dir, number + 1), &records)?;
+            segment.set_header(Header { synced: HEADER_BYTES, closed: true })?;
+            fs::remove_file(path).at(path)?;
+        } else {
+            history::forget_index(path);
+            Segment::create(path, &records)?;
+        }
+    }
+    Ok(all_lost)
+}
+
+fn segment_path(dir: &Path, number: u64) -> PathBuf {
+    dir.join(format!("{number:08}"))
+}
+
+/// In order.
+fn numbers(dir: &Path) -> Result<Vec<u64>> {
+    let mut numbers = Vec::new();
+    for entry in fs::read_dir(dir).at(dir)? {
+        numbers.extend(entry.at(dir)?.file_name().to_str().and_then(|n| n.parse::<u64>().ok()));
+    }
+    numbers.sort_unstable();
+    Ok(numbers)
+}
+
+fn newest(dir: &Path) -> Result<u64> {
+    Ok(numbers(dir)?.pop().unwrap_or(0))
+}

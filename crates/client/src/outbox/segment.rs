@@ -1,0 +1,171 @@
+//! One file of the outbox.
+//!
+//! ```text
+//! header   "sealbox", version (1), synced length (8), closed (1), CRC-32 of those (4)
+//! record   length (4), CRC-32 of the length and the body (4), body
+//! ```
+//! Numbers are little-endian. The synced length is written only after the sync that it describes.
+//! So a bad record before it is damage, and one after it is a torn write that nobody acted on.
+
+use crate::{Error, Result, core::Record, error::At};
+use sealrun_protocol::{codec, limits::MAX_MESSAGE_BYTES};
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+pub const HEADER_BYTES: u64 = 21;
+const MAGIC: &[u8; 7] = b"sealbox";
+const VERSION: u8 = 1;
+const FRAME_BYTES: usize = 8;
+
+pub struct Segment {
+    pub path: PathBuf,
+    pub file: File,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Header {
+    pub synced: u64,
+    /// A later segment may have taken over.
+    pub closed: bool,
+}
+
+/// The records from some offset up to the first bad one.
+pub struct Scan {
+    pub records: Vec<(u64, Record)>,
+    pub end: u64,
+    pub is_torn: bool,
+}
+
+impl Segment {
+    pub fn open(path: PathBuf) -> Result<Self> {
+        let file = File::options().read(true).write(true).open(&path).at(&path)?;
+        Ok(Self { path, file })
+    }
+
+    /// Makes the whole file at once, durably.
+    pub fn create(path: &Path, records: &[Record]) -> Result<()> {
+        let body = frames(records);
+        let header = Header { synced: HEADER_BYTES + body.len() as u64, closed: false };
+        sealrun_disk::replace_file(path, &[header.encode(), body].concat()).at(path)
+    }
+
+    pub fn header(&self) -> Result<Header> {
+        let mut bytes = [0; HEADER_BYTES as usize];
+        match self.file.read_exact_at(&mut bytes, 0) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(self.damaged(0)),
+            read => read.at(&self.path),
+        }?;
+        let (fields, sum) = bytes.split_last_chunk::<4>().expect("a header is longer");
+        if !fields.starts_with(MAGIC) || crc32fast::hash(fields).to_le_bytes() != *sum {
+            return Err(self.damaged(0));
+        } else if fields[7] != VERSION {
+            return Err(self.unreadable(format!("version {}", fields[7])));
+        }
+        let synced = u64::from_le_bytes(fields[8..16].try_into().expect("8 bytes"));
+        Ok(Header { synced, closed: fields[16] != 0 })
+    }
+
+    pub fn set_header(&self, header: Header) -> Result<()> {
+        self.file.write_all_at(&header.encode(), 0).at(&self.path)
+    }
+
+    pub fn scan(&self, from: u64, header: Header) -> Result<Scan> {
+        let len = self.file.metadata().at(&self.path)?.len();
+        let mut bytes = vec![0; len.checked_sub(from).ok_or_else(|| self.damaged(len))? as usize];
+        self.file.read_exact_at(&mut bytes, from).at(&self.path)?;
+        let (mut records, mut end) = (Vec::new(), from);
+        while let Some(body) = unframe(&bytes[(end - from) as usize..]) {
+            records.push((end, self.decode(body)?));
+            end += (FRAME_BYTES + body.len()) as u64;
+        }
+        if end < header.synced {
+            return Err(self.damaged(end));
+        }
+        Ok(Scan { records, end, is_torn: end < len })
+    }
+
+    pub fn read(&self, offset: u64) -> Result<Record> {
+        let mut bytes = vec![0; FRAME_BYTES];
+        self.file.read_exact_at(&mut bytes, offset).map_err(|_| self.damaged(offset))?;
+        bytes.resize(FRAME_BYTES + body_len(&bytes).ok_or_else(|| self.damaged(offset))?, 0);
+        self.file.read_exact_at(&mut bytes, offset).map_err(|_| self.damaged(offset))?;
+        self.decode(unframe(&bytes).ok_or_else(|| self.damaged(offset))?)
+    }
+
+    /// Every record that is whole, wherever it lies, and the number of bytes between them.
+    pub fn salvage(&self) -> Result<(Vec<Record>, u64)> {
+        let bytes = std::fs::read(&self.path).at(&self.path)?;
+        let (mut records, mut lost, mut at) = (Vec::new(), 0, HEADER_BYTES as usize);
+        while at < bytes.len() {
+            match unframe(&bytes[at..]) {
+                Some(body) => {
+                    records.push(self.decode(body)?);
+                    at += FRAME_BYTES + body.len();
+                }
+                None => (lost, at) = (lost + 1, at + 1),
+            }
+        }
+        let promised = self.header().map_or(0, |header| header.synced);
+        Ok((records, lost + promised.saturating_sub(bytes.len() as u64)))
+    }
+
+    fn decode(&self, body: &[u8]) -> Result<Record> {
+        codec::decode(body).map_err(|error| self.unreadable(error.to_string()))
+    }
+
+    fn damaged(&self, offset: u64) -> Error {
+        Error::Damaged { path: self.path.clone(), offset }
+    }
+
+    fn unreadable(&self, what: String) -> Error {
+        Error::BadFile {
+            path: self.path.clone(),
+            problem: format!("a newer sealrun wrote it ({what})"),
+        }
+    }
+}
+
+impl Header {
+    fn encode(self) -> Vec<u8> {
+        let mut bytes =
+            [MAGIC, &[VERSION][..], &self.synced.to_le_bytes(), &[self.closed.into()]].concat();
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        bytes
+    }
+}
+
+pub fn frames(records: &[Record]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(8192);
+    for record in records {
+        let start = bytes.len();
+        bytes.extend([0; FRAME_BYTES]);
+        bytes.push(codec::VERSION);
+        codec::append(record, &mut bytes);
+        let (frame, body) = bytes[start..].split_at_mut(FRAME_BYTES);
+        frame[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
+        frame[4..].copy_from_slice(&checksum(body));
+    }
+    bytes
+}
+
+fn unframe(bytes: &[u8]) -> Option<&[u8]> {
+    let body = bytes.get(FRAME_BYTES..FRAME_BYTES + body_len(bytes)?)?;
+    (bytes[4..FRAME_BYTES] == checksum(body)).then_some(body)
+}
+
+/// No record is larger than the message that it travels in.
+fn body_len(bytes: &[u8]) -> Option<usize> {
+    let len = u32::from_le_bytes(*bytes.first_chunk()?) as usize;
+    (1..=MAX_MESSAGE_BYTES).contains(&len).then_some(len)
+}
+
+fn checksum(body: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&(body.len() as u32).to_le_bytes());
+    hasher.update(body);
+    hasher.finalize().to_le_bytes()
+}

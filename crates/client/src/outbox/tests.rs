@@ -1,0 +1,126 @@
+use super::*;
+use crate::core::Fact;
+use sealrun_protocol::{Hash, Signature, signed::Signed};
+use tempfile::TempDir;
+
+fn signed(number: u8) -> Signed {
+    Signed { body: vec![number; 20], path: Vec::new(), signature: Signature([0; 64]) }
+}
+
+fn request(number: u8) -> Record {
+    let (signed, intent) = (signed(number), Some(Hash([!number; 32])));
+    Record::Job(JobId([number; 32]), Fact::Request { signed, made_ms: 0, intent })
+}
+
+fn statement(number: u8) -> Record {
+    Record::Job(JobId([number; 32]), Fact::Statement(signed(number)))
+}
+
+fn lock(outbox: &mut Outbox) -> Locked<'_> {
+    outbox.lock(true).unwrap().unwrap()
+}
+
+fn read(dir: &TempDir) -> Result<Vec<Record>> {
+    Ok(Outbox::open(dir.path())?.lock(true)?.unwrap().news.clone())
+}
+
+/// Returns the folder, its one segment, and that segment's bytes.
+fn filled(records: &[Record]) -> (TempDir, PathBuf, Vec<u8>) {
+    let dir = TempDir::new().unwrap();
+    let mut outbox = Outbox::open(dir.path()).unwrap();
+    records.chunks(1).for_each(|record| lock(&mut outbox).append(record).unwrap());
+    let path = segment_path(dir.path(), 1);
+    let bytes = fs::read(&path).unwrap();
+    (dir, path, bytes)
+}
+
+#[test]
+fn a_tail_torn_at_any_byte_heals() {
+    let (dir, path, before) = filled(&[request(1)]);
+    let tail = segment::frames(&[request(2)]);
+    for cut in 0..tail.len() {
+        for padding in [0, 64] {
+            fs::write(&path, [&before, &tail[..cut], &vec![0; padding]].concat()).unwrap();
+            lock(&mut Outbox::open(dir.path()).unwrap()).append(&[request(3)]).unwrap();
+            assert_eq!(read(&dir).unwrap(), [request(1), request(3)], "cut at {cut}");
+        }
+    }
+}
+
+#[test]
+fn no_flipped_byte_or_lost_end_drops_a_synced_request_in_silence() {
+    let (dir, path, bytes) = filled(&[request(1), statement(1), request(2)]);
+    for at in 0..bytes.len() {
+        let mut flipped = bytes.clone();
+        flipped[at] ^= 0x10;
+        for damaged in [&flipped[..], &bytes[..at]] {
+            fs::write(&path, damaged).unwrap();
+            assert!(matches!(read(&dir), Err(Error::Damaged { .. })), "byte {at}");
+        }
+    }
+}
+
+#[test]
+fn a_request_whose_writer_died_before_the_sync_is_synced_by_its_reader() {
+    let (dir, path, before) = filled(&[request(1)]);
+    let whole = [before, segment::frames(&[request(2)])].concat();
+    fs::write(&path, &whole).unwrap();
+    assert_eq!(read(&dir).unwrap(), [request(1), request(2)]);
+    assert_eq!(Segment::open(path).unwrap().header().unwrap().synced, whole.len() as u64);
+}
+
+#[test]
+fn repair_keeps_the_records_on_both_sides_of_the_damage() {
+    let (dir, path, mut bytes) = filled(&[request(1), request(2), request(3)]);
+    let mut running = Outbox::open(dir.path()).unwrap();
+    drop(lock(&mut running));
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(&path, &bytes).unwrap();
+    assert_eq!(repair(dir.path()).unwrap(), segment::frames(&[request(2)]).len() as u64);
+    lock(&mut running).append(&[request(4)]).unwrap();
+    assert_eq!(read(&dir).unwrap(), [request(1), request(3), request(4)]);
+    assert_eq!(fs::read(path.with_extension("damaged")).unwrap(), bytes);
+}
+
+#[test]
+fn handles_take_turns_and_see_each_other_across_a_roll() {
+    let dir = TempDir::new().unwrap();
+    let [mut one, mut other] = [(); 2].map(|()| Outbox::open(dir.path()).unwrap());
+    let mut held = lock(&mut one);
+    held.append(&[request(1), request(2)]).unwrap();
+    assert!(other.lock(false).unwrap().is_none());
+    drop(held);
+    assert_eq!(lock(&mut other).news, [request(1), request(2)]);
+    lock(&mut one).roll(&[request(2)]).unwrap();
+    let mut held = lock(&mut other);
+    assert!(held.moved && !held.has(JobId([1; 32])));
+    held.append(&[request(3)]).unwrap();
+    drop(held);
+    assert_eq!(lock(&mut one).news, [request(2), request(3)]);
+}
+
+#[test]
+fn a_roll_that_died_half_way_leaves_the_segment_in_use() {
+    let (dir, path, _) = filled(&[request(1)]);
+    let segment = Segment::open(path).unwrap();
+    segment.set_header(Header { closed: true, ..segment.header().unwrap() }).unwrap();
+    lock(&mut Outbox::open(dir.path()).unwrap()).append(&[request(2)]).unwrap();
+    assert_eq!(read(&dir).unwrap(), [request(1), request(2)]);
+}
+
+#[test]
+fn history_finds_jobs_with_a_good_a_bad_or_no_index() {
+    let (dir, path, _) = filled(&[request(1), request(2), statement(1)]);
+    lock(&mut Outbox::open(dir.path()).unwrap()).roll(&[]).unwrap();
+    let index = path.with_extension("index");
+    let spoil = || fs::write(&index, b"\x01 not what was written").unwrap();
+    let changes: [&dyn Fn(); 3] = [&|| (), &spoil, &|| fs::remove_file(&index).unwrap()];
+    for change in changes {
+        change();
+        let history = History::open(dir.path(), 2).unwrap();
+        let (job, intent) = (Hash([1; 32]), Hash([!2; 32]));
+        assert_eq!(history.records(&(job..=job)).unwrap(), [request(1), statement(1)]);
+        assert_eq!(Vec::from_iter(history.find(&(intent..=intent)).unwrap()), [JobId([2; 32])]);
+    }
+}

@@ -1,0 +1,98 @@
+//! What changes a home as a whole.
+
+use crate::{Client, Error, Home, JobState, Options, Result, Worker, outbox};
+use sealrun_link::{Lane, Link, LinkCommand, LinkConfig, LinkEvent};
+use sealrun_protocol::{
+    Address, Invitation,
+    message::{Ask, Tell},
+};
+use std::{path::Path, time::Duration};
+
+const PUBLISH_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Creates a home as [`Home::create`] does, and tries to publish its public keys at the relay.
+pub async fn init(dir: &Path, relays: LinkConfig) -> Result<Address> {
+    let home = Home::create(dir, relays)?;
+    publish(&home).await;
+    Ok(home.address())
+}
+
+/// Spends an invitation and pins its worker as `name`. Makes a home if there is none.
+pub async fn join(dir: &Path, invitation: &Invitation, name: &str) -> Result<Worker> {
+    let home = match Home::open(dir) {
+        Err(Error::NoHome(_)) => {
+            let token = invitation.token.clone();
+            Home::create(dir, LinkConfig { token, ..LinkConfig::new(&invitation.relays) })?
+        }
+        home => home?,
+    };
+    let client = Client::open_with(home, Options::default()).await?;
+    client.check_name(name, invitation.worker)?;
+    client.pin(invitation.worker).await?;
+    if let Tell::Denied(why) = client.ask(invitation.worker, Ask::Join(invitation.secret)).await? {
+        return Err(Error::Denied(name.into(), why));
+    }
+    let worker = client.add(name, invitation.worker).await?;
+    client.close().await.map(|()| worker)
+}
+
+/// Moves the user's grant at every pinned worker to a new identity, and returns its address.
+///
+/// Spent keys and results move with it. If a worker cannot be reached, call this again: it goes on
+/// with the same new identity, and the old one stays the home's until every worker has moved.
+pub async fn rotate(dir: &Path) -> Result<Address> {
+    let home = Home::open(dir)?;
+    let old = Client::open_with(home.clone(), Options::default()).await?;
+    for job in old.jobs(0).await?.iter().filter(|job| job.state == JobState::Pending) {
+        if old.status(job.request).await?.state == JobState::Pending {
+            return Err(Error::PendingJob(job.request));
+        }
+    }
+    let workers = old.workers();
+    // Nobody moves until all are within reach, so a rotation is seldom left half done.
+    for worker in &workers {
+        old.ask(worker.address, Ask::Tasks).await?;
+    }
+    let next = home.with_next_identity()?;
+    for worker in &workers {
+        // With no grant, it has moved already or there is nothing to move.
+        let Some(grant) = old.grant(worker.address) else { continue };
+        let ask = Ask::Rotate(grant, next.identity().public().clone());
+        if let Tell::Denied(why) = old.ask(worker.address, ask).await? {
+            return Err(Error::Denied(worker.name.clone(), why));
+        }
+    }
+    old.close().await?;
+    home.adopt_next_identity()?;
+    let new = Client::open_with(next, Options::default()).await?;
+    for worker in &workers {
+        // For the new grant. If this fails, the next submission asks again.
+        let _ = new.worker(&worker.address.to_string()).await;
+    }
+    publish(new.home()).await;
+    new.close().await.map(|()| new.address())
+}
+
+/// After [`Error::Damaged`], keeps every record that is readable. Returns how many bytes were not.
+pub fn repair(dir: &Path) -> Result<u64> {
+    outbox::repair(&Home::open(dir)?.outbox_dir())
+}
+
+/// Lets a worker that this user owns seal its backup to them before they first contact it.
+async fn publish(home: &Home) {
+    let link = Link::connect(home.relays().clone(), home.identity(), None, Lane::Control);
+    let published = async {
+        loop {
+            match link.recv().await {
+                LinkEvent::Up => {
+                    link.send(LinkCommand::Publish(home.identity().public().clone()));
+                    link.send(LinkCommand::Lookup(home.address()));
+                }
+                LinkEvent::Keys(_) => return,
+                LinkEvent::Down(why) => return tracing::debug!(why, "keys not published"),
+                _ => {}
+            }
+        }
+    };
+    let _ = tokio::time::timeout(PUBLISH_PATIENCE, published).await;
+}

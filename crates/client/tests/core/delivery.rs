@@ -1,0 +1,131 @@
+//! Lost messages cost time, and slow ones cost no extra work.
+
+use crate::pair::{Pair, ended};
+use sealrun_client::{
+    JobState,
+    core::{Fact, Record, Settings},
+};
+use sealrun_protocol::{job::State, message::Ask, route::LinkEvent};
+use std::time::Duration;
+
+#[test]
+fn every_job_ends_through_heavy_loss() {
+    for seed in 0..20 {
+        let mut pair = Pair::new(seed);
+        (pair.loss_percent, pair.ends_at_once) = (30, true);
+        let jobs = pair.submit_many(1500);
+        pair.run(120);
+        assert!(jobs.iter().all(|job| pair.view(*job).state == JobState::Succeeded), "seed {seed}");
+        assert_eq!(pair.core.poll_timeout(), None, "an idle client sets no timer");
+    }
+}
+
+#[test]
+fn a_slow_worker_gets_each_request_once() {
+    let mut pair = Pair::new(1);
+    (pair.delay, pair.ends_at_once) = (Duration::from_secs(10), true);
+    let jobs = pair.submit_many(500);
+    pair.run(60);
+    assert_eq!(pair.view(jobs[499]).state, JobState::Succeeded);
+    assert_eq!(pair.submits(), 500);
+}
+
+#[test]
+fn a_gap_recovers_a_lost_outcome_at_once() {
+    let mut pair = Pair::new(2);
+    let jobs = pair.submit_many(2);
+    pair.run(10);
+    pair.loss_percent = 100;
+    pair.say(jobs[0], ended(State::Failed));
+    pair.loss_percent = 0;
+    pair.say(jobs[1], ended(State::Succeeded));
+    pair.run(1);
+    assert_eq!(pair.view(jobs[0]).state, JobState::Failed);
+    assert!(pair.asks.iter().any(|ask| matches!(ask, Ask::Missed(_))));
+    assert_eq!(pair.submits(), 2);
+}
+
+#[test]
+fn a_lost_last_message_is_found_within_five_seconds() {
+    let mut pair = Pair::new(3);
+    let job = pair.submit_many(1)[0];
+    pair.run(3600);
+    pair.loss_percent = 100;
+    pair.say(job, ended(State::Succeeded));
+    pair.loss_percent = 0;
+    pair.run(5);
+    assert_eq!(pair.view(job).state, JobState::Succeeded);
+}
+
+#[test]
+fn silence_proves_nothing_even_past_the_deadline() {
+    let mut pair = Pair::new(4);
+    pair.loss_percent = 100;
+    let job = pair.submit_many(1)[0];
+    pair.run(2 * 3600);
+    assert_eq!((pair.view(job).state, pair.view(job).started), (JobState::Pending, None));
+    pair.loss_percent = 0;
+    pair.run(5);
+    assert_eq!((pair.view(job).state, pair.submits()), (JobState::Accepted, 1));
+}
+
+#[test]
+fn a_restarted_worker_is_watched_again() {
+    let mut pair = Pair::new(5);
+    let job = pair.submit_many(1)[0];
+    pair.run(10);
+    pair.restart_worker();
+    pair.say(job, ended(State::Interrupted));
+    pair.run(5);
+    assert_eq!((pair.view(job).state, pair.submits()), (JobState::Interrupted, 1));
+}
+
+#[test]
+fn a_job_that_the_worker_lacks_is_sent_again_unchanged() {
+    let mut pair = Pair::new(6);
+    pair.submit_many(1);
+    pair.run(1);
+    pair.restart_worker();
+    pair.forget_jobs();
+    pair.run(5);
+    let sent: Vec<_> = pair.asks.iter().filter(|ask| matches!(ask, Ask::Submit(_))).collect();
+    assert_eq!((sent.len(), sent[0]), (2, sent[1]));
+}
+
+#[test]
+fn a_busy_worker_is_asked_gently_and_a_cancel_goes_first() {
+    let mut pair = Pair::new(7);
+    pair.busy = true;
+    let jobs = pair.submit_many(5000);
+    pair.run(60);
+    assert!(pair.submits() < 1024 + 200, "{} submissions", pair.submits());
+    assert_eq!(pair.view(jobs[0]).state, JobState::Pending);
+    assert_eq!(pair.view(jobs[0]).waiting.as_deref(), Some("the worker's queue is full"));
+    pair.commit(vec![Record::Job(jobs[4999], Fact::Cancel)]);
+    pair.run(1);
+    assert_eq!(pair.view(jobs[4999]).state, JobState::Cancelled);
+    pair.busy = false;
+    pair.run(6);
+    assert!(jobs[..4999].iter().all(|job| pair.view(*job).state == JobState::Accepted));
+}
+
+#[test]
+fn a_cancel_made_offline_survives_a_restart_and_replaces_the_request() {
+    let mut pair = Pair::new(8);
+    pair.core.handle_link(&LinkEvent::Down("gone".into()), pair.now);
+    let job = pair.submit_many(1)[0];
+    pair.commit(vec![Record::Job(job, Fact::Cancel)]);
+    pair.run(10);
+    pair.restart_client();
+    pair.core.track(job);
+    pair.run(1);
+    assert_eq!((pair.view(job).state, pair.submits()), (JobState::Cancelled, 0));
+}
+
+#[test]
+fn copies_really_reach_the_worker() {
+    let mut pair = Pair::with(9, Settings { extra_copies: 2, observer: None });
+    pair.submit_many(10);
+    pair.run(60);
+    assert_eq!(pair.submits(), 30);
+}

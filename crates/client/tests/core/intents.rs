@@ -1,0 +1,84 @@
+//! When a submission is a new job, and when it is not.
+
+use crate::pair::{Pair, ended};
+use sealrun_client::{PlanError, core::Draft};
+use sealrun_protocol::{
+    Hash,
+    job::{Reason, State, Verdict},
+};
+use std::slice;
+
+fn keyed(pair: &Pair, number: usize) -> Draft {
+    Draft { key: Some("FC1".into()), ..pair.draft(number) }
+}
+
+#[test]
+fn an_identical_request_is_stopped_only_while_the_first_is_open() {
+    let mut pair = Pair::new(1);
+    let first = pair.submit_many(1)[0];
+    pair.restart_client();
+    assert_eq!(pair.submit(vec![pair.draft(0)]), Err(PlanError::AlreadyOpen(first)));
+    let second = pair.submit(vec![Draft { again: true, ..pair.draft(0) }]).unwrap()[0];
+    pair.run(1);
+    [first, second].into_iter().for_each(|job| pair.say(job, ended(State::Succeeded)));
+    pair.run(1);
+    let third = pair.submit_many(1)[0];
+    assert!(first != second && second != third && first != third);
+}
+
+#[test]
+fn a_bad_draft_stops_its_whole_batch() {
+    let mut pair = Pair::new(2);
+    let good = pair.draft(0);
+    let params = [("x".into(), "x".repeat(300_000))].into();
+    for (bad, error) in [
+        (good.clone(), PlanError::Repeated),
+        (Draft { lifetime_ms: Some(8 * 86_400_000), ..pair.draft(1) }, PlanError::Lifetime),
+        (Draft { key: Some(String::new()), ..pair.draft(1) }, PlanError::Name),
+        (Draft { params, ..pair.draft(1) }, PlanError::TooLarge),
+        (Draft { worker: Default::default(), ..pair.draft(1) }, PlanError::NoCard),
+    ] {
+        assert_eq!(pair.core.plan(vec![good.clone(), bad], pair.now).unwrap_err(), (1, error));
+    }
+    assert!(pair.core.book().jobs().is_empty());
+}
+
+#[test]
+fn a_key_or_an_intent_keeps_its_job_unless_that_was_refused() {
+    let mut pair = Pair::new(3);
+    for draft in [keyed(&pair, 0), Draft { intent: Some(Hash([1; 32])), ..pair.draft(0) }] {
+        let refused = pair.submit(vec![draft.clone(), draft.clone()]).unwrap();
+        assert_eq!(refused[0], refused[1]);
+        pair.busy = true;
+        pair.run(1);
+        pair.say(refused[0], Verdict::Refused(Reason::Expired, String::new()));
+        pair.run(1);
+        pair.busy = false;
+        let job = pair.submit(vec![draft.clone()]).unwrap()[0];
+        assert_ne!(job, refused[0]);
+        pair.run(5);
+        pair.say(job, Verdict::Unknown(String::new()));
+        pair.run(1);
+        pair.restart_client();
+        assert_eq!(pair.submit(vec![draft]).unwrap(), slice::from_ref(&job), "it may have run");
+    }
+}
+
+#[test]
+fn a_key_with_other_content_is_left_to_the_worker() {
+    let mut pair = Pair::new(4);
+    let jobs = pair.submit(vec![keyed(&pair, 0), keyed(&pair, 1)]).unwrap();
+    assert_ne!(jobs[0], jobs[1]);
+}
+
+#[test]
+fn deadlines_are_in_worker_time_and_err_early() {
+    let mut pair = Pair::new(5);
+    pair.run(600);
+    pair.restart_client();
+    let job = pair.submit_many(1)[0];
+    let (request, _) = pair.core.book().job(job).unwrap().request.as_ref().unwrap();
+    let exact = pair.now.wall_ms + pair.clock_ahead_ms + 3_600_000;
+    assert_eq!(request.deadline_ms, exact - pair.delay.as_millis() as u64);
+    assert_eq!(pair.view(job).may_start_until.unwrap().0, pair.now.wall_ms + 3_600_000);
+}

@@ -1,0 +1,6 @@
+//! The client's core against a scripted worker, in virtual time.
+
+mod delivery;
+mod intents;
+mod pair;
+mod statements;

@@ -1,0 +1,229 @@
+//! A client's core and a scripted worker, joined by a network that tests control.
+
+use sealrun_client::core::{Core, Draft, Event, Record, Settings};
+use sealrun_client::{Job, PlanError};
+use sealrun_protocol::{
+    Envelope, GrantId, Identity, JobId, Label, Now, Rng, SessionId, codec,
+    job::{Outcome, Request, State, Statement, Verdict},
+    message::{Ask, Card, Tell, Wait},
+    route::{Delivery, LinkCommand, LinkEvent, Route},
+    session::{CargoDigest, Responder},
+    signed::Signed,
+};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+pub struct Pair {
+    pub core: Core,
+    pub now: Now,
+    pub user: Arc<Identity>,
+    pub saved: Vec<Record>,
+    /// Every ask that has reached the worker.
+    pub asks: Vec<Ask>,
+    /// Each way.
+    pub delay: Duration,
+    pub loss_percent: u64,
+    pub busy: bool,
+    pub ends_at_once: bool,
+    pub clock_ahead_ms: u64,
+    worker: Arc<Identity>,
+    /// Each session remembers the statements in each of its replies.
+    sessions: Responder<Vec<Vec<Tell>>>,
+    session: SessionId,
+    statements: BTreeMap<JobId, Vec<Signed>>,
+    /// When each head arrives.
+    wire: VecDeque<(Duration, Vec<u8>)>,
+    rng: Rng,
+}
+
+impl Pair {
+    pub fn new(seed: u64) -> Self {
+        Self::with(seed, Settings::default())
+    }
+
+    /// The worker is pinned, and its card is known.
+    pub fn with(seed: u64, settings: Settings) -> Self {
+        let mut rng = Rng::seeded(seed);
+        let [user, worker] = [(); 2].map(|()| Arc::new(Identity::generate(&mut rng)));
+        let mut pair = Self {
+            core: Core::new(user.clone(), settings, rng.fork()),
+            now: Now { tick: Duration::ZERO, wall_ms: 1_800_000_000_000 },
+            user,
+            saved: Vec::new(),
+            asks: Vec::new(),
+            delay: Duration::from_millis(10),
+            loss_percent: 0,
+            busy: false,
+            ends_at_once: false,
+            clock_ahead_ms: 17 * 60_000,
+            sessions: Responder::new(worker.clone(), 8),
+            worker,
+            session: SessionId::default(),
+            statements: BTreeMap::new(),
+            wire: VecDeque::new(),
+            rng,
+        };
+        pair.commit(vec![Record::Worker(pair.worker.public().clone())]);
+        pair.core.handle_link(&LinkEvent::Up, pair.now);
+        pair.core.query(pair.worker.address(), Ask::Tasks);
+        pair.run(1);
+        pair
+    }
+
+    pub fn draft(&self, number: usize) -> Draft {
+        let params = [("n".into(), number.to_string())].into();
+        Draft { worker: self.worker.address(), task: "t".into(), params, ..Draft::default() }
+    }
+
+    pub fn submit(&mut self, drafts: Vec<Draft>) -> Result<Vec<JobId>, PlanError> {
+        let plan = self.core.plan(drafts, self.now).map_err(|(_, error)| error)?;
+        self.commit(plan.records);
+        plan.jobs.iter().for_each(|job| self.core.track(*job));
+        Ok(plan.jobs)
+    }
+
+    pub fn submit_many(&mut self, count: usize) -> Vec<JobId> {
+        self.submit((0..count).map(|number| self.draft(number)).collect()).unwrap()
+    }
+
+    pub fn commit(&mut self, records: Vec<Record>) {
+        self.saved.extend(records.clone());
+        records.into_iter().for_each(|record| self.core.apply(record));
+    }
+
+    pub fn view(&self, job: JobId) -> Job {
+        Job::of(self.core.book(), job, self.now.wall_ms).unwrap()
+    }
+
+    pub fn submits(&self) -> usize {
+        self.asks.iter().filter(|ask| matches!(ask, Ask::Submit(_))).count()
+    }
+
+    pub fn sign(&self, job: JobId, verdict: Verdict) -> Signed {
+        sign(&self.worker, job, self.now.wall_ms + self.clock_ahead_ms, verdict)
+    }
+
+    /// The worker records a statement, and pushes it.
+    pub fn say(&mut self, job: JobId, verdict: Verdict) {
+        let signed = self.sign(job, verdict);
+        self.statements.entry(job).or_default().push(signed.clone());
+        self.tell(vec![Tell::Statement(signed)]);
+    }
+
+    pub fn tell(&mut self, tells: Vec<Tell>) {
+        let Some(session) = self.sessions.get_mut(&self.session) else { return };
+        let head = session.seal(&tells, CargoDigest::NONE, &mut self.rng);
+        session.state.push(tells.into_iter().filter(|t| matches!(t, Tell::Statement(_))).collect());
+        self.send(head.to_vec());
+    }
+
+    pub fn restart_worker(&mut self) {
+        self.sessions = Responder::new(self.worker.clone(), 8);
+    }
+
+    pub fn restart_client(&mut self) {
+        self.core = Core::new(self.user.clone(), Settings::default(), self.rng.fork());
+        self.saved.iter().for_each(|record| self.core.apply(record.clone()));
+        self.core.handle_link(&LinkEvent::Up, self.now);
+    }
+
+    pub fn run(&mut self, seconds: u64) {
+        let end = self.now.tick + Duration::from_secs(seconds);
+        while self.now.tick < end {
+            while let Some(LinkCommand::Send(parcel)) = self.core.poll_command(self.now) {
+                self.send(parcel.to[0].1.to_vec());
+            }
+            let arrival = self.wire.front().map(|(at, _)| *at);
+            let next = [arrival, self.core.poll_timeout(), Some(end)].into_iter().flatten().min();
+            let next = next.unwrap().max(self.now.tick);
+            self.now.wall_ms += (next.as_millis() - self.now.tick.as_millis()) as u64;
+            self.now.tick = next;
+            if let Some((_, head)) = self.wire.pop_front_if(|(at, _)| *at <= next) {
+                self.deliver(head);
+            }
+            self.core.handle_timeout(self.now);
+            while let Some(event) = self.core.poll_event() {
+                if let Event::Save(record) = event {
+                    self.saved.push(record);
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, head: Vec<u8>) {
+        if self.rng.below(100) >= self.loss_percent {
+            self.wire.push_back((self.now.tick + self.delay, head));
+        }
+    }
+
+    fn deliver(&mut self, head: Vec<u8>) {
+        let Ok(Envelope::Call(call, opening)) = Envelope::decode(&head) else {
+            let from = Route::control(self.worker.address());
+            let delivery = Delivery { from, head: head.into(), cargo: Default::default() };
+            return self.core.handle_link(&LinkEvent::Delivery(delivery), self.now);
+        };
+        let id = call.session;
+        match self.sessions.open((call, opening), CargoDigest::NONE, &mut self.rng, |_| vec![]) {
+            Ok((_, asks)) => {
+                let asks: Vec<Ask> = asks;
+                self.session = id;
+                let tells = asks.iter().flat_map(|ask| self.answer(ask)).collect();
+                self.asks.extend(asks);
+                self.tell(tells);
+            }
+            Err(_) => self.send(Envelope::NoSession(id).encode().to_vec()),
+        }
+    }
+
+    fn answer(&mut self, ask: &Ask) -> Vec<Tell> {
+        let job = match ask {
+            Ask::Card(number) => {
+                let (time_ms, grant) =
+                    (self.now.wall_ms + self.clock_ahead_ms, Some(GrantId([1; 16])));
+                let (epoch, mirrors) = Default::default();
+                let card = Card { epoch, time_ms, grant, mirrors, wants_keys: false };
+                return vec![Tell::Card(*number, card)];
+            }
+            Ask::Tasks => return vec![Tell::Tasks(Vec::new())],
+            Ask::Missed(counters) => {
+                let sent = &self.sessions.get_mut(&self.session).unwrap().state;
+                return counters.iter().flat_map(|&c| sent[c as usize].clone()).collect();
+            }
+            Ask::Submit(request) if self.busy => {
+                return vec![Tell::NotNow(Request::id(request), Wait::Busy)];
+            }
+            Ask::Submit(request) | Ask::Cancel(request) => {
+                let job = Request::id(request);
+                let mut said = vec![self.sign(job, Verdict::Accepted)];
+                if matches!(ask, Ask::Cancel(_)) {
+                    said.push(self.sign(job, ended(State::Cancelled)));
+                } else if self.ends_at_once {
+                    said.push(self.sign(job, ended(State::Succeeded)));
+                }
+                self.statements.entry(job).or_insert(said);
+                job
+            }
+            Ask::Watch(job, _) => *job,
+            _ => return Vec::new(),
+        };
+        let said = self.statements.get(&job).cloned();
+        said.map_or(vec![Tell::Missing(job)], |all| all.into_iter().map(Tell::Statement).collect())
+    }
+
+    pub fn forget_jobs(&mut self) {
+        self.statements.clear();
+    }
+}
+
+pub fn ended(state: State) -> Verdict {
+    let started = Some(state != State::Cancelled);
+    Verdict::Ended(Outcome { state, started, exit_code: None, note: String::new(), output: None })
+}
+
+pub fn sign(by: &Identity, job: JobId, time_ms: u64, verdict: Verdict) -> Signed {
+    let body = codec::encode(&Statement { job, time_ms, verdict });
+    Signed::batch(by, Label::Statement, vec![body]).remove(0)
+}
