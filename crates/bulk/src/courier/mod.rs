@@ -21,7 +21,7 @@ use std::{
     collections::HashMap,
     io::Write,
     path::Path,
-    sync::{Arc, Mutex, OnceLock, Weak},
+    sync::{Arc, LazyLock, Mutex, Weak},
 };
 use tokio::sync::Semaphore;
 
@@ -52,15 +52,28 @@ pub struct Progress {
 }
 
 struct Inner {
-    identity: Arc<Identity>,
-    link: LinkConfig,
-    exchange: OnceLock<Exchange>,
-    spools: Arc<Mutex<HashMap<BlobId, Weak<upload::Spool>>>>,
+    exchange: LazyLock<Exchange, Box<dyn FnOnce() -> Exchange + Send>>,
+    spools: Spools,
 }
+
+/// The uploads under way.
+type Spools = Arc<Mutex<HashMap<BlobId, Weak<upload::Spool>>>>;
 
 impl Courier {
     pub fn new(identity: Arc<Identity>, link: LinkConfig) -> Self {
-        Self(Arc::new(Inner { identity, link, exchange: OnceLock::new(), spools: Arc::default() }))
+        Self::with_link(move || Link::connect(link, identity, None, Lane::Bulk))
+    }
+
+    /// For a link of the caller's making. `connect` is called at the first transfer.
+    pub fn with_link(connect: impl FnOnce() -> Link + Send + 'static) -> Self {
+        let spools = Spools::default();
+        let served = spools.clone();
+        let lookup: Lookup = Arc::new(move |_, blob| {
+            let spool = served.lock().expect("no panic under this lock").get(&blob)?.upgrade();
+            Some(spool? as Arc<dyn Stock>)
+        });
+        let start = move || Exchange::start(connect(), lookup, drop);
+        Self(Arc::new(Inner { exchange: LazyLock::new(Box::new(start)), spools }))
     }
 
     /// Saves a result in `dir`, as [`Inline::unpack`](crate::archive::Inline::unpack) does.
@@ -127,26 +140,13 @@ impl Courier {
             spools.insert(blob.id, Arc::downgrade(&spool));
             spool
         };
-        spool.offer(self.exchange(), worker, progress).await
+        spool.offer(&self.0.exchange, worker, progress).await
     }
 
     fn fetch(&self, blob: &Blob, from: &Sources) -> Fetch {
-        let mut fetch = Fetch::new(self.exchange(), from.worker, blob.id);
+        let mut fetch = Fetch::new(&self.0.exchange, from.worker, blob.id);
         from.mirrors.iter().for_each(|&mirror| fetch.add_source(mirror, false));
         fetch.add_source(from.worker, true);
         fetch
-    }
-
-    fn exchange(&self) -> &Exchange {
-        self.0.exchange.get_or_init(|| {
-            let spools = self.0.spools.clone();
-            let lookup: Lookup = Arc::new(move |_, blob| {
-                let spool = spools.lock().expect("no panic under this lock").get(&blob)?.upgrade();
-                Some(spool? as Arc<dyn Stock>)
-            });
-            let link =
-                Link::connect(self.0.link.clone(), self.0.identity.clone(), None, Lane::Bulk);
-            Exchange::start(link, lookup, drop)
-        })
     }
 }

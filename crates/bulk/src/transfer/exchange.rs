@@ -30,6 +30,9 @@ pub struct Exchange {
     _router: Arc<Task>,
 }
 
+/// Makes a party's link when it is first needed.
+pub type Connect = Box<dyn FnOnce() -> Link + Send>;
+
 /// What the exchange passes to a transfer.
 #[derive(Clone)]
 pub enum Arrival {

@@ -1,7 +1,7 @@
 //! The vault's one task. It knows each blob's state, and starts whatever that state calls for.
 
 use super::{
-    Blobs, Post, VaultConfig, VaultEvent,
+    Blobs, VaultEvent,
     chores::Chores,
     dispatch::{Reply, Sessions, dispatch},
     replicator::{Replicator, Step},
@@ -11,7 +11,7 @@ use crate::{
     stored::{self, SCRUB_EVERY, Stored},
     transfer::{
         Task,
-        exchange::{Exchange, Other},
+        exchange::{Connect, Exchange, Other},
         fetch::Fetch,
         now, on_disk,
         server::{Lookup, Stock},
@@ -20,11 +20,11 @@ use crate::{
     },
 };
 use bytes::Bytes;
-use sealrun_link::Link;
+
 use sealrun_protocol::{
-    BlobId, JobId, PublicKeys,
+    Address, BlobId, Identity, JobId, PublicKeys,
     job::{Blob, Payload},
-    route::{Lane, Route},
+    route::Route,
 };
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet, btree_map},
@@ -74,7 +74,8 @@ pub enum Event {
 }
 
 pub struct Keeper {
-    config: VaultConfig,
+    address: Address,
+    connect: Option<Connect>,
     emit: Box<dyn Fn(VaultEvent) + Send + Sync>,
     chores: Chores,
     running: JoinSet<()>,
@@ -119,25 +120,27 @@ struct Entry {
 
 impl Keeper {
     pub fn new(
-        config: VaultConfig,
-        post: Post,
+        chores: Chores,
+        identity: Arc<Identity>,
+        connect: Connect,
         emit: Box<dyn Fn(VaultEvent) + Send + Sync>,
     ) -> Self {
         Self {
             emit,
-            chores: Chores::new(config.dir.clone(), post),
+            address: identity.address(),
+            connect: Some(connect),
+            chores,
             running: JoinSet::new(),
             entries: BTreeMap::new(),
             blobs: Blobs::default(),
             replicator: Replicator::default(),
-            sessions: Sessions::new(config.identity.clone()),
+            sessions: Sessions::new(identity),
             network: None,
             to_repair: BTreeSet::new(),
             repairing: BTreeSet::new(),
             removing: BTreeMap::new(),
             review_at: now(),
             audit_at: now() + AUDIT_EVERY,
-            config,
         }
     }
 
@@ -193,7 +196,7 @@ impl Keeper {
             Event::Delivered(id) => self.replicator.delivered(id, now()),
             Event::Forget(id) => self.forget(id),
             Event::Sweep(live) => {
-                let (dir, post) = (self.config.dir.clone(), self.chores.post.clone());
+                let (dir, post) = (self.chores.dir.clone(), self.chores.post.clone());
                 self.running.spawn(on_disk(move || {
                     let all = stored::list(&dir).unwrap_or_default().into_iter().map(|blob| blob.0);
                     post.send(Event::Strays(all.filter(|id| !live.contains(id)).collect()));
@@ -323,7 +326,7 @@ impl Keeper {
         let exchange = self.network().exchange.clone();
         let Some(entry) = self.entries.get_mut(&id).filter(|e| e.filling.is_none()) else { return };
         let Some(blob) = entry.blob.clone() else { return };
-        let mut fetch = Fetch::new(&exchange, self.config.identity.address(), id);
+        let mut fetch = Fetch::new(&exchange, self.address, id);
         fetch.take_offers();
         if !entry.upload {
             self.replicator.mirrors().for_each(|mirror| fetch.add_source(mirror, false));
@@ -394,8 +397,7 @@ impl Keeper {
 
     fn network(&mut self) -> &Network {
         self.network.get_or_insert_with(|| {
-            let VaultConfig { identity, link, .. } = &self.config;
-            let link = Link::connect(link.clone(), identity.clone(), Some(Lane::Bulk), Lane::Bulk);
+            let link = self.connect.take().expect("this runs once")();
             let (blobs, post) = (self.blobs.clone(), self.chores.post.clone());
             let lookup: Lookup = Arc::new(move |_, id| Some(blobs.get(id)? as Arc<dyn Stock>));
             let exchange =

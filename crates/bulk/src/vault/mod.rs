@@ -13,11 +13,13 @@ use crate::{
     stored::{self, Stored},
     transfer::Task,
 };
+use chores::Chores;
 use keeper::{Event, Keeper};
-use sealrun_link::LinkConfig;
+use sealrun_link::{Link, LinkConfig};
 use sealrun_protocol::{
     Address, BlobId, Identity, JobId, PublicKeys,
     job::{Blob, Payload},
+    route::Lane,
 };
 use std::{
     collections::{HashMap, HashSet},
@@ -73,10 +75,28 @@ impl Vault {
         config: VaultConfig,
         on_event: impl Fn(VaultEvent) + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        stored::make_dir(&config.dir)?;
+        let VaultConfig { dir, identity, link } = config;
+        let own = identity.clone();
+        let connect = move || Link::connect(link, own, Some(Lane::Bulk), Lane::Bulk);
+        Self::with_link(dir, identity, connect, on_event)
+    }
+
+    /// For a link of the caller's making. `connect` is called at the first blob.
+    pub fn with_link(
+        dir: PathBuf,
+        identity: Arc<Identity>,
+        connect: impl FnOnce() -> Link + Send + 'static,
+        on_event: impl Fn(VaultEvent) + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        stored::make_dir(&dir)?;
         let (sender, events) = mpsc::unbounded_channel();
-        let (dir, post) = (config.dir.clone(), Post(sender));
-        let keeper = Keeper::new(config, post.clone(), Box::new(on_event));
+        let post = Post(sender);
+        let keeper = Keeper::new(
+            Chores::new(dir.clone(), post.clone()),
+            identity,
+            Box::new(connect),
+            Box::new(on_event),
+        );
         Ok(Self { dir, post, _keeper: Arc::new(Task::spawn(keeper.run(events))) })
     }
 

@@ -1,0 +1,108 @@
+//! A relay in memory, which does to each message whatever a test says.
+
+use bytes::Bytes;
+use sealrun_link::{FarEnd, Link};
+use sealrun_protocol::{
+    Address, Rng,
+    route::{Delivery, LinkCommand, LinkEvent, Route},
+};
+use std::{
+    collections::{HashMap, HashSet},
+    future::poll_fn,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+#[derive(Clone, Default)]
+pub struct Net(Arc<Mutex<State>>);
+
+#[derive(Default)]
+pub struct State {
+    /// The chance of each: lost, delayed, repeated, corrupted, truncated, and given another's cargo.
+    pub harm_percent: u64,
+    /// These get nothing.
+    pub frozen: HashSet<Address>,
+    /// Once this much more cargo has been sent, all further cargo is lost.
+    pub cargo_allowance: Option<usize>,
+    /// Bytes of cargo that each party has sent. `None` is any client.
+    pub sent: HashMap<Option<Address>, usize>,
+    ends: HashMap<Route, Arc<FarEnd>>,
+    last_cargo: Bytes,
+}
+
+impl Net {
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap()
+    }
+
+    pub fn connect(&self, serve: Option<Address>) -> Link {
+        let (link, far) = Link::pair();
+        let (far, net, mut state) = (Arc::new(far), self.clone(), self.state());
+        let connection = state.ends.len() as u64;
+        let from = Route::Back { node: 0, connection };
+        for route in serve.map(Route::bulk).into_iter().chain([from]) {
+            state.ends.insert(route, far.clone());
+        }
+        far.emit(LinkEvent::Up);
+        tokio::spawn(async move {
+            let mut rng = Rng::seeded(connection);
+            while let Some(LinkCommand::Send(parcel)) = far.command().await {
+                if !net.admit(serve, &parcel.cargo) {
+                    continue;
+                }
+                for (to, head) in parcel.to {
+                    net.deliver(to, Delivery { from, head, cargo: parcel.cargo.clone() }, &mut rng)
+                        .await;
+                }
+            }
+        });
+        link
+    }
+
+    fn admit(&self, sender: Option<Address>, cargo: &Bytes) -> bool {
+        let mut state = self.state();
+        if state.cargo_allowance.is_some_and(|left| left < cargo.len()) {
+            return false;
+        }
+        state.cargo_allowance = state.cargo_allowance.map(|left| left - cargo.len());
+        *state.sent.entry(sender).or_default() += cargo.len();
+        true
+    }
+
+    async fn deliver(&self, to: Route, mut delivery: Delivery, rng: &mut Rng) {
+        let (end, copies, delay) = {
+            let mut state = self.state();
+            let frozen = state.frozen.iter().any(|&address| Route::bulk(address) == to);
+            let Some(end) = state.ends.get(&to).filter(|_| !frozen).cloned() else { return };
+            let (cargo, percent) = (&mut delivery.cargo, state.harm_percent);
+            let other = match cargo.is_empty() {
+                true => Bytes::new(),
+                false => std::mem::replace(&mut state.last_cargo, cargo.clone()),
+            };
+            let harm = rng.below(100).checked_div(percent);
+            match harm {
+                Some(0) if !cargo.is_empty() => {
+                    let mut bytes = cargo.to_vec();
+                    bytes[rng.below(cargo.len() as u64) as usize] ^= 1;
+                    *cargo = bytes.into();
+                }
+                Some(1) => cargo.truncate(rng.below(cargo.len() as u64) as usize),
+                Some(2) => *cargo = other,
+                Some(3) => return,
+                _ => {}
+            }
+            (end, 1 + usize::from(harm == Some(4)), (harm == Some(5)).then(|| rng.below(50)))
+        };
+        let emit = async move {
+            for _ in 0..copies {
+                poll_fn(|cx| end.poll_room(cx)).await;
+                end.emit(LinkEvent::Delivery(delivery.clone()));
+            }
+        };
+        let Some(delay) = delay else { return emit.await };
+        tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_millis(delay)).await;
+            emit.await;
+        });
+    }
+}
