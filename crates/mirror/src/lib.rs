@@ -1,15 +1,18 @@
 //! Keeps sealed copies of many workers' journals. It votes, appends, reads and trims, and decides
 //! nothing. It holds no key that opens an entry.
 //!
-//! [`Mirror`] is the state machine, with no I/O but its [`sealrun_disk::Disk`].
+//! [`Mirror`] is the state machine, with no I/O but its [`sealrun_disk::Disk`]. [`Host`] runs
+//! it on a folder and two links, inside a relay node or, with [`run`], by itself.
 
 mod calls;
+mod host;
 mod machine;
 mod store;
 
+pub use host::{Config, Handle, Host, run};
 pub use machine::Mirror;
 
-use std::{io, time::Duration};
+use std::{io, path::PathBuf, time::Duration};
 
 const MIB: u64 = 1 << 20;
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -65,6 +68,8 @@ pub enum Error {
     Damaged(String),
     #[error("the mirror's store has format version {0}; use the program that wrote it")]
     Version(u8),
+    #[error("another mirror is running in {}", .0.display())]
+    Locked(PathBuf),
     #[error("the mirror's disk failed: {0}")]
     Io(#[from] io::Error),
 }

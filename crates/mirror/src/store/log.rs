@@ -86,7 +86,7 @@ impl<D: Disk> Log<D> {
         };
         let present = segments(&log.disk)?;
         for (&segment, &len) in log.closed.clone().iter().chain([(&from.segment, &from.offset)]) {
-            if len > 0 && log.file_len(segment)? < len.into() {
+            if log.file_len(segment)? < len.into() {
                 return Err(Error::Damaged(format!("{} is missing or cut short", name(segment))));
             }
         }
@@ -126,9 +126,6 @@ impl<D: Disk> Log<D> {
     /// Must not be called between a [`Log::write`] that failed and one that succeeds.
     pub fn push(&mut self, record: &Record) -> Location {
         assert!(!self.closing);
-        if self.tail().offset == 0 {
-            self.buffer.extend_from_slice(&header(self.written.segment));
-        }
         record.encode(self.tail(), &mut self.buffer)
     }
 
@@ -150,7 +147,10 @@ impl<D: Disk> Log<D> {
         if self.buffer.is_empty() {
             return Ok(());
         }
-        if !self.closing && u64::from(self.tail().offset) >= self.segment_bytes {
+        if !self.closing
+            && self.written.offset > 0
+            && u64::from(self.tail().offset) >= self.segment_bytes
+        {
             if self.written.segment == Place::MAX_SEGMENT {
                 return Err(io::Error::other("its segment numbers are used up; empty its folder"));
             }
@@ -168,16 +168,20 @@ impl<D: Disk> Log<D> {
         self.buffer.clear();
         if std::mem::take(&mut self.closing) {
             self.close_segment();
+            self.buffer.extend_from_slice(&header(self.written.segment));
+            return self.write();
         }
         Ok(())
     }
 
     /// Whether something has been written that no sync covers yet.
     pub fn needs_sync(&self) -> bool {
-        self.syncs.back().unwrap_or(&self.durable).place < self.written
+        // No mark may point at a segment that has no header yet: nothing would miss that file.
+        self.written.offset > 0 && self.syncs.back().unwrap_or(&self.durable).place < self.written
     }
 
     pub fn start_sync(&mut self) {
+        assert!(self.written.offset > 0);
         let ticket = self.disk.start_sync();
         self.syncs.push_back(Progress {
             ticket,
@@ -219,12 +223,10 @@ impl<D: Disk> Log<D> {
         let mark = self.durable.place;
         let bytes = [&mark.to_bytes()[..], &checksum(mark, &[])].concat();
         for segment in from_segment..=mark.segment {
-            if (Place { segment, offset: 0 }) < mark {
-                match self.disk.write_at(&name(segment), MARK_OFFSET as u64, &bytes) {
-                    // A copy-on-write file system needs room even for this. The old mark holds.
-                    Err(error) if is_full(&error) => {}
-                    other => other?,
-                }
+            match self.disk.write_at(&name(segment), MARK_OFFSET as u64, &bytes) {
+                // A copy-on-write file system needs room even for this. The old mark holds.
+                Err(error) if is_full(&error) => {}
+                other => other?,
             }
         }
         Ok(())
@@ -234,7 +236,10 @@ impl<D: Disk> Log<D> {
     fn extend_runway(&mut self) {
         let offset = u64::from(self.written.offset);
         let end = self.segment_bytes.min(offset + self.runway_bytes);
-        if offset > 0 && self.file_bytes < end && self.file_bytes - offset < self.runway_bytes / 8 {
+        if self.buffer.is_empty()
+            && self.file_bytes < end
+            && self.file_bytes - offset < self.runway_bytes / 8
+        {
             let zeros = vec![0; (end - self.file_bytes) as usize];
             if self.disk.write_at(&name(self.written.segment), self.file_bytes, &zeros).is_ok() {
                 self.file_bytes = end;
@@ -265,19 +270,12 @@ impl<D: Disk> Log<D> {
         mark: Place,
         mut apply: impl FnMut(&Record, Location) -> Result<(), Error>,
     ) -> Result<(), Error> {
+        if self.read_header(self.written.segment)?.is_none() {
+            return Err(damage_at(Place { offset: 0, ..self.written }));
+        }
         let mut chunk = Vec::new();
         loop {
             let segment = self.written.segment;
-            if self.read_header(segment)?.is_none() {
-                // The mark went with the header, so nothing says that the rest was unconfirmed.
-                let unconfirmed = self.written.offset == 0;
-                return if unconfirmed {
-                    Ok(())
-                } else {
-                    Err(damage_at(Place { segment, offset: 0 }))
-                };
-            }
-            self.written.offset = self.written.offset.max(HEADER_BYTES as u32);
             let start = self.written;
             let file_len = self.file_len(segment)?.min(2 * MAX_SEGMENT_BYTES);
             chunk.resize(SCAN_BYTES.min((file_len - u64::from(start.offset)) as usize), 0);
@@ -285,6 +283,9 @@ impl<D: Disk> Log<D> {
             let (mut used, mut ended) = (0, false);
             while !ended && let Some((record, at)) = Record::parse(start.plus(used), &chunk[used..])
             {
+                if record == Record::End && self.read_header(segment + 1)?.is_none() {
+                    break;
+                }
                 apply(&record, at)?;
                 (used, ended) = (used + at.bytes() as usize, record == Record::End);
             }
@@ -301,6 +302,7 @@ impl<D: Disk> Log<D> {
             }
             if ended {
                 self.close_segment();
+                self.written.offset = HEADER_BYTES as u32;
             }
         }
     }
@@ -309,7 +311,7 @@ impl<D: Disk> Log<D> {
     fn cut_tail(&mut self, present: &[u32]) -> io::Result<()> {
         let tail = self.written;
         for &segment in present {
-            if segment == tail.segment && tail.offset > 0 {
+            if segment == tail.segment {
                 self.disk.truncate(&name(segment), tail.offset.into())?;
             } else if !self.closed.contains_key(&segment) {
                 self.disk.remove(&name(segment))?;

@@ -1,0 +1,234 @@
+//! Runs a mirror on a real folder: `journals/` is the store, and `address` is for people to read.
+
+use crate::{Error, Mirror, Settings, Stats};
+use sealrun_disk::{RealDisk, create_private_dir, lock_dir, replace_file, sync_dir};
+use sealrun_link::{Lane, Link, LinkConfig};
+use sealrun_protocol::{Address, Identity, Now, Rng};
+use std::{
+    collections::HashSet,
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    sync::{
+        Arc, Mutex, MutexGuard, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
+    task::{Context, Poll, Wake, Waker},
+    thread::{self, Thread},
+    time::Duration,
+};
+
+const STORE: &str = "journals";
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// Calls taken between two flushes, so that a flood cannot hold back the first of them for long.
+const MAX_BATCH: usize = 64;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub dir: PathBuf,
+    pub settings: Settings,
+}
+
+/// A mirror that has been opened and is not yet serving.
+pub struct Host {
+    mirror: Mirror<RealDisk>,
+    dir: PathBuf,
+    handle: Handle,
+    lock: File,
+}
+
+/// Watches and steers a mirror from any thread. What it reports is up to a second old.
+#[derive(Clone)]
+pub struct Handle {
+    shared: Arc<Shared>,
+}
+
+#[derive(Default)]
+struct Shared {
+    thread: OnceLock<Thread>,
+    stop: AtomicBool,
+    exchange: Mutex<Exchange>,
+}
+
+#[derive(Default)]
+struct Exchange {
+    stats: Stats,
+    usage: Vec<(Address, u64)>,
+    over_quota: Option<HashSet<Address>>,
+}
+
+struct StopOnDrop(Arc<Shared>);
+
+/// Runs a mirror that dials the relay, as a lab's own does. It ends only if its disk fails.
+pub async fn run(config: Config, link: LinkConfig) -> Result<(), Error> {
+    loop {
+        let config = config.clone();
+        let host =
+            tokio::task::spawn_blocking(|| Host::open(config)).await.map_err(io::Error::from)??;
+        tracing::info!(address = %host.identity().address(), "the mirror is open");
+        let dial = |lane| Link::connect(link.clone(), host.identity(), Some(lane), lane);
+        let (control, bulk) = (dial(Lane::Control), dial(Lane::Bulk));
+        match host.serve(control, bulk).await {
+            Err(Error::Damaged(_)) => {}
+            other => return other,
+        }
+    }
+}
+
+impl Config {
+    pub fn new(dir: impl Into<PathBuf>) -> Self {
+        Self { dir: dir.into(), settings: Settings::default() }
+    }
+}
+
+impl Host {
+    /// Blocks while it reads the store. A damaged one is set aside, and a new identity taken.
+    pub fn open(Config { dir, settings }: Config) -> Result<Self, Error> {
+        create_private_dir(&dir)?;
+        let lock = lock_dir(&dir)?.ok_or_else(|| Error::Locked(dir.clone()))?;
+        let shared = Arc::new(Shared::default());
+        let open = || {
+            let shared = shared.clone();
+            let disk = RealDisk::open(&dir.join(STORE), move || shared.wake_by_ref())?;
+            Mirror::open(disk, settings.clone(), Rng::system(), Now::system())
+        };
+        let mut mirror = match open() {
+            Err(Error::Damaged(why)) => set_aside(&dir, &why).and_then(|()| open())?,
+            other => other?,
+        };
+        // Written only when it changes, so that a full disk does not prevent a restart.
+        let address = format!("{}\n", mirror.identity().address());
+        if fs::read_to_string(dir.join("address")).ok().as_ref() != Some(&address) {
+            replace_file(&dir.join("address"), address.as_bytes())?;
+        }
+        shared.report(&mut mirror);
+        Ok(Self { mirror, dir, handle: Handle { shared }, lock })
+    }
+
+    pub fn identity(&self) -> Arc<Identity> {
+        self.mirror.identity().clone()
+    }
+
+    pub fn handle(&self) -> Handle {
+        self.handle.clone()
+    }
+
+    /// Answers on the links until the future is dropped. Both must serve this identity.
+    ///
+    /// After [`Error::Damaged`] the store has been set aside: open a new host in the same folder.
+    pub async fn serve(self, control: Link, bulk: Link) -> Result<(), Error> {
+        let Self { mirror, dir, handle, lock } = self;
+        let _stop = StopOnDrop(handle.shared.clone());
+        let _bulk = bulk;
+        let (done, result) = tokio::sync::oneshot::channel();
+        // A thread of its own, since hashing and writing would hold up the relay's routing.
+        thread::Builder::new().name("mirror".into()).spawn(move || {
+            let mut result = drive(mirror, &control, &handle.shared);
+            if let Err(Error::Damaged(why)) = &result {
+                result = set_aside(&dir, why).and(result);
+            }
+            drop(lock);
+            let _ = done.send(result);
+        })?;
+        result.await.map_err(|_| io::Error::other("the mirror's thread panicked"))?
+    }
+}
+
+impl Handle {
+    pub fn stats(&self) -> Stats {
+        self.shared.exchange().stats
+    }
+
+    /// The bytes kept for each worker.
+    pub fn usage(&self) -> Vec<(Address, u64)> {
+        self.shared.exchange().usage.clone()
+    }
+
+    /// Treats these workers, and no others, as having reached their quota.
+    pub fn set_over_quota(&self, workers: HashSet<Address>) {
+        self.shared.exchange().over_quota = Some(workers);
+    }
+}
+
+impl Shared {
+    fn report(&self, mirror: &mut Mirror<RealDisk>) {
+        let mut exchange = self.exchange();
+        (exchange.stats, exchange.usage) = (mirror.stats(), mirror.usage().collect());
+        if let Some(workers) = exchange.over_quota.take() {
+            mirror.set_over_quota(workers);
+        }
+    }
+
+    fn exchange(&self) -> MutexGuard<'_, Exchange> {
+        self.exchange.lock().expect("no holder panics")
+    }
+}
+
+impl Wake for Shared {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        self.thread.get().into_iter().for_each(Thread::unpark);
+    }
+}
+
+impl Drop for StopOnDrop {
+    fn drop(&mut self) {
+        self.0.stop.store(true, Ordering::SeqCst);
+        self.0.wake_by_ref();
+    }
+}
+
+fn drive(mut mirror: Mirror<RealDisk>, link: &Link, shared: &Arc<Shared>) -> Result<(), Error> {
+    shared.thread.get_or_init(thread::current);
+    let waker = Waker::from(shared.clone());
+    let mut context = Context::from_waker(&waker);
+    let mut report_at = Duration::ZERO;
+    while !shared.stop.load(Ordering::SeqCst) {
+        let now = Now::system();
+        if now.tick >= report_at {
+            shared.report(&mut mirror);
+            report_at = now.tick + REPORT_INTERVAL;
+        }
+        mirror.handle_synced(now)?;
+        send(&mut mirror, link);
+        let mut taken = 0;
+        while taken < MAX_BATCH
+            && !mirror.is_busy()
+            && let Poll::Ready(event) = link.poll_recv(&mut context)
+        {
+            mirror.handle_link(&event, now)?;
+            taken += 1;
+        }
+        mirror.flush(now)?;
+        mirror.handle_timeout(now)?;
+        send(&mut mirror, link);
+        if taken < MAX_BATCH {
+            let wake_at = mirror.poll_timeout().map_or(report_at, |at| at.min(report_at));
+            thread::park_timeout(wake_at.saturating_sub(Now::system().tick));
+        }
+    }
+    Ok(())
+}
+
+/// A reply that finds the link's queue full is lost, and its worker calls again.
+fn send(mirror: &mut Mirror<RealDisk>, link: &Link) {
+    while let Some(command) = mirror.poll_command() {
+        link.send(command);
+    }
+}
+
+/// The key goes with the data, so the old identity never answers again.
+fn set_aside(dir: &Path, why: &str) -> Result<(), Error> {
+    let aside = dir.join(format!("damaged-{}", Now::system().wall_ms));
+    fs::rename(dir.join(STORE), &aside)?;
+    sync_dir(dir)?;
+    tracing::error!(
+        "the mirror's store is damaged: {why}. It starts again as a new member, which its workers \
+         will fill. The old files are in {} and can be deleted",
+        aside.display()
+    );
+    Ok(())
+}

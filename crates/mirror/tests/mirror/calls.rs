@@ -1,0 +1,122 @@
+use crate::rig::{Chain, Rig, append, ballot, small};
+use sealrun_protocol::{
+    Hash,
+    mirror::{Answer, Ballot, MirrorState, ToMirror},
+};
+
+fn filled(count: usize) -> (Rig, Chain) {
+    let (mut rig, chain) = (Rig::new(small()), Chain::default().grown(1, count, 100));
+    assert_eq!(
+        rig.call(0, append(1, false), &chain.cargo(1, count)),
+        Answer::Appended(chain.at(count))
+    );
+    (rig, chain)
+}
+
+#[test]
+fn a_term_is_granted_once_even_across_a_power_loss() {
+    let mut rig = Rig::new(small());
+    rig.call(0, ToMirror::Vote(ballot(3)), &[]);
+    rig.disk.power_loss(0);
+    rig.reopen().unwrap();
+    rig.call(0, ToMirror::Vote(Ballot { term: 3, candidate: 8 }), &[]);
+    assert_eq!(rig.state(0).ballot, ballot(3));
+    assert_eq!(
+        rig.call(0, append(2, true), &Chain::default().grown(2, 1, 50).cargo(1, 1)),
+        Answer::Stale
+    );
+    assert_eq!(rig.state(1), MirrorState::default());
+}
+
+#[test]
+fn replies_wait_for_the_one_sync_that_covers_every_worker() {
+    let (mut rig, cargo) = (Rig::new(small()), Chain::default().grown(1, 1, 50).cargo(1, 1));
+    for (who, call, cargo) in [
+        (0, append(1, false), &cargo[..]),
+        (1, append(1, false), &cargo),
+        (0, ToMirror::Probe, &[]),
+    ] {
+        let event = rig.callers[who].call(call, cargo);
+        rig.mirror.handle_link(&event, rig.now).unwrap();
+    }
+    rig.mirror.flush(rig.now).unwrap();
+    rig.mirror.handle_synced(rig.now).unwrap();
+    assert_eq!(rig.mirror.poll_command(), None);
+    rig.sync().unwrap();
+    assert_eq!([0, 1, 0].map(|who| rig.reply(who).unwrap().0.state.last.seq), [1; 3]);
+    assert_eq!(rig.mirror.stats().syncs, 1);
+}
+
+#[test]
+fn a_late_repeat_cuts_nothing_and_a_conflict_replaces_the_suffix() {
+    let (mut rig, chain) = filled(6);
+    assert_eq!(rig.call(0, append(1, true), &chain.cargo(2, 3)), Answer::Appended(chain.at(3)));
+    assert_eq!(rig.state(0).last, chain.at(6));
+    let other = chain.cut(3).grown(2, 2, 60);
+    assert_eq!(rig.call(0, append(2, false), &other.cargo(5, 5)), Answer::Gap);
+    assert_eq!(rig.call(0, append(2, false), &other.cargo(2, 5)), Answer::Appended(other.at(5)));
+    assert_eq!(rig.read_all(0).unwrap(), other.cargo(1, 5));
+}
+
+#[test]
+fn a_gap_is_bridged_only_by_a_restart() {
+    let (mut rig, chain) = filled(2);
+    let chain = chain.grown(1, 6, 100);
+    assert_eq!(rig.call(0, append(1, false), &chain.cargo(5, 8)), Answer::Gap);
+    assert_eq!(rig.call(0, append(1, true), &chain.cargo(5, 8)), Answer::Appended(chain.at(8)));
+    assert_eq!(rig.read_all(0).unwrap(), chain.cargo(5, 8));
+}
+
+#[test]
+fn trimmed_entries_sent_again_do_not_shorten_the_log_but_another_history_replaces_it() {
+    let (mut rig, chain) = filled(9);
+    let other = chain.cut(1).grown(5, 7, 60);
+    rig.call(0, ToMirror::Trim(ballot(1), other.at(8)), &[]);
+    rig.call(0, ToMirror::Trim(ballot(1), chain.at(6)), &[]);
+    assert_eq!(rig.call(0, append(2, true), &chain.cargo(1, 2)), Answer::Appended(chain.at(2)));
+    assert_eq!(rig.read_all(0).unwrap(), chain.cargo(6, 9));
+    assert_eq!(rig.call(0, append(5, true), &other.cargo(1, 2)), Answer::Appended(other.at(2)));
+    assert_eq!(rig.read_all(0).unwrap(), other.cargo(1, 2));
+}
+
+#[test]
+fn a_retired_mirror_does_not_know_until_a_newer_append_starts_a_log() {
+    let (mut rig, chain) = filled(4);
+    let held_back = rig.callers[0].call(append(1, true), &chain.cargo(1, 1));
+    let successors = vec![rig.address(1)];
+    rig.call(0, ToMirror::Retire(ballot(1), successors.clone()), &[]);
+    rig.mirror.handle_link(&held_back, rig.now).unwrap();
+    assert_eq!(rig.reply(0).unwrap().0.answer, Answer::Gap);
+    assert_eq!(rig.call(0, append(1, false), &chain.cargo(3, 4)), Answer::Gap);
+    let retired =
+        MirrorState { ballot: ballot(1), successors: Some(successors), ..Default::default() };
+    assert_eq!(rig.state(0), retired);
+    rig.call(0, append(1, true), &chain.cargo(3, 4));
+    assert_eq!((rig.state(0).successors, rig.state(0).last), (None, chain.at(4)));
+}
+
+#[test]
+fn only_the_owner_gets_the_recovery_envelope() {
+    let mut rig = Rig::new(small());
+    let (worker, owner) = (rig.address(0), rig.address(1));
+    rig.call(0, ToMirror::SetRecovery(ballot(1), owner, b"sealed".to_vec()), &[]);
+    assert_eq!(rig.state(0).recovery, Some(Hash::of(b"sealed")));
+    assert_eq!(
+        rig.call(1, ToMirror::GetRecovery(worker), &[]),
+        Answer::Recovery(Some(b"sealed".to_vec()))
+    );
+    assert_eq!(rig.call(0, ToMirror::GetRecovery(worker), &[]), Answer::Recovery(None));
+}
+
+#[test]
+fn a_cargo_that_is_not_a_chain_changes_nothing() {
+    let (mut rig, chain) = (Rig::new(small()), Chain::default().grown(2, 3, 50));
+    let skipping = [chain.cargo(1, 1), chain.cargo(3, 3)].concat();
+    for (term, cargo) in
+        [(2, &skipping[..]), (2, &chain.cargo(1, 1)[..70]), (1, &chain.cargo(1, 1))]
+    {
+        rig.send(0, append(term, true), cargo).unwrap();
+    }
+    assert_eq!(rig.state(0), MirrorState::default());
+    assert_eq!(rig.mirror.stats().rejected, 3);
+}

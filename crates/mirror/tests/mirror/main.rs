@@ -1,0 +1,5 @@
+mod calls;
+mod crashes;
+mod host;
+mod rig;
+mod space;
