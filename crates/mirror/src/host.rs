@@ -1,11 +1,13 @@
-//! Runs a mirror on a real folder: `journals/` is the store, and `address` is for people to read.
+//! Runs a mirror on a real folder: `journals/` is the store, `blobs/` holds large results and
+//! inputs, and `address` is for people to read.
 
 use crate::{Error, Mirror, Settings, Stats};
+use sealrun_bulk::{Shelf, ShelfConfig};
 use sealrun_disk::{RealDisk, create_private_dir, lock_dir, replace_file, sync_dir};
 use sealrun_link::{Lane, Link, LinkConfig};
 use sealrun_protocol::{Address, Identity, Now, Rng};
 use std::{
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -27,6 +29,8 @@ const MAX_BATCH: usize = 64;
 pub struct Config {
     pub dir: PathBuf,
     pub settings: Settings,
+    /// The large results and inputs that one worker may keep here.
+    pub blob_quota_bytes: u64,
 }
 
 /// A mirror that has been opened and is not yet serving.
@@ -41,6 +45,7 @@ pub struct Host {
 #[derive(Clone)]
 pub struct Handle {
     shared: Arc<Shared>,
+    shelf: Shelf,
 }
 
 #[derive(Default)]
@@ -77,13 +82,14 @@ pub async fn run(config: Config, link: LinkConfig) -> Result<(), Error> {
 
 impl Config {
     pub fn new(dir: impl Into<PathBuf>) -> Self {
-        Self { dir: dir.into(), settings: Settings::default() }
+        let ShelfConfig { dir, quota_bytes, .. } = ShelfConfig::new(dir.into());
+        Self { dir, settings: Settings::default(), blob_quota_bytes: quota_bytes }
     }
 }
 
 impl Host {
     /// Blocks while it reads the store. A damaged one is set aside, and a new identity taken.
-    pub fn open(Config { dir, settings }: Config) -> Result<Self, Error> {
+    pub fn open(Config { dir, settings, blob_quota_bytes }: Config) -> Result<Self, Error> {
         create_private_dir(&dir)?;
         let lock = lock_dir(&dir)?.ok_or_else(|| Error::Locked(dir.clone()))?;
         let shared = Arc::new(Shared::default());
@@ -102,7 +108,12 @@ impl Host {
             replace_file(&dir.join("address"), address.as_bytes())?;
         }
         shared.report(&mut mirror);
-        Ok(Self { mirror, dir, handle: Handle { shared }, lock })
+        let mut blobs = ShelfConfig::new(dir.join("blobs"));
+        blobs.quota_bytes = blob_quota_bytes;
+        // Blobs must stop short of the room that journals need.
+        blobs.min_free_bytes = blobs.min_free_bytes.max(settings.min_free_bytes.saturating_mul(4));
+        let shelf = Shelf::open(blobs, mirror.identity().clone())?;
+        Ok(Self { mirror, dir, handle: Handle { shared, shelf }, lock })
     }
 
     pub fn identity(&self) -> Arc<Identity> {
@@ -119,7 +130,7 @@ impl Host {
     pub async fn serve(self, control: Link, bulk: Link) -> Result<(), Error> {
         let Self { mirror, dir, handle, lock } = self;
         let _stop = StopOnDrop(handle.shared.clone());
-        let _bulk = bulk;
+        let shelf = handle.shelf.clone();
         let (done, result) = tokio::sync::oneshot::channel();
         // A thread of its own, since hashing and writing would hold up the relay's routing.
         thread::Builder::new().name("mirror".into()).spawn(move || {
@@ -130,7 +141,10 @@ impl Host {
             drop(lock);
             let _ = done.send(result);
         })?;
-        result.await.map_err(|_| io::Error::other("the mirror's thread panicked"))?
+        tokio::select! {
+            result = result => result.map_err(|_| io::Error::other("the mirror's thread panicked"))?,
+            () = shelf.run(bulk) => Err(io::Error::other("the mirror's blob store stopped").into()),
+        }
     }
 }
 
@@ -139,13 +153,18 @@ impl Handle {
         self.shared.exchange().stats
     }
 
-    /// The bytes kept for each worker.
+    /// The bytes of journal and blobs kept for each worker.
     pub fn usage(&self) -> Vec<(Address, u64)> {
-        self.shared.exchange().usage.clone()
+        let mut usage: BTreeMap<_, _> = self.shared.exchange().usage.iter().copied().collect();
+        for (worker, bytes) in self.shelf.usage() {
+            *usage.entry(worker).or_default() += bytes;
+        }
+        usage.into_iter().collect()
     }
 
     /// Treats these workers, and no others, as having reached their quota.
     pub fn set_over_quota(&self, workers: HashSet<Address>) {
+        self.shelf.set_over_quota(workers.clone());
         self.shared.exchange().over_quota = Some(workers);
     }
 }
