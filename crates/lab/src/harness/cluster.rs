@@ -1,0 +1,359 @@
+//! Relay nodes, a proxy in front of each if faults are wanted, and workers, all on loopback.
+
+use super::{CpuSnapshot, Daemon, PATIENCE, Process, Programs, Worker, until};
+use crate::{
+    proxy::{Faults, Stranger, Tally, Tape},
+    task,
+};
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use sealrun_client::Home;
+use sealrun_link::LinkConfig;
+use sealrun_protocol::Address;
+use sealrun_worker::{Command, InitOptions};
+use serde_json::{Value, json};
+use std::{
+    fs,
+    net::{SocketAddr, TcpListener},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    process::Stdio,
+};
+use tokio::{io::AsyncReadExt, task::JoinSet};
+
+/// Under the range from which the kernel picks outgoing ports, so that no dial takes the port of
+/// a node that is down.
+const PORTS: std::ops::Range<u16> = 10_000..32_000;
+const GRANTS_AT_ONCE: usize = 256;
+const REPLAYS_PER_SECOND: f64 = 20_000.0;
+
+#[derive(Clone)]
+pub struct Shape {
+    pub nodes: usize,
+    pub workers: usize,
+    pub slots: usize,
+    /// With `None`, there are no proxies.
+    pub faults: Option<Faults>,
+    pub seed: u64,
+    /// Whether the proxies capture what clients send, for [`Cluster::replay`].
+    pub tape: bool,
+    pub worker_env: Vec<(String, String)>,
+}
+
+pub struct Cluster {
+    pub programs: Programs,
+    pub dir: PathBuf,
+    pub nodes: Vec<Node>,
+    pub workers: Vec<Worker>,
+    shape: Shape,
+    /// What clients and workers are given. Nodes that are added later are not among them.
+    urls: Vec<String>,
+}
+
+pub struct Node {
+    pub daemon: Daemon,
+    pub address: SocketAddr,
+    proxy: Option<(Process, SocketAddr)>,
+}
+
+impl Default for Shape {
+    fn default() -> Self {
+        Self {
+            nodes: 3,
+            workers: 4,
+            slots: 4,
+            faults: None,
+            seed: 1,
+            tape: false,
+            worker_env: Vec::new(),
+        }
+    }
+}
+
+impl Cluster {
+    /// Returns once every worker serves.
+    pub async fn start(programs: &Programs, dir: &Path, shape: Shape) -> Result<Self> {
+        let (programs, dir) = (programs.clone(), dir.to_owned());
+        let mut cluster =
+            Self { programs, dir, nodes: Vec::new(), workers: Vec::new(), shape, urls: Vec::new() };
+        fs::create_dir(cluster.dir.join("servers"))?;
+        fs::write(cluster.counter(), "")?;
+        fs::write(cluster.bench_task(), task::BENCH_PROGRAM)?;
+        fs::set_permissions(cluster.bench_task(), fs::Permissions::from_mode(0o755))?;
+
+        cluster.add_nodes(cluster.shape.nodes).await?;
+        cluster.urls = cluster.nodes.iter().map(Node::url).collect();
+        let owner = Home::create(&cluster.owner_home(), cluster.relay_settings())?;
+        for index in 0..cluster.shape.workers {
+            let mut worker = cluster.make_worker(index, &owner)?;
+            worker.daemon.start()?;
+            cluster.workers.push(worker);
+        }
+        cluster.until_serving().await?;
+        Ok(cluster)
+    }
+
+    /// Starts more nodes. Each is told of all the others, but the old ones are told nothing.
+    pub async fn add_nodes(&mut self, count: usize) -> Result<()> {
+        let first = self.nodes.len();
+        let reserved = (0..2 * count).map(|_| reserve_port()).collect::<Result<Vec<_>>>()?;
+        let mut ports =
+            reserved.into_iter().map(|it| it.local_addr()).collect::<Result<Vec<_>, _>>()?;
+        let proxy_ports = ports.split_off(count);
+        let all: Vec<_> = self.nodes.iter().map(|node| node.address).chain(ports).collect();
+        for (index, proxy_port) in (first..).zip(proxy_ports) {
+            let address = all[index];
+            let mut arguments = vec!["relay".into(), format!("--listen={address}").into()];
+            let peers = all.iter().filter(|&&peer| peer != address);
+            arguments.extend(peers.map(|peer| format!("--peer=ws://{peer}").into()));
+            let mut daemon = self.daemon(&format!("node{index}"), arguments);
+            daemon.start()?;
+            let proxy = self.start_proxy(index, proxy_port, address)?;
+            self.nodes.push(Node { daemon, address, proxy });
+        }
+        for node in &mut self.nodes[first..] {
+            node.until_listening().await?;
+        }
+        Ok(())
+    }
+
+    pub fn relay_settings(&self) -> LinkConfig {
+        LinkConfig::new(&self.urls)
+    }
+
+    /// The file to which every task appends its job's number.
+    pub fn counter(&self) -> PathBuf {
+        self.dir.join("counter")
+    }
+
+    /// Lets each `(user, address, worker)` run all that worker's tasks.
+    pub async fn grant(&self, grants: impl Iterator<Item = (usize, Address, usize)>) -> Result<()> {
+        let allow = |(user, address, worker): (usize, Address, usize)| async move {
+            let command =
+                Command::Allow { name: format!("user{user}"), address, tasks: Vec::new() };
+            self.workers[worker].admin(command).await.map(drop)
+        };
+        stream::iter(grants).map(Ok).try_for_each_concurrent(GRANTS_AT_ONCE, allow).await
+    }
+
+    /// Rebuilds a wiped worker with its owner's identity, as a user would.
+    pub async fn recover(&self, worker: usize) -> Result<()> {
+        let Worker { daemon, address } = &self.workers[worker];
+        self.command(&["worker", "recover", &address.to_string()], &daemon.dir).await
+    }
+
+    /// Waits until every running worker leads, with all its mirrors caught up.
+    pub async fn until_serving(&mut self) -> Result<()> {
+        let running = self.workers.iter().filter(|worker| worker.daemon.process().is_some());
+        let mirrors = self.nodes.iter().filter(|node| node.daemon.process().is_some()).count();
+        let served =
+            try_join_all(running.map(|worker| worker.until_mirrored(mirrors.min(3)))).await;
+        self.check_alive()?;
+        served.map(drop)
+    }
+
+    /// Starts every node and worker that is down.
+    pub fn start_all(&mut self) -> Result<()> {
+        self.daemons().try_for_each(Daemon::start)
+    }
+
+    /// Fails if a node or a worker has ended by itself.
+    pub fn check_alive(&mut self) -> Result<()> {
+        self.daemons().try_for_each(Daemon::check_alive)
+    }
+
+    /// All that the proxies have captured so far.
+    pub fn tape(&self) -> Result<Tape> {
+        Tape::read(&self.tape_path())
+    }
+
+    /// Connects past the proxies, so that replays are not captured again.
+    pub async fn stranger(&self) -> Result<Stranger> {
+        Stranger::connect(self.nodes.iter().map(|node| format!("ws://{}", node.address)).collect())
+            .await
+    }
+
+    /// Plays the whole tape once.
+    pub async fn replay(&self) -> Result<Value> {
+        let tape = self.tape()?;
+        let answered = self.stranger().await?.play(tape.0.iter(), REPLAYS_PER_SECOND).await?;
+        Ok(json!({ "messages": tape.0.len(), "answers": answered }))
+    }
+
+    /// Plays the growing tape again and again, until the returned set is dropped.
+    pub async fn replay_in_a_loop(&self) -> Result<JoinSet<Result<()>>> {
+        let (stranger, path, mut task) = (self.stranger().await?, self.tape_path(), JoinSet::new());
+        task.spawn(async move {
+            loop {
+                stranger.play(Tape::read(&path)?.0.iter(), REPLAYS_PER_SECOND / 4.0).await?;
+            }
+        });
+        Ok(task)
+    }
+
+    /// Tells a node that it is leaving for good, and waits until no worker relies on it.
+    pub async fn drain(&self, index: usize) -> Result<()> {
+        let node = &self.nodes[index];
+        self.command(&["relay", "drain"], &node.daemon.dir).await?;
+        let seat = json!(format!("ws://{}", node.address));
+        for worker in &self.workers {
+            let has_left = async || {
+                let journal = worker.journal().await?;
+                let mut mirrors = journal["mirrors"].as_array().context("no mirrors")?.iter();
+                ensure!(mirrors.all(|mirror| mirror["seat"] != seat), "{journal}");
+                Ok(true)
+            };
+            until("the workers have left a drained node", has_left).await?;
+        }
+        Ok(())
+    }
+
+    /// Stops the proxies and adds up what they did.
+    pub async fn stop_proxies(&mut self) -> Result<Tally> {
+        let mut total = Tally::default();
+        for (mut proxy, _) in self.nodes.iter_mut().filter_map(|node| node.proxy.take()) {
+            let (mut stdout, mut text) =
+                (proxy.child.stdout.take().context("no pipe")?, String::new());
+            proxy.terminate().await?;
+            stdout.read_to_string(&mut text).await?;
+            total += serde_json::from_str(&text).context("a proxy left no tally")?;
+        }
+        Ok(total)
+    }
+
+    /// CPU seconds so far of the running nodes, and of the running workers with their tasks.
+    pub fn cpu_seconds(&self, snapshot: &CpuSnapshot) -> [f64; 2] {
+        let seconds =
+            |daemon: &Daemon| daemon.process().map_or(0.0, |it| snapshot.tree_seconds(it.pid()));
+        [
+            self.nodes.iter().map(|node| seconds(&node.daemon)).sum(),
+            self.workers.iter().map(|worker| seconds(&worker.daemon)).sum(),
+        ]
+    }
+
+    /// The most memory that any node, and any worker, ever held.
+    pub fn peak_rss_mib(&self) -> [u64; 2] {
+        [
+            self.nodes.iter().map(|node| node.daemon.peak_rss_bytes()).max(),
+            self.workers.iter().map(|worker| worker.daemon.peak_rss_bytes()).max(),
+        ]
+        .map(|bytes| bytes.unwrap_or(0) >> 20)
+    }
+
+    /// Runs `sealrun ARGUMENTS --dir DIR` as the workers' owner.
+    async fn command(&self, arguments: &[&str], dir: &Path) -> Result<()> {
+        let mut command = self.programs.tied(&self.programs.sealrun, &[]);
+        command.args(arguments).arg("--dir").arg(dir).env("SEALRUN_HOME", self.owner_home());
+        let output = tokio::time::timeout(PATIENCE, command.output()).await;
+        let output = output.with_context(|| format!("{arguments:?} hangs"))??;
+        ensure!(
+            output.status.success(),
+            "{arguments:?}: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        Ok(())
+    }
+
+    fn daemons(&mut self) -> impl Iterator<Item = &mut Daemon> {
+        let nodes = self.nodes.iter_mut().map(|node| &mut node.daemon);
+        nodes.chain(self.workers.iter_mut().map(|worker| &mut worker.daemon))
+    }
+
+    fn daemon(&self, name: &str, arguments: Vec<std::ffi::OsString>) -> Daemon {
+        Daemon::new(&self.programs, self.dir.join("servers").join(name), arguments)
+    }
+
+    fn start_proxy(
+        &self,
+        index: usize,
+        listen: SocketAddr,
+        upstream: SocketAddr,
+    ) -> Result<Option<(Process, SocketAddr)>> {
+        let Some(faults) = &self.shape.faults else { return Ok(None) };
+        let mut command = self.programs.tied(&self.programs.lab, &[]);
+        command.args(["proxy", &format!("--listen={listen}"), &format!("--upstream={upstream}")]);
+        command.arg(format!(
+            "--seed={}",
+            self.shape.seed.wrapping_mul(1000).wrapping_add(index as u64)
+        ));
+        if self.shape.tape {
+            command.arg("--tape").arg(self.tape_path());
+        }
+        let log = self.dir.join(format!("servers/proxy{index}.log"));
+        Ok(Some((
+            Process::spawn(command.args(faults.flags()).stdout(Stdio::piped()), &log)?,
+            listen,
+        )))
+    }
+
+    fn make_worker(&self, index: usize, owner: &Home) -> Result<Worker> {
+        let mut daemon =
+            self.daemon(&format!("worker{index}"), vec!["worker".into(), "run".into()]);
+        daemon.env = self.shape.worker_env.clone();
+        let options = InitOptions {
+            relays: self.urls.clone(),
+            owner: owner.address(),
+            owner_keys: Some(owner.identity().public().clone()),
+            token: None,
+            ca: None,
+        };
+        let address = sealrun_worker::init(&daemon.dir, options)?;
+        let path = daemon.dir.join("worker.toml");
+        let settings = fs::read_to_string(&path)?;
+        fs::write(path, format!("slots = {}\n{settings}{}", self.shape.slots, self.tasks()))?;
+        Ok(Worker { daemon, address })
+    }
+
+    fn tasks(&self) -> String {
+        let [bench, lab, counter] =
+            [self.bench_task(), self.programs.lab.clone(), self.counter()].map(|path| json!(path));
+        format!(
+            r#"
+[tasks.bench]
+command = [{bench}, {counter}, "{{label}}"]
+params.label = {{ type = "string" }}
+params.padding = {{ type = "string" }}
+
+[tasks.script]
+command = [{lab}, "task", {counter}, "{{label}}", "--sleep-ms", "{{sleep_ms}}", "--file-bytes", "{{file_bytes}}"]
+params.label = {{ type = "string" }}
+params.sleep_ms = {{ type = "int", min = 0 }}
+params.file_bytes = {{ type = "int", min = 0 }}
+max_output = "16GiB"
+"#
+        )
+    }
+
+    fn bench_task(&self) -> PathBuf {
+        self.dir.join("task")
+    }
+
+    fn owner_home(&self) -> PathBuf {
+        self.dir.join("owner")
+    }
+
+    fn tape_path(&self) -> PathBuf {
+        self.dir.join("tape")
+    }
+}
+
+impl Node {
+    /// Its proxy's, if it has one.
+    pub fn url(&self) -> String {
+        format!("ws://{}", self.proxy.as_ref().map_or(self.address, |(_, address)| *address))
+    }
+
+    pub async fn until_listening(&mut self) -> Result<()> {
+        let answers = async || {
+            Ok(self.daemon.check_alive().is_err()
+                || tokio::net::TcpStream::connect(self.address).await.is_ok())
+        };
+        until("a relay node listens", answers).await?;
+        self.daemon.check_alive()
+    }
+}
+
+fn reserve_port() -> Result<TcpListener> {
+    let bind = |_| TcpListener::bind(("127.0.0.1", rand::random_range(PORTS))).ok();
+    (0..1000).find_map(bind).context("no free port")
+}

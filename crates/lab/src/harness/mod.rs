@@ -1,0 +1,40 @@
+//! Real processes to run scenarios on: a [`Cluster`] of servers and a [`Crowd`] of users.
+
+mod clock;
+mod cluster;
+mod crowd;
+mod daemon;
+mod process;
+mod worker;
+
+pub use clock::FakeClock;
+pub use cluster::{Cluster, Node, Shape};
+pub use crowd::{Crowd, Habits};
+pub use daemon::Daemon;
+pub use process::{CpuSnapshot, Process, Programs, exec_tied, raise_file_limit};
+pub use worker::{Worker, journal_status};
+
+use anyhow::{Result, bail};
+use std::time::{Duration, Instant};
+
+/// How long anything may take that should take a moment. It is generous, for busy machines.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Asks again and again until the answer is yes. An error counts as no.
+pub async fn until(what: &str, mut ask: impl AsyncFnMut() -> Result<bool>) -> Result<()> {
+    let start = Instant::now();
+    loop {
+        match ask().await {
+            Ok(true) => return Ok(()),
+            Ok(false) if start.elapsed() > PATIENCE => bail!("gave up waiting until {what}"),
+            Err(error) if start.elapsed() > PATIENCE => {
+                bail!("gave up waiting until {what}: {error:#}")
+            }
+            _ => sleep_ms(20).await,
+        }
+    }
+}
+
+pub async fn sleep_ms(ms: u64) {
+    tokio::time::sleep(Duration::from_millis(ms)).await;
+}

@@ -1,0 +1,53 @@
+//! A worker, as its administrator sees it.
+
+use super::{Daemon, PATIENCE, until};
+use anyhow::{Context, Result, ensure};
+use sealrun_protocol::Address;
+use sealrun_worker::Command;
+use serde_json::Value;
+use std::path::Path;
+
+pub struct Worker {
+    pub daemon: Daemon,
+    pub address: Address,
+}
+
+impl Worker {
+    pub async fn admin(&self, command: Command) -> Result<Value> {
+        admin(&self.daemon.dir, command).await
+    }
+
+    pub async fn journal(&self) -> Result<Value> {
+        journal_status(&self.daemon.dir).await
+    }
+
+    /// Waits until it leads and `count` members of its mirror set hold all that it had committed.
+    pub async fn until_mirrored(&self, count: usize) -> Result<()> {
+        let mut target = None;
+        let what = format!("{} has {count} mirrors", self.daemon.dir.display());
+        until(&what, async || {
+            let journal = self.journal().await?;
+            ensure!(journal["phase"] == "leading", "{journal}");
+            let last = journal["last_seq"].as_u64().context("no last_seq")?;
+            let target = *target.get_or_insert(last);
+            let holds = |mirror: &&Value| {
+                let held = last.saturating_sub(mirror["lag"].as_u64().unwrap_or(last));
+                mirror["role"] == "member" && mirror["state"] == "answering" && held >= target
+            };
+            let mirrors = journal["mirrors"].as_array().into_iter().flatten();
+            ensure!(mirrors.filter(holds).count() >= count, "{journal}");
+            Ok(true)
+        })
+        .await
+    }
+}
+
+/// The journal's part of `sealrun worker status`.
+pub async fn journal_status(dir: &Path) -> Result<Value> {
+    Ok(admin(dir, Command::Status).await?["journal"].take())
+}
+
+async fn admin(dir: &Path, command: Command) -> Result<Value> {
+    let answer = tokio::time::timeout(PATIENCE, sealrun_worker::admin(dir, command));
+    answer.await.context("a worker does not answer its owner")?
+}
