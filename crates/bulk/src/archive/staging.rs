@@ -52,7 +52,7 @@ impl Staging {
     pub fn open(dir: &Path, content: Hash, manifest: Arc<Manifest>) -> Result<Self, Error> {
         std::fs::create_dir_all(dir).at(dir)?;
         let root = Folder::open(dir).at(dir)?;
-        let stage_name = format!(".sealrun-partial-{content:.16}");
+        let stage_name = stage_name(content);
         let stage = lock(&root, &stage_name).at(dir)?.ok_or_else(|| Error::Busy(dir.into()))?;
         let mut staging =
             Self { manifest, dir: dir.into(), root, stage, stage_name, in_place: Vec::new() };
@@ -192,6 +192,11 @@ impl Drop for Staging {
         // This fails, as it should, while there are partial files to resume from.
         let _ = fs::unlinkat(&self.root.0, &self.stage_name, AtFlags::REMOVEDIR);
     }
+}
+
+/// An archive cannot hold a file of this name, which depends on its own hash.
+pub(super) fn stage_name(content: Hash) -> String {
+    format!(".sealrun-partial-{content:.32}")
 }
 
 fn is_saved(index: usize, member: &Entry) -> bool {

@@ -4,6 +4,7 @@ use super::{
     folder::Folder,
     manifest::{Entry, Manifest, STREAM_NAMES, find, free_name},
     source::Walk,
+    staging::stage_name,
 };
 use crate::{Error, blob::Shape, direct, error::At};
 use sealrun_protocol::job::{Blob, Payload};
@@ -19,7 +20,10 @@ pub fn verify(payload: &Payload, dir: &Path) -> Result<Vec<Entry>, Error> {
         Payload::Blob(blob) => {
             let mut walk = Walk::default();
             walk.children(&root, b"").at(dir)?;
-            verify_blob(blob, &root, &walk.finish().0)
+            // Another process may be fetching the same result into this folder.
+            let (mut found, stage) = (walk.finish().0, stage_name(payload.content()));
+            found.retain(|entry| !entry.as_path().starts_with(&stage));
+            verify_blob(blob, &root, &found)
         }
     }
 }
