@@ -84,8 +84,12 @@ fn conduct(options: &Options) -> io::Result<()> {
     let count = |rank| fs::read_to_string(lab.path().join(format!("{rank}.counter")));
     let ran: usize = (1..=options.workers).flat_map(count).map(|text| text.lines().count()).sum();
     assert_eq!(ran, jobs);
+    let saved = |rank| fs::read_dir(lab.path().join(format!("{rank}/jobs")));
+    let folders = (1..=options.workers).flat_map(saved).flatten().count();
     let (rate, cpu_us) = (jobs as f64 / seconds, children_cpu_s()? * 1e6 / jobs as f64);
-    println!("{jobs} jobs in {seconds:.2} s, {rate:.0} jobs/s, {cpu_us:.0} us CPU each");
+    println!(
+        "{jobs} jobs in {seconds:.2} s, {rate:.0} jobs/s, {cpu_us:.0} us CPU each, {folders} on disk"
+    );
     Ok(())
 }
 

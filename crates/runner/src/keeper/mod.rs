@@ -13,7 +13,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Instant;
 
 use crate::folders::{self, Folders};
-use crate::os::{self, Channel, Children, Claims, Command, Sandbox, Spawner};
+use crate::os::{self, Channel, Children, Claims, Command, Process, Sandbox};
 use crate::task::INPUTS_TOKEN;
 use crate::wire::{self, MAX_MESSAGE_BYTES, Offer, Report, Setup};
 use crate::{End, Finished, Launch, Output};
@@ -45,7 +45,8 @@ struct Keeper<'a> {
     public: Folders,
     marker: File,
     children: Children,
-    spawner: Spawner,
+    /// Whether the last task logged more than a pipe holds, so that the next may too.
+    talkative: bool,
     sandbox: Option<Sandbox>,
 }
 
@@ -65,8 +66,8 @@ impl<'a> Keeper<'a> {
         folders.rescue(setup.slot)?;
         let enter = |private| Sandbox::prepare(private, &public.slot(setup.slot));
         let sandbox = setup.private.as_deref().map(enter).transpose()?;
-        let (claims, spawner) = (Claims::open(&claims)?, Spawner::new());
-        Ok(Self { setup, worker, claims, folders, public, marker, children, spawner, sandbox })
+        let (claims, talkative) = (Claims::open(&claims)?, false);
+        Ok(Self { setup, worker, claims, folders, public, marker, children, talkative, sandbox })
     }
 
     fn serve(mut self, offers: &Channel) -> io::Result<()> {
@@ -98,13 +99,17 @@ impl<'a> Keeper<'a> {
 
     fn run(&mut self, offer: &Offer) -> Finished {
         let (launch, began) = (&offer.launch, Instant::now());
-        match self.spawn(launch) {
-            Ok((pid, logs)) => watch::watch(self, offer, pid, logs, began),
-            Err(error) => Finished::unstarted(launch.job, self.explain(launch, &error)),
+        let mut finished = match self.spawn(launch) {
+            Ok((process, logs)) => watch::watch(self, offer, process, logs, began),
+            Err(error) => Finished::unstarted(launch.job, End::NotStarted(error.to_string())),
+        };
+        if let End::NotStarted(cause) = &mut finished.end {
+            *cause = self.explain(launch, cause);
         }
+        finished
     }
 
-    fn spawn(&mut self, launch: &Launch) -> io::Result<(os::Pid, Logs)> {
+    fn spawn(&mut self, launch: &Launch) -> io::Result<(Process, Logs)> {
         let slot = self.setup.slot;
         self.marker.write_all_at(folders::marker_text(launch.job).as_bytes(), 0)?;
         if launch.has_inputs {
@@ -124,17 +129,17 @@ impl<'a> Keeper<'a> {
         let (logs, outputs) = Logs::new(launch.job)?;
         let rules = self.sandbox.as_mut().map(Sandbox::rules).transpose()?;
         let args = launch.args.iter().map(fill).collect();
-        Ok((self.spawner.spawn(Command { args, env, dir: &out, outputs, rules })?, logs))
+        Ok((Process::spawn(Command { args, env, dir: &out, outputs, rules })?, logs))
     }
 
-    fn explain(&self, launch: &Launch, error: &io::Error) -> End {
+    fn explain(&self, launch: &Launch, cause: &str) -> String {
         let program = launch.args.first().map_or("", String::as_str);
         let is_hidden = |path: &_| std::path::Path::new(program).starts_with(path);
-        End::NotStarted(if self.setup.private.iter().flatten().any(is_hidden) {
+        if self.setup.private.iter().flatten().any(is_hidden) {
             format!("cannot start {program}: tasks cannot see the worker's folder; move it out")
         } else {
-            format!("cannot start {program}: {error}")
-        })
+            format!("cannot start {program}: {cause}")
+        }
     }
 
     /// The worker died before it heard of this job, so its next run will want to salvage it.

@@ -8,8 +8,11 @@ use super::logs::{Logs, MEMORY_BYTES};
 use crate::wire::{self, Offer, Stop};
 use crate::{End, Finished, Output, folders, os};
 
-/// From this age a job's logs go to disk as they come. Most jobs in a flood never reach it.
-const SAVE_AFTER: Duration = Duration::from_millis(50);
+/// For this long only a task's end wakes the keeper, and its logs wait in the pipes.
+const QUIET: Duration = Duration::from_millis(10);
+/// A job that is still running this long after its first output has its logs saved as they
+/// come. Counted from the spawn, a busy machine would give short jobs folders, and get busier.
+const SAVE_AFTER: Duration = Duration::from_millis(200);
 /// How often the output folder is measured, and a full disk is tried again.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// How long descendants may outlive the task's own process, say to finish a compressed file.
@@ -17,7 +20,13 @@ const LINGER: Duration = Duration::from_secs(1);
 /// A process can fork while it is being killed, so the kill is repeated.
 const KILL_EVERY: Duration = Duration::from_millis(20);
 
-pub fn watch(keeper: &Keeper, offer: &Offer, pid: os::Pid, logs: Logs, began: Instant) -> Finished {
+pub fn watch(
+    keeper: &mut Keeper,
+    offer: &Offer,
+    mut process: os::Process,
+    logs: Logs,
+    began: Instant,
+) -> Finished {
     let mut watch = Watch {
         keeper,
         offer,
@@ -25,18 +34,20 @@ pub fn watch(keeper: &Keeper, offer: &Offer, pid: os::Pid, logs: Logs, began: In
         end: None,
         term_at: offer.launch.timeout.and_then(|timeout| began.checked_add(timeout)),
         kill_at: None,
-        save_at: Some(began + SAVE_AFTER),
+        listen_at: (!keeper.talkative).then(|| began + QUIET),
+        save_at: None,
         check_at: began + CHECK_EVERY,
         disk_failing: false,
         worker_gone: false,
         abandoned: false,
     };
-    watch.until_all_are_gone(pid);
+    watch.until_all_are_gone(&mut process);
     let ran_for = began.elapsed();
     let output = watch.put_away();
-    let end = watch.end.unwrap_or(End::Lost);
-    let output = output.unwrap_or_else(|| watch.logs.into_memory());
-    Finished { job: offer.launch.job, end, ran_for, output }
+    let Watch { end, logs, .. } = watch;
+    keeper.talkative = logs.total_bytes() > MEMORY_BYTES as u64;
+    let output = output.unwrap_or_else(|| logs.into_memory());
+    Finished { job: offer.launch.job, end: end.unwrap_or(End::Lost), ran_for, output }
 }
 
 struct Watch<'a> {
@@ -47,7 +58,8 @@ struct Watch<'a> {
     end: Option<End>,
     term_at: Option<Instant>,
     kill_at: Option<Instant>,
-    /// `None` once logs are saved as they come.
+    /// `None` once the pipes are watched.
+    listen_at: Option<Instant>,
     save_at: Option<Instant>,
     check_at: Instant,
     /// While set, the pipes are not read: the task waits, and no output is lost.
@@ -58,12 +70,13 @@ struct Watch<'a> {
 }
 
 impl Watch<'_> {
-    fn until_all_are_gone(&mut self, pid: os::Pid) {
+    fn until_all_are_gone(&mut self, process: &mut os::Process) {
         loop {
-            let timers = [self.term_at, self.kill_at, self.save_at, Some(self.check_at)];
+            let timers =
+                [self.term_at, self.kill_at, self.listen_at, self.save_at, Some(self.check_at)];
             let next = timers.into_iter().flatten().min();
             if self.wait(next.map(|at| at.saturating_duration_since(Instant::now()))) {
-                let reaped = self.keeper.children.reap(pid);
+                let reaped = self.keeper.children.reap(process);
                 if let Some(end) = reaped.end
                     && self.end.is_none()
                 {
@@ -81,7 +94,7 @@ impl Watch<'_> {
     /// Handles output and orders. Returns whether a child has ended.
     fn wait(&mut self, timeout: Option<Duration>) -> bool {
         let (indexes, mut sources): (Vec<_>, Vec<_>) =
-            self.logs.pipes().filter(|_| !self.disk_failing).unzip();
+            self.logs.pipes().filter(|_| self.listen_at.is_none() && !self.disk_failing).unzip();
         sources.push(self.keeper.children.as_fd());
         sources.extend((!self.worker_gone).then(|| self.keeper.worker.as_fd()));
         let ready = os::wait_readable(&sources, timeout);
@@ -104,8 +117,10 @@ impl Watch<'_> {
         } else if self.is_over(0) {
             self.save();
             self.stop(End::OutputLimit);
-        } else if got && (self.save_at.is_none() || self.logs.unsaved_bytes() > MEMORY_BYTES) {
+        } else if got && (self.logs.is_on_disk() || self.logs.unsaved_bytes() > MEMORY_BYTES) {
             self.save();
+        } else if got {
+            self.save_at.get_or_insert_with(|| Instant::now() + SAVE_AFTER);
         }
         got
     }
@@ -143,13 +158,17 @@ impl Watch<'_> {
             self.keeper.children.kill();
             self.kill_at = Some(now + KILL_EVERY);
         }
-        if self.save_at.take_if(|at| *at <= now).is_some() && self.logs.unsaved_bytes() > 0 {
+        self.listen_at.take_if(|at| *at <= now);
+        if self.save_at.take_if(|at| *at <= now).is_some() {
             self.save();
         }
         if self.check_at <= now {
-            // Even a silent job gets its folder now: see `Folders::rescue`.
-            self.save();
-            if self.is_over(self.file_bytes()) {
+            let file_bytes = self.file_bytes();
+            // A silent job's files need its folder to survive a power cut: see `Folders::rescue`.
+            if file_bytes > 0 || self.disk_failing {
+                self.save();
+            }
+            if self.is_over(file_bytes) {
                 self.stop(End::OutputLimit);
             }
             // A tree of very many files is measured less often.

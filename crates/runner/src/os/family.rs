@@ -9,7 +9,7 @@ use std::{fs, io, mem, ptr};
 use rustix::io::Errno;
 use rustix::process::{self, Pid, PidfdFlags, Resource, Rlimit, Signal, WaitOptions};
 
-use super::{check, wait_readable};
+use super::{Process, check, wait_readable};
 use crate::End;
 
 pub fn is_parent(pid: u32) -> bool {
@@ -52,15 +52,12 @@ impl Children {
     }
 
     /// Collects every child that has ended.
-    pub fn reap(&self, task: Pid) -> Reaped {
+    pub fn reap(&self, task: &mut Process) -> Reaped {
         let _ = rustix::io::read(self, &mut [0; size_of::<libc::signalfd_siginfo>()]);
         let mut end = None;
         loop {
             match process::wait(WaitOptions::NOHANG) {
-                Ok(Some((pid, status))) if pid == task => {
-                    let signalled = status.terminating_signal().map(End::Signalled);
-                    end = status.exit_status().map(End::Exited).or(signalled);
-                }
+                Ok(Some((pid, status))) if task.is(pid) => end = task.ended(status),
                 Ok(Some(_)) => {}
                 other => return Reaped { end, none_left: other.err() == Some(Errno::CHILD) },
             }

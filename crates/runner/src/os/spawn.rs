@@ -1,21 +1,25 @@
 //! Starting keepers and tasks.
 
-use std::convert::Infallible;
-use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::cell::UnsafeCell;
+use std::ffi::{CString, c_char, c_int, c_void};
 use std::fs::File;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Child;
+use std::ptr::{self, NonNull};
 use std::sync::atomic::{AtomicI32, Ordering};
-use std::{io, mem, ptr};
 
-use rustix::process::{self, Pid, Signal, WaitOptions};
+use rustix::process::{self, Pid, WaitOptions, WaitStatus};
+use syscalls::{Errno, Sysno, syscall};
 
 use super::{Channel, check};
+use crate::End;
 
-const STACK_BYTES: usize = 64 * 1024;
+const STACK_BYTES: usize = 16 * 1024;
 
 /// Runs this very executable again, even if an upgrade has replaced its file.
 pub fn spawn_self(flag: &str, first: BorrowedFd, second: BorrowedFd) -> io::Result<Child> {
@@ -55,88 +59,131 @@ pub struct Command<'a> {
     pub rules: Option<BorrowedFd<'a>>,
 }
 
-/// Spawns without copying the keeper's memory, as `posix_spawn` does, but can also sandbox the
-/// child. It relies on the keeper having one thread and no signal handlers.
-pub struct Spawner {
-    stack: Box<[mem::MaybeUninit<u128>]>,
+/// A task's own process.
+///
+/// Until it calls exec it shares the keeper's memory, as with `posix_spawn`, but the keeper does
+/// not wait for that: it would be one more wake-up for each job. This relies on the keeper having
+/// no signal handlers.
+pub struct Process {
+    pid: Pid,
+    plan: NonNull<Plan>,
+    reaped: bool,
 }
 
 /// All that the child needs, prepared beforehand because it must not allocate.
-struct Plan<'a> {
-    program: &'a CStr,
-    args: &'a [*const c_char],
-    env: &'a [*const c_char],
-    dir: &'a CStr,
-    outputs: &'a [OwnedFd; 2],
-    rules: Option<BorrowedFd<'a>>,
-    keeper: u32,
+struct Plan {
+    program: CString,
+    args: StringList,
+    env: StringList,
+    dir: CString,
+    /// Open in the child's own table of descriptors.
+    outputs: [RawFd; 2],
+    rules: Option<RawFd>,
+    keeper: Pid,
     errno: AtomicI32,
+    stack: Box<[UnsafeCell<MaybeUninit<u128>>]>,
 }
 
-impl Spawner {
-    pub fn new() -> Self {
-        Self { stack: Box::new_uninit_slice(STACK_BYTES / size_of::<u128>()) }
+struct StringList {
+    /// Ends in null.
+    pointers: Vec<*const c_char>,
+    _strings: Vec<CString>,
+}
+
+impl Process {
+    /// An error means that the program did not run. So does an [`End::NotStarted`] later.
+    pub fn spawn(command: Command) -> io::Result<Self> {
+        let plan = Box::new(Plan {
+            program: find_program(&command)?,
+            args: StringList::new(command.args)?,
+            env: StringList::new(command.env)?,
+            dir: CString::new(command.dir.as_os_str().as_bytes())?,
+            outputs: command.outputs.each_ref().map(AsRawFd::as_raw_fd),
+            rules: command.rules.map(|rules| rules.as_raw_fd()),
+            keeper: process::getpid(),
+            errno: AtomicI32::new(0),
+            stack: (0..STACK_BYTES / 16).map(|_| UnsafeCell::new(MaybeUninit::uninit())).collect(),
+        });
+        let plan = NonNull::from(Box::leak(plan));
+        let mut this = Self { pid: Pid::INIT, plan, reaped: true };
+        let top = this.plan().stack.as_ptr_range().end.cast_mut().cast();
+        let flags = libc::CLONE_VM | libc::SIGCHLD;
+        // SAFETY: the child has its own stack, touches no other memory than the plan, and the
+        // plan is freed only once the child has been reaped.
+        let pid = check(unsafe { libc::clone(child, top, flags, plan.as_ptr().cast()) })?;
+        this.reaped = false;
+        this.pid = Pid::from_raw(pid as i32).ok_or(io::ErrorKind::InvalidData)?;
+        Ok(this)
     }
 
-    /// An error means that the program did not run.
-    pub fn spawn(&mut self, command: Command) -> io::Result<Pid> {
-        let program = find_program(&command)?;
-        let (args, env) = (c_strings(command.args)?, c_strings(command.env)?);
-        let plan = Plan {
-            program: &program,
-            args: &pointers(&args),
-            env: &pointers(&env),
-            dir: &CString::new(command.dir.as_os_str().as_bytes())?,
-            outputs: &command.outputs,
-            rules: command.rules,
-            keeper: std::process::id(),
-            errno: AtomicI32::new(0),
-        };
-        let top = self.stack.as_mut_ptr_range().end.cast();
-        let flags = libc::CLONE_VM | libc::CLONE_VFORK | libc::SIGCHLD;
-        // SAFETY: the child runs on its own stack, and this thread sleeps until the child has
-        // called exec or exited, so `plan` outlives its use.
-        let pid =
-            check(unsafe { libc::clone(child, top, flags, (&raw const plan).cast_mut().cast()) })?;
-        let pid = Pid::from_raw(pid as i32).ok_or(io::ErrorKind::InvalidData)?;
-        match plan.errno.load(Ordering::Acquire) {
-            0 => Ok(pid),
-            errno => {
-                process::waitpid(Some(pid), WaitOptions::empty())?;
-                Err(io::Error::from_raw_os_error(errno))
-            }
+    /// `status` is what waiting for this process gave.
+    pub(super) fn ended(&mut self, status: WaitStatus) -> Option<End> {
+        self.reaped = true;
+        match self.plan().errno.load(Ordering::Acquire) {
+            0 => (status.exit_status().map(End::Exited))
+                .or(status.terminating_signal().map(End::Signalled)),
+            errno => Some(End::NotStarted(io::Error::from_raw_os_error(errno).to_string())),
         }
+    }
+
+    /// Its number may have gone to another process since it was reaped.
+    pub(super) fn is(&self, pid: Pid) -> bool {
+        !self.reaped && pid == self.pid
+    }
+
+    fn plan(&self) -> &Plan {
+        // SAFETY: it lives until `drop`, and nobody has a unique reference to it.
+        unsafe { self.plan.as_ref() }
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        if self.reaped {
+            // SAFETY: it came from a box, and there is no child left to use it.
+            drop(unsafe { Box::from_raw(self.plan.as_ptr()) });
+        }
+    }
+}
+
+impl StringList {
+    fn new(texts: Vec<String>) -> io::Result<Self> {
+        let strings = texts.into_iter().map(CString::new).collect::<Result<Vec<_>, _>>()?;
+        let pointers = strings.iter().map(|string| string.as_ptr()).chain([ptr::null()]).collect();
+        Ok(Self { pointers, _strings: strings })
     }
 }
 
 extern "C" fn child(plan: *mut c_void) -> c_int {
-    // SAFETY: `Spawner::spawn` passes a plan, and keeps it alive.
+    // SAFETY: `Process::spawn` passes a plan, and keeps it alive.
     let plan = unsafe { &*plan.cast::<Plan>() };
-    let Err(error) = exec(plan);
-    plan.errno.store(error.raw_os_error().unwrap_or(libc::EINVAL), Ordering::Release);
+    if let Err(errno) = exec(plan) {
+        plan.errno.store(errno.into_raw(), Ordering::Release);
+    }
     127
 }
 
-fn exec(plan: &Plan) -> io::Result<Infallible> {
-    process::set_parent_process_death_signal(Some(Signal::KILL))?;
-    if !super::is_parent(plan.keeper) {
-        return Err(io::Error::from_raw_os_error(libc::ESRCH));
-    }
-    // A script's `kill 0` must not reach the keeper.
-    process::setpgid(None, None)?;
-    rustix::stdio::dup2_stdout(&plan.outputs[0])?;
-    rustix::stdio::dup2_stderr(&plan.outputs[1])?;
-    process::chdir(plan.dir)?;
-    // SAFETY: plain system calls. Both lists end in null, and their strings outlive the call.
+/// Raw system calls only: libc's wrappers would write to the running keeper's `errno`.
+fn exec(plan: &Plan) -> Result<usize, Errno> {
+    let no_signals = 0u64;
+    // SAFETY: every pointer is to the plan or to this stack, and both lists end in null.
     unsafe {
-        if let Some(rules) = plan.rules {
-            check(libc::syscall(libc::SYS_landlock_restrict_self, rules.as_raw_fd(), 0))?;
+        syscall!(Sysno::prctl, libc::PR_SET_PDEATHSIG, libc::SIGKILL)?;
+        if syscall!(Sysno::getppid)? != plan.keeper.as_raw_pid() as usize {
+            return Err(Errno::ESRCH);
         }
-        let no_signals: libc::sigset_t = mem::zeroed();
-        check(libc::sigprocmask(libc::SIG_SETMASK, &no_signals, ptr::null_mut()))?;
-        libc::execve(plan.program.as_ptr(), plan.args.as_ptr(), plan.env.as_ptr());
+        // A script's `kill 0` must not reach the keeper.
+        syscall!(Sysno::setpgid, 0, 0)?;
+        syscall!(Sysno::dup3, plan.outputs[0], 1, 0)?;
+        syscall!(Sysno::dup3, plan.outputs[1], 2, 0)?;
+        syscall!(Sysno::chdir, plan.dir.as_ptr())?;
+        if let Some(rules) = plan.rules {
+            syscall!(Sysno::landlock_restrict_self, rules, 0)?;
+        }
+        syscall!(Sysno::rt_sigprocmask, libc::SIG_SETMASK, &raw const no_signals, 0, 8)?;
+        let (args, env) = (plan.args.pointers.as_ptr(), plan.env.pointers.as_ptr());
+        syscall!(Sysno::execve, plan.program.as_ptr(), args, env)
     }
-    Err(io::Error::last_os_error())
 }
 
 fn find_program(command: &Command) -> io::Result<CString> {
@@ -150,14 +197,6 @@ fn find_program(command: &Command) -> io::Result<CString> {
         .find(|file| rustix::fs::access(file, rustix::fs::Access::EXEC_OK).is_ok())
         .ok_or_else(|| io::Error::other(format!("it is not in the task's PATH, {path}")))?;
     Ok(CString::new(found)?)
-}
-
-fn c_strings(texts: Vec<String>) -> io::Result<Vec<CString>> {
-    texts.into_iter().map(|text| Ok(CString::new(text)?)).collect()
-}
-
-fn pointers(strings: &[CString]) -> Vec<*const c_char> {
-    strings.iter().map(|string| string.as_ptr()).chain([ptr::null()]).collect()
 }
 
 /// Tries something that cannot be undone in a copy of the keeper, which must have no children.

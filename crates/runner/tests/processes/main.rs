@@ -59,9 +59,7 @@ fn a_short_job_stays_in_memory() {
     assert_eq!((done.job, &done.end), (job(1), &End::Exited(3)));
     assert_eq!(rig::logs(&done.output), ("out\n".into(), "err\n".into()));
     assert_eq!(rig.run(2, "kill -SEGV $$", "").end, End::Signalled(11));
-    let silent = rig.run(3, "true", "");
-    // Only a job that lasts a second gets a folder for no output.
-    assert!(silent.output == Output::default() || silent.ran_for.as_secs() >= 1);
+    assert_eq!(rig.run(3, "true", "").output, Output::default());
 }
 
 fn the_environment_is_clean() {
