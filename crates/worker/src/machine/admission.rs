@@ -3,30 +3,24 @@
 //! The order matters. The ID and the key are looked up before anything that could say no, so a
 //! job that ran is never called refused, and a late retry still gets its result.
 
-use super::{Effect, Result, Worker, calls::Caller, commit::Step};
+use super::{
+    Effect, Result, Worker,
+    calls::Caller,
+    lookup::KeyUse,
+    uploads::{Inputs, Upload, ticket},
+};
 use crate::state::{
-    Job, KeyHome, Phase,
-    record::{Accepted, Grant, Head, KeyId, Record, SpentKey},
+    Phase,
+    record::{Accepted, Grant, Head, KeyId, Record},
 };
 use sealrun_disk::Disk;
 use sealrun_protocol::{
-    Hash, JobId, SessionId, codec,
-    job::{Blob, Payload, Reason, Request, Statement, Summary, Verdict},
+    Hash, JobId,
+    job::{Payload, Reason, Request, Verdict},
     limits::{CHUNK_BYTES, MAX_LIFETIME_MS, MAX_PAYLOAD_BYTES},
     message::{Tell, Wait},
     signed::Signed,
 };
-
-const MAX_UPLOADS: usize = 256;
-const MAX_UPLOADS_PER_USER: usize = 16;
-
-/// A request that waits for its input files. Nothing is recorded of it yet.
-pub struct Upload {
-    caller: Caller,
-    signed: Signed,
-    request: Request,
-    blob: Blob,
-}
 
 enum Decision {
     Accept {
@@ -37,13 +31,6 @@ enum Decision {
     /// A final answer that the journal already implies.
     Declare(Verdict),
     NotNow(Wait),
-}
-
-/// The job that spent a key.
-struct KeyUse {
-    job: JobId,
-    content: Option<Hash>,
-    expired: Option<Summary>,
 }
 
 impl<D: Disk> Worker<D> {
@@ -59,37 +46,14 @@ impl<D: Disk> Worker<D> {
         }
         let Some(session) = self.replies.sessions.get_mut(&caller.session) else { return Ok(()) };
         match Request::verify(&signed, &mut session.state.verifier, self.identity.address()) {
-            Ok(request) => self.admit(caller, job, (signed, request.into_inner()), cancel, false),
+            Ok(request) => {
+                self.admit(caller, job, (signed, request.into_inner()), cancel, Inputs::Unseen)
+            }
             Err(error) => {
                 self.replies.tell(caller.session, Tell::Invalid(job, error.to_string()));
                 Ok(())
             }
         }
-    }
-
-    /// The vault has verified, synced and mirrored an upload.
-    pub(super) fn inputs_stored(&mut self, ticket: JobId) -> Result {
-        let Some(upload) = self.uploads.get(&ticket) else { return Ok(()) };
-        let (caller, request) = (upload.caller, (upload.signed.clone(), upload.request.clone()));
-        self.admit(caller, Request::id(&request.0), request, false, true)
-    }
-
-    pub(super) fn expire_uploads(&mut self) {
-        let time_ms = self.state.clock.time_ms();
-        let expired =
-            self.uploads.extract_if(.., |_, upload| upload.request.deadline_ms <= time_ms);
-        self.effects.extend(expired.map(|(_, upload)| Effect::Forget(upload.blob.id)));
-    }
-
-    pub(super) fn find_key(&mut self, caller: Caller, key: String) -> Result {
-        let id = self.state.grant_of(caller.user).map(|grant| KeyId::new(&grant.name, &key));
-        let used = self.key_use(id)?;
-        let found = Tell::Found(key, used.as_ref().map(|used| used.job));
-        self.after_commit(Step::Tell(caller.session, found));
-        if let Some(used) = used {
-            self.tell_of(caller.session, &used);
-        }
-        Ok(())
     }
 
     /// Cancels a job that has a record, or the job that it is an alias of.
@@ -108,31 +72,13 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    pub(super) fn accepted(&mut self, job: JobId, known: Job) -> Result<Accepted> {
-        self.find(known.first_seq, |record| match record {
-            Record::Accepted(accepted) if accepted.head.job == job => Some(accepted.clone()),
-            _ => None,
-        })
-    }
-
-    pub(super) fn last_statement(&mut self, job: JobId, known: Job) -> Result<Signed> {
-        self.find(known.last_seq, |record| match record.statement() {
-            Some((id, statement, true)) if id == job => Some(statement.clone()),
-            _ => None,
-        })
-    }
-
-    pub(super) fn last_verdict(&mut self, job: JobId, known: Job) -> Result<Statement> {
-        Ok(codec::decode(&self.last_statement(job, known)?.body)?)
-    }
-
-    fn admit(
+    pub(super) fn admit(
         &mut self,
         caller: Caller,
         job: JobId,
         (signed, request): (Signed, Request),
         cancel: bool,
-        uploaded: bool,
+        inputs: Inputs,
     ) -> Result {
         let cancel = cancel || request.task.is_empty();
         let grant = self.state.grants.get(&request.grant).filter(|g| g.address == request.user);
@@ -142,7 +88,14 @@ impl<D: Disk> Worker<D> {
         let head = Head { job, grant: request.grant, deadline_ms: request.deadline_ms };
         let blob = request.inputs.as_ref().and_then(Payload::blob).cloned();
 
-        match (self.decide(job, &request, grant.as_ref(), used.as_ref(), cancel), blob) {
+        let decision = match self.decide(job, &request, grant.as_ref(), used.as_ref(), cancel) {
+            Decision::Accept { .. } if inputs == Inputs::Bad => {
+                let why = "the uploaded inputs do not match the hashes in the request";
+                Decision::Settle(Verdict::Refused(Reason::BadParameters, why.into()))
+            }
+            decision => decision,
+        };
+        match (decision, blob) {
             (Decision::NotNow(why), _) => self.replies.tell(caller.session, Tell::NotNow(job, why)),
             (Decision::Declare(verdict), _) => self.declare(caller.session, job, verdict),
             (Decision::Settle(verdict), _) => {
@@ -158,7 +111,7 @@ impl<D: Disk> Worker<D> {
                     self.tell_of(caller.session, &used);
                 }
             }
-            (Decision::Accept { .. }, Some(blob)) if !cancel && !uploaded => {
+            (Decision::Accept { .. }, Some(blob)) if !cancel && inputs == Inputs::Unseen => {
                 self.expect_upload(job, Upload { caller, signed, request, blob });
             }
             (Decision::Accept { task }, _) => {
@@ -294,59 +247,6 @@ impl<D: Disk> Worker<D> {
             self.queue.is_full_for(&grant.name).then_some(Wait::Busy)
         }
     }
-
-    /// Otherwise one user could have another's blob deleted by naming it as an input.
-    fn blob_is_taken(&self, job: JobId, blob: &Blob) -> bool {
-        self.uploads.iter().any(|(id, upload)| upload.blob.id == blob.id && *id != ticket(job))
-            || self.state.blobs.values().any(|&id| id == blob.id)
-            || self.active.values().any(|active| active.holds(blob.id))
-    }
-
-    fn expect_upload(&mut self, job: JobId, upload: Upload) {
-        let Caller { session, user } = upload.caller;
-        let mine = self.uploads.values().filter(|other| other.caller.user == user).count();
-        let room = mine < MAX_UPLOADS_PER_USER && self.uploads.len() < MAX_UPLOADS;
-        if !room && !self.uploads.contains_key(&ticket(job)) {
-            return self.replies.tell(session, Tell::NotNow(job, Wait::Busy));
-        }
-        self.effects.push_back(Effect::Expect(ticket(job), upload.blob.clone(), user));
-        self.uploads.insert(ticket(job), upload);
-        self.replies.tell(session, Tell::NotNow(job, Wait::Inputs));
-    }
-
-    fn key_use(&mut self, key: Option<KeyId>) -> Result<Option<KeyUse>> {
-        match key.and_then(|key| Some((key, *self.state.keys.get(&key)?))) {
-            None => Ok(None),
-            Some((_, KeyHome::Job(job))) => {
-                let request = self.accepted(job, self.state.jobs[&job])?.request;
-                Ok(Some(KeyUse { job, content: content(&request)?, expired: None }))
-            }
-            Some((key, KeyHome::Spent(seq))) => self.find(seq, |record| match *record {
-                Record::SpentKey(SpentKey { key: id, job, content, summary }) if id == key => {
-                    Some(Some(KeyUse { job, content, expired: Some(summary) }))
-                }
-                _ => None,
-            }),
-        }
-    }
-
-    fn tell_of(&mut self, session: SessionId, used: &KeyUse) {
-        match used.expired {
-            Some(summary) => self.declare(session, used.job, Verdict::Expired(summary)),
-            None => self.watch(session, used.job, true),
-        }
-    }
-}
-
-/// Names a job's inputs to the vault, so that news of them is never taken for news of its result.
-pub fn ticket(job: JobId) -> JobId {
-    JobId(Hash::labelled("sealrun/1/inputs", &[&job.0]).0)
-}
-
-/// `None` for a request that only cancels a key, which every content then matches.
-pub fn content(request: &Signed) -> Result<Option<Hash>> {
-    let request: Request = codec::decode(&request.body)?;
-    Ok((!request.task.is_empty()).then(|| request.content()))
 }
 
 /// Keeps text that quotes a user's input from outgrowing its record.

@@ -4,7 +4,7 @@
 //! again, finished jobs are dropped behind the floor, and then those entries are trimmed. The log
 //! is whole at every step, so a crash only repeats some of the work.
 
-use super::{Effect, Result, Worker, admission::content, commit::Step};
+use super::{Effect, Result, Worker, commit::Step, lookup::content};
 use crate::state::{
     Job, KeyHome, Phase, Subject, UNWRITTEN,
     record::{Head, Record, SpentKey},

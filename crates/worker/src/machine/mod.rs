@@ -5,21 +5,25 @@
 //! [`Worker::poll_command`] and [`Worker::poll_reply`], and sleep until [`Worker::poll_timeout`].
 //! Any error stops the worker.
 //!
-//! A request passes through `calls`, `admission`, `queue`, `running` and `replies`, in that order,
-//! and waits in `commit` before each step that the world can see.
+//! A request passes through `calls`, `admission`, `queue`, `starting`, `ending` and `replies`, in
+//! that order, and waits in `commit` before each step that the world can see.
 
 mod admin;
 mod admission;
 mod calls;
 mod commit;
 mod compaction;
+mod ending;
 mod grants;
+mod lookup;
 mod pace;
 mod queue;
 mod recovery;
 mod replies;
 mod report;
-mod running;
+mod stages;
+mod starting;
+mod uploads;
 
 pub use admin::{Answer, Command};
 
@@ -60,10 +64,10 @@ pub struct Worker<D: Disk> {
     commits: commit::Commits,
     replies: replies::Replies,
     queue: queue::Queue,
-    active: BTreeMap<JobId, running::Active>,
-    slots: running::Slots,
+    active: BTreeMap<JobId, stages::Active>,
+    slots: stages::Slots,
     pace: pace::Pace,
-    uploads: BTreeMap<JobId, admission::Upload>,
+    uploads: BTreeMap<JobId, uploads::Upload>,
     compaction: Option<compaction::Compaction>,
     /// Entries before this one have been compacted, even if their trim is not committed yet.
     compacted_to: u64,

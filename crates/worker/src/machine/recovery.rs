@@ -9,7 +9,7 @@
 //!
 //! No row launches a job whose last record is a start.
 
-use super::{Effect, Result, Worker, admission::ticket, running::Stage};
+use super::{Effect, Result, Worker, stages::Stage, uploads::ticket};
 use crate::state::{Job, Phase, record::Record};
 use sealrun_disk::Disk;
 use sealrun_protocol::{

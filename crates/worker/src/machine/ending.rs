@@ -1,0 +1,173 @@
+//! From a task's exit, or a cancel, to the job's one outcome.
+
+use super::{
+    Effect, Result, Worker,
+    admission::clip,
+    commit::Step,
+    pace::SHORT,
+    stages::{Active, Stage},
+    uploads::Inputs,
+};
+use crate::state::record::Record;
+use sealrun_bulk::{VaultEvent, archive};
+use sealrun_disk::Disk;
+use sealrun_protocol::{
+    JobId, Now,
+    job::{Outcome, Payload, State, Verdict},
+};
+use sealrun_runner::{End, Finished, Output};
+use std::mem;
+
+const OVERSIZE: &str =
+    "its output passed the task's max_output, and is kept on the worker, in the folder `oversize`";
+pub const REVOKED: &str = "its user's grant was revoked before it started";
+
+impl<D: Disk> Worker<D> {
+    pub fn handle_finished(&mut self, finished: Finished, now: Now) -> Result {
+        self.set_time(now);
+        let Finished { job, end, ran_for, output } = finished;
+        let Some(active) = self.active.get(&job) else { return Ok(()) };
+        if matches!(end, End::Exited(_) | End::Signalled(_)) || ran_for >= SHORT {
+            self.pace.note_run(&active.place.task, ran_for, now.tick);
+        }
+        let oversize = end == End::OutputLimit;
+        let outcome = outcome_of(end, active.cancelled);
+        if let (true, Output::Folder(folder)) = (oversize, &output) {
+            self.effects.push_back(Effect::SetAside(job, folder.clone()));
+            return self.end(job, outcome);
+        }
+        self.set_stage(job, Stage::Packing(Box::new(outcome)));
+        self.handle_salvaged(job, output)
+    }
+
+    /// What a job that has stopped left behind.
+    pub fn handle_salvaged(&mut self, job: JobId, output: Output) -> Result {
+        match output {
+            Output::Memory { stdout, stderr } => {
+                let payload = archive::inline(&stdout, &stderr);
+                self.packed(
+                    job,
+                    payload.expect("the runner keeps only small output in memory"),
+                    None,
+                )
+            }
+            Output::Folder(folder) => {
+                self.active.entry(job).and_modify(|active| active.has_files = true);
+                self.effects.push_back(Effect::Pack(job, folder));
+                Ok(())
+            }
+        }
+    }
+
+    pub fn handle_vault(&mut self, event: VaultEvent, now: Now) -> Result {
+        self.set_time(now);
+        let stage = |job| self.active.get(job).map(|active: &Active| &active.stage);
+        match &event {
+            VaultEvent::Packed { job, payload, note } => {
+                self.packed(*job, payload.clone(), note.clone())
+            }
+            VaultEvent::Kept(job) => match stage(job) {
+                Some(Stage::Exited(outcome)) => self.end(*job, (**outcome).clone()),
+                _ => self.upload_ended(*job, Inputs::Stored),
+            },
+            VaultEvent::Lost(job) => match stage(job) {
+                Some(Stage::Exited(outcome)) => {
+                    let note =
+                        "the task exited, but its output was lost with the worker's disk".into();
+                    self.end(
+                        *job,
+                        Outcome { state: State::Interrupted, note, output: None, ..**outcome },
+                    )
+                }
+                _ => self.upload_ended(*job, Inputs::Bad),
+            },
+            VaultEvent::Unpacked { job, result } => match (stage(job), result) {
+                (Some(Stage::Staging), Ok(())) => self.start(*job, false),
+                (Some(Stage::Staging), Err(why)) => {
+                    self.end(*job, unstarted(State::Failed, &format!("bad inputs: {why}")))
+                }
+                _ => Ok(()),
+            },
+        }
+    }
+
+    pub(super) fn cancel(&mut self, job: JobId, why: &'static str) -> Result {
+        let Some(active) = self.active.get_mut(&job) else { return Ok(()) };
+        match active.stage {
+            Stage::Queued | Stage::Starting { .. } => {
+                self.end(job, unstarted(State::Cancelled, why))?
+            }
+            Stage::Staging => active.cancelled = Some(why),
+            Stage::Launched => {
+                if active.cancelled.replace(why).is_none() {
+                    self.effects.push_back(Effect::Cancel(job));
+                }
+            }
+            Stage::Packing(_) | Stage::Exited(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Ends the jobs that have not been launched and that their user may no longer run.
+    pub(super) fn cancel_disallowed(&mut self) -> Result {
+        if !mem::take(&mut self.grants_narrowed) {
+            return Ok(());
+        }
+        let doomed = self.active.iter().filter(|(_, active)| {
+            !matches!(active.stage, Stage::Launched) && !self.is_allowed(&active.place)
+        });
+        let doomed: Vec<_> = doomed.map(|(job, _)| *job).collect();
+        doomed.into_iter().try_for_each(|job| self.cancel(job, REVOKED))
+    }
+
+    /// Records the job's one outcome.
+    pub(super) fn end(&mut self, job: JobId, outcome: Outcome) -> Result {
+        self.leave_stage(job);
+        let active = self.active.remove(&job).expect("only an active job ends");
+        let blob = outcome.output.as_ref().and_then(Payload::blob).map(|blob| blob.id);
+        self.record(Record::Ended(job, self.draft(job, Verdict::Ended(outcome)), blob))?;
+        let folder = active.has_files.then_some(Effect::Discard(job));
+        for effect in folder.into_iter().chain(active.upload.map(Effect::Forget)) {
+            self.after_commit(Step::Effect(effect));
+        }
+        Ok(())
+    }
+
+    fn packed(&mut self, job: JobId, payload: Payload, note: Option<String>) -> Result {
+        let Some(Active { stage: Stage::Packing(outcome), .. }) = self.active.get(&job) else {
+            return Ok(());
+        };
+        let notes = [outcome.note.clone()].into_iter().filter(|note| !note.is_empty()).chain(note);
+        let note = clip(notes.collect::<Vec<_>>().join("; "));
+        let blob = payload.blob().cloned();
+        let outcome = Outcome { note, output: Some(payload), ..**outcome };
+        let Some(blob) = blob else { return self.end(job, outcome) };
+        self.record(Record::Exited(job, outcome.clone()))?;
+        self.set_stage(job, Stage::Exited(Box::new(outcome)));
+        self.effects.push_back(Effect::Keep(job, blob));
+        Ok(())
+    }
+}
+
+pub fn unstarted(state: State, why: &str) -> Outcome {
+    Outcome { state, started: Some(false), exit_code: None, note: clip(why.into()), output: None }
+}
+
+fn outcome_of(end: End, cancelled: Option<&str>) -> Outcome {
+    let cancelled = cancelled.unwrap_or("cancelled");
+    let (state, exit_code, note) = match end {
+        End::NotStarted(why) => return unstarted(State::Failed, &why),
+        End::Cancelled { started: false } => return unstarted(State::Cancelled, cancelled),
+        End::Cancelled { started: true } => (State::Cancelled, None, cancelled.into()),
+        End::Exited(0) => (State::Succeeded, Some(0), String::new()),
+        End::Exited(code) => (State::Failed, Some(code), String::new()),
+        End::Signalled(signal) => (State::Failed, None, format!("killed by signal {signal}")),
+        End::TimedOut => (State::Failed, None, "it ran past the task's timeout".into()),
+        End::OutputLimit => (State::Failed, None, OVERSIZE.into()),
+        End::Lost => {
+            let note = "the process that watched it was killed".into();
+            return Outcome { started: None, note, ..unstarted(State::Interrupted, "") };
+        }
+    };
+    Outcome { state, started: Some(true), exit_code, note, output: None }
+}

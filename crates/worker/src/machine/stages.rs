@@ -1,0 +1,155 @@
+//! Where each unfinished job is: queued, staging, starting, launched, packing or exited.
+
+use super::{Worker, queue::Place};
+use sealrun_disk::Disk;
+use sealrun_protocol::{
+    BlobId, Hash, JobId,
+    job::{Outcome, Params, Payload, Request},
+    message::Progress,
+};
+use sealrun_runner::Launch;
+use std::{
+    collections::{BTreeMap, HashMap},
+    mem,
+    time::Duration,
+};
+
+/// A job that has a receipt and no outcome yet.
+pub struct Active {
+    pub place: Place,
+    pub stage: Stage,
+    /// The runner has a folder for it.
+    pub has_files: bool,
+    pub params: Params,
+    pub definition: Hash,
+    pub inputs: Option<Box<Payload>>,
+    /// An uploaded blob, which goes when the job ends.
+    pub upload: Option<BlobId>,
+    /// Why it was cancelled while it could not be ended at once.
+    pub cancelled: Option<&'static str>,
+}
+
+pub enum Stage {
+    Queued,
+    /// Has a slot, and its inputs are being unpacked.
+    Staging,
+    /// Its start is recorded. Only the commit of this very attempt launches it.
+    Starting {
+        attempt: u64,
+        launch: Box<Launch>,
+    },
+    Launched,
+    /// Its process is gone, and its output is being collected.
+    Packing(Box<Outcome>),
+    /// Its result is on this disk, and on its way to the mirrors.
+    Exited(Box<Outcome>),
+}
+
+/// The jobs that are staging, starting or launched.
+#[derive(Default)]
+pub struct Slots {
+    pub jobs: BTreeMap<JobId, Holder>,
+    pub by_task: HashMap<String, u32>,
+    pub launched: usize,
+    pub packing: usize,
+    pub watch_at: Option<Duration>,
+    /// Orders jobs and numbers attempts.
+    counter: u64,
+}
+
+pub struct Holder {
+    pub ahead: bool,
+    pub announced: bool,
+}
+
+impl Slots {
+    pub fn len(&self) -> usize {
+        self.jobs.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.jobs.is_empty()
+    }
+
+    pub fn next(&mut self) -> u64 {
+        self.counter += 1;
+        self.counter
+    }
+}
+
+impl Active {
+    pub fn holds(&self, blob: BlobId) -> bool {
+        let result = match &self.stage {
+            Stage::Exited(outcome) => outcome.output.as_ref().and_then(Payload::blob),
+            _ => None,
+        };
+        self.upload == Some(blob) || result.is_some_and(|result| result.id == blob)
+    }
+}
+
+impl<D: Disk> Worker<D> {
+    pub(super) fn enqueue(
+        &mut self,
+        job: JobId,
+        request: Request,
+        definition: Hash,
+        request_bytes: usize,
+        upload: Option<BlobId>,
+    ) {
+        let user = self.state.grants.get(&request.grant).map(|grant| grant.name.clone());
+        let (user, order) = (user.unwrap_or_default(), self.slots.next());
+        let place = Place { user, task: request.task, order, request_bytes };
+        self.queue.push(job, &place);
+        let (params, inputs) = (request.params, request.inputs.map(Box::new));
+        let (stage, has_files, cancelled) = (Stage::Queued, false, None);
+        let active =
+            Active { place, stage, has_files, params, definition, inputs, upload, cancelled };
+        self.active.insert(job, active);
+    }
+
+    pub(super) fn progress(&self, job: &JobId) -> Option<Progress> {
+        let active = self.active.get(job)?;
+        Some(match active.stage {
+            Stage::Queued => Progress::Queued(self.queue.jobs_ahead(&active.place)),
+            Stage::Staging | Stage::Starting { .. } => Progress::Queued(0),
+            Stage::Launched => Progress::Running,
+            Stage::Packing(_) | Stage::Exited(_) => Progress::Storing,
+        })
+    }
+
+    /// The one place where a job changes stage, which keeps the queue and the slots in step.
+    pub(super) fn set_stage(&mut self, job: JobId, stage: Stage) -> Stage {
+        let holder = self.leave_stage(job);
+        let active = self.active.get_mut(&job).expect("only an active job has a stage");
+        match stage {
+            Stage::Queued => self.queue.push(job, &active.place),
+            Stage::Staging | Stage::Starting { .. } | Stage::Launched => {
+                self.slots
+                    .jobs
+                    .insert(job, holder.unwrap_or(Holder { ahead: false, announced: false }));
+                match self.slots.by_task.get_mut(&active.place.task) {
+                    Some(count) => *count += 1,
+                    None => drop(self.slots.by_task.insert(active.place.task.clone(), 1)),
+                }
+                self.slots.launched += usize::from(matches!(stage, Stage::Launched));
+                active.has_files |= matches!(stage, Stage::Staging);
+            }
+            Stage::Packing(_) => self.slots.packing += 1,
+            Stage::Exited(_) => {}
+        }
+        mem::replace(&mut active.stage, stage)
+    }
+
+    pub(super) fn leave_stage(&mut self, job: JobId) -> Option<Holder> {
+        let active = &self.active[&job];
+        match active.stage {
+            Stage::Queued => self.queue.remove(&active.place),
+            Stage::Launched => self.slots.launched -= 1,
+            Stage::Packing(_) => self.slots.packing -= 1,
+            _ => {}
+        }
+        let holder = self.slots.jobs.remove(&job)?;
+        *self.slots.by_task.get_mut(&active.place.task)? -= 1;
+        Some(holder)
+    }
+}
