@@ -64,11 +64,8 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    /// A card names a grant, so it waits for that grant's commit.
     pub(super) fn send_card(&mut self, caller: Caller, number: u64) {
         let grant = self.state.grant_of(caller.user).map(|grant| grant.id);
-        let home = grant.and_then(|id| self.state.homes.get(&Subject::Grant(id)));
-        let committed = home.is_none_or(|&seq| seq <= self.journal.committed());
         let card = Card {
             epoch: self.journal.epoch(),
             time_ms: self.state.clock.time_ms(),
@@ -76,10 +73,17 @@ impl<D: Disk> Worker<D> {
             mirrors: self.replies.mirrors.clone(),
             wants_keys: self.owner_keys_wanted() == Some(caller.user),
         };
-        if committed {
-            self.replies.tell(caller.session, Tell::Card(number, card));
+        self.tell_after_grant(caller, Tell::Card(number, card));
+    }
+
+    /// A card names a grant, so it waits for that grant's commit. The tasks must not overtake it.
+    fn tell_after_grant(&mut self, caller: Caller, tell: Tell) {
+        let grant = self.state.grant_of(caller.user);
+        let home = grant.and_then(|grant| self.state.homes.get(&Subject::Grant(grant.id)));
+        if home.is_none_or(|&seq| seq <= self.journal.committed()) {
+            self.replies.tell(caller.session, tell);
         } else {
-            self.after_commit(Step::Tell(caller.session, Tell::Card(number, card)));
+            self.after_commit(Step::Tell(caller.session, tell));
         }
     }
 
@@ -98,7 +102,7 @@ impl<D: Disk> Worker<D> {
                 let mut tasks = self.config.tasks.describe();
                 let grant = self.state.grant_of(user);
                 tasks.retain(|task| grant.is_some_and(|grant| grant.allows(&task.name)));
-                self.replies.tell(session, Tell::Tasks(tasks));
+                self.tell_after_grant(caller, Tell::Tasks(tasks));
             }
             Ask::Submit(request) => self.submit(caller, request, false)?,
             Ask::Cancel(request) => self.submit(caller, request, true)?,
