@@ -135,7 +135,10 @@ impl Client {
             (inputs, spool) = (Some(packed.0), Some(packed.1));
         }
         let lifetime_ms = ttl.map(|ttl| ttl.as_millis().try_into().unwrap_or(u64::MAX));
-        let intent = intent.map(|intent| Hash::labelled("sealrun/1/client/intent", &[&intent]));
+        // The caller knows only the paths of the inputs, and other contents are other work.
+        let content = inputs.as_ref().map(Payload::content).unwrap_or_default();
+        let intent =
+            intent.map(|tag| Hash::labelled("sealrun/1/client/intent", &[&tag, &content.0]));
         Ok((Draft { worker, task, params, key, inputs, lifetime_ms, again, intent }, spool))
     }
 
