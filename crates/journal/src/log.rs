@@ -1,11 +1,13 @@
 //! The log on the worker's own disk. It knows nothing of mirrors or of what is committed.
 
+mod adopt;
 mod chain;
 mod frame;
 mod marks;
 mod reserve;
 mod scan;
 
+pub(crate) use adopt::Adopted;
 pub use marks::release;
 
 use crate::{Error, Repair, Result, Settings, manifest::Manifest};
@@ -19,7 +21,7 @@ use sealrun_protocol::{
     Identity, Rng, codec,
     mirror::{Entry, Position},
 };
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 const REPLAY_BYTES: usize = 1 << 20;
 
@@ -32,6 +34,8 @@ pub(crate) struct Log<D> {
     /// Whether the disk had room for `marks`.
     marks_saved: bool,
     chain: Chain,
+    /// A mirror's log that does not continue `chain`, while it is being copied.
+    staged: Chain,
     segment_bytes: usize,
     next_number: u64,
     /// The next entry begins a segment.
@@ -72,6 +76,7 @@ impl<D: Disk> Log<D> {
             marks,
             marks_saved: true,
             chain: best,
+            staged: Chain::default(),
             segment_bytes: settings.segment_bytes.min(1 << 30),
             next_number,
             roll: false,
@@ -112,7 +117,7 @@ impl<D: Disk> Log<D> {
     }
 
     /// `None` only for an empty log.
-    pub fn manifest(&self) -> Option<&Manifest> {
+    pub fn manifest(&self) -> Option<&Arc<Manifest>> {
         self.chain.manifest.as_ref().map(|(_, manifest)| manifest)
     }
 
@@ -147,9 +152,6 @@ impl<D: Disk> Log<D> {
         if !self.marks_saved {
             self.save_marks()?;
         }
-        if self.stalled {
-            self.flush()?;
-        }
         if !self.stalled {
             self.reserve.refill(&mut self.disk)?;
         }
@@ -162,6 +164,12 @@ impl<D: Disk> Log<D> {
         self.save_marks()
     }
 
+    /// Notes that a copy with this term has taken over. A full disk only delays the mark.
+    pub fn fence(&mut self, term: u64) -> Result<()> {
+        self.marks.fenced = true;
+        self.save_term(term).map(drop)
+    }
+
     pub fn append(&mut self, term: u64, payload: &[u8]) -> u64 {
         self.seal(term, Kind::Payload, payload)
     }
@@ -170,7 +178,7 @@ impl<D: Disk> Log<D> {
         // A quiet worker would otherwise never fill a segment, and so never free one.
         self.roll |= self.manifest().is_some_and(|last| last.first_seq != manifest.first_seq);
         let seq = self.seal(term, Kind::Manifest, &codec::encode(&manifest));
-        self.chain.manifest = Some((seq, manifest));
+        self.chain.manifest = Some((seq, Arc::new(manifest)));
         seq
     }
 
@@ -196,6 +204,20 @@ impl<D: Disk> Log<D> {
     /// Frees the segments that hold nothing from `seq` on.
     pub fn drop_before(&mut self, seq: u64) -> Result<()> {
         self.chain.drop_before(&mut self.disk, seq)
+    }
+
+    /// One sealed entry and as many more as fit in about `max_bytes`, and where they end.
+    pub fn cargo(&mut self, from: u64, max_bytes: usize) -> Result<(Vec<u8>, u64)> {
+        let mut cargo = Vec::new();
+        let last = self.chain.read(&mut self.disk, from, max_bytes, |frame| {
+            cargo.extend_from_slice(frame.entry.bytes);
+            Ok(())
+        })?;
+        Ok((cargo, last))
+    }
+
+    pub fn position(&mut self, seq: u64) -> Result<Position> {
+        Ok(Entry::parse(&self.cargo(seq, 0)?.0)?.0.position())
     }
 
     pub fn read(&mut self, seq: u64) -> Result<Option<Vec<u8>>> {

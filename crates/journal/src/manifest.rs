@@ -3,6 +3,9 @@
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{Address, Epoch, PublicKeys};
 
+/// Older ones are forgotten, and left to drop their copies for age.
+const MAX_FORMER: usize = 8;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub(crate) struct Manifest {
     #[n(0)]
@@ -48,4 +51,41 @@ pub(crate) struct Recovery {
     pub owner: Address,
     #[cbor(n(1), with = "minicbor::bytes")]
     pub envelope: Vec<u8>,
+}
+
+impl Manifest {
+    /// The sets from each of which a majority is needed.
+    pub fn quorums(&self) -> impl Iterator<Item = &[Member]> {
+        let joint = self.change.iter().filter(|change| change.joint);
+        [&self.members[..]].into_iter().chain(joint.map(|change| &change.target[..]))
+    }
+
+    /// The members, and those that a change would add.
+    pub fn active(&self) -> impl Iterator<Item = &Member> {
+        let target = self.change.iter().flat_map(|change| &change.target);
+        self.members.iter().chain(target.filter(|member| !contains(&self.members, member.address)))
+    }
+
+    pub fn names(&self, address: Address) -> bool {
+        self.active().chain(&self.former).any(|member| member.address == address)
+    }
+
+    /// Makes `members` the only set. The others become former if they are `worth_keeping`.
+    pub fn settle_on(&mut self, members: Vec<Member>, worth_keeping: impl Fn(&Member) -> bool) {
+        let all = self.former.iter().filter(|old| !self.active().any(|m| m.address == old.address));
+        let left = all.chain(self.active()).filter(|old| !contains(&members, old.address));
+        let mut former: Vec<Member> = left.filter(|old| worth_keeping(old)).cloned().collect();
+        former.drain(..former.len().saturating_sub(MAX_FORMER));
+        (self.members, self.former, self.change) = (members, former, None);
+    }
+}
+
+impl Member {
+    pub fn new(keys: PublicKeys, seat: Option<String>) -> Self {
+        Self { address: keys.address(), keys, seat }
+    }
+}
+
+pub(crate) fn contains(set: &[Member], address: Address) -> bool {
+    set.iter().any(|member| member.address == address)
 }

@@ -4,14 +4,14 @@ use super::{frame::Frame, reserve::Reserve};
 use crate::{Error, Result, manifest::Manifest};
 use sealrun_disk::Disk;
 use sealrun_protocol::mirror::Position;
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 #[derive(Default)]
 pub(super) struct Chain {
     pub segments: VecDeque<Segment>,
     pub last: Position,
     /// The last manifest, and its sequence number.
-    pub manifest: Option<(u64, Manifest)>,
+    pub manifest: Option<(u64, Arc<Manifest>)>,
 }
 
 pub(super) struct Segment {

@@ -7,7 +7,7 @@ use super::{
 use crate::{Error, Result};
 use sealrun_disk::Disk;
 use sealrun_protocol::{codec, mirror::Entry};
-use std::mem;
+use std::{mem, sync::Arc};
 
 #[derive(Default)]
 pub(super) struct Scan {
@@ -86,7 +86,7 @@ impl Scan {
         let Ok((entry, _)) = Entry::parse(&run.manifest) else { return Ok(()) };
         let mut scratch = Vec::new();
         let (_, body) = sealer.open(&entry, &mut scratch).ok_or(Error::WrongKey)?;
-        run.chain.manifest = Some((entry.seq, codec::decode(body)?));
+        run.chain.manifest = Some((entry.seq, Arc::new(codec::decode(body)?)));
         if run.chain.is_complete() && run.chain.last > self.best.last {
             self.best = run.chain;
         }

@@ -1,0 +1,300 @@
+//! Winning a term, and with it the certainty that the log held has every committed entry.
+
+mod fetch;
+mod founding;
+
+use crate::{
+    Result,
+    clock::doubled,
+    leader::Leader,
+    log::Log,
+    manifest::{Manifest, Member, contains},
+    mirrors::{Mirrors, Reply, has_majority, is_believable, knows},
+};
+use fetch::{Fetch, claims_better};
+use sealrun_disk::Disk;
+use sealrun_protocol::{
+    Epoch,
+    mirror::{Ballot, MirrorState, ToMirror},
+};
+use std::time::Duration;
+
+/// How long a start waits for what would be nice to have: a last mirror's answer, or its log.
+const PATIENCE: Duration = Duration::from_secs(1);
+const FIRST_BACKOFF: Duration = Duration::from_millis(200);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Election {
+    pub waiting_for: String,
+    /// It is already serving, so it may neither adopt another log nor begin an epoch.
+    incumbent: bool,
+    recovering: bool,
+    ballot: Option<Ballot>,
+    bids: u32,
+    next_bid_at: Option<Duration>,
+    /// When the votes first sufficed, though a better log was still being copied.
+    sufficed_at: Option<Duration>,
+    fetch: Fetch,
+}
+
+pub(crate) enum Outcome {
+    Undecided,
+    Won(Box<Leader>),
+    /// Only an incumbent gives up.
+    Deposed,
+}
+
+/// Whose votes are needed.
+struct Electorate {
+    /// A majority of each.
+    quorums: Vec<Vec<Member>>,
+    /// For a new epoch, whose members are the one quorum: all that is left of the old members.
+    survivors: Option<Vec<Member>>,
+}
+
+impl Election {
+    pub fn at_start(recovering: bool) -> Self {
+        Self { recovering, ..Self::default() }
+    }
+
+    /// For a leader that needs a higher term.
+    pub fn as_incumbent() -> Self {
+        Self { incumbent: true, ..Self::default() }
+    }
+
+    /// For a starting worker that won, but was outbid before it could commit.
+    pub fn again(mirrors: &mut Mirrors) -> Self {
+        let pause = mirrors.peers.rng.jitter(PATIENCE);
+        Self { next_bid_at: Some(mirrors.peers.clock.now() + pause), ..Self::default() }
+    }
+
+    pub fn handle_reply<D: Disk>(
+        &mut self,
+        reply: &Reply,
+        log: &mut Log<D>,
+        mirrors: &Mirrors,
+    ) -> Result<()> {
+        self.fetch.handle_reply(reply, log, mirrors)
+    }
+
+    pub fn advance<D: Disk>(&mut self, log: &mut Log<D>, mirrors: &mut Mirrors) -> Result<Outcome> {
+        if !self.incumbent {
+            self.fetch.advance(log, mirrors)?;
+        }
+        let manifest = log.manifest().cloned().unwrap_or_default();
+        let vouched = manifest.quorums().all(|set| has_majority(set, |m| !mirrors.is_lost(m)));
+        if self.incumbent && !vouched {
+            return Ok(Outcome::Deposed);
+        }
+        let up_since = mirrors.peers.link.as_ref();
+        let patience_spent =
+            up_since.is_ok_and(|&since| mirrors.peers.clock.reached(since + PATIENCE));
+        let electorate = match vouched {
+            true => Ok(Electorate::of(&manifest)),
+            false => self.new_epoch(&manifest, log, mirrors, patience_spent),
+        };
+        let outcome = match electorate {
+            Ok(electorate) => self.canvass(electorate, log, mirrors)?,
+            Err(reason) => self.wait_for(reason),
+        };
+        if matches!(outcome, Outcome::Undecided) {
+            manifest.quorums().flatten().for_each(|member| mirrors.watch(member));
+            // The members that this disk remembers may have been replaced long ago.
+            if patience_spent || !vouched || mirrors.has_own() {
+                founding::search(log, mirrors);
+            }
+        }
+        Ok(outcome)
+    }
+
+    fn new_epoch<D: Disk>(
+        &self,
+        manifest: &Manifest,
+        log: &Log<D>,
+        mirrors: &Mirrors,
+        patience_spent: bool,
+    ) -> std::result::Result<Electorate, String> {
+        if self.recovering && log.last().seq == 0 {
+            return Err("a mirror that holds this worker's journal".into());
+        }
+        if let Some(doubt) = founding::doubt(log, mirrors, patience_spent) {
+            return Err(doubt);
+        }
+        let members = manifest.quorums().flatten();
+        let survivors: Vec<Member> = members.filter(|m| !mirrors.is_lost(m)).cloned().collect();
+        match founding::founders(mirrors, &survivors) {
+            founders if founders.is_empty() => Err("a mirror to keep the journal on".into()),
+            founders => Ok(Electorate { quorums: vec![founders], survivors: Some(survivors) }),
+        }
+    }
+
+    fn canvass<D: Disk>(
+        &mut self,
+        electorate: Electorate,
+        log: &mut Log<D>,
+        mirrors: &mut Mirrors,
+    ) -> Result<Outcome> {
+        if self.may_bid(&electorate, log, mirrors) {
+            let term = mirrors.highest_term(log.term()) + 1;
+            // On disk first: lying mirrors could otherwise grant a term that has been used.
+            if !log.save_term(term)? {
+                return Ok(self.wait_for("space on the worker's disk".into()));
+            }
+            self.ballot = Some(Ballot { term, candidate: mirrors.peers.rng.u64() });
+            (self.bids, self.next_bid_at) = (self.bids + 1, None);
+        }
+        let granted = |m: &Member, state: &MirrorState| {
+            Some(state.ballot) == self.ballot && !claims_better(log, mirrors, m.address)
+        };
+        let ballot = self.ballot.filter(|ballot| ballot.term > log.last().term);
+        let missing = electorate.names(|m| !electorate.counts(mirrors, m, granted));
+        let Some(ballot) = ballot.filter(|_| electorate.suffices(mirrors, granted)) else {
+            if self.incumbent && self.is_hopeless(&electorate, log, mirrors) {
+                return Ok(Outcome::Deposed);
+            }
+            self.ask_for_votes(&electorate, mirrors);
+            return Ok(match self.fetch.is_busy() {
+                true => self.wait_for("a later journal that is being copied from a mirror".into()),
+                false => self.wait_for(format!("votes from mirrors: {missing}")),
+            });
+        };
+        if !self.incumbent && !own_mirrors_agree(log, mirrors) {
+            return Ok(self.wait_for("a majority of the lab's own mirrors".into()));
+        }
+        // A better log on a minority was never committed, unless one of the voters was rolled back.
+        let sufficed_at = *self.sufficed_at.get_or_insert(mirrors.peers.clock.now());
+        if self.fetch.is_busy() && !mirrors.peers.clock.reached(sufficed_at + PATIENCE) {
+            return Ok(Outcome::Undecided);
+        }
+        log.drop_staged()?;
+        Ok(Outcome::Won(Box::new(take_office(ballot, electorate, log, mirrors))))
+    }
+
+    fn may_bid<D: Disk>(
+        &mut self,
+        electorate: &Electorate,
+        log: &Log<D>,
+        mirrors: &mut Mirrors,
+    ) -> bool {
+        let believable = |state: &MirrorState| is_believable(state.ballot.term, log.term());
+        if let Some(ballot) = self.ballot {
+            let outbid =
+                |_: &Member, state: &MirrorState| believable(state) && refuses(state, ballot);
+            let outbid = electorate.all().any(|member| electorate.counts(mirrors, member, outbid));
+            if self.incumbent || !outbid && ballot.term > log.last().term {
+                return false;
+            }
+            // Two copies that start together must not outbid each other for ever.
+            let backoff = doubled(FIRST_BACKOFF, self.bids - 1, LONGEST_BACKOFF);
+            let (now, rng) = (mirrors.peers.clock.now(), &mut mirrors.peers.rng);
+            self.next_bid_at.get_or_insert_with(|| now + rng.jitter(backoff));
+        }
+        electorate.suffices(mirrors, |_, state| believable(state))
+            && self.next_bid_at.is_none_or(|at| mirrors.peers.clock.reached(at))
+    }
+
+    fn is_hopeless<D: Disk>(
+        &self,
+        electorate: &Electorate,
+        log: &Log<D>,
+        mirrors: &Mirrors,
+    ) -> bool {
+        let against = |m: &Member| {
+            let state = mirrors.peers.state(m.address).zip(self.ballot);
+            state.is_some_and(|(state, ballot)| refuses(state, ballot))
+                || claims_better(log, mirrors, m.address)
+                || mirrors.is_lost(m)
+        };
+        !electorate.quorums.iter().all(|set| has_majority(set, |member| !against(member)))
+    }
+
+    fn ask_for_votes(&self, electorate: &Electorate, mirrors: &mut Mirrors) {
+        let Some(ballot) = self.ballot else { return };
+        for member in electorate.all() {
+            let open =
+                electorate.counts(mirrors, member, |_, state| state.ballot.term < ballot.term);
+            // A mirror has one question at a time. Its vote is asked for once its log is copied.
+            if open && !self.fetch.is_reading(member.address) {
+                mirrors.peers.ask(member, ToMirror::Vote(ballot));
+            }
+        }
+    }
+
+    fn wait_for(&mut self, reason: String) -> Outcome {
+        self.waiting_for = reason;
+        Outcome::Undecided
+    }
+}
+
+impl Electorate {
+    fn of(manifest: &Manifest) -> Self {
+        Self { quorums: manifest.quorums().map(<[Member]>::to_vec).collect(), survivors: None }
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Member> {
+        self.quorums.iter().chain(&self.survivors).flatten()
+    }
+
+    /// Whether a mirror has a say, and its answer passes the test.
+    fn counts(
+        &self,
+        mirrors: &Mirrors,
+        member: &Member,
+        test: impl Fn(&Member, &MirrorState) -> bool,
+    ) -> bool {
+        let state = mirrors.peers.state(member.address).filter(|_| !mirrors.is_gone(member));
+        state.is_some_and(|state| (knows(state) || self.survivors.is_some()) && test(member, state))
+    }
+
+    fn suffices(&self, mirrors: &Mirrors, test: impl Fn(&Member, &MirrorState) -> bool) -> bool {
+        let counts = |member: &Member| self.counts(mirrors, member, &test);
+        self.quorums.iter().all(|set| has_majority(set, counts))
+            && self.survivors.iter().flatten().all(counts)
+    }
+
+    fn names(&self, test: impl Fn(&Member) -> bool) -> String {
+        let mut names: Vec<_> =
+            self.all().filter(|m| test(m)).map(|m| m.address.to_string()).collect();
+        names.sort();
+        names.dedup();
+        names.join(", ")
+    }
+}
+
+fn refuses(state: &MirrorState, ballot: Ballot) -> bool {
+    state.ballot.term >= ballot.term && state.ballot != ballot
+}
+
+/// An old disk may name the relay's mirrors, whose word a lab with its own does not take.
+fn own_mirrors_agree<D: Disk>(log: &Log<D>, mirrors: &Mirrors) -> bool {
+    let agrees = |&own: &_| mirrors.peers.state(own).is_some() && !claims_better(log, mirrors, own);
+    let own = mirrors.own().count();
+    own == 0 || mirrors.own().filter(agrees).count() > own / 2
+}
+
+/// Appends the record of the new term, which for a new epoch also names it and its members.
+fn take_office<D: Disk>(
+    ballot: Ballot,
+    mut electorate: Electorate,
+    log: &mut Log<D>,
+    mirrors: &mut Mirrors,
+) -> Leader {
+    let mut manifest = log.manifest().map(|last| Manifest::clone(last)).unwrap_or_default();
+    manifest.change.take_if(|change| !change.joint);
+    let mut founders = Vec::new();
+    if let Some(survivors) = &electorate.survivors {
+        if log.last().seq > 0 {
+            tracing::warn!("no majority of mirrors can vouch for the journal; a new epoch begins");
+        }
+        manifest.epoch = Epoch(mirrors.peers.rng.bytes());
+        manifest.first_seq = manifest.first_seq.max(1);
+        let former = manifest.former.clone();
+        let holds_data = |old: &Member| contains(survivors, old.address) || former.contains(old);
+        manifest.settle_on(electorate.quorums.remove(0), holds_data);
+        founders.extend(manifest.members.iter().map(|member| member.address));
+        founders.retain(|&address| mirrors.peers.is_answering(address));
+    }
+    let first_entry = log.append_manifest(ballot.term, manifest);
+    Leader::new(ballot, first_entry, founders, mirrors.peers.clock.now())
+}

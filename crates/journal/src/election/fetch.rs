@@ -1,0 +1,122 @@
+//! Copies a better log from whichever mirror claims one. Entries prove themselves.
+
+use crate::{
+    Result,
+    clock::doubled,
+    log::{Adopted, Log},
+    manifest::Member,
+    mirrors::{Mirrors, Reply, knows},
+};
+use sealrun_disk::Disk;
+use sealrun_protocol::{Address, mirror::ToMirror};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+const FIRST_REST: Duration = Duration::from_millis(250);
+/// A mirror that is silent for this long is left for another. A staged copy starts again then.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Fetch {
+    source: Option<Source>,
+    /// How often each mirror has failed to back its claim, and when it may try again.
+    failures: BTreeMap<Address, (u32, Duration)>,
+}
+
+struct Source {
+    mirror: Member,
+    /// The next entry of a log that does not continue ours.
+    staging: Option<u64>,
+    asked_at: Duration,
+}
+
+impl Fetch {
+    pub fn is_busy(&self) -> bool {
+        self.source.is_some()
+    }
+
+    pub fn advance<D: Disk>(&mut self, log: &mut Log<D>, mirrors: &mut Mirrors) -> Result<()> {
+        let now = mirrors.peers.clock.now();
+        if let Some(source) = &mut self.source {
+            if log.is_backed_up() {
+                mirrors.peers.clock.wake_at(now + FIRST_REST);
+                source.asked_at = now;
+                if source.staging.is_some() && log.resume_staged()? == Adopted::Improved {
+                    self.source = None;
+                }
+                return Ok(());
+            }
+            if !claims_better(log, mirrors, source.mirror.address) {
+                self.source = None;
+            } else if mirrors.peers.link.is_err() {
+                source.asked_at = now;
+            } else if mirrors.peers.is_silent(source.mirror.address)
+                && mirrors.peers.clock.reached(source.asked_at + PATIENCE)
+            {
+                self.give_up(mirrors);
+            }
+        }
+        if self.source.is_none() {
+            log.drop_staged()?;
+            self.source = self.choose(log, mirrors);
+        }
+        if let Some(source) = &self.source {
+            let from = source.staging.unwrap_or(log.last().seq + 1);
+            mirrors.peers.ask(&source.mirror, ToMirror::Read(from));
+        }
+        Ok(())
+    }
+
+    pub fn handle_reply<D: Disk>(
+        &mut self,
+        reply: &Reply,
+        log: &mut Log<D>,
+        mirrors: &Mirrors,
+    ) -> Result<()> {
+        let Some(source) = &mut self.source else { return Ok(()) };
+        if reply.from != source.mirror.address || !reply.to_question {
+            return Ok(());
+        }
+        source.asked_at = mirrors.peers.clock.now();
+        let staging = source.staging.is_some();
+        match if staging { log.stage(&reply.cargo)? } else { log.extend(&reply.cargo)? } {
+            Adopted::Improved if staging => self.source = None,
+            Adopted::Improved => {}
+            Adopted::Staged(next) => source.staging = Some(next),
+            Adopted::Diverged if !staging => source.staging = Some(reply.body.state.first_seq),
+            Adopted::Diverged | Adopted::Rejected => self.give_up(mirrors),
+        }
+        Ok(())
+    }
+
+    /// Whether the answer to this mirror's question is awaited here.
+    pub fn is_reading(&self, address: Address) -> bool {
+        self.source.as_ref().is_some_and(|source| source.mirror.address == address)
+    }
+
+    fn give_up(&mut self, mirrors: &Mirrors) {
+        let Some(source) = self.source.take() else { return };
+        let (count, retry_at) = self.failures.entry(source.mirror.address).or_default();
+        *retry_at =
+            mirrors.peers.clock.now() + doubled(FIRST_REST, *count, mirrors.peers.heartbeat);
+        *count += 1;
+    }
+
+    fn choose<D: Disk>(&self, log: &Log<D>, mirrors: &Mirrors) -> Option<Source> {
+        let failures = |address| self.failures.get(&address).copied().unwrap_or_default();
+        let named = log.manifest().into_iter().flat_map(|manifest| manifest.active());
+        let (mirror, state) = (named.chain(mirrors.directory.all()))
+            .filter(|mirror| claims_better(log, mirrors, mirror.address))
+            .filter(|mirror| mirrors.peers.is_answering(mirror.address))
+            .filter(|mirror| mirrors.peers.clock.reached(failures(mirror.address).1))
+            .filter_map(|mirror| Some((mirror, mirrors.peers.state(mirror.address)?)))
+            .min_by_key(|(mirror, state)| (failures(mirror.address).0, Reverse(state.last)))?;
+        let next = log.last().seq + 1;
+        let may_continue = next > 1 && (state.first_seq..=state.last.seq).contains(&next);
+        let staging = (!may_continue).then_some(state.first_seq);
+        Some(Source { mirror: mirror.clone(), staging, asked_at: mirrors.peers.clock.now() })
+    }
+}
+
+pub(super) fn claims_better<D: Disk>(log: &Log<D>, mirrors: &Mirrors, address: Address) -> bool {
+    mirrors.peers.state(address).is_some_and(|state| knows(state) && log.is_behind(state.last))
+}

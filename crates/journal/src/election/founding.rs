@@ -1,0 +1,79 @@
+//! When no set of members can vouch for a log: who must be asked first, and who the new ones are.
+
+use super::fetch::claims_better;
+use crate::{
+    log::Log,
+    manifest::{Member, contains},
+    mirrors::{FULL_SET, Mirrors},
+};
+use sealrun_disk::Disk;
+use sealrun_protocol::Address;
+use std::collections::BTreeSet;
+
+/// Asks every mirror that can be found whether it holds a later log.
+pub(super) fn search<D: Disk>(log: &Log<D>, mirrors: &mut Mirrors) {
+    for address in successors(log, mirrors) {
+        mirrors.directory.want(address);
+    }
+    for mirror in mirrors.directory.all().filter(|mirror| !mirrors.dead.contains(&mirror.address)) {
+        mirrors.peers.watch(mirror);
+    }
+}
+
+/// Says why the search cannot yet conclude that there is no later log. With `patience_spent`, one
+/// silent mirror of three or more is overlooked, since a committed entry is on two.
+pub(super) fn doubt<D: Disk>(
+    log: &Log<D>,
+    mirrors: &Mirrors,
+    patience_spent: bool,
+) -> Option<String> {
+    if !mirrors.directory.is_listed() {
+        return Some("the relay's list of mirrors".into());
+    }
+    let successors = successors(log, mirrors);
+    let must_exist = log.last().seq == 0 && (log.is_damaged() || !successors.is_empty());
+    let lenient = patience_spent && !must_exist;
+    let mut addresses: BTreeSet<Address> = mirrors.own().chain(successors).collect();
+    let mut silent = Vec::new();
+    if !(lenient && mirrors.has_own()) {
+        for seat in mirrors.directory.seats().iter().filter(|seat| seat.up || !seat.draining) {
+            match &seat.occupant {
+                Some(mirror) => _ = addresses.insert(mirror.address),
+                None => silent.push(format!("{:?}", seat.name)),
+            }
+        }
+    }
+    addresses.retain(|address| !mirrors.dead.contains(address));
+    let overlooked = usize::from(lenient && addresses.len() + silent.len() >= FULL_SET);
+    let cleared =
+        |&a: &Address| mirrors.peers.state(a).is_some() && !claims_better(log, mirrors, a);
+    silent.extend(addresses.iter().filter(|address| !cleared(address)).map(Address::to_string));
+    (silent.len() > overlooked)
+        .then(|| format!("mirrors that may hold this worker's journal: {}", silent.join(", ")))
+}
+
+/// The members of a new epoch. Survivors come first, because they hold results.
+pub(super) fn founders(mirrors: &Mirrors, survivors: &[Member]) -> Vec<Member> {
+    if mirrors.has_own() {
+        let known: Vec<Member> = mirrors.own().filter_map(|own| mirrors.own_member(own)).collect();
+        return if known.len() > mirrors.own().count() / 2 { known } else { Vec::new() };
+    }
+    let seats = mirrors.directory.seats().iter();
+    let mut seated: Vec<_> =
+        seats.filter_map(|seat| Some((seat, seat.occupant.as_ref()?))).collect();
+    seated.retain(|(_, mirror)| !mirrors.dead.contains(&mirror.address));
+    seated.sort_by_key(|(seat, Member { address, .. })| {
+        (!mirrors.peers.is_answering(*address), !contains(survivors, *address), seat.draining)
+    });
+    let answering = seated.iter().filter(|(_, m)| mirrors.peers.is_answering(m.address)).count();
+    let size = if seated.len() >= FULL_SET && answering > FULL_SET / 2 { FULL_SET } else { 1 };
+    seated.into_iter().take(size).map(|(_, mirror)| mirror.clone()).collect()
+}
+
+/// Where retired mirrors say that the log went, if that is news to the log that is held.
+fn successors<D: Disk>(log: &Log<D>, mirrors: &Mirrors) -> BTreeSet<Address> {
+    let is_member =
+        |address| log.manifest().is_none_or(|m| m.active().any(|m| m.address == address));
+    let retired = mirrors.peers.states().filter(|&(address, _)| is_member(address));
+    retired.flat_map(|(_, state)| state.successors.iter().flatten().take(16).copied()).collect()
+}

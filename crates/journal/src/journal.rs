@@ -1,0 +1,342 @@
+//! The journal's public face, and the one pass that moves all its parts along.
+
+mod report;
+
+use crate::{
+    Error, Phase, Repair, Result, Settings,
+    election::{Election, Outcome},
+    leader::{Leader, Standing},
+    log::Log,
+    manifest::{Manifest, Recovery},
+    mirrors::{Mirrors, Peers, has_majority},
+};
+use sealrun_disk::Disk;
+use sealrun_protocol::{
+    Address, Epoch, Identity, Now, PublicKeys, Rng,
+    limits::MAX_ENTRY_PAYLOAD_BYTES,
+    route::{LinkCommand, LinkEvent},
+};
+use std::{sync::Arc, time::Duration};
+
+const SPACE_RETRY: Duration = Duration::from_millis(500);
+
+/// The replicated log. After any call, drain [`Self::poll_command`] and ask [`Self::poll_timeout`].
+///
+/// The journal may add entries of its own in any call that takes `&mut self`.
+pub struct Journal<D> {
+    log: Log<D>,
+    mirrors: Mirrors,
+    role: Role,
+    repair: Option<Repair>,
+    committed: u64,
+    first_seq: u64,
+    space_retry_at: Duration,
+}
+
+enum Role {
+    Candidate(Box<Election>),
+    Leader(Box<Leader>),
+    Fenced,
+}
+
+impl<D: Disk> Journal<D> {
+    /// An empty disk is a new or a recovering worker. Nothing is sent before [`LinkEvent::Up`].
+    pub fn open(
+        disk: D,
+        identity: Arc<Identity>,
+        settings: Settings,
+        mut rng: Rng,
+        now: Now,
+    ) -> Result<Self> {
+        let (log, repair) = Log::open(disk, &identity, &settings, rng.fork())?;
+        match repair {
+            Some(Repair::TornTail { bytes }) => {
+                tracing::info!(bytes, "cut a torn tail off the journal")
+            }
+            Some(Repair::Damage { intact_through }) => {
+                tracing::error!(
+                    intact_through,
+                    "the journal is damaged; its mirrors will be asked for the rest"
+                );
+            }
+            None => {}
+        }
+        let role = match log.is_fenced() {
+            true => Role::Fenced,
+            false => Role::Candidate(Box::new(Election::at_start(settings.recovering))),
+        };
+        let worker = identity.address();
+        let peers = Peers::new(identity, settings.heartbeat, rng);
+        let mut journal = Self {
+            mirrors: Mirrors::new(peers, worker, settings.own_mirrors),
+            first_seq: log.first_seq(),
+            log,
+            role,
+            repair,
+            committed: 0,
+            space_retry_at: Duration::ZERO,
+        };
+        journal.advance(now).map(|()| journal)
+    }
+
+    /// Takes every link event but the deliveries whose envelope is a call.
+    pub fn handle_link(&mut self, event: &LinkEvent, now: Now) -> Result<()> {
+        let Mirrors { peers, directory, .. } = &mut self.mirrors;
+        peers.clock.set(now.tick);
+        if directory.handle_link(event) {
+            let named =
+                |address| self.log.manifest().is_some_and(|manifest| manifest.names(address));
+            peers.retain(|address| named(address) || directory.find(address).is_some());
+            peers.doubt_all();
+        }
+        match (peers.handle_link(event), &mut self.role) {
+            (Some(reply), Role::Candidate(election)) => {
+                election.handle_reply(&reply, &mut self.log, &self.mirrors)?
+            }
+            (Some(reply), Role::Leader(leader)) => {
+                leader.handle_reply(&reply, &mut self.log, &self.mirrors)?
+            }
+            _ => {}
+        }
+        self.advance(now)
+    }
+
+    /// Call it when [`Disk::synced`] has news.
+    pub fn handle_synced(&mut self, now: Now) -> Result<()> {
+        self.log.handle_synced()?;
+        self.advance(now)
+    }
+
+    pub fn handle_timeout(&mut self, now: Now) -> Result<()> {
+        self.advance(now)
+    }
+
+    pub fn poll_command(&mut self) -> Option<LinkCommand> {
+        self.mirrors.peers.commands.pop_front()
+    }
+
+    /// When to call [`Self::handle_timeout`], on the scale of [`Now::tick`]. It may have passed.
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        self.mirrors.peers.clock.next_wake()
+    }
+
+    pub fn phase(&self) -> Phase {
+        match (&self.role, self.committed) {
+            (Role::Fenced, _) => Phase::Fenced,
+            (_, 0) => Phase::Starting,
+            _ => Phase::Leading,
+        }
+    }
+
+    /// Meaningful once leading.
+    pub fn epoch(&self) -> Epoch {
+        self.log.manifest().map(|manifest| manifest.epoch).unwrap_or_default()
+    }
+
+    /// Meaningful once leading.
+    pub fn first_seq(&self) -> u64 {
+        self.first_seq
+    }
+
+    pub fn last_seq(&self) -> u64 {
+        self.log.last().seq
+    }
+
+    /// The last entry that is synced here and on a majority of mirrors, or 0 until leading.
+    pub fn committed(&self) -> u64 {
+        self.committed
+    }
+
+    /// Any entry from [`Self::first_seq`] to [`Self::last_seq`]. The journal's own are `None`.
+    pub fn read(&mut self, seq: u64) -> Result<Option<Vec<u8>>> {
+        self.log.read(seq)
+    }
+
+    /// Visits every payload from [`Self::first_seq`] on.
+    pub fn replay(&mut self, visit: impl FnMut(u64, &[u8])) -> Result<()> {
+        self.log.replay(self.first_seq, visit)
+    }
+
+    /// Adds entry `last_seq() + 1` in memory. [`Self::flush`] sets it on its way.
+    pub fn append(&mut self, payload: &[u8]) -> Result<u64> {
+        if payload.len() > MAX_ENTRY_PAYLOAD_BYTES {
+            return Err(Error::TooLarge(payload.len()));
+        }
+        Ok(self.log.append(self.writing_term()?, payload))
+    }
+
+    /// Starts to commit all that has been appended. Several flushes may be in flight.
+    pub fn flush(&mut self, now: Now) -> Result<()> {
+        self.advance(now)
+    }
+
+    /// Appends a record that the entries before `upto` are no longer needed. Once that is
+    /// committed, [`Self::first_seq`] is `upto`.
+    pub fn trim(&mut self, upto: u64) -> Result<()> {
+        let upto = upto.min(self.last_seq() + 1);
+        self.amend(|manifest| manifest.first_seq = manifest.first_seq.max(upto))
+    }
+
+    /// Whether new work should be accepted. Entries are taken either way.
+    pub fn has_room(&self) -> bool {
+        let state = |address| self.mirrors.peers.state(address);
+        let roomy = |set| has_majority(set, |m| state(m.address).is_none_or(|s| !s.short_of_space));
+        self.log.manifest().is_none_or(|manifest| manifest.quorums().all(roomy))
+            && self.log.has_room()
+    }
+
+    /// Journals the worker's keys, sealed to its owner, and keeps them on every mirror from then
+    /// on. Ignored unless leading.
+    pub fn set_recovery(&mut self, owner: Address, envelope: Vec<u8>) {
+        let _ = self.amend(|manifest| manifest.recovery = Some(Recovery { owner, envelope }));
+    }
+
+    /// Whom the journalled envelope is sealed to, whether or not the mirrors have it yet.
+    pub fn recovery_owner(&self) -> Option<Address> {
+        Some(self.log.manifest()?.recovery.as_ref()?.owner)
+    }
+
+    /// Whether a majority of mirrors holds the journalled envelope.
+    pub fn has_recovery(&self) -> bool {
+        let (Role::Leader(leader), Some(manifest)) = (&self.role, self.log.manifest()) else {
+            return false;
+        };
+        leader.has_recovery(manifest, &self.mirrors)
+    }
+
+    /// The mirrors that should hold results.
+    pub fn mirrors(&self) -> Vec<PublicKeys> {
+        let set = self.log.manifest().and_then(|manifest| manifest.quorums().last());
+        set.unwrap_or_default().iter().map(|member| member.keys.clone()).collect()
+    }
+
+    /// Mirrors that have left, and may still be the only ones to hold a result.
+    pub fn former_mirrors(&self) -> Vec<PublicKeys> {
+        let former = self.log.manifest().into_iter().flat_map(|manifest| &manifest.former);
+        former.map(|member| member.keys.clone()).collect()
+    }
+
+    /// Reports that these mirrors each hold every result. Once that covers [`Self::mirrors`],
+    /// the former ones are retired at once, and not after some hours.
+    pub fn blobs_mirrored(&mut self, mirrors: &[Address]) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.set_filled(mirrors);
+            self.wake();
+        }
+    }
+
+    /// The owner's word that this mirror will never answer again.
+    pub fn declare_dead(&mut self, mirror: Address) {
+        self.mirrors.dead.insert(mirror);
+        self.wake();
+    }
+
+    /// An empty list moves the log back to the relay's mirrors.
+    pub fn set_own_mirrors(&mut self, mirrors: Vec<Address>) {
+        self.mirrors.set_own(mirrors);
+        self.wake();
+    }
+
+    /// Looks at all the state and does what is due. Every input ends here.
+    fn advance(&mut self, now: Now) -> Result<()> {
+        self.mirrors.peers.clock.set(now.tick);
+        self.mirrors.peers.expire();
+        if let Role::Candidate(election) = &mut self.role {
+            match election.advance(&mut self.log, &mut self.mirrors)? {
+                Outcome::Undecided => {}
+                Outcome::Won(leader) => {
+                    tracing::info!(term = leader.term(), "won a term");
+                    self.role = Role::Leader(leader);
+                    if self.committed == 0 {
+                        self.first_seq = self.log.first_seq();
+                    }
+                }
+                Outcome::Deposed => self.step_down()?,
+            }
+        }
+        self.lead()?;
+        if !matches!(self.role, Role::Fenced) {
+            let eager = self.is_short_of_mirrors();
+            self.mirrors.directory.refresh(&mut self.mirrors.peers, eager);
+        }
+        self.log.flush()?;
+        self.retry_for_space()
+    }
+
+    fn lead(&mut self) -> Result<()> {
+        let (Role::Leader(leader), Some(manifest)) = (&mut self.role, self.log.manifest()) else {
+            return Ok(());
+        };
+        match leader.standing(manifest, &mut self.mirrors) {
+            Standing::Secure => {}
+            Standing::Deposed => return self.step_down(),
+            Standing::Outbid if self.committed == 0 => return self.step_down(),
+            Standing::Outbid => {
+                self.role = Role::Candidate(Box::new(Election::as_incumbent()));
+                self.wake();
+                return Ok(());
+            }
+        }
+        self.committed = self.committed.max(leader.committed(manifest, &self.log, &self.mirrors));
+        if self.log.manifest_seq() <= self.committed && manifest.first_seq > self.first_seq {
+            self.first_seq = manifest.first_seq;
+            self.log.drop_before(self.first_seq)?;
+        }
+        leader.advance(self.first_seq, &mut self.log, &mut self.mirrors)
+    }
+
+    /// A copy that has served is fenced. One that is still starting may try again.
+    fn step_down(&mut self) -> Result<()> {
+        if self.committed == 0 {
+            self.role = Role::Candidate(Box::new(Election::again(&mut self.mirrors)));
+            self.wake();
+            return Ok(());
+        }
+        tracing::error!("another copy of this worker has taken over; this one is fenced");
+        self.role = Role::Fenced;
+        self.mirrors.peers.commands.clear();
+        self.log.fence(self.mirrors.highest_term(self.log.term()))
+    }
+
+    fn retry_for_space(&mut self) -> Result<()> {
+        let clock = &self.mirrors.peers.clock;
+        if self.log.wants_space() && clock.reached(self.space_retry_at) {
+            self.log.use_freed_space()?;
+            self.space_retry_at = clock.now() + SPACE_RETRY;
+            clock.wake_at(self.space_retry_at);
+        }
+        Ok(())
+    }
+
+    fn is_short_of_mirrors(&self) -> bool {
+        let (Role::Leader(_), Some(manifest)) = (&self.role, self.log.manifest()) else {
+            return true;
+        };
+        manifest.active().any(|m| self.mirrors.peers.is_silent(m.address))
+            || self.mirrors.own().any(|own| !manifest.names(own))
+    }
+
+    /// While a leader bids for a higher term, its entries keep the term that it has won.
+    fn writing_term(&self) -> Result<u64> {
+        if self.phase() == Phase::Leading {
+            Ok(self.log.last().term)
+        } else {
+            Err(Error::NotLeading)
+        }
+    }
+
+    fn amend(&mut self, change: impl FnOnce(&mut Manifest)) -> Result<()> {
+        let (term, last) = (self.writing_term()?, self.log.manifest().cloned().unwrap_or_default());
+        let mut manifest = Manifest::clone(&last);
+        change(&mut manifest);
+        if manifest != *last {
+            self.log.append_manifest(term, manifest);
+            self.wake();
+        }
+        Ok(())
+    }
+
+    fn wake(&self) {
+        self.mirrors.peers.clock.wake_at(self.mirrors.peers.clock.now());
+    }
+}

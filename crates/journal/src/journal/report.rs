@@ -1,0 +1,79 @@
+use super::{Journal, Role};
+use crate::{
+    MirrorHealth, MirrorRole, MirrorStatus, Status,
+    manifest::{Manifest, Member, contains},
+    mirrors::has_majority,
+};
+use sealrun_disk::Disk;
+
+impl<D: Disk> Journal<D> {
+    pub fn status(&self) -> Status {
+        let manifest = self.log.manifest().cloned().unwrap_or_default();
+        let active =
+            manifest.active().map(|member| match contains(&manifest.members, member.address) {
+                true => self.describe(member, MirrorRole::Member),
+                false => self.describe(member, MirrorRole::Joining),
+            });
+        let former = manifest.former.iter().map(|member| self.describe(member, MirrorRole::Former));
+        Status {
+            phase: self.phase(),
+            term: self.log.term(),
+            epoch: self.epoch(),
+            entries: (self.last_seq() + 1).saturating_sub(self.first_seq),
+            bytes: self.log.bytes(),
+            last_seq: self.last_seq(),
+            committed: self.committed,
+            has_room: self.has_room(),
+            repair: self.repair,
+            mirrors: active.chain(former).collect(),
+            waiting_for: self.waiting_for(&manifest),
+        }
+    }
+
+    fn describe(&self, member: &Member, role: MirrorRole) -> MirrorStatus {
+        let held = self.mirrors.peers.state(member.address).map_or(0, |state| state.last.seq);
+        let Member { address, seat, .. } = member;
+        let lag = self.last_seq().saturating_sub(held);
+        MirrorStatus {
+            address: *address,
+            seat: seat.clone(),
+            role,
+            state: self.health(member),
+            lag,
+        }
+    }
+
+    fn health(&self, member: &Member) -> MirrorHealth {
+        let lost = match &self.role {
+            Role::Leader(leader) => leader.is_lost(member, &self.mirrors),
+            _ => self.mirrors.is_lost(member),
+        };
+        let peers = &self.mirrors.peers;
+        match peers.state(member.address).filter(|_| peers.is_answering(member.address)) {
+            _ if lost => MirrorHealth::Lost,
+            None => MirrorHealth::Unreachable,
+            Some(state) if state.ballot.term > self.log.term() => MirrorHealth::Ahead,
+            Some(state) if state.short_of_space => MirrorHealth::ShortOfSpace,
+            Some(_) => MirrorHealth::Answering,
+        }
+    }
+
+    fn waiting_for(&self, manifest: &Manifest) -> Option<String> {
+        let majority = |states: &[MirrorHealth]| {
+            manifest.quorums().all(|set| has_majority(set, |m| states.contains(&self.health(m))))
+        };
+        let reason = match (&self.role, &self.mirrors.peers.link) {
+            (Role::Fenced, _) => "its owner, because another copy of this worker has taken over",
+            (_, Err(why)) => return Some(format!("the relay: {why}")),
+            _ if self.log.is_backed_up() => "space on the worker's disk",
+            (Role::Candidate(election), _) => &election.waiting_for,
+            _ if !majority(&[MirrorHealth::Answering, MirrorHealth::ShortOfSpace]) => {
+                "a majority of its mirrors"
+            }
+            _ if !majority(&[MirrorHealth::Answering]) => "space on its mirrors",
+            _ if !self.log.has_room() => "space on the worker's disk",
+            _ => return None,
+        };
+        Some(reason.into())
+    }
+}

@@ -1,0 +1,254 @@
+//! The holder of a term: it decides what is committed, and notices when it has been replaced.
+
+mod feed;
+mod membership;
+mod placement;
+
+use crate::{
+    Result,
+    log::Log,
+    manifest::{Manifest, Member, contains},
+    mirrors::{Mirrors, Reply, has_majority, is_believable, knows},
+};
+use feed::Feed;
+use membership::Membership;
+use sealrun_disk::Disk;
+use sealrun_protocol::{
+    Address, Hash,
+    mirror::{Ballot, MirrorState, Position, ToMirror},
+};
+use std::{collections::BTreeSet, time::Duration};
+
+/// How long a rival that has outbid this leader on a minority gets to finish its election.
+const RIVAL_PATIENCE: Duration = Duration::from_secs(10);
+
+pub(crate) struct Leader {
+    ballot: Ballot,
+    /// The record of this term. Nothing is committed by counting copies until it is.
+    first_entry: u64,
+    /// The entry of this term from which both sets of a change have had a say.
+    joint_seq: u64,
+    /// Mirrors with no knowledge that may be filled. Any other must join through a change.
+    admitted: BTreeSet<Address>,
+    feed: Feed,
+    membership: Membership,
+    /// The oldest entry that mirrors must keep, once that is committed.
+    head: Option<Position>,
+    /// The recovery envelope's hash, and the manifest that it was taken from.
+    recovery: (u64, Option<Hash>),
+    /// Since when a minority has shown a higher term, and whether the rest were asked again.
+    outbid: Option<(Duration, bool)>,
+    rival_proven: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    Secure,
+    /// Another copy has won a term, or holds enough votes to stop every commit.
+    Deposed,
+    /// A rival got only a minority and gave up. Those mirrors need a higher term to follow again.
+    Outbid,
+}
+
+impl Leader {
+    pub fn new(ballot: Ballot, first_entry: u64, founders: Vec<Address>, now: Duration) -> Self {
+        let mut membership = Membership::default();
+        membership.changed_at = now;
+        Self {
+            ballot,
+            first_entry,
+            joint_seq: first_entry,
+            admitted: founders.into_iter().collect(),
+            feed: Feed::default(),
+            membership,
+            head: None,
+            recovery: (0, None),
+            outbid: None,
+            rival_proven: false,
+        }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.ballot.term
+    }
+
+    pub fn set_filled(&mut self, mirrors: &[Address]) {
+        self.membership.filled = mirrors.to_vec();
+    }
+
+    /// Whether a member is lost, as opposed to empty because it is only now being filled.
+    pub fn is_lost(&self, member: &Member, mirrors: &Mirrors) -> bool {
+        match self.admitted.contains(&member.address) {
+            true => mirrors.is_gone(member),
+            false => mirrors.is_lost(member),
+        }
+    }
+
+    /// The last entry that is on this disk and on a majority of each set, or 0.
+    pub fn committed<D: Disk>(&self, manifest: &Manifest, log: &Log<D>, mirrors: &Mirrors) -> u64 {
+        // Survivors may stand in for a set that is being left, never for the one that stays.
+        let staying = manifest.quorums().last().map_or(0, |set| self.on_majority(set, mirrors));
+        let committed = staying.min(self.agreed(manifest, log, mirrors));
+        if committed >= self.first_entry { committed } else { 0 }
+    }
+
+    pub fn has_recovery(&self, manifest: &Manifest, mirrors: &Mirrors) -> bool {
+        let Some(recovery) = &manifest.recovery else { return false };
+        let hash = Some(Hash::of(&recovery.envelope));
+        let holds = |m: &Member| mirrors.peers.state(m.address).is_some_and(|s| s.recovery == hash);
+        has_majority(&manifest.members, holds)
+    }
+
+    pub fn handle_reply<D: Disk>(
+        &mut self,
+        reply: &Reply,
+        log: &mut Log<D>,
+        mirrors: &Mirrors,
+    ) -> Result<()> {
+        let Some(state) = mirrors.peers.state(reply.from) else { return Ok(()) };
+        let matched = self.held_in(state);
+        if knows(state) && state.ballot == self.ballot {
+            self.admitted.remove(&reply.from);
+        }
+        self.feed.handle_reply(reply, matched, &mirrors.peers);
+        self.rival_proven |= log.is_rival(&reply.cargo, self.ballot.term)?;
+        Ok(())
+    }
+
+    /// Judges the mirrors' latest word. Nothing else may be done unless it is secure.
+    pub fn standing(&mut self, manifest: &Manifest, mirrors: &mut Mirrors) -> Standing {
+        let term = self.ballot.term;
+        let ahead =
+            |m: &Member| mirrors.peers.state(m.address).is_some_and(|s| s.ballot.term > term);
+        let ahead = |m: &Member| ahead(m) && !mirrors.dead.contains(&m.address);
+        let usable = |m: &Member| !ahead(m) && !self.is_lost(m, mirrors);
+        let blocked = |set: &[Member]| set.iter().any(ahead) && !has_majority(set, usable);
+        if self.rival_proven || manifest.quorums().any(blocked) {
+            return Standing::Deposed;
+        }
+        let within_reach = |(address, state): (Address, &MirrorState)| {
+            let believable = state.ballot.term > term && is_believable(state.ballot.term, term);
+            believable && mirrors.peers.is_answering(address) && !mirrors.dead.contains(&address)
+        };
+        if !mirrors.peers.states().any(within_reach) {
+            self.outbid = None;
+            return Standing::Secure;
+        }
+        let now = mirrors.peers.clock.now();
+        let (since, asked_again) = self.outbid.unwrap_or_else(|| {
+            mirrors.peers.doubt_all();
+            (now, false)
+        });
+        let waited = mirrors.peers.clock.reached(since + RIVAL_PATIENCE);
+        self.outbid = Some((since, waited));
+        if waited && !asked_again {
+            mirrors.peers.doubt_all();
+        }
+        // A majority that still follows after the wait shows that the rival has not won.
+        let confirms = |m: &Member| {
+            let fresh =
+                mirrors.peers.get(m.address).is_some_and(|p| p.heard_at >= since + RIVAL_PATIENCE);
+            fresh && self.matched(m, mirrors) > 0
+        };
+        match manifest.quorums().all(|set| has_majority(set, confirms)) {
+            true => Standing::Outbid,
+            false => Standing::Secure,
+        }
+    }
+
+    /// Changes members if need be, and sends mirrors what they lack. `first_seq` is committed.
+    pub fn advance<D: Disk>(
+        &mut self,
+        first_seq: u64,
+        log: &mut Log<D>,
+        mirrors: &mut Mirrors,
+    ) -> Result<()> {
+        let manifest = log.manifest().cloned().unwrap_or_default();
+        self.steer(&manifest, log, mirrors);
+        let manifest = log.manifest().cloned().unwrap_or_default();
+        let followers: Vec<&Member> =
+            manifest.active().filter(|m| self.may_feed(m, &manifest, mirrors)).collect();
+        self.feed.pump(&followers, (self.ballot, first_seq), log, &mut mirrors.peers)?;
+        if self.head.is_none_or(|head| head.seq != first_seq) {
+            self.head = Some(log.position(first_seq)?);
+        }
+        if self.recovery.0 != log.manifest_seq() {
+            let hash = manifest.recovery.as_ref().map(|recovery| Hash::of(&recovery.envelope));
+            self.recovery = (log.manifest_seq(), hash);
+        }
+        for member in followers {
+            let state = mirrors.peers.state(member.address);
+            if let Some(chore) = state.and_then(|state| self.chore(state, &manifest)) {
+                mirrors.peers.ask(member, chore);
+            }
+        }
+        self.ask_for_proof(&manifest, mirrors);
+        manifest.active().for_each(|member| mirrors.watch(member));
+        Ok(())
+    }
+
+    /// Like [`Self::committed`], but where lost members make a majority impossible, all the
+    /// survivors do. This is what lets a live worker replace them.
+    fn agreed<D: Disk>(&self, manifest: &Manifest, log: &Log<D>, mirrors: &Mirrors) -> u64 {
+        let agreed_in = |set: &[Member]| {
+            if has_majority(set, |member| !self.is_lost(member, mirrors)) {
+                return self.on_majority(set, mirrors);
+            }
+            let survivors = set.iter().filter(|member| !self.is_lost(member, mirrors));
+            survivors.map(|member| self.matched(member, mirrors)).min().unwrap_or(u64::MAX)
+        };
+        manifest.quorums().map(agreed_in).fold(log.synced(), u64::min)
+    }
+
+    fn on_majority(&self, set: &[Member], mirrors: &Mirrors) -> u64 {
+        let mut matched: Vec<u64> =
+            set.iter().map(|member| self.matched(member, mirrors)).collect();
+        matched.sort_unstable_by(|a, b| b.cmp(a));
+        matched.get(set.len() / 2).copied().unwrap_or(0)
+    }
+
+    /// How far a mirror holds this log, or 0 if that is short of this term.
+    fn matched(&self, member: &Member, mirrors: &Mirrors) -> u64 {
+        let state = mirrors.peers.state(member.address).filter(|_| !mirrors.is_gone(member));
+        state.map_or(0, |state| self.held_in(state))
+    }
+
+    /// Only this process writes entries of its term, so such an entry implies all before it.
+    fn held_in(&self, state: &MirrorState) -> u64 {
+        let ours = state.ballot == self.ballot && state.last.term == self.ballot.term;
+        if ours && knows(state) { state.last.seq } else { 0 }
+    }
+
+    fn may_feed(&self, mirror: &Member, manifest: &Manifest, mirrors: &Mirrors) -> bool {
+        let Some(state) = mirrors.peers.state(mirror.address) else { return false };
+        let entitled =
+            contains(&manifest.members, mirror.address) || self.membership.is_authorised();
+        let follows = state.ballot.term <= self.ballot.term && !self.claims_rival(state);
+        entitled && follows && !self.is_lost(mirror, mirrors)
+    }
+
+    fn chore(&self, state: &MirrorState, manifest: &Manifest) -> Option<ToMirror> {
+        let head = self.head.filter(|head| self.held_in(state) >= head.seq)?;
+        let trim = (state.first_seq < head.seq).then_some(ToMirror::Trim(self.ballot, head));
+        let missing = manifest.recovery.as_ref().filter(|_| state.recovery != self.recovery.1);
+        trim.or(missing.map(|r| ToMirror::SetRecovery(self.ballot, r.owner, r.envelope.clone())))
+    }
+
+    fn claims_rival(&self, state: &MirrorState) -> bool {
+        let same_term = state.last.term == self.ballot.term && state.ballot != self.ballot;
+        knows(state) && (state.last.term > self.ballot.term || same_term)
+    }
+
+    /// One mirror's word does not fence a worker, but an entry that a rival sealed does.
+    fn ask_for_proof(&self, manifest: &Manifest, mirrors: &mut Mirrors) {
+        let claims = mirrors.peers.states().filter(|(_, state)| self.claims_rival(state));
+        for (address, seq) in claims.map(|(a, state)| (a, state.last.seq)).collect::<Vec<_>>() {
+            let mut known = manifest.active().chain(mirrors.directory.all());
+            if let Some(mirror) =
+                known.find(|m| m.address == address && !mirrors.dead.contains(&address))
+            {
+                mirrors.peers.ask(mirror, ToMirror::Read(seq));
+            }
+        }
+    }
+}

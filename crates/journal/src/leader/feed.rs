@@ -1,0 +1,154 @@
+//! Sends entries to mirrors. Those that are level with each other share one cargo.
+
+use crate::{
+    Result,
+    clock::doubled,
+    log::Log,
+    manifest::Member,
+    mirrors::{Peers, Reply},
+};
+use sealrun_disk::Disk;
+use sealrun_protocol::{
+    Address,
+    mirror::{Answer, Ballot, ToMirror},
+};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+/// A single larger entry travels alone.
+const CARGO_BYTES: usize = 192 * 1024;
+/// What may be unacknowledged by one mirror: 50 MB/s at a round trip of 40 ms.
+const WINDOW_BYTES: usize = 2 << 20;
+const WINDOW_CALLS: usize = 100;
+/// After a timeout, this much is sent again at once. For more, the mirror is asked what it lacks.
+const BLIND_RESEND_BYTES: usize = 32 * 1024;
+/// Setbacks in a row after which a mirror is sent entries ever less often.
+const FREE_SETBACKS: u32 = 3;
+const FIRST_REST: Duration = Duration::from_millis(10);
+const ROLLBACK_REST: Duration = Duration::from_millis(250);
+const LONGEST_REST: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Feed(BTreeMap<Address, Follower>);
+
+/// Holds no entries: whatever must be sent again is read from the log.
+#[derive(Default)]
+struct Follower {
+    next: u64,
+    acknowledged: u64,
+    flights: VecDeque<Flight>,
+    bytes: usize,
+    resent_blindly: bool,
+    setbacks: u32,
+    rest_until: Duration,
+}
+
+struct Flight {
+    call: u64,
+    first: u64,
+    last: u64,
+    bytes: usize,
+}
+
+impl Feed {
+    pub fn handle_reply(&mut self, reply: &Reply, matched: u64, peers: &Peers) {
+        let (Some(follower), Some(state)) = (self.0.get_mut(&reply.from), peers.state(reply.from))
+        else {
+            return;
+        };
+        let held = match reply.body.answer {
+            Answer::Appended(position) => position.seq.min(state.last.seq).max(matched),
+            _ => matched,
+        };
+        while let Some(flight) = follower.flights.pop_front_if(|flight| flight.last <= held) {
+            follower.bytes -= flight.bytes;
+            (follower.acknowledged, follower.setbacks) = (flight.last, 0);
+        }
+        follower.resent_blindly = false;
+        let wanted = state.last.seq.saturating_add(1);
+        match follower.flights.front() {
+            // It was rolled back.
+            None => follower.next = follower.next.min(wanted),
+            // Replies come in order, so the oldest flight was lost or turned away.
+            Some(oldest) if oldest.call <= reply.body.call => {
+                let gap = oldest.call == reply.body.call && reply.body.answer == Answer::Gap;
+                let diverged = gap && oldest.first <= reply.body.state.last.seq.saturating_add(1);
+                let back = if diverged { 8u64.saturating_pow(follower.setbacks) } else { 0 };
+                follower.rewind(oldest.first.saturating_sub(back).min(wanted));
+                follower.setbacks = follower.setbacks.saturating_add(1);
+                if let Some(excess) = follower.setbacks.checked_sub(FREE_SETBACKS) {
+                    follower.rest_until =
+                        peers.clock.now() + doubled(FIRST_REST, excess, LONGEST_REST);
+                }
+            }
+            Some(_) => {}
+        }
+        if follower.next <= follower.acknowledged {
+            // Else a mirror could have the log sent again and again by denying what it confirmed.
+            follower.acknowledged = follower.next.saturating_sub(1);
+            follower.rest_until = follower.rest_until.max(peers.clock.now() + ROLLBACK_REST);
+        }
+    }
+
+    /// Sends each of `to` what it lacks and has a window for. Nothing before `first_seq` is sent.
+    pub fn pump<D: Disk>(
+        &mut self,
+        to: &[&Member],
+        (ballot, first_seq): (Ballot, u64),
+        log: &mut Log<D>,
+        peers: &mut Peers,
+    ) -> Result<()> {
+        // One that is not fed just now keeps its window, or it could get a new one at will.
+        self.0.retain(|&address, _| peers.get(address).is_some());
+        if peers.link.is_err() {
+            return Ok(());
+        }
+        let end = log.last().seq;
+        for member in to {
+            let Some(peer) = peers.get(member.address) else { continue };
+            let held = peer.state.as_ref().map_or(0, |state| state.last.seq);
+            let new = || Follower { next: held.min(end - 1) + 1, ..Follower::default() };
+            let follower = self.0.entry(member.address).or_insert_with(new);
+            let small = follower.bytes <= BLIND_RESEND_BYTES && !follower.resent_blindly;
+            if let Some(oldest) = follower.flights.front().filter(|_| small && peer.strikes == 1) {
+                follower.rewind(oldest.first);
+                follower.resent_blindly = true;
+            }
+            follower.next = follower.next.max(first_seq);
+        }
+        loop {
+            let ready = |member: &&Member| {
+                let follower =
+                    self.0.get(&member.address).filter(|f| f.next <= end && f.has_window())?;
+                let rested = peers.clock.reached(follower.rest_until);
+                (rested && !peers.is_silent(member.address)).then_some(follower.next)
+            };
+            // The furthest ahead go first, because a commit waits for them.
+            let Some(first) = to.iter().filter_map(ready).max() else { return Ok(()) };
+            let group: Vec<&Member> =
+                to.iter().copied().filter(|m| ready(m) == Some(first)).collect();
+            let (cargo, last) = log.cargo(first, CARGO_BYTES)?;
+            let (bytes, restart) = (cargo.len(), first == first_seq);
+            let call = peers.send(&group, &ToMirror::Append { ballot, restart }, cargo.into());
+            for member in group {
+                let follower = self.0.entry(member.address).or_default();
+                follower.flights.push_back(Flight { call, first, last, bytes });
+                (follower.next, follower.bytes) = (last + 1, follower.bytes + bytes);
+            }
+        }
+    }
+}
+
+impl Follower {
+    fn has_window(&self) -> bool {
+        let calls = if self.setbacks < FREE_SETBACKS { WINDOW_CALLS } else { 1 };
+        self.bytes < WINDOW_BYTES && self.flights.len() < calls
+    }
+
+    fn rewind(&mut self, next: u64) {
+        self.flights.clear();
+        (self.next, self.bytes) = (next, 0);
+    }
+}

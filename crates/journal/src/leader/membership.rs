@@ -1,0 +1,244 @@
+//! Changing members, in three entries: the target is announced, both sets decide, the target alone.
+//!
+//! Newcomers are filled between the first and the second, so no commit waits for that.
+
+use super::{
+    Leader,
+    placement::{self, Reason},
+};
+use crate::{
+    clock::doubled,
+    log::Log,
+    manifest::{Change, Manifest, Member, contains},
+    mirrors::{Mirrors, has_majority, knows},
+};
+use sealrun_disk::Disk;
+use sealrun_protocol::{Address, mirror::ToMirror};
+use std::time::Duration;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+/// After a change, results get this long to be copied before one that is not a repair.
+const SETTLE: Duration = Duration::from_secs(600);
+/// How long a former member keeps its data, unless the results are known to be copied.
+const RETIRE_AFTER: Duration = Duration::from_secs(6 * 3600);
+/// Moves are spread over these times, so that all workers do not copy at once.
+const DRAIN_SPREAD: Duration = Duration::from_secs(4);
+const BALANCE_SPREAD: Duration = Duration::from_secs(60);
+/// A newcomer that is unfit for this long is given up.
+const NEWCOMER_PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Membership {
+    proposal: Option<Proposal>,
+    /// Proposals in quick succession, and the last one's time. A mirror could provoke them.
+    proposed: Option<(u32, Duration)>,
+    move_at: Option<(Reason, Duration)>,
+    /// When the set last changed, or this term began.
+    pub changed_at: Duration,
+    /// The mirrors that hold every result, as last reported.
+    pub filled: Vec<Address>,
+}
+
+/// An announced change whose newcomers are not yet level.
+struct Proposal {
+    seq: u64,
+    newcomers: Vec<Address>,
+    authorised: bool,
+    troubled_since: Option<Duration>,
+}
+
+impl Membership {
+    pub fn is_authorised(&self) -> bool {
+        self.proposal.as_ref().is_none_or(|proposal| proposal.authorised)
+    }
+}
+
+impl Leader {
+    /// Takes the next step of a change, if one is due.
+    pub(super) fn steer<D: Disk>(
+        &mut self,
+        manifest: &Manifest,
+        log: &mut Log<D>,
+        mirrors: &mut Mirrors,
+    ) {
+        let next = match &manifest.change {
+            None => {
+                self.propose(manifest, log, mirrors).or_else(|| self.retire(manifest, log, mirrors))
+            }
+            Some(Change { target, joint: false }) => self.fill(manifest, target, log, mirrors),
+            Some(Change { target, joint: true }) => {
+                let agreed = self.agreed(manifest, log, mirrors) >= self.joint_seq;
+                agreed.then(|| self.settle(manifest, target, mirrors))
+            }
+        };
+        if let Some(next) = next {
+            let joint = next.change.as_ref().is_some_and(|change| change.joint);
+            let seq = log.append_manifest(self.ballot.term, next);
+            self.joint_seq = if joint { seq } else { self.joint_seq };
+            // The entry may be all that the next step needs.
+            mirrors.peers.clock.wake_at(mirrors.peers.clock.now());
+        }
+    }
+
+    fn propose<D: Disk>(
+        &mut self,
+        manifest: &Manifest,
+        log: &Log<D>,
+        mirrors: &mut Mirrors,
+    ) -> Option<Manifest> {
+        let members = &manifest.members;
+        let better = placement::improve(members, mirrors, self.ballot.term);
+        let fit = |m: &Member| {
+            mirrors.peers.is_answering(m.address)
+                && !placement::is_unfit(mirrors, m.address, self.ballot.term)
+        };
+        let better =
+            better.filter(|(set, _)| set.iter().all(|m| contains(members, m.address) || fit(m)));
+        // A member that has forgotten this worker joins again like any newcomer.
+        let forgetful = |m: &Member| self.is_lost(m, mirrors) && fit(m);
+        let refill = members.iter().any(forgetful);
+        let target = match better {
+            Some((target, Reason::Repair)) => target,
+            _ if refill => members.clone(),
+            Some((target, reason)) => {
+                self.may_move(manifest, &target, reason, mirrors).then_some(target)?
+            }
+            None => {
+                self.membership.move_at = None;
+                return None;
+            }
+        };
+        let joins = |m: &&Member| !contains(members, m.address) || self.is_lost(m, mirrors);
+        let joining = target.iter().filter(joins).filter(|m| mirrors.peers.is_answering(m.address));
+        let newcomers = joining.map(|member| member.address).collect();
+        let (now, (count, at)) =
+            (mirrors.peers.clock.now(), self.membership.proposed.unwrap_or_default());
+        if count > 0
+            && !mirrors.peers.clock.reached(at + doubled(FIRST_PAUSE, count - 1, SETTLE / 10))
+        {
+            return None;
+        }
+        self.membership.proposed = Some((if now < at + SETTLE / 5 { count + 1 } else { 1 }, now));
+        self.membership.move_at = None;
+        tracing::info!(?newcomers, members = target.len(), "changing mirrors");
+        let seq = log.last().seq + 1;
+        self.membership.proposal =
+            Some(Proposal { seq, newcomers, authorised: false, troubled_since: None });
+        Some(Manifest { change: Some(Change { target, joint: false }), ..manifest.clone() })
+    }
+
+    /// A move by choice waits until it cannot leave a result with too few copies.
+    fn may_move(
+        &mut self,
+        manifest: &Manifest,
+        target: &[Member],
+        reason: Reason,
+        mirrors: &mut Mirrors,
+    ) -> bool {
+        let spread = if reason == Reason::Drain { DRAIN_SPREAD } else { BALANCE_SPREAD };
+        let (now, rng) = (mirrors.peers.clock.now(), &mut mirrors.peers.rng);
+        self.membership.move_at.take_if(|(earlier, _)| *earlier != reason);
+        let (_, at) =
+            *self.membership.move_at.get_or_insert_with(|| (reason, now + rng.jitter(spread)));
+        let sound =
+            |m: &Member| mirrors.peers.is_answering(m.address) && self.matched(m, mirrors) > 0;
+        let settled = manifest.former.is_empty()
+            || self.results_are_copied(manifest)
+            || mirrors.peers.clock.reached(self.membership.changed_at + SETTLE);
+        let mut staying =
+            target.iter().filter(|member| contains(&manifest.members, member.address));
+        settled && staying.all(sound) && mirrors.peers.clock.reached(at)
+    }
+
+    fn fill<D: Disk>(
+        &mut self,
+        manifest: &Manifest,
+        target: &[Member],
+        log: &Log<D>,
+        mirrors: &Mirrors,
+    ) -> Option<Manifest> {
+        let agreed = self.agreed(manifest, log, mirrors);
+        let mut proposal = self.membership.proposal.take()?;
+        // Only now is it certain that no other copy had taken over when the newcomers were empty.
+        if !proposal.authorised && agreed >= proposal.seq {
+            proposal.authorised = true;
+            self.admitted.extend(&proposal.newcomers);
+        }
+        let is_new = |m: &&Member| proposal.newcomers.contains(&m.address);
+        let level = |m: &Member| self.matched(m, mirrors) >= proposal.seq;
+        let ready = proposal.authorised && target.iter().filter(is_new).all(level);
+        if ready
+            && target.len() == manifest.members.len()
+            && target.iter().all(|m| contains(&manifest.members, m.address))
+        {
+            return Some(self.settle(manifest, target, mirrors));
+        }
+        if ready && has_majority(target, level) {
+            let change = Some(Change { target: target.to_vec(), joint: true });
+            return Some(Manifest { change, ..manifest.clone() });
+        }
+        let troubled = |m: &Member| match is_new(&m) {
+            true if placement::is_unfit(mirrors, m.address, self.ballot.term) => true,
+            new => (proposal.authorised || !new) && self.is_lost(m, mirrors),
+        };
+        let now = mirrors.peers.clock.now();
+        let since = target.iter().any(troubled).then(|| proposal.troubled_since.unwrap_or(now));
+        if target.iter().any(|member| mirrors.is_gone(member))
+            || since.is_some_and(|since| mirrors.peers.clock.reached(since + NEWCOMER_PATIENCE))
+        {
+            tracing::warn!("a change of mirrors was called off");
+            self.admitted.retain(|address| !proposal.newcomers.contains(address));
+            return Some(Manifest { change: None, ..manifest.clone() });
+        }
+        self.membership.proposal = Some(Proposal { troubled_since: since, ..proposal });
+        None
+    }
+
+    fn settle(&mut self, manifest: &Manifest, target: &[Member], mirrors: &Mirrors) -> Manifest {
+        self.membership.changed_at = mirrors.peers.clock.now();
+        self.membership.filled.clear();
+        let mut next = manifest.clone();
+        next.settle_on(target.to_vec(), |old| !mirrors.is_gone(old));
+        next
+    }
+
+    /// Lets former members drop their data, and forgets those that have.
+    fn retire<D: Disk>(
+        &mut self,
+        manifest: &Manifest,
+        log: &Log<D>,
+        mirrors: &mut Mirrors,
+    ) -> Option<Manifest> {
+        let (clock, changed_at) = (&mirrors.peers.clock, self.membership.changed_at);
+        let level = |m: &Member| self.matched(m, mirrors) >= log.manifest_seq();
+        // Every member must know the present set, so that an old disk finds it through any of them.
+        if manifest.former.is_empty()
+            || !(self.results_are_copied(manifest) || clock.reached(changed_at + RETIRE_AFTER))
+            || !manifest.members.iter().all(level)
+            || log.synced() < log.manifest_seq()
+        {
+            return None;
+        }
+        let given_up = clock.reached(changed_at + RETIRE_AFTER * 2);
+        let successors: Vec<Address> =
+            manifest.members.iter().map(|member| member.address).collect();
+        let mut former = Vec::new();
+        for old in &manifest.former {
+            let retired = mirrors.peers.state(old.address).is_some_and(|state| !knows(state));
+            if !(retired
+                || mirrors.is_gone(old)
+                || given_up && mirrors.peers.is_silent(old.address))
+            {
+                mirrors.peers.ask(old, ToMirror::Retire(self.ballot, successors.clone()));
+                former.push(old);
+            }
+        }
+        let fewer = former.len() < manifest.former.len();
+        fewer
+            .then(|| Manifest { former: former.into_iter().cloned().collect(), ..manifest.clone() })
+    }
+
+    fn results_are_copied(&self, manifest: &Manifest) -> bool {
+        manifest.members.iter().all(|member| self.membership.filled.contains(&member.address))
+    }
+}

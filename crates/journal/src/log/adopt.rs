@@ -1,0 +1,114 @@
+//! Taking over a mirror's log without ever holding a worse one than before.
+
+use super::{
+    Log,
+    chain::Chain,
+    frame::{Frame, Kind, follows},
+};
+use crate::Result;
+use sealrun_disk::Disk;
+use sealrun_protocol::{
+    codec,
+    mirror::{Entry, Position},
+};
+use std::{mem, sync::Arc};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Adopted {
+    /// The log is now better than it was.
+    Improved,
+    /// The entries were set aside, and those from this one on are needed too.
+    Staged(u64),
+    /// They are this worker's, but do not follow what is held.
+    Diverged,
+    /// They are missing, or not this worker's.
+    Rejected,
+}
+
+impl<D: Disk> Log<D> {
+    /// Appends entries that continue this log.
+    pub fn extend(&mut self, cargo: &[u8]) -> Result<Adopted> {
+        let mut chain = mem::take(&mut self.chain);
+        let taken = self.take_entries(&mut chain, cargo);
+        self.chain = chain;
+        taken
+    }
+
+    /// Copies another log beside this one, and swaps them once it is both complete and better.
+    pub fn stage(&mut self, cargo: &[u8]) -> Result<Adopted> {
+        let mut staged = mem::take(&mut self.staged);
+        let taken = self.take_entries(&mut staged, cargo);
+        self.staged = staged;
+        match taken? {
+            Adopted::Improved => self.resume_staged(),
+            other => Ok(other),
+        }
+    }
+
+    /// Goes on with a staged log that the disk had no room for.
+    pub fn resume_staged(&mut self) -> Result<Adopted> {
+        let last = self.staged.last;
+        let written = self.staged.write(&mut self.disk, &mut self.reserve)? == last.seq;
+        if !written || !self.staged.is_complete() || !self.is_behind(last) {
+            return Ok(Adopted::Staged(last.seq + 1));
+        }
+        self.disk.sync_now()?;
+        self.chain = mem::take(&mut self.staged);
+        self.syncing.clear();
+        (self.written, self.synced, self.stalled) = (last.seq, last.seq, false);
+        self.term_start = u64::MAX;
+        self.remove_other_segments().map(|()| Adopted::Improved)
+    }
+
+    pub fn drop_staged(&mut self) -> Result<()> {
+        if mem::take(&mut self.staged).segments.is_empty() {
+            return Ok(());
+        }
+        self.remove_other_segments()
+    }
+
+    /// Whether copied entries are waiting in memory for disk space.
+    pub fn is_backed_up(&self) -> bool {
+        self.stalled || self.staged.segments.back().is_some_and(|last| !last.unwritten.is_empty())
+    }
+
+    pub fn is_behind(&self, other: Position) -> bool {
+        (other.term, other.seq) > (self.last().term, self.last().seq)
+    }
+
+    /// Whether a cargo proves that another copy of this worker has led in `term` or later.
+    pub fn is_rival(&mut self, cargo: &[u8], term: u64) -> Result<bool> {
+        let Ok((entry, _)) = Entry::parse(cargo) else { return Ok(false) };
+        if entry.term < term || self.sealer.open(&entry, &mut Vec::new()).is_none() {
+            return Ok(false);
+        }
+        let held = (self.first_seq()..=self.last().seq).contains(&entry.seq);
+        let ours = held && self.position(entry.seq)? == entry.position();
+        let trimmed = entry.term == term && entry.seq < self.first_seq();
+        Ok(!ours && !trimmed)
+    }
+
+    /// Synced at once: a stray file that came back would lie between this log's segments.
+    fn remove_other_segments(&mut self) -> Result<()> {
+        self.chain.remove_others(&mut self.disk)?;
+        Ok(self.disk.sync_now()?)
+    }
+
+    /// Adds the cargo's genuine, chained prefix.
+    fn take_entries(&mut self, chain: &mut Chain, mut cargo: &[u8]) -> Result<Adopted> {
+        let (mut outcome, mut scratch) = (Adopted::Rejected, Vec::new());
+        while let Ok((entry, rest)) = Entry::parse(cargo) {
+            let Some((kind, body)) = self.sealer.open(&entry, &mut scratch) else { break };
+            if !chain.segments.is_empty() && !follows(&entry, chain.last) {
+                return Ok(if outcome == Adopted::Rejected { Adopted::Diverged } else { outcome });
+            }
+            if kind == Kind::Manifest {
+                chain.manifest = Some((entry.seq, Arc::new(codec::decode(body)?)));
+            }
+            let new_segment = self.segment_for(chain.segments.back().map(|last| last.len()));
+            chain.push(Frame { kind, synced: 0, entry }, new_segment);
+            (outcome, cargo) = (Adopted::Improved, rest);
+        }
+        Ok(outcome)
+    }
+}

@@ -1,0 +1,108 @@
+//! All that this process has heard of mirrors, whatever its role.
+
+mod directory;
+mod peer;
+mod peers;
+
+pub(crate) use directory::Directory;
+pub(crate) use peers::{Peers, Reply};
+
+use crate::manifest::Member;
+use sealrun_protocol::{Address, mirror::MirrorState};
+use std::collections::BTreeSet;
+
+/// Members in a cluster with at least this many nodes. A smaller one gives a worker one.
+pub(crate) const FULL_SET: usize = 3;
+/// The most own mirrors that are used. A parcel must hold a head for each of two such sets.
+const MAX_OWN: usize = 7;
+/// Terms are ignored if they leap further, so that no mirror can use them all up.
+const MAX_TERM_LEAP: u64 = 1 << 32;
+
+pub(crate) struct Mirrors {
+    pub peers: Peers,
+    pub directory: Directory,
+    /// By the owner's word.
+    pub dead: BTreeSet<Address>,
+    own: Vec<Address>,
+}
+
+impl Mirrors {
+    pub fn new(peers: Peers, worker: Address, own: Vec<Address>) -> Self {
+        let (directory, dead) = (Directory::new(worker), BTreeSet::new());
+        let mut mirrors = Self { peers, directory, dead, own: Vec::new() };
+        mirrors.set_own(own);
+        mirrors
+    }
+
+    pub fn set_own(&mut self, mut own: Vec<Address>) {
+        own.sort();
+        own.dedup();
+        if own.len() > MAX_OWN {
+            tracing::warn!("only {MAX_OWN} of the {} own mirrors are used", own.len());
+            own.truncate(MAX_OWN);
+        }
+        own.iter().for_each(|&address| self.directory.want(address));
+        self.own = own;
+    }
+
+    /// Whether the lab has named mirrors to use in place of the relay's.
+    pub fn has_own(&self) -> bool {
+        !self.own.is_empty()
+    }
+
+    /// Those of them that are not dead.
+    pub fn own(&self) -> impl Iterator<Item = Address> {
+        self.own.iter().copied().filter(|address| !self.dead.contains(address))
+    }
+
+    pub fn own_member(&self, address: Address) -> Option<Member> {
+        self.directory.find(address).map(|member| Member { seat: None, ..member.clone() })
+    }
+
+    /// Keeps a member's state fresh, and that of any mirror that has taken its seat.
+    pub fn watch(&mut self, member: &Member) {
+        if !self.dead.contains(&member.address) {
+            self.peers.watch(member);
+        }
+        if let Some(other) = self.usurper(member).cloned() {
+            self.peers.watch(&other);
+        }
+    }
+
+    /// Whether it will never answer again. A list may be stale, so both addresses are tried first.
+    pub fn is_gone(&self, member: &Member) -> bool {
+        let replaced = |other: &Member| self.peers.is_answering(other.address);
+        self.dead.contains(&member.address)
+            || self.peers.is_silent(member.address) && self.usurper(member).is_some_and(replaced)
+    }
+
+    /// Whether it is gone, or says that it has no knowledge of this worker.
+    pub fn is_lost(&self, member: &Member) -> bool {
+        self.is_gone(member) || self.peers.state(member.address).is_some_and(|state| !knows(state))
+    }
+
+    /// The highest term that any mirror has granted, if it is believable beside `own`.
+    pub fn highest_term(&self, own: u64) -> u64 {
+        let terms = self.peers.states().map(|(_, state)| state.ballot.term);
+        terms.filter(|&term| is_believable(term, own)).fold(own, u64::max)
+    }
+
+    fn usurper(&self, member: &Member) -> Option<&Member> {
+        let occupant = self.directory.seat_of(member)?.occupant.as_ref()?;
+        (occupant.address != member.address && !self.own.contains(&member.address))
+            .then_some(occupant)
+    }
+}
+
+/// A mirror without entries can vouch for nothing, even if it has voted.
+pub(crate) fn knows(state: &MirrorState) -> bool {
+    state.last.seq > 0 && state.successors.is_none()
+}
+
+pub(crate) fn is_believable(term: u64, own: u64) -> bool {
+    term <= own.saturating_add(MAX_TERM_LEAP)
+}
+
+pub(crate) fn has_majority(set: &[Member], counts: impl Fn(&Member) -> bool) -> bool {
+    set.iter().filter(|member| counts(member)).count() > set.len() / 2
+}

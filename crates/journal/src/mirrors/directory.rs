@@ -1,0 +1,132 @@
+//! Which mirrors exist: the relay's list, and those that are known only by address.
+
+use super::Peers;
+use crate::manifest::Member;
+use sealrun_protocol::{
+    Address, Hash,
+    route::{LinkCommand, LinkEvent, MirrorInfo},
+};
+use std::{collections::BTreeMap, time::Duration};
+
+const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
+/// Bounds what mirrors can make a worker look up by naming successors.
+const MAX_NAMED: usize = 64;
+
+pub(crate) struct Directory {
+    worker: Address,
+    /// In this worker's order of preference. `None` until the relay has answered.
+    seats: Option<Vec<Seat>>,
+    named: BTreeMap<Address, Option<Member>>,
+    /// `None` when it is time to ask.
+    asked_at: Option<Duration>,
+    answered: bool,
+    eager_since: Option<Duration>,
+}
+
+#[derive(PartialEq, Eq)]
+pub(crate) struct Seat {
+    pub name: String,
+    pub rank: Hash,
+    pub occupant: Option<Member>,
+    pub up: bool,
+    pub draining: bool,
+}
+
+impl Directory {
+    pub fn new(worker: Address) -> Self {
+        let named = BTreeMap::new();
+        Self { worker, seats: None, named, asked_at: None, answered: false, eager_since: None }
+    }
+
+    pub fn is_listed(&self) -> bool {
+        self.seats.is_some()
+    }
+
+    pub fn seats(&self) -> &[Seat] {
+        self.seats.as_deref().unwrap_or_default()
+    }
+
+    pub fn seat_of(&self, member: &Member) -> Option<&Seat> {
+        self.seats().iter().find(|seat| Some(&seat.name) == member.seat.as_ref())
+    }
+
+    /// Every mirror whose keys are known. One may come twice.
+    pub fn all(&self) -> impl Iterator<Item = &Member> {
+        let listed = self.seats().iter().filter_map(|seat| seat.occupant.as_ref());
+        self.named.values().flatten().chain(listed)
+    }
+
+    pub fn find(&self, address: Address) -> Option<&Member> {
+        self.all().find(|member| member.address == address)
+    }
+
+    /// Has its keys looked up.
+    pub fn want(&mut self, address: Address) {
+        if self.named.len() < MAX_NAMED && !self.named.contains_key(&address) {
+            self.named.insert(address, None);
+            self.asked_at = None;
+        }
+    }
+
+    /// Returns whether the relay's list has changed.
+    pub fn handle_link(&mut self, event: &LinkEvent) -> bool {
+        match event {
+            LinkEvent::Up => (self.asked_at, self.eager_since) = (None, None),
+            LinkEvent::Keys(keys) => {
+                if let Some(slot) = self.named.get_mut(&keys.address()) {
+                    *slot = Some(Member::new(keys.clone(), None));
+                }
+            }
+            LinkEvent::Mirrors(list) => {
+                let seats = Some(self.ranked(list));
+                self.answered = true;
+                return std::mem::replace(&mut self.seats, seats) != self.seats;
+            }
+            _ => {}
+        }
+        false
+    }
+
+    /// Asks the relay again when that is due: often at first and when `eager`, then ever less so.
+    pub fn refresh(&mut self, peers: &mut Peers, eager: bool) {
+        let (Ok(up_since), now) = (peers.link.as_ref().copied(), peers.clock.now()) else { return };
+        self.eager_since = eager.then(|| self.eager_since.unwrap_or(now));
+        let due = self.asked_at.is_none_or(|asked| {
+            let pause = match self.eager_since {
+                Some(since) => (asked.saturating_sub(since) / 4).min(peers.heartbeat),
+                None if !self.answered => (asked.saturating_sub(up_since) / 4).min(peers.heartbeat),
+                None => asked.saturating_sub(up_since).min(peers.heartbeat.saturating_mul(3)),
+            };
+            peers.clock.reached(asked + pause.max(SHORTEST_PAUSE))
+        });
+        if due {
+            (self.asked_at, self.answered) = (Some(now), false);
+            peers.commands.push_back(LinkCommand::ListMirrors);
+            let unknown = self.named.keys().filter(|&&address| self.find(address).is_none());
+            peers.commands.extend(unknown.copied().map(LinkCommand::Lookup));
+            peers.clock.wake_at(now + SHORTEST_PAUSE);
+        }
+    }
+
+    /// Rendezvous hashing: each worker has its own order, and a new seat disturbs no other's place.
+    fn ranked(&self, list: &[MirrorInfo]) -> Vec<Seat> {
+        let mut seats: Vec<Seat> = Vec::new();
+        for info in list {
+            let occupant = info.keys.clone().map(|keys| Member::new(keys, Some(info.seat.clone())));
+            let address = occupant.as_ref().map(|member| member.address);
+            let holds =
+                |seat: &Seat| seat.occupant.as_ref().is_some_and(|m| Some(m.address) == address);
+            // One mirror in two seats would be two votes on one disk.
+            if info.seat.len() <= 512
+                && !seats.iter().any(|seat| seat.name == info.seat || holds(seat))
+            {
+                let rank =
+                    Hash::labelled("sealrun/1/seat", &[&self.worker.0, info.seat.as_bytes()]);
+                let MirrorInfo { up, draining, .. } = *info;
+                seats.push(Seat { name: info.seat.clone(), rank, occupant, up, draining });
+            }
+        }
+        seats.sort_by_key(|seat| seat.rank);
+        seats
+    }
+}

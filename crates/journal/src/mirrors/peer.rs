@@ -1,0 +1,122 @@
+//! One mirror's session, its latest word, and how long to wait for the next.
+
+use crate::clock::doubled;
+use sealrun_protocol::{
+    mirror::{MirrorReply, MirrorState, ToMirror},
+    session::Initiator,
+};
+use std::{collections::VecDeque, time::Duration};
+
+const FIRST_TIMEOUT: Duration = Duration::from_millis(250);
+/// A reply waits for a sync, whose time varies more than the network's.
+const TIMEOUT_MARGIN: Duration = Duration::from_millis(25);
+const MAX_TIMED_CALLS: usize = 512;
+/// Timeouts in a row that make a mirror silent. One is just a lost message.
+pub(super) const SILENT_STRIKES: u32 = 2;
+
+#[derive(Default)]
+pub(crate) struct Peer {
+    pub state: Option<MirrorState>,
+    /// Timeouts since its last reply.
+    pub strikes: u32,
+    /// When the first of those was.
+    pub silent_since: Option<Duration>,
+    pub heard_at: Duration,
+    pub(super) session: Option<Initiator>,
+    /// The session's counter on the reply that gave `state`.
+    pub(super) state_counter: Option<u64>,
+    /// Set while a reply is awaited.
+    pub(super) deadline: Option<Duration>,
+    /// Nothing has happened since its last reply to suggest asking again.
+    pub(super) current: bool,
+    pub(super) question: Option<Question>,
+    unanswered: VecDeque<(u64, Duration)>,
+    /// The smoothed round trip and its variation, as in RFC 6298.
+    round_trip: Option<(Duration, Duration)>,
+}
+
+/// The last call other than a probe or an append, which is repeated until it has its effect.
+pub(super) struct Question {
+    pub message: ToMirror,
+    /// Its latest copies.
+    pub calls: VecDeque<u64>,
+    pub answered_at: Option<Duration>,
+    pub answers: u32,
+}
+
+impl Peer {
+    pub fn is_waiting(&self) -> bool {
+        self.deadline.is_some()
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.strikes >= SILENT_STRIKES
+    }
+
+    pub(super) fn note_call(&mut self, call: u64, now: Duration, heartbeat: Duration) {
+        if self.unanswered.len() == MAX_TIMED_CALLS {
+            self.unanswered.pop_front();
+        }
+        self.unanswered.push_back((call, now));
+        self.deadline = self.deadline.or(Some(now + self.timeout(now, heartbeat)));
+    }
+
+    /// Returns whether it is the first answer to the question.
+    pub(super) fn note_reply(&mut self, reply: &MirrorReply, counter: u64, now: Duration) -> bool {
+        while let Some((call, sent)) = self.unanswered.pop_front_if(|(call, _)| *call <= reply.call)
+        {
+            if call == reply.call {
+                self.measure(now - sent);
+            }
+        }
+        if self.state_counter < Some(counter) {
+            (self.state_counter, self.state) = (Some(counter), Some(reply.state.clone()));
+        }
+        (self.strikes, self.silent_since, self.heard_at, self.current) = (0, None, now, true);
+        self.deadline =
+            (!self.unanswered.is_empty()).then(|| now + self.timeout(now, Duration::MAX));
+        let question =
+            self.question.as_mut().filter(|question| question.calls.contains(&reply.call));
+        let Some(question) = question else { return false };
+        question.calls.clear();
+        question.answered_at = Some(now);
+        question.answers += 1;
+        true
+    }
+
+    pub(super) fn strike(&mut self, now: Duration) {
+        self.strikes = self.strikes.saturating_add(1);
+        self.silent_since.get_or_insert(now);
+        (self.deadline, self.current) = (None, false);
+    }
+
+    /// Whatever is unanswered never will be, through no fault of the mirror's.
+    pub(super) fn abandon_calls(&mut self) {
+        self.unanswered.clear();
+        (self.deadline, self.current) = (None, false);
+    }
+
+    fn measure(&mut self, sample: Duration) {
+        self.round_trip = Some(match self.round_trip {
+            None => (sample, sample / 2),
+            Some((mean, spread)) => {
+                ((mean * 7 + sample) / 8, (spread * 3 + mean.abs_diff(sample)) / 4)
+            }
+        });
+    }
+
+    fn timeout(&self, now: Duration, heartbeat: Duration) -> Duration {
+        let expected = |(mean, spread): (Duration, Duration)| mean + TIMEOUT_MARGIN.max(spread * 4);
+        let first = self.round_trip.map_or(FIRST_TIMEOUT, expected).min(Duration::from_secs(2));
+        // Its return is noticed within a small part of the time that it was away.
+        let away = self.silent_since.map_or(Duration::ZERO, |since| now - since);
+        doubled(first, self.strikes, (away / 8).min(heartbeat).max(first).max(FIRST_TIMEOUT * 2))
+    }
+}
+
+impl Question {
+    /// Whether a call made after its last copy has been answered.
+    pub fn is_overtaken(&self, peer: &Peer) -> bool {
+        peer.unanswered.front().map(|(call, _)| call) > self.calls.back()
+    }
+}

@@ -1,0 +1,232 @@
+//! Calls to mirrors: sessions, repeats and heartbeats.
+//!
+//! Callers say on every pass what they want, and this sends only what is due.
+
+use super::peer::{Peer, Question, SILENT_STRIKES};
+use crate::{
+    clock::{Clock, doubled},
+    manifest::Member,
+};
+use bytes::Bytes;
+use sealrun_protocol::{
+    Address, Envelope, Identity, Rng,
+    mirror::{MirrorCall, MirrorReply, MirrorState, ToMirror},
+    route::{Delivery, LinkCommand, LinkEvent, Parcel, Route},
+    session::{CargoDigest, Initiator, SessionError},
+};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+/// The wait before a question that was answered, but had no effect, is put again.
+const FIRST_REST: Duration = Duration::from_millis(500);
+const MAX_QUESTION_COPIES: usize = 8;
+
+pub(crate) struct Peers {
+    pub clock: Clock,
+    pub rng: Rng,
+    pub heartbeat: Duration,
+    pub commands: VecDeque<LinkCommand>,
+    /// When the link came up, or why it is down.
+    pub link: Result<Duration, String>,
+    identity: Arc<Identity>,
+    peers: BTreeMap<Address, Peer>,
+    /// One series for all sessions, so that a mirror can tell a delayed call from a newer one.
+    calls: u64,
+}
+
+/// An authenticated reply to a call of this process.
+pub(crate) struct Reply {
+    pub from: Address,
+    pub body: MirrorReply,
+    pub cargo: Bytes,
+    /// Whether it answers the last [`Peers::ask`].
+    pub to_question: bool,
+}
+
+impl Peers {
+    pub fn new(identity: Arc<Identity>, heartbeat: Duration, rng: Rng) -> Self {
+        Self {
+            clock: Clock::default(),
+            rng,
+            heartbeat,
+            commands: VecDeque::new(),
+            link: Err("not connected yet".into()),
+            identity,
+            peers: BTreeMap::new(),
+            calls: 0,
+        }
+    }
+
+    pub fn get(&self, address: Address) -> Option<&Peer> {
+        self.peers.get(&address)
+    }
+
+    pub fn state(&self, address: Address) -> Option<&MirrorState> {
+        self.get(address)?.state.as_ref()
+    }
+
+    /// Every mirror that has ever answered.
+    pub fn states(&self) -> impl Iterator<Item = (Address, &MirrorState)> {
+        self.peers.iter().filter_map(|(&address, peer)| Some((address, peer.state.as_ref()?)))
+    }
+
+    pub fn is_silent(&self, address: Address) -> bool {
+        self.get(address).is_some_and(Peer::is_silent)
+    }
+
+    /// Whether it has answered lately, and has not fallen silent since.
+    pub fn is_answering(&self, address: Address) -> bool {
+        self.get(address).is_some_and(|peer| {
+            let recent = self.clock.now() - peer.heard_at <= self.heartbeat.saturating_mul(2);
+            self.link.is_ok() && peer.state.is_some() && recent && !peer.is_silent()
+        })
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(Address) -> bool) {
+        self.peers.retain(|&address, _| keep(address));
+    }
+
+    pub fn handle_link(&mut self, event: &LinkEvent) -> Option<Reply> {
+        match event {
+            LinkEvent::Up => {
+                self.link = Ok(self.clock.now());
+                self.forgive();
+            }
+            LinkEvent::Down(reason) => {
+                self.link = Err(reason.clone());
+                self.forgive();
+            }
+            LinkEvent::Absent(address) => {
+                if let Some(peer) = self.peers.get_mut(address).filter(|peer| peer.is_waiting()) {
+                    peer.strikes = peer.strikes.max(SILENT_STRIKES);
+                    peer.silent_since.get_or_insert(self.clock.now());
+                }
+            }
+            LinkEvent::Delivery(delivery) => return self.open(delivery),
+            LinkEvent::Mirrors(_) | LinkEvent::Keys(_) => {}
+        }
+        None
+    }
+
+    /// Notes which replies are overdue. Call it on every pass, before deciding what to send.
+    pub fn expire(&mut self) {
+        for peer in self.peers.values_mut() {
+            if peer.deadline.is_some_and(|deadline| self.clock.reached(deadline)) {
+                peer.strike(self.clock.now());
+            }
+        }
+    }
+
+    /// Has every watched mirror probed at once.
+    pub fn doubt_all(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.current = false);
+    }
+
+    /// Keeps a mirror's state fresh.
+    pub fn watch(&mut self, mirror: &Member) {
+        let due = self.link.is_ok()
+            && self.get(mirror.address).is_none_or(|peer| {
+                !peer.is_waiting()
+                    && (!peer.current || self.clock.reached(peer.heard_at + self.heartbeat))
+            });
+        if due {
+            self.send(&[mirror], &ToMirror::Probe, Bytes::new());
+        }
+    }
+
+    /// Sends a message, or repeats it, if that is due. A mirror has one open question at a time.
+    pub fn ask(&mut self, mirror: &Member, message: ToMirror) {
+        if self.link.is_err() {
+            return;
+        }
+        let peer = self.peers.entry(mirror.address).or_default();
+        let due = match &peer.question {
+            // Under steady appends the mirror is never idle, so a lost copy shows by later replies.
+            Some(open @ Question { answered_at: None, .. }) => {
+                !peer.is_waiting() || open.is_overtaken(peer)
+            }
+            Some(Question { message: last, answered_at: Some(at), answers, .. })
+                if *last == message =>
+            {
+                self.clock.reached(*at + doubled(FIRST_REST, answers - 1, self.heartbeat))
+            }
+            _ => true,
+        };
+        if !due {
+            return;
+        }
+        let call = self.send(&[mirror], &message, Bytes::new());
+        let slot = &mut self.peers.entry(mirror.address).or_default().question;
+        slot.take_if(|question| question.message != message);
+        let calls = VecDeque::new();
+        let question =
+            slot.get_or_insert(Question { message, calls, answered_at: None, answers: 0 });
+        if question.calls.len() == MAX_QUESTION_COPIES {
+            question.calls.pop_front();
+        }
+        question.calls.push_back(call);
+        question.answered_at = None;
+    }
+
+    /// Sends one parcel to all these mirrors, and returns the call's number.
+    pub fn send(&mut self, mirrors: &[&Member], message: &ToMirror, cargo: Bytes) -> u64 {
+        self.calls += 1;
+        let (call, digest) = (MirrorCall(self.calls, message.clone()), CargoDigest::of(&cargo));
+        let mut to = Vec::with_capacity(mirrors.len());
+        for mirror in mirrors {
+            let peer = self.peers.entry(mirror.address).or_default();
+            if peer.session.is_none() {
+                // Malformed keys leave the call unsent, so the mirror counts as silent.
+                peer.session = Initiator::new(&self.identity, &mirror.keys, &mut self.rng).ok();
+                peer.state_counter = None;
+            }
+            if let Some(session) = &mut peer.session {
+                to.push((
+                    Route::control(mirror.address),
+                    session.seal(&call, digest, &mut self.rng),
+                ));
+            }
+            peer.note_call(self.calls, self.clock.now(), self.heartbeat);
+            self.clock.wake_at(peer.deadline.expect("a call was just noted"));
+        }
+        if !to.is_empty() {
+            self.commands.push_back(LinkCommand::Send(Parcel { to, cargo }));
+        }
+        self.calls
+    }
+
+    /// Time without a link says nothing about a mirror.
+    fn forgive(&mut self) {
+        for peer in self.peers.values_mut() {
+            peer.abandon_calls();
+            (peer.strikes, peer.silent_since) = (0, None);
+        }
+    }
+
+    fn open(&mut self, delivery: &Delivery) -> Option<Reply> {
+        let (id, sealed) = match Envelope::decode(&delivery.head).ok()? {
+            Envelope::Reply(sealed) => (sealed.session, Some(sealed)),
+            Envelope::NoSession(id) => (id, None),
+            _ => return None,
+        };
+        let has_session = |peer: &Peer| peer.session.as_ref().is_some_and(|s| s.id() == id);
+        let (&from, peer) = self.peers.iter_mut().find(|(_, peer)| has_session(peer))?;
+        let session = peer.session.as_mut()?;
+        let counter = sealed.as_ref().map_or(0, |sealed| sealed.counter);
+        let opened = match sealed {
+            Some(sealed) => session.open::<MirrorReply>(sealed, CargoDigest::of(&delivery.cargo)),
+            None if session.is_open() => Err(SessionError::Restarted),
+            None => return None,
+        };
+        if opened == Err(SessionError::Restarted) {
+            peer.session = None;
+            peer.abandon_calls();
+        }
+        let body = opened.ok()?;
+        let to_question = peer.note_reply(&body, counter, self.clock.now());
+        Some(Reply { from, body, cargo: delivery.cargo.clone(), to_question })
+    }
+}

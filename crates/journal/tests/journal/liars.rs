@@ -1,0 +1,107 @@
+//! Mirrors that answer with their true keys, and say anything.
+
+use crate::world::{SECOND, World};
+use sealrun_disk::fake::FakeDisk;
+use sealrun_journal::Phase;
+use sealrun_protocol::{
+    Rng,
+    mirror::{Answer, Ballot, Entry, MirrorCall, MirrorReply, MirrorState, Position, ToMirror},
+};
+
+/// Grants every vote, claims `last`, and answers every read with `cargo`.
+fn claim(world: &mut World, node: usize, term: u64, last: Position, cargo: Vec<u8>) {
+    let mut ballot = Ballot { term, candidate: 0 };
+    world.corrupt(node, move |MirrorCall(call, message)| {
+        if let ToMirror::Vote(vote) = message {
+            ballot = vote;
+        }
+        let state = MirrorState { ballot, first_seq: 1, last, ..MirrorState::default() };
+        let cargo = if matches!(message, ToMirror::Read(_)) { cargo.clone() } else { Vec::new() };
+        (MirrorReply { call, state, answer: Answer::Done }, cargo)
+    });
+}
+
+#[test]
+fn one_liar_can_neither_fence_a_worker_nor_stop_it_from_starting() {
+    let mut world = World::running(3);
+    world.commit(0, b"started");
+    let true_prefix = world.call(1, ToMirror::Read(1)).1;
+    let endless = Position { term: u64::MAX, seq: u64::MAX, ..Position::default() };
+    for term in [0, 1000, u64::MAX] {
+        claim(&mut world, 0, term, endless, true_prefix.clone());
+        world.run_for(60 * SECOND);
+        assert_eq!(world.phase(0), Some(Phase::Leading));
+        world.restore(0, &FakeDisk::new());
+        world.lead(0);
+        assert_eq!(world.payloads(0), ["started"]);
+        assert!(world.journal(0).status().term < 2000);
+    }
+}
+
+#[test]
+fn a_forged_spliced_or_headless_log_is_never_adopted() {
+    let mut world = World::running(1);
+    let backup = world.copies[0].disk.copy();
+    (0..3).for_each(|_| _ = world.commit(0, b"entry"));
+    world.cut_power(0, 0);
+    world.lead(0);
+    let (reply, whole) = world.call(0, ToMirror::Read(1));
+    let mut entries = Vec::new();
+    let mut rest = &whole[..];
+    while let Ok((entry, after)) = Entry::parse(rest) {
+        entries.push(entry.bytes);
+        rest = after;
+    }
+    let mut altered = entries[1..].concat();
+    altered[Entry::HEADER_BYTES + 2] ^= 1;
+    let spliced = [entries[0], entries[2], entries[3], entries[4]].concat();
+    for cargo in [altered, spliced, entries[2..].concat()] {
+        claim(&mut world, 0, 2, reply.state.last, cargo);
+        world.restore(0, &backup);
+        world.start(0);
+        world.run_for(60 * SECOND);
+        assert_eq!((world.phase(0), world.journal(0).last_seq()), (Some(Phase::Starting), 1));
+    }
+}
+
+#[test]
+fn random_lies_from_every_mirror_cost_an_intact_disk_no_entry() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, 3);
+        world.lead(0);
+        let first = world.commit(0, b"accepted");
+        let cargoes = [1, first].map(|from| world.call(0, ToMirror::Read(from)).1);
+        world.commit(0, b"started");
+        for node in 0..3 {
+            let (mut rng, cargoes, mut ballot) =
+                (world.rng.fork(), cargoes.clone(), Ballot::default());
+            world.corrupt(node, move |MirrorCall(call, message)| {
+                if let ToMirror::Vote(theirs) | ToMirror::Append { ballot: theirs, .. } = message {
+                    ballot = theirs;
+                }
+                let number =
+                    |rng: &mut Rng| [0, 1, 2, 4, ballot.term, u64::MAX][rng.below(6) as usize];
+                let last = Position {
+                    term: number(&mut rng),
+                    seq: number(&mut rng),
+                    ..Position::default()
+                };
+                let state = MirrorState {
+                    ballot,
+                    first_seq: number(&mut rng),
+                    last,
+                    ..MirrorState::default()
+                };
+                let answers = [Answer::Done, Answer::Gap, Answer::Full, Answer::Appended(last)];
+                let answer = answers[rng.below(4) as usize].clone();
+                (MirrorReply { call, state, answer }, cargoes[rng.below(2) as usize].clone())
+            });
+        }
+        for _ in 0..3 {
+            world.run_for(20 * SECOND);
+            assert_eq!(world.payloads(0), ["accepted", "started"], "seed {seed}");
+            world.cut_power(0, seed);
+            world.start(0);
+        }
+    }
+}
