@@ -2,8 +2,10 @@
 
 mod control;
 mod effects;
+mod restore;
 
 pub use control::admin;
+pub use restore::recover;
 
 use crate::{
     Command, Config,
