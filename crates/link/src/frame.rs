@@ -13,7 +13,7 @@
 //! The checksum keeps a damaged route or hint from being believed. Cargo is sealed end to end and
 //! needs none. Decoding copies neither sealed heads nor cargo.
 
-mod recipients;
+pub mod recipients;
 pub mod shared;
 
 use bytes::Bytes;

@@ -1,0 +1,253 @@
+//! The host's commands. They change files in a node's folder, so they work whether or not it is
+//! running. A running node notices at once, and tells the rest of its cluster.
+
+use crate::{
+    Error,
+    policy::{Institute, Policy, Rule, token_digest},
+    store::Store,
+};
+use bytesize::ByteSize;
+use sealrun_link::RelayUrl;
+use sealrun_protocol::{Address, Now, Rng};
+use serde_json::json;
+use std::{
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::PathBuf,
+};
+
+/// So that a hundred institutes fit in one message between nodes.
+const MAX_TOKENS: usize = 32;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Admit institutes, and set their quotas
+    #[command(subcommand)]
+    Token(TokenCommand),
+    /// Shut a key out of every node
+    Block {
+        #[command(flatten)]
+        folder: Folder,
+        address: Address,
+    },
+    /// Let a blocked key in again
+    Unblock {
+        #[command(flatten)]
+        folder: Folder,
+        address: Address,
+    },
+    /// Move connections and mirrored data off this node, before retiring it
+    Drain {
+        #[command(flatten)]
+        folder: Folder,
+        /// Put the node back in service
+        #[arg(long)]
+        undo: bool,
+    },
+    /// Drop a node that is gone for good from the cluster's list of mirrors
+    Forget {
+        #[command(flatten)]
+        folder: Folder,
+        /// Its URL, as `sealrun relay status` shows it
+        url: RelayUrl,
+    },
+    /// Show the other nodes, the institutes and the blocked keys that this node knows
+    Status(Report),
+    /// Write a new secret for --cluster-secret
+    Secret { file: PathBuf },
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub enum TokenCommand {
+    /// Print a new token, which is shown only this once. Earlier ones stay valid
+    Create(Terms),
+    /// Change an institute's quotas
+    Quota(Terms),
+    /// Cancel an institute's tokens, and close the connections that used them
+    Revoke {
+        #[command(flatten)]
+        folder: Folder,
+        institute: String,
+        /// Keep the newest token
+        #[arg(long)]
+        old: bool,
+    },
+    /// Show the institutes and their quotas
+    List(Report),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Folder {
+    /// The node's folder
+    #[arg(long, value_name = "D")]
+    dir: PathBuf,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Report {
+    #[command(flatten)]
+    folder: Folder,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Terms {
+    #[command(flatten)]
+    folder: Folder,
+    #[arg(value_parser = institute_name)]
+    institute: String,
+    /// What it may send to each node in a second, such as 50MiB; 0 for no limit
+    #[arg(long, value_name = "SIZE")]
+    rate: Option<ByteSize>,
+    /// What its workers may keep on each mirror, such as 2TiB; 0 for no limit
+    #[arg(long, value_name = "SIZE")]
+    storage: Option<ByteSize>,
+}
+
+pub fn run(command: Command) -> Result<(), Error> {
+    match command {
+        Command::Token(TokenCommand::Create(terms)) => create_token(&terms),
+        Command::Token(TokenCommand::Quota(terms)) => set_rule(&terms.folder.open()?, |policy| {
+            Ok(Rule::Institute(terms.apply(find(policy, &terms.institute)?)))
+        }),
+        Command::Token(TokenCommand::Revoke { folder, institute, old }) => {
+            set_rule(&folder.open()?, |policy| {
+                let mut institute = find(policy, &institute)?;
+                institute.tokens = institute.tokens.pop().filter(|_| old).into_iter().collect();
+                Ok(Rule::Institute(institute))
+            })
+        }
+        Command::Token(TokenCommand::List(report)) => list_tokens(&report),
+        Command::Block { folder, address } => {
+            set_rule(&folder.open()?, |_| Ok(Rule::Key { address, blocked: true }))
+        }
+        Command::Unblock { folder, address } => {
+            set_rule(&folder.open()?, |_| Ok(Rule::Key { address, blocked: false }))
+        }
+        Command::Drain { folder, undo } => folder.open()?.set_draining(!undo),
+        Command::Forget { folder, url } => {
+            let (store, seat) = (folder.open()?, url.to_string());
+            let known = store.roster().seats.into_iter().find(|known| known.seat == seat);
+            let mirror = known.map(|known| known.mirror.address());
+            set_rule(&store, |_| Ok(Rule::Forget { seat, mirror }))
+        }
+        Command::Status(report) => status(&report),
+        Command::Secret { file } => {
+            let mut options = std::fs::File::options();
+            let secret = hex::encode(Rng::system().bytes::<32>());
+            let created = options.write(true).create_new(true).mode(0o600).open(&file);
+            let written = created.and_then(|mut new| writeln!(new, "{secret}").and(new.sync_all()));
+            written.map_err(|error| Error::File(file, error))
+        }
+    }
+}
+
+impl Folder {
+    fn open(&self) -> Result<Store, Error> {
+        Store::open(&self.dir)
+    }
+}
+
+impl Terms {
+    fn apply(&self, mut institute: Institute) -> Institute {
+        let limit = |size: ByteSize| Some(size.as_u64()).filter(|&bytes| bytes > 0);
+        institute.rate = self.rate.map_or(institute.rate, limit);
+        institute.storage = self.storage.map_or(institute.storage, limit);
+        institute
+    }
+}
+
+fn create_token(terms: &Terms) -> Result<(), Error> {
+    let store = Store::create(&terms.folder.dir)?;
+    // Nodes with no secret accept each other only while anybody may connect.
+    if store.has_no_secret() && !store.roster().seats.is_empty() {
+        return Err(Error::SecretNeeded);
+    }
+    let token = format!("srt_{}", hex::encode(Rng::system().bytes::<24>()));
+    set_rule(&store, |policy| {
+        let name = terms.institute.clone();
+        let mut institute = find(policy, &name).unwrap_or(Institute { name, ..Default::default() });
+        if institute.tokens.len() >= MAX_TOKENS {
+            return Err(Error::TooManyTokens(institute.name));
+        }
+        institute.tokens.push(token_digest(&token));
+        Ok(Rule::Institute(terms.apply(institute)))
+    })?;
+    Ok(writeln!(io::stdout(), "{token}")?)
+}
+
+fn list_tokens(report: &Report) -> Result<(), Error> {
+    let policy = report.folder.open()?.policy()?;
+    if report.json {
+        return Ok(writeln!(io::stdout(), "{}", institutes_json(&policy))?);
+    }
+    Ok(print_institutes(&policy)?)
+}
+
+fn status(report: &Report) -> Result<(), Error> {
+    let store = report.folder.open()?;
+    let (policy, seats, draining) = (store.policy()?, store.roster().seats, store.is_draining());
+    let blocked = policy.entries().into_iter().filter_map(|entry| match entry.rule {
+        Rule::Key { address, blocked: true } => Some(address),
+        _ => None,
+    });
+    let mut out = io::stdout();
+    if report.json {
+        let peers = seats.iter().map(|known| {
+            json!({"url": known.seat, "mirror": known.mirror.address(), "draining": known.draining})
+        });
+        let status = json!({
+            "draining": draining,
+            "peers": peers.collect::<Vec<_>>(),
+            "institutes": institutes_json(&policy),
+            "blocked": blocked.collect::<Vec<_>>(),
+        });
+        return Ok(writeln!(out, "{status}")?);
+    }
+    writeln!(out, "this node  {}", if draining { "draining" } else { "in service" })?;
+    for known in &seats {
+        let note = if known.draining { "  draining" } else { "" };
+        writeln!(out, "peer       {}  mirror {}{note}", known.seat, known.mirror.address())?;
+    }
+    print_institutes(&policy)?;
+    Ok(blocked.into_iter().try_for_each(|address| writeln!(out, "blocked    {address}"))?)
+}
+
+fn print_institutes(policy: &Policy) -> io::Result<()> {
+    let size = |bytes: Option<u64>| bytes.map_or("unlimited".into(), |b| ByteSize(b).to_string());
+    policy.institutes().try_for_each(|Institute { name, tokens, rate, storage }| {
+        let (name, tokens) = (name.escape_debug(), tokens.len());
+        let (rate, storage) = (size(*rate), size(*storage));
+        writeln!(io::stdout(), "institute  {name}  tokens {tokens}  rate {rate}  storage {storage}")
+    })
+}
+
+fn institutes_json(policy: &Policy) -> serde_json::Value {
+    let rows = policy.institutes().map(|Institute { name, tokens, rate, storage }| {
+        json!({"name": name, "tokens": tokens.len(), "rate": rate, "storage": storage})
+    });
+    rows.collect()
+}
+
+fn find(policy: &Policy, name: &str) -> Result<Institute, Error> {
+    policy.institute(name).cloned().ok_or_else(|| Error::NoInstitute(name.into()))
+}
+
+fn set_rule(store: &Store, rule: impl FnOnce(&Policy) -> Result<Rule, Error>) -> Result<(), Error> {
+    let change = |policy: &mut Policy| {
+        policy.set(rule(policy)?, Now::system().wall_ms);
+        Ok(())
+    };
+    store.change_policy(change).map(drop)
+}
+
+/// It becomes a label in the metrics, where quotes would need escaping.
+fn institute_name(name: &str) -> Result<String, &'static str> {
+    let plain = name.chars().all(|c| c.is_alphanumeric() || "-_.".contains(c));
+    match plain && (1..=64).contains(&name.len()) {
+        true => Ok(name.into()),
+        false => Err("use up to 64 letters, digits, dots, dashes and underscores"),
+    }
+}

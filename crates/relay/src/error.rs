@@ -1,0 +1,41 @@
+use std::{io, path::PathBuf};
+
+/// Why a node did not start or has stopped, or why a command of its host failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot listen on {0}: {1}; --listen takes a free HOST:PORT of this machine")]
+    Listen(String, io::Error),
+    #[error(
+        "{0} is beyond loopback and has no TLS: give --tls-cert and --tls-key and use wss://, or \
+         give --plaintext if the network or a proxy in front protects the traffic"
+    )]
+    Plaintext(String),
+    #[error("cannot use {path} for TLS: {1}", path = .0.display())]
+    Tls(PathBuf, String),
+    #[error(
+        "this cluster needs a secret, since it has tokens or reaches beyond loopback: make one \
+         with `sealrun relay secret FILE`, and start every node with --cluster-secret FILE"
+    )]
+    SecretNeeded,
+    #[error("{} is too short for a secret: make one with `sealrun relay secret FILE`", .0.display())]
+    SecretShort(PathBuf),
+    #[error("another relay node is running in {}", .0.display())]
+    Locked(PathBuf),
+    #[error("{} is not a relay node's folder: check --dir", .0.display())]
+    NoFolder(PathBuf),
+    #[error("{path}: {1}", path = .0.display())]
+    File(PathBuf, io::Error),
+    #[error(
+        "{path} cannot be read ({1}): restore it, or copy it from another node",
+        path = .0.display()
+    )]
+    Damaged(PathBuf, String),
+    #[error("there is no institute named {0:?}: `sealrun relay token list` shows them")]
+    NoInstitute(String),
+    #[error("{0:?} already has many tokens: revoke some with `sealrun relay token revoke --old`")]
+    TooManyTokens(String),
+    #[error(transparent)]
+    Mirror(#[from] sealrun_mirror::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}

@@ -1,0 +1,17 @@
+//! A relay node. It routes sealed frames by address, and has no way to open one.
+//!
+//! [`handshake`] and [`router`] make every decision, with no I/O. [`node`] gives them sockets, a
+//! folder and a mirror. [`run`] is the `sealrun relay` command.
+
+mod admin;
+mod args;
+mod error;
+pub mod handshake;
+pub mod message;
+pub mod node;
+pub mod policy;
+pub mod router;
+mod store;
+
+pub use args::{Args, run};
+pub use error::Error;

@@ -1,0 +1,195 @@
+//! What a node sends and receives: a party's frames, and the frames of the cluster.
+//!
+//! Each node dials every other, once for each lane, and sends only on the trunks that it dialled.
+//!
+//! ```text
+//! acceptor -> dialler    Challenge
+//! dialler  -> acceptor   Join
+//! acceptor -> dialler    Joined or Refused
+//! dialler  -> acceptor   Gossip, Forward, Pause, Lookup, Keys, Beat
+//! acceptor -> dialler    Echo
+//! ```
+
+use crate::policy::Entry;
+use bytes::Bytes;
+use minicbor::{Decode, Decoder, Encode};
+use sealrun_link::frame::{self, Frame, recipients, shared};
+use sealrun_protocol::{
+    Address, Hash, PublicKeys,
+    codec::{self, DecodeError},
+    route::{Lane, Route},
+};
+
+const FIRST_PEER_TAG: u64 = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Message {
+    Party(Frame),
+    Peer(PeerFrame),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat, context_bound = "shared::Source")]
+pub enum PeerFrame {
+    #[n(32)]
+    Join(#[n(0)] Box<Greeting>),
+    #[n(33)]
+    Joined(#[n(0)] Box<Greeting>),
+    #[n(34)]
+    Beat {
+        #[n(0)]
+        id: u64,
+        /// The number that the next gossip will have, which reveals a lost one.
+        #[n(1)]
+        gossip: u64,
+    },
+    /// Confirms all that was sent before the beat. With ID 0 it only says that the node is alive.
+    #[n(35)]
+    Echo {
+        #[n(0)]
+        id: u64,
+        #[n(1)]
+        missed_gossip: bool,
+    },
+    #[n(36)]
+    Gossip {
+        #[n(0)]
+        number: u64,
+        #[n(1)]
+        news: News,
+    },
+    /// A parcel from one of the sender's connections, for recipients at the receiver.
+    #[n(37)]
+    Forward {
+        #[n(0)]
+        connection: u64,
+        #[cbor(n(1), with = "recipients")]
+        to: Vec<(Route, Bytes)>,
+        #[cbor(skip)]
+        cargo: Bytes,
+    },
+    /// Asks the receiver to stop reading one of its connections for a moment, or to go on.
+    #[n(38)]
+    Pause {
+        #[n(0)]
+        connection: u64,
+        #[n(1)]
+        paused: bool,
+    },
+    #[n(39)]
+    Lookup(#[n(0)] Address),
+    #[n(40)]
+    Keys(#[n(0)] PublicKeys),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Greeting {
+    #[n(0)]
+    pub member: Member,
+    #[n(1)]
+    pub lane: Lane,
+    #[cbor(n(2), with = "minicbor::bytes")]
+    pub acceptor_nonce: [u8; 32],
+    #[cbor(n(3), with = "minicbor::bytes")]
+    pub dialler_nonce: [u8; 32],
+    #[n(4)]
+    pub mac: Hash,
+}
+
+/// One run of one node.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Member {
+    /// The URL at which other nodes reach it. This name outlives its disk.
+    #[n(0)]
+    pub seat: String,
+    /// Random at each start, so that an old return route leads nowhere.
+    #[n(1)]
+    pub node: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum News {
+    /// Withdraws every offer. All that the sender knows follows.
+    #[n(0)]
+    Reset,
+    /// The sender speaks for its own seat. The others only introduce nodes.
+    #[n(1)]
+    Seats(#[n(0)] Vec<KnownSeat>),
+    #[n(2)]
+    Offers(#[n(0)] Vec<Offer>),
+    #[n(3)]
+    Rules(#[n(0)] Vec<Entry>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct KnownSeat {
+    #[n(0)]
+    pub seat: String,
+    #[n(1)]
+    pub mirror: PublicKeys,
+    #[n(2)]
+    pub draining: bool,
+}
+
+/// Whether the sender has a connection that serves this address.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Offer {
+    #[n(0)]
+    pub address: Address,
+    #[n(1)]
+    pub lane: Lane,
+    /// The highest rank wins. `None` withdraws the offer.
+    #[n(2)]
+    pub rank: Option<u64>,
+    #[n(3)]
+    pub institute: Option<String>,
+}
+
+impl Message {
+    pub fn decode(bytes: &Bytes) -> Result<Self, DecodeError> {
+        let mut decoder = Decoder::new(codec::versioned(bytes)?);
+        decoder.array()?;
+        if decoder.u64()? < FIRST_PEER_TAG {
+            return Frame::decode(bytes).map(Self::Party);
+        }
+        let (mut frame, rest) = frame::unpack(bytes)?;
+        if let PeerFrame::Forward { cargo, .. } = &mut frame {
+            *cargo = rest;
+        }
+        Ok(Self::Peer(frame))
+    }
+
+    pub fn encode_into(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Party(frame) => frame.encode_into(out),
+            Self::Peer(frame @ PeerFrame::Forward { cargo, .. }) => frame::pack(frame, cargo, out),
+            Self::Peer(frame) => frame::pack(frame, &[], out),
+        }
+    }
+
+    /// About the encoded size.
+    pub fn size_hint(&self) -> usize {
+        match self {
+            Self::Party(frame) => frame.size_hint(),
+            Self::Peer(PeerFrame::Forward { to, cargo, .. }) => {
+                64 + cargo.len() + to.iter().map(|(_, head)| 48 + head.len()).sum::<usize>()
+            }
+            Self::Peer(PeerFrame::Gossip { .. }) => 16 << 10,
+            Self::Peer(PeerFrame::Keys(keys)) => 64 + keys.sealing.len(),
+            Self::Peer(_) => 64,
+        }
+    }
+}
+
+impl From<Frame> for Message {
+    fn from(frame: Frame) -> Self {
+        Self::Party(frame)
+    }
+}
+
+impl From<PeerFrame> for Message {
+    fn from(frame: PeerFrame) -> Self {
+        Self::Peer(frame)
+    }
+}

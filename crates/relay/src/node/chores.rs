@@ -1,0 +1,158 @@
+//! Keeps the router and the node's folder in step, on a thread that may wait for the disk.
+//!
+//! A failure here, such as a full disk, is logged and tried again. Routing goes on.
+
+use super::{Shared, lock};
+use crate::{
+    Error,
+    policy::Policy,
+    router::TICK,
+    store::{Accounts, Store},
+};
+use sealrun_protocol::PublicKeys;
+use std::{
+    collections::{BTreeMap, HashSet},
+    fs::File,
+    io,
+    sync::{Arc, mpsc},
+    thread,
+};
+
+/// The mirror's figures are no fresher than this.
+const ROUNDS_PER_AUDIT: u64 = 10;
+
+/// The thread does a last round and ends when this is dropped.
+pub struct Chores {
+    stop: mpsc::Sender<()>,
+    thread: thread::JoinHandle<()>,
+}
+
+struct Keeper {
+    shared: Arc<Shared>,
+    store: Store,
+    policy: Policy,
+    policy_mark: Option<(u64, i64, i64)>,
+    roster_version: Option<u64>,
+    unsaved_keys: BTreeMap<usize, PublicKeys>,
+    accounts: Accounts,
+}
+
+impl Chores {
+    /// `folder` is the lock, which is held until the last write.
+    pub fn start(shared: Arc<Shared>, store: Store, folder: File) -> io::Result<Self> {
+        let (stop, stopped) = mpsc::channel();
+        let keeper = Keeper {
+            accounts: store.accounts(),
+            shared,
+            store,
+            policy: Policy::default(),
+            policy_mark: None,
+            roster_version: None,
+            unsaved_keys: BTreeMap::new(),
+        };
+        let thread = thread::Builder::new().name("chores".into()).spawn(move || {
+            keeper.run(&stopped);
+            drop(folder);
+        })?;
+        Ok(Self { stop, thread })
+    }
+
+    pub async fn finish(self) {
+        drop(self.stop);
+        let _ = tokio::task::spawn_blocking(|| self.thread.join()).await;
+    }
+}
+
+impl Keeper {
+    fn run(mut self, stopped: &mpsc::Receiver<()>) {
+        let (mut complaint, mut last) = (None, false);
+        for round in 0.. {
+            let draining = self.store.is_draining();
+            self.shared.hub.with(|router, _| router.set_draining(draining));
+            let results = [
+                self.store.set_no_secret(self.shared.key.is_none()),
+                self.sync_policy(),
+                self.save_roster(),
+                self.save_keys(),
+                if round % ROUNDS_PER_AUDIT == 0 { self.audit_storage() } else { Ok(()) },
+            ];
+            let failure = results.into_iter().find_map(Result::err).map(|error| error.to_string());
+            if let Some(error) = failure.filter(|error| complaint.as_ref() != Some(error)) {
+                tracing::warn!(error, "cannot keep the node's folder up to date");
+                complaint = Some(error);
+            }
+            if last {
+                return;
+            }
+            last = stopped.recv_timeout(TICK) == Err(mpsc::RecvTimeoutError::Disconnected);
+        }
+    }
+
+    fn sync_policy(&mut self) -> Result<(), Error> {
+        let (hub, mark) = (&self.shared.hub, self.store.policy_mark());
+        if mark == self.policy_mark && hub.with(|router, _| *router.policy() == self.policy) {
+            return Ok(());
+        }
+        self.policy = self.store.change_policy(|saved| {
+            hub.with(|router, now| {
+                router.handle_rules(saved.entries(), now);
+                saved.clone_from(router.policy());
+            });
+            Ok(())
+        })?;
+        self.policy_mark = mark;
+        Ok(())
+    }
+
+    fn save_roster(&mut self) -> Result<(), Error> {
+        let changed = self.shared.hub.with(|router, _| {
+            let version = Some(router.roster_version());
+            (version != self.roster_version).then(|| (version, router.roster()))
+        });
+        let Some((version, roster)) = changed else { return Ok(()) };
+        self.store.save_roster(&roster)?;
+        self.roster_version = version;
+        Ok(())
+    }
+
+    fn save_keys(&mut self) -> Result<(), Error> {
+        self.unsaved_keys.extend(self.shared.hub.with(|router, _| router.take_unsaved_keys()));
+        if !self.unsaved_keys.is_empty() {
+            self.store.save_keys(&self.unsaved_keys)?;
+            self.unsaved_keys.clear();
+        }
+        Ok(())
+    }
+
+    /// Adds up what each institute's workers keep on the mirror, those that are offline included.
+    fn audit_storage(&mut self) -> Result<(), Error> {
+        let mirror = lock(&self.shared.mirror).clone();
+        let Some(mirror) = mirror.filter(|_| self.policy.institutes().next().is_some()) else {
+            return Ok(());
+        };
+        let (mut accounts, mut totals) = (Accounts::new(), BTreeMap::<String, u64>::new());
+        for workers in mirror.usage().chunks(256) {
+            self.shared.hub.with(|router, _| {
+                for &(worker, bytes) in workers {
+                    let known = self.accounts.get(&worker).map(String::as_str);
+                    if let Some(institute) = router.institute_of(worker).or(known) {
+                        *totals.entry(institute.into()).or_default() += bytes;
+                        accounts.insert(worker, institute.into());
+                    }
+                }
+            });
+        }
+        let is_over = |name: &String| {
+            let quota = self.policy.institute(name).and_then(|institute| institute.storage);
+            quota.is_some_and(|quota| totals[name] >= quota)
+        };
+        let over = accounts.iter().filter(|(_, name)| is_over(name)).map(|(worker, _)| *worker);
+        mirror.set_over_quota(over.collect::<HashSet<_>>());
+        *lock(&self.shared.stored) = totals.into_iter().collect();
+        if accounts != self.accounts {
+            self.store.save_accounts(&accounts)?;
+            self.accounts = accounts;
+        }
+        Ok(())
+    }
+}

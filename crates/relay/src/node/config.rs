@@ -1,0 +1,135 @@
+//! A node's settings, and the checks that keep an exposed one safe.
+
+use crate::{
+    Error,
+    handshake::ClusterKey,
+    router::{Access, Settings},
+};
+use bytesize::ByteSize;
+use sealrun_link::RelayUrl;
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+use tokio_rustls::{
+    TlsAcceptor,
+    rustls::{
+        ServerConfig,
+        crypto::aws_lc_rs,
+        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    },
+};
+
+const MIN_SECRET_BYTES: usize = 16;
+const MIN_MEMORY: ByteSize = ByteSize::mib(8);
+const USUAL_MEMORY: ByteSize = ByteSize::gib(1);
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Config {
+    /// Where to listen
+    #[arg(long, value_name = "HOST:PORT")]
+    pub listen: String,
+    /// The node's folder, which is made if need be
+    #[arg(long, value_name = "D")]
+    pub dir: PathBuf,
+    /// Another node of the cluster; may be repeated. The rest are learned from it
+    #[arg(long = "peer", value_name = "URL")]
+    pub peers: Vec<RelayUrl>,
+    /// The URL at which other nodes reach this one, and its lasting name [default: from --listen]
+    #[arg(long, value_name = "URL")]
+    pub advertise: Option<RelayUrl>,
+    /// The secret that the nodes share, from `sealrun relay secret`. Needed beyond loopback
+    #[arg(long, value_name = "FILE")]
+    pub cluster_secret: Option<PathBuf>,
+    /// The certificate chain, in PEM. SIGHUP reloads it
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    pub tls_cert: Option<PathBuf>,
+    /// The certificate's private key, in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    pub tls_key: Option<PathBuf>,
+    /// Authorities to trust when dialling other nodes, beside the system's
+    #[arg(long, value_name = "FILE")]
+    pub ca: Option<PathBuf>,
+    /// Allow connections without TLS beyond loopback
+    #[arg(long)]
+    pub plaintext: bool,
+    /// Admit anybody, with no token
+    #[arg(long)]
+    pub open: bool,
+    /// The bound on queued and held messages [default: 1GiB]
+    #[arg(long, value_name = "SIZE")]
+    pub memory: Option<ByteSize>,
+    /// What the mirror keeps for one worker's journal before it asks the worker to wait
+    #[arg(long, value_name = "SIZE")]
+    pub worker_quota: Option<ByteSize>,
+}
+
+impl Config {
+    /// `bound` is what [`Self::listen`] turned out to mean.
+    pub(super) fn settings(&self, bound: SocketAddr) -> Result<Settings, Error> {
+        let on_loopback = bound.ip().is_loopback();
+        if !self.plaintext {
+            if !on_loopback && self.tls_cert.is_none() {
+                return Err(Error::Plaintext(self.listen.clone()));
+            }
+            if let Some(peer) = self.peers.iter().find(|url| !url.tls && !url.is_loopback()) {
+                return Err(Error::Plaintext(peer.to_string()));
+            }
+        }
+        if self.cluster_secret.is_none() && !self.peers.is_empty() && !self.is_local(bound) {
+            return Err(Error::SecretNeeded);
+        }
+        Ok(Settings {
+            seat: self.seat(bound).to_string(),
+            peers: self.peers.iter().map(RelayUrl::to_string).collect(),
+            access: match (self.open, on_loopback) {
+                (true, _) => Access::Open,
+                (false, true) => Access::UntilTokens,
+                (false, false) => Access::Tokens,
+            },
+            memory_bytes: self.memory.unwrap_or(USUAL_MEMORY).max(MIN_MEMORY).as_u64() as usize,
+        })
+    }
+
+    /// Whether the whole cluster is on this machine's loopback.
+    pub(super) fn is_local(&self, bound: SocketAddr) -> bool {
+        bound.ip().is_loopback()
+            && self.peers.iter().chain(&self.advertise).all(RelayUrl::is_loopback)
+    }
+
+    pub(super) fn cluster_key(&self) -> Result<Option<ClusterKey>, Error> {
+        let Some(path) = &self.cluster_secret else { return Ok(None) };
+        let secret = std::fs::read(path).map_err(|error| Error::File(path.clone(), error))?;
+        match secret.trim_ascii() {
+            secret if secret.len() < MIN_SECRET_BYTES => Err(Error::SecretShort(path.clone())),
+            secret => Ok(Some(ClusterKey::new(secret))),
+        }
+    }
+
+    pub(super) fn tls(&self) -> Result<Option<TlsAcceptor>, Error> {
+        let (Some(cert), Some(key)) = (&self.tls_cert, &self.tls_key) else { return Ok(None) };
+        let chain = CertificateDer::pem_file_iter(cert)
+            .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+            .map_err(unusable(cert))?;
+        let private = PrivateKeyDer::from_pem_file(key).map_err(unusable(key))?;
+        let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, private))
+            .map_err(unusable(cert))?;
+        Ok(Some(TlsAcceptor::from(std::sync::Arc::new(config))))
+    }
+
+    fn seat(&self, bound: SocketAddr) -> RelayUrl {
+        let host = match self.listen.rsplit_once(':') {
+            Some((host, _)) if !bound.ip().is_unspecified() => host.into(),
+            _ => rustix::system::uname().nodename().to_string_lossy().into_owned(),
+        };
+        let (tls, host) = (self.tls_cert.is_some(), host.to_ascii_lowercase());
+        let derived = RelayUrl { tls, host, port: bound.port(), path: "/".into() };
+        self.advertise.clone().unwrap_or(derived)
+    }
+}
+
+fn unusable<E: ToString>(path: &Path) -> impl FnOnce(E) -> Error {
+    move |error| Error::Tls(path.into(), error.to_string())
+}

@@ -1,0 +1,123 @@
+//! Runs the handshakes on sockets, and hands the connections that pass to the router.
+
+use super::{
+    Shared,
+    hub::Attached,
+    pump::{Port, pump},
+};
+use crate::{
+    handshake::{Greeter, Joiner, Progress, Verdict},
+    message::{Member, Message},
+    router::{ConnectionId, Dial, Refusal},
+};
+use sealrun_link::{RelayUrl, frame::Frame, socket::Socket};
+use sealrun_protocol::{Rng, route::Lane};
+use std::{future::poll_fn, io, net::SocketAddr, sync::Arc, time::Duration};
+use tokio::time::timeout;
+
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(20);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
+const JOIN_REPEAT: Duration = Duration::from_millis(200);
+const FAREWELL: Duration = Duration::from_secs(1);
+/// The failure that is logged. Earlier ones are usual while a cluster starts.
+const NOTABLE_FAILURE: u32 = 5;
+
+/// Serves an accepted connection. A `direct` one came from this machine through no proxy.
+pub async fn welcome(shared: &Shared, mut socket: Socket, from: SocketAddr, direct: bool) {
+    let login = Box::pin(timeout(LOGIN_TIMEOUT, admit(shared, &mut socket, direct))).await;
+    match login {
+        Ok(Ok(Ok(id))) => {
+            let ended = pump(&mut socket, Attached { hub: &shared.hub, id }).await;
+            tracing::debug!(%from, ?ended, "a connection has ended");
+        }
+        Ok(Ok(Err(refusal))) => {
+            tracing::debug!(%from, ?refusal, "refused a login");
+            let _ = Box::pin(timeout(FAREWELL, socket.close())).await;
+        }
+        Ok(Err(_)) | Err(_) => {}
+    }
+}
+
+/// Dials another node, and serves the trunk.
+pub async fn join(shared: Arc<Shared>, dial: Dial) {
+    let Dial { url, lane, .. } = &dial;
+    let joined = timeout(JOIN_TIMEOUT, introduce(&shared, url, *lane)).await;
+    match joined.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into())) {
+        Ok((mut socket, member)) => {
+            let id = shared.hub.with(|router, now| router.handle_dialled(&dial, member, now));
+            let Some(id) = id else { return };
+            tracing::info!(peer = url, ?lane, "joined a node");
+            let ended = pump(&mut socket, Attached { hub: &shared.hub, id }).await;
+            let why = ended.err().map_or("it went silent or restarted".into(), |e| e.to_string());
+            tracing::warn!(peer = url, ?lane, why, "lost a node");
+        }
+        Err(error) => {
+            let failures = shared.hub.with(|router, now| router.handle_dial_failed(&dial, now));
+            if *lane == Lane::Control && failures % 100 == NOTABLE_FAILURE {
+                tracing::warn!(peer = url, %error, "cannot join a node; still trying");
+            }
+        }
+    }
+}
+
+async fn admit(
+    shared: &Shared,
+    socket: &mut Socket,
+    direct: bool,
+) -> io::Result<Result<ConnectionId, Refusal>> {
+    let key = if direct { shared.cluster_key() } else { shared.key.clone() };
+    let leaving = shared.hub.with(|router, _| router.is_leaving());
+    let greeter = Greeter::new(shared.me.clone(), key, leaving, &mut Rng::system());
+    let (attempt, why) = loop {
+        send(socket, greeter.challenge()).await?;
+        let Some(message) = poll_fn(|cx| socket.poll_message(cx)).await? else { continue };
+        let (attempt, attached) = match greeter.handle_message(message) {
+            Verdict::Undecided => continue,
+            Verdict::Refused { attempt, why } => (attempt, Err(why)),
+            Verdict::Party(party) => {
+                (party.attempt, shared.hub.with(|router, now| router.attach_party(party, now)))
+            }
+            Verdict::Peer { attempt, member, lane, answer } => (
+                attempt,
+                shared.hub.with(|router, now| router.attach_peer(member, lane, answer, now)),
+            ),
+        };
+        match attached {
+            Ok(id) => return Ok(Ok(id)),
+            Err(why) => break (attempt, why),
+        }
+    };
+    shared.hub.with(|router, _| router.count_refusal(why));
+    send(socket, Frame::Refused { attempt, reason: why.to_string() }.into()).await?;
+    Ok(Err(why))
+}
+
+async fn introduce(shared: &Shared, url: &str, lane: Lane) -> io::Result<(Socket, Member)> {
+    let url: RelayUrl = url.parse().map_err(io::Error::other)?;
+    // The URL may have been learned from another node, so it has not been through the settings.
+    let key = if url.is_loopback() { shared.cluster_key() } else { shared.key.clone() };
+    let key = key.ok_or_else(|| io::Error::other(Refusal::ClusterSecret))?;
+    if !url.tls && !url.is_loopback() && !shared.config.plaintext {
+        return Err(io::Error::other(crate::Error::Plaintext(url.to_string())));
+    }
+    let dialled = sealrun_link::dial::dial(&url, &shared.dialling).await;
+    let mut socket = dialled.map_err(io::Error::other)?;
+    let mut joiner = Joiner::new(shared.me.clone(), key, lane, &mut Rng::system());
+    loop {
+        let progress = match timeout(JOIN_REPEAT, poll_fn(|cx| socket.poll_message(cx))).await {
+            Ok(message) => message?.map(|message| joiner.handle_message(message)),
+            Err(_) => None,
+        };
+        match progress {
+            None | Some(Progress::Challenged) => send(&mut socket, joiner.message()).await?,
+            Some(Progress::Waiting) => {}
+            Some(Progress::Joined(member)) => return Ok((socket, member)),
+            Some(Progress::Refused(reason)) => return Err(io::Error::other(reason)),
+        }
+    }
+}
+
+async fn send(socket: &mut Socket, message: Message) -> io::Result<()> {
+    socket.write(message)?;
+    poll_fn(|cx| socket.poll_flush(cx)).await
+}

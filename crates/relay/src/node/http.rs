@@ -1,0 +1,106 @@
+//! The HTTP front: TLS, the WebSocket upgrade, `/healthz`, `/readyz` and `/metrics`.
+
+use super::{Shared, greet, lock, metrics};
+use hyper::{
+    Request, Response, StatusCode,
+    body::Incoming,
+    header::{self, HeaderValue},
+    server::conn::http1,
+    service::service_fn,
+    upgrade::OnUpgrade,
+};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use sealrun_link::socket::{Role, Socket, Transport, accept_key};
+use std::{
+    convert::Infallible,
+    net::SocketAddr,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+use tokio::net::TcpStream;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+/// A request with one of these came through a proxy or from a web page.
+const INDIRECT: [&str; 5] = ["forwarded", "origin", "via", "x-forwarded-for", "x-real-ip"];
+
+pub async fn serve(shared: Arc<Shared>, tcp: TcpStream, from: SocketAddr) {
+    // Boxed, so that an open connection does not carry the state of its handshake for life.
+    if let Some((socket, direct)) = Box::pin(upgrade(&shared, tcp, from)).await {
+        greet::welcome(&shared, socket, from, direct).await;
+    }
+}
+
+/// Answers requests until one asks for a WebSocket. Also says whether that one was direct.
+async fn upgrade(shared: &Shared, tcp: TcpStream, from: SocketAddr) -> Option<(Socket, bool)> {
+    tcp.set_nodelay(true).ok()?;
+    let tls = lock(&shared.tls).clone();
+    let transport: Box<dyn Transport> = match tls {
+        Some(tls) => {
+            Box::new(tokio::time::timeout(REQUEST_TIMEOUT, tls.accept(tcp)).await.ok()?.ok()?)
+        }
+        None => Box::new(tcp),
+    };
+    let asked: Mutex<Option<(OnUpgrade, bool)>> = Mutex::default();
+    let service = service_fn(|mut request: Request<Incoming>| {
+        let direct = from.ip().to_canonical().is_loopback()
+            && !INDIRECT.iter().any(|name| request.headers().contains_key(*name));
+        let response = respond(shared, &request, direct);
+        if response.status() == StatusCode::SWITCHING_PROTOCOLS {
+            *lock(&asked) = Some((hyper::upgrade::on(&mut request), direct));
+        }
+        std::future::ready(Ok::<_, Infallible>(response))
+    });
+    let mut server = http1::Builder::new();
+    server.timer(TokioTimer::new()).header_read_timeout(REQUEST_TIMEOUT);
+    server.max_buf_size(MAX_REQUEST_BYTES);
+    server.serve_connection(TokioIo::new(transport), service).with_upgrades().await.ok()?;
+    let (upgraded, direct) = lock(&asked).take()?;
+    let parts = upgraded.await.ok()?.downcast::<TokioIo<Box<dyn Transport>>>().ok()?;
+    let socket = Socket::new(parts.io.into_inner(), parts.read_buf.to_vec(), Role::Server).await;
+    Some((socket, direct))
+}
+
+fn respond(shared: &Shared, request: &Request<Incoming>, direct: bool) -> Response<String> {
+    let text = |status, body: &str| {
+        let mut response = Response::new(body.to_owned());
+        *response.status_mut() = status;
+        response
+    };
+    if let Some(accept) = websocket_accept(request) {
+        let mut response = text(StatusCode::SWITCHING_PROTOCOLS, "");
+        response.headers_mut().extend([
+            (header::CONNECTION, HeaderValue::from_static("Upgrade")),
+            (header::UPGRADE, HeaderValue::from_static("websocket")),
+            (header::SEC_WEBSOCKET_ACCEPT, accept),
+        ]);
+        return response;
+    }
+    match request.uri().path() {
+        "/healthz" => text(StatusCode::OK, "ok\n"),
+        "/readyz" if shared.hub.with(|router, now| router.is_ready(now)) => {
+            text(StatusCode::OK, "ready\n")
+        }
+        "/readyz" => text(StatusCode::SERVICE_UNAVAILABLE, "starting, draining or stopping\n"),
+        "/metrics" => {
+            // The names of the host's customers are not for everybody who can reach the port.
+            let mut response = text(StatusCode::OK, &metrics::render(shared, direct));
+            let kind = HeaderValue::from_static(metrics::CONTENT_TYPE);
+            response.headers_mut().insert(header::CONTENT_TYPE, kind);
+            response
+        }
+        "/" => {
+            text(StatusCode::UPGRADE_REQUIRED, "This is a sealrun relay. It speaks WebSocket.\n")
+        }
+        _ => text(StatusCode::NOT_FOUND, "not found\n"),
+    }
+}
+
+/// On any path, since a load balancer may put the relay under a prefix.
+fn websocket_accept(request: &Request<Incoming>) -> Option<HeaderValue> {
+    let headers = request.headers();
+    let wanted = headers.get(header::UPGRADE)?.as_bytes().eq_ignore_ascii_case(b"websocket")
+        && headers.get(header::SEC_WEBSOCKET_VERSION)? == "13";
+    let key = headers.get(header::SEC_WEBSOCKET_KEY).filter(|_| wanted)?;
+    accept_key(key.as_bytes()).parse().ok()
+}

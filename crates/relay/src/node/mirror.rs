@@ -1,0 +1,46 @@
+//! The mirror that every node runs, attached to the router with no socket in between.
+
+use super::{Shared, hub::Attached, lock, pump::pump};
+use crate::Error;
+use sealrun_link::{Lane, Link};
+use sealrun_mirror::{Config, Host};
+use std::{io, path::PathBuf, sync::Arc};
+
+/// Ends only if the mirror's disk fails. A damaged store is replaced, under a new identity.
+pub async fn host(shared: Arc<Shared>, dir: PathBuf) -> Error {
+    let mut config = Config::new(dir);
+    if let Some(quota) = shared.config.worker_quota {
+        config.settings.quota_bytes = quota.as_u64();
+    }
+    loop {
+        match serve(&shared, config.clone()).await {
+            Ok(()) | Err(sealrun_mirror::Error::Damaged(_)) => {}
+            Err(error) => return error.into(),
+        }
+    }
+}
+
+async fn serve(shared: &Shared, config: Config) -> Result<(), sealrun_mirror::Error> {
+    let opened = tokio::task::spawn_blocking(|| Host::open(config)).await;
+    let host = opened.map_err(io::Error::from)??;
+    let keys = host.identity().public().clone();
+    tracing::info!(address = %keys.address(), "the mirror is open");
+    *lock(&shared.mirror) = Some(host.handle());
+
+    let ((control, mut control_end), (bulk, mut bulk_end)) = (Link::pair(), Link::pair());
+    let [bulk_place, control_place] = shared.hub.with(|router, now| {
+        let attach =
+            |lane| Attached { hub: &shared.hub, id: router.attach_mirror(&keys, lane, now) };
+        [Lane::Bulk, Lane::Control].map(attach)
+    });
+    let pumps = async {
+        // They end when the mirror drops its links, and it is the mirror that knows why.
+        let _ =
+            tokio::join!(pump(&mut control_end, control_place), pump(&mut bulk_end, bulk_place));
+        std::future::pending().await
+    };
+    tokio::select! {
+        ended = host.serve(control, bulk) => ended,
+        never = pumps => never,
+    }
+}

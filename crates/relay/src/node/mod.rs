@@ -1,0 +1,221 @@
+//! A running node: the router behind a lock, and a task for each connection.
+
+mod chores;
+mod config;
+mod greet;
+mod http;
+mod hub;
+mod metrics;
+mod mirror;
+mod pump;
+
+pub use config::Config;
+
+use crate::{
+    Error,
+    handshake::ClusterKey,
+    message::Member,
+    router::{Counters, Dial, Gauges, Router, TICK},
+    store::Store,
+};
+use hub::Hub;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use sealrun_link::LinkConfig;
+use sealrun_protocol::{Now, Rng};
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    sync::mpsc,
+    task::JoinSet,
+    time::MissedTickBehavior,
+};
+use tokio_rustls::TlsAcceptor;
+
+/// The kernel lowers this to `net.core.somaxconn`.
+const BACKLOG: u32 = 65_535;
+/// How long a stopping node waits for its parties to move to others.
+const HANDOVER: Duration = Duration::from_secs(2);
+
+/// Dropping it cuts every connection at once, as a crash would.
+pub struct Node {
+    shared: Arc<Shared>,
+    address: SocketAddr,
+    tasks: JoinSet<Error>,
+    chores: chores::Chores,
+}
+
+struct Shared {
+    hub: Hub,
+    me: Member,
+    config: Config,
+    key: Option<ClusterKey>,
+    /// The whole cluster is on loopback.
+    local: bool,
+    /// How to dial other nodes.
+    dialling: LinkConfig,
+    tls: Mutex<Option<TlsAcceptor>>,
+    mirror: Mutex<Option<sealrun_mirror::Handle>>,
+    /// The bytes that each institute has on the mirror.
+    stored: Mutex<Vec<(String, u64)>>,
+}
+
+impl Node {
+    /// Returns once the node is listening. Its mirror may still be reading its store.
+    pub async fn start(config: Config) -> Result<Self, Error> {
+        let unusable = |error| Error::Listen(config.listen.clone(), error);
+        let socket = bind(&config.listen).await.map_err(unusable)?;
+        let address = socket.local_addr()?;
+        let settings = config.settings(address)?;
+        let (key, tls) = (config.cluster_key()?, config.tls()?);
+        let store = Store::create(&config.dir)?;
+        let folder = store.lock()?;
+
+        let mut router = Router::new(settings, store.roster(), Rng::system(), Now::system());
+        router.restore_keys(store.keys());
+        router.handle_rules(store.policy()?.entries(), Now::system());
+        router.set_draining(store.is_draining());
+        if key.is_none() && !config.peers.is_empty() && !router.is_open() {
+            return Err(Error::SecretNeeded);
+        }
+        if !router.is_open() && router.policy().institutes().next().is_none() {
+            tracing::warn!("nobody is admitted until `sealrun relay token create` has been run");
+        }
+        let me = router.member().clone();
+        let listener = socket.listen(BACKLOG).map_err(unusable)?;
+        tracing::info!(url = me.seat, %address, open = router.is_open(), "the relay is listening");
+        raise_file_limit();
+
+        let (dials, to_dial) = mpsc::unbounded_channel();
+        let shared = Arc::new(Shared {
+            hub: Hub::new(router, dials),
+            me,
+            key,
+            local: config.is_local(address),
+            dialling: LinkConfig { ca: config.ca.clone(), ..LinkConfig::default() },
+            config,
+            tls: Mutex::new(tls),
+            mirror: Mutex::default(),
+            stored: Mutex::default(),
+        });
+        let mut tasks = JoinSet::new();
+        tasks.spawn(mirror::host(shared.clone(), store.mirror_dir()));
+        tasks.spawn(accept(shared.clone(), listener));
+        tasks.spawn(tick_and_dial(shared.clone(), to_dial));
+        let chores = chores::Chores::start(shared.clone(), store, folder)?;
+        Ok(Self { shared, address, tasks, chores })
+    }
+
+    /// Its name in the cluster.
+    pub fn url(&self) -> &str {
+        &self.shared.me.seat
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.shared.hub.with(|router, now| router.is_ready(now))
+    }
+
+    pub fn stats(&self) -> (Counters, Gauges) {
+        self.shared.hub.with(|router, now| (router.counters().clone(), router.gauges(now)))
+    }
+
+    pub fn reload_certificate(&self) -> Result<(), Error> {
+        *lock(&self.shared.tls) = self.shared.config.tls()?;
+        Ok(())
+    }
+
+    /// Resolves if the node cannot go on.
+    pub async fn failed(&mut self) -> Error {
+        match self.tasks.join_next().await {
+            Some(Ok(error)) => error,
+            Some(Err(panic)) => Error::Io(panic.into()),
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Lets the parties move to other nodes, if there are any, and then stops.
+    pub async fn stop(mut self) {
+        tracing::info!("stopping");
+        self.shared.hub.with(|router, _| router.begin_stop());
+        let _ = tokio::time::timeout(HANDOVER, async {
+            while matches!(self.stats().1, Gauges { parties: 1.., peers_up: 1.., .. }) {
+                tokio::time::sleep(TICK / 4).await;
+            }
+        })
+        .await;
+        self.tasks.shutdown().await;
+        self.chores.finish().await;
+    }
+}
+
+impl Shared {
+    /// Other nodes are let in without a secret only where anybody is let in anyway.
+    fn cluster_key(&self) -> Option<ClusterKey> {
+        let needs_none = || self.local && self.hub.with(|router, _| router.is_open());
+        self.key.clone().or_else(|| needs_none().then(|| ClusterKey::new(&[])))
+    }
+}
+
+/// Binds without listening, so that no connection is taken before the settings are checked.
+async fn bind(listen: &str) -> io::Result<TcpSocket> {
+    let addresses = tokio::net::lookup_host(listen).await?;
+    let address =
+        addresses.min_by_key(SocketAddr::is_ipv6).ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket)
+}
+
+async fn accept(shared: Arc<Shared>, listener: TcpListener) -> Error {
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            accepted = listener.accept() => match accepted {
+                Ok((tcp, from)) => drop(connections.spawn(http::serve(shared.clone(), tcp, from))),
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept: is the limit on open files too low?");
+                    tokio::time::sleep(5 * TICK).await;
+                }
+            },
+            Some(ended) = connections.join_next() => if let Err(panic) = ended {
+                return Error::Io(panic.into());
+            },
+        }
+    }
+}
+
+async fn tick_and_dial(shared: Arc<Shared>, mut to_dial: mpsc::UnboundedReceiver<Dial>) -> Error {
+    let mut ticks = tokio::time::interval(TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut trunks = JoinSet::new();
+    loop {
+        tokio::select! {
+            _ = ticks.tick() => shared.hub.with(Router::handle_tick),
+            Some(dial) = to_dial.recv() => drop(trunks.spawn(greet::join(shared.clone(), dial))),
+            Some(ended) = trunks.join_next() => if let Err(panic) = ended {
+                return Error::Io(panic.into());
+            },
+        }
+    }
+}
+
+fn raise_file_limit() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

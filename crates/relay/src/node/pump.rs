@@ -1,0 +1,157 @@
+//! Moves messages between one connection and the router, a batch for each turn of the lock.
+
+use super::hub::Attached;
+use crate::{
+    message::Message,
+    router::{DropReason, State},
+};
+use bytes::Bytes;
+use sealrun_link::{FarEnd, frame::Frame, socket::Socket};
+use std::{
+    future::poll_fn,
+    io,
+    task::{Context, Poll, ready},
+};
+
+const BATCH_MESSAGES: usize = 128;
+const BATCH_BYTES: usize = 128 << 10;
+/// A smaller message is copied, so that it cannot keep a large read buffer alive in a queue.
+const COPY_BELOW_BYTES: usize = 64 << 10;
+
+/// A socket, or the mirror in this process.
+pub trait Port {
+    /// `None` is a message that could not be decoded.
+    fn poll_message(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Option<Message>>>;
+    fn take_activity(&mut self) -> bool;
+    fn write(&mut self, message: Message) -> io::Result<()>;
+    /// Ready once all that was written has left, so that the backlog stays in the router.
+    fn poll_drained(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>>;
+}
+
+/// Runs until the port or the router ends the connection.
+pub async fn pump(port: &mut impl Port, attached: Attached<'_>) -> io::Result<()> {
+    let mut state = None;
+    poll_fn(|cx| {
+        let before = *state.get_or_insert_with(|| {
+            attached.register(cx.waker());
+            State::Open
+        });
+        let after = turn(port, &attached, before, cx)?;
+        state = Some(after);
+        if after == State::Closed { Poll::Ready(Ok(())) } else { Poll::Pending }
+    })
+    .await
+}
+
+fn turn(
+    port: &mut impl Port,
+    attached: &Attached<'_>,
+    before: State,
+    cx: &mut Context<'_>,
+) -> io::Result<State> {
+    let (mut incoming, mut outgoing) = (Batch::default(), Batch::default());
+    let (mut malformed, mut ended) = (0, Ok(()));
+    while before == State::Open && !incoming.is_full() && malformed < BATCH_MESSAGES {
+        match port.poll_message(cx) {
+            Poll::Ready(Ok(Some(message))) => incoming.push(message),
+            Poll::Ready(Ok(None)) => malformed += 1,
+            Poll::Ready(Err(error)) => {
+                ended = Err(error);
+                break;
+            }
+            Poll::Pending => break,
+        }
+    }
+    let more_to_read = before != State::Open || incoming.is_full() || malformed == BATCH_MESSAGES;
+    let active = port.take_activity();
+    let drained = ended.and_then(|()| Ok(port.poll_drained(cx)?.is_ready()));
+
+    let id = attached.id;
+    let after = attached.with(|router, now| {
+        incoming.messages.into_iter().for_each(|message| router.handle_message(id, message, now));
+        (0..malformed).for_each(|_| router.count_drop(DropReason::Malformed));
+        if active {
+            router.handle_activity(id, now);
+        }
+        while matches!(drained, Ok(true))
+            && !outgoing.is_full()
+            && let Some(message) = router.poll_message(id, now)
+        {
+            outgoing.push(message);
+        }
+        router.state(id)
+    });
+    drained?;
+
+    let mut again = more_to_read && after == State::Open;
+    if !outgoing.messages.is_empty() {
+        let more_to_write = outgoing.is_full();
+        outgoing.messages.into_iter().try_for_each(|message| port.write(message))?;
+        again |= port.poll_drained(cx)?.is_ready() && more_to_write;
+    }
+    if again {
+        cx.waker().wake_by_ref();
+    }
+    Ok(after)
+}
+
+#[derive(Default)]
+struct Batch {
+    messages: Vec<Message>,
+    bytes: usize,
+}
+
+impl Batch {
+    fn push(&mut self, message: Message) {
+        self.bytes += message.size_hint();
+        self.messages.push(message);
+    }
+
+    fn is_full(&self) -> bool {
+        self.messages.len() >= BATCH_MESSAGES || self.bytes >= BATCH_BYTES
+    }
+}
+
+impl Port for Socket {
+    fn poll_message(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Option<Message>>> {
+        let mut bytes = ready!(self.poll_recv(cx))?;
+        if bytes.len() < COPY_BELOW_BYTES {
+            bytes = Bytes::copy_from_slice(&bytes);
+        }
+        Poll::Ready(Ok(Message::decode(&bytes).ok()))
+    }
+
+    fn take_activity(&mut self) -> bool {
+        Socket::take_activity(self)
+    }
+
+    fn write(&mut self, message: Message) -> io::Result<()> {
+        self.queue(message.size_hint(), |out| message.encode_into(out))
+    }
+
+    fn poll_drained(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.poll_flush(cx)
+    }
+}
+
+impl Port for FarEnd {
+    fn poll_message(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Option<Message>>> {
+        let command = ready!(self.poll_command(cx)).ok_or(io::ErrorKind::UnexpectedEof)?;
+        Poll::Ready(Ok(Some(Frame::from(command).into())))
+    }
+
+    fn take_activity(&mut self) -> bool {
+        false
+    }
+
+    fn write(&mut self, message: Message) -> io::Result<()> {
+        if let Message::Party(frame) = message {
+            frame.into_event().into_iter().for_each(|event| self.emit(event));
+        }
+        Ok(())
+    }
+
+    fn poll_drained(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.poll_room(cx).map(Ok)
+    }
+}

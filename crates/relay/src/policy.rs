@@ -1,0 +1,135 @@
+//! The host's rules: who is admitted, who is blocked, and which nodes are gone for good.
+//!
+//! A rule can be set on any node. Nodes pass on what is new to them, and for each subject the
+//! latest rule wins, so they agree without a leader. No rule has any power over a job.
+
+use minicbor::{Decode, Encode};
+use sealrun_protocol::{Address, Hash};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Policy(BTreeMap<Subject, Entry>);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Entry {
+    /// Milliseconds since 1970, raised if need be above the entry that it replaces.
+    #[n(0)]
+    pub stamp: u64,
+    #[n(1)]
+    pub rule: Rule,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(flat)]
+pub enum Rule {
+    #[n(0)]
+    Institute(#[n(0)] Institute),
+    #[n(1)]
+    Key {
+        #[n(0)]
+        address: Address,
+        #[n(1)]
+        blocked: bool,
+    },
+    #[n(2)]
+    Forget {
+        #[n(0)]
+        seat: String,
+        /// The mirror that it had. A new node may take the seat later.
+        #[n(1)]
+        mirror: Option<Address>,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Institute {
+    #[n(0)]
+    pub name: String,
+    /// Digests of its tokens, oldest first. With none it is shut out.
+    #[n(1)]
+    pub tokens: Vec<Hash>,
+    /// Bytes a second that its connections may send to each node.
+    #[n(2)]
+    pub rate: Option<u64>,
+    /// Bytes that its workers may keep on each mirror.
+    #[n(3)]
+    pub storage: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Institute(String),
+    Key(Address),
+    Seat(String),
+}
+
+impl Policy {
+    pub fn set(&mut self, rule: Rule, wall_ms: u64) {
+        let after = self.0.get(&rule.subject()).map_or(0, |old| old.stamp.saturating_add(1));
+        self.0.insert(rule.subject(), Entry { stamp: wall_ms.max(after), rule });
+    }
+
+    /// Returns the entries that were news.
+    pub fn merge(&mut self, entries: impl IntoIterator<Item = Entry>) -> Vec<Entry> {
+        let mut news = Vec::new();
+        for entry in entries {
+            let subject = entry.rule.subject();
+            if self.0.get(&subject).is_none_or(|old| *old < entry) {
+                self.0.insert(subject, entry.clone());
+                news.push(entry);
+            }
+        }
+        news
+    }
+
+    pub fn entries(&self) -> Vec<Entry> {
+        self.0.values().cloned().collect()
+    }
+
+    pub fn institutes(&self) -> impl Iterator<Item = &Institute> {
+        // They sort before every other subject.
+        self.0.values().map_while(|entry| entry.rule.as_institute())
+    }
+
+    pub fn institute(&self, name: &str) -> Option<&Institute> {
+        self.0.get(&Subject::Institute(name.into()))?.rule.as_institute()
+    }
+
+    pub fn holder(&self, token: &Hash) -> Option<&Institute> {
+        self.institutes().find(|institute| institute.tokens.contains(token))
+    }
+
+    pub fn is_blocked(&self, address: Address) -> bool {
+        let entry = self.0.get(&Subject::Key(address));
+        entry.is_some_and(|entry| matches!(entry.rule, Rule::Key { blocked: true, .. }))
+    }
+
+    pub fn is_forgotten(&self, seat: &str, mirror: Option<Address>) -> bool {
+        match self.0.get(&Subject::Seat(seat.into())).map(|entry| &entry.rule) {
+            Some(Rule::Forget { mirror: gone, .. }) => mirror.is_none() || mirror == *gone,
+            _ => false,
+        }
+    }
+}
+
+impl Rule {
+    fn subject(&self) -> Subject {
+        match self {
+            Self::Institute(institute) => Subject::Institute(institute.name.clone()),
+            Self::Key { address, .. } => Subject::Key(*address),
+            Self::Forget { seat, .. } => Subject::Seat(seat.clone()),
+        }
+    }
+
+    fn as_institute(&self) -> Option<&Institute> {
+        match self {
+            Self::Institute(institute) => Some(institute),
+            _ => None,
+        }
+    }
+}
+
+/// Nodes keep only this, so their folders reveal no token.
+pub fn token_digest(token: &str) -> Hash {
+    Hash::labelled("sealrun/1/token", &[token.trim().as_bytes()])
+}

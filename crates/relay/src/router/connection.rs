@@ -1,0 +1,150 @@
+//! What the router keeps for each connection.
+
+use super::queue::{FairQueue, Packet};
+use crate::message::{Message, PeerFrame};
+use sealrun_link::{frame::Frame, line::IDLE_PING};
+use sealrun_protocol::{Address, Hash, Now, route::Lane};
+use std::{collections::VecDeque, time::Duration};
+
+/// Three missed keep-alives.
+const PARTY_SILENCE: Duration = IDLE_PING.saturating_mul(3);
+/// Nothing waits for this: a frozen node's services outrank it as soon as they log in elsewhere.
+const TRUNK_SILENCE: Duration = Duration::from_secs(5);
+/// A connection that takes nothing for this long gives back its queue.
+const STUCK: Duration = Duration::from_secs(60);
+/// Shorter than the step between a party's probes.
+const REASSURE_AFTER: Duration = Duration::from_millis(60);
+
+pub struct Connection {
+    pub kind: Kind,
+    pub lane: Lane,
+    pub queue: FairQueue,
+    /// The end of the handshake, kept in case it is asked for again.
+    greeting: Option<Message>,
+    pub greeting_due: bool,
+    pub pong_due: Option<u64>,
+    /// It has been woken, and has not yet taken all its messages.
+    pub awake: bool,
+    pub last_heard: Duration,
+    /// When it last took a message, or had none to take.
+    pub last_progress: Duration,
+    pub unanswered_since: Option<Duration>,
+}
+
+pub enum Kind {
+    Party(Guest),
+    /// Another node dialled this one, and sends.
+    Inbound(Inbound),
+    Outbound(Box<Outbound>),
+}
+
+pub struct Guest {
+    pub address: Address,
+    pub serve: Option<Lane>,
+    pub token: Option<Hash>,
+    pub institute: Option<String>,
+    /// The node's own mirror, which no rule or timeout applies to.
+    pub resident: bool,
+    /// It has asked for the mirrors, so it is told when they change.
+    pub follows_mirrors: bool,
+    pub last_absent: Option<(Address, Duration)>,
+    /// A recipient of its parcels is behind.
+    pub blocked_until: Duration,
+    /// Its institute is over its rate.
+    pub throttled_until: Duration,
+}
+
+pub struct Inbound {
+    pub seat: String,
+    pub node: u64,
+    pub next_gossip: Option<u64>,
+    pub missed_gossip: bool,
+}
+
+#[derive(Default)]
+pub struct Outbound {
+    pub seat: String,
+    /// Gossip and beats, which go ahead of parcels and keep their order.
+    pub urgent: VecDeque<PeerFrame>,
+    pub next_gossip: u64,
+    pub last_reset: Duration,
+    pub beats_queued: u64,
+    pub beats_sent: u64,
+    /// Parcels for services, each with the number of the beat that will confirm it. If the node
+    /// freezes, they follow their service to its next node without waiting for a retry.
+    pub unconfirmed: VecDeque<(u64, Packet)>,
+    pub unconfirmed_bytes: usize,
+}
+
+impl Connection {
+    pub fn new(kind: Kind, lane: Lane, greeting: Option<Message>, now: Now) -> Self {
+        Self {
+            kind,
+            lane,
+            queue: FairQueue::default(),
+            greeting,
+            greeting_due: true,
+            pong_due: None,
+            awake: false,
+            last_heard: now.tick,
+            last_progress: now.tick,
+            unanswered_since: None,
+        }
+    }
+
+    pub fn pop_urgent(&mut self, draining: bool) -> Option<Message> {
+        if std::mem::take(&mut self.greeting_due) && self.greeting.is_some() {
+            return self.greeting.clone();
+        }
+        match &mut self.kind {
+            Kind::Party(_) => Some(Frame::Pong { id: self.pong_due.take()?, draining }.into()),
+            Kind::Inbound(trunk) => {
+                let id = self.pong_due.take()?;
+                let missed_gossip = std::mem::take(&mut trunk.missed_gossip);
+                Some(PeerFrame::Echo { id, missed_gossip }.into())
+            }
+            Kind::Outbound(trunk) => {
+                let frame = trunk.urgent.pop_front()?;
+                if let PeerFrame::Beat { id, .. } = frame {
+                    trunk.beats_sent = id;
+                }
+                Some(frame.into())
+            }
+        }
+    }
+
+    /// Returns whether it has been sending for a while with no word back.
+    pub fn note_activity(&mut self, now: Now) -> bool {
+        self.last_heard = now.tick;
+        let since = *self.unanswered_since.get_or_insert(now.tick);
+        now.tick >= since + REASSURE_AFTER
+    }
+
+    pub fn excuse(&mut self, now: Now) {
+        (self.last_heard, self.last_progress) = (now.tick, now.tick);
+    }
+
+    pub fn is_dead(&self, now: Now) -> bool {
+        let patience = match &self.kind {
+            Kind::Party(guest) if guest.resident => return false,
+            Kind::Party(_) => PARTY_SILENCE,
+            Kind::Inbound(_) | Kind::Outbound(_) => TRUNK_SILENCE,
+        };
+        now.tick > self.last_heard + patience
+            || (self.queue.bytes() > 0 && now.tick > self.last_progress + STUCK)
+    }
+
+    pub fn guest(&mut self) -> Option<&mut Guest> {
+        match &mut self.kind {
+            Kind::Party(guest) => Some(guest),
+            _ => None,
+        }
+    }
+
+    pub fn outbound(&mut self) -> Option<&mut Outbound> {
+        match &mut self.kind {
+            Kind::Outbound(trunk) => Some(trunk),
+            _ => None,
+        }
+    }
+}

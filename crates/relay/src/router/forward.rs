@@ -1,0 +1,302 @@
+//! The path of a parcel: to a connection here, over one trunk, or into the hold.
+//!
+//! A sender that outruns its recipient is paused, so that TCP slows it down. Parcels are dropped
+//! only when the recipient has stopped taking any, or when the queue is full all the same.
+
+use super::{
+    ConnectionId, DropReason, Output, Router,
+    connection::Kind,
+    queue::{ENTRY_BYTES, Item, Packet, Sender},
+    services::Service,
+};
+use crate::message::{Message, PeerFrame};
+use bytes::Bytes;
+use sealrun_link::frame::{Frame, parcel_bytes};
+use sealrun_protocol::{
+    Address, Now,
+    route::{Lane, Route},
+};
+use std::time::Duration;
+
+/// For one connection, but never more than a quarter of the node's memory.
+const QUEUE_BYTES: usize = 128 << 20;
+/// When memory is short, only queues under this take more.
+const SHORT_QUEUE_BYTES: usize = 256 << 10;
+const UNCONFIRMED_BYTES: usize = 4 << 20;
+/// A pause ends by itself, and a recipient that took nothing for this long causes no more.
+const PAUSE: Duration = Duration::from_millis(250);
+const ABSENT_HINT_GAP: Duration = Duration::from_millis(250);
+
+enum Hop {
+    Here(ConnectionId),
+    Trunk(ConnectionId),
+    /// It may be reachable soon.
+    Away,
+    Gone,
+}
+
+impl Router {
+    pub(super) fn handle_parcel(
+        &mut self,
+        from: Sender,
+        lane: Lane,
+        to: Vec<(Route, Bytes)>,
+        cargo: Bytes,
+        now: Now,
+    ) {
+        let Some(bytes) = parcel_bytes(&to, &cargo) else {
+            return self.count_drop(DropReason::Malformed);
+        };
+        self.counters.received_parcels += 1;
+        self.counters.received_bytes += bytes as u64;
+        let bytes = bytes + ENTRY_BYTES + 64 * to.len();
+        self.route(Packet { from, lane, to, cargo, bytes }, now);
+    }
+
+    /// Recipients behind the same trunk share one copy of the cargo.
+    fn route(&mut self, mut packet: Packet, now: Now) {
+        let mut trunks: Vec<(ConnectionId, Packet)> = Vec::new();
+        for (route, head) in std::mem::take(&mut packet.to) {
+            let part = |head| Packet { to: vec![(route, head)], ..packet.clone() };
+            match self.next_hop(route, packet.from, packet.lane) {
+                Hop::Here(id) => self.enqueue(id, Item::Packet(part(head)), now),
+                Hop::Trunk(id) => match trunks.iter_mut().find(|(trunk, _)| *trunk == id) {
+                    Some((_, shared)) => shared.to.push((route, head)),
+                    None => trunks.push((id, part(head))),
+                },
+                Hop::Away => self.hold(route, part(head), now),
+                Hop::Gone => self.count_drop(DropReason::Gone),
+            }
+        }
+        for (id, packet) in trunks {
+            self.enqueue(id, Item::Packet(packet), now);
+        }
+    }
+
+    /// What came over a trunk never takes another.
+    fn next_hop(&self, route: Route, from: Sender, lane: Lane) -> Hop {
+        let first_hop = from.node == self.me.node;
+        let over_trunk = |node, lane| match self.seats.of_node(node) {
+            Some(seat) => seat.outbound(lane).map_or(Hop::Away, Hop::Trunk),
+            None => Hop::Gone,
+        };
+        match route {
+            Route::Service { address, lane } => {
+                let claim = match first_hop {
+                    true => self.services.best((address, lane)),
+                    false => self.services.best_here((address, lane)),
+                };
+                claim.map_or(Hop::Away, |claim| {
+                    claim.connection.map_or_else(|| over_trunk(claim.node, lane), Hop::Here)
+                })
+            }
+            Route::Back { node, connection } if node == self.me.node => {
+                match self.connections.get(&connection).map(|connection| &connection.kind) {
+                    Some(Kind::Party(_)) => Hop::Here(connection),
+                    _ => Hop::Gone,
+                }
+            }
+            Route::Back { node, .. } if first_hop => over_trunk(node, lane),
+            Route::Back { .. } => Hop::Gone,
+        }
+    }
+
+    pub(super) fn enqueue(&mut self, id: ConnectionId, item: Item, now: Now) {
+        let used = self.queued_bytes + self.holds.bytes() + item.bytes();
+        let limit = QUEUE_BYTES.min(self.memory_bytes / 4);
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let (sender, waiting) = (item.sender(), connection.queue.bytes());
+        let short_of_memory = used > self.memory_bytes / 4 * 3;
+        if used > self.memory_bytes || (short_of_memory && waiting > SHORT_QUEUE_BYTES) {
+            return self.count_drop(DropReason::Memory);
+        }
+        if !connection.queue.admits(sender, limit) {
+            return self.count_drop(DropReason::QueueFull);
+        }
+        if !connection.awake {
+            connection.last_progress = now.tick;
+        }
+        // One slow client must not hold up a worker's answers to all the others.
+        let may_pause = now.tick < connection.last_progress + PAUSE
+            && matches!(&item, Item::Packet(packet)
+                if matches!(connection.kind, Kind::Outbound(_)) || is_service(&packet.to[0].0));
+        self.queued_bytes += item.bytes();
+        let flow = connection.queue.push(item);
+        let behind = flow.bytes > flow_bytes(connection.lane, limit) || waiting > limit / 4;
+        if may_pause && behind {
+            flow.paused = true;
+            self.pause(sender, true, now);
+        }
+        self.wake(id);
+    }
+
+    pub(super) fn hint(&mut self, id: ConnectionId, message: impl Into<Message>, now: Now) {
+        self.enqueue(id, Item::Hint(Box::new(message.into())), now);
+    }
+
+    pub(super) fn pop_queued(&mut self, id: ConnectionId, now: Now) -> Option<Message> {
+        let limit = QUEUE_BYTES.min(self.memory_bytes / 4);
+        let connection = self.connections.get_mut(&id)?;
+        let (item, resume) = connection.queue.pop(flow_bytes(connection.lane, limit) / 2)?;
+        self.queued_bytes -= item.bytes();
+        let mut packet = match item {
+            Item::Hint(message) => return Some(*message),
+            Item::Packet(packet) => packet,
+        };
+        let (from, lane) = (packet.from, connection.lane);
+        let message = if let Some(trunk) = connection.outbound() {
+            let keep = lane == Lane::Control && packet.to.iter().any(|(to, _)| is_service(to));
+            if keep && trunk.unconfirmed_bytes < UNCONFIRMED_BYTES {
+                trunk.unconfirmed_bytes += packet.bytes;
+                trunk.unconfirmed.push_back((trunk.beats_sent + 1, packet.clone()));
+            }
+            self.counters.forwarded_parcels += 1;
+            let Packet { to, cargo, .. } = packet;
+            PeerFrame::Forward { connection: from.connection, to, cargo }.into()
+        } else {
+            let (_, head) = packet.to.pop().expect("a packet for a party has one recipient");
+            self.counters.delivered_parcels += 1;
+            self.counters.delivered_bytes += (head.len() + packet.cargo.len()) as u64;
+            let from = Route::Back { node: from.node, connection: from.connection };
+            Frame::Deliver { from, head, cargo: packet.cargo }.into()
+        };
+        if resume {
+            self.pause(from, false, now);
+        }
+        Some(message)
+    }
+
+    /// Finds a new way for a packet whose connection is gone. Only services have another.
+    pub(super) fn reroute(&mut self, mut packet: Packet, now: Now) {
+        let recipients = packet.to.len();
+        packet.to.retain(|(route, _)| is_service(route));
+        self.counters.dropped[DropReason::Gone as usize] += (recipients - packet.to.len()) as u64;
+        self.route(packet, now);
+    }
+
+    /// Runs `change` on the table of services, and sends after this one whatever was on its way
+    /// to its old place.
+    pub(super) fn move_service(
+        &mut self,
+        service: Service,
+        now: Now,
+        change: impl FnOnce(&mut Self),
+    ) {
+        let route = Route::Service { address: service.0, lane: service.1 };
+        let me = Sender { node: self.me.node, connection: 0 };
+        let way = |router: &Self| match router.next_hop(route, me, service.1) {
+            Hop::Here(id) | Hop::Trunk(id) => Some(id),
+            Hop::Away | Hop::Gone => None,
+        };
+        let before = way(self);
+        change(self);
+        let after = way(self);
+        if let Some(old) = before.filter(|_| before != after) {
+            self.recall(old, route, now);
+        }
+        if after.is_some() {
+            self.release(route, now);
+        }
+    }
+
+    fn recall(&mut self, id: ConnectionId, route: Route, now: Now) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let mut recalled = Vec::new();
+        if let Some(trunk) = connection.outbound() {
+            for (_, packet) in &mut trunk.unconfirmed {
+                let to: Vec<_> = packet.to.extract_if(.., |(to, _)| *to == route).collect();
+                if !to.is_empty() {
+                    recalled.push(Packet { to, ..packet.clone() });
+                }
+            }
+        }
+        let queued =
+            connection.queue.extract(|packet| packet.to.iter().any(|(to, _)| *to == route));
+        self.queued_bytes -= queued.iter().map(|packet| packet.bytes).sum::<usize>();
+        for packet in recalled.into_iter().chain(queued) {
+            self.route(packet, now);
+        }
+    }
+
+    fn hold(&mut self, route: Route, packet: Packet, now: Now) {
+        if let Route::Service { address, .. } = route
+            && packet.from.node == self.me.node
+        {
+            self.hint_absent(packet.from.connection, address, now);
+        }
+        if !self.holds.put(route, packet, now) {
+            self.count_drop(DropReason::HoldFull);
+        }
+    }
+
+    fn hint_absent(&mut self, id: ConnectionId, address: Address, now: Now) {
+        let Some(guest) = self.guest(id) else { return };
+        if guest.last_absent.is_none_or(|(last, next)| last != address || next <= now.tick) {
+            guest.last_absent = Some((address, now.tick + ABSENT_HINT_GAP));
+            self.hint(id, Frame::Absent(address), now);
+        }
+    }
+
+    fn release(&mut self, route: Route, now: Now) {
+        for packet in self.holds.take(route) {
+            match self.next_hop(route, packet.from, packet.lane) {
+                // It has had its one hop, and its recipient has turned up at another node.
+                Hop::Away if packet.from.node != self.me.node => self.count_drop(DropReason::Gone),
+                _ => self.route(packet, now),
+            }
+        }
+    }
+
+    /// A new trunk leads to `node`.
+    pub(super) fn release_for(&mut self, node: u64, now: Now) {
+        let leads_there = |route: &Route| match *route {
+            Route::Service { address, lane } => {
+                self.services.best((address, lane)).is_some_and(|claim| claim.node == node)
+            }
+            Route::Back { node: home, .. } => home == node,
+        };
+        for route in self.holds.routes().filter(leads_there).collect::<Vec<_>>() {
+            self.release(route, now);
+        }
+    }
+
+    pub(super) fn pause(&mut self, sender: Sender, paused: bool, now: Now) {
+        let id = sender.connection;
+        if sender.node != self.me.node {
+            return self.tell_node(sender.node, PeerFrame::Pause { connection: id, paused }, now);
+        }
+        let Some(guest) = self.guest(id).filter(|guest| !guest.resident) else { return };
+        guest.blocked_until = if paused { now.tick + PAUSE } else { Duration::ZERO };
+        self.review_pause(id, now);
+    }
+
+    pub(super) fn review_pause(&mut self, id: ConnectionId, now: Now) {
+        let Some(guest) = self.guest(id) else { return };
+        if now.tick < guest.blocked_until.max(guest.throttled_until) {
+            self.counters.pauses += u64::from(self.paused.insert(id));
+        } else if self.paused.remove(&id) {
+            self.outputs.push_back(Output::Wake(id));
+        }
+    }
+
+    /// The pings of a paused connection go unread, so it is answered unasked.
+    pub(super) fn review_pauses(&mut self, now: Now) {
+        for id in self.paused.clone() {
+            self.review_pause(id, now);
+            self.reassure(id);
+            self.connections.entry(id).and_modify(|connection| connection.last_heard = now.tick);
+        }
+    }
+}
+
+/// What one sender may have waiting for one recipient before it is paused.
+fn flow_bytes(lane: Lane, queue_limit: usize) -> usize {
+    match lane {
+        Lane::Control => queue_limit / 32,
+        Lane::Bulk => queue_limit / 8,
+    }
+}
+
+fn is_service(route: &Route) -> bool {
+    matches!(route, Route::Service { .. })
+}

@@ -1,0 +1,134 @@
+//! What waits for one connection. Senders take turns by bytes, and each one's order is kept.
+
+use super::ConnectionId;
+use crate::message::Message;
+use bytes::Bytes;
+use sealrun_protocol::route::{Lane, Route};
+use std::collections::BTreeMap;
+
+/// Charged for each entry beside its bytes: about what the maps and lists cost.
+pub const ENTRY_BYTES: usize = 512;
+
+/// A connection at any node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Sender {
+    pub node: u64,
+    pub connection: ConnectionId,
+}
+
+/// The part of a parcel that goes one way.
+#[derive(Clone, Debug)]
+pub struct Packet {
+    pub from: Sender,
+    pub lane: Lane,
+    pub to: Vec<(Route, Bytes)>,
+    pub cargo: Bytes,
+    /// Of the whole parcel, since any part of it keeps all of it in memory.
+    pub bytes: usize,
+}
+
+pub enum Item {
+    Packet(Packet),
+    /// From the node itself.
+    Hint(Box<Message>),
+}
+
+/// Start-time fair queueing: an item's turn is where its sender's previous one ends, counted in
+/// bytes, or the turn being served if that is later.
+#[derive(Default)]
+pub struct FairQueue {
+    items: BTreeMap<(u64, u64), Item>,
+    flows: BTreeMap<Sender, Flow>,
+    serving: u64,
+    pushed: u64,
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Flow {
+    pub bytes: usize,
+    /// The sender was paused, and is to be told when it may go on.
+    pub paused: bool,
+    end: u64,
+}
+
+impl Sender {
+    const HINTS: Self = Self { node: 0, connection: 0 };
+}
+
+impl Item {
+    pub fn sender(&self) -> Sender {
+        match self {
+            Self::Packet(packet) => packet.from,
+            Self::Hint(_) => Sender::HINTS,
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Packet(packet) => packet.bytes,
+            Self::Hint(message) => message.size_hint() + ENTRY_BYTES,
+        }
+    }
+}
+
+impl FairQueue {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Past half of the limit, only senders under their share of that half get in.
+    pub fn admits(&self, sender: Sender, limit: usize) -> bool {
+        let share = || limit / 2 / self.flows.len().max(1);
+        self.bytes < limit / 2
+            || (self.bytes < limit && self.flows.get(&sender).is_none_or(|f| f.bytes < share()))
+    }
+
+    pub fn push(&mut self, item: Item) -> &mut Flow {
+        let flow = self.flows.entry(item.sender()).or_default();
+        let turn = flow.end.max(self.serving);
+        flow.end = turn + item.bytes() as u64;
+        flow.bytes += item.bytes();
+        self.bytes += item.bytes();
+        self.pushed += 1;
+        self.items.insert((turn, self.pushed), item);
+        flow
+    }
+
+    /// Also says whether this brought a paused sender down to `resume_at` bytes.
+    pub fn pop(&mut self, resume_at: usize) -> Option<(Item, bool)> {
+        let ((turn, _), item) = self.items.pop_first()?;
+        self.serving = self.serving.max(turn);
+        self.bytes -= item.bytes();
+        let flow = self.flows.get_mut(&item.sender()).expect("every item has a flow");
+        flow.bytes -= item.bytes();
+        let resume = flow.bytes <= resume_at && std::mem::take(&mut flow.paused);
+        if self.items.is_empty() {
+            // An emptied map keeps a node, and most of many thousand queues are empty.
+            *self = Self::default();
+        } else if flow.bytes == 0 {
+            // Otherwise senders with one item at a time could keep everyone else waiting.
+            self.serving += (item.bytes() / self.flows.len()) as u64;
+            self.flows.remove(&item.sender());
+        }
+        Some((item, resume))
+    }
+
+    /// Removes the packets that `wanted` picks.
+    pub fn extract(&mut self, wanted: impl Fn(&Packet) -> bool) -> Vec<Packet> {
+        let is_wanted = |item: &Item| matches!(item, Item::Packet(packet) if wanted(packet));
+        let mut packets = Vec::new();
+        for (_, item) in self.items.extract_if(.., |_, item| is_wanted(item)) {
+            let Item::Packet(packet) = item else { continue };
+            self.bytes -= packet.bytes;
+            self.flows.entry(packet.from).and_modify(|flow| flow.bytes -= packet.bytes);
+            packets.push(packet);
+        }
+        self.flows.retain(|_, flow| flow.bytes > 0);
+        packets
+    }
+
+    pub fn into_packets(mut self) -> Vec<Packet> {
+        self.extract(|_| true)
+    }
+}

@@ -1,0 +1,186 @@
+//! A node's folder. Only `rules/` and `mirror/` hold anything that cannot be thrown away.
+//!
+//! | Path           | Holds                                                           |
+//! |----------------|-----------------------------------------------------------------|
+//! | `rules/policy` | tokens, quotas and blocked keys                                 |
+//! | `mirror/`      | the mirror                                                      |
+//! | `roster`       | the other nodes                                                 |
+//! | `keys`         | the directory: a version byte, then public keys in fixed slots  |
+//! | `accounts`     | the institute of each worker that the mirror serves             |
+//! | `draining`     | there while the node is being drained                           |
+//! | `no-secret`    | there if the node last started without a cluster secret         |
+
+use crate::{
+    Error,
+    policy::{Entry, Policy},
+    router::{Roster, SEALING_KEY_BYTES},
+};
+use minicbor::{Decode, Encode};
+use sealrun_disk::{create_private_dir, lock_dir, replace_file};
+use sealrun_link::frame;
+use sealrun_protocol::{Address, PublicKeys, codec::VERSION};
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io,
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+};
+
+const POLICY: &str = "rules/policy";
+const SLOT_BYTES: usize = 32 + SEALING_KEY_BYTES;
+
+#[derive(Clone)]
+pub struct Store(PathBuf);
+
+pub type Accounts = BTreeMap<Address, String>;
+
+impl Store {
+    pub fn create(dir: &Path) -> Result<Self, Error> {
+        create_private_dir(&dir.join("rules")).map_err(at(dir))?;
+        Ok(Self(dir.into()))
+    }
+
+    /// Refuses a folder that no node or token has been made in, which is most likely a typo.
+    pub fn open(dir: &Path) -> Result<Self, Error> {
+        dir.join("rules").is_dir().then(|| Self(dir.into())).ok_or(Error::NoFolder(dir.into()))
+    }
+
+    pub fn lock(&self) -> Result<File, Error> {
+        lock_dir(&self.0).map_err(at(&self.0))?.ok_or_else(|| Error::Locked(self.0.clone()))
+    }
+
+    pub fn mirror_dir(&self) -> PathBuf {
+        self.0.join("mirror")
+    }
+
+    /// Damage is an error, since carrying on without rules could open the node to strangers.
+    pub fn policy(&self) -> Result<Policy, Error> {
+        let mut policy = Policy::default();
+        policy.merge(self.read::<Vec<Entry>>(POLICY)?);
+        Ok(policy)
+    }
+
+    /// The node and its host's commands take turns, so neither loses the other's change.
+    pub fn change_policy(
+        &self,
+        change: impl FnOnce(&mut Policy) -> Result<(), Error>,
+    ) -> Result<Policy, Error> {
+        let rules = self.0.join("rules");
+        let lock = File::open(&rules).map_err(at(&rules))?;
+        lock.lock().map_err(at(&rules))?;
+        let before = self.policy()?;
+        let mut policy = before.clone();
+        change(&mut policy)?;
+        if policy != before {
+            self.write(POLICY, &policy.entries())?;
+            // A command run as root must leave a file that the node's own account can read.
+            let (owner, path) = (lock.metadata().map_err(at(&rules))?, self.0.join(POLICY));
+            if fs::metadata(&path).map_err(at(&path))?.uid() != owner.uid() {
+                std::os::unix::fs::lchown(&path, Some(owner.uid()), Some(owner.gid()))
+                    .map_err(at(&path))?;
+            }
+        }
+        Ok(policy)
+    }
+
+    /// Differs after every change of the policy's file.
+    pub fn policy_mark(&self) -> Option<(u64, i64, i64)> {
+        let file = fs::metadata(self.0.join(POLICY)).ok()?;
+        Some((file.ino(), file.ctime(), file.ctime_nsec()))
+    }
+
+    pub fn roster(&self) -> Roster {
+        self.read_or_forget("roster")
+    }
+
+    pub fn save_roster(&self, roster: &Roster) -> Result<(), Error> {
+        self.write("roster", roster)
+    }
+
+    pub fn accounts(&self) -> Accounts {
+        self.read_or_forget("accounts")
+    }
+
+    pub fn save_accounts(&self, accounts: &Accounts) -> Result<(), Error> {
+        self.write("accounts", accounts)
+    }
+
+    /// Needs no checksum: damaged keys have another address, which nobody asks for.
+    pub fn keys(&self) -> Vec<PublicKeys> {
+        let bytes = fs::read(self.0.join("keys")).unwrap_or_default();
+        let slots = bytes.strip_prefix(&[VERSION]).unwrap_or_default().chunks_exact(SLOT_BYTES);
+        let parts = slots.filter_map(<[u8]>::split_first_chunk);
+        parts
+            .map(|(signing, rest)| PublicKeys { signing: *signing, sealing: rest.into() })
+            .collect()
+    }
+
+    pub fn save_keys(&self, slots: &BTreeMap<usize, PublicKeys>) -> Result<(), Error> {
+        let path = self.0.join("keys");
+        let write = || {
+            let file =
+                File::options().write(true).create(true).truncate(false).mode(0o600).open(&path)?;
+            file.write_all_at(&[VERSION], 0)?;
+            for (slot, keys) in slots {
+                let bytes = [&keys.signing[..], &keys.sealing].concat();
+                file.write_all_at(&bytes, 1 + (slot * SLOT_BYTES) as u64)?;
+            }
+            file.sync_data()
+        };
+        write().map_err(at(&path))
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.0.join("draining").exists()
+    }
+
+    pub fn set_draining(&self, draining: bool) -> Result<(), Error> {
+        self.set_mark("draining", draining)
+    }
+
+    pub fn has_no_secret(&self) -> bool {
+        self.0.join("no-secret").exists()
+    }
+
+    pub fn set_no_secret(&self, none: bool) -> Result<(), Error> {
+        self.set_mark("no-secret", none)
+    }
+
+    fn set_mark(&self, name: &str, wanted: bool) -> Result<(), Error> {
+        let path = self.0.join(name);
+        match (path.exists(), wanted) {
+            (false, true) => replace_file(&path, &[]).map_err(at(&path)),
+            (true, false) => fs::remove_file(&path).map_err(at(&path)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Files have the form of a frame, for its version and checksum.
+    fn read<T: Default + for<'b> Decode<'b, bytes::Bytes>>(&self, name: &str) -> Result<T, Error> {
+        let path = self.0.join(name);
+        match fs::read(&path) {
+            Ok(bytes) => match frame::unpack(&bytes.into()) {
+                Ok((value, _)) => Ok(value),
+                Err(error) => Err(Error::Damaged(path, error.to_string())),
+            },
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+            Err(error) => Err(Error::File(path, error)),
+        }
+    }
+
+    fn read_or_forget<T: Default + for<'b> Decode<'b, bytes::Bytes>>(&self, name: &str) -> T {
+        let lost = |error: &Error| tracing::warn!(%error, "going on without it");
+        self.read(name).inspect_err(lost).unwrap_or_default()
+    }
+
+    fn write(&self, name: &str, value: &impl Encode<bytes::Bytes>) -> Result<(), Error> {
+        let (path, mut bytes) = (self.0.join(name), Vec::new());
+        frame::pack(value, &[], &mut bytes);
+        replace_file(&path, &bytes).map_err(at(&path))
+    }
+}
+
+fn at(path: &Path) -> impl FnOnce(io::Error) -> Error {
+    move |error| Error::File(path.into(), error)
+}

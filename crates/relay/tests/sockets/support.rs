@@ -1,0 +1,163 @@
+use bytes::Bytes;
+use sealrun_link::{Lane, Link, LinkCommand, LinkConfig, LinkEvent};
+use sealrun_protocol::{
+    Address, Identity, Rng,
+    route::{Delivery, MirrorInfo, Parcel, Route},
+};
+use sealrun_relay::node::{Config, Node};
+use std::{sync::Arc, time::Duration};
+use tempfile::TempDir;
+
+pub const PATIENCE: Duration = Duration::from_secs(30);
+
+pub struct Relay {
+    pub node: Node,
+    pub dir: TempDir,
+}
+
+pub struct Guest {
+    pub link: Link,
+    pub identity: Arc<Identity>,
+}
+
+impl Relay {
+    pub async fn start(peers: &[&str]) -> Self {
+        Self::with(|config| config.peers = peers.iter().map(|url| url.parse().unwrap()).collect())
+            .await
+    }
+
+    pub async fn with(adjust: impl FnOnce(&mut Config)) -> Self {
+        let dir = TempDir::new().unwrap();
+        let mut config = config(&dir);
+        adjust(&mut config);
+        Self { node: Node::start(config).await.unwrap(), dir }
+    }
+
+    pub fn url(&self) -> &str {
+        self.node.url()
+    }
+
+    pub fn parties(&self) -> usize {
+        self.node.stats().1.parties
+    }
+}
+
+pub fn config(dir: &TempDir) -> Config {
+    Config { listen: "127.0.0.1:0".into(), dir: dir.path().into(), ..Config::default() }
+}
+
+/// Each node is told only of the first.
+pub async fn cluster<const N: usize>() -> [Relay; N] {
+    let mut relays = vec![Relay::start(&[]).await];
+    while relays.len() < N {
+        relays.push(Relay::start(&[relays[0].url()]).await);
+    }
+    until(|| relays.iter().all(|relay| relay.node.stats().1.peers_up == N - 1)).await;
+    relays.try_into().unwrap_or_else(|_| unreachable!())
+}
+
+impl Guest {
+    pub fn dial(config: LinkConfig, serve: Option<Lane>) -> Self {
+        let identity = Arc::new(Identity::generate(&mut Rng::system()));
+        let link = Link::connect(config, identity.clone(), serve, serve.unwrap_or(Lane::Control));
+        Self { link, identity }
+    }
+
+    pub async fn client(urls: &[&str]) -> Self {
+        Self::dial(LinkConfig::new(urls.iter().copied()), None).up().await
+    }
+
+    pub async fn worker(urls: &[&str]) -> Self {
+        Self::dial(LinkConfig::new(urls.iter().copied()), Some(Lane::Control)).up().await
+    }
+
+    pub async fn up(self) -> Self {
+        self.expect(|event| (event == LinkEvent::Up).then_some(())).await;
+        self
+    }
+
+    pub fn address(&self) -> Address {
+        self.identity.address()
+    }
+
+    pub fn send(&self, to: Route, text: &str) {
+        assert!(self.link.send(LinkCommand::Send(Parcel::new(to, Bytes::from(text.to_owned())))));
+    }
+
+    /// Skips events until `pick` takes one.
+    pub async fn expect<T>(&self, mut pick: impl FnMut(LinkEvent) -> Option<T>) -> T {
+        let mut last = None;
+        let search = async {
+            loop {
+                let event = self.link.recv().await;
+                last = Some(format!("{event:?}"));
+                if let Some(found) = pick(event) {
+                    return found;
+                }
+            }
+        };
+        let found = tokio::time::timeout(PATIENCE, search).await;
+        found.unwrap_or_else(|_| panic!("the event did not come; the last was {last:.500?}"))
+    }
+
+    pub async fn delivery(&self) -> Delivery {
+        self.expect(|event| match event {
+            LinkEvent::Delivery(delivery) => Some(delivery),
+            _ => None,
+        })
+        .await
+    }
+
+    pub async fn expect_down(&self, words: &str) {
+        self.expect(|event| {
+            matches!(event, LinkEvent::Down(why) if why.contains(words)).then_some(())
+        })
+        .await;
+    }
+
+    /// Asks again and again until the list satisfies `wanted`.
+    pub async fn mirrors(&self, wanted: impl Fn(&[MirrorInfo]) -> bool) -> Vec<MirrorInfo> {
+        self.link.send(LinkCommand::ListMirrors);
+        self.expect(|event| match event {
+            LinkEvent::Mirrors(mirrors) if wanted(&mirrors) => Some(mirrors),
+            _ => {
+                self.link.send(LinkCommand::ListMirrors);
+                None
+            }
+        })
+        .await
+    }
+}
+
+/// A request and its answer. Either may be lost around a fault, so it retries as a client would.
+pub async fn round_trip(client: &Guest, worker: &Guest, text: &str) {
+    let answer = async {
+        loop {
+            if let LinkEvent::Delivery(Delivery { from, head, .. }) = worker.link.recv().await {
+                worker.send(from, &format!("re: {}", String::from_utf8_lossy(&head)));
+            }
+        }
+    };
+    let ask = async {
+        loop {
+            client.send(Route::control(worker.address()), text);
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    let wanted = format!("re: {text}");
+    let heard = |event| matches!(event, LinkEvent::Delivery(d) if d.head == wanted).then_some(());
+    tokio::select! {
+        () = client.expect(heard) => {}
+        _ = answer => {}
+        _ = ask => {}
+    }
+}
+
+pub async fn until(mut condition: impl FnMut() -> bool) {
+    let wait = async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, wait).await.expect("the condition never held");
+}
