@@ -1,0 +1,289 @@
+//! Every command, its help, and where it is carried out.
+
+use std::io;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+use sealrun_client::Home;
+use sealrun_protocol::Address;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::commands::jobs::{self, Delivery, Patience, Reference, Request};
+use crate::commands::{admin, batch, daemons, doctor, identity, proof, with_client, workers};
+use crate::local;
+use crate::output::{self, Format};
+
+const OVERVIEW: &str = "\
+Examples:
+  sealrun demo                            See a job survive faults on this machine
+  sealrun join sealrun-invite-... seq     Accept a lab's invitation, and call its worker `seq`
+  sealrun tasks seq                       See what you may run
+  sealrun run seq sequence cycles=151 sample=S1 --key FC8812 --out FC8812
+
+Exit codes of commands that report on a job:
+  0 succeeded   10 failed    11 cancelled   12 interrupted   13 refused (it never started)
+  14 not over   15 unknown   16 conflict    1 other error    2 wrong usage
+
+Your identity and jobs are kept in $SEALRUN_HOME, or else in ~/.sealrun.";
+
+/// Runs sealed jobs on your own workers, at most once, through a relay that you need not trust
+#[derive(Parser)]
+#[command(name = "sealrun", version, after_help = OVERVIEW)]
+pub struct Cli {
+    /// Print data, and a daemon's log, as JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Submit a job, wait for it, verify its result and print its output
+    ///
+    /// Ctrl-C, or the end of --wait, detaches and leaves the job alone.
+    #[command(after_help = "\
+Examples:
+  sealrun run seq sequence cycles=151 sample=S1 --key FC8812 --out FC8812
+  sealrun run lab trim reads=./S1.fastq --wait 10m --json")]
+    Run {
+        #[command(flatten)]
+        request: Request,
+        #[command(flatten)]
+        delivery: Delivery,
+    },
+    /// Submit a job, and print its ID once the worker has signed a receipt
+    #[command(after_help = "\
+Example:
+  sealrun submit seq sequence cycles=151 sample=S1 --key FC8812
+  sealrun wait seq/FC8812 --out FC8812")]
+    Submit {
+        #[command(flatten)]
+        request: Request,
+        #[command(flatten)]
+        patience: Patience,
+    },
+    /// Run the jobs of a sample sheet, and print a line of JSON as each ends
+    ///
+    /// The whole sheet is checked before any job is sent. Run again on the same sheet, it resumes
+    /// and repeats nothing, with or without keys.
+    #[command(after_help = "\
+Examples:
+  sealrun batch plate.csv --check
+  sealrun batch plate.csv --out results > outcomes.jsonl
+
+A sheet is CSV or TSV with a column for each parameter, or JSON lines:
+  worker,task,key,sample
+  seq,sequence,FC8812,S1
+
+  {\"worker\": \"seq\", \"task\": \"sequence\", \"key\": \"FC8812\", \"params\": {\"sample\": \"S1\"}}")]
+    Batch(batch::Batch),
+    /// Show where a job stands, and whether it may have started
+    #[command(after_help = "Examples:\n  sealrun status seq/FC8812\n  sealrun status 3fa9 --json")]
+    Status(Reference),
+    /// Wait for a job, verify its result and print its output
+    #[command(after_help = "Example:\n  sealrun wait seq/FC8812 --wait 2h --out FC8812")]
+    Wait {
+        #[command(flatten)]
+        job: Reference,
+        #[command(flatten)]
+        delivery: Delivery,
+    },
+    /// Save a job's files once it has ended. A broken download resumes
+    #[command(after_help = "Example:\n  sealrun fetch seq/FC8812 --out FC8812")]
+    Fetch {
+        #[command(flatten)]
+        job: Reference,
+        /// Save the job's files, and its standard output and error, in this folder
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        #[command(flatten)]
+        patience: Patience,
+    },
+    /// Stop a job, or keep it from starting, and wait for the worker's signed answer
+    #[command(after_help = "Example:\n  sealrun cancel seq/FC8812 --wait 1m")]
+    Cancel {
+        #[command(flatten)]
+        job: Reference,
+        #[command(flatten)]
+        patience: Patience,
+    },
+    /// Print what a job has written so far
+    #[command(after_help = "Example:\n  sealrun logs seq/FC8812 -f")]
+    Logs {
+        #[command(flatten)]
+        job: Reference,
+        /// Keep printing until the job ends
+        #[arg(short, long)]
+        follow: bool,
+    },
+    /// List the jobs that this machine knows of
+    Jobs {
+        /// How many of the newest to list, besides all that are open
+        #[arg(long, default_value_t = 50)]
+        limit: usize,
+        /// List every one
+        #[arg(long, conflicts_with_all = ["limit", "open"])]
+        all: bool,
+        /// List only those that are not over
+        #[arg(long, conflicts_with = "limit")]
+        open: bool,
+    },
+    /// List your workers, and when each was last seen
+    Workers,
+    /// List the tasks that you may run on a worker, with their parameters
+    Tasks {
+        /// A name from `sealrun workers`
+        worker: String,
+    },
+    /// Print a job's signed request, receipt and outcome, to keep
+    #[command(after_help = "Example:\n  sealrun proof seq/FC8812 > FC8812.proof.json")]
+    Proof(Reference),
+    /// Check a proof, and the files that it vouches for, with no network and no identity
+    #[command(after_help = "Example:\n  sealrun verify FC8812.proof.json FC8812 --worker sr1...")]
+    Verify(proof::Verify),
+    /// Make your identity, and print its address
+    ///
+    /// Run again, it keeps the identity and replaces the relay settings.
+    #[command(after_help = "Example:\n  sealrun init --relay wss://relay.example.org")]
+    Init(identity::Relays),
+    /// Accept an invitation from `sealrun worker invite`. Makes an identity if you have none
+    #[command(after_help = "Example:\n  sealrun join sealrun-invite-... seq")]
+    Join(identity::Join),
+    /// Contact a worker, pin its keys and give it a name
+    #[command(after_help = "Example:\n  sealrun add seq sr1...")]
+    Add {
+        /// What you will call it
+        name: String,
+        /// As its administrator gave it to you
+        address: Address,
+    },
+    /// Forget a worker's name
+    Remove {
+        /// A name from `sealrun workers`
+        name: String,
+    },
+    /// Print your address, which a worker's administrator needs in order to allow you
+    Address,
+    /// Replace your key, keeping your workers, job keys and results. Run again to resume
+    RotateKey,
+    /// Keep what is readable of a damaged list of jobs
+    Repair,
+    /// Check the set-up and the connection, and say how to fix what is wrong
+    Doctor {
+        /// Check the worker in this folder, in place of your identity
+        #[arg(long)]
+        dir: Option<PathBuf>,
+    },
+    /// Set up, run and administer a worker
+    #[command(subcommand)]
+    Worker(admin::Command),
+    /// Run a relay node and its mirror
+    #[command(after_help = "Example:\n  sealrun relay --listen 127.0.0.1:7400 --dir relay")]
+    Relay(sealrun_relay::Args),
+    /// Run a lab's own mirror, and print its address
+    #[command(after_help = "\
+Example:
+  sealrun mirror --dir /var/lib/sealrun/mirror --relay wss://relay.example.org
+  sealrun worker mirrors --dir D --use ADDRESS1 --use ADDRESS2 --use ADDRESS3")]
+    Mirror(daemons::Mirror),
+    /// Run relay nodes and workers on this machine
+    #[command(subcommand)]
+    Cluster(local::Command),
+    /// Run a job through crashes and a restored disk, and show that it ran once
+    Demo,
+    /// Print a shell's completion script
+    #[command(after_help = "\
+Example:
+  sealrun completions bash > ~/.local/share/bash-completion/completions/sealrun")]
+    Completions { shell: clap_complete::Shell },
+}
+
+impl Cli {
+    /// Starting threads would be much of a short command's time, and the relay makes its own.
+    pub fn runtime(&self) -> io::Result<Runtime> {
+        match self.command {
+            Command::Mirror(_) => Builder::new_multi_thread(),
+            _ => Builder::new_current_thread(),
+        }
+        .enable_all()
+        .build()
+    }
+
+    pub async fn execute(self) -> Result<ExitCode> {
+        let format = if self.json { Format::Json } else { Format::Text };
+        let done = |()| ExitCode::SUCCESS;
+        match self.command {
+            Command::Run { request, delivery } => {
+                with_client(async |c| jobs::run(c, request, delivery, format).await).await
+            }
+            Command::Submit { request, patience } => {
+                with_client(async |c| jobs::submit(c, request, patience, format).await).await
+            }
+            Command::Batch(args) => with_client(async |c| batch::run(c, args).await).await,
+            Command::Status(job) => with_client(async |c| jobs::status(c, job, format).await).await,
+            Command::Wait { job, delivery } => {
+                with_client(async |c| jobs::wait(c, job, delivery, format).await).await
+            }
+            Command::Fetch { job, out, patience } => {
+                with_client(async |c| jobs::fetch(c, job, out, patience, format).await).await
+            }
+            Command::Cancel { job, patience } => {
+                with_client(async |c| jobs::cancel(c, job, patience, format).await).await
+            }
+            Command::Logs { job, follow } => {
+                with_client(async |c| jobs::logs(c, job, follow, format).await).await.map(done)
+            }
+            Command::Jobs { limit, all, open } => {
+                let limit = if all { usize::MAX } else { limit };
+                with_client(async |c| jobs::list(c, limit, open, format).await).await.map(done)
+            }
+            Command::Workers => {
+                with_client(async |c| workers::list(c, format).await).await.map(done)
+            }
+            Command::Tasks { worker } => {
+                with_client(async |c| workers::tasks(c, &worker, format).await).await.map(done)
+            }
+            Command::Add { name, address } => {
+                with_client(async |c| workers::add(c, &name, address, format).await).await.map(done)
+            }
+            Command::Remove { name } => {
+                with_client(async |c| workers::remove(c, &name, format).await).await.map(done)
+            }
+            Command::Proof(job) => {
+                with_client(async |c| proof::print(c, job).await).await.map(done)
+            }
+            Command::Verify(args) => proof::verify(args, format).map(done),
+            Command::Init(relays) => identity::init(relays, format).await.map(done),
+            Command::Join(args) => identity::join(args, format).await.map(done),
+            Command::Address => {
+                identity::print(Home::open(&Home::default_dir()?)?.address(), format).map(done)
+            }
+            Command::RotateKey => identity::rotate(format).await.map(done),
+            Command::Repair => identity::repair(format).map(done),
+            Command::Doctor { dir } => doctor::run(dir, format).await,
+            Command::Worker(command) => admin::run(command, format).await.map(done),
+            Command::Relay(args) => daemons::relay(args, format).await.map(done),
+            Command::Mirror(args) => daemons::mirror(args, format).await.map(done),
+            Command::Cluster(command) => local::run(command, format).await.map(done),
+            Command::Demo => local::demo(format).await.map(done),
+            Command::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Self::command(), "sealrun", &mut script);
+                output::data(String::from_utf8(script)?).map(done)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_definition_is_consistent() {
+        Cli::command().debug_assert();
+    }
+}

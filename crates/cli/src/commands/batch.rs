@@ -1,0 +1,237 @@
+//! `batch`: checks a sample sheet, submits its jobs, and reports each as it ends.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use clap::Args;
+use futures_util::future::join_all;
+use sealrun_client::{Client, Error, Job, JobState, Spec};
+use sealrun_protocol::JobId;
+use serde_json::json;
+
+use super::jobs::Patience;
+use super::{collect, series, workers};
+use crate::output;
+use crate::sheet::{self, Catalogue, Problem, Row};
+use crate::stop::Stop;
+use crate::text;
+
+#[derive(Args)]
+pub struct Batch {
+    /// CSV, TSV or JSON lines; - for standard input. Input files are found relative to it
+    file: PathBuf,
+    #[command(flatten)]
+    patience: Patience,
+    /// Save each job's files in a folder under this one, named for its key or else its ID
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// How long workers may take to accept the requests [default: 1h; at most 7d]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    ttl: Option<Duration>,
+    /// Check the sheet and print its jobs, but send nothing
+    #[arg(long)]
+    check: bool,
+    /// Skip a column that is not a parameter, such as notes. May be repeated
+    #[arg(long, value_name = "NAME")]
+    ignore_column: Vec<String>,
+    /// Make new jobs for the rows that have no key, although this sheet has been run before
+    #[arg(long)]
+    again: bool,
+}
+
+pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
+    let rows = checked_rows(client, &args).await?;
+    if args.check {
+        for Row { number, worker, task, key, params } in &rows {
+            let params: BTreeMap<_, _> = params.iter().cloned().collect();
+            output::json(
+                &json!({ "row": number, "worker": worker, "task": task, "key": key, "params": params }),
+            )?;
+        }
+        output::note(format_args!("{} jobs, and no problems. Nothing was sent", rows.len()));
+        return Ok(ExitCode::SUCCESS);
+    }
+    let ids = submit(client, &args, &rows).await?;
+    let mut stop = Stop::after(args.patience.wait)?;
+    let mut report = Report::new(&rows, &ids, args.out.as_deref());
+    let followed = follow(client, &mut report, &mut stop).await;
+    followed.context("the sheet's jobs may have started; run the same command again to resume")?;
+    Ok(report.finish())
+}
+
+async fn checked_rows(client: &Client, args: &Batch) -> Result<Vec<Row>> {
+    let mut bytes = Vec::new();
+    let read = match args.path() {
+        Some(path) => std::fs::File::open(path).and_then(|mut file| file.read_to_end(&mut bytes)),
+        None => std::io::stdin().read_to_end(&mut bytes),
+    };
+    read.with_context(|| format!("no job was sent: cannot read {}", args.file.display()))?;
+    let mut rows = sheet::read(&bytes, &args.ignore_column).map_err(|found| args.reject(&found))?;
+    let names: HashSet<_> = rows.iter().map(|row| row.worker.clone()).collect();
+    let ask = async |name: String| {
+        let tasks = match client.worker(&name).await {
+            Ok(worker) if worker.allowed => Ok(worker.tasks),
+            Ok(_) => Err(workers::not_allowed(client)),
+            Err(error) => Err(error.to_string()),
+        };
+        (name, tasks)
+    };
+    let catalogue: Catalogue = join_all(names.into_iter().map(ask)).await.into_iter().collect();
+    let problems = sheet::check(&mut rows, &catalogue, args.dir());
+    if problems.is_empty() { Ok(rows) } else { Err(args.reject(&problems)) }
+}
+
+async fn submit(client: &Client, args: &Batch, rows: &[Row]) -> Result<Vec<JobId>> {
+    let intents = series::intents(client.home().dir(), rows, args.path(), args.again)
+        .context("no job was sent")?;
+    let specs = rows.iter().zip(intents).map(|(row, intent)| Spec {
+        worker: row.worker.clone(),
+        task: row.task.clone(),
+        params: row.params.iter().cloned().collect(),
+        dir: Some(args.dir().into()),
+        key: row.key.clone(),
+        ttl: args.ttl,
+        intent,
+        ..Spec::default()
+    });
+    client.submit_many(specs.collect()).await.map_err(|error| match error {
+        Error::Spec { index, source } => {
+            args.reject(&[Problem::in_row(rows[index].number, source.to_string())])
+        }
+        error => error.into(),
+    })
+}
+
+async fn follow(client: &Client, report: &mut Report<'_>, stop: &mut Stop) -> Result<()> {
+    let ids: Vec<_> = report.ids.clone();
+    let mut endings = client.endings(&ids).await?;
+    while let Some(Some(job)) = stop.within(endings.next()).await {
+        report.add(client, job?, stop).await?;
+    }
+    for id in endings.remaining() {
+        report.add(client, client.job(id).await?, stop).await?;
+    }
+    Ok(())
+}
+
+impl Batch {
+    fn path(&self) -> Option<&Path> {
+        Some(self.file.as_path()).filter(|&path| path != Path::new("-"))
+    }
+
+    fn dir(&self) -> &Path {
+        self.file.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."))
+    }
+
+    /// A mistake in a whole column is told once, not once for each row.
+    fn reject(&self, problems: &[Problem]) -> anyhow::Error {
+        const SHOWN: usize = 50;
+        let mut repeats = HashMap::new();
+        let mut firsts = Vec::new();
+        for problem in problems {
+            let count = repeats.entry((&problem.column, &problem.message));
+            if *count.and_modify(|count| *count += 1).or_insert(0) == 0 {
+                firsts.push(problem);
+            }
+        }
+        let mut message =
+            format!("no job was sent. Fix {} and run this again:", self.file.display());
+        for problem in firsts.iter().take(SHOWN) {
+            message += &format!("\n  {}", text::line(&problem.to_string()));
+            if let more @ 1.. = repeats[&(&problem.column, &problem.message)] {
+                message += &format!(" (and {more} more rows like it)");
+            }
+        }
+        if firsts.len() > SHOWN {
+            message += &format!("\n  and {} more problems", firsts.len() - SHOWN);
+        }
+        anyhow!(message)
+    }
+}
+
+/// Prints a line for each row, and keeps count.
+struct Report<'a> {
+    ids: Vec<JobId>,
+    /// Rows that repeat a key share a job.
+    rows: HashMap<JobId, Vec<&'a Row>>,
+    out: Option<&'a Path>,
+    /// Keys that two workers, or a disk that ignores case, would give the same folder.
+    shared_names: HashSet<String>,
+    states: BTreeMap<String, usize>,
+    worst: u8,
+    open: bool,
+    unsaved: bool,
+}
+
+impl<'a> Report<'a> {
+    fn new(rows: &'a [Row], ids: &[JobId], out: Option<&'a Path>) -> Self {
+        let mut by_id: HashMap<_, Vec<_>> = HashMap::new();
+        let (mut unique, mut names, mut shared_names) = (vec![], HashSet::new(), HashSet::new());
+        for (row, &id) in rows.iter().zip(ids) {
+            let sharing = by_id.entry(id).or_default();
+            sharing.push(row);
+            if sharing.len() == 1 {
+                unique.push(id);
+                let name = row.key.as_ref().map(|key| key.to_lowercase());
+                shared_names.extend(name.filter(|name| !names.insert(name.clone())));
+            }
+        }
+        let states = BTreeMap::new();
+        Self {
+            ids: unique,
+            rows: by_id,
+            out,
+            shared_names,
+            states,
+            worst: 0,
+            open: false,
+            unsaved: false,
+        }
+    }
+
+    async fn add(&mut self, client: &Client, job: Job, stop: &mut Stop) -> Result<()> {
+        let mut line = serde_json::to_value(&job)?;
+        if let Some(out) = self.out.filter(|_| collect::has_result(&job)) {
+            let dir = out.join(self.folder_name(&job));
+            match collect::save(client, &job, &dir, stop).await {
+                Ok(_) => line["out"] = dir.to_string_lossy().into(),
+                Err(error) => {
+                    output::error(&error);
+                    self.unsaved = true;
+                }
+            }
+        }
+        self.open |= !job.state.is_over();
+        self.worst = self.worst.max(job.state.exit_code());
+        for row in self.rows.remove(&job.request).unwrap_or_default() {
+            *self.states.entry(job.state.to_string()).or_default() += 1;
+            line["row"] = row.number.into();
+            output::json(&line)?;
+        }
+        Ok(())
+    }
+
+    fn folder_name(&self, job: &Job) -> String {
+        let usable = |key: &&String| {
+            key.starts_with(char::is_alphanumeric)
+                && key.len() < 200
+                && key.chars().all(|c| c.is_alphanumeric() || "-_.".contains(c))
+                && !self.shared_names.contains(&key.to_lowercase())
+        };
+        job.key.as_ref().filter(usable).cloned().unwrap_or_else(|| job.job.to_string())
+    }
+
+    fn finish(self) -> ExitCode {
+        let counts: Vec<_> = self.states.iter().map(|(state, n)| format!("{n} {state}")).collect();
+        output::note(counts.join(", "));
+        if self.open {
+            output::note("jobs that are not over may still run; the same command resumes");
+            return JobState::Pending.exit_code().into();
+        }
+        if self.worst == 0 && self.unsaved { ExitCode::FAILURE } else { self.worst.into() }
+    }
+}

@@ -1,0 +1,113 @@
+//! Brings home the result of a job that has ended.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, ErrorKind};
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use sealrun_client::{Client, Job, JobState, Progress, Saved};
+use sealrun_protocol::message::Stream;
+
+use crate::output::{self, TaskOutput};
+use crate::stop::Stop;
+
+/// Past the end of `--wait`, a download goes on unless it stands still for this long.
+const STALL: Duration = Duration::from_secs(10);
+
+/// An expired success counts, so that asking for its output fails rather than gives nothing.
+pub fn has_result(job: &Job) -> bool {
+    let at_hand = !job.expired || job.stdout.is_some();
+    job.state == JobState::Succeeded || (job.result_bytes.is_some() && at_hand)
+}
+
+pub async fn save(client: &Client, job: &Job, dir: &Path, stop: &mut Stop) -> Result<Saved> {
+    let moved = AtomicBool::new(false);
+    let mut bar = None;
+    let download = client.fetch(job.request, dir, |progress: Progress| {
+        moved.store(true, Ordering::Relaxed);
+        let bar = bar.get_or_insert_with(|| output::progress_bar("fetching"));
+        bar.set_length(progress.total);
+        bar.set_position(progress.done);
+    });
+    let saved = while_moving(download, &moved, stop).await;
+    // A pipeline expects the folder even if the job left nothing.
+    saved.and_then(|saved| Ok(std::fs::create_dir_all(dir).map(|()| saved)?)).with_context(|| {
+        format!(
+            "job {0:.12} is over ({1}) and will not run again, but its result is not saved \
+             (`sealrun fetch {0:.12} --out DIR` resumes)",
+            job.job, job.state
+        )
+    })
+}
+
+/// Prints the task's standard output and error, from `saved` if they are there.
+pub async fn print(
+    client: &Client,
+    job: &Job,
+    saved: Option<&Saved>,
+    stop: &mut Stop,
+) -> Result<()> {
+    let moved = AtomicBool::new(false);
+    let mut output = TaskOutput::default();
+    let mut sink = |stream, bytes: &[u8]| {
+        moved.store(true, Ordering::Relaxed);
+        match output.write(stream, bytes) {
+            Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+            result => result,
+        }
+    };
+    let printed = match saved {
+        Some(saved) => print_saved(saved, &mut sink).map_err(Into::into),
+        None => while_moving(client.logs(job.request, false, sink), &moved, stop).await,
+    };
+    printed.with_context(|| {
+        format!(
+            "job {0:.12} is over ({1}) and will not run again, but its output is not all printed \
+             (`sealrun logs {0:.12}` tries again)",
+            job.job, job.state
+        )
+    })
+}
+
+fn print_saved(
+    saved: &Saved,
+    sink: &mut impl FnMut(Stream, &[u8]) -> io::Result<()>,
+) -> io::Result<()> {
+    for (stream, path) in [(Stream::Stdout, &saved.stdout), (Stream::Stderr, &saved.stderr)] {
+        let Some(path) = path else { continue };
+        let mut file = BufReader::with_capacity(256 * 1024, File::open(path)?);
+        while let bytes @ [_, ..] = file.fill_buf()? {
+            let length = bytes.len();
+            sink(stream, bytes)?;
+            file.consume(length);
+        }
+    }
+    Ok(())
+}
+
+async fn while_moving<T>(
+    download: impl Future<Output = Result<T, sealrun_client::Error>>,
+    moved: &AtomicBool,
+    stop: &mut Stop,
+) -> Result<T> {
+    let deadline = stop.deadline();
+    let mut download = std::pin::pin!(download);
+    let mut warned = false;
+    loop {
+        let step = stop.unless_interrupted(tokio::time::timeout(STALL, &mut download)).await;
+        match step.context("stopped by a signal")? {
+            Ok(result) => return Ok(result?),
+            Err(_) if moved.swap(false, Ordering::Relaxed) => warned = false,
+            Err(_) if deadline.is_some_and(|at| at <= tokio::time::Instant::now()) => {
+                bail!("--wait has ended, and neither the worker nor its mirrors are sending")
+            }
+            Err(_) if warned => {}
+            Err(_) => {
+                output::note("the download is standing still; trying on");
+                warned = true;
+            }
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! `relay` and `mirror`, and the log that every daemon writes.
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use sealrun_mirror::{Config, Host};
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::EnvFilter;
+
+use super::identity::{self, Relays};
+use crate::output::Format;
+use crate::stop::Stop;
+
+#[derive(Args)]
+pub struct Mirror {
+    /// Where it keeps its key and the sealed copies
+    #[arg(long)]
+    dir: PathBuf,
+    #[command(flatten)]
+    relays: Relays,
+}
+
+pub async fn relay(args: sealrun_relay::Args, format: Format) -> Result<()> {
+    start_log(format);
+    Ok(sealrun_relay::run(args).await?)
+}
+
+pub async fn mirror(args: Mirror, format: Format) -> Result<()> {
+    start_log(format);
+    let config = Config::new(args.dir);
+    let opened = Host::open(config.clone());
+    let address = opened
+        .with_context(|| format!("cannot open {}", config.dir.display()))?
+        .identity()
+        .address();
+    identity::print(address, format)?;
+    let mut stop = Stop::after(None)?;
+    let ended = stop.unless_interrupted(sealrun_mirror::run(config, args.relays.into())).await;
+    Ok(ended.unwrap_or(Ok(()))?)
+}
+
+/// Logs to standard error, at the level in `SEALRUN_LOG`.
+pub fn start_log(format: Format) {
+    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
+    let log = tracing_subscriber::fmt()
+        .with_env_filter(filter.with_env_var("SEALRUN_LOG").from_env_lossy())
+        .with_writer(io::stderr)
+        // Reporting a failed write would panic, and a full log disk must not stop a worker.
+        .log_internal_errors(false);
+    match format {
+        Format::Json => log.json().flatten_event(true).init(),
+        Format::Text => log.with_ansi(io::stderr().is_terminal()).init(),
+    }
+}

@@ -1,0 +1,131 @@
+//! `doctor`: tries each thing that a job depends on, and says how to fix what fails.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures_util::future::join_all;
+use sealrun_client::{Client, Home, Worker};
+use sealrun_link::{Lane, Link, LinkCommand, LinkConfig, LinkEvent};
+use sealrun_protocol::{Identity, Rng};
+use serde::Serialize;
+
+use super::workers;
+use crate::output::{self, Format};
+use crate::text;
+
+/// Longer than a dial, so that the link's own explanation arrives first.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+#[derive(Serialize)]
+struct Finding {
+    check: String,
+    ok: bool,
+    detail: String,
+}
+
+pub async fn run(worker_dir: Option<PathBuf>, format: Format) -> Result<ExitCode> {
+    let findings = match worker_dir {
+        Some(dir) => examine_worker(&dir).await,
+        None => examine_user(&Home::default_dir()?).await,
+    };
+    let rows = findings.iter().map(|Finding { check, ok, detail }| {
+        [if *ok { "ok" } else { "FAIL" }.into(), check.clone(), detail.clone()]
+    });
+    format.print(&findings, || text::table(rows))?;
+    Ok(if findings.iter().all(|found| found.ok) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+async fn examine_user(dir: &Path) -> Vec<Finding> {
+    let client = match Client::open(dir).await {
+        Ok(client) => client,
+        Err(error) => return vec![finding("identity", Err(error.into()))],
+    };
+    let home = client.home();
+    let mut findings =
+        vec![finding("identity", Ok(home.address().to_string())), finding("folder", folder(dir))];
+    let (relays, known) =
+        tokio::join!(relays(home.relays().clone(), home.identity()), workers::refresh(&client));
+    findings.extend(relays);
+    findings
+        .extend(known.iter().map(|w| finding(&format!("worker {}", w.name), worker(&client, w))));
+    findings
+}
+
+async fn examine_worker(dir: &Path) -> Vec<Finding> {
+    let config = match sealrun_worker::check(dir) {
+        Ok(config) => config,
+        Err(error) => return vec![finding("worker.toml", Err(error))],
+    };
+    let tasks = format!("valid, with {} tasks", config.tasks.describe().len());
+    let mut findings = vec![finding("worker.toml", Ok(tasks)), finding("folder", folder(dir))];
+    findings.extend(relays(config.link(), Arc::new(Identity::generate(&mut Rng::system()))).await);
+    findings.push(finding("worker", running(dir).await));
+    findings
+}
+
+fn finding(check: &str, result: Result<String>) -> Finding {
+    let ok = result.is_ok();
+    Finding { check: check.into(), ok, detail: result.unwrap_or_else(|e| output::explain(&e)) }
+}
+
+fn folder(dir: &Path) -> Result<String> {
+    let name = text::word(&dir.to_string_lossy());
+    let open_to_others = dir.metadata()?.permissions().mode() & 0o077 != 0;
+    ensure!(!open_to_others, "other accounts can look into it: run `chmod 700 {name}`");
+    tempfile::tempfile_in(dir).with_context(|| format!("cannot write in {name}"))?;
+    let disk = rustix::fs::statvfs(dir)?;
+    let free = indicatif::HumanBytes(disk.f_bavail.saturating_mul(disk.f_frsize));
+    ensure!(free.0 >= 64 << 20, "only {free} is free on the disk of {name}: make room");
+    Ok(format!("{name} is private, with {free} free"))
+}
+
+/// Each URL alone, since a link that has several hides the failure of one.
+async fn relays(config: LinkConfig, identity: Arc<Identity>) -> Vec<Finding> {
+    let examine = async |url: &String| {
+        let config = LinkConfig { relays: vec![url.clone()], ..config.clone() };
+        let link = Link::connect(config, identity.clone(), None, Lane::Control);
+        let answer = tokio::time::timeout(PATIENCE, count_mirrors(&link)).await;
+        let silent = |_| Err(anyhow!("no answer: something on the way is holding the traffic"));
+        finding(&format!("relay {url}"), answer.unwrap_or_else(silent))
+    };
+    join_all(config.relays.iter().map(examine)).await
+}
+
+async fn count_mirrors(link: &Link) -> Result<String> {
+    loop {
+        match link.recv().await {
+            LinkEvent::Up => drop(link.send(LinkCommand::ListMirrors)),
+            LinkEvent::Down(why) => bail!(why),
+            LinkEvent::Mirrors(mirrors) => {
+                let up = mirrors.iter().filter(|mirror| mirror.up).count();
+                return Ok(format!("connected; {up} of its {} mirrors are up", mirrors.len()));
+            }
+            _ => {}
+        }
+    }
+}
+
+fn worker(client: &Client, worker: &Worker) -> Result<String> {
+    let seen = workers::last_seen(worker);
+    ensure!(worker.online, "no answer (last seen: {seen}); ask its administrator if it is running");
+    ensure!(worker.allowed, workers::not_allowed(client));
+    let offset = worker.clock_offset_ms.unwrap_or(0) as f64 / 1000.0;
+    Ok(format!("online, with {} tasks; its clock is {offset:+.1} s from yours", worker.tasks.len()))
+}
+
+async fn running(dir: &Path) -> Result<String> {
+    let status = sealrun_worker::admin(dir, sealrun_worker::Command::Status).await?;
+    let waiting = text::scalar(&status["journal"]["waiting_for"]);
+    let state = text::scalar(&status["state"]);
+    ensure!(state != "starting", "it is still starting ({waiting}); see `sealrun worker mirrors`");
+    ensure!(
+        status["recoverable"] == true,
+        "its keys are not backed up, so it takes no jobs; its owner should run `sealrun add` for it"
+    );
+    ensure!(status["has_room"] == true, "its disk, or its space on the mirrors, is full");
+    Ok(format!("{state}, with {} running and {} queued", status["running"], status["queued"]))
+}

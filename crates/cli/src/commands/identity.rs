@@ -1,0 +1,100 @@
+//! The user's identity: `init`, `join`, `address`, `rotate-key`, `repair`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use sealrun_client::Home;
+use sealrun_link::{LinkConfig, RelayUrl, UrlError};
+use sealrun_protocol::{Address, Invitation};
+use serde_json::json;
+
+use crate::output::{self, Format};
+use crate::text;
+
+/// How to reach the relay.
+#[derive(Args)]
+pub struct Relays {
+    /// wss://HOST:PORT, or ws://HOST:PORT on loopback. Repeat it for more nodes
+    #[arg(long = "relay", value_name = "URL", required = true, value_parser = relay_url)]
+    pub relays: Vec<String>,
+    /// Your institute's token, if the relay asks for one
+    #[arg(long, env = "SEALRUN_TOKEN", hide_env_values = true)]
+    pub token: Option<String>,
+    /// A PEM file of certificate authorities to trust beside the system's
+    #[arg(long, value_name = "FILE", value_parser = existing_file)]
+    pub ca: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct Join {
+    /// The pasted invitation, or - to read it from standard input, out of other accounts' sight
+    invitation: String,
+    /// What you will call the worker
+    #[arg(default_value = "lab")]
+    name: String,
+    /// A PEM file of certificate authorities to trust beside the system's
+    #[arg(long, value_name = "FILE", value_parser = existing_file)]
+    ca: Option<PathBuf>,
+}
+
+impl From<Relays> for LinkConfig {
+    fn from(Relays { relays, token, ca }: Relays) -> Self {
+        Self { relays, token, ca, ..Self::default() }
+    }
+}
+
+pub async fn init(relays: Relays, format: Format) -> Result<()> {
+    print(sealrun_client::init(&Home::default_dir()?, relays.into()).await?, format)
+}
+
+pub async fn join(args: Join, format: Format) -> Result<()> {
+    let pasted = match args.invitation.as_str() {
+        "-" => std::io::read_to_string(std::io::stdin()).context("cannot read the invitation")?,
+        _ => args.invitation,
+    };
+    let invitation: Invitation = pasted.parse().context("paste the whole invitation")?;
+    let dir = Home::default_dir()?;
+    if args.ca.is_some() {
+        let invited =
+            LinkConfig { token: invitation.token.clone(), ..LinkConfig::new(&invitation.relays) };
+        let relays = Home::open(&dir).map_or(invited, |home| home.relays().clone());
+        Home::create(&dir, LinkConfig { ca: args.ca, ..relays })?;
+    }
+    let worker = sealrun_client::join(&dir, &invitation, &args.name).await?;
+    let name = text::word(&worker.name);
+    format.confirm(&worker, format_args!("joined {name}; `sealrun tasks {name}` lists its tasks"))
+}
+
+pub async fn rotate(format: Format) -> Result<()> {
+    let address = sealrun_client::rotate(&Home::default_dir()?).await?;
+    output::note("your key is replaced; copy it again to your other machines and your backup");
+    print(address, format)
+}
+
+pub fn repair(format: Format) -> Result<()> {
+    let lost = sealrun_client::repair(&Home::default_dir()?)?;
+    let message = match lost {
+        0 => "nothing was damaged".into(),
+        _ => format!(
+            "{lost} bytes could not be read. Jobs recorded there may have run: ask for them by \
+             WORKER/KEY, or ask the lab, before you repeat any that had no key"
+        ),
+    };
+    format.confirm(&json!({ "lost_bytes": lost }), message)
+}
+
+/// An address, alone on a line.
+pub fn print(address: Address, format: Format) -> Result<()> {
+    format.print(&json!({ "address": address }), || address.to_string())
+}
+
+fn relay_url(text: &str) -> Result<String, UrlError> {
+    text.parse::<RelayUrl>().map(|_| text.trim().into())
+}
+
+/// The path is saved, and used later from other folders.
+fn existing_file(text: &str) -> std::io::Result<PathBuf> {
+    std::fs::File::open(text)?;
+    std::path::absolute(text)
+}

@@ -1,0 +1,279 @@
+//! One job at a time: `run`, `submit`, `wait`, `status`, `cancel`, `fetch`, `logs`; and `jobs`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use sealrun_client::{Client, Job, JobState, Spec};
+use sealrun_protocol::JobId;
+use sealrun_protocol::job::Params;
+
+use super::{collect, describe};
+use crate::output::{self, Format, TaskOutput};
+use crate::stop::Stop;
+use crate::text;
+
+#[derive(Args)]
+pub struct Request {
+    /// A name from `sealrun workers`
+    worker: String,
+    /// A name from `sealrun tasks WORKER`
+    task: String,
+    /// The task's parameters. The value of a `file` parameter is a local file or folder to send
+    #[arg(value_name = "NAME=VALUE", value_parser = name_and_value)]
+    params: Vec<(String, String)>,
+    /// Your name for the job. Repeating the command with it leads to the same job, always
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    key: Option<String>,
+    /// How long the worker may take to accept the request [default: 1h; at most 7d]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    ttl: Option<Duration>,
+    /// Make a second job although an identical one has not ended
+    #[arg(long, conflicts_with = "key")]
+    again: bool,
+}
+
+#[derive(Args)]
+pub struct Reference {
+    /// A job's ID, a unique prefix of one, or WORKER/KEY
+    pub job: String,
+}
+
+#[derive(Args)]
+pub struct Patience {
+    /// Detach after this long, such as 30s or 10m, and leave the job alone [default: no limit]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub wait: Option<Duration>,
+}
+
+#[derive(Args)]
+pub struct Delivery {
+    #[command(flatten)]
+    patience: Patience,
+    /// Save the job's files, and its standard output and error, in this folder
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+}
+
+pub async fn run(
+    client: &Client,
+    request: Request,
+    to: Delivery,
+    format: Format,
+) -> Result<ExitCode> {
+    let mut stop = Stop::after(to.patience.wait)?;
+    let id = send(client, request, &mut stop).await?;
+    finish(client, id, to, &mut stop, format).await
+}
+
+pub async fn wait(
+    client: &Client,
+    job: Reference,
+    to: Delivery,
+    format: Format,
+) -> Result<ExitCode> {
+    let id = client.resolve(&job.job).await?;
+    let mut stop = Stop::after(to.patience.wait)?;
+    finish(client, id, to, &mut stop, format).await
+}
+
+pub async fn submit(
+    client: &Client,
+    request: Request,
+    patience: Patience,
+    format: Format,
+) -> Result<ExitCode> {
+    let mut stop = Stop::after(patience.wait)?;
+    let id = send(client, request, &mut stop).await?;
+    let job = follow(client, id, client.accepted(id), &mut stop).await?;
+    format.print(&job, || job.job.to_string())?;
+    // A quick job may be over by the time that its receipt arrives. That is no concern of `submit`.
+    let accepted = match job.state {
+        JobState::Pending | JobState::Refused | JobState::Unknown | JobState::Conflict => false,
+        JobState::Cancelled => job.receipt_digest.is_some(),
+        _ => true,
+    };
+    output::note(if accepted { describe::headline(&job) } else { describe::verdict(&job) });
+    Ok(if accepted { ExitCode::SUCCESS } else { exit_code(&job) })
+}
+
+pub async fn status(client: &Client, job: Reference, format: Format) -> Result<ExitCode> {
+    let job = client.status(client.resolve(&job.job).await?).await?;
+    format.print(&job, || describe::sheet(&job))?;
+    Ok(if job.state.is_over() { exit_code(&job) } else { ExitCode::SUCCESS })
+}
+
+pub async fn cancel(
+    client: &Client,
+    job: Reference,
+    patience: Patience,
+    format: Format,
+) -> Result<ExitCode> {
+    let id = client.cancel(&job.job).await?;
+    let job = follow(client, id, client.wait(id), &mut Stop::after(patience.wait)?).await?;
+    if job.state.is_over() && job.state != JobState::Cancelled {
+        output::note("the job had ended before the cancel reached it");
+    }
+    format.confirm(&job, describe::verdict(&job))?;
+    Ok(exit_code(&job))
+}
+
+pub async fn fetch(
+    client: &Client,
+    job: Reference,
+    out: PathBuf,
+    patience: Patience,
+    format: Format,
+) -> Result<ExitCode> {
+    let id = client.resolve(&job.job).await?;
+    let mut stop = Stop::after(patience.wait)?;
+    let mut job = follow(client, id, client.wait(id), &mut stop).await?;
+    if collect::has_result(&job) {
+        collect::save(client, &job, &out, &mut stop).await?;
+        job = client.job(id).await?;
+        output::note(format_args!("verified and saved in {}", out.display()));
+        format.confirm(&job, describe::headline(&job))?;
+    } else {
+        format.confirm(&job, describe::verdict(&job))?;
+    }
+    Ok(exit_code(&job))
+}
+
+pub async fn logs(client: &Client, job: Reference, follow: bool, format: Format) -> Result<()> {
+    let id = client.resolve(&job.job).await?;
+    let mut plain = TaskOutput::default();
+    let sink = |stream, bytes: &[u8]| match format {
+        Format::Text => plain.write(stream, bytes),
+        Format::Json => plain.write_json(stream, bytes),
+    };
+    Ok(client.logs(id, follow, sink).await?)
+}
+
+pub async fn list(client: &Client, limit: usize, open: bool, format: Format) -> Result<()> {
+    let mut jobs = client.jobs(if open { 0 } else { limit }).await?;
+    jobs.retain(|job| !(open && job.state.is_over()));
+    if jobs.iter().any(|job| !job.state.is_over()) {
+        output::note("open jobs are shown as last heard of; `sealrun status JOB` asks the worker");
+    }
+    let heading = ["JOB", "STATE", "STARTED", "WORKER", "TASK", "KEY", "SUBMITTED"].map(Into::into);
+    let rows = jobs.iter().map(|job| {
+        let started = match job.started {
+            Some(true) => "yes",
+            Some(false) if job.state.is_over() => "no",
+            _ => "maybe",
+        };
+        [
+            format!("{:.12}", job.job),
+            job.state.to_string(),
+            started.into(),
+            job.worker.clone(),
+            job.task.clone().unwrap_or_default(),
+            job.key.clone().unwrap_or_default(),
+            job.submitted_at.map(|time| text::time(time.0)).unwrap_or_default(),
+        ]
+    });
+    format.print(&jobs, || text::table([heading].into_iter().chain(rows)))
+}
+
+fn exit_code(job: &Job) -> ExitCode {
+    job.state.exit_code().into()
+}
+
+fn name_and_value(text: &str) -> Result<(String, String), String> {
+    match text.split_once('=') {
+        Some((name, value)) if !name.is_empty() => Ok((name.into(), value.into())),
+        _ => Err("a parameter is written as NAME=VALUE".into()),
+    }
+}
+
+async fn send(client: &Client, request: Request, stop: &mut Stop) -> Result<JobId> {
+    let Request { worker, task, key, ttl, again, .. } = request;
+    let mut params = Params::new();
+    for (name, value) in request.params {
+        if params.insert(name.clone(), value).is_some() {
+            bail!("the parameter {name} is given twice. Nothing was sent; give it once");
+        }
+    }
+    let spec = Spec { worker, task, params, key, ttl, again, ..Spec::default() };
+    let saved = stop.unless_interrupted(client.submit(spec)).await.context(
+        "stopped while preparing the request. It may run only if `sealrun jobs` lists it",
+    )?;
+    Ok(saved?)
+}
+
+async fn finish(
+    client: &Client,
+    id: JobId,
+    to: Delivery,
+    stop: &mut Stop,
+    format: Format,
+) -> Result<ExitCode> {
+    let mut job = follow(client, id, client.wait(id), stop).await?;
+    let mut saved = None;
+    if let Some(dir) = to.out.as_ref().filter(|_| collect::has_result(&job)) {
+        saved = Some(collect::save(client, &job, dir, stop).await?);
+        job = client.job(id).await?;
+    }
+    match format {
+        Format::Json => output::json(&job)?,
+        Format::Text if collect::has_result(&job) => {
+            collect::print(client, &job, saved.as_ref(), stop).await?;
+        }
+        Format::Text => {}
+    }
+    output::note(describe::verdict(&job));
+    if saved.is_none() && !job.files.is_empty() {
+        let files = describe::some_of(&job.files);
+        output::note(format_args!("  `sealrun fetch {:.12} --out DIR` saves {files}", job.job));
+    }
+    Ok(exit_code(&job))
+}
+
+/// Waits for `goal`, telling the user how the job gets on. After a stop, gives the job as it is.
+async fn follow(
+    client: &Client,
+    id: JobId,
+    goal: impl Future<Output = Result<Job, sealrun_client::Error>>,
+    stop: &mut Stop,
+) -> Result<Job> {
+    let reached = stop.within(async {
+        tokio::select! {
+            job = goal => job,
+            error = narrate(client, id) => Err(error),
+        }
+    });
+    let job = match reached.await {
+        Some(job) => job,
+        None => client.job(id).await,
+    };
+    job.with_context(|| format!("lost track of job {id:.12}, which may have started"))
+}
+
+/// A job that ends at once gets no commentary.
+async fn narrate(client: &Client, id: JobId) -> sealrun_client::Error {
+    let (mut told, mut bar) = (String::new(), None);
+    loop {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let job = match client.job(id).await {
+            Ok(job) => job,
+            Err(error) => return error,
+        };
+        if let Some(upload) = &job.upload {
+            let bar = bar.get_or_insert_with(|| output::progress_bar("sending"));
+            bar.set_length(upload.total);
+            bar.set_position(upload.done);
+        } else {
+            bar = None;
+        }
+        let headline = describe::headline(&job);
+        if headline != told && !job.state.is_over() {
+            match &bar {
+                Some(bar) => bar.suspend(|| output::note(&headline)),
+                None => output::note(&headline),
+            }
+            told = headline;
+        }
+    }
+}

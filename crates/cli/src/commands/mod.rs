@@ -1,0 +1,51 @@
+//! The commands, grouped by what they act on.
+
+pub mod admin;
+pub mod batch;
+mod collect;
+pub mod daemons;
+mod describe;
+pub mod doctor;
+pub mod identity;
+pub mod jobs;
+pub mod proof;
+mod series;
+pub mod workers;
+
+use std::time::Duration;
+
+use anyhow::Result;
+use sealrun_client::{Client, Home};
+
+use crate::{output, text};
+
+/// Long enough to span a weekend.
+const EXPIRY_WARNING: Duration = Duration::from_secs(3 * 24 * 3600);
+
+/// Runs a command as the user, and saves what it has learnt even if it fails.
+pub async fn with_client<T>(command: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
+    let client = Client::open(&Home::default_dir()?).await?;
+    let result = command(&client).await;
+    warn_of_expiry(&client);
+    // Requests are saved before they are sent, so all that can be lost here is a cached answer.
+    if let Err(error) = client.close().await {
+        output::note(format_args!("warning: {error}"));
+    }
+    result
+}
+
+fn warn_of_expiry(client: &Client) {
+    const NAMED: usize = 3;
+    let jobs = client.expiring(EXPIRY_WARNING);
+    for job in jobs.iter().take(NAMED) {
+        let when = job.expires_at.map_or("soon".into(), |time| text::moment(time.0));
+        output::note(format_args!(
+            "warning: the worker may drop the result of job {0:.12} {when}; save it with `sealrun \
+             fetch {0:.12} --out DIR`",
+            job.job
+        ));
+    }
+    if jobs.len() > NAMED {
+        output::note(format_args!("warning: and {} more like it", jobs.len() - NAMED));
+    }
+}

@@ -1,0 +1,51 @@
+//! Evidence that outlives the worker: `proof` and `verify`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use sealrun_client::{Client, Proof};
+use sealrun_protocol::Address;
+
+use super::describe;
+use super::jobs::Reference;
+use crate::output::{self, Format};
+
+#[derive(Args)]
+pub struct Verify {
+    /// What `sealrun proof` printed
+    file: PathBuf,
+    /// The folder that --out filled. Every file in it is checked against the signed outcome
+    dir: Option<PathBuf>,
+    /// Fail unless this worker signed it
+    #[arg(long, value_name = "ADDRESS")]
+    worker: Option<Address>,
+}
+
+pub async fn print(client: &Client, job: Reference) -> Result<()> {
+    output::json(&client.proof(client.resolve(&job.job).await?).await?)
+}
+
+pub fn verify(args: Verify, format: Format) -> Result<()> {
+    let name = args.file.display();
+    let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {name}"))?;
+    // PowerShell saves redirected output as UTF-16.
+    let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
+    let proof: Proof = serde_json::from_str(&text)
+        .with_context(|| format!("{name} is not a proof as `sealrun proof` prints one"))?;
+    let job =
+        proof.verify(args.dir.as_deref()).with_context(|| format!("{name} does not verify"))?;
+    let signer = job.worker_address;
+    ensure!(
+        args.worker.is_none_or(|expected| expected == signer),
+        "{name} was signed by another worker, {signer}"
+    );
+    format.print(&job, || describe::signed_facts(&job))?;
+    let files =
+        if args.dir.is_some() { "and the files match" } else { "but no files were checked" };
+    output::note(format_args!("the signatures are good, {files}"));
+    if args.worker.is_none() {
+        output::note("anyone can make a worker: compare this one's address with the lab's own");
+    }
+    Ok(())
+}

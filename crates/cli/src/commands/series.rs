@@ -1,0 +1,81 @@
+//! Recognises a sample sheet that has been run before, so that rows without keys resume too.
+//!
+//! One run of a sheet is a *series*. A sheet belongs to the series last saved for its path or, if
+//! there is none, for its rows. So neither editing a sheet nor moving it repeats a job.
+
+use std::collections::HashMap;
+use std::io::ErrorKind;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use sealrun_disk::{create_private_dir, replace_file};
+use sealrun_protocol::{Hash, Rng};
+
+use crate::output;
+use crate::sheet::Row;
+
+/// For each row without a key, the tag under which the client keeps its job.
+pub fn intents(
+    home: &Path,
+    rows: &[Row],
+    path: Option<&Path>,
+    again: bool,
+) -> Result<Vec<Option<[u8; 32]>>> {
+    let works: Vec<_> = rows.iter().map(|row| row.key.is_none().then(|| work(row))).collect();
+    if works.iter().all(Option::is_none) {
+        return Ok(vec![None; rows.len()]);
+    }
+    let series = find(home, works.iter().flatten().copied().collect(), path, again)?;
+    let mut seen = HashMap::new();
+    let mut tag = |work: Hash| {
+        // Identical rows are replicates, each with its own job.
+        let replicate: u64 = *seen.entry(work).and_modify(|count| *count += 1).or_default();
+        Hash::labelled("sealrun/1/sheet/intent", &[&series.0, &work.0, &replicate.to_be_bytes()]).0
+    };
+    Ok(works.into_iter().map(|work| work.map(&mut tag)).collect())
+}
+
+fn work(row: &Row) -> Hash {
+    let work = serde_json::json!([row.worker, row.task, row.params]).to_string();
+    Hash::labelled("sealrun/1/sheet/row", &[work.as_bytes()])
+}
+
+/// The series is on disk before any of its jobs can be.
+fn find(home: &Path, mut works: Vec<Hash>, path: Option<&Path>, again: bool) -> Result<Hash> {
+    works.sort();
+    let parts: Vec<_> = works.iter().map(|work| &work.0[..]).collect();
+    let by_rows = Hash::labelled("sealrun/1/sheet/rows", &parts);
+    // A pipe has no lasting path, and is known by its rows alone.
+    let path = path.filter(|path| path.is_file()).and_then(|path| path.canonicalize().ok());
+    let by_path = path.map(|p| Hash::labelled("sealrun/1/sheet/path", &[p.as_os_str().as_bytes()]));
+
+    let dir = home.join("sheets-1");
+    create_private_dir(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    let files: Vec<_> =
+        by_path.iter().chain([&by_rows]).map(|name| dir.join(name.to_string())).collect();
+    let saved = files.iter().map(|file| load(file)).collect::<Result<Vec<_>>>()?;
+    let series = match saved.iter().flatten().next() {
+        _ if again => Hash(Rng::system().bytes()),
+        Some(&series) => {
+            output::note("this sheet has been run before, so it resumes (--again makes new jobs)");
+            series
+        }
+        // Not random, so that two processes that start together agree.
+        None => by_rows,
+    };
+    for (file, _) in files.iter().zip(saved).filter(|(_, saved)| *saved != Some(series)) {
+        let written = replace_file(file, series.to_string().as_bytes());
+        written.with_context(|| format!("cannot write {}", file.display()))?;
+    }
+    Ok(series)
+}
+
+fn load(file: &Path) -> Result<Option<Hash>> {
+    match std::fs::read_to_string(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        read => (|| anyhow::Ok(Some(read?.parse()?)))().with_context(|| {
+            format!("cannot tell from {} whether this sheet has been run before", file.display())
+        }),
+    }
+}

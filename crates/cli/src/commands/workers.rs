@@ -1,0 +1,102 @@
+//! The user's view of workers: `add`, `remove`, `workers`, `tasks`.
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use sealrun_client::{Client, Worker};
+use sealrun_protocol::Address;
+use sealrun_protocol::message::{ParamInfo, TaskInfo};
+use serde_json::json;
+
+use crate::output::{self, Format};
+use crate::text;
+
+pub async fn add(client: &Client, name: &str, address: Address, format: Format) -> Result<()> {
+    let worker = client.add(name, address).await?;
+    let name = text::word(name);
+    let next = match worker.allowed {
+        true => format!("`sealrun tasks {name}` lists its tasks"),
+        false => not_allowed(client),
+    };
+    format.confirm(&worker, format_args!("added {name}; {next}"))
+}
+
+pub async fn remove(client: &Client, name: &str, format: Format) -> Result<()> {
+    client.remove(name).await?;
+    let message = format!("removed {}; its jobs are not cancelled", text::word(name));
+    format.confirm(&json!({ "removed": name }), message)
+}
+
+pub async fn list(client: &Client, format: Format) -> Result<()> {
+    let workers = refresh(client).await;
+    if workers.is_empty() {
+        output::note("no workers yet: use `sealrun join INVITATION` or `sealrun add NAME ADDRESS`");
+    }
+    let heading = ["NAME", "STATE", "LAST SEEN", "TASKS", "ADDRESS"].map(Into::into);
+    let rows = workers.iter().map(|worker| {
+        let tasks =
+            if worker.allowed { worker.tasks.len().to_string() } else { "not allowed".into() };
+        let state = if worker.online { "online" } else { "no answer" };
+        [worker.name.clone(), state.into(), last_seen(worker), tasks, worker.address.to_string()]
+    });
+    format.print(&workers, || text::table([heading].into_iter().chain(rows)))
+}
+
+pub async fn tasks(client: &Client, name: &str, format: Format) -> Result<()> {
+    let worker = client.worker(name).await?;
+    if !worker.online {
+        output::note(format_args!("no answer; this list is from {}", last_seen(&worker)));
+    }
+    if !worker.allowed {
+        output::note(not_allowed(client));
+    } else if worker.tasks.is_empty() {
+        output::note("it has no tasks for you; its administrator adds them to worker.toml");
+    }
+    format.print(&worker.tasks, || describe_tasks(&worker.tasks))
+}
+
+/// Asks all the workers at once. One that does not answer is shown as it was last seen.
+pub async fn refresh(client: &Client) -> Vec<Worker> {
+    let ask = async |saved: Worker| client.worker(&saved.name).await.unwrap_or(saved);
+    join_all(client.workers().into_iter().map(ask)).await
+}
+
+pub fn last_seen(worker: &Worker) -> String {
+    match worker.last_seen {
+        _ if worker.online => "now".into(),
+        Some(time) => text::relative(time.0),
+        None => "never".into(),
+    }
+}
+
+pub fn not_allowed(client: &Client) -> String {
+    format!(
+        "you may not run anything there until its administrator runs `sealrun worker allow --dir \
+         DIR YOUR-NAME {}`",
+        client.address()
+    )
+}
+
+pub fn describe_tasks(tasks: &[TaskInfo]) -> String {
+    tasks.iter().map(describe_task).collect::<Vec<_>>().join("\n\n")
+}
+
+fn describe_task(task: &TaskInfo) -> String {
+    let key = if task.require_key { " (needs --key)" } else { "" };
+    let colon = if task.description.is_empty() { "" } else { ": " };
+    let title = format!("{}{key}{colon}{}", task.name, task.description);
+    let params = task.params.iter().map(|param| {
+        let need = param.default.as_ref().map(|value| format!("default {}", text::word(value)));
+        let need = need.unwrap_or("required".into());
+        [format!("  {}", param.name), describe_type(param), need, param.description.clone()]
+    });
+    format!("{}\n{}", text::line(&title), text::table(params)).trim_end().into()
+}
+
+fn describe_type(param: &ParamInfo) -> String {
+    let mut words = vec![param.kind.clone()];
+    words.extend(param.min.as_ref().map(|min| format!("from {min}")));
+    words.extend(param.max.as_ref().map(|max| format!("up to {max}")));
+    words.extend(param.pattern.as_ref().map(|pattern| format!("matching {pattern}")));
+    words.extend((!param.choices.is_empty()).then(|| format!("of {}", param.choices.join(", "))));
+    words.join(" ")
+}
