@@ -152,7 +152,7 @@ impl Core {
         let id = QueryId(self.last_query, worker);
         if let Some(peer) = self.activate(worker) {
             peer.absent = false;
-            peer.queries.insert(id, Query { ask, due_at: None, attempts: 0 });
+            peer.queries.insert(id, Query { ask, due_at: None, attempts: 0, first_number: None });
         }
         id
     }

@@ -7,6 +7,7 @@
 use super::{Book, Entry, Hint, QueryId, pace::Pace};
 use sealrun_protocol::{
     Address, JobId, Rng,
+    job::Request,
     limits::BATCH_BYTES,
     message::{Ask, Wait},
     session::Initiator,
@@ -68,6 +69,8 @@ pub(super) struct Query {
     pub ask: Ask,
     pub due_at: Option<Duration>,
     pub attempts: u32,
+    /// The number of the first message that held it.
+    pub first_number: Option<u64>,
 }
 
 pub(super) struct Message {
@@ -140,11 +143,10 @@ impl Peer {
 
     /// The worker has signed something about the job.
     pub fn answered(&mut self, job: JobId, entry: &Entry) {
-        if self.unanswered.remove(&job) {
+        if self.unanswered.remove(&job) | self.parked.remove(&job) {
             self.window = (self.window + 1).min(MAX_WINDOW);
             self.retries = 0;
         }
-        self.parked.remove(&job);
         if !entry.is_open() {
             self.jobs.remove(&job);
         }
@@ -270,10 +272,11 @@ impl Peer {
             if !flight.make_room(signed) {
                 return;
             }
-            to.requests.extend(signed.map(|s| (sealrun_protocol::job::Request::id(s), false)));
+            to.requests.extend(signed.map(|s| (Request::id(s), false)));
             to.asks.push(query.ask.clone());
             query.due_at = Some(now + self.pace.retry(query.attempts, rng));
             query.attempts += 1;
+            query.first_number.get_or_insert(self.last_number + 1);
         }
     }
 
@@ -300,6 +303,9 @@ impl Peer {
                     to.asks.extend(entry.cancel.then_some(Ask::CancelId(job)));
                     to.asks.extend(entry.request.is_none().then_some(Ask::Request(job)));
                     to.asks.push(Ask::Watch(job, entry.receipt.is_some()));
+                    // Past retention, only the key ledger knows of the job.
+                    let key = entry.key.clone().filter(|_| entry.hint == Some(Hint::Missing));
+                    to.asks.extend(key.map(Ask::Find));
                 }
             }
             to.requests.extend(signed.map(|_| (job, entry.cancel)));

@@ -1,6 +1,6 @@
 //! What the client makes of each thing that a worker says.
 
-use super::{Core, Entry, Event, Fact, Hint, Observed, Record};
+use super::{Core, Entry, Event, Fact, Hint, Observed, Record, peer::Query};
 use sealrun_protocol::{
     Address, JobId, Now,
     job::{Request, Statement, Verdict},
@@ -16,7 +16,13 @@ impl Core {
         if let Tell::Statement(signed) = tell {
             return self.handle_statement(worker, signed);
         }
-        self.answer_queries(worker, |ask| answers(&tell, ask), || tell.clone());
+        // Whoever asks for the tasks wants a fresh card too, which may be in another message.
+        let card = self.peers.get(&worker).and_then(|peer| peer.card).map(|(_, number)| number);
+        let is_asked = |query: &Query| {
+            let has_card = query.first_number.is_some() && card >= query.first_number;
+            answers(&tell, &query.ask) && (has_card || query.ask != Ask::Tasks)
+        };
+        self.answer_queries(worker, is_asked, || tell.clone());
         match tell {
             Tell::Card(number, card) => self.handle_card(worker, number, card, now),
             Tell::Tasks(tasks) if self.book.worker(worker).is_some_and(|w| w.tasks != tasks) => {
@@ -55,7 +61,7 @@ impl Core {
             observer(Observed::Received { worker, statement: &statement, signed: &signed });
         }
         let (job, is_receipt) = (statement.job, statement.verdict == Verdict::Accepted);
-        let is_asked = |ask: &Ask| match ask {
+        let is_asked = |query: &Query| match &query.ask {
             Ask::Submit(request) => !is_receipt && Request::id(request) == job,
             Ask::Watch(watched, has_receipt) => *watched == job && is_receipt != *has_receipt,
             _ => false,
@@ -117,10 +123,10 @@ impl Core {
     fn handle_missing(&mut self, worker: Address, job: JobId) {
         // A second "missing" in a row waits for the next sweep, or the two would chase each other.
         let repeated = self.book.job(job).is_some_and(|entry| entry.hint == Some(Hint::Missing));
-        let Some(entry) = self.hint(worker, job, Some(Hint::Missing)) else { return };
-        let find = entry.key.clone().map(Ask::Find);
-        if !repeated && self.is_tracked(job) {
-            self.peers.entry(worker).and_modify(|peer| peer.extras.extend(find));
+        if self.hint(worker, job, Some(Hint::Missing)).is_some()
+            && !repeated
+            && self.is_tracked(job)
+        {
             self.refresh(job);
         }
     }
@@ -159,11 +165,11 @@ impl Core {
     fn answer_queries(
         &mut self,
         worker: Address,
-        is_asked: impl Fn(&Ask) -> bool,
+        is_asked: impl Fn(&Query) -> bool,
         answer: impl Fn() -> Tell,
     ) {
         let Some(peer) = self.peers.get_mut(&worker) else { return };
-        let answered = peer.queries.extract_if(.., |_, query| is_asked(&query.ask));
+        let answered = peer.queries.extract_if(.., |_, query| is_asked(query));
         self.events.extend(answered.map(|(id, _)| Event::Answer(id, answer())));
     }
 }
@@ -172,9 +178,9 @@ fn answers(tell: &Tell, ask: &Ask) -> bool {
     match (ask, tell) {
         (Ask::Tasks, Tell::Tasks(_))
         | (Ask::Join(_), Tell::Card(0, _))
-        | (Ask::Join(_) | Ask::Rotate(..), Tell::Denied(_))
-        // The card of the same message is all the answer that this gets.
-        | (Ask::Delivered(_), Tell::Card(..)) => true,
+        | (Ask::Join(_) | Ask::Rotate(..), Tell::Denied(_)) => true,
+        // It gets no answer of its own, and losing it costs only space on the mirrors.
+        (Ask::Delivered(_), Tell::Card(..)) => true,
         (Ask::Introduce(_), Tell::Card(_, card)) => !card.wants_keys,
         (Ask::Rotate(_, keys), Tell::Rotated(address)) => keys.address() == *address,
         (Ask::Find(key), Tell::Found(found, _)) => key == found,
