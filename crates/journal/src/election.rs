@@ -282,6 +282,11 @@ fn take_office<D: Disk>(
 ) -> Leader {
     let mut manifest = log.manifest().map(|last| Manifest::clone(last)).unwrap_or_default();
     manifest.change.take_if(|change| !change.joint);
+    for member in &mut manifest.members {
+        if let Some(seat) = mirrors.directory.seat_of(member) {
+            member.seat = Some(seat.name.clone());
+        }
+    }
     let mut founders = Vec::new();
     if let Some(survivors) = &electorate.survivors {
         if log.last().seq > 0 {

@@ -12,7 +12,7 @@ use crate::{
 };
 use sealrun_disk::Disk;
 use sealrun_protocol::{
-    Address, Epoch, Identity, Now, PublicKeys, Rng,
+    Address, Epoch, Hash, Identity, Now, PublicKeys, Rng,
     limits::MAX_ENTRY_PAYLOAD_BYTES,
     route::{LinkCommand, LinkEvent},
 };
@@ -188,12 +188,8 @@ impl<D: Disk> Journal<D> {
     /// Journals the worker's keys, sealed to its owner, and keeps them on every mirror from then
     /// on. Ignored unless leading.
     pub fn set_recovery(&mut self, owner: Address, envelope: Vec<u8>) {
-        let _ = self.amend(|manifest| manifest.recovery = Some(Recovery { owner, envelope }));
-    }
-
-    /// Whom the journalled envelope is sealed to, whether or not the mirrors have it yet.
-    pub fn recovery_owner(&self) -> Option<Address> {
-        Some(self.log.manifest()?.recovery.as_ref()?.owner)
+        let hash = Hash::of(&envelope);
+        let _ = self.amend(|manifest| manifest.recovery = Some(Recovery { owner, envelope, hash }));
     }
 
     /// Whether a majority of mirrors holds the journalled envelope.
@@ -219,10 +215,8 @@ impl<D: Disk> Journal<D> {
     /// Reports that these mirrors each hold every result. Once that covers [`Self::mirrors`],
     /// the former ones are retired at once, and not after some hours.
     pub fn blobs_mirrored(&mut self, mirrors: &[Address]) {
-        if let Role::Leader(leader) = &mut self.role {
-            leader.set_filled(mirrors);
-            self.wake();
-        }
+        self.mirrors.filled = mirrors.to_vec();
+        self.wake();
     }
 
     /// The owner's word that this mirror will never answer again.

@@ -14,7 +14,7 @@ use feed::Feed;
 use membership::Membership;
 use sealrun_disk::Disk;
 use sealrun_protocol::{
-    Address, Hash,
+    Address,
     mirror::{Ballot, MirrorState, Position, ToMirror},
 };
 use std::{collections::BTreeSet, time::Duration};
@@ -34,8 +34,7 @@ pub(crate) struct Leader {
     membership: Membership,
     /// The oldest entry that mirrors must keep, once that is committed.
     head: Option<Position>,
-    /// The recovery envelope's hash, and the manifest that it was taken from.
-    recovery: (u64, Option<Hash>),
+
     /// Since when a minority has shown a higher term, and whether the rest were asked again.
     outbid: Option<(Duration, bool)>,
     rival_proven: bool,
@@ -52,17 +51,15 @@ pub(crate) enum Standing {
 
 impl Leader {
     pub fn new(ballot: Ballot, first_entry: u64, founders: Vec<Address>, now: Duration) -> Self {
-        let mut membership = Membership::default();
-        membership.changed_at = now;
         Self {
             ballot,
             first_entry,
             joint_seq: first_entry,
             admitted: founders.into_iter().collect(),
             feed: Feed::default(),
-            membership,
+            membership: Membership::new(now),
             head: None,
-            recovery: (0, None),
+
             outbid: None,
             rival_proven: false,
         }
@@ -70,10 +67,6 @@ impl Leader {
 
     pub fn term(&self) -> u64 {
         self.ballot.term
-    }
-
-    pub fn set_filled(&mut self, mirrors: &[Address]) {
-        self.membership.filled = mirrors.to_vec();
     }
 
     /// Whether a member is lost, as opposed to empty because it is only now being filled.
@@ -94,7 +87,7 @@ impl Leader {
 
     pub fn has_recovery(&self, manifest: &Manifest, mirrors: &Mirrors) -> bool {
         let Some(recovery) = &manifest.recovery else { return false };
-        let hash = Some(Hash::of(&recovery.envelope));
+        let hash = Some(recovery.hash);
         let holds = |m: &Member| mirrors.peers.state(m.address).is_some_and(|s| s.recovery == hash);
         has_majority(&manifest.members, holds)
     }
@@ -172,10 +165,7 @@ impl Leader {
         if self.head.is_none_or(|head| head.seq != first_seq) {
             self.head = Some(log.position(first_seq)?);
         }
-        if self.recovery.0 != log.manifest_seq() {
-            let hash = manifest.recovery.as_ref().map(|recovery| Hash::of(&recovery.envelope));
-            self.recovery = (log.manifest_seq(), hash);
-        }
+
         for member in followers {
             let state = mirrors.peers.state(member.address);
             if let Some(chore) = state.and_then(|state| self.chore(state, &manifest)) {
@@ -230,7 +220,7 @@ impl Leader {
     fn chore(&self, state: &MirrorState, manifest: &Manifest) -> Option<ToMirror> {
         let head = self.head.filter(|head| self.held_in(state) >= head.seq)?;
         let trim = (state.first_seq < head.seq).then_some(ToMirror::Trim(self.ballot, head));
-        let missing = manifest.recovery.as_ref().filter(|_| state.recovery != self.recovery.1);
+        let missing = manifest.recovery.as_ref().filter(|r| state.recovery != Some(r.hash));
         trim.or(missing.map(|r| ToMirror::SetRecovery(self.ballot, r.owner, r.envelope.clone())))
     }
 

@@ -1,7 +1,7 @@
 //! The journal's own entries. Each is complete, so only the last one in a log matters.
 
 use minicbor::{Decode, Encode};
-use sealrun_protocol::{Address, Epoch, PublicKeys};
+use sealrun_protocol::{Address, Epoch, Hash, PublicKeys};
 
 /// Older ones are forgotten, and left to drop their copies for age.
 const MAX_FORMER: usize = 8;
@@ -51,6 +51,9 @@ pub(crate) struct Recovery {
     pub owner: Address,
     #[cbor(n(1), with = "minicbor::bytes")]
     pub envelope: Vec<u8>,
+    /// Of the envelope, which is how mirrors name it.
+    #[n(2)]
+    pub hash: Hash,
 }
 
 impl Manifest {

@@ -23,13 +23,15 @@ pub(crate) struct Mirrors {
     pub directory: Directory,
     /// By the owner's word.
     pub dead: BTreeSet<Address>,
+    /// Those that hold every result, as last reported.
+    pub filled: Vec<Address>,
     own: Vec<Address>,
 }
 
 impl Mirrors {
     pub fn new(peers: Peers, worker: Address, own: Vec<Address>) -> Self {
         let (directory, dead) = (Directory::new(worker), BTreeSet::new());
-        let mut mirrors = Self { peers, directory, dead, own: Vec::new() };
+        let mut mirrors = Self { peers, directory, dead, filled: Vec::new(), own: Vec::new() };
         mirrors.set_own(own);
         mirrors
     }

@@ -10,6 +10,9 @@ use sealrun_disk::Disk;
 use sealrun_protocol::Address;
 use std::collections::BTreeSet;
 
+/// More than any set of members has.
+const MAX_SUCCESSORS: usize = 16;
+
 /// Asks every mirror that can be found whether it holds a later log.
 pub(super) fn search<D: Disk>(log: &Log<D>, mirrors: &mut Mirrors) {
     for address in successors(log, mirrors) {
@@ -75,5 +78,7 @@ fn successors<D: Disk>(log: &Log<D>, mirrors: &Mirrors) -> BTreeSet<Address> {
     let is_member =
         |address| log.manifest().is_none_or(|m| m.active().any(|m| m.address == address));
     let retired = mirrors.peers.states().filter(|&(address, _)| is_member(address));
-    retired.flat_map(|(_, state)| state.successors.iter().flatten().take(16).copied()).collect()
+    retired
+        .flat_map(|(_, state)| state.successors.iter().flatten().take(MAX_SUCCESSORS).copied())
+        .collect()
 }

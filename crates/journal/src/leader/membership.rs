@@ -34,9 +34,8 @@ pub(super) struct Membership {
     proposed: Option<(u32, Duration)>,
     move_at: Option<(Reason, Duration)>,
     /// When the set last changed, or this term began.
-    pub changed_at: Duration,
-    /// The mirrors that hold every result, as last reported.
-    pub filled: Vec<Address>,
+    changed_at: Duration,
+    has_changed: bool,
 }
 
 /// An announced change whose newcomers are not yet level.
@@ -48,6 +47,10 @@ struct Proposal {
 }
 
 impl Membership {
+    pub fn new(now: Duration) -> Self {
+        Self { changed_at: now, ..Self::default() }
+    }
+
     pub fn is_authorised(&self) -> bool {
         self.proposal.as_ref().is_none_or(|proposal| proposal.authorised)
     }
@@ -110,7 +113,7 @@ impl Leader {
         };
         let joins = |m: &&Member| !contains(members, m.address) || self.is_lost(m, mirrors);
         let joining = target.iter().filter(joins).filter(|m| mirrors.peers.is_answering(m.address));
-        let newcomers = joining.map(|member| member.address).collect();
+        let newcomers: Vec<Address> = joining.map(|member| member.address).collect();
         let (now, (count, at)) =
             (mirrors.peers.clock.now(), self.membership.proposed.unwrap_or_default());
         if count > 0
@@ -120,6 +123,7 @@ impl Leader {
         }
         self.membership.proposed = Some((if now < at + SETTLE / 5 { count + 1 } else { 1 }, now));
         self.membership.move_at = None;
+        mirrors.filled.retain(|address| !newcomers.contains(address));
         tracing::info!(?newcomers, members = target.len(), "changing mirrors");
         let seq = log.last().seq + 1;
         self.membership.proposal =
@@ -142,8 +146,8 @@ impl Leader {
             *self.membership.move_at.get_or_insert_with(|| (reason, now + rng.jitter(spread)));
         let sound =
             |m: &Member| mirrors.peers.is_answering(m.address) && self.matched(m, mirrors) > 0;
-        let settled = manifest.former.is_empty()
-            || self.results_are_copied(manifest)
+        let settled = manifest.former.is_empty() && !self.membership.has_changed
+            || results_are_copied(manifest, mirrors)
             || mirrors.peers.clock.reached(self.membership.changed_at + SETTLE);
         let mut staying =
             target.iter().filter(|member| contains(&manifest.members, member.address));
@@ -196,7 +200,7 @@ impl Leader {
 
     fn settle(&mut self, manifest: &Manifest, target: &[Member], mirrors: &Mirrors) -> Manifest {
         self.membership.changed_at = mirrors.peers.clock.now();
-        self.membership.filled.clear();
+        self.membership.has_changed = true;
         let mut next = manifest.clone();
         next.settle_on(target.to_vec(), |old| !mirrors.is_gone(old));
         next
@@ -213,7 +217,7 @@ impl Leader {
         let level = |m: &Member| self.matched(m, mirrors) >= log.manifest_seq();
         // Every member must know the present set, so that an old disk finds it through any of them.
         if manifest.former.is_empty()
-            || !(self.results_are_copied(manifest) || clock.reached(changed_at + RETIRE_AFTER))
+            || !(results_are_copied(manifest, mirrors) || clock.reached(changed_at + RETIRE_AFTER))
             || !manifest.members.iter().all(level)
             || log.synced() < log.manifest_seq()
         {
@@ -237,8 +241,8 @@ impl Leader {
         fewer
             .then(|| Manifest { former: former.into_iter().cloned().collect(), ..manifest.clone() })
     }
+}
 
-    fn results_are_copied(&self, manifest: &Manifest) -> bool {
-        manifest.members.iter().all(|member| self.membership.filled.contains(&member.address))
-    }
+fn results_are_copied(manifest: &Manifest, mirrors: &Mirrors) -> bool {
+    manifest.members.iter().all(|member| mirrors.filled.contains(&member.address))
 }

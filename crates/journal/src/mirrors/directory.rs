@@ -11,6 +11,8 @@ use std::{collections::BTreeMap, time::Duration};
 const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
 /// Bounds what mirrors can make a worker look up by naming successors.
 const MAX_NAMED: usize = 64;
+/// Seats' names go into manifests, which must fit in an entry.
+const MAX_SEAT_BYTES: usize = 512;
 
 pub(crate) struct Directory {
     worker: Address,
@@ -32,6 +34,12 @@ pub(crate) struct Seat {
     pub draining: bool,
 }
 
+impl Seat {
+    fn holds(&self, address: Address) -> bool {
+        self.occupant.as_ref().is_some_and(|mirror| mirror.address == address)
+    }
+}
+
 impl Directory {
     pub fn new(worker: Address) -> Self {
         let named = BTreeMap::new();
@@ -46,8 +54,11 @@ impl Directory {
         self.seats.as_deref().unwrap_or_default()
     }
 
+    /// The seat that it is in, which may have been renamed, or else the one that it was in.
     pub fn seat_of(&self, member: &Member) -> Option<&Seat> {
-        self.seats().iter().find(|seat| Some(&seat.name) == member.seat.as_ref())
+        let name = member.seat.as_ref()?;
+        let present = self.seats().iter().find(|seat| seat.holds(member.address));
+        present.or_else(|| self.seats().iter().find(|seat| seat.name == *name))
     }
 
     /// Every mirror whose keys are known. One may come twice.
@@ -113,11 +124,10 @@ impl Directory {
         let mut seats: Vec<Seat> = Vec::new();
         for info in list {
             let occupant = info.keys.clone().map(|keys| Member::new(keys, Some(info.seat.clone())));
-            let address = occupant.as_ref().map(|member| member.address);
-            let holds =
-                |seat: &Seat| seat.occupant.as_ref().is_some_and(|m| Some(m.address) == address);
+
+            let holds = |seat: &Seat| occupant.as_ref().is_some_and(|m| seat.holds(m.address));
             // One mirror in two seats would be two votes on one disk.
-            if info.seat.len() <= 512
+            if info.seat.len() <= MAX_SEAT_BYTES
                 && !seats.iter().any(|seat| seat.name == info.seat || holds(seat))
             {
                 let rank =

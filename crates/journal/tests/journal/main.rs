@@ -1,6 +1,7 @@
 mod disk;
 mod failed_rules;
 mod liars;
+mod measure;
 mod members;
 mod random;
 mod recovery;
