@@ -80,7 +80,9 @@ pub fn sheet(job: &Job) -> String {
 /// For a job that was read from a proof, and that the reader may not own.
 pub fn signed_facts(job: &Job) -> String {
     let facts = facts(job).filter(|[name, _]| name != "worker");
-    text::table(facts.chain([["signed by worker".into(), job.worker_address.to_string()]]))
+    let signers = [("asked by user", job.user), ("signed by worker", Some(job.worker_address))];
+    let signers = signers.map(|(role, address)| Some([role.into(), address?.to_string()]));
+    text::table(facts.chain(signers.into_iter().flatten()))
 }
 
 fn facts(job: &Job) -> impl Iterator<Item = [String; 2]> {

@@ -113,8 +113,8 @@ fn worker(client: &Client, worker: &Worker) -> Result<String> {
     let seen = workers::last_seen(worker);
     ensure!(worker.online, "no answer (last seen: {seen}); ask its administrator if it is running");
     ensure!(worker.allowed, workers::not_allowed(client));
-    let offset = worker.clock_offset_ms.unwrap_or(0) as f64 / 1000.0;
-    Ok(format!("online, with {} tasks; its clock is {offset:+.1} s from yours", worker.tasks.len()))
+    let offset = worker.clock_offset_ms.unwrap_or(0) / 1000;
+    Ok(format!("online, with {} tasks; its clock is {offset:+} s from yours", worker.tasks.len()))
 }
 
 async fn running(dir: &Path) -> Result<String> {

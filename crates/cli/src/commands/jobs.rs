@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use sealrun_client::{Client, Job, JobState, Spec};
-use sealrun_protocol::JobId;
 use sealrun_protocol::job::Params;
+use sealrun_protocol::{JobId, Now};
 
 use super::{collect, describe};
 use crate::output::{self, Format, TaskOutput};
@@ -64,8 +64,15 @@ pub async fn run(
     format: Format,
 ) -> Result<ExitCode> {
     let mut stop = Stop::after(to.patience.wait)?;
+    let (began, keyed) = (Now::system().wall_ms, request.key.is_some());
     let id = send(client, request, &mut stop).await?;
-    finish(client, id, to, &mut stop, format).await
+    let job = finish(client, id, to, &mut stop, format).await?;
+    let is_earlier = job.job != job.request || job.submitted_at.is_some_and(|at| at.0 < began);
+    if keyed && is_earlier && job.state != JobState::Conflict {
+        let ended = job.ended_at.map(|at| format!(", which ended {}", text::relative(at.0)));
+        output::note(format_args!("  the key led to an earlier job{}", ended.unwrap_or_default()));
+    }
+    Ok(exit_code(&job))
 }
 
 pub async fn wait(
@@ -76,7 +83,7 @@ pub async fn wait(
 ) -> Result<ExitCode> {
     let id = client.resolve(&job.job).await?;
     let mut stop = Stop::after(to.patience.wait)?;
-    finish(client, id, to, &mut stop, format).await
+    Ok(exit_code(&finish(client, id, to, &mut stop, format).await?))
 }
 
 pub async fn submit(
@@ -209,7 +216,7 @@ async fn finish(
     to: Delivery,
     stop: &mut Stop,
     format: Format,
-) -> Result<ExitCode> {
+) -> Result<Job> {
     let mut job = follow(client, id, client.wait(id), stop).await?;
     let mut saved = None;
     if let Some(dir) = to.out.as_ref().filter(|_| collect::has_result(&job)) {
@@ -228,7 +235,7 @@ async fn finish(
         let files = describe::some_of(&job.files);
         output::note(format_args!("  `sealrun fetch {:.12} --out DIR` saves {files}", job.job));
     }
-    Ok(exit_code(&job))
+    Ok(job)
 }
 
 /// Waits for `goal`, telling the user how the job gets on. After a stop, gives the job as it is.

@@ -1,0 +1,126 @@
+//! A lab's administrator at work.
+
+use rustix::process::Signal;
+
+use crate::harness::{Lab, Process, eventually};
+
+#[test]
+fn tasks_reload_and_a_mistake_changes_nothing() {
+    let lab = Lab::start();
+    lab.add_tasks("[tasks.hello]\ncommand = [\"echo\", \"hello\"]\nrequire_key = true\n");
+    lab.run("worker check --dir lab").exits(0).prints("hello (needs --key)");
+    lab.run("worker reload --dir lab").exits(0);
+    lab.run("run lab hello").exits(13).says("key");
+    lab.run("doctor --dir lab").exits(0);
+
+    lab.add_tasks("timeot = \"1h\"\n");
+    for verb in ["check", "reload"] {
+        lab.run(&format!("worker {verb} --dir lab")).exits(1).says("timeot");
+    }
+    lab.run("doctor --dir lab").exits(1).prints("timeot");
+    lab.run("run lab hello --key K").exits(0).prints("hello");
+}
+
+#[test]
+fn a_folder_holds_one_worker() {
+    let lab = Lab::start();
+    lab.run("worker run --dir lab").exits(1).says("running");
+    let owner = lab.run("address").line();
+    lab.run(&format!("worker init --dir lab --relay {} --owner {owner}", lab.url)).exits(1);
+    lab.run("worker status --dir nowhere").exits(1).says("nowhere");
+    lab.run("worker status --dir lab").exits(0).prints("slots").prints("mirrors");
+    lab.run("run lab use name=a").exits(0);
+}
+
+#[test]
+fn drain_and_sigterm_let_running_jobs_finish() {
+    let mut lab = Lab::start();
+    lab.hold("a");
+    lab.run("worker drain --dir lab").exits(0);
+    let mut late = lab.spawn("run lab use name=late");
+    eventually("the user is told", || late.stderr().contains("draining"));
+    lab.worker.signal(Signal::TERM);
+    lab.release("a");
+    lab.worker.finish().exits(0);
+    assert_eq!(lab.uses("late"), 0);
+
+    lab.worker = lab.spawn("worker run --dir lab --json");
+    lab.run("wait lab/a").exits(0);
+    late.finish().exits(0);
+    let log = lab.worker.stderr();
+    let first: serde_json::Value = log.lines().next().unwrap().parse().unwrap();
+    assert!(first["level"].is_string() && first["message"].is_string(), "{log}");
+}
+
+#[test]
+fn the_export_is_safe_in_a_spreadsheet() {
+    let lab = Lab::start();
+    lab.run("run lab use name=a --key '=cmd|calc,\x1b'").exits(0);
+    lab.run("worker export --dir lab")
+        .exits(0)
+        .prints(r#""'=cmd|calc,\u{1b}""#)
+        .prints("succeeded");
+    assert_eq!(lab.run("worker export --dir lab --json").json()[0]["key"], "=cmd|calc,\x1b");
+}
+
+#[test]
+fn a_forgotten_key_can_be_used_again() {
+    let lab = Lab::start();
+    lab.laptop("laptop");
+    lab.run("run lab use name=a --key K").exits(0);
+    lab.run("worker forget-keys --dir lab owner K").exits(0);
+    lab.run_as("laptop", "run lab use name=b --key K").exits(0);
+    assert_eq!([lab.uses("a"), lab.uses("b")], [1, 1]);
+}
+
+#[test]
+fn the_owner_rebuilds_a_lost_worker_from_mirrors_of_the_labs_own() {
+    let mut lab = Lab::start();
+    lab.laptop("laptop");
+    let first = lab.run("run lab use name=a --key K --json").exits(0).json();
+    let (_mirror, address) = move_to_own_mirror(&lab);
+
+    lab.worker.kill();
+    std::fs::remove_dir_all(lab.path("lab")).unwrap();
+    assert_eq!(
+        lab.run(&format!("worker recover --dir lab lab --mirror {address}")).line(),
+        lab.address
+    );
+    lab.start_worker();
+    let again = lab.run_as("laptop", "run lab use name=a --key K --json").exits(0).json();
+    assert_eq!(again["outcome_digest"], first["outcome_digest"]);
+    lab.run("run lab use name=b").exits(0);
+    assert_eq!([lab.uses("a"), lab.uses("b")], [1, 1]);
+}
+
+#[test]
+fn a_dead_mirror_is_waited_for_until_the_owner_says_so() {
+    let mut lab = Lab::start();
+    let (mut mirror, address) = move_to_own_mirror(&lab);
+    lab.run("run lab use name=a --key K").exits(0);
+    mirror.kill();
+    lab.worker.kill();
+    lab.start_worker();
+    lab.run("run lab use name=waits --wait 1s").exits(14);
+    assert_eq!(lab.uses("waits"), 0);
+
+    lab.run("worker mirrors --dir lab --use-relay").exits(0);
+    lab.run(&format!("worker mirrors --dir lab --declare-dead {address}")).exits(0);
+    lab.laptop("laptop");
+    lab.run_as("laptop", "run lab use name=a --key K").exits(0);
+    lab.run_as("laptop", "run lab use name=b").exits(0);
+    assert_eq!([lab.uses("a"), lab.uses("b")], [1, 1]);
+}
+
+fn move_to_own_mirror(lab: &Lab) -> (Process, String) {
+    let mirror = lab.spawn(&format!("mirror --dir mirror --relay {}", lab.url));
+    eventually("the mirror prints its address", || mirror.stdout().ends_with('\n'));
+    let address = mirror.stdout().trim().to_owned();
+    lab.run(&format!("worker mirrors --dir lab --use {address}")).exits(0);
+    eventually("it is the only member", || {
+        let mirrors = lab.run("worker mirrors --dir lab --json").exits(0).json();
+        let members = mirrors.as_array().unwrap().iter().filter(|m| m["role"] == "member");
+        members.map(|member| &member["address"]).eq([&address])
+    });
+    (mirror, address)
+}

@@ -1,0 +1,96 @@
+//! Sample sheets.
+
+use serde_json::Value;
+
+use crate::harness::{Lab, eventually};
+
+fn ids(rows: Vec<Value>) -> Vec<Value> {
+    rows.into_iter().map(|row| row["job"].clone()).collect()
+}
+
+#[test]
+fn a_plate_gives_the_same_jobs_however_it_is_saved() {
+    let lab = Lab::start();
+    let rows = |row: fn(u32) -> String| (0..384).map(row).collect::<String>();
+    lab.write(
+        "clean.csv",
+        format!("worker,task,key,name,code\n{}", rows(|n| format!("lab,use,K{n},s{n},0\n"))),
+    );
+    let saved = rows(|n| format!("lab;use;K{n};s{n};0,00;fine\r\n;;;;;\r\n"));
+    lab.write(
+        "saved.csv",
+        format!("\u{feff}Plate 7\r\nWorker;Task;KEY;Name;Code;Notes\r\n{saved}"),
+    );
+
+    let clean = lab.run("batch clean.csv").exits(0).says("384 succeeded").rows();
+    assert_eq!(clean[383]["stdout"], "used s383\n");
+    let saved = lab.run("batch saved.csv --ignore-column notes").exits(0).rows();
+    assert_eq!(ids(saved), ids(clean));
+    assert!((0..384).all(|n| lab.uses(&format!("s{n}")) == 1));
+}
+
+#[test]
+fn one_bad_cell_keeps_the_whole_sheet_back() {
+    let lab = Lab::start();
+    for (bad, problem) in [
+        ("lab,use,B,b,10,", "row 3, column code: must be at most 9"),
+        ("lab,use,B,,0,", "row 3, column name: the task use needs a value"),
+        ("lab,use,B,#N/A,0,", "row 3, column name: #N/A is a spreadsheet's error"),
+        ("lab,use,B,b,0,x", "row 3, column input: the task use has no such parameter"),
+        ("lab,copy,B,,,lost.fq", "row 3, column input: cannot read"),
+        ("lab,usr,B,b,0,", "row 3, column task: lab has no task \"usr\""),
+        ("lob,use,B,b,0,", "row 3, column worker:"),
+        ("lab,use,A,b,0,", "row 3, column key: row 2 gives the key"),
+    ] {
+        lab.write("s.csv", format!("worker,task,key,name,code,input\nlab,use,A,a,0,\n{bad}\n"));
+        lab.run("batch s.csv").exits(1).says("no job was sent").says(problem);
+    }
+    lab.write("s.csv", "worker,task,name\nlab,use,a\n");
+    assert_eq!(lab.run("batch s.csv --check").exits(0).json()["params"]["name"], "a");
+    assert_eq!(lab.run("jobs --json").line(), "[]");
+}
+
+#[test]
+fn a_killed_batch_resumes_without_keys_even_if_edited_or_moved() {
+    let lab = Lab::start();
+    let sheet = "worker,task,name\nlab,use,twice\nlab,use,twice\nlab,hold,slow\n";
+    lab.write("s.csv", sheet);
+    let mut batch = lab.spawn("batch s.csv");
+    eventually("it is halfway", || batch.stdout().lines().count() == 2 && lab.uses("slow") == 1);
+    batch.kill();
+    assert_eq!(lab.run("batch s.csv --wait 200ms").exits(14).rows().len(), 3);
+    lab.release("slow");
+    lab.write("s.csv", format!("{sheet}lab,use,late\n"));
+    let first = ids(lab.run("batch s.csv").exits(0).rows());
+    lab.copy("s.csv", "moved.csv");
+    assert_eq!(ids(lab.run("batch moved.csv").exits(0).rows()), first);
+    assert_eq!(["twice", "slow", "late"].map(|name| lab.uses(name)), [2, 1, 1]);
+
+    let second = ids(lab.run("batch s.csv --again").exits(0).rows());
+    assert_eq!(ids(lab.run("batch s.csv").exits(0).rows()), second);
+    assert_eq!(["twice", "slow", "late"].map(|name| lab.uses(name)), [4, 2, 2]);
+}
+
+#[test]
+fn a_changed_input_file_is_new_work() {
+    let lab = Lab::start();
+    lab.write("plate/s.csv", "worker,task,input\nlab,copy,reads\n");
+    for content in ["old", "new"] {
+        lab.write("plate/reads", content);
+        let row = lab.run("batch plate/s.csv --out got").exits(0).json();
+        assert_eq!(lab.read(&format!("{}/copy", row["out"].as_str().unwrap())), content);
+    }
+}
+
+#[test]
+fn json_lines_report_every_row_and_the_worst_state() {
+    let lab = Lab::start();
+    let good = r#"{"worker": "lab", "task": "use", "params": {"name": "a"}, "key": "A"}"#;
+    let bad =
+        r#"{"worker": "lab", "task": "use", "params": {"name": "b", "code": 2}, "key": "../B"}"#;
+    lab.write("s.jsonl", [good, bad, good].join("\n"));
+    let rows = lab.run("batch s.jsonl --out got").exits(10).says("1 failed, 2 succeeded").rows();
+    assert_eq!((&rows[0]["job"], lab.uses("a")), (&rows[2]["job"], 1));
+    assert_eq!(lab.read("got/A/stdout"), "used a\n");
+    assert_eq!(lab.read(&format!("got/{}/stdout", rows[1]["job"].as_str().unwrap())), "used b\n");
+}

@@ -1,0 +1,124 @@
+//! Faults that have made other systems repeat or lose work.
+
+use rustix::process::Signal;
+
+use crate::harness::{Lab, eventually, is_alive};
+
+#[test]
+fn a_lost_receipt_is_not_a_failure_and_a_fresh_home_finds_the_job() {
+    let lab = Lab::start();
+    lab.laptop("laptop");
+    // The request waits in the frozen worker's socket, and its answers come when nobody listens.
+    lab.worker.signal(Signal::STOP);
+    let job = lab.run("run lab use name=a --key K --wait 3s --json").exits(14).json();
+    assert_eq!((job["state"].as_str(), job["started"].is_null()), (Some("pending"), true));
+    lab.worker.signal(Signal::CONT);
+
+    let there = lab.run_as("laptop", "run lab use name=a --key K --json").exits(0).json();
+    let here = lab.run("run lab use name=a --key K --json").exits(0).json();
+    assert_eq!(here["outcome_digest"], there["outcome_digest"]);
+    lab.laptop("third");
+    lab.run_as("third", "run lab use name=b --key K").exits(16);
+    lab.run_as("third", "wait lab/K").exits(0).prints("used a");
+    assert_eq!([lab.uses("a"), lab.uses("b")], [1, 0]);
+}
+
+#[test]
+fn a_cancel_that_comes_first_survives_a_restart() {
+    let mut lab = Lab::start();
+    lab.laptop("laptop");
+    assert_eq!(lab.run("cancel lab/K --json").exits(11).json()["started"], false);
+    lab.worker.kill();
+    lab.start_worker();
+    lab.run_as("laptop", "run lab use name=a --key K").exits(11).says("never will");
+    assert_eq!(lab.uses("a"), 0);
+}
+
+#[test]
+fn a_cancel_made_while_the_worker_is_away_is_not_lost() {
+    let mut lab = Lab::start();
+    lab.worker.kill();
+    lab.run("submit lab hold name=a --key K --wait 200ms").exits(14).says("may be accepted until");
+    lab.run("cancel lab/K --wait 200ms").exits(14).says("not confirmed");
+    lab.start_worker();
+    // The relay may deliver the request first. Either way the outcome tells the truth.
+    let job = lab.run("wait lab/K --json").exits(11).json();
+    assert!(lab.uses("a") <= usize::from(job["started"] != false), "{job}");
+}
+
+#[test]
+fn no_descendant_outlives_the_outcome() {
+    let mut lab = Lab::start();
+    for (key, code) in [("cancelled", 11), ("crashed", 12)] {
+        let pid = lab.path(key);
+        let orphan =
+            format!("trap \"\" TERM; echo $$ > {}; while :; do sleep 1; done", pid.display());
+        lab.write("orphan.sh", orphan);
+        let script = format!("setsid sh {} & sleep 600", lab.path("orphan.sh").display());
+        lab.run(&format!("submit lab script 'text={script}' --key {key}")).exits(0);
+        eventually("the orphan runs", || lab.read(key).ends_with('\n'));
+        if code == 11 {
+            lab.run(&format!("cancel lab/{key}")).exits(11);
+        } else {
+            lab.worker.kill();
+            lab.start_worker();
+        }
+        lab.run(&format!("wait lab/{key}")).exits(code);
+        assert!(!is_alive(lab.read(key).trim()));
+    }
+}
+
+#[test]
+fn a_job_whose_worker_died_is_interrupted_and_never_rerun() {
+    let mut lab = Lab::start();
+    lab.hold("a");
+    lab.worker.kill();
+    lab.run("status lab/a").exits(0).prints("worker last seen");
+    lab.start_worker();
+    lab.run("run lab hold name=a --key a --out left").exits(12).says("never rerun");
+    assert_eq!((lab.read("left/part").as_str(), lab.uses("a")), ("part\n", 1));
+}
+
+#[test]
+fn a_task_killed_from_outside_has_failed() {
+    let lab = Lab::start();
+    lab.hold("a");
+    let task = rustix::process::Pid::from_raw(lab.read("a.used").trim().parse().unwrap());
+    rustix::process::kill_process(task.unwrap(), Signal::KILL).unwrap();
+    lab.run("wait lab/a").exits(10).says("signal");
+}
+
+#[test]
+fn a_clone_catches_up_and_fences_the_original() {
+    let mut lab = Lab::start();
+    lab.laptop("laptop");
+    lab.worker.signal(Signal::STOP);
+    lab.copy("lab", "clone");
+    lab.worker.signal(Signal::CONT);
+    let first = lab.run("run lab use name=a --key K --json").exits(0).json();
+
+    let mut clone = lab.spawn("worker run --dir clone");
+    lab.worker.finish().exits(1).says("sealrun worker release");
+    let again = lab.run_as("laptop", "run lab use name=a --key K --json").exits(0).json();
+    assert_eq!(again["outcome_digest"], first["outcome_digest"]);
+    lab.run("run lab use name=b --key B").exits(0);
+    clone.kill();
+
+    lab.run("worker run --dir lab").exits(1).says("sealrun worker release");
+    lab.run("worker release --dir lab").exits(0);
+    lab.start_worker();
+    lab.run_as("laptop", "run lab use name=b --key B").exits(0);
+    assert_eq!([lab.uses("a"), lab.uses("b")], [1, 1]);
+}
+
+#[test]
+fn a_request_made_during_an_outage_runs_when_the_relay_is_back() {
+    let mut lab = Lab::start();
+    lab.relay.kill();
+    lab.run("doctor").exits(1).prints("cannot connect");
+    let mut run = lab.spawn("run lab use name=a");
+    eventually("it says why it waits", || run.stderr().contains("relay"));
+    lab.relay = lab.spawn(&format!("relay --listen {} --dir relay", &lab.url["ws://".len()..]));
+    run.finish().exits(0).prints("used a");
+    assert_eq!(lab.uses("a"), 1);
+}

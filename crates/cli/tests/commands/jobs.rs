@@ -1,0 +1,188 @@
+//! One job at a time, when nothing goes wrong underneath.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::harness::{Lab, eventually};
+
+#[test]
+fn run_prints_the_output_and_a_key_always_leads_to_the_same_job() {
+    let lab = Lab::start();
+    assert_eq!(lab.run("run lab use name=a --key K").exits(0).stdout, "used a\n");
+    let job = lab.run("run lab use name=a --key K --json").exits(0).says("earlier job").json();
+    for (field, value) in [
+        ("key", json!("K")),
+        ("state", json!("succeeded")),
+        ("started", json!(true)),
+        ("exit_code", json!(0)),
+        ("stdout", json!("used a\n")),
+    ] {
+        assert_eq!(job[field], value, "{field}");
+    }
+    let id = job["job"].as_str().unwrap();
+    for reference in [id, &id[..8], "lab/K"] {
+        let seen = lab.run(&format!("status {reference} --json")).exits(0).json();
+        assert_eq!(seen["outcome_digest"], job["outcome_digest"]);
+    }
+    lab.run("run lab use name=b --key K").exits(16).says(&id[..12]);
+    assert_eq!([lab.uses("a"), lab.uses("b")], [1, 0]);
+    lab.run("jobs").exits(0).prints(&id[..12]).prints("conflict");
+}
+
+#[test]
+fn without_a_key_only_an_open_duplicate_is_stopped() {
+    let lab = Lab::start();
+    let first = lab.run("submit lab hold name=a").line();
+    lab.run("run lab hold name=a").exits(1).says(&first[..12]).says("--again");
+    let second = lab.run("submit lab hold name=a --again").line();
+    assert_eq!(lab.run("jobs --open --json").json().as_array().unwrap().len(), 2);
+    lab.release("a");
+    for id in [first, second] {
+        lab.run(&format!("wait {id}")).exits(0).prints("ended");
+    }
+    lab.run("run lab hold name=a").exits(0);
+    assert_eq!(lab.uses("a"), 3);
+}
+
+#[test]
+fn a_failure_and_a_refusal_say_whether_the_task_started() {
+    let lab = Lab::start();
+    lab.run("run lab use name=a code=3").exits(10).says("exit code 3").says("started: yes");
+    for (request, cause) in [
+        ("nothing", "nothing"),
+        ("use name=b code=10", "at most 9"),
+        ("use name=b colour=red", "colour"),
+        ("use", "name"),
+        ("use name=--help", "name"),
+    ] {
+        lab.run(&format!("run lab {request}")).exits(13).says(cause).says("never will");
+    }
+    lab.run("submit lab nothing").exits(13);
+    assert_eq!(lab.uses("b"), 0);
+}
+
+#[test]
+fn mistakes_are_named() {
+    let lab = Lab::start();
+    for (line, code, cause) in [
+        ("run", 2, "<WORKER>"),
+        ("run lab use name", 2, "NAME=VALUE"),
+        ("run lab use name=a --wait soon", 2, "--wait"),
+        ("run lab use name=a --key ''", 2, "--key"),
+        ("add other sr1typo", 2, "not a valid address"),
+        ("init --relay http://127.0.0.1", 2, "not a relay URL"),
+        ("run lab use name=a name=b", 1, "twice"),
+        ("run lab use name=a --ttl 8d", 1, "7 days"),
+        ("run nowhere use name=a", 1, "nowhere"),
+        ("run lab copy input=missing.txt", 1, "missing.txt"),
+        ("status abcdef", 1, "abcdef"),
+        ("status lab/unused", 1, "unused"),
+        ("join sealrun-invite-cut", 1, "invitation"),
+        ("verify lab/worker.toml", 1, "not a proof"),
+    ] {
+        assert_eq!(lab.run(line).exits(code).says(cause).stdout, "");
+    }
+    lab.run_as("nobody", "jobs").exits(1).says("sealrun init");
+    assert_eq!(lab.uses("a"), 0);
+}
+
+#[test]
+fn detaching_leaves_the_job_alone() {
+    let lab = Lab::start();
+    let mut run = lab.spawn("run lab hold name=a --key a");
+    eventually("the job starts", || lab.uses("a") == 1);
+    run.signal(Signal::INT);
+    run.finish().exits(14).says("sealrun wait");
+    lab.run("wait lab/a --wait 200ms").exits(14);
+    lab.run("status lab/a").exits(0).prints("running");
+    lab.release("a");
+    assert_eq!(lab.run("wait lab/a").exits(0).stdout, "begun\nended\n");
+    assert_eq!(lab.uses("a"), 1);
+}
+
+#[test]
+fn logs_follow_a_running_job() {
+    let lab = Lab::start();
+    lab.hold("a");
+    let mut logs = lab.spawn("logs lab/a -f");
+    eventually("the first line arrives", || logs.stdout() == "begun\n");
+    assert_eq!(lab.run("logs lab/a --json").json(), json!({"stream": "stdout", "text": "begun\n"}));
+    lab.release("a");
+    assert_eq!(logs.finish().exits(0).stdout, "begun\nended\n");
+}
+
+#[test]
+fn a_cancelled_job_keeps_its_partial_files() {
+    let lab = Lab::start();
+    lab.hold("a");
+    assert_eq!(lab.run("cancel lab/a --json").exits(11).json()["started"], true);
+    lab.run("fetch lab/a --out left").exits(11);
+    assert_eq!([lab.read("left/part"), lab.read("left/stdout")], ["part\n", "begun\n"]);
+}
+
+#[test]
+fn large_inputs_and_results_arrive_whole_and_verify_offline() {
+    let mut lab = Lab::start();
+    let mut reads = vec![0; 9 << 20];
+    sealrun_protocol::Rng::seeded(1).fill(&mut reads);
+    lab.write("in/deep/reads", &reads);
+    lab.run("run lab copy input=in --key K").exits(0).says("sealrun fetch");
+    lab.run("fetch lab/K --out got").exits(0);
+    assert!(fs::read(lab.path("got/copy/deep/reads")).unwrap() == reads);
+    lab.write("proof", lab.run("proof lab/K").line());
+
+    lab.relay.kill();
+    let verify = |rest: &str| lab.run_as("nobody", &format!("verify {rest}"));
+    verify(&format!("proof got --worker {}", lab.address)).exits(0).prints("succeeded");
+    verify(&format!("proof --worker {}", lab.run("address").line()))
+        .exits(1)
+        .says("another worker");
+    reads[5 << 20] ^= 1;
+    lab.write("got/copy/deep/reads", &reads);
+    verify("proof got").exits(1).says("does not verify");
+}
+
+#[test]
+fn long_and_binary_output_is_printed_whole_but_left_out_of_json() {
+    let lab = Lab::start();
+    let long = "run lab script 'text=seq 200000' --key long";
+    let expected: String = (1..=200_000).map(|n| format!("{n}\n")).collect();
+    assert!(lab.run(long).exits(0).stdout == expected);
+    assert!(lab.run(&format!("{long} --out long")).exits(0).stdout == expected);
+    assert_eq!(lab.run(&format!("{long} --json")).json()["stdout"], json!(null));
+    let binary = lab.run(r#"run lab script 'text=printf "\377"' --json --out binary"#).json();
+    assert_eq!(binary["stdout"], json!(null));
+    assert_eq!(fs::read(lab.path("binary/stdout")).unwrap(), [255]);
+    let beside = lab.run("run lab script 'text=echo short; seq 200000 > big' --json").json();
+    assert_eq!(beside["stdout"], "short\n");
+}
+
+#[test]
+fn odd_file_names_make_the_round_trip() {
+    use std::os::unix::ffi::OsStrExt;
+    let lab = Lab::start();
+    let names: [&[u8]; 10] = [
+        b"3' UTR",
+        b"a;b",
+        b"a:b",
+        b"two\nlines",
+        b"-rf",
+        b"\xff",
+        b"twin",
+        b"TWIN",
+        b"CON",
+        b"\x1b[2J",
+    ];
+    let path = |dir: &str, name| lab.path(dir).join(std::ffi::OsStr::from_bytes(name));
+    fs::create_dir(lab.path("$(it's); odd")).unwrap();
+    for name in names {
+        fs::write(path("$(it's); odd", name), name).unwrap();
+    }
+    lab.run(r#"run lab copy "input=\$(it's); odd" --key K --out got"#).exits(0);
+    for name in names {
+        assert_eq!(fs::read(path("got/copy", name)).unwrap(), name);
+    }
+    assert!(!lab.run("status lab/K").exits(0).stdout.contains('\x1b'));
+}

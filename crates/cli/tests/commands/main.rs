@@ -1,0 +1,9 @@
+//! The `sealrun` binary as users meet it: real processes, sockets and disks.
+
+mod admin;
+mod batch;
+mod faults;
+mod harness;
+mod jobs;
+mod local;
+mod people;

@@ -1,0 +1,58 @@
+//! Who may run what.
+
+use crate::harness::Lab;
+
+#[test]
+fn an_invitation_admits_one_user_to_its_tasks() {
+    let lab = Lab::start();
+    let invitation = lab.run("worker invite --dir lab ada --task use").line();
+    lab.run_as("ada", &format!("join {invitation} seq")).exits(0);
+    lab.run_as("eve", &format!("join {invitation} seq")).exits(1).says("invitation");
+    lab.run_as("ada", "workers").exits(0).prints("online").prints(&lab.address);
+    let tasks = lab.run_as("ada", "tasks seq").exits(0).prints("Uses a reagent");
+    assert!(!tasks.prints("int from 0 up to 9").prints("As on the tube").stdout.contains("script"));
+    lab.run_as("ada", "run seq use name=a").exits(0);
+    lab.run_as("ada", "run seq script text=true").exits(13);
+    lab.run_as("ada", "doctor").exits(0).prints("worker seq");
+    lab.run_as("ada", "remove seq").exits(0);
+    assert_eq!(lab.run_as("ada", "workers --json").line(), "[]");
+
+    let stale = lab.run("worker invite --dir lab bob --ttl 0s").line();
+    lab.run_as("bob", &format!("join {stale}")).exits(1).says("invitation");
+}
+
+#[test]
+fn access_is_granted_and_revoked_while_the_worker_runs() {
+    let lab = Lab::start();
+    let ada = lab.run_as("ada", &format!("init --relay {}", lab.url)).line();
+    lab.run_as("ada", &format!("add lab {}", lab.address)).exits(0).says("worker allow");
+    lab.run_as("ada", "run lab use name=early").exits(1).says("allow");
+    lab.run(&format!("worker allow --dir lab ada {ada}")).exits(0);
+    lab.run_as("ada", "run lab use name=a").exits(0);
+    lab.run("worker revoke --dir lab ada").exits(0);
+    assert_ne!(lab.run_as("ada", "run lab use name=late").code, Some(0));
+    lab.run("worker revoke --dir lab nobody").exits(1).says("nobody");
+    assert_eq!(["early", "a", "late"].map(|name| lab.uses(name)), [0, 1, 0]);
+}
+
+#[test]
+fn a_new_key_keeps_spent_job_keys_and_results() {
+    let lab = Lab::start();
+    let invitation = lab.run("worker invite --dir lab ada").line();
+    lab.run_as("ada", &format!("join {invitation}")).exits(0);
+    lab.copy("ada", "stolen");
+    lab.run_as("ada", "run lab use name=a --key K").exits(0);
+    let old = lab.run_as("ada", "address").line();
+    assert_ne!(lab.run_as("ada", "rotate-key").line(), old);
+
+    std::fs::create_dir(lab.path("laptop")).unwrap();
+    lab.copy("ada/identity", "laptop/identity");
+    lab.run_as("laptop", &format!("init --relay {}", lab.url)).exits(0);
+    lab.run_as("laptop", &format!("add lab {}", lab.address)).exits(0);
+    for home in ["ada", "laptop"] {
+        lab.run_as(home, "run lab use name=a --key K").exits(0).prints("used a");
+    }
+    assert_ne!(lab.run_as("stolen", "run lab use name=b --wait 10s").code, Some(0));
+    assert_eq!([lab.uses("a"), lab.uses("b")], [1, 0]);
+    assert_eq!(lab.run_as("ada", "repair --json").exits(0).json()["lost_bytes"], 0);
+}
