@@ -284,7 +284,10 @@ impl Router {
         for id in self.paused.clone() {
             self.review_pause(id, now);
             self.reassure(id);
-            self.connections.entry(id).and_modify(|connection| connection.last_heard = now.tick);
+            if let Some(connection) = self.connections.get_mut(&id) {
+                // Only the pause itself is excused, not the silence before it.
+                connection.last_heard = now.tick.min(connection.last_heard + super::TICK);
+            }
         }
     }
 }

@@ -1,0 +1,223 @@
+use crate::net::*;
+use bytes::Bytes;
+use sealrun_link::frame::Frame;
+use sealrun_protocol::{
+    PublicKeys,
+    route::{Lane, LinkEvent, Route},
+};
+use sealrun_relay::{
+    policy::{Entry, Rule},
+    router::*,
+};
+
+fn seats(net: &Net, node: usize) -> Vec<(String, bool)> {
+    net.nodes[node].router.mirrors(net.now).into_iter().map(|m| (m.seat, m.up)).collect()
+}
+
+#[test]
+fn twenty_nodes_that_know_one_url_form_a_full_mesh() {
+    let mut net = Net::new(20);
+    let workers: Vec<_> = (0..20).map(|node| net.serve(node, node as u8, Lane::Control)).collect();
+    for node in 0..20 {
+        assert_eq!(net.gauges(node).peers_up, 19);
+        let client = net.client(node);
+        for (name, &worker) in workers.iter().enumerate() {
+            net.send(client, Route::control(address(name as u8)), "ask");
+            let [request] = &net.deliveries(worker)[..] else { panic!("not one delivery") };
+            net.send(worker, request.from, "answer");
+            assert_eq!(net.heads(client), ["answer"]);
+        }
+    }
+}
+
+#[test]
+fn cargo_crosses_to_each_node_once_however_many_recipients_are_there() {
+    let mut net = Net::new(3);
+    let mirrors = [(0, 1), (1, 2), (1, 3), (2, 4)]
+        .map(|(node, name)| (net.serve(node, name, Lane::Bulk), name));
+    let worker = net.serve(0, 9, Lane::Bulk);
+    let to = mirrors.map(|(_, name)| (Route::bulk(address(name)), Bytes::from(vec![name])));
+    net.command(worker, Frame::Send { to: to.into(), cargo: vec![7; 1000].into() });
+    assert_eq!(net.forwarded_cargo_bytes, 2000);
+    for (mirror, name) in mirrors {
+        let [delivery] = &net.deliveries(mirror)[..] else { panic!("not one delivery") };
+        assert_eq!((&delivery.head[..], &delivery.cargo[..]), (&[name][..], &[7; 1000][..]));
+    }
+}
+
+#[test]
+fn the_newest_connection_serves_despite_a_slow_clock_and_an_older_one_takes_over() {
+    let mut net = Net::new(3);
+    net.nodes[1].clock_behind_ms = 3_600_000;
+    let (old, new, client) =
+        (net.serve(0, 1, Lane::Control), net.serve(1, 1, Lane::Control), net.client(2));
+    net.send(client, Route::control(address(1)), "first");
+    assert_eq!((net.heads(old).len(), net.heads(new).len()), (0, 1));
+    net.run(SECOND);
+    net.close(new);
+    net.settle();
+    net.send(client, Route::control(address(1)), "second");
+    assert_eq!(net.heads(old), ["second"]);
+}
+
+#[test]
+fn a_request_sent_into_a_frozen_node_follows_its_worker_without_a_retry() {
+    let mut net = Net::new(3);
+    let (stranded, client) = (net.serve(0, 1, Lane::Control), net.client(1));
+    net.send(client, Route::control(address(1)), "confirmed");
+    assert_eq!(net.heads(stranded), ["confirmed"]);
+    net.run(2 * TICK);
+    net.nodes[0].frozen = true;
+    net.send(client, Route::control(address(1)), "swallowed");
+    net.run(4 * TICK);
+    let moved = net.serve(2, 1, Lane::Control);
+    assert_eq!(net.heads(moved), ["swallowed"]);
+}
+
+#[test]
+fn a_frozen_node_is_listed_as_down_and_rejoins_when_it_thaws() {
+    let mut net = Net::new(3);
+    let (worker, client) = (net.serve(0, 1, Lane::Control), net.client(1));
+    net.nodes[0].frozen = true;
+    net.run(SECOND + TICK);
+    assert_eq!(seats(&net, 1), [(url(0), false), (url(1), true), (url(2), true)]);
+    net.run(9 * SECOND);
+    net.send(client, Route::control(address(1)), "held");
+    assert_eq!(net.events(client), [LinkEvent::Absent(address(1))]);
+    net.nodes[0].frozen = false;
+    net.run(3 * SECOND);
+    assert!((0..3).all(|node| net.gauges(node).peers_up == 2));
+    assert_eq!(net.heads(worker), ["held"]);
+}
+
+#[test]
+fn gossip_converges_over_trunks_that_lose_and_repeat_messages() {
+    for seed in 0..20 {
+        let mut net = Net::empty(seed);
+        net.loss_percent = 20;
+        (0..4).for_each(|node| {
+            net.start(node, Settings::new(url(node), vec![url(0)]), Roster::default())
+        });
+        let mut workers = Vec::new();
+        for name in 0..40 {
+            workers.push(net.serve(usize::from(name) % 4, name, Lane::Control));
+            net.run(TICK);
+        }
+        workers.drain(..20).for_each(|worker| net.close(worker));
+        net.run(SECOND);
+        net.loss_percent = 0;
+        net.run(SECOND);
+        for node in 0..4 {
+            let Gauges { services, peers_up, .. } = net.gauges(node);
+            assert_eq!((services, peers_up), (20 + 4, 3), "seed {seed}, node {node}");
+        }
+    }
+}
+
+#[test]
+fn a_given_node_that_never_answered_has_a_seat_but_is_not_passed_on() {
+    let mut net = Net::new(1);
+    net.start(1, Settings::new(url(1), vec![url(0), url(7)]), Roster::default());
+    net.run(SECOND);
+    let mirrors = net.nodes[1].router.mirrors(net.now);
+    assert_eq!((&mirrors[2].seat, &mirrors[2].keys, mirrors.len()), (&url(7), &None, 3));
+    assert_eq!(seats(&net, 0).len(), 2);
+}
+
+#[test]
+fn other_names_for_a_node_do_not_become_seats_even_while_it_is_down() {
+    let mut net = Net::empty(0);
+    let given = vec!["ws://first:1".to_owned(), "ws://second:1".to_owned()];
+    net.aliases = given.iter().cloned().zip(0..).collect();
+    (0..2).for_each(|node| {
+        net.start(node, Settings::new(url(node), given.clone()), Roster::default())
+    });
+    net.run(SECOND);
+    assert_eq!(seats(&net, 1), [(url(0), true), (url(1), true)]);
+    assert_eq!(seats(&net, 0), seats(&net, 1));
+
+    net.nodes[0].frozen = true;
+    let roster = net.router(1).roster();
+    net.start(1, Settings::new(url(1), given), roster);
+    assert_eq!(seats(&net, 1), [(url(0), false), (url(1), true)]);
+}
+
+#[test]
+fn followers_are_told_of_a_wiped_mirror_and_of_a_drain() {
+    let mut net = Net::new(2);
+    let worker = net.serve(0, 1, Lane::Control);
+    net.command(worker, Frame::ListMirrors);
+    let latest = |net: &mut Net| match net.events(worker).pop() {
+        Some(LinkEvent::Mirrors(mut mirrors)) => mirrors.remove(1),
+        other => panic!("{other:?}"),
+    };
+    let before = latest(&mut net);
+    net.start(1, Settings::new(url(1), Vec::new()), Roster::default());
+    net.run(SECOND);
+    let after = latest(&mut net);
+    assert!(after.seat == before.seat && after.keys != before.keys && after.up && !after.draining);
+    net.router(1).set_draining(true);
+    net.run(SECOND);
+    assert!(latest(&mut net).draining);
+}
+
+#[test]
+fn a_return_route_dies_with_the_run_of_its_node() {
+    let mut net = Net::new(2);
+    let (client, worker) = (net.client(1), net.serve(0, 1, Lane::Control));
+    net.send(client, Route::control(address(1)), "ask");
+    let back = net.deliveries(worker)[0].from;
+    net.start(1, Settings::new(url(1), vec![url(0)]), Roster::default());
+    net.run(SECOND);
+    let strangers: Vec<_> = (0..10).map(|_| net.client(1)).collect();
+    net.send(worker, back, "answer");
+    assert!(strangers.into_iter().all(|stranger| net.heads(stranger).is_empty()));
+    assert_eq!(net.dropped(0, DropReason::Gone), 1);
+}
+
+#[test]
+fn a_forgotten_node_leaves_every_list_once_it_is_gone_and_its_seat_can_be_taken_again() {
+    let mut net = Net::new(3);
+    let (now, mirror) = (net.now, net.router(0).roster().seats[1].mirror.address());
+    let rule = Rule::Forget { seat: url(2), mirror: Some(mirror) };
+    net.router(0).handle_rules(vec![Entry { stamp: 1, rule }], now);
+    net.run(2 * SECOND);
+    assert_eq!(seats(&net, 1).len(), 3);
+    net.nodes[2].frozen = true;
+    net.run(8 * SECOND);
+    assert_eq!((seats(&net, 0).len(), seats(&net, 1).len()), (2, 2));
+    net.start(2, Settings::new(url(2), vec![url(0)]), Roster::default());
+    net.run(2 * SECOND);
+    assert_eq!(net.gauges(1).peers_up, 2);
+}
+
+#[test]
+fn keys_are_found_from_any_node_after_the_one_that_took_them_is_lost() {
+    let mut net = Net::new(6);
+    let owner = net.client(0);
+    net.command(owner, Frame::Publish(keys(0)));
+    net.command(owner, Frame::Publish(keys(1)));
+    net.nodes[0].frozen = true;
+    for node in 1..6 {
+        let asker = net.client(node);
+        net.command(asker, Frame::Lookup(address(0)));
+        net.command(asker, Frame::Lookup(address(1)));
+        assert_eq!(net.events(asker), [LinkEvent::Keys(keys(0))], "only one's own are taken");
+    }
+}
+
+#[test]
+fn a_full_directory_keeps_the_keys_that_are_asked_for() {
+    let mut net = Net::new(1);
+    let numbered = |number: usize| {
+        let mut keys = PublicKeys { sealing: Vec::new(), ..keys(0) };
+        keys.signing[..8].copy_from_slice(&number.to_le_bytes());
+        keys
+    };
+    net.router(0).restore_keys((0..DIRECTORY_SLOTS).map(numbered).collect());
+    let client = net.client(0);
+    net.command(client, Frame::Lookup(numbered(0).address()));
+    net.command(client, Frame::Publish(keys(0)));
+    assert_eq!(net.router(0).take_unsaved_keys(), [(1, keys(0))]);
+    assert_eq!(net.gauges(0).keys, DIRECTORY_SLOTS);
+}

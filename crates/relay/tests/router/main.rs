@@ -1,0 +1,7 @@
+//! Routers on a fake network, in virtual time.
+
+mod admission;
+mod cluster;
+mod handshake;
+mod net;
+mod queues;
