@@ -71,8 +71,10 @@ enum Scenario {
     Flood(scenario::flood::Options),
     /// F2: replays everything through 90 days of jobs and wrong clocks. Needs libfaketime.
     Replay(scenario::replay::Options),
-    /// Restarts the relay in the middle of a large download.
+    /// F3: kills the relay, the worker and the client during a large download, then runs ten.
     Transfer(scenario::transfer::Options),
+    /// Times a large result from the task's exit to the client's file, and its download under loss.
+    Object(scenario::object::Options),
 }
 
 fn main() -> Result<ExitCode> {
@@ -101,6 +103,7 @@ impl Scenario {
             Self::Disks(options) => scenario::disks::run(stage, options).await,
             Self::Flood(options) => scenario::flood::run(stage, options).await,
             Self::Replay(options) => scenario::replay::run(stage, options).await,
+            Self::Object(options) => scenario::object::run(stage, options).await,
             Self::Transfer(options) => scenario::transfer::run(stage, options).await,
         }
     }

@@ -4,6 +4,7 @@ pub mod bench;
 pub mod chaos;
 pub mod disks;
 pub mod flood;
+pub mod object;
 pub mod replay;
 pub mod transfer;
 mod verdict;
