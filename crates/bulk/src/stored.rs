@@ -105,12 +105,24 @@ impl Stored {
         })
     }
 
+    /// Remembers, in an empty file, that the client has it. Losing that only costs mirrors space.
+    pub fn mark_delivered(&self) {
+        let state = self.lock();
+        if state.as_ref().is_none_or(|state| state.place != Place::Removed) {
+            let _ = fs::write(self.marker(), "");
+        }
+    }
+
+    pub fn is_delivered(&self) -> bool {
+        self.marker().exists()
+    }
+
     /// For good: later writes fail.
     pub fn remove(&self) {
         let mut state = self.lock();
         *state = Some(State { held: Pieces::new(), place: Place::Removed });
-        for place in [Place::Partial, Place::Whole] {
-            match fs::remove_file(self.path(place)) {
+        for path in [self.marker(), self.path(Place::Partial), self.path(Place::Whole)] {
+            match fs::remove_file(path) {
                 Err(error) if error.kind() != ErrorKind::NotFound => {
                     tracing::warn!(blob = %self.id, %error, "cannot delete a blob");
                 }
@@ -218,6 +230,10 @@ impl Stored {
         fs::rename(self.path(state.place), self.path(to))?;
         state.place = to;
         Ok(())
+    }
+
+    fn marker(&self) -> PathBuf {
+        self.dir.join(format!("{}.delivered", self.id))
     }
 
     fn path(&self, place: Place) -> PathBuf {

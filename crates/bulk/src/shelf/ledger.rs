@@ -93,7 +93,8 @@ impl Ledger {
         let (mut needed, delivered) = (bytes(item.count), item.wish == Wish::Delivered);
         let mut admission = Admission::default();
         if let Some(entry) = self.entries.get_mut(&(worker, item.blob)) {
-            (entry.idle, entry.delivered) = (Duration::ZERO, delivered);
+            // A worker that has lost its disk no longer knows, but the client still has it.
+            (entry.idle, entry.delivered) = (Duration::ZERO, entry.delivered || delivered);
             needed = needed.saturating_sub(entry.promised);
             admission.stored = Some(entry.stored.clone());
         }

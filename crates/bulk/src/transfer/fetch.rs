@@ -34,12 +34,13 @@ pub type Sink = Arc<dyn Fn(&[Piece]) -> Result<Vec<u32>, Error> + Send + Sync>;
 pub struct Fetch {
     /// Bytes of pieces that have arrived, repeats included.
     pub received: u64,
+    /// Whether whoever offers the blob becomes a source.
+    pub takes_offers: bool,
     exchange: Exchange,
     mailbox: Mailbox,
     worker: Address,
     blob: BlobId,
     puller: Puller,
-    takes_offers: bool,
     /// Arrived and not yet stored, each with its source.
     waiting: BTreeMap<u32, (u32, Bytes)>,
     busy: bool,
@@ -62,11 +63,6 @@ impl Fetch {
 
     pub fn add_source(&mut self, address: Address, reserve: bool) {
         self.puller.add_source(Route::bulk(address), reserve, now());
-    }
-
-    /// Makes a source of whoever offers the blob.
-    pub fn take_offers(&mut self) {
-        self.takes_offers = true;
     }
 
     /// Returns once `sink` has taken all of `wanted`, or fails. After each batch, `progress` gets

@@ -82,6 +82,11 @@ impl<K: Copy + PartialEq> Window<K> {
         self.unanswered_probes >= 2
     }
 
+    /// Whether some ten seconds of probes have gone unanswered.
+    pub fn is_deaf(&self) -> bool {
+        self.unanswered_probes >= 16
+    }
+
     /// Whether it is time to count on others.
     pub fn is_silent(&self, now: Duration) -> bool {
         !self.live && now >= self.silent_at()

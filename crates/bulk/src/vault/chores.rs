@@ -71,10 +71,16 @@ impl Chores {
     }
 
     /// Has a blob find out, and post, what this disk holds of it.
-    pub async fn look(id: BlobId, stored: Arc<Stored>) {
+    pub async fn look(self, id: BlobId, stored: Arc<Stored>) {
         loop {
-            let stored = stored.clone();
-            match on_disk(move || stored.try_held()).await {
+            let (stored, post) = (stored.clone(), self.post.clone());
+            let look = move || {
+                if stored.is_delivered() {
+                    post.send(Event::Delivered(id));
+                }
+                stored.try_held()
+            };
+            match on_disk(look).await {
                 Ok(_) => return,
                 Err(error) => tracing::warn!(blob = %id, %error, "cannot read a stored blob"),
             }
@@ -84,6 +90,7 @@ impl Chores {
 
     /// Pulls, checks and stores what the disk lacks.
     pub async fn fill(self, mut fetch: Fetch, blob: Arc<Blob>, stored: Arc<Stored>) {
+        let is_upload = fetch.takes_offers;
         let result = async {
             let opener = Opener::new(&blob)?;
             let (dir, shape, into) = (self.dir.clone(), opener.shape, stored.clone());
@@ -97,18 +104,24 @@ impl Chores {
                 Ok(bad)
             });
             // Whole chunks, since their hashes are checked as they pass.
-            let held = on_disk(move || stored.held()).await;
+            let from = stored.clone();
+            let held = on_disk(move || from.held()).await;
             let chunks = (0..shape.chunks()).map(|chunk| shape.pieces_of(chunk));
             let wanted: Pieces = chunks.filter(|chunk| !covers(&held, chunk.clone())).collect();
 
             fetch.run(&wanted, sink, |_, _| {}).await
         };
         let result = result.await;
-        if let Err(error @ Error::Io { .. }) = &result {
+        let invalid = is_upload && matches!(result, Err(Error::Mismatch(_)));
+        if let Err(Error::Mismatch(chunk)) = result {
+            let pieces = Shape { len: blob.len }.pieces_of(chunk);
+            on_disk(move || stored.discard(pieces)).await;
+        }
+        if let (Err(error), false) = (result, invalid) {
             tracing::warn!(blob = %blob.id, %error, "cannot store a blob yet");
             sleep(RETRY_PAUSE).await;
         }
-        let invalid = matches!(result, Err(Error::Mismatch(_) | Error::Malformed(_)));
+
         self.post.send(Event::Filled { id: blob.id, invalid });
     }
 

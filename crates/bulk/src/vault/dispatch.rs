@@ -89,6 +89,11 @@ impl Sessions {
         }
     }
 
+    /// The next order to this mirror opens a new session.
+    pub fn close(&self, mirror: Address) {
+        self.peers().entry(mirror).and_modify(|peer| peer.session = None);
+    }
+
     /// `None` for anything forged, replayed or stale.
     pub fn open(&self, envelope: Envelope) -> Option<Reply> {
         let id = match &envelope {

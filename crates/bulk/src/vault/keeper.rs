@@ -39,11 +39,16 @@ const AUDIT_EVERY: Duration = Duration::from_secs(600);
 /// How often mirrors are asked about a blob under repair, and so how long a minority that does
 /// not answer is waited for before the blob is called lost.
 const REVIEW_EVERY: Duration = Duration::from_secs(5);
+/// How often each mirror is asked about one blob, which shows whether it has restarted.
+const PING_EVERY: Duration = Duration::from_secs(15);
 /// Repairs at once, apart from those that a job is waiting for.
 const REPAIRS: usize = 4;
 
 pub enum Event {
-    Mirrors(Vec<PublicKeys>),
+    Mirrors {
+        members: Vec<PublicKeys>,
+        former: Vec<PublicKeys>,
+    },
     Pack(JobId, PathBuf),
     Keep {
         job: JobId,
@@ -89,8 +94,16 @@ pub struct Keeper {
     repairing: BTreeSet<BlobId>,
     /// Blobs whose files are being deleted, with the calls that must wait for that.
     removing: BTreeMap<BlobId, Vec<Event>>,
+    members: Vec<Address>,
+    swept: bool,
+    /// The blobs that [`VaultEvent::Mirrored`] waits for, while it is owed.
+    unsettled: Option<BTreeSet<BlobId>>,
+    /// New results for which the mirrors have no room.
+    refused: BTreeSet<BlobId>,
+    said_full: bool,
     review_at: Duration,
     audit_at: Duration,
+    ping_at: Duration,
 }
 
 struct Network {
@@ -106,6 +119,8 @@ struct Entry {
     stored: Arc<Stored>,
     /// `None` while the disk is being asked.
     local: Option<Pieces>,
+    /// It was packed since the vault started.
+    fresh: bool,
     /// A client is to supply it.
     upload: bool,
     /// Jobs that await `Kept` or `Lost`.
@@ -139,6 +154,12 @@ impl Keeper {
             to_repair: BTreeSet::new(),
             repairing: BTreeSet::new(),
             removing: BTreeMap::new(),
+            members: Vec::new(),
+            swept: false,
+            unsettled: None,
+            refused: BTreeSet::new(),
+            said_full: false,
+            ping_at: now(),
             review_at: now(),
             audit_at: now() + AUDIT_EVERY,
         }
@@ -159,6 +180,7 @@ impl Keeper {
                 self.handle(event);
             }
             self.review();
+            self.announce();
             while self.repairing.len() < REPAIRS
                 && let Some(id) = self.to_repair.pop_first()
             {
@@ -175,7 +197,7 @@ impl Keeper {
             return deferred.push(event);
         }
         match event {
-            Event::Mirrors(mirrors) => self.set_mirrors(mirrors),
+            Event::Mirrors { members, former } => self.set_mirrors(members, former),
             Event::Pack(job, folder) => {
                 drop(self.running.spawn(self.chores.clone().pack(job, folder)))
             }
@@ -193,9 +215,16 @@ impl Keeper {
             Event::Unpack(job, inline, dest) => {
                 self.running.spawn(self.chores.clone().unpack(job, inline, dest, None));
             }
-            Event::Delivered(id) => self.replicator.delivered(id, now()),
+            Event::Delivered(id) => {
+                self.replicator.delivered(id, now());
+                if let Some(stored) = self.blobs.get(id) {
+                    self.running.spawn(on_disk(move || stored.mark_delivered()));
+                }
+            }
             Event::Forget(id) => self.forget(id),
             Event::Sweep(live) => {
+                self.swept = true;
+                self.await_settling();
                 let (dir, post) = (self.chores.dir.clone(), self.chores.post.clone());
                 self.running.spawn(on_disk(move || {
                     let all = stored::list(&dir).unwrap_or_default().into_iter().map(|blob| blob.0);
@@ -235,16 +264,36 @@ impl Keeper {
         }
     }
 
-    fn set_mirrors(&mut self, mirrors: Vec<PublicKeys>) {
-        let addresses: Vec<_> = mirrors.iter().map(PublicKeys::address).collect();
-        let known: BTreeSet<_> = self.replicator.mirrors().collect();
-        if known == addresses.iter().copied().collect() {
-            return;
-        }
-        self.sessions.set_mirrors(mirrors);
-        self.replicator.set_mirrors(&addresses, now());
+    fn set_mirrors(&mut self, members: Vec<PublicKeys>, former: Vec<PublicKeys>) {
+        let addresses =
+            |keys: &[PublicKeys]| keys.iter().map(PublicKeys::address).collect::<Vec<_>>();
+        self.members = addresses(&members);
+        self.replicator.set_mirrors(&self.members, &addresses(&former), now());
+        self.sessions.set_mirrors([members, former].concat());
         self.repairing.clone().into_iter().for_each(|id| self.stop_filling(id));
+        self.await_settling();
+    }
+
+    /// Blobs that are still being packed or uploaded will be kept by the present mirrors anyway.
+    fn await_settling(&mut self) {
+        let kept = self.entries.iter().filter(|(_, entry)| entry.blob.is_some() && !entry.upload);
+        self.unsettled = self.swept.then(|| kept.map(|(&id, _)| id).collect());
         self.ids().into_iter().for_each(|id| self.advance(id));
+    }
+
+    fn announce(&mut self) {
+        if self.unsettled.take_if(|unsettled| unsettled.is_empty()).is_some() {
+            (self.emit)(VaultEvent::Mirrored(self.members.clone()));
+        }
+        if self.said_full == self.refused.is_empty() {
+            self.said_full ^= true;
+            (self.emit)(VaultEvent::Full(self.said_full));
+        }
+    }
+
+    fn settle(&mut self, id: BlobId) {
+        self.unsettled.iter_mut().for_each(|unsettled| _ = unsettled.remove(&id));
+        self.refused.remove(&id);
     }
 
     /// Makes sure that the blob has an entry. `None` if it is malformed, or its ID is another's.
@@ -253,7 +302,7 @@ impl Keeper {
         if !self.entries.contains_key(&id) {
             let stored = self.chores.stored(id);
             self.insert(id, count, stored.clone(), false);
-            self.running.spawn(Chores::look(id, stored));
+            self.running.spawn(self.chores.clone().look(id, stored));
         }
         let entry = self.entries.get_mut(&id)?;
         let is_same = **entry.blob.get_or_insert_with(|| blob.clone().into()) == blob;
@@ -269,6 +318,7 @@ impl Keeper {
             count,
             stored,
             local: packing.then(Pieces::new),
+            fresh: packing,
             upload: false,
             waiting: Vec::new(),
             unpacks: Vec::new(),
@@ -302,6 +352,13 @@ impl Keeper {
         if census.kept && !entry.upload {
             entry.waiting.drain(..).for_each(|job| (self.emit)(VaultEvent::Kept(job)));
         }
+        match census.refused && entry.fresh && !entry.waiting.is_empty() {
+            true => self.refused.insert(id),
+            false => self.refused.remove(&id),
+        };
+        if let Some(unsettled) = self.unsettled.as_mut().filter(|_| census.everywhere) {
+            unsettled.remove(&id);
+        }
         let patience_over = entry.missed_at.is_some_and(|at| now() >= at + REVIEW_EVERY);
         if is_whole {
             for (job, dest) in entry.unpacks.drain(..) {
@@ -327,7 +384,7 @@ impl Keeper {
         let Some(entry) = self.entries.get_mut(&id).filter(|e| e.filling.is_none()) else { return };
         let Some(blob) = entry.blob.clone() else { return };
         let mut fetch = Fetch::new(&exchange, self.address, id);
-        fetch.take_offers();
+        fetch.takes_offers = entry.upload;
         if !entry.upload {
             self.replicator.mirrors().for_each(|mirror| fetch.add_source(mirror, false));
             self.repairing.insert(id);
@@ -344,6 +401,7 @@ impl Keeper {
 
     /// The entry stays, so that a mirror which comes back with the blob can still mend it.
     fn give_up(&mut self, id: BlobId) {
+        self.settle(id);
         self.stop_filling(id);
         if let Some(entry) = self.entries.get_mut(&id) {
             entry.waiting.drain(..).for_each(|job| (self.emit)(VaultEvent::Lost(job)));
@@ -352,6 +410,7 @@ impl Keeper {
     }
 
     fn forget(&mut self, id: BlobId) {
+        self.settle(id);
         self.stop_filling(id);
         self.replicator.forget(id, now());
         self.blobs.lock().remove(&id);
@@ -380,6 +439,15 @@ impl Keeper {
         let audit = now() >= self.audit_at;
         if audit {
             self.audit_at = now() + AUDIT_EVERY;
+        }
+        if let Some(&any) = self.entries.keys().next().filter(|_| now() >= self.ping_at) {
+            self.ping_at = now() + PING_EVERY;
+            self.replicator.survey(any, now());
+        }
+        // A machine restored with its memory still has the session, but at counters already used.
+        for mirror in self.replicator.deaf_mirrors() {
+            self.sessions.close(mirror);
+            self.replicator.handle_reset(Some(mirror), now());
         }
         let is_awaited = |entry: &Entry| !entry.waiting.is_empty() || !entry.unpacks.is_empty();
         let troubled = self.entries.iter().filter(|(id, entry)| {

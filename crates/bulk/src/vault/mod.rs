@@ -51,6 +51,10 @@ pub enum VaultEvent {
         job: JobId,
         result: Result<(), String>,
     },
+    /// Each of these mirrors has every blob. It follows the sweep, and each later change of mirrors.
+    Mirrored(Vec<Address>),
+    /// Whether a new result is waiting for room on the mirrors. It is sent when that changes.
+    Full(bool),
 }
 
 /// No call blocks. It has no connection until it has a blob, and stops with its last clone.
@@ -100,8 +104,9 @@ impl Vault {
         Ok(Self { dir, post, _keeper: Arc::new(Task::spawn(keeper.run(events))) })
     }
 
-    pub fn set_mirrors(&self, mirrors: Vec<PublicKeys>) {
-        self.post.send(Event::Mirrors(mirrors));
+    /// `former` mirrors have left the set. They are read from, and never written to.
+    pub fn set_mirrors(&self, members: Vec<PublicKeys>, former: Vec<PublicKeys>) {
+        self.post.send(Event::Mirrors { members, former });
     }
 
     /// Packs a folder with `stdout`, `stderr` and `out/`, and answers [`VaultEvent::Packed`].

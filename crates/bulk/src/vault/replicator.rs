@@ -43,8 +43,13 @@ pub enum Step {
 pub struct Census {
     /// A majority has all of it.
     pub kept: bool,
+    /// Every mirror has all of it, or has no room for it and need not keep it.
+    pub everywhere: bool,
+    /// So many mirrors have no room that no majority can take it.
+    pub refused: bool,
     /// The mirrors that have answered, and this disk, have each piece between them.
     pub recoverable: bool,
+    /// And every former mirror too.
     pub majority_answered: bool,
     pub all_answered: bool,
 }
@@ -56,6 +61,8 @@ struct Tracked {
 
 struct Mirror {
     address: Address,
+    /// It has left the set, and is only asked what it has.
+    former: bool,
     window: Window<(BlobId, u32)>,
     /// As last reported.
     copies: BTreeMap<BlobId, Pieces>,
@@ -64,7 +71,7 @@ struct Mirror {
     unsent: BTreeMap<BlobId, Pieces>,
     /// Blobs to name in each probe until a report does. One that is not tracked is to be dropped.
     questions: BTreeSet<BlobId>,
-    /// Undelivered blobs for which it had no room.
+    /// Blobs for which it had no room.
     refused: BTreeSet<BlobId>,
     retry_at: Duration,
 }
@@ -74,13 +81,22 @@ impl Replicator {
         self.mirrors.iter().map(|mirror| mirror.address)
     }
 
-    pub fn set_mirrors(&mut self, addresses: &[Address], now: Duration) {
-        self.mirrors.retain(|mirror| addresses.contains(&mirror.address));
-        for &address in addresses {
+    pub fn set_mirrors(&mut self, members: &[Address], former: &[Address], now: Duration) {
+        let list = |is_former| if is_former { former } else { members };
+        self.mirrors.retain(|mirror| list(mirror.former).contains(&mirror.address));
+        for (former, &address) in
+            [false, true].into_iter().flat_map(|is| list(is).iter().map(move |a| (is, a)))
+        {
             if !self.mirrors().any(|known| known == address) {
-                self.mirrors.push(Mirror::new(address, self.blobs.keys().copied().collect(), now));
+                let questions = self.blobs.keys().copied().collect();
+                self.mirrors.push(Mirror::new(address, former, questions, now));
             }
         }
+    }
+
+    /// Mirrors that have not answered for so long that their session may be to blame.
+    pub fn deaf_mirrors(&self) -> Vec<Address> {
+        self.mirrors.iter().filter(|mirror| mirror.window.is_deaf()).map(|m| m.address).collect()
     }
 
     /// Starts to look after a blob. If it is `new`, no mirror needs asking what it has.
@@ -162,9 +178,9 @@ impl Replicator {
                 unsent.remove(piece..piece + 1);
             }
             mirror.set_unsent(blob, unsent);
-            if !holding.full || item.wish != Wish::Keep {
+            if !holding.full || mirror.former {
                 mirror.refused.remove(&blob);
-            } else if mirror.refused.insert(blob) {
+            } else if mirror.refused.insert(blob) && item.wish == Wish::Keep {
                 tracing::warn!(mirror = %from, %blob, "a mirror has no room for a blob");
                 mirror.retry_at = now + FULL_PAUSE;
             }
@@ -184,15 +200,24 @@ impl Replicator {
 
     pub fn census(&self, blob: BlobId) -> Census {
         let Some(Tracked { item, local }) = self.blobs.get(&blob) else { return Census::default() };
-        let copies = || self.mirrors.iter().filter_map(|mirror| mirror.copies.get(&blob));
-        let whole = copies().filter(|copy| covers(copy, 0..item.count)).count();
-        let answered = self.mirrors.iter().filter(|m| !m.questions.contains(&blob)).count();
-        let anywhere = copies().chain([local]).flat_map(|copy| copy.iter().cloned()).collect();
+        let members = |test: &dyn Fn(&Mirror) -> bool| {
+            self.mirrors.iter().filter(|m| !m.former && test(m)).count()
+        };
+        let is_whole =
+            |m: &Mirror| m.copies.get(&blob).is_some_and(|copy| covers(copy, 0..item.count));
+        let is_excused = |m: &Mirror| item.wish == Wish::Delivered && m.refused.contains(&blob);
+        let has_answered = |m: &Mirror| !m.questions.contains(&blob);
+        let former_answered = self.mirrors.iter().filter(|m| m.former).all(has_answered);
+        let (all, answered) = (members(&|_| true), members(&has_answered));
+        let copies = self.mirrors.iter().filter_map(|mirror| mirror.copies.get(&blob));
+        let anywhere = copies.chain([local]).flat_map(|copy| copy.iter().cloned()).collect();
         Census {
-            kept: whole * 2 > self.mirrors.len(),
+            kept: members(&is_whole) * 2 > all,
+            everywhere: members(&|m| is_whole(m) || is_excused(m)) == all,
+            refused: all > 0 && members(&|m| !m.refused.contains(&blob)) * 2 <= all,
             recoverable: covers(&anywhere, 0..item.count),
-            majority_answered: answered * 2 > self.mirrors.len(),
-            all_answered: answered > 0 && answered == self.mirrors.len(),
+            majority_answered: former_answered && answered * 2 > all,
+            all_answered: former_answered && answered > 0 && answered == all,
         }
     }
 
@@ -205,7 +230,9 @@ impl Replicator {
             }
             if !mirror.refused.is_empty() && now >= mirror.retry_at {
                 mirror.retry_at = now + FULL_PAUSE;
-                mirror.ask(mirror.refused.clone(), now);
+                let is_needed = |blob: &BlobId| self.blobs[blob].item.wish == Wish::Keep;
+                let needed: Vec<_> = mirror.refused.iter().copied().filter(is_needed).collect();
+                mirror.ask(needed, now);
             }
             if mirror.window.poll_probe(mirror.is_curious(), now) {
                 // Naming what is in flight means that a lost report repeats no piece.
@@ -261,9 +288,10 @@ impl Replicator {
 }
 
 impl Mirror {
-    fn new(address: Address, questions: BTreeSet<BlobId>, now: Duration) -> Self {
+    fn new(address: Address, former: bool, questions: BTreeSet<BlobId>, now: Duration) -> Self {
         Self {
             address,
+            former,
             window: Window::new(now),
             copies: BTreeMap::new(),
             latest_stamp: 0,
@@ -276,11 +304,13 @@ impl Mirror {
 
     fn ask(&mut self, blobs: impl IntoIterator<Item = BlobId>, now: Duration) {
         self.questions.extend(blobs);
-        self.window.hurry(now);
+        if !self.questions.is_empty() {
+            self.window.hurry(now);
+        }
     }
 
     fn set_unsent(&mut self, blob: BlobId, unsent: Pieces) {
-        match unsent.is_empty() {
+        match unsent.is_empty() || self.former {
             true => self.unsent.remove(&blob),
             false => self.unsent.insert(blob, unsent),
         };

@@ -5,7 +5,7 @@ mod world;
 
 use sealrun_bulk::{
     Error,
-    VaultEvent::{Kept, Lost, Unpacked},
+    VaultEvent::{Full, Kept, Lost, Mirrored, Unpacked},
     archive::{self, Inline},
     pack_inputs,
 };
@@ -206,15 +206,47 @@ async fn a_full_shelf_drops_only_what_was_delivered() {
     let (first, second) = (world.mirrored(4 * MIB).await, world.mirrored(4 * MIB).await);
     let third = world.packed(4 * MIB).await;
     world.download(&third, 4 * MIB).await;
+    assert_eq!(world.event().await, Full(true));
     assert!(world.events.is_empty(), "it waits");
     world.vault.delivered(second.id);
-    assert_eq!(world.event().await, Kept(JOB));
+    let events = [world.event().await, world.event().await];
+    assert!(events.contains(&Kept(JOB)) && events.contains(&Full(false)), "{events:?}");
     until(|| (0..3).all(|mirror| world.copy(Some(mirror), &third).exists())).await;
     for mirror in 0..3 {
         assert!(world.copy(Some(mirror), &first).exists());
         assert!(!world.copy(Some(mirror), &second).exists());
         assert!(world.mirrors[mirror].shelf.usage()[0].1 <= 10 * MIB as u64);
     }
+
+    // After a restart the worker still knows that the mirrors need not have it.
+    until(|| world.copy(None, &second).with_extension("delivered").exists()).await;
+    world.restart_vault();
+    world.vault.keep(JOB, second.clone());
+    world.vault.sweep([first.id, second.id, third.id].into());
+    assert_eq!(world.event().await, Mirrored(world.sources().mirrors));
+}
+
+#[tokio::test]
+async fn a_disk_lost_just_after_a_move_is_refilled_from_the_former_mirrors() {
+    let mut world = World::new();
+    let blob = world.mirrored(6 * MIB).await;
+    fs::remove_dir_all(world.path("vault")).unwrap();
+    world.move_mirrors();
+    world.restart_vault();
+    world.vault.keep(JOB, blob.clone());
+    world.vault.sweep([blob.id].into());
+    assert_eq!(world.event().await, Kept(JOB));
+    assert_eq!(world.event().await, Mirrored(world.sources().mirrors));
+    assert!((0..3).all(|mirror| world.copy(Some(mirror), &blob).exists()));
+}
+
+#[tokio::test]
+async fn a_mirror_that_was_rolled_back_is_refilled_unasked() {
+    let mut world = World::new();
+    let blob = world.mirrored(MIB).await;
+    fs::remove_file(world.copy(Some(0), &blob)).unwrap();
+    world.restart_mirror(0, false);
+    until(|| world.copy(Some(0), &blob).exists()).await;
 }
 
 #[tokio::test]

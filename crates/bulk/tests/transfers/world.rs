@@ -25,6 +25,7 @@ pub struct World {
     pub events: mpsc::UnboundedReceiver<VaultEvent>,
     pub worker: Arc<Identity>,
     pub mirrors: Vec<Mirror>,
+    former: Vec<Mirror>,
     pub configure: fn(&mut ShelfConfig),
     dir: TempDir,
 }
@@ -72,7 +73,16 @@ impl World {
     pub fn with_shelves(configure: fn(&mut ShelfConfig)) -> Self {
         let (net, dir, worker) = (Net::default(), TempDir::new().unwrap(), identity());
         let (vault, events) = start_vault(&net, dir.path(), &worker);
-        let mut world = Self { net, vault, events, worker, mirrors: Vec::new(), configure, dir };
+        let mut world = Self {
+            net,
+            vault,
+            events,
+            worker,
+            mirrors: Vec::new(),
+            former: Vec::new(),
+            configure,
+            dir,
+        };
         world.mirrors = (0..3).map(|_| world.start_mirror(identity())).collect();
         world.tell_mirrors();
         world
@@ -111,6 +121,12 @@ impl World {
         let keys = if wiped { identity() } else { self.mirrors[index].identity.clone() };
         self.mirrors[index] = self.start_mirror(keys);
         self.tell_mirrors();
+    }
+
+    /// Moves to three new mirrors. The old ones keep running.
+    pub fn move_mirrors(&mut self) {
+        let new = (0..3).map(|_| self.start_mirror(identity())).collect();
+        self.former = std::mem::replace(&mut self.mirrors, new);
     }
 
     pub fn courier(&self) -> Courier {
@@ -165,7 +181,9 @@ impl World {
     }
 
     fn tell_mirrors(&self) {
-        self.vault.set_mirrors(self.mirrors.iter().map(|m| m.identity.public().clone()).collect());
+        let keys =
+            |mirrors: &[Mirror]| mirrors.iter().map(|m| m.identity.public().clone()).collect();
+        self.vault.set_mirrors(keys(&self.mirrors), keys(&self.former));
     }
 
     fn start_mirror(&self, identity: Arc<Identity>) -> Mirror {

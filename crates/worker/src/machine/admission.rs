@@ -180,7 +180,7 @@ impl<D: Disk> Worker<D> {
                 let why = "the grant that this request names was revoked or replaced";
                 Decision::Declare(Verdict::Refused(Reason::NotAllowed, why.into()))
             }
-            _ if !self.journal.has_room() && !cancel => Decision::NotNow(Wait::DiskFull),
+            _ if !self.has_room() && !cancel => Decision::NotNow(Wait::DiskFull),
             _ if self.commits.is_backed_up() => Decision::NotNow(Wait::Busy),
             (None, Some(grant)) => match self.check(job, request, grant, cancel) {
                 Err((reason, why)) => Decision::Settle(Verdict::Refused(reason, why)),

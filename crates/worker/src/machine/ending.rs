@@ -81,6 +81,14 @@ impl<D: Disk> Worker<D> {
                 }
                 _ => self.upload_ended(*job, Inputs::Bad),
             },
+            VaultEvent::Mirrored(mirrors) => {
+                self.journal.blobs_mirrored(mirrors);
+                Ok(())
+            }
+            VaultEvent::Full(full) => {
+                self.mirrors_full = *full;
+                Ok(())
+            }
             VaultEvent::Unpacked { job, result } => match (stage(job), result) {
                 (Some(Stage::Staging), Ok(())) => self.start(*job, false),
                 (Some(Stage::Staging), Err(why)) => {

@@ -73,7 +73,10 @@ pub struct Worker<D: Disk> {
     compacted_to: u64,
     /// Calls and commands that came before the worker was serving.
     early: calls::Early,
-    mirrors: Vec<PublicKeys>,
+    /// The members and the former ones, as the vault was last told.
+    mirrors: [Vec<PublicKeys>; 2],
+    /// A result is waiting for room on the mirrors.
+    mirrors_full: bool,
     effects: VecDeque<Effect>,
     recall: bool,
     commands: VecDeque<LinkCommand>,
@@ -115,7 +118,8 @@ pub enum Effect {
         blobs: HashSet<BlobId>,
         jobs: HashSet<JobId>,
     },
-    SetMirrors(Vec<PublicKeys>),
+    /// The members, and the former ones.
+    SetMirrors(Vec<PublicKeys>, Vec<PublicKeys>),
     /// The journal holds this text of `worker.toml`. With `restore`, the file is out of date.
     SettingsSaved {
         text: String,
@@ -176,7 +180,8 @@ impl<D: Disk> Worker<D> {
             compaction: None,
             compacted_to: 0,
             early: Default::default(),
-            mirrors: Vec::new(),
+            mirrors: Default::default(),
+            mirrors_full: false,
             effects: VecDeque::new(),
             recall: false,
             commands: VecDeque::new(),
@@ -230,6 +235,7 @@ impl<D: Disk> Worker<D> {
         if now.tick >= self.recheck_at {
             self.recheck()?;
         }
+        self.track_mirrors();
         self.release_committed();
         self.watch_slots();
         self.start_jobs()?;
@@ -293,19 +299,24 @@ impl<D: Disk> Worker<D> {
         self.recheck_at = self.now.tick + RECHECK;
         self.commands.extend(self.owner_keys_wanted().map(LinkCommand::Lookup));
         self.expire_uploads();
-        self.track_mirrors();
         if self.state.clock.needs_saving() {
             self.reserve(0)?;
         }
         Ok(())
     }
 
+    /// Whether a result could be stored, on this disk and on the mirrors.
+    fn has_room(&self) -> bool {
+        self.journal.has_room() && !self.mirrors_full
+    }
+
     fn track_mirrors(&mut self) {
-        let mirrors = self.journal.mirrors();
+        let mirrors = [self.journal.mirrors(), self.journal.former_mirrors()];
         if mirrors != self.mirrors {
-            self.replies.mirrors = mirrors.iter().map(PublicKeys::address).collect();
+            self.replies.mirrors = mirrors.iter().flatten().map(PublicKeys::address).collect();
             self.mirrors = mirrors.clone();
-            self.effects.push_back(Effect::SetMirrors(mirrors));
+            let [members, former] = mirrors;
+            self.effects.push_back(Effect::SetMirrors(members, former));
         }
     }
 }

@@ -44,7 +44,7 @@ impl<D: Disk> Worker<D> {
             let may_look_ahead = self.pace.is_flowing(self.now.tick)
                 && self.slots.len() < slots + self.pace.lookahead(slots);
             // On a full disk, a job would spend its reagent with nowhere to put the result.
-            if (ahead && !may_look_ahead) || !self.journal.has_room() {
+            if (ahead && !may_look_ahead) || !self.has_room() {
                 break;
             }
             let limit = |task: &str| {

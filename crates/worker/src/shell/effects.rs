@@ -54,7 +54,7 @@ impl Shell {
                 let leftovers = runner.leftovers().into_iter();
                 leftovers.filter(|job| !jobs.contains(job)).for_each(|job| runner.discard(job));
             }
-            Effect::SetMirrors(mirrors) => vault.set_mirrors(mirrors),
+            Effect::SetMirrors(members, former) => vault.set_mirrors(members, former),
             Effect::SettingsSaved { text, restore } => {
                 let names =
                     restore.then_some(setup::SETTINGS).into_iter().chain([setup::APPLIED_SETTINGS]);

@@ -16,7 +16,7 @@ struct Run {
 fn run(micros_to_store: [Option<u64>; 3], loss_percent: u64) -> Run {
     let (mut replicator, mut rng, mut now) =
         (Replicator::default(), Rng::seeded(1), Duration::ZERO);
-    replicator.set_mirrors(&[0, 1, 2].map(|n| Address([n; 32])), now);
+    replicator.set_mirrors(&[0, 1, 2].map(|n| Address([n; 32])), &[], now);
     replicator.track(BLOB, COUNT, true, now);
     replicator.set_local(BLOB, pieces(0..COUNT));
     let (mut held, mut busy_until) = ([(); 3].map(|()| Pieces::new()), [now; 3]);
