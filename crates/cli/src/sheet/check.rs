@@ -41,9 +41,11 @@ fn task_of<'a>(row: &Row, catalogue: &'a Catalogue) -> Result<&'a TaskInfo, Prob
 fn check_key(row: &Row, task: &TaskInfo) -> Option<Problem> {
     let message = match row.key.as_deref() {
         None if task.require_key => format!("the task {} needs a key", task.name),
+        Some(key) if is_rounded(key) => {
+            format!("{key} is a long number that a spreadsheet has rounded; format it as text")
+        }
         Some("") => "a key cannot be empty; leave it out, or give one".into(),
         Some(key) if key.len() > MAX_NAME_BYTES => format!("it is over {MAX_NAME_BYTES} bytes"),
-        Some(key) if is_spreadsheet_error(key) => format!("{key} is a spreadsheet's error"),
         _ => return None,
     };
     Some(Problem::in_cell(row.number, "key", message))
@@ -87,31 +89,30 @@ fn find_param<'a>(task: &'a TaskInfo, column: &str) -> Option<&'a ParamInfo> {
     })
 }
 
-/// Undoes what spreadsheets do to values: `TRUE`, `151.00`, `0,5`. Three digits after a comma or
-/// a point could be a group of thousands, so those are left for the check to judge as they are.
+/// Gives each value one spelling, whatever a spreadsheet has made of it: `TRUE`, `151.00`, `0,5`.
+/// What is unclear is left as it is, for the check to refuse.
 fn respell(kind: &str, cell: &str) -> String {
-    let digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
-    let decimal = cell.split_once(['.', ',']).filter(|(whole, fraction)| {
-        let size = whole.strip_prefix('-').unwrap_or(whole);
-        let may_be_thousands = fraction.len() == 3 && size != "0";
-        digits(size)
-            && digits(fraction)
-            && !(may_be_thousands && (kind == "int" || cell.contains(',')))
-    });
-    match (kind, decimal) {
-        ("bool", _) => cell.to_lowercase(),
-        ("int" | "float", Some((whole, fraction))) => match fraction.trim_end_matches('0') {
-            "" if kind == "int" => whole.into(),
-            _ => format!("{whole}.{fraction}"),
-        },
-        _ => cell.into(),
-    }
+    // Three digits after a comma or a point could be a group of thousands.
+    let may_be_thousands = |mark| {
+        let parts = cell.trim_start_matches(['-', '+']).split_once(mark);
+        parts.is_some_and(|(whole, rest)| whole != "0" && rest.len() == 3)
+    };
+    let pointed = if may_be_thousands(',') { cell.into() } else { cell.replace(',', ".") };
+    let plain = match kind {
+        "bool" => Some(cell.to_lowercase()),
+        "int" if !may_be_thousands('.') => {
+            let (whole, fraction) = pointed.split_once('.').unwrap_or((&pointed, ""));
+            let is_whole = fraction.bytes().all(|digit| digit == b'0');
+            whole.parse::<i64>().ok().filter(|_| is_whole).map(|number| number.to_string())
+        }
+        "float" => pointed.parse::<f64>().ok().map(|number| number.to_string()),
+        _ => None,
+    };
+    plain.unwrap_or_else(|| cell.into())
 }
 
 fn check_value(param: &ParamInfo, value: &str, dir: &Path) -> Result<(), String> {
-    if is_spreadsheet_error(value) {
-        Err(format!("{value} is a spreadsheet's error"))
-    } else if param.kind == "file" {
+    if param.kind == "file" {
         let path = dir.join(value);
         path.metadata().map(drop).map_err(|why| format!("cannot read {}: {why}", path.display()))
     } else {
@@ -119,8 +120,9 @@ fn check_value(param: &ParamInfo, value: &str, dir: &Path) -> Result<(), String>
     }
 }
 
-fn is_spreadsheet_error(cell: &str) -> bool {
-    ["#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!"].contains(&cell)
+/// Such as `1.23457E+12`.
+fn is_rounded(key: &str) -> bool {
+    key.contains("E+") && key.replace(',', ".").parse::<f64>().is_ok()
 }
 
 /// The worker would run the first of two such rows before it refused the second.
@@ -155,7 +157,11 @@ mod tests {
             ("int", "1.000", "1.000"),
             ("int", "1,000", "1,000"),
             ("float", "-0,125", "-0.125"),
-            ("float", "2,5", "2.5"),
+            ("int", "1.2E+03", "1.2E+03"),
+            ("float", "2,50", "2.5"),
+            ("float", "2.5E-01", "0.25"),
+            ("float", "3.0", "3"),
+            ("float", "1,500.75", "1,500.75"),
             ("float", "1,234", "1,234"),
             ("float", "1.234", "1.234"),
             ("string", "007,0", "007,0"),

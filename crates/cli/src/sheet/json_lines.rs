@@ -8,10 +8,10 @@ use serde_json::value::RawValue;
 
 use super::{Problem, Row};
 
-pub fn read(text: &str, problems: &mut Vec<Problem>) -> Vec<Row> {
+pub fn read(text: &str, ignored: &[String], problems: &mut Vec<Problem>) -> Vec<Row> {
     let lines = (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty());
     lines
-        .filter_map(|(number, line)| row(number, line).map_err(|p| problems.push(p)).ok())
+        .filter_map(|(number, line)| row(number, line, ignored).map_err(|p| problems.push(p)).ok())
         .collect()
 }
 
@@ -29,7 +29,7 @@ struct Line {
 #[derive(Default)]
 struct Pairs(Vec<(String, Box<RawValue>)>);
 
-fn row(number: usize, line: &str) -> Result<Row, Problem> {
+fn row(number: usize, line: &str, ignored: &[String]) -> Result<Row, Problem> {
     let line: Line = serde_json::from_str(line).map_err(|error| {
         let message = error.to_string().replace(" at line 1 column ", " at character ");
         Problem::in_row(number, format!("{message}; each line must be one whole JSON object"))
@@ -42,7 +42,7 @@ fn row(number: usize, line: &str) -> Result<Row, Problem> {
     let key = line.key.map(|key| cell("key", &key)).transpose()?;
     let mut params = Vec::new();
     for (name, value) in line.params.unwrap_or_default().0 {
-        if value.get() != "null" {
+        if value.get() != "null" && !ignored.contains(&name) {
             let value = cell(&name, &value)?;
             params.push((name, value));
         }

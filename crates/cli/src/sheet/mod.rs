@@ -36,7 +36,7 @@ pub fn read(bytes: &[u8], ignored_columns: &[String]) -> Result<Vec<Row>, Vec<Pr
     let text = decode(bytes).map_err(|problem| vec![problem])?;
     let mut problems = Vec::new();
     let rows = if text.trim_start().starts_with('{') {
-        json_lines::read(&text, &mut problems)
+        json_lines::read(&text, ignored_columns, &mut problems)
     } else {
         table::read(&text, ignored_columns, &mut problems)
     };

@@ -3,6 +3,8 @@
 use super::{Problem, Row};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
+const FORMULA_ERRORS: [&str; 7] =
+    ["#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!"];
 
 /// The header is the first row that names `worker` and `task`, and the separator is the one under
 /// which it does. Rows above it are a title.
@@ -48,7 +50,7 @@ fn records(text: &str, separator: u8) -> impl Iterator<Item = Record> {
         // The reader skips empty lines, but a spreadsheet numbers them.
         let start = record.position().map_or(0, |at| at.byte() as usize);
         number += 1 + text.bytes().skip(start).take_while(|&byte| byte == b'\n').count();
-        let trim = |cell: &str| cell.trim_matches(|c: char| c.is_whitespace() && c != '\n').into();
+        let trim = |cell: &str| cell.trim_matches(is_padding).into();
         Record { number, cells: record.iter().map(trim).collect() }
     })
 }
@@ -71,17 +73,15 @@ fn row(header: &Record, record: Record, ignored: &[String]) -> Result<Row, Probl
             );
             return Err(Problem::in_cell(number, &(index + 1).to_string(), message));
         };
-        // A quote that is never closed swallows the rows below it, and looks just like this.
-        if cell.contains('\n') {
-            let message = "the cell holds a line break, or a quote that is never closed; a value \
-                           of several lines needs a JSON lines sheet";
+        if ignored.iter().any(|other| other.eq_ignore_ascii_case(name)) && !cell.contains('\n') {
+            continue;
+        } else if let Some(message) = damage(&cell) {
             return Err(Problem::in_cell(number, name, message));
         }
         match name.to_ascii_lowercase().as_str() {
             "worker" => row.worker = cell,
             "task" => row.task = cell,
             "key" => row.key = Some(cell),
-            _ if ignored.iter().any(|other| other.eq_ignore_ascii_case(name)) => {}
             _ => row.params.push((name.clone(), cell)),
         }
     }
@@ -92,4 +92,21 @@ fn row(header: &Record, record: Record, ignored: &[String]) -> Result<Row, Probl
         }
     }
     Ok(row)
+}
+
+/// Includes what cannot be seen, and would make a key differ from the one that was meant.
+fn is_padding(c: char) -> bool {
+    (c.is_whitespace() && c != '\n') || matches!(c, '\u{200b}'..='\u{200f}' | '\u{feff}')
+}
+
+/// Cells that are more likely accidents than values. JSON lines can hold any of them.
+fn damage(cell: &str) -> Option<String> {
+    if cell.contains('\n') {
+        // A quote that is never closed swallows the rows below it, and looks just like this.
+        Some("the cell holds a line break, or a quote that is never closed".into())
+    } else if cell.contains(char::is_control) {
+        Some(format!("{cell:?} holds a control character"))
+    } else {
+        FORMULA_ERRORS.contains(&cell).then(|| format!("{cell} is a spreadsheet's error"))
+    }
 }

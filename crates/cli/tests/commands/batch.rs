@@ -40,6 +40,7 @@ fn one_bad_cell_keeps_the_whole_sheet_back() {
         ("lab,copy,B,,,lost.fq", "row 3, column input: cannot read"),
         ("lab,usr,B,b,0,", "row 3, column task: lab has no task \"usr\""),
         ("lob,use,B,b,0,", "row 3, column worker:"),
+        ("lab,use,1.23457E+12,b,0,", "row 3, column key: 1.23457E+12 is a long number"),
         ("lab,use,A,b,0,", "row 3, column key: row 2 gives the key"),
     ] {
         lab.write("s.csv", format!("worker,task,key,name,code,input\nlab,use,A,a,0,\n{bad}\n"));
