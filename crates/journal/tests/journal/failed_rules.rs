@@ -3,7 +3,7 @@
 use crate::world::{SECOND, World};
 use sealrun_disk::fake::FakeDisk;
 use sealrun_journal::Phase;
-use sealrun_protocol::mirror::ToMirror;
+use sealrun_protocol::mirror::{Ballot, ToMirror};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -61,32 +61,27 @@ fn without_the_term_on_disk_lying_mirrors_could_offer_an_old_branch() {
     let mut world = World::running(3);
     world.commit(0, b"accepted");
     world.run_for(SECOND);
-    let fresh: Vec<FakeDisk> = world.nodes.iter().map(|node| node.disk.copy()).collect();
-    let roll_back =
-        |world: &mut World| (0..3).for_each(|node| world.restore_node(node, &fresh[node]));
-
-    // The record of a later term reaches the mirrors, but never this disk.
-    world.cut_power(0, 0);
-    for _ in 0..3 {
-        let entries = world.copies[0].disk.copy();
-        world.start(0);
-        world.run_until("the win", |world| world.journal(0).last_seq() == 3);
+    let save = |world: &World| [A, B, C].map(|node| world.nodes[node].disk.copy());
+    let restart_on = |world: &mut World, disks: &[FakeDisk; 3]| {
         world.cut_power(0, 0);
-        world.run_for(SECOND);
-        assert_eq!(world.copies[0].disk.used_bytes(), entries.used_bytes());
-        if world.call(A, ToMirror::Probe).0.state.last.term < 4 {
-            roll_back(&mut world);
-        }
-    }
-    let branch: Vec<FakeDisk> = world.nodes.iter().map(|node| node.disk.copy()).collect();
-    assert_eq!(world.call(A, ToMirror::Probe).0.state.last.term, 4);
+        (0..3).for_each(|node| world.restore_node(node, &disks[node]));
+        world.lead(0);
+    };
+    let old = save(&world);
 
-    roll_back(&mut world);
-    world.lead(0);
-    world.commit(0, b"started");
+    // The mirrors lure it to a high term, whose record reaches them but never its disk.
     world.cut_power(0, 0);
-    (0..3).for_each(|node| world.restore_node(node, &branch[node]));
-    world.lead(0);
+    (0..3).for_each(|node| _ = world.call(node, ToMirror::Vote(Ballot { term: 9, candidate: 0 })));
+    world.start(0);
+    world.run_until("the win", |world| world.journal(0).last_seq() == 3);
+    world.cut_power(0, 0);
+    world.run_for(SECOND);
+    assert_eq!(world.call(A, ToMirror::Probe).0.state.last.term, 10);
+    let branch = save(&world);
+
+    restart_on(&mut world, &old);
+    world.commit(0, b"started");
+    restart_on(&mut world, &branch);
     assert_eq!(world.payloads(0), ["accepted", "started"]);
 }
 

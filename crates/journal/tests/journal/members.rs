@@ -220,3 +220,16 @@ fn own_mirrors_replace_the_relays_and_are_lost_only_on_the_owners_word() {
     world.run_for(1500 * SECOND);
     settle_on(&mut world, &[0, 1, 2]);
 }
+
+#[test]
+fn a_move_by_choice_waits_until_the_last_newcomer_has_the_results() {
+    let mut world = World::running(3);
+    world.wipe_node(0);
+    settle_on(&mut world, &[0, 1, 2]);
+    world.add_node();
+    world.nodes[1].draining = true;
+    world.run_for(300 * SECOND);
+    assert_eq!(world.members(0), [0, 1, 2]);
+    report_results_copied(&mut world);
+    assert!(world.reaches(5 * SECOND, |world| world.members(0) == [0, 2, 3]));
+}

@@ -1,0 +1,38 @@
+# A log without snapshots
+
+**Problem.** The journal must stay bounded, be copied to mirrors that cannot read it, and never drop a synced entry in
+silence, because a dropped start is a second run. Every ready-made store that was tried lost commits or returned wrong
+values after one flipped byte, with its default settings.
+
+**Options for bounding it.**
+
+- *Snapshots.* A second format, a second transfer protocol and an atomic swap on every mirror. A week of results would be
+  written and sent again each time. Not built.
+- *Append again, then trim.* Jobs expire in about the order they were written, so little is copied. Mirrors need one more
+  call. Built. The log's own state (epoch, members, envelope) is a whole manifest in each of its own entries, about 4 KB
+  with three members, so a trim can never cut it off.
+
+**One rule for opening.** The first plan had a generation number in a state file, to say which segments were current
+while a mirror's log was being adopted. It proved needless. Opening splits the files into chained runs and keeps the best
+complete one. That also covers a torn tail, half-finished removals and a missing segment, and no state file can disagree
+with it. A test fails the disk at every step of an adoption.
+
+**Torn or damaged.** Several flushes are in flight, and unsynced writes land in any order, so an intact frame after a bad
+one proves nothing. Each frame therefore says what was synced when it was written. Damage to the last frames still looks
+like a tear, so safety does not rest on the difference: every start asks the mirrors. The difference decides the message,
+and whether an empty log may overlook a silent mirror.
+
+**Resending.** Measured in virtual time at a 40 ms round trip with 1% loss on each leg, 2,000 commits, one every 500 ms:
+
+| After a timeout | p99 | Bytes, against no loss |
+|---|---|---|
+| Ask the mirror what it lacks | 145 ms | 1.06 |
+| Resend at once if at most 32 KiB is outstanding | 105 ms | 1.07 |
+
+The second was kept. The two differ by one constant, `BLIND_RESEND_BYTES`. With a commit every 5 ms, later replies reveal
+the gap first and both give 80 ms, at 1.44 times the bytes: everything after a gap is sent again, to each mirror apart.
+
+**A bug that random lies found.** A mirror that alternated between knowing the worker and not knowing it got a fresh
+window each time, and traffic grew without limit: past 10,000 messages in one instant. A mirror now keeps its window
+while it is not being fed. Two related ways to multiply traffic were closed in the same search: a mirror has one open
+question at a time, and waits 250 ms after denying what it had confirmed.
