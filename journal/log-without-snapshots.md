@@ -11,6 +11,7 @@ values after one flipped byte, with its default settings.
 - *Append again, then trim.* Jobs expire in about the order they were written, so little is copied. Mirrors need one more
   call. Built. The log's own state (epoch, members, envelope) is a whole manifest in each of its own entries, about 4 KB
   with three members, so a trim can never cut it off.
+  [compaction-by-carrying.md](compaction-by-carrying.md) has the worker's side.
 
 **One rule for opening.** The first plan had a generation number in a state file, to say which segments were current
 while a mirror's log was being adopted. It proved needless. Opening splits the files into chained runs and keeps the best

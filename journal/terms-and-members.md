@@ -17,6 +17,7 @@ Each rule was then taken out of the code by a one-line change, and its test fail
 | Refill without a change of members | A clone takes over through B and C. B is wiped. The original refills B, and regains a majority with A. | No |
 
 The random test has one disk fault at a time and honest mirrors. The three traces that it missed each need more than that.
+It passed seeds 0 to 9,999 (`JOURNAL_SEEDS=0..10000 cargo test --release -p sealrun-journal random::`).
 
 ## Changing members
 
