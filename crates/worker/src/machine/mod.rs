@@ -61,6 +61,8 @@ pub struct Worker<D: Disk> {
     stopping: bool,
     /// A grant has ended, and jobs that needed it are still to be cancelled.
     grants_narrowed: bool,
+    /// The link is up, and the relay has not yet shown that its directory has our keys.
+    unlisted: bool,
     commits: commit::Commits,
     replies: replies::Replies,
     queue: queue::Queue,
@@ -171,6 +173,7 @@ impl<D: Disk> Worker<D> {
             draining: false,
             stopping: false,
             grants_narrowed: false,
+            unlisted: false,
             commits: Default::default(),
             queue: Default::default(),
             active: BTreeMap::new(),
@@ -202,8 +205,11 @@ impl<D: Disk> Worker<D> {
                 Ok(Envelope::Bulk(_)) | Err(_) => return Ok(()),
             },
             LinkEvent::Up => {
-                self.commands.push_back(LinkCommand::Publish(self.identity.public().clone()));
+                self.unlisted = true;
+                self.publish_keys();
             }
+            LinkEvent::Down(_) => self.unlisted = false,
+            LinkEvent::Keys(keys) if keys == self.identity.public() => self.unlisted = false,
             LinkEvent::Keys(keys) => self.introduce(keys)?,
             _ => {}
         }
@@ -289,7 +295,8 @@ impl<D: Disk> Worker<D> {
     }
 
     fn needs_rechecks(&self) -> bool {
-        !self.uploads.is_empty()
+        self.unlisted
+            || !self.uploads.is_empty()
             || self.active.len() > self.queue.len() + self.slots.len()
             || self.owner_keys_wanted().is_some()
             || (!self.queue.is_empty() && self.slots.len() < self.config.slots)
@@ -298,6 +305,9 @@ impl<D: Disk> Worker<D> {
     fn recheck(&mut self) -> Result {
         self.recheck_at = self.now.tick + RECHECK;
         self.commands.extend(self.owner_keys_wanted().map(LinkCommand::Lookup));
+        if self.unlisted {
+            self.publish_keys();
+        }
         self.expire_uploads();
         if self.state.clock.needs_saving() {
             self.reserve(0)?;
@@ -308,6 +318,12 @@ impl<D: Disk> Worker<D> {
     /// Whether a result could be stored, on this disk and on the mirrors.
     fn has_room(&self) -> bool {
         self.journal.has_room() && !self.mirrors_full
+    }
+
+    /// No new user can reach the worker without them, so the lookup checks that they arrived.
+    fn publish_keys(&mut self) {
+        self.commands.push_back(LinkCommand::Publish(self.identity.public().clone()));
+        self.commands.push_back(LinkCommand::Lookup(self.identity.address()));
     }
 
     fn track_mirrors(&mut self) {
