@@ -7,13 +7,13 @@ use crate::{
     record::{self, Entry},
     workload::Job,
 };
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use sealrun_client::Home;
 use std::{
     collections::BTreeMap,
     fs,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::Stdio,
     time::{Duration, Instant},
 };
@@ -50,6 +50,7 @@ struct Driver {
     process: Process,
     orders: ChildStdin,
     reports: Lines<BufReader<ChildStdout>>,
+    unanswered: usize,
     log: PathBuf,
 }
 
@@ -140,7 +141,8 @@ impl Crowd {
         self.drivers[index] = self.start_driver(index)?;
         let jobs = self.jobs[self.first_followed..].iter();
         let jobs = jobs.filter(|job| job.user % self.habits.drivers == index).cloned().collect();
-        self.drivers[index].obey(Order::Submit(jobs)).await.map(drop)
+        // Not waiting for its answer lets the next kill find it in the middle of that.
+        self.drivers[index].send(Order::Submit(jobs)).await
     }
 
     /// Sends every followed job again, and has its result collected again.
@@ -220,7 +222,7 @@ impl Crowd {
             Process::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()), &log)?;
         let orders = process.child.stdin.take().context("no pipe")?;
         let reports = BufReader::new(process.child.stdout.take().context("no pipe")?).lines();
-        Ok(Driver { process, orders, reports, log })
+        Ok(Driver { process, orders, reports, unanswered: 0, log })
     }
 
     fn record_path(&self, index: usize) -> PathBuf {
@@ -230,21 +232,30 @@ impl Crowd {
 
 impl Driver {
     async fn obey(&mut self, order: Order) -> Result<Report> {
+        self.send(order).await?;
+        loop {
+            let report = self.reports.next_line().await?.ok_or_else(|| failure(&self.log))?;
+            self.unanswered -= 1;
+            if self.unanswered == 0 {
+                return Ok(serde_json::from_str(&report)?);
+            }
+        }
+    }
+
+    async fn send(&mut self, order: Order) -> Result<()> {
         let mut line = serde_json::to_vec(&order)?;
         line.push(b'\n');
-        if self.orders.write_all(&line).await.is_ok()
-            && let Some(report) = self.reports.next_line().await?
-        {
-            return Ok(serde_json::from_str(&report)?);
-        }
-        bail!("a driver failed: {}", fs::read_to_string(&self.log)?.trim())
+        self.unanswered += 1;
+        self.orders.write_all(&line).await.map_err(|_| failure(&self.log))
     }
 
     async fn close(mut self) -> Result<()> {
         drop(self.orders);
-        if !self.process.child.wait().await?.success() {
-            bail!("a driver failed: {}", fs::read_to_string(&self.log)?.trim());
-        }
-        Ok(())
+        let status = self.process.child.wait().await?;
+        if status.success() { Ok(()) } else { Err(failure(&self.log)) }
     }
+}
+
+fn failure(log: &Path) -> anyhow::Error {
+    anyhow!("a driver failed: {}", fs::read_to_string(log).unwrap_or_default().trim())
 }

@@ -297,10 +297,11 @@ impl Trial<'_> {
     }
 }
 
-/// Zeroes 4 KiB of the largest file, half-way through the part that holds data.
+/// Zeroes 4 KiB of the largest segment, half-way through the part that holds data.
 fn damage(journal: &Path) -> Result<()> {
     let used = |path: &PathBuf| fs::read(path).ok()?.iter().rposition(|&byte| byte != 0);
     let files = fs::read_dir(journal)?.flatten().map(|entry| entry.path());
+    let files = files.filter(|path| path.extension().is_some_and(|it| it == "log"));
     let (used, path) =
         files.filter_map(|path| Some((used(&path)?, path))).max().context("no journal")?;
     Ok(fs::File::options().write(true).open(path)?.write_all_at(&[0; 4096], used as u64 / 2)?)
