@@ -23,7 +23,7 @@ pub use channel::{Bell, Channel};
 pub use claims::Claims;
 pub use family::{Children, Mark, is_parent};
 pub use sandbox::Sandbox;
-pub use spawn::{Command, Process, spawn_self, take_channels};
+pub use spawn::{Command, Process, check_program, spawn_self, take_channels};
 
 /// Waits until a source can be read or has closed, and says which. None, after the timeout.
 pub fn wait_readable(sources: &[BorrowedFd], timeout: Option<Duration>) -> Vec<bool> {

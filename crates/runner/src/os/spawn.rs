@@ -188,10 +188,19 @@ fn exec(plan: &Plan) -> Result<usize, Errno> {
 
 fn find_program(command: &Command) -> io::Result<CString> {
     let name = command.args.first().ok_or(io::ErrorKind::InvalidInput)?;
-    if name.contains('/') {
-        return Ok(CString::new(name.as_str())?);
-    }
     let path = command.env.iter().find_map(|entry| entry.strip_prefix("PATH=")).unwrap_or("");
+    locate(name, path)
+}
+
+/// Fails as starting the program would, if it is missing or may not be run.
+pub fn check_program(name: &str, path: &str) -> io::Result<()> {
+    Ok(rustix::fs::access(locate(name, path)?, rustix::fs::Access::EXEC_OK)?)
+}
+
+fn locate(name: &str, path: &str) -> io::Result<CString> {
+    if name.contains('/') {
+        return Ok(CString::new(name)?);
+    }
     let found = (path.split(':').filter(|dir| dir.starts_with('/')))
         .map(|dir| format!("{dir}/{name}"))
         .find(|file| rustix::fs::access(file, rustix::fs::Access::EXEC_OK).is_ok())

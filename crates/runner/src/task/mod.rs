@@ -94,6 +94,17 @@ impl Tasks {
         self.0.get(name)
     }
 
+    /// Says which tasks' programs this account could not start just now, and why.
+    pub fn missing_programs(&self) -> Vec<String> {
+        let check = |(name, task): (&String, &Task)| {
+            // Neither of these can hold a parameter.
+            let [program, path] = [&task.command[0], &task.env["PATH"]].map(|t| t.fill(&[].into()));
+            let why = crate::os::check_program(&program, &path).err()?;
+            Some(format!("task {name} cannot start {program}: {why}"))
+        };
+        self.0.iter().filter_map(check).collect()
+    }
+
     /// What users may know of the tasks. Commands and variables stay on the worker.
     pub fn describe(&self) -> Vec<TaskInfo> {
         let describe = |(name, task): (&String, &Task)| TaskInfo {
