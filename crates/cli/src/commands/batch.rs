@@ -12,13 +12,18 @@ use futures_util::future::join_all;
 use sealrun_client::{Client, Error, Job, JobState, Spec};
 use sealrun_protocol::JobId;
 use serde_json::json;
+use tokio::time::timeout;
 
 use super::jobs::Patience;
-use super::{collect, series, workers};
+use super::{collect, describe, series, workers};
 use crate::output;
 use crate::sheet::{self, Catalogue, Problem, Row};
 use crate::stop::Stop;
 use crate::text;
+
+/// When no job has ended for this long, the user is told why.
+const FIRST_NEWS: Duration = Duration::from_secs(2);
+const LATER_NEWS: Duration = Duration::from_secs(20);
 
 #[derive(Args)]
 pub struct Batch {
@@ -107,10 +112,25 @@ async fn submit(client: &Client, args: &Batch, rows: &[Row]) -> Result<Vec<JobId
 }
 
 async fn follow(client: &Client, report: &mut Report<'_>, stop: &mut Stop) -> Result<()> {
-    let ids: Vec<_> = report.ids.clone();
-    let mut endings = client.endings(&ids).await?;
-    while let Some(Some(job)) = stop.within(endings.next()).await {
-        report.add(client, job?, stop).await?;
+    let mut endings = client.endings(&report.ids).await?;
+    let (mut patience, mut told) = (FIRST_NEWS, String::new());
+    while let Some(ending) = stop.within(timeout(patience, endings.next())).await {
+        match ending {
+            Ok(Some(job)) => report.add(client, job?, stop).await?,
+            Ok(None) => break,
+            Err(_) => {
+                let Some(&first) = report.ids.iter().find(|id| report.rows.contains_key(id)) else {
+                    continue;
+                };
+                let (open, headline) =
+                    (report.rows.len(), describe::headline(&client.job(first).await?));
+                let news = format!("{open} still open; the first is {headline}");
+                if news != told {
+                    output::note(&news);
+                }
+                (patience, told) = (LATER_NEWS, news);
+            }
+        }
     }
     for id in endings.remaining() {
         report.add(client, client.job(id).await?, stop).await?;

@@ -13,7 +13,7 @@ use sealrun_link::{Lane, Link, LinkCommand, LinkConfig, LinkEvent};
 use sealrun_protocol::{Identity, Rng};
 use serde::Serialize;
 
-use super::workers;
+use super::{admin, workers};
 use crate::output::{self, Format};
 use crate::text;
 
@@ -62,6 +62,8 @@ async fn examine_worker(dir: &Path) -> Vec<Finding> {
     };
     let tasks = format!("valid, with {} tasks", config.tasks.describe().len());
     let mut findings = vec![finding("worker.toml", Ok(tasks)), finding("folder", folder(dir))];
+    let missing = config.tasks.missing_programs().into_iter();
+    findings.extend(missing.map(|why| finding("program", Err(anyhow!(why)))));
     findings.extend(relays(config.link(), Arc::new(Identity::generate(&mut Rng::system()))).await);
     findings.push(finding("worker", running(dir).await));
     findings
@@ -90,7 +92,9 @@ async fn relays(config: LinkConfig, identity: Arc<Identity>) -> Vec<Finding> {
         let link = Link::connect(config, identity.clone(), None, Lane::Control);
         let answer = tokio::time::timeout(PATIENCE, count_mirrors(&link)).await;
         let silent = |_| Err(anyhow!("no answer: something on the way is holding the traffic"));
-        finding(&format!("relay {url}"), answer.unwrap_or_else(silent))
+        let mut found = finding(&format!("relay {url}"), answer.unwrap_or_else(silent));
+        found.detail = found.detail.replacen(&format!("{}: ", found.check), "", 1);
+        found
     };
     join_all(config.relays.iter().map(examine)).await
 }
@@ -118,7 +122,7 @@ fn worker(client: &Client, worker: &Worker) -> Result<String> {
 }
 
 async fn running(dir: &Path) -> Result<String> {
-    let status = sealrun_worker::admin(dir, sealrun_worker::Command::Status).await?;
+    let status = admin::ask(dir, sealrun_worker::Command::Status).await?;
     let waiting = text::scalar(&status["journal"]["waiting_for"]);
     let state = text::scalar(&status["state"]);
     ensure!(state != "starting", "it is still starting ({waiting}); see `sealrun worker mirrors`");

@@ -12,7 +12,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use sealrun_client::{Client, Home};
 use sealrun_disk::{create_private_dir, lock_dir, replace_file};
 use sealrun_link::{Lane, Link, LinkCommand, LinkConfig, LinkEvent};
-use sealrun_protocol::{Address, Rng};
+use sealrun_protocol::Rng;
 use sealrun_worker::InitOptions;
 use serde::{Deserialize, Serialize};
 
@@ -41,7 +41,7 @@ pub struct Cluster {
 struct Layout {
     version: u32,
     ports: Vec<u16>,
-    workers: Vec<Address>,
+    workers: u16,
 }
 
 impl Cluster {
@@ -51,8 +51,8 @@ impl Cluster {
         let logs = dir.join("logs");
         create_private_dir(&logs).with_context(|| format!("cannot create {}", logs.display()))?;
         let lock = lock_dir(&dir)?.context("a cluster is already running in this folder")?;
-        let layout = Layout::load(&dir, shape.relays)?;
-        let count = shape.workers.map_or(layout.workers.len().max(1), usize::from);
+        let mut layout = Layout::load(&dir, shape.relays)?;
+        layout.workers = shape.workers.unwrap_or(layout.workers);
         let mut cluster = Self { dir, relays: vec![], workers: vec![], layout, _lock: lock };
         cluster.layout.save(&cluster.dir)?;
 
@@ -64,9 +64,8 @@ impl Cluster {
             let node = cluster.daemon(format!("relay{number}"), listen.into_iter().chain(peers));
             cluster.relays.push(node);
         }
-        for index in 0..count {
-            let name = format!("w{}", index + 1);
-            if index == cluster.layout.workers.len() {
+        for name in (1..=cluster.layout.workers).map(|number| format!("w{number}")) {
+            if !cluster.dir.join(&name).exists() {
                 cluster.make_worker(&name, &owner, tasks)?;
             }
             cluster.workers.push(cluster.daemon(name, ["worker", "run"]));
@@ -98,19 +97,18 @@ impl Cluster {
 
         self.workers.iter_mut().try_for_each(Daemon::start)?;
         let names: Vec<_> = self.workers.iter().map(|worker| worker.name.clone()).collect();
-        let adds = stream::iter(names.iter().zip(&self.layout.workers)).map(|(name, &address)| {
-            let client = &client;
-            async move {
-                loop {
-                    match client.add(name, address).await {
-                        Err(sealrun_client::Error::Unreachable { .. }) => {
-                            tokio::time::sleep(POLL).await
-                        }
-                        added => return added.map(drop).map_err(anyhow::Error::from),
+        let add = async |name: &String| {
+            let address = sealrun_worker::address(&self.dir.join(name))?;
+            loop {
+                match client.add(name, address).await {
+                    Err(sealrun_client::Error::Unreachable { .. }) => {
+                        tokio::time::sleep(POLL).await
                     }
+                    added => return added.map(drop).map_err(anyhow::Error::from),
                 }
             }
-        });
+        };
+        let adds = stream::iter(&names).map(add);
         while_alive(&mut self.workers, adds.buffer_unordered(64).try_collect()).await?;
         Ok(client.close().await?)
     }
@@ -128,7 +126,7 @@ impl Cluster {
         Daemon::new(name, log, args)
     }
 
-    fn make_worker(&mut self, name: &str, owner: &Home, tasks: &str) -> Result<()> {
+    fn make_worker(&self, name: &str, owner: &Home, tasks: &str) -> Result<()> {
         let dir = self.dir.join(name);
         let options = InitOptions {
             relays: self.urls(),
@@ -137,9 +135,9 @@ impl Cluster {
             token: None,
             ca: None,
         };
-        self.layout.workers.push(sealrun_worker::init(&dir, options)?);
+        sealrun_worker::init(&dir, options)?;
         File::options().append(true).open(dir.join("worker.toml"))?.write_all(tasks.as_bytes())?;
-        self.layout.save(&self.dir)
+        Ok(())
     }
 }
 
@@ -149,7 +147,7 @@ impl Layout {
         let layout: Self = match std::fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 let ports = free_ports(relays.unwrap_or(3).into())?;
-                return Ok(Self { version: 1, ports, workers: Vec::new() });
+                return Ok(Self { version: 1, ports, workers: 1 });
             }
             read => serde_json::from_slice(&read?)
                 .with_context(|| format!("{} is damaged; use a new folder", path.display()))?,

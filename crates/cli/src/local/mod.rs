@@ -26,7 +26,8 @@ pub enum Command {
     /// Start a local cluster, and keep it up until Ctrl-C
     ///
     /// DIR/client is a home that owns every worker, as w1, w2 and so on. Run again on the same
-    /// folder, it brings back the same cluster with its jobs.
+    /// folder, it brings back the same cluster with its jobs. Stopping it interrupts jobs that
+    /// run on for more than 5 seconds.
     #[command(after_help = "\
 Example:
   sealrun cluster up --dir playground --relays 3 --workers 2
@@ -81,8 +82,11 @@ fn announce(cluster: &Cluster, format: Format) -> Result<()> {
         "workers": workers.collect::<Vec<_>>(),
     });
     format.print(&ready, || {
+        if cluster.workers.is_empty() {
+            return format!("The relay is ready at {}. Ctrl-C stops it.", cluster.urls().join(", "));
+        }
         format!(
-            "The cluster is ready: {} workers, and relay nodes at {}.\n\
+            "The cluster is ready: its workers are w1 to w{}, and its relay is at {}.\n\
              Ctrl-C stops it. In another terminal:\n\n  \
              export SEALRUN_HOME={}\n  \
              sealrun tasks w1\n  \

@@ -13,6 +13,10 @@ fn tasks_reload_and_a_mistake_changes_nothing() {
     lab.run("run lab hello").exits(13).says("key");
     lab.run("doctor --dir lab").exits(0);
 
+    lab.add_tasks("[tasks.lost]\ncommand = [\"/opt/not-installed\"]\n");
+    lab.run("worker check --dir lab").exits(0).says("task lost cannot start /opt/not-installed");
+    lab.run("doctor --dir lab").exits(1).prints("task lost cannot start");
+
     lab.add_tasks("timeot = \"1h\"\n");
     for verb in ["check", "reload"] {
         lab.run(&format!("worker {verb} --dir lab")).exits(1).says("timeot");
@@ -23,7 +27,12 @@ fn tasks_reload_and_a_mistake_changes_nothing() {
 
 #[test]
 fn a_folder_holds_one_worker() {
-    let lab = Lab::start();
+    let mut lab = Lab::start();
+    lab.worker.kill();
+    lab.run("worker status --dir lab").exits(1).says("no worker is running");
+    lab.start_worker();
+    lab.run("worker users --dir lab").exits(0).prints("owner");
+    assert_eq!(lab.run("worker address --dir lab").line(), lab.address);
     lab.run("worker run --dir lab").exits(1).says("running");
     let owner = lab.run("address").line();
     lab.run(&format!("worker init --dir lab --relay {} --owner {owner}", lab.url)).exits(1);
@@ -104,6 +113,8 @@ fn a_dead_mirror_is_waited_for_until_the_owner_says_so() {
     lab.run("run lab use name=waits --wait 1s").exits(14);
     assert_eq!(lab.uses("waits"), 0);
 
+    let stranger = format!("worker mirrors --dir lab --declare-dead {}", lab.address);
+    lab.run(&stranger).exits(1).says("not one of this worker's mirrors");
     lab.run("worker mirrors --dir lab --use-relay").exits(0);
     lab.run(&format!("worker mirrors --dir lab --declare-dead {address}")).exits(0);
     lab.laptop("laptop");

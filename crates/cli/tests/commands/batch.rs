@@ -58,6 +58,7 @@ fn a_killed_batch_resumes_without_keys_even_if_edited_or_moved() {
     lab.write("s.csv", sheet);
     let mut batch = lab.spawn("batch s.csv");
     eventually("it is halfway", || batch.stdout().lines().count() == 2 && lab.uses("slow") == 1);
+    eventually("it says what it waits for", || batch.stderr().contains("1 still open"));
     batch.kill();
     assert_eq!(lab.run("batch s.csv --wait 200ms").exits(14).rows().len(), 3);
     lab.release("slow");

@@ -1,10 +1,13 @@
 //! `worker …`: what a lab's administrator does, on the worker's own machine.
 
-use std::path::{Path, PathBuf};
-use std::time::Duration;
+mod args;
 
-use anyhow::{Context, Result};
-use clap::{Args, Subcommand};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
 use sealrun_client::Home;
 use sealrun_protocol::Address;
 use sealrun_worker::{Command as Admin, InitOptions};
@@ -14,134 +17,13 @@ use super::identity::{self, Relays};
 use super::{daemons, workers};
 use crate::output::{self, Format};
 use crate::text;
+use args::{Folder, Mirrors};
 
-#[derive(Args)]
-pub struct Folder {
-    /// The worker's folder
-    #[arg(long, env = "SEALRUN_WORKER_DIR")]
-    dir: PathBuf,
-}
-
-#[derive(Subcommand)]
-pub enum Command {
-    /// Make a worker, and print its address. Then add its tasks to DIR/worker.toml
-    #[command(after_help = "\
-Example:
-  sealrun worker init --dir seq --relay wss://relay.example.org --owner $(sealrun address)")]
-    Init {
-        #[command(flatten)]
-        at: Folder,
-        #[command(flatten)]
-        relays: Relays,
-        /// The user who may run all its tasks, and who alone can rebuild it
-        #[arg(long, value_name = "ADDRESS")]
-        owner: Address,
-    },
-    /// Run it in the foreground. SIGTERM lets running jobs finish; SIGHUP reloads worker.toml
-    Run(Folder),
-    /// Show its queue, slots, journal, mirrors and clock offset
-    Status(Folder),
-    /// Print its address
-    Address(Folder),
-    /// List who may run what
-    Users(Folder),
-    /// Let a user run tasks
-    #[command(after_help = "Example:\n  sealrun worker allow --dir seq ada sr1... --task sequence")]
-    Allow {
-        #[command(flatten)]
-        at: Folder,
-        /// What this worker calls the user. Job keys belong to this name
-        name: String,
-        /// What `sealrun address` prints for them
-        address: Address,
-        /// Only this task. May be repeated [default: all]
-        #[arg(long = "task", value_name = "TASK")]
-        tasks: Vec<String>,
-    },
-    /// Print an invitation that one user can accept, once, with `sealrun join`
-    #[command(after_help = "Example:\n  sealrun worker invite --dir seq ada --task sequence")]
-    Invite {
-        #[command(flatten)]
-        at: Folder,
-        /// What this worker will call the user
-        name: String,
-        /// Only this task. May be repeated [default: all]
-        #[arg(long = "task", value_name = "TASK")]
-        tasks: Vec<String>,
-        /// How long it can be accepted
-        #[arg(long, value_name = "TIME", default_value = "3d", value_parser = humantime::parse_duration)]
-        ttl: Duration,
-    },
-    /// Take away a user's access. None of their jobs starts after this
-    Revoke {
-        #[command(flatten)]
-        at: Folder,
-        /// The name that they were allowed under
-        name: String,
-    },
-    /// Check worker.toml, and list its tasks
-    Check(Folder),
-    /// Read worker.toml again, without a restart. A bad file changes nothing
-    Reload(Folder),
-    /// Finish the jobs that it has, and take no new ones until a reload or a restart
-    Drain(Folder),
-    /// Print who ran what, as CSV or with --json
-    Export(Folder),
-    /// Show its mirrors, or change them
-    #[command(after_help = "\
-Examples:
-  sealrun worker mirrors --dir seq
-  sealrun worker mirrors --dir seq --use sr1... --use sr1... --use sr1...
-  sealrun worker mirrors --dir seq --declare-dead sr1...")]
-    Mirrors(Mirrors),
-    /// Rebuild a worker, with its tasks, users and results, on an empty disk. Run it as the owner
-    #[command(after_help = "\
-Example:
-  sealrun worker recover --dir seq-new seq
-  sealrun worker run --dir seq-new")]
-    Recover {
-        #[command(flatten)]
-        at: Folder,
-        /// Its address, or your name for it
-        worker: String,
-        /// One of the lab's own mirrors, if the worker used those. Repeat it for each
-        #[arg(long = "mirror", value_name = "ADDRESS")]
-        mirrors: Vec<Address>,
-    },
-    /// Let a copy that was fenced start again. It will fence any other copy
-    Release(Folder),
-    /// Make job keys usable again. Repeating an old command with such a key runs a second job
-    ForgetKeys {
-        #[command(flatten)]
-        at: Folder,
-        /// The user whose keys they are
-        name: String,
-        #[arg(required_unless_present = "all", value_name = "KEY")]
-        keys: Vec<String>,
-        /// Every key of that user
-        #[arg(long, conflicts_with = "keys")]
-        all: bool,
-    },
-}
-
-#[derive(Args)]
-pub struct Mirrors {
-    #[command(flatten)]
-    at: Folder,
-    /// Move to the lab's own mirrors. Repeat it for each
-    #[arg(long = "use", value_name = "ADDRESS", group = "change")]
-    own: Vec<Address>,
-    /// Move back to the relay's mirrors
-    #[arg(long, group = "change")]
-    use_relay: bool,
-    /// Stop waiting for a mirror whose disk is gone for good
-    #[arg(long, value_name = "ADDRESS", group = "change")]
-    declare_dead: Option<Address>,
-}
+pub use args::Command;
 
 pub async fn run(command: Command, format: Format) -> Result<()> {
     let order = async |at: Folder, command, done: &str| {
-        format.confirm(&sealrun_worker::admin(&at.dir, command).await?, text::line(done))
+        format.confirm(&ask(&at.dir, command).await?, text::line(done))
     };
     match command {
         Command::Init { at, relays, owner } => {
@@ -152,12 +34,12 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
             sealrun_worker::run(&at.dir).await
         }
         Command::Status(at) => {
-            let status = sealrun_worker::admin(&at.dir, Admin::Status).await?;
+            let status = ask(&at.dir, Admin::Status).await?;
             format.print(&status, || text::outline(&status))
         }
         Command::Address(at) => identity::print(sealrun_worker::address(&at.dir)?, format),
         Command::Users(at) => {
-            let users = sealrun_worker::admin(&at.dir, Admin::Users).await?;
+            let users = ask(&at.dir, Admin::Users).await?;
             output::note("a user with no tasks listed may run them all");
             format.print(&users, || text::outline(&users))
         }
@@ -166,7 +48,7 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
             order(at, Admin::Allow { name, address, tasks }, &done).await
         }
         Command::Invite { at, name, tasks, ttl } => {
-            let answer = sealrun_worker::admin(&at.dir, Admin::Invite { name, tasks, ttl }).await?;
+            let answer = ask(&at.dir, Admin::Invite { name, tasks, ttl }).await?;
             output::note(format_args!(
                 "send this privately: the first to give it to `sealrun join` within {} gets in",
                 humantime::format_duration(ttl)
@@ -178,7 +60,9 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
             order(at, Admin::Revoke { name }, &done).await
         }
         Command::Check(at) => {
-            let tasks = sealrun_worker::check(&at.dir)?.tasks.describe();
+            let tasks = sealrun_worker::check(&at.dir)?.tasks;
+            tasks.missing_programs().iter().for_each(|why| output::note(format!("warning: {why}")));
+            let tasks = tasks.describe();
             output::note(format_args!("worker.toml is valid, with {} tasks", tasks.len()));
             format.print(&tasks, || workers::describe_tasks(&tasks))
         }
@@ -187,7 +71,7 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
             order(at, Admin::Drain, "draining; `sealrun worker status` shows what is left").await
         }
         Command::Export(at) => {
-            let jobs = sealrun_worker::admin(&at.dir, Admin::Export).await?;
+            let jobs = ask(&at.dir, Admin::Export).await?;
             match format {
                 Format::Json => output::json(&jobs),
                 Format::Text => {
@@ -198,14 +82,47 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
         Command::Mirrors(args) => mirrors(args, format).await,
         Command::Recover { at, worker, mirrors } => recover(&at.dir, worker, mirrors, format).await,
         Command::Release(at) => {
+            ensure_own(&at.dir)?;
             sealrun_worker::release(&at.dir)?;
             format.confirm(&json!({ "released": true }), "released; `sealrun worker run` starts it")
         }
         Command::ForgetKeys { at, name, keys, .. } => {
-            let answer = sealrun_worker::admin(&at.dir, Admin::ForgetKeys { name, keys }).await?;
+            let answer = ask(&at.dir, Admin::ForgetKeys { name, keys }).await?;
             format.confirm(&answer, format_args!("keys forgotten: {}", answer["forgotten"]))
         }
     }
+}
+
+/// Gives a worker that has only just been started a moment to open its socket.
+pub async fn ask(dir: &Path, command: Admin) -> Result<Value> {
+    sealrun_worker::address(dir)?;
+    let give_up_at = Instant::now() + Duration::from_secs(3);
+    loop {
+        let error = match sealrun_worker::admin(dir, command.clone()).await {
+            Ok(answer) => return Ok(answer),
+            Err(error) => error,
+        };
+        match error.downcast_ref().map(io::Error::kind) {
+            Some(ErrorKind::NotFound | ErrorKind::ConnectionRefused) => {}
+            _ => return Err(error),
+        }
+        if Instant::now() > give_up_at {
+            // The system's words for an absent socket would only mislead.
+            return Err(anyhow!(error.to_string()));
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// A private file that root wrote in the folder would keep the worker from starting.
+fn ensure_own(dir: &Path) -> Result<()> {
+    let owner = dir.metadata().with_context(|| format!("cannot open {}", dir.display()))?.uid();
+    ensure!(
+        owner == rustix::process::geteuid().as_raw(),
+        "{} belongs to another account; run this as that one, with `sudo -u '#{owner}'`",
+        dir.display()
+    );
+    Ok(())
 }
 
 fn init(dir: &Path, Relays { relays, token, ca }: Relays, owner: Address) -> Result<Address> {
@@ -216,6 +133,7 @@ fn init(dir: &Path, Relays { relays, token, ca }: Relays, owner: Address) -> Res
 }
 
 async fn recover(dir: &Path, worker: String, mirrors: Vec<Address>, format: Format) -> Result<()> {
+    daemons::start_log(format);
     let address = super::with_client(async |client| {
         let known = client.workers().into_iter().find(|known| known.name == worker);
         let address = known.map_or_else(|| worker.parse(), |known| Ok(known.address));
@@ -233,21 +151,29 @@ async fn recover(dir: &Path, worker: String, mirrors: Vec<Address>, format: Form
 
 async fn mirrors(args: Mirrors, format: Format) -> Result<()> {
     let dir = &args.at.dir;
+    let list = async || anyhow::Ok(ask(dir, Admin::Status).await?["journal"]["mirrors"].take());
     if let Some(mirror) = args.declare_dead {
-        sealrun_worker::admin(dir, Admin::DeclareDead { mirror }).await?;
+        let known = list().await?;
+        let is_known = |row: &Value| row["address"] == mirror.to_string();
+        ensure!(
+            known.as_array().is_some_and(|rows| rows.iter().any(is_known)),
+            "{mirror} is not one of this worker's mirrors; `sealrun worker mirrors` lists them"
+        );
+        ask(dir, Admin::DeclareDead { mirror }).await?;
     } else if args.use_relay || !args.own.is_empty() {
         set_mirrors(dir, &args.own)?;
-        let reloaded = sealrun_worker::admin(dir, Admin::Reload).await;
+        let reloaded = ask(dir, Admin::Reload).await;
         reloaded.context("worker.toml is changed, but the worker has not read it")?;
         output::note("the mirrors change one at a time; run this without options to follow it");
     }
-    let mirrors = &sealrun_worker::admin(dir, Admin::Status).await?["journal"]["mirrors"];
+    let mirrors = &list().await?;
     format.print(mirrors, || text::outline(mirrors))
 }
 
 /// Keeps the administrator's comments and layout.
 fn set_mirrors(dir: &Path, mirrors: &[Address]) -> Result<()> {
     sealrun_worker::check(dir)?;
+    ensure_own(dir)?;
     let path = dir.join("worker.toml");
     let edit = || {
         let mut settings: toml_edit::DocumentMut = std::fs::read_to_string(&path)?.parse()?;

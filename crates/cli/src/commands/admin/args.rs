@@ -1,0 +1,133 @@
+//! The `worker` subcommands and their help.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{Args, Subcommand};
+use sealrun_protocol::Address;
+
+use crate::commands::identity::Relays;
+
+#[derive(Args)]
+pub struct Folder {
+    /// The worker's folder
+    #[arg(long, env = "SEALRUN_WORKER_DIR")]
+    pub dir: PathBuf,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Make a worker, and print its address. Then add its tasks to DIR/worker.toml
+    #[command(after_help = "\
+Example:
+  sealrun worker init --dir seq --relay wss://relay.example.org --owner $(sealrun address)")]
+    Init {
+        #[command(flatten)]
+        at: Folder,
+        #[command(flatten)]
+        relays: Relays,
+        /// The user who may run all its tasks, and who alone can rebuild it
+        #[arg(long, value_name = "ADDRESS")]
+        owner: Address,
+    },
+    /// Run it in the foreground. SIGTERM lets running jobs finish; SIGHUP reloads worker.toml
+    Run(Folder),
+    /// Show its queue, slots, journal, mirrors and clock offset
+    Status(Folder),
+    /// Print its address
+    Address(Folder),
+    /// List who may run what
+    Users(Folder),
+    /// Let a user run tasks
+    #[command(after_help = "Example:\n  sealrun worker allow --dir seq ada sr1... --task sequence")]
+    Allow {
+        #[command(flatten)]
+        at: Folder,
+        /// What this worker calls the user. Job keys belong to this name
+        name: String,
+        /// What `sealrun address` prints for them
+        address: Address,
+        /// Only this task. May be repeated [default: all]
+        #[arg(long = "task", value_name = "TASK")]
+        tasks: Vec<String>,
+    },
+    /// Print an invitation that one user can accept, once, with `sealrun join`
+    #[command(after_help = "Example:\n  sealrun worker invite --dir seq ada --task sequence")]
+    Invite {
+        #[command(flatten)]
+        at: Folder,
+        /// What this worker will call the user
+        name: String,
+        /// Only this task. May be repeated [default: all]
+        #[arg(long = "task", value_name = "TASK")]
+        tasks: Vec<String>,
+        /// How long it can be accepted
+        #[arg(long, value_name = "TIME", default_value = "3d", value_parser = humantime::parse_duration)]
+        ttl: Duration,
+    },
+    /// Take away a user's access. None of their jobs starts after this
+    Revoke {
+        #[command(flatten)]
+        at: Folder,
+        /// The name that they were allowed under
+        name: String,
+    },
+    /// Check worker.toml, and list its tasks
+    Check(Folder),
+    /// Read worker.toml again, without a restart. A bad file changes nothing
+    Reload(Folder),
+    /// Finish the jobs that it has, and take no new ones until a reload or a restart
+    Drain(Folder),
+    /// Print who ran what, as CSV or with --json
+    Export(Folder),
+    /// Show its mirrors, or change them
+    #[command(after_help = "\
+Examples:
+  sealrun worker mirrors --dir seq
+  sealrun worker mirrors --dir seq --use sr1... --use sr1... --use sr1...
+  sealrun worker mirrors --dir seq --declare-dead sr1...")]
+    Mirrors(Mirrors),
+    /// Rebuild a worker, with its tasks, users and results, on an empty disk. Run it as the owner
+    #[command(after_help = "\
+Example:
+  sealrun worker recover --dir seq-new seq
+  sealrun worker run --dir seq-new")]
+    Recover {
+        #[command(flatten)]
+        at: Folder,
+        /// Its address, or your name for it
+        worker: String,
+        /// One of the lab's own mirrors, if the worker used those. Repeat it for each
+        #[arg(long = "mirror", value_name = "ADDRESS")]
+        mirrors: Vec<Address>,
+    },
+    /// Let a copy that was fenced start again. It will fence any other copy
+    Release(Folder),
+    /// Make job keys usable again. Repeating an old command with such a key runs a second job
+    ForgetKeys {
+        #[command(flatten)]
+        at: Folder,
+        /// The user whose keys they are
+        name: String,
+        #[arg(required_unless_present = "all", value_name = "KEY")]
+        keys: Vec<String>,
+        /// Every key of that user
+        #[arg(long, conflicts_with = "keys")]
+        all: bool,
+    },
+}
+
+#[derive(Args)]
+pub struct Mirrors {
+    #[command(flatten)]
+    pub at: Folder,
+    /// Move to the lab's own mirrors. Repeat it for each
+    #[arg(long = "use", value_name = "ADDRESS", group = "change")]
+    pub own: Vec<Address>,
+    /// Move back to the relay's mirrors
+    #[arg(long, group = "change")]
+    pub use_relay: bool,
+    /// Stop waiting for a mirror whose disk is gone for good
+    #[arg(long, value_name = "ADDRESS", group = "change")]
+    pub declare_dead: Option<Address>,
+}
