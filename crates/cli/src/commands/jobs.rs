@@ -1,12 +1,13 @@
 //! One job at a time: `run`, `submit`, `wait`, `status`, `cancel`, `fetch`, `logs`; and `jobs`.
 
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use sealrun_client::{Client, Job, JobState, Spec};
+use sealrun_client::{Client, Error, Job, JobState, Spec};
 use sealrun_protocol::job::Params;
 use sealrun_protocol::{JobId, Now};
 
@@ -155,7 +156,11 @@ pub async fn logs(client: &Client, job: Reference, follow: bool, format: Format)
         Format::Text => plain.write(stream, bytes),
         Format::Json => plain.write_json(stream, bytes),
     };
-    Ok(client.logs(id, follow, sink).await?)
+    match client.logs(id, follow, sink).await {
+        // The reader, such as `head`, has seen enough.
+        Err(Error::Output(error)) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        result => Ok(result?),
+    }
 }
 
 pub async fn list(client: &Client, limit: usize, open: bool, format: Format) -> Result<()> {
@@ -242,7 +247,7 @@ async fn finish(
 async fn follow(
     client: &Client,
     id: JobId,
-    goal: impl Future<Output = Result<Job, sealrun_client::Error>>,
+    goal: impl Future<Output = Result<Job, Error>>,
     stop: &mut Stop,
 ) -> Result<Job> {
     let reached = stop.within(async {
@@ -259,7 +264,7 @@ async fn follow(
 }
 
 /// A job that ends at once gets no commentary.
-async fn narrate(client: &Client, id: JobId) -> sealrun_client::Error {
+async fn narrate(client: &Client, id: JobId) -> Error {
     let (mut told, mut bar) = (String::new(), None);
     loop {
         tokio::time::sleep(Duration::from_millis(500)).await;
