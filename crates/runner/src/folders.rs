@@ -90,7 +90,7 @@ impl Folders {
     }
 
     /// Leaves the slot with nothing but an empty output folder.
-    pub fn reset(&self, slot: u16) -> io::Result<()> {
+    fn reset(&self, slot: u16) -> io::Result<()> {
         let out = self.slot_out(slot);
         make_dir(&self.slot(slot))?;
         for entry in fs::read_dir(self.slot(slot))? {
@@ -103,12 +103,14 @@ impl Folders {
         make_dir(&out)
     }
 
-    /// Saves what a dead keeper left in its slot. No task of that slot may be alive.
+    /// Readies a slot for its next job, after saving any files that the last one still has there.
+    /// No task of that slot may be alive.
     pub fn rescue(&self, slot: u16) -> io::Result<()> {
         let marker = fs::read_to_string(self.marker(slot)).unwrap_or_default();
         let fields: Vec<&str> = marker.split_whitespace().collect();
         if let [MARKER_VERSION, job, boot] = fields[..]
             && let Ok(job) = job.parse()
+            && self.slot_out(slot).exists()
             && !os::is_untouched(&self.slot_out(slot))
             // Markers are not synced, so after a power cut one may name an earlier job, which
             // must not get a later one's files. A job with a folder always takes `out` with it.

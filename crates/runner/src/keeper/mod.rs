@@ -47,6 +47,8 @@ struct Keeper<'a> {
     children: Children,
     /// Whether the last task logged more than a pipe holds, so that the next may too.
     talkative: bool,
+    /// Whether the slot's folder is not ready for a job, as happens while the disk is full.
+    untidy: bool,
     sandbox: Option<Sandbox>,
 }
 
@@ -63,16 +65,28 @@ impl<'a> Keeper<'a> {
         if !os::is_parent(setup.worker_pid) {
             return Err(io::Error::other("the worker is gone"));
         }
-        folders.rescue(setup.slot)?;
+        folders::make_dir(&folders.slot(setup.slot))?;
         let enter = |private| Sandbox::prepare(private, &public.slot(setup.slot));
         let sandbox = setup.private.as_deref().map(enter).transpose()?;
-        let (claims, talkative) = (Claims::open(&claims)?, false);
-        Ok(Self { setup, worker, claims, folders, public, marker, children, talkative, sandbox })
+        let (claims, talkative, untidy) = (Claims::open(&claims)?, false, true);
+        Ok(Self {
+            setup,
+            worker,
+            claims,
+            folders,
+            public,
+            marker,
+            children,
+            talkative,
+            untidy,
+            sandbox,
+        })
     }
 
     fn serve(mut self, offers: &Channel) -> io::Result<()> {
         let slot = self.setup.slot;
         let mut buffer = vec![0; MAX_MESSAGE_BYTES];
+        let _ = self.tidy();
         report(self.worker, &Report::Ready)?;
         // Offers outlive the worker in their socket, and must not start once it is dead.
         while let Some(message) = offers.receive(&mut buffer)
@@ -84,15 +98,22 @@ impl<'a> Keeper<'a> {
                 continue;
             }
             let finished = self.run(&offer);
-            let dirty = offer.launch.has_inputs || matches!(finished.output, Output::Folder(_));
+            self.untidy |= offer.launch.has_inputs || matches!(finished.output, Output::Folder(_));
             let done = Report::Done(offer.ticket, finished);
             if let Err(error) = report(self.worker, &done) {
                 self.save_unheard(done)?;
                 return Err(error);
             }
-            if dirty {
-                self.folders.reset(slot)?;
-            }
+            let _ = self.tidy();
+        }
+        Ok(())
+    }
+
+    /// Done ahead of the next job where possible. Only for that job is a failure an error.
+    fn tidy(&mut self) -> io::Result<()> {
+        if self.untidy {
+            self.folders.rescue(self.setup.slot)?;
+            self.untidy = false;
         }
         Ok(())
     }
@@ -111,6 +132,7 @@ impl<'a> Keeper<'a> {
 
     fn spawn(&mut self, launch: &Launch) -> io::Result<(Process, Logs)> {
         let slot = self.setup.slot;
+        self.tidy()?;
         self.marker.write_all_at(folders::marker_text(launch.job).as_bytes(), 0)?;
         if launch.has_inputs {
             fs::rename(self.folders.inputs(launch.job), self.folders.slot_inputs(slot))

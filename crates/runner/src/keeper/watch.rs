@@ -179,7 +179,7 @@ impl Watch<'_> {
     /// Returns the job's folder, or `None` if its output stays in memory.
     fn put_away(&mut self) -> Option<Output> {
         for index in 0..2 {
-            while self.read(index) {}
+            while self.read(index) && !self.is_over(0) {}
         }
         let (keeper, job) = (self.keeper, self.offer.launch.job);
         let no_files = os::is_untouched(&keeper.folders.slot_out(keeper.setup.slot));

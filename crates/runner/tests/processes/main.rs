@@ -31,6 +31,7 @@ fn main() {
         a_missing_program_or_input_never_starts,
         logs_can_be_read_while_the_job_runs,
         large_logs_arrive_whole,
+        a_task_waits_while_its_logs_cannot_be_saved,
         one_byte_over_the_limit_is_reported_and_kept,
         endless_output_is_stopped,
         timeout_and_cancel_leave_no_descendant,
@@ -137,6 +138,20 @@ fn large_logs_arrive_whole() {
     let logs = rig::logs(&rig.run(1, "seq 500000; seq 300000 >&2", "").output);
     let lines = |count| (1..=count).map(|n| format!("{n}\n")).collect::<String>();
     assert!(logs == (lines(500_000), lines(300_000)));
+}
+
+fn a_task_waits_while_its_logs_cannot_be_saved() {
+    let rig = Rig::new(2);
+    // A file in the way fails every write, as a full disk does.
+    let obstacle = rig.lab().join(format!("worker/run/jobs/{}", job(1)));
+    fs::write(&obstacle, "").unwrap();
+    rig.script(1, "touch $LAB/begun; seq 500000; touch $LAB/over", "");
+    assert_eq!(rig.stdout(2, "until [ -e $LAB/begun ]; do sleep 0.01; done; sleep 0.5"), "");
+    assert!(!rig.lab().join("over").exists());
+    fs::remove_file(obstacle).unwrap();
+    let done = rig.next();
+    assert_eq!(done.end, End::Exited(0));
+    assert!(rig::logs(&done.output).0.lines().eq((1..=500_000).map(|n| n.to_string())));
 }
 
 fn one_byte_over_the_limit_is_reported_and_kept() {

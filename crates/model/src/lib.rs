@@ -1,0 +1,165 @@
+//! An exhaustive model of one job under the journal's terms and changes of members.
+//!
+//! It follows `crates/journal` and uses its names, but shares no code with it. Start with
+//! [`Step`], which lists all that can happen; `candidate.rs` and `leader.rs` hold the rules, and
+//! `faults.rs` what goes wrong. Each [`Flaw`] swaps one rule for a simpler one that fails.
+//!
+//! What is simplified, and why that hides nothing:
+//!
+//! - A call and its reply are one step. No step is ever forced, so a lost reply is one that the
+//!   worker does not act on, and what it has heard may be stale for ever.
+//! - There are no timers: whatever a timeout allows is always allowed.
+//! - An entry is synced only when something relies on it. A restart may lose any of the rest.
+//! - No new epoch begins. The job belongs to the old one, so such a worker would never start it.
+//!
+//! Not covered: keys, clocks, chunks, liveness, the search for mirrors before a new epoch, and
+//! calls that outlive the process that made them.
+
+mod candidate;
+mod faults;
+mod leader;
+mod log;
+mod symmetry;
+mod world;
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+pub use log::{Id, Set};
+pub use world::{Machine, Step, World};
+
+/// The bounds of one search, and the faults that it may use.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// The first members. Other mirrors begin empty.
+    pub members: Set,
+    /// The search begins with a leader in term 1.
+    pub last_term: u8,
+    /// Whether the job is already accepted then, which makes a search far smaller.
+    pub accepted: bool,
+    /// How many changes of members may be announced, and the sets that they may lead to.
+    pub changes: u8,
+    pub targets: Vec<Set>,
+    pub compactions: u8,
+    /// Whether the worker's disk may be copied once, at any moment, to run beside the original.
+    /// If the original never runs again that is a rollback; the copy may also be an empty disk.
+    pub copy: bool,
+    /// How many mirrors may lose their disk, and with it their address.
+    pub wipes: u8,
+    /// Whether one mirror may return to an earlier state, or to an empty one, under its address.
+    pub mirror_rollback: bool,
+    /// Whether all mirrors say whatever they like. They still cannot forge an entry.
+    pub lies: bool,
+    pub flaw: Option<Flaw>,
+}
+
+/// A simpler rule, which the model must show to be wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// The worker's own disk is enough.
+    NoMirrors,
+    /// A winner writes no record of its term, and counts copies of older entries.
+    NoTermRecord,
+    /// A worker takes its term from the mirrors alone.
+    TermNotOnDisk,
+    /// Within a term, the log that stores more entries is the better one.
+    CompareStoredLength,
+    /// A wiped mirror keeps its place, and is filled with no change of members.
+    RefillInPlace,
+    /// The task is spawned as soon as its start is in the log.
+    StartBeforeCommit,
+    /// The receipt leaves as soon as the acceptance is in the log.
+    ReceiptBeforeCommit,
+    /// The target takes over as soon as it is filled, with no entry that needs both sets.
+    NoJointEntry,
+}
+
+/// What a search found.
+pub struct Verdict {
+    pub states: usize,
+    /// A broken promise, and the steps that break it.
+    pub violation: Option<(&'static str, Vec<Step>)>,
+    /// What should have been possible and was not, which would make a pass worthless.
+    pub never_seen: Vec<&'static str>,
+}
+
+pub const STARTS_ONCE: &str = "the job starts at most once";
+pub const REFUSAL_HOLDS: &str = "a refused job is never accepted or started";
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            members: Set::of("ABC"),
+            last_term: 2,
+            accepted: false,
+            changes: 0,
+            targets: Vec::new(),
+            compactions: 0,
+            copy: false,
+            wipes: 0,
+            mirror_rollback: false,
+            lies: false,
+            flaw: None,
+        }
+    }
+}
+
+impl Scenario {
+    /// Visits every state, breadth first, or stops at a broken promise. With one thread the
+    /// result is always the same, and its trace is a shortest one.
+    pub fn check(self, threads: usize) -> Verdict {
+        let names: Vec<_> = self.properties().iter().map(|property| property.name).collect();
+        let checker = self.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
+        let checker = checker.spawn_bfs().join();
+        let (promises, hopes) = names.split_at(2);
+        let broken = |&name: &&'static str| Some((name, checker.discovery(name)?.into_actions()));
+        Verdict {
+            states: checker.unique_state_count(),
+            violation: promises.iter().find_map(broken),
+            never_seen: hopes.iter().copied().filter(|n| checker.discovery(n).is_none()).collect(),
+        }
+    }
+
+    fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+}
+
+impl Model for Scenario {
+    type State = World;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<World> {
+        vec![World::new(self)]
+    }
+
+    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
+        world.conceivable_steps(self, steps);
+    }
+
+    fn next_state(&self, world: &World, step: Step) -> Option<World> {
+        let mut next = world.clone();
+        next.take(step, self)?;
+        (next != *world).then_some(next)
+    }
+
+    /// A receipt or a start that the journal forgets shows as one of the two broken promises,
+    /// since the relay can always deliver the request again.
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(STARTS_ONCE, |_, world: &World| world.starts <= 1),
+            Property::always(REFUSAL_HOLDS, |_, world: &World| {
+                !(world.told_refused && (world.told_accepted || world.starts > 0))
+            }),
+            Property::sometimes("a later term starts the job", |_, world: &World| {
+                world.starts == 1 && world.logs().any(|log| log.term_of_start() > Some(1))
+            }),
+            Property::sometimes("the members change", |scenario: &Self, world: &World| {
+                scenario.targets.iter().all(|&target| target == scenario.members)
+                    || world
+                        .logs()
+                        .flat_map(|l| l.manifest())
+                        .any(|m| m.members != scenario.members)
+            }),
+        ]
+    }
+}
