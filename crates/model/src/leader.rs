@@ -27,7 +27,7 @@ impl Leader {
     }
 
     pub fn founding(members: Set, held: usize) -> Self {
- let matched = std::array::from_fn(|index| if members.has(Id(index)) { held } else { 0 });
+        let matched = std::array::from_fn(|index| if members.has(Id(index)) { held } else { 0 });
         Self { matched, ..Self::new(1) }
     }
 

@@ -22,7 +22,7 @@ mod log;
 mod symmetry;
 mod world;
 
-use stateright::{Checker, HasDiscoveries, Model, Property};
+use stateright::{Checker, Expectation, HasDiscoveries, Model, Property};
 
 pub use log::{Id, Set};
 pub use world::{Machine, Step, World};
@@ -76,8 +76,8 @@ pub enum Flaw {
 /// What a search found.
 pub struct Verdict {
     pub states: usize,
-    /// A broken promise, and the steps that break it.
-    pub violation: Option<(&'static str, Vec<Step>)>,
+    /// The steps that break a promise.
+    pub violation: Option<Vec<Step>>,
     /// What should have been possible and was not, which would make a pass worthless.
     pub never_seen: Vec<&'static str>,
 }
@@ -104,18 +104,17 @@ impl Default for Scenario {
 }
 
 impl Scenario {
-    /// Visits every state, breadth first, or stops at a broken promise. With one thread the
-    /// result is always the same, and its trace is a shortest one.
-    pub fn check(self, threads: usize) -> Verdict {
-        let names: Vec<_> = self.properties().iter().map(|property| property.name).collect();
-        let checker = self.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
-        let checker = checker.spawn_bfs().join();
-        let (promises, hopes) = names.split_at(2);
-        let broken = |&name: &&'static str| Some((name, checker.discovery(name)?.into_actions()));
+    /// Visits every state, breadth first, or stops when one of these promises is broken. With one
+    /// thread the result is always the same, and its trace is a shortest one.
+    pub fn check(self, promises: &[&'static str], threads: usize) -> Verdict {
+        let is_hope = |property: &Property<Self>| property.expectation == Expectation::Sometimes;
+        let hopes = self.properties().into_iter().filter(is_hope).map(|property| property.name);
+        let until = HasDiscoveries::AnyOf(promises.iter().copied().collect());
+        let checker = self.checker().threads(threads).finish_when(until).spawn_bfs().join();
         Verdict {
             states: checker.unique_state_count(),
-            violation: promises.iter().find_map(broken),
-            never_seen: hopes.iter().copied().filter(|n| checker.discovery(n).is_none()).collect(),
+            violation: promises.iter().find_map(|p| Some(checker.discovery(p)?.into_actions())),
+            never_seen: hopes.filter(|name| checker.discovery(name).is_none()).collect(),
         }
     }
 

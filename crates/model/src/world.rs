@@ -173,7 +173,8 @@ impl World {
                 steps.extend(kept.map(|keep| Step::Restart { machine, keep, term }));
                 // With no spawn pending, a new bid is no different from a restart.
                 if worker.may_spawn && term > worker.ballot.term {
- steps.push(Step::Rebid { machine, term }); }
+                    steps.push(Step::Rebid { machine, term });
+                }
             }
             match worker.role {
                 Role::Candidate(_) => self.candidate_steps(machine, steps),
