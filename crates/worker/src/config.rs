@@ -32,6 +32,9 @@ pub struct Config {
     /// The text has changed since this disk's journal last took it.
     #[serde(skip)]
     pub edited: bool,
+    /// Sizes and intervals that only tests change.
+    #[serde(skip)]
+    pub journal: sealrun_journal::Settings,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -87,6 +90,7 @@ impl Default for Config {
             sandbox: true,
             tasks: Tasks::default(),
             text: String::new(),
+            journal: Default::default(),
             edited: false,
         }
     }

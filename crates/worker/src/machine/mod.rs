@@ -161,7 +161,7 @@ impl<D: Disk> Worker<D> {
         now: Now,
     ) -> Result<Self> {
         let (own_mirrors, recovering) = (config.mirrors.clone(), config.text.is_empty());
-        let settings = Settings { own_mirrors, recovering, ..Settings::default() };
+        let settings = Settings { own_mirrors, recovering, ..config.journal.clone() };
         Ok(Self {
             journal: Journal::open(disk, identity.clone(), settings, rng.fork(), now)?,
             replies: replies::Replies::new(identity.clone()),
