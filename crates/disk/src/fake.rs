@@ -116,6 +116,12 @@ impl FakeDisk {
         self.state().capacity = bytes;
     }
 
+    /// Calls off the faults that have been arranged. A sync that has failed stays failed.
+    pub fn mend(&self) {
+        let mut state = self.state();
+        (state.fail_next_sync, state.operations_left, state.capacity) = (false, None, None);
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.state().used()
     }

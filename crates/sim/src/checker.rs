@@ -1,0 +1,298 @@
+//! Judges a run by what users signed and received, and by what the instrument did. It never looks
+//! inside a worker, a mirror or a disk.
+
+use sealrun_protocol::{
+    Address, BlobId, Hash, JobId, KeyProof, codec,
+    job::{Outcome, Payload, Request, State, Statement, Verdict},
+    limits::RETENTION_MS,
+    signed::{Signed, Verifier},
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    time::Duration,
+};
+
+const RETENTION: Duration = Duration::from_millis(RETENTION_MS);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    /// A job, or a key, starts at most once, and never after the user was told that it had not.
+    P1,
+    /// One truthful outcome.
+    P2,
+    /// The same bytes for 7 days.
+    P3,
+    /// Nothing forged, expired or revoked runs.
+    P4,
+    /// A client accepts only the result that the task made.
+    P5,
+    /// What was confirmed is never lost.
+    P6,
+    /// All work finishes once the faults stop.
+    Progress,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub promise: Promise,
+    pub what: String,
+}
+
+pub struct Checker {
+    worker: Verifier,
+    jobs: BTreeMap<JobId, Job>,
+    /// The job that ran under each user's key.
+    keys: BTreeMap<(Address, String), JobId>,
+    verified: BTreeSet<Hash>,
+    /// Blobs that a worker has told its mirrors to delete.
+    forgotten: BTreeSet<BlobId>,
+    /// Users whose revocation is confirmed, and the worker processes that must know of it.
+    revoked: BTreeMap<Address, Informed>,
+    /// A time that the worker has committed to, so that its clock can never be earlier again.
+    worker_time_ms: u64,
+    violation: Option<Violation>,
+}
+
+/// The process that confirmed something, and every process from a later one on.
+#[derive(Clone, Copy)]
+pub struct Informed {
+    pub process: u64,
+    pub from_process: u64,
+}
+
+struct Job {
+    request: Request,
+    /// Why it must never be accepted.
+    forbidden: Option<&'static str>,
+    /// Its outcome was not committed before this, in true time.
+    open_at: Duration,
+    spawns: u32,
+    /// How the task ended, and the hash of what it left.
+    exit: Option<(i32, Hash)>,
+    receipt: Option<Hash>,
+    outcome: Option<(Hash, Outcome)>,
+    /// The digest that the key ledger gave for its outcome.
+    summary: Option<Hash>,
+    /// It was refused, or its key is another job's.
+    turned_away: bool,
+    unknown: bool,
+}
+
+impl Checker {
+    pub fn new(worker: KeyProof) -> Self {
+        Self {
+            worker: Verifier::new(worker),
+            jobs: BTreeMap::new(),
+            keys: BTreeMap::new(),
+            verified: BTreeSet::new(),
+            forgotten: BTreeSet::new(),
+            revoked: BTreeMap::new(),
+            worker_time_ms: 0,
+            violation: None,
+        }
+    }
+
+    /// The first violation so far.
+    pub fn verdict(&self) -> Result<(), Violation> {
+        self.violation.clone().map_or(Ok(()), Err)
+    }
+
+    pub fn fail(&mut self, promise: Promise, what: String) {
+        tracing::error!("{promise:?}: {what}");
+        self.violation.get_or_insert(Violation { promise, what });
+    }
+
+    pub fn request(&self, job: JobId) -> Option<&Request> {
+        self.jobs.get(&job).map(|job| &job.request)
+    }
+
+    pub fn worker_time_ms(&self) -> u64 {
+        self.worker_time_ms
+    }
+
+    pub fn note_request(
+        &mut self,
+        signed: &Signed,
+        forbidden: Option<&'static str>,
+        now: Duration,
+    ) {
+        self.jobs.entry(Request::id(signed)).or_insert(Job {
+            request: codec::decode(&signed.body).expect("made by this program"),
+            forbidden,
+            open_at: now,
+            spawns: 0,
+            exit: None,
+            receipt: None,
+            outcome: None,
+            summary: None,
+            turned_away: false,
+            unknown: false,
+        });
+    }
+
+    pub fn note_revocation(&mut self, user: Address, informed: Option<Informed>) {
+        self.revoked.remove(&user);
+        self.revoked.extend(informed.map(|informed| (user, informed)));
+    }
+
+    pub fn note_spawn(&mut self, id: JobId, process: u64, now: Duration) {
+        let Some(job) = self.jobs.get_mut(&id) else {
+            return self.fail(Promise::P4, format!("job {id:?} ran, and nobody asked for it"));
+        };
+        (job.spawns, job.open_at) = (job.spawns + 1, now);
+        let (user, was_unknown) = (job.request.user, job.unknown);
+        let first = job.request.key.clone().map(|key| *self.keys.entry((user, key)).or_insert(id));
+        let knows = |by: &Informed| process == by.process || process >= by.from_process;
+        if first.is_some_and(|first| first != id) {
+            self.fail(Promise::P1, format!("job {id:?} ran with the key of {first:?}"));
+        } else if was_unknown {
+            self.fail(Promise::P1, format!("job {id:?} started after it was called unknown"));
+        } else if self.revoked.get(&user).is_some_and(knows) {
+            self.fail(Promise::P4, format!("job {id:?} started after its user was revoked"));
+        }
+        self.review(id);
+    }
+
+    pub fn note_exit(&mut self, id: JobId, code: i32, output: &Payload, now: Duration) {
+        if let Some(job) = self.jobs.get_mut(&id) {
+            job.exit = Some((code, output.content()));
+            job.open_at = if job.outcome.is_none() { now } else { job.open_at };
+        }
+    }
+
+    pub fn note_forgotten(&mut self, blob: BlobId, now: Duration) {
+        self.forgotten.insert(blob);
+        let owed = self.jobs.iter().find(|(_, job)| job.blob() == Some(blob) && job.is_owed(now));
+        if let Some((id, _)) = owed {
+            self.fail(Promise::P3, format!("the result of job {id:?} was deleted within 7 days"));
+        }
+    }
+
+    /// A client has received this, and taken it for the worker's word.
+    pub fn note_statement(&mut self, signed: &Signed, now: Duration) -> Option<Statement> {
+        let digest = signed.digest();
+        let statement = match self.verified.insert(digest) {
+            true => Statement::verify(signed, &mut self.worker).ok(),
+            false => codec::decode(&signed.body).ok(),
+        };
+        let Some(statement) = statement.filter(|statement| self.jobs.contains_key(&statement.job))
+        else {
+            self.fail(Promise::P5, "a client believed what the worker never signed".into());
+            return None;
+        };
+        let id = statement.job;
+        if let Err((promise, what)) = self.record(&statement, digest, now) {
+            self.fail(promise, format!("job {id:?} {what}"));
+        }
+        self.review(id);
+        Some(statement)
+    }
+
+    /// What a client has ended up showing its user as a job's result.
+    pub fn check_result(&mut self, id: JobId, result: Option<Payload>) {
+        let outcome = self.jobs.get(&id).and_then(|job| job.outcome.as_ref());
+        if result.is_some() && outcome.map(|(_, outcome)| &outcome.output) != Some(&result) {
+            self.fail(Promise::P5, format!("a client holds a wrong result for job {id:?}"));
+        }
+    }
+
+    /// The jobs that have run or have a receipt, and whose outcome nobody has seen yet.
+    pub fn unfinished(&self, now: Duration) -> impl Iterator<Item = JobId> {
+        let ended = move |job: &Job| {
+            job.outcome.is_some() || job.summary.is_some() || job.unknown && !job.is_owed(now)
+        };
+        let open = self.jobs.iter().filter(move |(_, job)| job.is_accepted() && !ended(job));
+        open.map(|(id, _)| *id)
+    }
+
+    fn record(
+        &mut self,
+        statement: &Statement,
+        digest: Hash,
+        now: Duration,
+    ) -> Result<(), (Promise, &'static str)> {
+        let job = self.jobs.get_mut(&statement.job).expect("checked by the caller");
+        match &statement.verdict {
+            Verdict::Accepted => {
+                self.worker_time_ms = self.worker_time_ms.max(statement.time_ms);
+                if *job.receipt.get_or_insert(digest) != digest {
+                    return Err((Promise::P6, "has two receipts, so the first was forgotten"));
+                } else if statement.time_ms >= job.request.deadline_ms {
+                    return Err((Promise::P4, "was accepted after its deadline"));
+                }
+            }
+            Verdict::Ended(outcome) => {
+                if job.outcome.get_or_insert_with(|| (digest, outcome.clone())).0 != digest {
+                    return Err((Promise::P2, "has two outcomes"));
+                } else if job.is_owed(now)
+                    && job.blob().is_some_and(|id| self.forgotten.contains(&id))
+                {
+                    return Err((Promise::P3, "has an outcome whose result was deleted"));
+                }
+            }
+            Verdict::Refused(..) | Verdict::Alias(_) | Verdict::Conflict(_) => {
+                job.turned_away = true
+            }
+            Verdict::Unknown(_) => job.unknown = true,
+            Verdict::Expired(summary) => job.summary = Some(summary.outcome_digest),
+        }
+        let is_dropped = matches!(statement.verdict, Verdict::Unknown(_) | Verdict::Expired(_));
+        match is_dropped && job.is_accepted() && job.is_owed(now) {
+            true => Err((Promise::P3, "was forgotten within 7 days")),
+            false => Ok(()),
+        }
+    }
+
+    /// Facts may arrive in any order, so every one is checked against all the others.
+    fn review(&mut self, id: JobId) {
+        if let Some((promise, what)) = self.jobs[&id].contradiction() {
+            self.fail(promise, format!("job {id:?} {what}"));
+        }
+    }
+}
+
+impl Job {
+    fn is_accepted(&self) -> bool {
+        self.spawns > 0 || self.receipt.is_some() || self.outcome.is_some()
+    }
+
+    fn is_owed(&self, now: Duration) -> bool {
+        now < self.open_at + RETENTION
+    }
+
+    fn blob(&self) -> Option<BlobId> {
+        Some(self.outcome.as_ref()?.1.output.as_ref()?.blob()?.id)
+    }
+
+    fn contradiction(&self) -> Option<(Promise, &'static str)> {
+        if self.spawns > 1 {
+            return Some((Promise::P1, "ran twice"));
+        } else if self.is_accepted() && self.turned_away {
+            return Some((Promise::P1, "was both turned away and accepted or run"));
+        } else if let Some(why) = self.forbidden.filter(|_| self.is_accepted()) {
+            return Some((Promise::P4, why));
+        }
+        let (digest, outcome) = self.outcome.as_ref()?;
+        let told = outcome.exit_code.zip(outcome.output.as_ref().map(Payload::content));
+        if self.summary.is_some_and(|summary| summary != *digest) {
+            Some((Promise::P3, "has another outcome in the key ledger"))
+        } else if outcome.started == Some(false) && self.spawns > 0 {
+            Some((Promise::P1, "ran, and its outcome says that it did not"))
+        } else if (told.is_some() || outcome.state == State::Succeeded)
+            && (told.is_none() || told != self.exit)
+        {
+            Some((Promise::P5, "has a result that its task did not make"))
+        } else if outcome.state == State::Succeeded && outcome.exit_code != Some(0) {
+            Some((Promise::P2, "failed, and is said to have succeeded"))
+        } else {
+            None
+        }
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.promise, self.what)
+    }
+}

@@ -1,0 +1,179 @@
+//! Once the faults stop, all work must finish and every mirror must catch up. The owner does only
+//! what the manual says: stop all copies but one, and release that one if it is fenced.
+
+use super::Story;
+use crate::{
+    Promise, Violation,
+    world::{CLIENTS, COPIES, Stop, Weather, Who},
+};
+use sealrun_client::core::{Book, Hint};
+use sealrun_protocol::{
+    JobId,
+    job::{Request, Verdict},
+    message::{Ask, Wait},
+};
+use serde_json::Value;
+use std::time::Duration;
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// For each thing that a calm waits for.
+const PATIENCE: Duration = Duration::from_secs(180);
+
+impl Story {
+    pub(super) fn calm(&mut self) -> Result<(), Violation> {
+        tracing::debug!("calm");
+        self.end_faults();
+        self.find_damage();
+        self.keep_one_copy()?;
+        self.wait_for(Self::open_work)?;
+        self.run_a_new_job()?;
+        self.wait_for(Self::lagging_mirrors)?;
+        self.world.epoch_may_change = self.hostile;
+        self.back_up();
+        if self.world.dice.percent(30) { self.audit() } else { Ok(()) }
+    }
+
+    /// Sends every request that was ever made again. The checker compares the answers.
+    pub(super) fn audit(&mut self) -> Result<(), Violation> {
+        tracing::debug!("audit");
+        for client in 0..CLIENTS {
+            for request in self.world.clients[client].requests.clone() {
+                self.world.query(client, Ask::Submit(request));
+            }
+        }
+        self.wait_for(Self::open_queries)?;
+        (0..CLIENTS).for_each(|client| self.world.inspect(client));
+        self.world.checker.verdict()
+    }
+
+    fn end_faults(&mut self) {
+        let world = &mut self.world;
+        (world.weather, world.trap) = (Weather::default(), None);
+        world.mend_all();
+        for node in &mut world.nodes {
+            (node.liar, node.deaf_until, node.mute_until) = Default::default();
+        }
+        for who in world.everyone() {
+            (world[who].paused_until, world[who].slow_disk_until) = Default::default();
+            world.disk(who).inspect(|disk| disk.mend());
+        }
+        (0..CLIENTS).for_each(|client| world.abandon_queries(client));
+    }
+
+    fn keep_one_copy(&mut self) -> Result<(), Violation> {
+        let copies = Vec::from_iter((0..COPIES).filter(|&copy| self.world.copies[copy].is_some()));
+        if copies.len() > 1 {
+            let time = self.world.dice.millis(100, 3000);
+            self.world.run_for(time)?;
+            let kept = self.world.dice.pick(&copies);
+            tracing::debug!("copy {kept} is kept");
+            copies
+                .into_iter()
+                .filter(|&copy| copy != kept)
+                .for_each(|copy| self.world.remove_copy(copy));
+            // Restarting is what tells the owner at once whether this copy is the one in charge.
+            if self.world.dice.percent(50) {
+                self.world.stop(Who::Copy(kept), Stop::Kill);
+            }
+        }
+        Ok(())
+    }
+
+    /// Its commit proves that the worker's view of its mirrors is newer than the last fault.
+    fn run_a_new_job(&mut self) -> Result<(), Violation> {
+        for _ in 0..4 {
+            self.world.query(0, Ask::Tasks);
+            self.wait_for(Self::open_queries)?;
+            let draft = self.draft("quick");
+            let job = self.world.submit(0, vec![draft]).pop();
+            self.wait_for(Self::open_work)?;
+            let entry = job.and_then(|job| self.world.clients[0].book()?.job(job));
+            if entry.is_some_and(|entry| matches!(entry.verdict(), Some(Verdict::Ended(_)))) {
+                return Ok(());
+            }
+        }
+        Err(Violation { promise: Promise::Progress, what: "the worker takes no new job".into() })
+    }
+
+    /// `pending` says what is still not done.
+    fn wait_for(&mut self, pending: fn(&mut Self) -> Option<String>) -> Result<(), Violation> {
+        let give_up_at = self.world.now + PATIENCE;
+        while let Some(what) = pending(self) {
+            if self.world.now > give_up_at {
+                let status = self.world.status(self.only_copy()).unwrap_or_default();
+                return Err(Violation {
+                    promise: Promise::Progress,
+                    what: format!("{what}; {status}"),
+                });
+            }
+            self.world.release(self.only_copy());
+            self.world.run_for(LOOK_EVERY)?;
+        }
+        Ok(())
+    }
+
+    fn open_queries(&mut self) -> Option<String> {
+        let waiting = self.world.clients.iter().position(|client| client.has_queries());
+        waiting.map(|client| format!("client {client} gets no answer"))
+    }
+
+    fn open_work(&mut self) -> Option<String> {
+        for client in 0..CLIENTS {
+            let Some(book) = self.world.clients[client].book() else {
+                return Some(format!("client {client} is down"));
+            };
+            let made = self.world.clients[client].requests.iter().map(Request::id);
+            let open = Vec::from_iter(made.filter(|&job| book.is_open(job)));
+            let what =
+                open.first().map(|&job| format!("job {job:?} stays open: {:?}", hint(book, job)));
+            // A clock that jumped can date a request a year ahead. Its user has to cancel it.
+            let far_ahead = |&job: &JobId| {
+                hint(book, job) == Some(Hint::NotNow(Wait::TooFarAhead))
+                    && book.job(job).is_some_and(|e| !e.cancel)
+            };
+            for job in Vec::from_iter(open.into_iter().filter(far_ahead)) {
+                self.world.cancel(client, job);
+            }
+            if what.is_some() {
+                return what;
+            }
+        }
+        self.world
+            .checker
+            .unfinished(self.world.now)
+            .next()
+            .map(|job| format!("job {job:?} has no outcome"))
+    }
+
+    fn lagging_mirrors(&mut self) -> Option<String> {
+        let status = self.world.status(self.only_copy()).unwrap_or_default();
+        let mirrors = status["journal"]["mirrors"].as_array().cloned().unwrap_or_default();
+        let current = Vec::from_iter(mirrors.iter().filter(|mirror| mirror["role"] != "former"));
+        let is_level = |mirror: &&Value| {
+            let exists =
+                self.world.nodes.iter().any(|node| mirror["address"] == node.address.to_string());
+            exists
+                && mirror["role"] == "member"
+                && mirror["state"] == "answering"
+                && mirror["lag"] == 0
+        };
+        if status["state"] != "serving"
+            || status["recoverable"] != true
+            || !current.iter().all(is_level)
+        {
+            return Some("the mirrors do not catch up".into());
+        }
+        self.members = current.len();
+        if status["floor_ms"] != 0 {
+            self.world.report.counts.insert("run: with jobs dropped behind the floor", 1);
+        }
+        if current.len() < mirrors.len() {
+            self.world.report.counts.insert("run: with a mirror replaced by choice", 1);
+        }
+        None
+    }
+}
+
+fn hint(book: &Book, job: JobId) -> Option<Hint> {
+    book.answering(job)?.1.hint.clone()
+}

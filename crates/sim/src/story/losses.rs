@@ -1,0 +1,149 @@
+//! Faults that take away or duplicate synced data, within what is tolerated: one disk in a round,
+//! or anything at all of the mirrors' while the worker's disk is safe.
+
+use super::Story;
+use crate::world::{COPIES, Liar, Site, Stop, Who};
+use sealrun_disk::fake::FakeDisk;
+
+/// What a round has lost, and may lose again.
+#[derive(Clone, Copy)]
+pub enum Loss {
+    Cloned { mirror_wiped_too: bool },
+}
+
+impl Story {
+    pub(super) fn back_up(&mut self) {
+        let world = &mut self.world;
+        let sites = world.copies.iter().flatten().map(|copy| &copy.site);
+        self.worker_backups
+            .extend(world.dice.any(sites.filter(|site| site.has_keys)).map(Site::copy));
+        for (index, node) in world.nodes.iter().enumerate().filter(|(_, node)| !node.is_damaged) {
+            self.mirror_backups.push((index, node.address, node.disk.copy()));
+        }
+    }
+
+    /// `earlier` is what this round has lost already. Returns the loss, if more may follow it.
+    pub(super) fn lose_a_disk(&mut self, earlier: Option<Loss>) -> Option<Loss> {
+        let copy = self.only_copy();
+        let node = self.world.dice.below(self.world.nodes.len());
+        if let Some(Loss::Cloned { mirror_wiped_too }) = earlier {
+            return self.trouble_clones(mirror_wiped_too);
+        }
+        let world = &mut self.world;
+        let name = match world.dice.below(9) {
+            0 => {
+                world.install(copy, Site::empty());
+                "loss: worker wiped and recovered"
+            }
+            1 | 2 => {
+                let backup = world.dice.any(&self.worker_backups)?.copy();
+                world.install(copy, backup);
+                "loss: worker rolled back"
+            }
+            3..=5 => {
+                let live = &world.copies[copy].as_ref()?.site;
+                let old = world.dice.any(&self.worker_backups).filter(|_| world.dice.percent(30));
+                let clone = old.unwrap_or(live).copy();
+                let mirror_wiped_too = self.members >= 3 && world.dice.percent(40);
+                tracing::debug!("the worker is cloned");
+                world.report.count("loss: worker cloned");
+                world.install((copy + 1) % COPIES, clone);
+                return Some(Loss::Cloned { mirror_wiped_too });
+            }
+            6 => {
+                let flipped = world.disk(Who::Copy(copy))?.flip_bit(world.dice.u64());
+                tracing::debug!("flipped {flipped:?}");
+                self.worker_is_damaged = true;
+                "loss: bit flipped at the worker"
+            }
+            _ => self.lose_mirror(node)?,
+        };
+        tracing::debug!("{name} (node {node})");
+        self.world.report.count(name);
+        None
+    }
+
+    pub(super) fn betray(&mut self) {
+        let all = 0..self.world.nodes.len();
+        let node = self.world.dice.below(all.end);
+        if self.world.dice.percent(30) {
+            let name = self.lose_mirror(node);
+            tracing::debug!("{name:?} (node {node})");
+            return name.into_iter().for_each(|name| self.world.report.count(name));
+        }
+        // Liars do the most harm together, and when the worker has to ask them what it missed.
+        let together = self.world.dice.percent(50);
+        for node in all.filter(|&other| together || other == node) {
+            let disk =
+                self.mirror_backup(node).unwrap_or_else(|| self.world.nodes[node].disk.copy());
+            let world = &mut self.world;
+            world.nodes[node].liar = Liar::new(disk, &world.worker, &mut world.dice);
+            world.report.count("loss: mirror lies");
+            tracing::debug!("node {node} lies");
+        }
+        if self.world.dice.percent(50) {
+            self.world.stop(Who::Copy(self.only_copy()), Stop::PowerLoss);
+        }
+    }
+
+    /// Damage counts as a fault until it has been found, so a calm begins by looking for it.
+    pub(super) fn find_damage(&mut self) {
+        if std::mem::take(&mut self.worker_is_damaged) {
+            self.world.stop(Who::Copy(self.only_copy()), Stop::Kill);
+        }
+        for node in 0..self.world.nodes.len() {
+            let Self { world, .. } = self;
+            if world.nodes[node].is_damaged && world.nodes[node].fails_scrub() {
+                world.swap_mirror_disk(node, &FakeDisk::new());
+            }
+        }
+    }
+
+    pub(super) fn only_copy(&self) -> usize {
+        self.world.copies.iter().position(Option::is_some).expect("one copy always exists")
+    }
+
+    /// Lets fenced copies back in, and wipes a mirror under them: a wiped mirror never votes, so
+    /// with three members even this second loss must be survived.
+    fn trouble_clones(&mut self, wipe_mirror: bool) -> Option<Loss> {
+        let world = &mut self.world;
+        if wipe_mirror {
+            let node = world.dice.below(world.nodes.len());
+            tracing::debug!("node {node} is wiped");
+            world.report.count("loss: mirror wiped beside a clone");
+            world.swap_mirror_disk(node, &FakeDisk::new());
+        } else {
+            let copy = world.dice.below(COPIES);
+            world.release(copy);
+        }
+        Some(Loss::Cloned { mirror_wiped_too: false })
+    }
+
+    fn lose_mirror(&mut self, node: usize) -> Option<&'static str> {
+        // A sole member's loss leaves nobody to vouch for a worker that restarts.
+        self.world.epoch_may_change |= self.members < 3;
+        Some(match self.world.dice.below(3) {
+            0 => {
+                self.world.swap_mirror_disk(node, &FakeDisk::new());
+                "loss: mirror wiped"
+            }
+            1 => {
+                let backup = self.mirror_backup(node)?;
+                self.world.swap_mirror_disk(node, &backup);
+                "loss: mirror rolled back"
+            }
+            _ => {
+                self.world.nodes[node].disk.flip_bit(self.world.dice.u64());
+                self.world.nodes[node].is_damaged = true;
+                "loss: bit flipped at a mirror"
+            }
+        })
+    }
+
+    fn mirror_backup(&mut self, node: usize) -> Option<FakeDisk> {
+        let address = self.world.nodes[node].address;
+        let own =
+            self.mirror_backups.iter().filter(|backup| (backup.0, backup.1) == (node, address));
+        self.world.dice.any(own).map(|(.., disk)| disk.copy())
+    }
+}

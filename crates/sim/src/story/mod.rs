@@ -1,0 +1,116 @@
+//! One run: rounds of a storm, a calm in which all work must finish, and often a leap of days.
+
+mod calm;
+mod faults;
+mod losses;
+mod users;
+
+use crate::{
+    Report, Violation,
+    dice::Dice,
+    world::{Site, World},
+};
+use sealrun_disk::fake::FakeDisk;
+use std::time::Duration;
+
+const HOUR: Duration = Duration::from_secs(3600);
+const DAY: Duration = Duration::from_secs(24 * 3600);
+const TASKS: &str = r#"
+relays = ["ws://127.0.0.1:1"]
+tasks.quick = { command = ["/quick", "{n}"], params.n = { type = "int" } }
+tasks.slow = { command = ["/slow", "{n}"], params.n = { type = "int" } }
+tasks.single = { command = ["/single", "{n}"], params.n = { type = "int" }, slots = 1 }
+tasks.reagent = { command = ["/reagent", "{n}"], params.n = { type = "int" }, require_key = true }
+"#;
+
+struct Story {
+    world: World,
+    /// The host is hostile and the worker's disk is safe. Otherwise any one disk may be lost.
+    hostile: bool,
+    /// How many mirrors the worker had at the last calm.
+    members: usize,
+    worker_is_damaged: bool,
+    worker_backups: Vec<Site>,
+    /// Each with its node, and the address of the mirror that is on it.
+    mirror_backups: Vec<(usize, sealrun_protocol::Address, FakeDisk)>,
+    /// Numbers requests, so that no two are alike by chance.
+    drafts: u64,
+}
+
+pub fn tell(seed: u64) -> Result<Report, Violation> {
+    let mut dice = Dice::new(seed);
+    let (nodes, hostile) = (dice.pick(&[1, 1, 2, 3, 3, 3, 3, 4]), dice.percent(25));
+    let settings = format!("slots = {}\n{TASKS}", dice.pick(&[1, 2, 4]));
+    let rounds = 2 + dice.below(2);
+    let mut world = World::new(dice, nodes, settings);
+    tracing::debug!("{nodes} nodes, hostile: {hostile}");
+    world.epoch_may_change = hostile;
+    world.report.count(if hostile { "run: hostile mirrors" } else { "run: honest mirrors" });
+    let mut story = Story {
+        world,
+        hostile,
+        members: 0,
+        worker_is_damaged: false,
+        worker_backups: Vec::new(),
+        mirror_backups: Vec::new(),
+        drafts: 0,
+    };
+
+    // Nothing is promised of a disk's loss until the worker has been set up.
+    if story.world.dice.percent(30) {
+        story.storm(false)?;
+    }
+    story.calm()?;
+    for _ in 0..rounds {
+        story.storm(true)?;
+        story.calm()?;
+        if story.world.dice.percent(50) {
+            story.pass_days()?;
+        }
+    }
+    story.calm()?;
+    story.audit()?;
+    story.world.report.counts.insert("run: virtual hours", story.world.now.as_secs() / 3600);
+    Ok(story.world.report)
+}
+
+impl Story {
+    fn storm(&mut self, may_lose_disks: bool) -> Result<(), Violation> {
+        let (faults, weather) = (self.choose_faults(), self.choose_weather());
+        let dice = &mut self.world.dice;
+        let (steps, longest_gap_ms) = (15 + dice.below(50), dice.pick(&[50, 300, 1000]));
+        let loss_at = dice.below(steps);
+        tracing::debug!("a storm of {faults:?} in {weather:?}");
+        self.world.weather = weather;
+        let mut loss = None;
+        for step in 0..steps {
+            if may_lose_disks && self.hostile && self.world.dice.percent(15) {
+                self.betray();
+            } else if may_lose_disks && !self.hostile && step == loss_at {
+                loss = self.lose_a_disk(None);
+            } else if loss.is_some() && self.world.dice.percent(10) {
+                loss = self.lose_a_disk(loss);
+            } else if self.world.dice.percent(45) {
+                let fault = self.world.dice.pick(&faults);
+                self.cause(fault);
+            } else if self.world.dice.percent(10) {
+                self.back_up();
+            } else {
+                self.act();
+            }
+            let gap = self.world.dice.millis(1, longest_gap_ms);
+            self.world.run_for(gap)?;
+        }
+        Ok(())
+    }
+
+    /// The first hour lets the worker note that its last commits are a little old.
+    fn pass_days(&mut self) -> Result<(), Violation> {
+        self.world.leap(2 * HOUR);
+        self.world.run_for(Duration::from_millis(300))?;
+        let days = self.world.dice.pick(&[DAY, 7 * DAY - 3 * HOUR, 7 * DAY, 8 * DAY]);
+        tracing::debug!("{} hours pass", days.as_secs() / 3600);
+        self.world.leap(days);
+        Ok(())
+    }
+}

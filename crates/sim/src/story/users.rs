@@ -1,0 +1,121 @@
+//! What users and the worker's administrator do.
+
+use super::Story;
+use crate::world::{CLIENTS, COPIES, Who, blob_of};
+use sealrun_client::core::Draft;
+use sealrun_protocol::{
+    Address, BlobId, GrantId, Hash, Label, codec, job::Request, limits::MAX_LIFETIME_MS,
+    message::Ask, signed::Signed,
+};
+
+impl Story {
+    pub(super) fn act(&mut self) {
+        let client = self.world.dice.below(CLIENTS);
+        if !self.world.is_awake(Who::Client(client)) {
+            return;
+        }
+        let old = self.world.dice.any(&self.world.clients[client].requests).cloned();
+        match (self.world.dice.below(20), old) {
+            (0, _) => {
+                let burst =
+                    (0..5 + self.world.dice.below(25)).map(|_| self.draft("quick")).collect();
+                self.world.submit(client, burst);
+            }
+            (1 | 2, _) => {
+                let newest = self.world.clients[client].requests.iter().rev().take(3);
+                if let Some(job) = self.world.dice.any(newest).map(Request::id) {
+                    self.world.cancel(client, job);
+                }
+            }
+            (3..=5, Some(old)) => self.world.query(client, Ask::Submit(old)),
+            (6, Some(old)) => self.forge(client, &old),
+            (7, _) => self.world.query(client, Ask::Tasks),
+            (8, _) => {
+                let key = self.key();
+                self.world.query(client, Ask::Find(key));
+            }
+            (9, _) => {
+                let tasks = self.world.dice.pick(&[
+                    None,
+                    Some(vec![]),
+                    Some(vec![]),
+                    Some(vec!["quick".into()]),
+                ]);
+                let awake = (0..COPIES).filter(|&copy| self.world.is_awake(Who::Copy(copy)));
+                if let Some(copy) = Vec::from_iter(awake).pop() {
+                    tracing::debug!("the guest may run {tasks:?}");
+                    self.world.report.count(if tasks.is_some() {
+                        "owner: allowed"
+                    } else {
+                        "owner: revoked"
+                    });
+                    self.world.change_grant(copy, tasks);
+                }
+            }
+            _ => {
+                let draft = self.any_draft();
+                self.world.submit(client, vec![draft]);
+            }
+        }
+    }
+
+    pub(super) fn draft(&mut self, task: &str) -> Draft {
+        self.drafts += 1;
+        let params = [("n".into(), self.drafts.to_string())].into();
+        Draft { worker: self.world.worker.address(), task: task.into(), params, ..Draft::default() }
+    }
+
+    fn any_draft(&mut self) -> Draft {
+        let tasks = [
+            "quick", "quick", "slow", "slow", "single", "reagent", "reagent", "reagent", "",
+            "absent",
+        ];
+        let task = self.world.dice.pick(&tasks);
+        let (mut draft, key) = (self.draft(task), self.key());
+        let dice = &mut self.world.dice;
+        if dice.percent(if matches!(task, "reagent" | "") { 95 } else { 10 }) {
+            // Mostly the same content as others with this key, and sometimes a conflict.
+            draft.params.insert("n".into(), dice.pick(&["1", "1", "1", "2"]).into());
+            (draft.key, draft.again) = (Some(key), dice.percent(50));
+        } else if dice.percent(15) {
+            draft.inputs = Some(blob_of(BlobId(dice.rng().bytes()), Hash::default()));
+        }
+        draft.lifetime_ms =
+            dice.pick(&[None, None, None, Some(20), Some(300), Some(2000), Some(MAX_LIFETIME_MS)]);
+        draft
+    }
+
+    /// Keys are few, and new ones come into use as the story goes on.
+    fn key(&mut self) -> String {
+        format!("FC{}", self.world.dice.below(3 + self.drafts as usize / 8))
+    }
+
+    /// Sends a request that must never run, over a genuine session.
+    fn forge(&mut self, client: usize, old: &Signed) {
+        let world = &mut self.world;
+        let mut request: Request = codec::decode(&old.body).expect("made by this program");
+        (request.nonce, request.key, request.inputs) = (world.dice.rng().bytes(), None, None);
+        request.deadline_ms = world.checker.worker_time_ms() + 3_600_000;
+        let (kind, user) = (world.dice.below(4), world.clients[client].user.clone());
+        match kind {
+            0 => request.deadline_ms = world.checker.worker_time_ms(),
+            1 => request.worker = Address([1; 32]),
+            2 => request.grant = GrantId([1; 16]),
+            _ => {}
+        }
+        let mut signed =
+            Signed::batch(&user, Label::Request, vec![codec::encode(&request)]).remove(0);
+        if kind == 3 {
+            signed.signature = old.signature;
+        }
+        let why = [
+            "was accepted although it had expired",
+            "was accepted although it was for another worker",
+            "was accepted without a grant",
+            "was accepted without its user's signature",
+        ];
+        world.report.count("job: forged or expired");
+        world.checker.note_request(&signed, Some(why[kind]), world.now);
+        world.query(client, Ask::Submit(signed));
+    }
+}

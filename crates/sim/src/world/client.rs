@@ -1,0 +1,186 @@
+//! A user's machine: the production core, and an outbox that loses what was not synced.
+
+use super::{Stop, Who, World};
+use crate::{Promise, dice::Dice};
+use sealrun_client::core::{Book, Core, Draft, Event, Fact, Observed, QueryId, Record, Settings};
+use sealrun_protocol::{
+    Identity, JobId, Now, PublicKeys,
+    job::{State, Verdict},
+    message::Ask,
+    signed::Signed,
+};
+use std::{
+    collections::BTreeSet,
+    iter,
+    sync::{Arc, mpsc},
+};
+
+pub struct Client {
+    pub user: Arc<Identity>,
+    /// Every request that was made here.
+    pub requests: Vec<Signed>,
+    saved: Vec<Record>,
+    synced: usize,
+    process: Option<Process>,
+}
+
+struct Process {
+    core: Core,
+    received: mpsc::Receiver<Signed>,
+    queries: BTreeSet<QueryId>,
+}
+
+impl Client {
+    pub fn new(user: Arc<Identity>, worker: &PublicKeys) -> Self {
+        Self {
+            user,
+            requests: Vec::new(),
+            saved: vec![Record::Worker(worker.clone())],
+            synced: 1,
+            process: None,
+        }
+    }
+
+    pub fn book(&self) -> Option<&Book> {
+        self.process.as_ref().map(|process| process.core.book())
+    }
+
+    pub fn has_queries(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| !process.queries.is_empty())
+    }
+
+    pub(super) fn stop(&mut self, how: Stop, dice: &mut Dice) {
+        self.process = None;
+        if how == Stop::PowerLoss {
+            self.saved.truncate(self.synced + dice.below(self.saved.len() - self.synced + 1));
+        }
+    }
+}
+
+impl World {
+    /// Returns no job if the client would not make the requests.
+    pub fn submit(&mut self, client: usize, drafts: Vec<Draft>) -> Vec<JobId> {
+        let now = self.clock(Who::Client(client));
+        let plan =
+            self.clients[client].process.as_mut().map(|process| process.core.plan(drafts, now));
+        let Some(Ok(plan)) = plan else { return Vec::new() };
+        for record in &plan.records {
+            if let Record::Job(job, Fact::Request { signed, .. }) = record {
+                self.report.count("job: requested");
+                self.checker.note_request(signed, None, self.now);
+                tracing::debug!(
+                    "client {client} asks for {job:?}: {:?}",
+                    self.checker.request(*job)
+                );
+                self.clients[client].requests.push(signed.clone());
+            }
+        }
+        self.commit(client, plan.records, &plan.jobs);
+        plan.jobs
+    }
+
+    pub fn cancel(&mut self, client: usize, job: JobId) {
+        tracing::debug!("client {client} cancels {job:?}");
+        self.commit(client, vec![Record::Job(job, Fact::Cancel)], &[job]);
+    }
+
+    /// Asks the worker until it answers, or [`World::abandon_queries`].
+    pub fn query(&mut self, client: usize, ask: Ask) {
+        if let Some(Process { core, queries, .. }) = &mut self.clients[client].process {
+            queries.insert(core.query(self.worker.address(), ask));
+            self.step_client(client, |_, _| ());
+        }
+    }
+
+    pub fn abandon_queries(&mut self, client: usize) {
+        if let Some(Process { core, queries, .. }) = &mut self.clients[client].process {
+            std::mem::take(queries).into_iter().for_each(|query| core.abandon(query));
+        }
+    }
+
+    /// Shows the checker what the client would show its user.
+    pub fn inspect(&mut self, client: usize) {
+        for (job, entry) in self.clients[client].book().map(Book::jobs).unwrap_or_default() {
+            self.checker.check_result(job, entry.result());
+            if entry.contradiction.is_some() {
+                self.checker
+                    .fail(Promise::P2, format!("a client saw a contradiction about job {job:?}"));
+            }
+        }
+    }
+
+    pub(super) fn boot_client(&mut self, client: usize) {
+        let (sender, received) = mpsc::channel();
+        let observer = move |observed: Observed<'_>| {
+            if let Observed::Received { signed, .. } = observed {
+                sender.send(signed.clone()).expect("the receiver outlives the core");
+            }
+        };
+        let settings = Settings { observer: Some(Arc::new(observer)), ..Settings::default() };
+        let Client { user, saved, process, .. } = &mut self.clients[client];
+        let mut core = Core::new(user.clone(), settings, self.dice.rng());
+        saved.iter().for_each(|record| core.apply(record.clone()));
+        let jobs: Vec<_> = core.book().jobs().into_iter().map(|(job, _)| job).collect();
+        jobs.into_iter().for_each(|job| core.track(job));
+        *process = Some(Process { core, received, queries: BTreeSet::new() });
+    }
+
+    pub(super) fn step_client(&mut self, client: usize, act: impl FnOnce(&mut Core, Now)) {
+        let (who, now) = (Who::Client(client), self.clock(Who::Client(client)));
+        let Client { saved, process: Some(Process { core, received, queries }), .. } =
+            &mut self.clients[client]
+        else {
+            return;
+        };
+        act(core, now);
+        for signed in received.try_iter() {
+            if let Some(statement) = self.checker.note_statement(&signed, self.now) {
+                tracing::debug!(
+                    "hears of {:?}: {}, {:?}",
+                    statement.job,
+                    name(&statement.verdict),
+                    signed.digest()
+                );
+                self.report.count(name(&statement.verdict));
+            }
+        }
+        while let Some(event) = core.poll_event() {
+            match event {
+                Event::Save(record) => saved.push(record),
+                Event::Answer(query, _) => _ = queries.remove(&query),
+                Event::Changed(_) => {}
+            }
+        }
+        let (commands, timeout) =
+            (iter::from_fn(|| core.poll_command(now)).collect(), core.poll_timeout());
+        self.send_all(who, commands);
+        self.wake_at(who, timeout);
+    }
+
+    fn commit(&mut self, client: usize, records: Vec<Record>, jobs: &[JobId]) {
+        let Client { saved, synced, .. } = &mut self.clients[client];
+        saved.extend(records.iter().cloned());
+        *synced = saved.len();
+        self.step_client(client, |core, _| {
+            records.into_iter().for_each(|record| core.apply(record));
+            jobs.iter().for_each(|job| core.track(*job));
+        });
+    }
+}
+
+fn name(verdict: &Verdict) -> &'static str {
+    match verdict {
+        Verdict::Accepted => "heard: accepted",
+        Verdict::Ended(outcome) => match outcome.state {
+            State::Succeeded => "heard: succeeded",
+            State::Failed => "heard: failed",
+            State::Cancelled => "heard: cancelled",
+            State::Interrupted => "heard: interrupted",
+        },
+        Verdict::Refused(..) => "heard: refused",
+        Verdict::Unknown(_) => "heard: unknown",
+        Verdict::Alias(_) => "heard: alias",
+        Verdict::Conflict(_) => "heard: conflict",
+        Verdict::Expired(_) => "heard: expired",
+    }
+}

@@ -1,0 +1,178 @@
+//! Fakes of the runner and the vault. Each keeps the contract of the real one, and takes its time.
+
+use super::{Input, Trap, Who, World};
+use crate::Promise;
+use sealrun_bulk::{VaultEvent, archive};
+use sealrun_protocol::{
+    BlobId, Hash, JobId, Secret,
+    job::{Blob, Payload},
+};
+use sealrun_runner::{End, Finished, Output};
+use sealrun_worker::machine::{Effect, Error};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
+    time::Duration,
+};
+
+pub struct Runner {
+    slots: usize,
+    waiting: VecDeque<JobId>,
+    /// When each began, and how it will end.
+    running: BTreeMap<JobId, (Duration, End)>,
+    /// Launches that were cancelled before they got a slot.
+    withdrawn: BTreeSet<JobId>,
+    /// Blobs on their way to the mirrors.
+    keeping: BTreeMap<JobId, BlobId>,
+}
+
+/// The blobs that a majority of mirrors holds.
+pub type Shelf = BTreeSet<BlobId>;
+
+impl Runner {
+    pub fn new(slots: usize) -> Self {
+        let (waiting, running, withdrawn, keeping) = Default::default();
+        Self { slots, waiting, running, withdrawn, keeping }
+    }
+}
+
+/// A blob whose content depends on the hash alone.
+pub fn blob_of(id: BlobId, content: Hash) -> Payload {
+    Payload::Blob(Blob { id, key: Secret(content.0), len: 1 << 20, chunks: vec![content] })
+}
+
+impl World {
+    pub(super) fn operate(&mut self, copy: usize, effect: Effect) -> Result<(), Error> {
+        let who = Who::Copy(copy);
+        let Some(process) = self.process(copy) else { return Ok(()) };
+        let runner = &mut process.runner;
+        match effect {
+            Effect::Launch(launch) => runner.waiting.push_back(launch.job),
+            Effect::Recall => {
+                process.worker.handle_recalled(mem::take(&mut runner.waiting).into())?
+            }
+            Effect::Cancel(job) => {
+                if let Some((_, end)) = runner.running.get_mut(&job) {
+                    *end = End::Cancelled { started: true };
+                } else if let Some(index) =
+                    runner.waiting.iter().position(|&waiting| waiting == job)
+                {
+                    runner.withdrawn.extend(runner.waiting.remove(index));
+                }
+                let delay = self.dice.millis(1, 100);
+                self.schedule(who, delay, Input::Finished(job));
+            }
+            Effect::Salvage(job) => process.worker.handle_salvaged(job, Output::default())?,
+            Effect::Pack(job, _) => {
+                let id = BlobId(self.dice.rng().bytes());
+                let payload = blob_of(id, Hash(job.0));
+                self.vault_says(copy, VaultEvent::Packed { job, payload, note: None });
+            }
+            Effect::Keep(job, blob) => {
+                runner.keeping.insert(job, blob.id);
+                self.vault_says(copy, VaultEvent::Kept(job));
+            }
+            Effect::Expect(job, blob, _) => {
+                runner.keeping.insert(job, blob.id);
+                self.copy(copy).site.blobs.insert(blob.id);
+                self.vault_says(copy, VaultEvent::Kept(job));
+            }
+            Effect::Unpack(job, payload) => {
+                if payload.blob().is_some_and(|blob| !self.has_blob(copy, blob.id)) {
+                    self.checker
+                        .fail(Promise::P6, format!("the inputs of job {job:?} were deleted"));
+                }
+                self.vault_says(copy, VaultEvent::Unpacked { job, result: Ok(()) });
+            }
+            Effect::Forget(blob) => {
+                runner.keeping.retain(|_, kept| *kept != blob);
+                self.copy(copy).site.blobs.remove(&blob);
+                self.shelf.remove(&blob);
+                self.checker.note_forgotten(blob, self.now);
+            }
+            Effect::Sweep { blobs, .. } => {
+                self.copy(copy).site.blobs.retain(|id| blobs.contains(id))
+            }
+            _ => {}
+        }
+        self.fill_slots(copy);
+        Ok(())
+    }
+
+    pub(super) fn finish_task(&mut self, copy: usize, job: JobId) {
+        let now = self.now;
+        let Some(runner) = self.process(copy).map(|process| &mut process.runner) else { return };
+        let withdrawn =
+            runner.withdrawn.take(&job).map(|_| (now, End::Cancelled { started: false }));
+        let Some((began, end)) = runner.running.remove(&job).or(withdrawn) else { return };
+        let mut output = Output::default();
+        if let End::Exited(code) = end {
+            let stdout =
+                job.0.repeat(if self.dice.percent(2) { 2000 } else { 1 + self.dice.below(30) });
+            let mut payload = archive::inline(&stdout, &[]).expect("it is small");
+            output = Output::Memory { stdout, stderr: Vec::new() };
+            if self.dice.percent(15) {
+                (payload, output) =
+                    (blob_of(BlobId::default(), Hash(job.0)), Output::Folder("out".into()));
+            }
+            self.checker.note_exit(job, code, &payload, now);
+        }
+        self.fill_slots(copy);
+        let finished = Finished { job, end, ran_for: now - began, output };
+        self.step_worker(copy, |worker, now| worker.handle_finished(finished, now));
+    }
+
+    pub(super) fn finish_vault_work(&mut self, copy: usize, mut event: VaultEvent) {
+        match &event {
+            VaultEvent::Packed { payload, .. } => {
+                self.copy(copy).site.blobs.extend(payload.blob().map(|blob| blob.id));
+            }
+            &VaultEvent::Kept(job) => {
+                let kept =
+                    self.process(copy).and_then(|process| process.runner.keeping.remove(&job));
+                let Some(blob) = kept else { return };
+                if self.has_blob(copy, blob) {
+                    self.shelf.insert(blob);
+                } else {
+                    event = VaultEvent::Lost(job);
+                }
+            }
+            _ => {}
+        }
+        self.step_worker(copy, |worker, now| worker.handle_vault(event, now));
+    }
+
+    fn fill_slots(&mut self, copy: usize) {
+        let (who, now) = (Who::Copy(copy), self.now);
+        while let Some(runner) = self.process(copy).map(|process| &mut process.runner)
+            && runner.running.len() < runner.slots
+            && let Some(job) = runner.waiting.pop_front()
+        {
+            let is_quick = self.checker.request(job).is_some_and(|request| request.task == "quick");
+            let time = if is_quick { self.dice.millis(1, 15) } else { self.dice.millis(5, 1500) };
+            let end = match self.dice.below(30) {
+                0 => End::NotStarted("no such program".into()),
+                1 => End::Lost,
+                2 => End::Exited(3),
+                _ => End::Exited(0),
+            };
+            if !matches!(end, End::NotStarted(_)) {
+                tracing::debug!("spawns {job:?}");
+                self.report.count("job: spawned");
+                self.checker.note_spawn(job, self[who].process, now);
+                self.spring(copy, Trap::Spawn);
+            }
+            self.process(copy).expect("running").runner.running.insert(job, (now, end));
+            self.schedule(who, time, Input::Finished(job));
+        }
+    }
+
+    fn has_blob(&mut self, copy: usize, blob: BlobId) -> bool {
+        self.shelf.contains(&blob) || self.copy(copy).site.blobs.contains(&blob)
+    }
+
+    fn vault_says(&mut self, copy: usize, event: VaultEvent) {
+        let delay = self.dice.millis(1, 400);
+        self.schedule(Who::Copy(copy), delay, Input::Vault(Box::new(event)));
+    }
+}

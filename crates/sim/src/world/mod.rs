@@ -1,0 +1,380 @@
+//! The machines, and the queue of events that moves them. Each submodule plays the shell of one
+//! production state machine, or fakes something that it needs.
+
+mod client;
+mod instrument;
+mod liar;
+mod net;
+mod node;
+mod worker;
+
+pub use client::Client;
+pub use instrument::blob_of;
+pub use liar::Liar;
+pub use net::Weather;
+pub use worker::{Site, Trap};
+
+use crate::{Promise, Report, Violation, checker::Checker, dice::Dice};
+use sealrun_bulk::VaultEvent;
+use sealrun_disk::{SyncTicket, fake::FakeDisk};
+use sealrun_protocol::{
+    Epoch, Identity, JobId, Now,
+    route::{LinkCommand, LinkEvent},
+};
+use sealrun_relay::{message::Message, router::Dial};
+use std::{
+    cell::Cell,
+    collections::BTreeMap,
+    ops::{Index, IndexMut},
+    sync::Arc,
+    time::Duration,
+};
+
+pub const MAX_NODES: usize = 5;
+pub const COPIES: usize = 3;
+/// Two of the owner's, then a guest's.
+pub const CLIENTS: usize = 3;
+const MACHINES: usize = MAX_NODES + COPIES + CLIENTS + 1;
+const WALL_ORIGIN_MS: u64 = 1_800_000_000_000;
+/// Far above what any run needs. A state machine that spins ends here.
+const MAX_EVENTS: u64 = 3_000_000;
+
+thread_local! {
+    static WHEREABOUTS: Cell<(Duration, Option<Who>)> = const { Cell::new((Duration::ZERO, None)) };
+}
+
+/// The virtual time and the machine that this thread is simulating, for log lines.
+pub fn whereabouts() -> String {
+    let (now, who) = WHEREABOUTS.get();
+    format!("{:12.6} {:9}", now.as_secs_f64(), who.map_or("story".into(), |who| format!("{who:?}")))
+}
+
+pub struct World {
+    pub now: Duration,
+    pub dice: Dice,
+    pub checker: Checker,
+    pub report: Report,
+    pub weather: Weather,
+    pub worker: Arc<Identity>,
+    pub nodes: Vec<node::Node>,
+    pub copies: [Option<worker::Copy>; COPIES],
+    pub clients: Vec<Client>,
+    pub trap: Option<Trap>,
+    /// Whether so many mirrors have been lost that a worker may begin a new epoch.
+    pub epoch_may_change: bool,
+    /// The text of the worker's `worker.toml`.
+    pub settings: String,
+    finder: Option<sealrun_journal::Finder>,
+    epoch: Option<Epoch>,
+    shelf: instrument::Shelf,
+    /// Counts changes to the guest's grant, so that a late answer is not taken for the latest.
+    grant_changes: u64,
+    machines: [Machine; MACHINES],
+    net: net::Net,
+    queue: BTreeMap<(Duration, u64), (Who, u64, Input)>,
+    events: u64,
+    processes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Who {
+    Node(usize),
+    Copy(usize),
+    Client(usize),
+    /// The owner's `sealrun worker recover`.
+    Finder,
+}
+
+#[derive(Default)]
+pub struct Machine {
+    /// The number of the running process, or 0. An event for an earlier one is dropped.
+    pub process: u64,
+    pub skew_ms: i64,
+    pub paused_until: Duration,
+    pub slow_disk_until: Duration,
+    /// Until when what it sends to each other machine is lost.
+    cut_until: [Duration; MACHINES],
+    booted_at: Duration,
+    timer: Option<Duration>,
+    link: Option<net::WireId>,
+    /// The newest sync whose end is in the queue, and its time.
+    syncing: (SyncTicket, Duration),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    Kill,
+    PowerLoss,
+}
+
+enum Input {
+    Boot,
+    Stop(Stop),
+    Timer,
+    Synced(SyncTicket),
+    Message(net::WireId, Box<Message>),
+    Closed(net::WireId),
+    CheckLink,
+    /// Comes from no connection: a replay, or a liar's answer.
+    Event(Box<LinkEvent>),
+    Dial(Dial),
+    Finished(JobId),
+    Vault(Box<VaultEvent>),
+}
+
+impl World {
+    pub fn new(mut dice: Dice, nodes: usize, settings: String) -> Self {
+        let [worker, owner, guest] =
+            [(); 3].map(|()| Arc::new(Identity::generate(&mut dice.rng())));
+        let mut world = Self {
+            now: Duration::ZERO,
+            checker: Checker::new(worker.proof()),
+            report: Report::default(),
+            weather: Weather::default(),
+            nodes: (0..nodes).map(|_| node::Node::default()).collect(),
+            copies: Default::default(),
+            clients: [owner.clone(), owner, guest]
+                .map(|user| Client::new(user, worker.public()))
+                .into(),
+            trap: None,
+            epoch_may_change: false,
+            finder: None,
+            epoch: None,
+            shelf: Default::default(),
+            grant_changes: 0,
+            machines: Default::default(),
+            net: Default::default(),
+            queue: BTreeMap::new(),
+            events: 0,
+            processes: 0,
+            settings,
+            worker,
+            dice,
+        };
+        world.install(0, Site::new(world.settings.clone()));
+        for who in world.everyone() {
+            world.boot_later(who, 300);
+        }
+        world
+    }
+
+    pub fn everyone(&self) -> Vec<Who> {
+        let copies = (0..COPIES).filter(|&copy| self.copies[copy].is_some()).map(Who::Copy);
+        let nodes = (0..self.nodes.len()).map(Who::Node);
+        nodes.chain(copies).chain((0..CLIENTS).map(Who::Client)).collect()
+    }
+
+    pub fn run_for(&mut self, time: Duration) -> Result<(), Violation> {
+        let end = self.now + time;
+        while let Some(next) = self.queue.first_entry().filter(|next| next.key().0 <= end) {
+            let ((at, _), (who, process, input)) = next.remove_entry();
+            self.now = self.now.max(at);
+            if self[who].paused_until > self.now {
+                self.enqueue(self[who].paused_until, (who, process, input));
+            } else if process == self[who].process || matches!(input, Input::Message(..)) {
+                WHEREABOUTS.set((self.now, Some(who)));
+                self.mix(self.now.as_micros() as u64 ^ who.index() as u64);
+                self.dispatch(who, input);
+            }
+            if self.events > MAX_EVENTS {
+                self.checker.fail(Promise::Progress, format!("{who:?} or another is spinning"));
+                break;
+            }
+        }
+        self.now = end;
+        WHEREABOUTS.set((self.now, None));
+        self.checker.verdict()
+    }
+
+    /// Time passes with every machine asleep, which is how weeks fit into a run.
+    pub fn leap(&mut self, time: Duration) {
+        self.now += time;
+        WHEREABOUTS.set((self.now, None));
+    }
+
+    pub fn clock(&self, who: Who) -> Now {
+        let wall_ms =
+            (WALL_ORIGIN_MS + self.now.as_millis() as u64).saturating_add_signed(self[who].skew_ms);
+        Now { tick: self.now - self[who].booted_at, wall_ms }
+    }
+
+    pub fn is_awake(&self, who: Who) -> bool {
+        self[who].process != 0 && self[who].paused_until <= self.now
+    }
+
+    /// Ends the machine's process. Something restarts it a little later.
+    pub fn stop(&mut self, who: Who, how: Stop) {
+        if self[who].process != 0 {
+            tracing::debug!("{who:?} stops: {how:?}");
+            self.close_wires(who, how);
+            (self[who].process, self[who].paused_until) = (0, Duration::ZERO);
+            match who {
+                Who::Node(node) => self.nodes[node].stop(),
+                Who::Copy(copy) => self.copy(copy).process = None,
+                Who::Client(client) => self.clients[client].stop(how, &mut self.dice),
+                Who::Finder => self.finder = None,
+            }
+            let seed = self.dice.u64();
+            match (self.disk(who), how) {
+                (Some(disk), Stop::Kill) => disk.kill(seed),
+                (Some(disk), Stop::PowerLoss) => disk.power_loss(seed),
+                (None, _) => {}
+            }
+        }
+        self.boot_later(who, 2000);
+    }
+
+    pub fn boot_later(&mut self, who: Who, at_most_ms: u64) {
+        let delay = self.dice.millis(5, at_most_ms);
+        self.schedule(who, delay, Input::Boot);
+    }
+
+    pub fn disk(&self, who: Who) -> Option<FakeDisk> {
+        match who {
+            Who::Node(node) => Some(self.nodes[node].disk.clone()),
+            Who::Copy(copy) => self.copies[copy].as_ref().map(|copy| copy.site.disk.clone()),
+            Who::Client(_) | Who::Finder => None,
+        }
+    }
+
+    fn dispatch(&mut self, who: Who, input: Input) {
+        match (who, input) {
+            (_, Input::Boot) if self[who].process == 0 => self.boot(who),
+            (_, Input::Stop(how)) => self.stop(who, how),
+            (_, Input::Timer) if self[who].timer.is_some_and(|at| at <= self.now) => {
+                self[who].timer = None;
+                self.handle_timer(who);
+            }
+            (_, Input::Message(wire, message)) => self.receive(who, wire, *message),
+            (_, Input::Closed(wire)) => self.handle_closed(who, wire),
+            (_, Input::CheckLink) => self.check_link(who),
+            (_, Input::Event(event)) => self.handle_event(who, *event),
+            (Who::Node(node), Input::Dial(dial)) => self.dial_peer(node, dial),
+            (Who::Node(node), Input::Synced(ticket)) => {
+                self.nodes[node].disk.finish_syncs_through(ticket);
+                self.step_mirror(node, |mirror, now| mirror.handle_synced(now));
+            }
+            (Who::Copy(copy), Input::Synced(ticket)) => {
+                self.copy(copy).site.disk.finish_syncs_through(ticket);
+                self.step_worker(copy, |worker, now| worker.handle_synced(now));
+            }
+            (Who::Copy(copy), Input::Finished(job)) => self.finish_task(copy, job),
+            (Who::Copy(copy), Input::Vault(event)) => self.finish_vault_work(copy, *event),
+            _ => {}
+        }
+    }
+
+    fn boot(&mut self, who: Who) {
+        if !self.may_boot(who) {
+            return;
+        }
+        tracing::debug!("boots");
+        self.processes += 1;
+        let (process, booted_at) = (self.processes, self.now);
+        let machine = &mut self[who];
+        (machine.process, machine.booted_at) = (process, booted_at);
+        (machine.timer, machine.link, machine.syncing) = Default::default();
+        if !matches!(who, Who::Node(_)) {
+            self.schedule(who, Duration::ZERO, Input::CheckLink);
+        }
+        match who {
+            Who::Node(node) => self.boot_node(node),
+            Who::Copy(copy) => self.boot_worker(copy),
+            Who::Client(client) => self.boot_client(client),
+            Who::Finder => self.boot_finder(),
+        }
+    }
+
+    fn may_boot(&self, who: Who) -> bool {
+        match who {
+            Who::Copy(copy) => self.copies[copy].as_ref().is_some_and(worker::Copy::may_boot),
+            Who::Finder => self.copies.iter().flatten().any(|copy| !copy.site.has_keys),
+            Who::Node(_) | Who::Client(_) => true,
+        }
+    }
+
+    fn handle_timer(&mut self, who: Who) {
+        match who {
+            Who::Node(node) => self.tick_node(node),
+            Who::Copy(copy) => self.advance_worker(copy),
+            Who::Client(client) => self.step_client(client, |core, now| core.handle_timeout(now)),
+            Who::Finder => self.step_finder(|finder, now| finder.handle_timeout(now)),
+        }
+    }
+
+    fn handle_event(&mut self, who: Who, event: LinkEvent) {
+        match who {
+            Who::Node(node) => self.call_mirror(node, event),
+            Who::Copy(copy) => self.step_worker(copy, |worker, now| worker.handle_link(event, now)),
+            Who::Client(client) => {
+                self.step_client(client, |core, now| core.handle_link(&event, now))
+            }
+            Who::Finder => self.step_finder(|finder, now| finder.handle_link(&event, now)),
+        }
+    }
+
+    /// `tick` is in the machine's own scale. An early wake is harmless, so no timer is cancelled.
+    fn wake_at(&mut self, who: Who, tick: Option<Duration>) {
+        let Some(tick) = tick else { return };
+        let at = (self[who].booted_at + tick).max(self.now + Duration::from_micros(50));
+        if self[who].timer.is_none_or(|timer| at < timer) {
+            self[who].timer = Some(at);
+            self.schedule(who, at - self.now, Input::Timer);
+        }
+    }
+
+    /// Gives each newly started sync a time to finish.
+    fn watch_syncs(&mut self, who: Who) {
+        let Some(disk) = self.disk(who).filter(FakeDisk::is_syncing) else { return };
+        let ((seen, busy_until), ticket) = (self[who].syncing, disk.started_syncs());
+        if ticket > seen {
+            let slowest = if self[who].slow_disk_until > self.now { 1_000_000 } else { 8000 };
+            let at = busy_until.max(self.now + self.dice.micros(100, slowest));
+            self[who].syncing = (ticket, at);
+            self.schedule(who, at - self.now, Input::Synced(ticket));
+        }
+    }
+
+    fn send_all(&mut self, who: Who, commands: Vec<LinkCommand>) {
+        commands.into_iter().for_each(|command| self.send_command(who, command));
+    }
+
+    fn schedule(&mut self, who: Who, delay: Duration, input: Input) {
+        self.enqueue(self.now + delay, (who, self[who].process, input));
+    }
+
+    fn enqueue(&mut self, at: Duration, event: (Who, u64, Input)) {
+        self.events += 1;
+        self.queue.insert((at, self.events), event);
+    }
+
+    fn mix(&mut self, value: u64) {
+        let fingerprint = &mut self.report.fingerprint;
+        *fingerprint = (fingerprint.rotate_left(23) ^ value).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    }
+}
+
+impl Who {
+    fn index(self) -> usize {
+        match self {
+            Self::Node(node) => node,
+            Self::Copy(copy) => MAX_NODES + copy,
+            Self::Client(client) => MAX_NODES + COPIES + client,
+            Self::Finder => MACHINES - 1,
+        }
+    }
+}
+
+impl Index<Who> for World {
+    type Output = Machine;
+
+    fn index(&self, who: Who) -> &Machine {
+        &self.machines[who.index()]
+    }
+}
+
+impl IndexMut<Who> for World {
+    fn index_mut(&mut self, who: Who) -> &mut Machine {
+        &mut self.machines[who.index()]
+    }
+}

@@ -1,0 +1,250 @@
+//! Connections that lose, repeat, reorder and alter messages, and a party's link over them.
+
+use super::{Input, Stop, Who, World};
+use bytes::Bytes;
+use sealrun_link::frame::Frame;
+use sealrun_protocol::{
+    Address, Envelope, SessionId,
+    route::{Delivery, Lane, LinkCommand, LinkEvent},
+};
+use sealrun_relay::{message::Message, router::Party};
+use std::{collections::BTreeMap, time::Duration};
+
+/// Of each session, so many calls are kept to be replayed.
+const CAPTURED_CALLS: usize = 64;
+
+pub type WireId = usize;
+
+/// What happens to each message, in percent.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub lose: usize,
+    pub repeat: usize,
+    pub hold: usize,
+    pub alter: usize,
+    pub latency: Duration,
+}
+
+#[derive(Default)]
+pub struct Net {
+    wires: Vec<Wire>,
+    /// What a hostile relay has recorded, and to whom it was going.
+    captured: BTreeMap<SessionId, (Who, Vec<Delivery>)>,
+}
+
+struct Wire {
+    ends: [Who; 2],
+    /// The last arrival at each end, which keeps messages in order.
+    arrivals: [Duration; 2],
+}
+
+impl World {
+    /// Loses what `from` sends to `to` for a while.
+    pub fn cut(&mut self, from: Who, to: Who, time: Duration) {
+        self[from].cut_until[to.index()] = self.now + time;
+    }
+
+    pub fn mend_all(&mut self) {
+        self.machines.iter_mut().for_each(|machine| machine.cut_until = Default::default());
+    }
+
+    /// Breaks a party's connection.
+    pub fn hang_up(&mut self, who: Who) {
+        if let Some(wire) = self[who].link {
+            self.close(who, wire);
+            self.schedule(who, Duration::ZERO, Input::Closed(wire));
+        }
+    }
+
+    /// Delivers an old session's calls again, from its opening on, and to every copy of a worker.
+    pub fn replay(&mut self) {
+        let Some((target, calls)) = self.dice.any(self.net.captured.values()).cloned() else {
+            return;
+        };
+        let alike =
+            |who: &Who| *who == target || matches!((who, target), (Who::Copy(_), Who::Copy(_)));
+        let keep_percent = self.dice.pick(&[100, 100, 30]);
+        for who in self.everyone().into_iter().filter(alike) {
+            for (index, call) in calls.iter().enumerate() {
+                if index == 0 || self.dice.percent(keep_percent) {
+                    let event = Box::new(LinkEvent::Delivery(call.clone()));
+                    self.schedule(
+                        who,
+                        Duration::from_micros(300 * index as u64),
+                        Input::Event(event),
+                    );
+                }
+            }
+        }
+    }
+
+    pub(super) fn capture(&mut self, to: Who, event: &LinkEvent) {
+        let LinkEvent::Delivery(delivery) = event else { return };
+        for end in [delivery.head.last_chunk(), delivery.cargo.last_chunk()] {
+            self.mix(end.copied().map_or(0, u64::from_le_bytes));
+        }
+        if let Ok(Envelope::Call(call, _)) = Envelope::decode(&delivery.head) {
+            let (_, calls) = self.net.captured.entry(call.session).or_insert((to, Vec::new()));
+            if calls.len() < CAPTURED_CALLS {
+                calls.push(delivery.clone());
+            }
+        }
+    }
+
+    pub(super) fn connect(&mut self, ends: [Who; 2]) -> WireId {
+        self.net.wires.push(Wire { ends, arrivals: [self.now; 2] });
+        self.net.wires.len() - 1
+    }
+
+    pub(super) fn can_talk(&self, a: Who, b: Who) -> bool {
+        self.is_awake(b) && !self.is_cut(a, b) && !self.is_cut(b, a)
+    }
+
+    pub(super) fn send_command(&mut self, who: Who, command: LinkCommand) {
+        if let Some(wire) = self[who].link {
+            self.transmit(who, wire, Frame::from(command).into());
+        }
+    }
+
+    pub(super) fn transmit(&mut self, from: Who, wire: WireId, mut message: Message) {
+        let (side, to) = self.far_end(from, wire);
+        let Weather { lose, repeat, hold, alter, latency } = self.weather;
+        // Nodes are in one data centre, and parties on the far side of everything.
+        let is_trunk = matches!((from, to), (Who::Node(_), Who::Node(_)));
+        if self.is_cut(from, to) || self.dice.percent(if is_trunk { lose / 4 } else { lose }) {
+            return;
+        }
+        if self.dice.percent(alter) {
+            self.alter(&mut message);
+        }
+        if self.dice.percent(repeat) {
+            let delay = self.dice.millis(1, 4000);
+            self.schedule(to, delay, Input::Message(wire, Box::new(message.clone())));
+        }
+        let mut delay = self.dice.micros(50, 1000) + if is_trunk { latency / 8 } else { latency };
+        if self.dice.percent(hold) {
+            delay += self.dice.millis(1, 2000);
+        } else {
+            let arrival = &mut self.net.wires[wire].arrivals[side];
+            *arrival = (*arrival).max(self.now + delay);
+            delay = *arrival - self.now;
+        }
+        self.schedule(to, delay, Input::Message(wire, Box::new(message)));
+    }
+
+    pub(super) fn receive(&mut self, who: Who, wire: WireId, message: Message) {
+        match (who, message) {
+            _ if self[who].process == 0 => {}
+            (Who::Node(node), message) if self.nodes[node].has(wire) => {
+                self.route(node, wire, message)
+            }
+            (_, Message::Party(frame)) if self[who].link == Some(wire) => {
+                if let Some(event) = frame.into_event() {
+                    self.capture(who, &event);
+                    self.handle_event(who, event);
+                }
+            }
+            _ => self.close(who, wire),
+        }
+    }
+
+    /// Tells the other end, after all that is on its way.
+    pub(super) fn close(&mut self, from: Who, wire: WireId) {
+        let (side, to) = self.far_end(from, wire);
+        if !self.is_cut(from, to) {
+            let delay = self.net.wires[wire].arrivals[side].saturating_sub(self.now);
+            self.schedule(to, delay + Duration::from_micros(100), Input::Closed(wire));
+        }
+    }
+
+    /// A machine without power says nothing. Its peers find out when they next send.
+    pub(super) fn close_wires(&mut self, who: Who, how: Stop) {
+        let mut wires = Vec::from_iter(self[who].link.take());
+        if let Who::Node(node) = who {
+            wires.extend(self.nodes[node].wires());
+        }
+        if how == Stop::Kill {
+            wires.into_iter().for_each(|wire| self.close(who, wire));
+        }
+    }
+
+    pub(super) fn handle_closed(&mut self, who: Who, wire: WireId) {
+        if let Who::Node(node) = who {
+            self.lose_connection(node, wire);
+        } else if self[who].link.take_if(|link| *link == wire).is_some() {
+            self.handle_event(who, LinkEvent::Down("the connection was lost".into()));
+        }
+    }
+
+    /// Stands in for the link's dialling and keep-alives, on a cruder and more varied schedule.
+    pub(super) fn check_link(&mut self, who: Who) {
+        match self[who].link {
+            None => self.dial(who),
+            Some(wire) => {
+                let (_, far) = self.far_end(who, wire);
+                let is_draining = matches!(far, Who::Node(node) if self.nodes[node].draining);
+                if self.dice.percent(if self.can_talk(who, far) {
+                    5 * usize::from(is_draining)
+                } else {
+                    50
+                }) {
+                    self.hang_up(who);
+                } else if self.dice.percent(40) {
+                    self.transmit(who, wire, Frame::Ping { id: 1 }.into());
+                }
+            }
+        }
+        let pause = if self[who].link.is_some() {
+            self.dice.millis(200, 800)
+        } else {
+            self.dice.millis(20, 300)
+        };
+        self.schedule(who, pause, Input::CheckLink);
+    }
+
+    fn dial(&mut self, who: Who) {
+        let node = self.dice.below(self.nodes.len());
+        if !self.can_talk(who, Who::Node(node)) {
+            return;
+        }
+        let (address, serve): (Address, _) = match who {
+            Who::Copy(_) => (self.worker.address(), Some(Lane::Control)),
+            Who::Client(client) => (self.clients[client].user.address(), None),
+            Who::Finder | Who::Node(_) => (self.clients[0].user.address(), None),
+        };
+        let wire = self.connect([who, Who::Node(node)]);
+        self[who].link = Some(wire);
+        self.admit(node, wire, Party::new(address, serve, Lane::Control));
+        self.handle_event(who, LinkEvent::Up);
+    }
+
+    /// Flips a bit, cuts the message short, or splices in a part of another.
+    fn alter(&mut self, message: &mut Message) {
+        let (head, cargo) = match message {
+            Message::Party(Frame::Send { to, cargo }) if !to.is_empty() => (&mut to[0].1, cargo),
+            Message::Party(Frame::Deliver { head, cargo, .. }) => (head, cargo),
+            _ => return,
+        };
+        let part = if cargo.is_empty() || self.dice.percent(50) { head } else { cargo };
+        let (mut bytes, at) = (part.to_vec(), self.dice.below(part.len()));
+        match (self.dice.below(3), self.dice.any(self.net.captured.values())) {
+            (0, Some((_, calls))) => {
+                let other = self.dice.pick(calls).head;
+                bytes.splice(at.., other.slice(at.min(other.len())..));
+            }
+            (1, _) if at < bytes.len() => bytes[at] ^= 1 << self.dice.below(8),
+            _ => bytes.truncate(at),
+        }
+        *part = Bytes::from(bytes);
+    }
+
+    fn is_cut(&self, from: Who, to: Who) -> bool {
+        self[from].cut_until[to.index()] > self.now
+    }
+
+    fn far_end(&self, from: Who, wire: WireId) -> (usize, Who) {
+        let ends = self.net.wires[wire].ends;
+        let side = usize::from(ends[0] == from);
+        (side, ends[side])
+    }
+}

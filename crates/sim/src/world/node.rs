@@ -1,0 +1,297 @@
+//! A relay node: the production router, and the production mirror on a fake disk.
+
+use super::{Input, Liar, MAX_NODES, Stop, Who, World, net::WireId};
+use crate::Promise;
+use sealrun_disk::fake::FakeDisk;
+use sealrun_link::frame::Frame;
+use sealrun_mirror::{Error, Mirror};
+use sealrun_protocol::{
+    Address, Now, Rng,
+    route::{Lane, LinkCommand, LinkEvent},
+};
+use sealrun_relay::{
+    message::Message,
+    router::{ConnectionId, Dial, Output, Party, Roster, Router, Settings, State, TICK},
+};
+use std::{collections::BTreeMap, time::Duration};
+
+#[derive(Default)]
+pub struct Node {
+    pub disk: FakeDisk,
+    pub draining: bool,
+    /// Answers in the mirror's place, with its key.
+    pub liar: Option<Liar>,
+    /// Until when calls to the mirror are lost, and until when its replies are.
+    pub deaf_until: Duration,
+    pub mute_until: Duration,
+    /// A bit has been flipped, so the mirror may report damage.
+    pub is_damaged: bool,
+    /// The mirror's address when it last ran.
+    pub address: Address,
+    roster: Roster,
+    process: Option<Process>,
+}
+
+struct Process {
+    router: Router,
+    mirror: Mirror<FakeDisk>,
+    resident: ConnectionId,
+    wires: BTreeMap<ConnectionId, WireId>,
+    next_tick: Duration,
+}
+
+impl Node {
+    /// Small enough for a few jobs to fill segments and cause checkpoints and cleaning.
+    pub fn mirror_settings() -> sealrun_mirror::Settings {
+        sealrun_mirror::Settings {
+            min_free_bytes: 32 << 10,
+            segment_bytes: 32 << 10,
+            checkpoint_bytes: 96 << 10,
+            runway_bytes: 2048,
+            chore_interval: Duration::from_secs(2),
+            ..Default::default()
+        }
+    }
+
+    /// Reads a copy of the whole store, as the mirror's own scrub would within a day.
+    pub fn fails_scrub(&self) -> bool {
+        let scrub = || {
+            let mut now = Now::default();
+            let mut mirror =
+                Mirror::open(self.disk.copy(), Self::mirror_settings(), Rng::seeded(0), now)?;
+            while let Some(tick) = mirror.poll_timeout().filter(|tick| tick.as_secs() < 60) {
+                now.tick = tick;
+                mirror.handle_timeout(now)?;
+            }
+            Ok(())
+        };
+        matches!(scrub(), Err(Error::Damaged(_)))
+    }
+
+    pub(super) fn stop(&mut self) {
+        if let Some(process) = self.process.take() {
+            self.roster = process.router.roster();
+        }
+    }
+
+    pub(super) fn has(&self, wire: WireId) -> bool {
+        self.connection(wire).is_some()
+    }
+
+    pub(super) fn wires(&self) -> impl Iterator<Item = WireId> {
+        self.process.iter().flat_map(|process| process.wires.values().copied())
+    }
+
+    fn connection(&self, wire: WireId) -> Option<ConnectionId> {
+        self.process.as_ref()?.wires.iter().find(|(_, known)| **known == wire).map(|(id, _)| *id)
+    }
+}
+
+impl World {
+    pub fn add_node(&mut self) {
+        if self.nodes.len() < MAX_NODES {
+            self.nodes.push(Node::default());
+            self.boot_later(Who::Node(self.nodes.len() - 1), 100);
+        }
+    }
+
+    pub fn set_draining(&mut self, node: usize, draining: bool) {
+        self.nodes[node].draining = draining;
+        self.step_router(node, |process, _| process.router.set_draining(draining));
+    }
+
+    /// Gives the node another disk: an old copy of its own, or an empty one.
+    pub fn swap_mirror_disk(&mut self, node: usize, disk: &FakeDisk) {
+        self.stop(Who::Node(node), Stop::PowerLoss);
+        let node = &mut self.nodes[node];
+        node.disk.restore(disk);
+        (node.liar, node.is_damaged) = (None, false);
+        if disk.used_bytes() == 0 {
+            node.roster = Roster::default();
+        }
+    }
+
+    pub(super) fn boot_node(&mut self, node: usize) {
+        let now = self.clock(Who::Node(node));
+        let disk = self.nodes[node].disk.clone();
+        let mirror = match Mirror::open(disk, Node::mirror_settings(), self.dice.rng(), now) {
+            Ok(mirror) => mirror,
+            Err(error) => return self.fail_node(node, error),
+        };
+        let peers = (0..self.nodes.len()).filter(|&peer| peer != node).map(seat).collect();
+        let roster = self.nodes[node].roster.clone();
+        let mut router =
+            Router::new(Settings::new(seat(node), peers), roster, self.dice.rng(), now);
+        router.set_draining(self.nodes[node].draining);
+        let resident = router.attach_mirror(mirror.identity().public(), Lane::Control, now);
+        tracing::debug!("its mirror is {:?}", mirror.identity().address());
+        self.nodes[node].address = mirror.identity().address();
+        let (wires, next_tick) = (BTreeMap::new(), now.tick);
+        self.nodes[node].process = Some(Process { router, mirror, resident, wires, next_tick });
+        self.step_mirror(node, |mirror, now| mirror.handle_link(&LinkEvent::Up, now));
+        self.tick_node(node);
+    }
+
+    pub(super) fn tick_node(&mut self, node: usize) {
+        self.step_mirror(node, |mirror, now| mirror.handle_timeout(now));
+        self.step_router(node, |process, now| {
+            if now.tick >= process.next_tick {
+                process.next_tick = now.tick + TICK;
+                process.router.handle_tick(now);
+            }
+        });
+        let next_tick = self.nodes[node].process.as_ref().map(|process| process.next_tick);
+        self.wake_at(Who::Node(node), next_tick);
+    }
+
+    pub(super) fn admit(&mut self, node: usize, wire: WireId, party: Party) {
+        self.step_router(node, |process, now| {
+            let id = process.router.attach_party(party, now).expect("the relay is open to all");
+            process.wires.insert(id, wire);
+        });
+    }
+
+    pub(super) fn route(&mut self, node: usize, wire: WireId, message: Message) {
+        let Some(id) = self.nodes[node].connection(wire) else { return };
+        self.step_router(node, |process, now| {
+            process.router.handle_message(id, message, now);
+            process.router.handle_activity(id, now);
+        });
+    }
+
+    pub(super) fn lose_connection(&mut self, node: usize, wire: WireId) {
+        let Some(id) = self.nodes[node].connection(wire) else { return };
+        self.step_router(node, |process, now| {
+            process.wires.remove(&id);
+            process.router.handle_closed(id, now);
+        });
+    }
+
+    /// Both ends attach at once. The handshake has tests of its own.
+    pub(super) fn dial_peer(&mut self, node: usize, dial: Dial) {
+        let member = |node: usize| Some(self.nodes[node].process.as_ref()?.router.member().clone());
+        let reachable = |&peer: &usize| {
+            seat(peer) == dial.url && self.can_talk(Who::Node(node), Who::Node(peer))
+        };
+        let peer = (0..self.nodes.len()).find(reachable);
+        let Some(((peer, theirs), ours)) =
+            peer.and_then(|peer| Some((peer, member(peer)?))).zip(member(node))
+        else {
+            return self.step_router(node, |process, now| {
+                _ = process.router.handle_dial_failed(&dial, now)
+            });
+        };
+        let wire = self.connect([Who::Node(node), Who::Node(peer)]);
+        self.step_router(peer, |process, now| {
+            let answer = Frame::Welcome { attempt: 0 }.into();
+            let id =
+                process.router.attach_peer(ours, dial.lane, answer, now).expect("a seat is free");
+            process.wires.insert(id, wire);
+        });
+        self.step_router(node, |process, now| {
+            process
+                .wires
+                .extend(process.router.handle_dialled(&dial, theirs, now).map(|id| (id, wire)));
+        });
+    }
+
+    pub(super) fn call_mirror(&mut self, node: usize, event: LinkEvent) {
+        if self.nodes[node].deaf_until > self.now {
+            return;
+        }
+        match (&mut self.nodes[node].liar, event) {
+            (Some(liar), LinkEvent::Delivery(delivery)) => {
+                let replies = liar.answer(&delivery, &mut self.dice);
+                self.send_from_mirror(node, Vec::from_iter(replies));
+            }
+            (_, event) => self.step_mirror(node, |mirror, now| mirror.handle_link(&event, now)),
+        }
+    }
+
+    pub(super) fn step_mirror(
+        &mut self,
+        node: usize,
+        act: impl FnOnce(&mut Mirror<FakeDisk>, Now) -> Result<(), Error>,
+    ) {
+        let (who, now) = (Who::Node(node), self.clock(Who::Node(node)));
+        let Some(Process { mirror, .. }) = &mut self.nodes[node].process else { return };
+        if let Err(error) = act(mirror, now).and_then(|()| mirror.flush(now)) {
+            return self.fail_node(node, error);
+        }
+        let (commands, timeout) =
+            (std::iter::from_fn(|| mirror.poll_command()).collect(), mirror.poll_timeout());
+        self.wake_at(who, timeout);
+        self.watch_syncs(who);
+        self.send_from_mirror(node, commands);
+    }
+
+    fn send_from_mirror(&mut self, node: usize, mut commands: Vec<LinkCommand>) {
+        if self.nodes[node].mute_until > self.now {
+            commands.retain(|command| !matches!(command, LinkCommand::Send(_)));
+        }
+        for command in commands {
+            self.step_router(node, |process, now| {
+                process.router.handle_message(process.resident, Frame::from(command).into(), now);
+            });
+        }
+    }
+
+    fn fail_node(&mut self, node: usize, error: Error) {
+        tracing::debug!("fails: {error}");
+        match error {
+            Error::Io(_) => self.stop(Who::Node(node), Stop::Kill),
+            Error::Damaged(_) if self.nodes[node].is_damaged => {
+                self.report.count("state: a mirror found damage");
+                self.swap_mirror_disk(node, &FakeDisk::new());
+            }
+            error => self.checker.fail(Promise::P6, format!("on a sound disk, {error}")),
+        }
+    }
+
+    fn step_router(&mut self, node: usize, act: impl FnOnce(&mut Process, Now)) {
+        let (who, now) = (Who::Node(node), self.clock(Who::Node(node)));
+        let Some(process) = &mut self.nodes[node].process else { return };
+        act(process, now);
+        let (mut sent, mut closed, mut dials) = (Vec::new(), Vec::new(), Vec::new());
+        while let Some(output) = process.router.poll_output() {
+            match output {
+                Output::Wake(id) => {
+                    let wire = process.wires.get(&id).copied();
+                    while let Some(message) = process.router.poll_message(id, now) {
+                        sent.push((wire, message));
+                    }
+                    if process.router.state(id) == State::Closed {
+                        closed.extend(process.wires.remove(&id));
+                    }
+                }
+                // The vault is a fake, so nothing uses the bulk lane.
+                Output::Dial(dial) => dials.extend((dial.lane == Lane::Control).then_some(dial)),
+            }
+        }
+        for (wire, message) in sent {
+            match (wire, message) {
+                (Some(wire), message) => self.transmit(who, wire, message),
+                (None, Message::Party(frame)) => {
+                    if let Some(event) = frame.into_event() {
+                        self.capture(who, &event);
+                        self.schedule(
+                            who,
+                            Duration::from_micros(20),
+                            Input::Event(Box::new(event)),
+                        );
+                    }
+                }
+                (None, Message::Peer(_)) => {}
+            }
+        }
+        closed.into_iter().for_each(|wire| self.close(who, wire));
+        for dial in dials {
+            let delay = self.dice.millis(1, 20);
+            self.schedule(who, delay, Input::Dial(dial));
+        }
+    }
+}
+
+fn seat(node: usize) -> String {
+    format!("ws://node{node}:1")
+}

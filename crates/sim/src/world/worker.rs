@@ -1,0 +1,292 @@
+//! Copies of the one worker, each the production core on its own disk, and the way to recover it.
+
+use super::{Input, Stop, Who, World, instrument::Runner};
+use crate::{Promise, checker::Informed};
+use sealrun_disk::fake::FakeDisk;
+use sealrun_journal::{Finder, Phase};
+use sealrun_protocol::{BlobId, Now, route::LinkCommand};
+use sealrun_worker::{
+    Command, Config,
+    machine::{Effect, Error, Worker},
+    unseal_recovery,
+};
+use serde_json::Value;
+use std::{collections::BTreeSet, iter, time::Duration};
+
+/// A worker's folder.
+pub struct Site {
+    pub disk: FakeDisk,
+    pub blobs: BTreeSet<BlobId>,
+    /// False on an empty disk, until the owner has fetched them from a mirror.
+    pub has_keys: bool,
+    settings: String,
+    edited: bool,
+}
+
+pub struct Copy {
+    pub site: Site,
+    pub fenced: bool,
+    pub(super) process: Option<Process>,
+}
+
+pub(super) struct Process {
+    pub worker: Worker<FakeDisk>,
+    pub runner: Runner,
+    has_served: bool,
+}
+
+/// Cuts a worker's power just after it next does this, when a crash is most likely to matter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trap {
+    Spawn,
+    Reply,
+    Append,
+}
+
+impl Site {
+    pub fn new(settings: String) -> Self {
+        Self {
+            disk: FakeDisk::new(),
+            blobs: BTreeSet::new(),
+            has_keys: true,
+            settings,
+            edited: true,
+        }
+    }
+
+    pub fn empty() -> Self {
+        Self { has_keys: false, edited: false, ..Self::new(String::new()) }
+    }
+
+    pub fn copy(&self) -> Self {
+        Self {
+            disk: self.disk.copy(),
+            blobs: self.blobs.clone(),
+            settings: self.settings.clone(),
+            ..*self
+        }
+    }
+}
+
+impl Copy {
+    pub(super) fn may_boot(&self) -> bool {
+        self.site.has_keys && !self.fenced
+    }
+}
+
+impl World {
+    /// Puts this folder on that machine, in place of whatever it had.
+    pub fn install(&mut self, copy: usize, site: Site) {
+        self.stop(Who::Copy(copy), Stop::PowerLoss);
+        if !site.has_keys {
+            self.boot_later(Who::Finder, 500);
+        }
+        self.copies[copy] = Some(Copy { site, fenced: false, process: None });
+    }
+
+    pub fn remove_copy(&mut self, copy: usize) {
+        self.stop(Who::Copy(copy), Stop::Kill);
+        self.copies[copy] = None;
+    }
+
+    /// The owner's `sealrun worker release`.
+    pub fn release(&mut self, copy: usize) {
+        let Some(found) = self.copies[copy].as_mut().filter(|found| found.fenced) else { return };
+        found.fenced = sealrun_journal::release(&mut found.site.disk).is_err();
+        found.site.disk.kill(0);
+        self.report.count("owner: released a fenced copy");
+        self.boot_later(Who::Copy(copy), 100);
+    }
+
+    /// What `sealrun worker status` would print.
+    pub fn status(&self, copy: usize) -> Option<Value> {
+        Some(self.copies[copy].as_ref()?.process.as_ref()?.worker.status())
+    }
+
+    /// Allows the guest to run these tasks, or revokes it.
+    pub fn change_grant(&mut self, copy: usize, tasks: Option<Vec<String>>) {
+        let (name, address) = ("guest".into(), self.guest());
+        self.checker.note_revocation(address, None);
+        self.grant_changes += 1;
+        let (number, command) = match tasks {
+            Some(tasks) => (0, Command::Allow { name, address, tasks }),
+            None => (self.grant_changes, Command::Revoke { name }),
+        };
+        self.step_worker(copy, |worker, now| worker.handle_command(number, command, now));
+    }
+
+    pub(super) fn copy(&mut self, copy: usize) -> &mut Copy {
+        self.copies[copy].as_mut().expect("only a copy that exists gets events")
+    }
+
+    pub(super) fn process(&mut self, copy: usize) -> Option<&mut Process> {
+        self.copies[copy].as_mut()?.process.as_mut()
+    }
+
+    pub(super) fn boot_worker(&mut self, copy: usize) {
+        let full = Config::parse(&self.settings).expect("valid settings");
+        let (slots, site) = (full.slots, &self.copy(copy).site);
+        let mut config =
+            if site.settings.is_empty() { Config { slots, ..Config::default() } } else { full };
+        config.edited = site.edited;
+        (config.journal.reserve_bytes, config.journal.segment_bytes) = (16 << 10, 16 << 10);
+        let (disk, now) = (site.disk.clone(), self.clock(Who::Copy(copy)));
+        let owner = (self.clients[0].user.address(), Some(self.clients[0].user.public().clone()));
+        match Worker::open(disk, self.worker.clone(), config, owner, self.dice.rng(), now) {
+            Ok(worker) => {
+                self.copy(copy).process =
+                    Some(Process { worker, runner: Runner::new(slots), has_served: false });
+                self.advance_worker(copy);
+            }
+            Err(error) => self.fail_worker(copy, error),
+        }
+    }
+
+    /// Like the real shell, it sometimes takes in several events before it advances.
+    pub(super) fn step_worker(
+        &mut self,
+        copy: usize,
+        act: impl FnOnce(&mut Worker<FakeDisk>, Now) -> Result<(), Error>,
+    ) {
+        let now = self.clock(Who::Copy(copy));
+        let Some(process) = self.process(copy) else { return };
+        if let Err(error) =
+            act(&mut process.worker, now).and_then(|()| self.carry_out_effects(copy))
+        {
+            self.fail_worker(copy, error);
+        } else if self.dice.percent(25) {
+            self.wake_at(Who::Copy(copy), Some(now.tick + Duration::from_micros(300)));
+        } else {
+            self.advance_worker(copy);
+        }
+    }
+
+    pub(super) fn advance_worker(&mut self, copy: usize) {
+        if let Err(error) = self.try_advance(copy) {
+            self.fail_worker(copy, error);
+        }
+    }
+
+    pub(super) fn spring(&mut self, copy: usize, moment: Trap) {
+        if self.trap == Some(moment) && self.dice.percent(50) {
+            self.trap = None;
+            let delay = self.dice.micros(1, 2000);
+            self.schedule(Who::Copy(copy), delay, Input::Stop(Stop::PowerLoss));
+        }
+    }
+
+    pub(super) fn boot_finder(&mut self) {
+        let (owner, worker) = (self.clients[0].user.clone(), self.worker.address());
+        self.finder = Some(Finder::new(owner, worker, Vec::new(), self.dice.rng()));
+    }
+
+    pub(super) fn step_finder(&mut self, act: impl FnOnce(&mut Finder, Now)) {
+        let now = self.clock(Who::Finder);
+        let Some(finder) = &mut self.finder else { return };
+        act(finder, now);
+        let opens = |envelope: Vec<u8>| {
+            unseal_recovery(&self.clients[0].user, self.worker.address(), &envelope)
+        };
+        if iter::from_fn(|| finder.poll_envelope()).find_map(opens).is_some() {
+            self.copies.iter_mut().flatten().for_each(|copy| copy.site.has_keys = true);
+            self.everyone().into_iter().for_each(|who| self.boot_later(who, 50));
+        } else if !finder.is_exhausted() {
+            let (commands, timeout) =
+                (iter::from_fn(|| finder.poll_command()).collect(), finder.poll_timeout());
+            self.send_all(Who::Finder, commands);
+            return self.wake_at(Who::Finder, timeout);
+        }
+        self.stop(Who::Finder, Stop::Kill);
+    }
+
+    fn guest(&self) -> sealrun_protocol::Address {
+        self.clients[super::CLIENTS - 1].user.address()
+    }
+
+    fn try_advance(&mut self, copy: usize) -> Result<(), Error> {
+        let (who, now) = (Who::Copy(copy), self.clock(Who::Copy(copy)));
+        let Some(process) = self.process(copy) else { return Ok(()) };
+        process.worker.advance(now)?;
+        self.carry_out_effects(copy)?;
+        let Process { worker, has_served, .. } = self.process(copy).expect("still running");
+        let mut commands: Vec<_> = iter::from_fn(|| worker.poll_command()).collect();
+        let appends =
+            commands.iter().any(|c| matches!(c, LinkCommand::Send(p) if !p.cargo.is_empty()));
+        let replies =
+            iter::from_fn(|| worker.poll_reply().transpose()).collect::<Result<Vec<_>, _>>()?;
+        let (timeout, begins) = (worker.poll_timeout(), worker.is_serving() && !*has_served);
+        *has_served |= begins;
+        if begins {
+            self.note_serving(copy);
+        }
+        for (happened, moment) in [(appends, Trap::Append), (!replies.is_empty(), Trap::Reply)] {
+            if happened {
+                self.spring(copy, moment);
+            }
+        }
+        commands.extend(replies);
+        self.send_all(who, commands);
+        self.watch_syncs(who);
+        self.wake_at(who, timeout);
+        Ok(())
+    }
+
+    fn note_serving(&mut self, copy: usize) {
+        let status = self.status(copy).expect("it is running");
+        tracing::debug!("serves: {}", status["journal"]);
+        self.report.count("state: a worker began to serve");
+        if status["journal"]["repair"]["kind"] == "damage" {
+            self.report.count("state: a worker repaired damage");
+        }
+        assert_eq!(status["journal"]["phase"], serde_json::json!(Phase::Leading));
+        let epoch = serde_json::from_value(status["journal"]["epoch"].clone()).expect("an epoch");
+        if self.epoch.replace(epoch).is_some_and(|old| old != epoch) {
+            self.report.count("state: a new epoch");
+            if !self.epoch_may_change {
+                self.checker.fail(
+                    Promise::P6,
+                    "a new epoch began, with no majority of mirrors lost".into(),
+                );
+            }
+        }
+    }
+
+    fn carry_out_effects(&mut self, copy: usize) -> Result<(), Error> {
+        while let Some(effect) = self.process(copy).and_then(|process| process.worker.poll_effect())
+        {
+            match effect {
+                Effect::SettingsSaved { text, .. } => {
+                    let site = &mut self.copy(copy).site;
+                    (site.settings, site.edited) = (text, false);
+                }
+                Effect::Answer(number, Ok(_)) if number == self.grant_changes => {
+                    // With other copies about, one of them may yet take an earlier `allow`.
+                    if self.copies.iter().flatten().count() == 1 {
+                        let (process, from_process) =
+                            (self[Who::Copy(copy)].process, self.processes + 1);
+                        self.checker.note_revocation(
+                            self.guest(),
+                            Some(Informed { process, from_process }),
+                        );
+                    }
+                }
+                effect => self.operate(copy, effect)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn fail_worker(&mut self, copy: usize, error: Error) {
+        use sealrun_journal::Error::{Damaged, Disk};
+        tracing::debug!("fails: {error}");
+        match error {
+            Error::Fenced => {
+                self.report.count("state: a copy was fenced");
+                self.copy(copy).fenced = true;
+            }
+            Error::Journal(Disk(_) | Damaged(_)) => {}
+            error => self.checker.fail(Promise::Progress, format!("a worker stopped: {error}")),
+        }
+        self.stop(Who::Copy(copy), Stop::Kill);
+    }
+}
