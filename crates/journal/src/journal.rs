@@ -271,8 +271,12 @@ impl<D: Disk> Journal<D> {
                 return Ok(());
             }
         }
+        let was_starting = self.committed == 0;
         self.committed = self.committed.max(leader.committed(manifest, &self.log, &self.mirrors));
-        if self.log.manifest_seq() <= self.committed && manifest.first_seq > self.first_seq {
+        // An earlier run's trim commits with the record of this term. It must take effect before
+        // the caller replays, even if a change of members has been appended since.
+        let needed = if was_starting { 1 } else { self.log.manifest_seq() };
+        if needed <= self.committed && manifest.first_seq > self.first_seq {
             self.first_seq = manifest.first_seq;
             self.log.drop_before(self.first_seq)?;
         }

@@ -23,8 +23,9 @@ pub(super) fn search<D: Disk>(log: &Log<D>, mirrors: &mut Mirrors) {
     }
 }
 
-/// Says why the search cannot yet conclude that there is no later log. With `patience_spent`, one
-/// silent mirror of three or more is overlooked, since a committed entry is on two.
+/// Says why the search cannot yet conclude that there is no later log. With `patience_spent`, a
+/// worker that has no log at all overlooks one silent mirror of three or more, so that it can be
+/// set up while a node is down. Any other may since have moved to that one mirror alone.
 pub(super) fn doubt<D: Disk>(
     log: &Log<D>,
     mirrors: &Mirrors,
@@ -36,10 +37,13 @@ pub(super) fn doubt<D: Disk>(
     let successors = successors(log, mirrors);
     let must_exist = log.last().seq == 0 && (log.is_damaged() || !successors.is_empty());
     let lenient = patience_spent && !must_exist;
+    let may_be_new = log.last().seq == 0 && !must_exist;
     let mut addresses: BTreeSet<Address> = mirrors.own().chain(successors).collect();
     let mut silent = Vec::new();
     if !(lenient && mirrors.has_own()) {
-        for seat in mirrors.directory.seats().iter().filter(|seat| seat.up || !seat.draining) {
+        // A node that went down while draining may still hold a log that had not moved yet.
+        let seats = mirrors.directory.seats().iter();
+        for seat in seats.filter(|seat| seat.up || !seat.draining || !may_be_new) {
             match &seat.occupant {
                 Some(mirror) => _ = addresses.insert(mirror.address),
                 None => silent.push(format!("{:?}", seat.name)),
@@ -47,7 +51,8 @@ pub(super) fn doubt<D: Disk>(
         }
     }
     addresses.retain(|address| !mirrors.dead.contains(address));
-    let overlooked = usize::from(lenient && addresses.len() + silent.len() >= FULL_SET);
+    let overlooked =
+        usize::from(lenient && may_be_new && addresses.len() + silent.len() >= FULL_SET);
     let cleared =
         |&a: &Address| mirrors.peers.state(a).is_some() && !claims_better(log, mirrors, a);
     silent.extend(addresses.iter().filter(|address| !cleared(address)).map(Address::to_string));

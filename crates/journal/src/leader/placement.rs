@@ -104,11 +104,15 @@ fn spares(
     term: u64,
 ) -> Vec<Member> {
     let mut found = Vec::new();
+    // A node that is being drained is better than no mirror at all.
+    let stranded = members.iter().all(|member| mirrors.is_gone(member))
+        && mirrors.directory.seats().iter().all(|seat| seat.draining || !seat.up);
     for seat in mirrors.directory.seats() {
         if found.len() == count || to_beat.is_some_and(|rank| seat.rank >= rank) {
             break;
         }
-        let Some(mirror) = seat.occupant.as_ref().filter(|_| seat.up && !seat.draining) else {
+        let usable = seat.up && (!seat.draining || stranded);
+        let Some(mirror) = seat.occupant.as_ref().filter(|_| usable) else {
             continue;
         };
         let seat_taken = members.iter().any(|m| m.seat == mirror.seat && !mirrors.is_gone(m));

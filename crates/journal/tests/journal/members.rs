@@ -233,3 +233,53 @@ fn a_move_by_choice_waits_until_the_last_newcomer_has_the_results() {
     report_results_copied(&mut world);
     assert!(world.reaches(5 * SECOND, |world| world.members(0) == [0, 2, 3]));
 }
+
+#[test]
+fn a_sole_mirror_that_is_wiped_while_draining_is_replaced() {
+    let mut world = World::running(1);
+    world.wipe_node(0);
+    world.nodes[0].draining = true;
+    world.commit(0, b"entry");
+}
+
+#[test]
+fn an_old_disk_whose_members_are_gone_waits_for_the_one_node_that_is_down() {
+    let mut world = World::running(3);
+    let backup = world.copies[0].disk.copy();
+    let last = world.add_node();
+    (0..3).for_each(|node| world.nodes[node].draining = true);
+    (0..3).for_each(|node| world.wipe_node(node));
+    settle_on(&mut world, &[last]);
+    world.commit(0, b"on one mirror");
+    for draining in [false, true] {
+        world.restore(0, &backup);
+        (world.nodes[last].up, world.nodes[last].draining) = (false, draining);
+        world.start(0);
+        world.run_for(100 * SECOND);
+        assert_eq!(world.phase(0), Some(Phase::Starting));
+        world.nodes[last].up = true;
+        world.run_until("the lead", |world| world.phase(0) == Some(Phase::Leading));
+        assert_eq!(world.payloads(0), ["on one mirror"]);
+    }
+}
+
+#[test]
+fn an_earlier_runs_trim_is_in_effect_before_a_start_that_also_changes_members() {
+    let mut world = World::running(3);
+    world.commit(0, b"dropped");
+    let kept = world.commit(0, b"kept");
+    world.journal(0).trim(kept).unwrap();
+    world.confine(0, &[]);
+    world.write(0, b"last");
+    world.run_for(SECOND);
+    world.cut_power(0, 0);
+    world.confine(0, &[0, 1, 2]);
+    world.start(0);
+    let before = world.journal(0).last_seq();
+    world.run_until("the win", |world| world.journal(0).last_seq() > before);
+    world.run_for(MS);
+    let dead = world.address(0);
+    world.journal(0).declare_dead(dead);
+    world.run_until("the lead", |world| world.phase(0) == Some(Phase::Leading));
+    assert_eq!(world.journal(0).first_seq(), kept);
+}

@@ -163,7 +163,8 @@ impl Story {
         {
             return Some("the mirrors do not catch up".into());
         }
-        self.members = current.len();
+        self.may_have_few_members =
+            current.len() < 3 || self.world.nodes.iter().any(|node| node.draining);
         if status["floor_ms"] != 0 {
             self.world.report.counts.insert("run: with jobs dropped behind the floor", 1);
         }

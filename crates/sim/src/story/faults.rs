@@ -109,7 +109,10 @@ impl Story {
                 }
             }
             Fault::Cluster if world.dice.percent(40) => world.add_node(),
-            Fault::Cluster => world.set_draining(node, !world.nodes[node].draining),
+            Fault::Cluster => {
+                world.set_draining(node, !world.nodes[node].draining);
+                self.may_have_few_members = true;
+            }
         }
     }
 }

@@ -27,7 +27,7 @@ impl Story {
         let copy = self.only_copy();
         let node = self.world.dice.below(self.world.nodes.len());
         if let Some(Loss::Cloned { mirror_wiped_too }) = earlier {
-            return self.trouble_clones(mirror_wiped_too);
+            return self.trouble_clones(mirror_wiped_too && !self.may_have_few_members);
         }
         let world = &mut self.world;
         let name = match world.dice.below(9) {
@@ -44,7 +44,7 @@ impl Story {
                 let live = &world.copies[copy].as_ref()?.site;
                 let old = world.dice.any(&self.worker_backups).filter(|_| world.dice.percent(30));
                 let clone = old.unwrap_or(live).copy();
-                let mirror_wiped_too = self.members >= 3 && world.dice.percent(40);
+                let mirror_wiped_too = world.dice.percent(40);
                 tracing::debug!("the worker is cloned");
                 world.report.count("loss: worker cloned");
                 world.install((copy + 1) % COPIES, clone);
@@ -121,7 +121,7 @@ impl Story {
 
     fn lose_mirror(&mut self, node: usize) -> Option<&'static str> {
         // A sole member's loss leaves nobody to vouch for a worker that restarts.
-        self.world.epoch_may_change |= self.members < 3;
+        self.world.epoch_may_change |= self.may_have_few_members;
         Some(match self.world.dice.below(3) {
             0 => {
                 self.world.swap_mirror_disk(node, &FakeDisk::new());

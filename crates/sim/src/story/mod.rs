@@ -27,8 +27,8 @@ struct Story {
     world: World,
     /// The host is hostile and the worker's disk is safe. Otherwise any one disk may be lost.
     hostile: bool,
-    /// How many mirrors the worker had at the last calm.
-    members: usize,
+    /// The worker had fewer than three mirrors at the last calm, or a drain may have left it so.
+    may_have_few_members: bool,
     worker_is_damaged: bool,
     worker_backups: Vec<Site>,
     /// Each with its node, and the address of the mirror that is on it.
@@ -49,7 +49,7 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
     let mut story = Story {
         world,
         hostile,
-        members: 0,
+        may_have_few_members: true,
         worker_is_damaged: false,
         worker_backups: Vec::new(),
         mirror_backups: Vec::new(),

@@ -148,6 +148,12 @@ impl World {
             match event {
                 Event::Save(record) => saved.push(record),
                 Event::Answer(query, _) => _ = queries.remove(&query),
+                // As a wait would, for a job that an answer has opened again.
+                Event::Changed(job)
+                    if core.book().job(job).is_some_and(|e| e.alias().is_some()) =>
+                {
+                    core.track(job)
+                }
                 Event::Changed(_) => {}
             }
         }

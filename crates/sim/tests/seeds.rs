@@ -1,0 +1,41 @@
+use sealrun_sim::{Report, run};
+use std::{ops::Range, thread};
+
+fn run_all(seeds: Range<u64>) -> Report {
+    let mut total = Report::default();
+    for seed in seeds {
+        total.add(&run(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
+    }
+    total
+}
+
+#[test]
+fn fixed_seeds_keep_every_promise_and_reach_the_rare_states() {
+    let other_half = thread::spawn(|| run_all(30..60));
+    let mut total = run_all(0..30);
+    total.add(&other_half.join().unwrap());
+    for name in [
+        "heard: interrupted",
+        "heard: refused",
+        "heard: unknown",
+        "heard: conflict",
+        "heard: expired",
+        "loss: mirror lies",
+        "loss: worker rolled back",
+        "loss: worker wiped and recovered",
+        "run: with jobs dropped behind the floor",
+        "state: a copy was fenced",
+        "state: a new epoch",
+        "state: a worker repaired damage",
+    ] {
+        assert!(total.counts.contains_key(name), "no run reached {name:?}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 100..103 {
+        assert_eq!(run(seed), run(seed));
+    }
+    assert_ne!(run(100).unwrap().fingerprint, run(101).unwrap().fingerprint);
+}
