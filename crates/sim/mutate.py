@@ -1,0 +1,83 @@
+#!/usr/bin/env python3
+"""Shows that the simulator's checks can fail.
+
+Applies each mutant of mutants.toml to a scratch copy of the source under target/, and prints the
+first seed at which a promise breaks. A stall does not count. Exits with 1 if a mutant survives.
+"""
+
+import argparse
+import re
+import shutil
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parents[1]
+SCRATCH = ROOT / "target" / "mutants"
+BROKEN_PROMISE = re.compile(r"^seed (\d+): (P\d: .*)$", re.MULTILINE)
+LARGEST_BATCH = 2000
+
+
+def copy_source() -> None:
+    """Keeps the scratch build folder. The copies get new times, so Cargo rebuilds them."""
+    shutil.rmtree(SCRATCH / "crates", ignore_errors=True)
+    skipped = shutil.ignore_patterns("target")
+    shutil.copytree(ROOT / "crates", SCRATCH / "crates", ignore=skipped, copy_function=shutil.copy)
+    for name in ("Cargo.toml", "Cargo.lock"):
+        shutil.copy(ROOT / name, SCRATCH / name)
+
+
+def apply(edits: list[list[str]]) -> None:
+    for file, old, new in edits:
+        text = (SCRATCH / file).read_text()
+        if text.count(old) != 1:
+            sys.exit(f"{file} no longer has exactly one {old!r}; update mutants.toml")
+        (SCRATCH / file).write_text(text.replace(old, new))
+
+
+def hunt(seeds: int, threads: int) -> tuple[int, str] | None:
+    """Returns the lowest seed that breaks a promise, and how."""
+    target = SCRATCH / "target"
+    build = ["cargo", "build", "-q", "--profile", "sim", "-p", "sealrun-sim", "--target-dir", str(target)]
+    built = subprocess.run(build, cwd=SCRATCH, capture_output=True, text=True)
+    if built.returncode != 0:
+        sys.exit(built.stderr)
+    first = 0
+    while first < seeds:
+        count = min(max(first, 50), LARGEST_BATCH, seeds - first)
+        flags = [f"--from={first}", f"--seeds={count}", f"--max-failures={count}", f"--threads={threads}"]
+        ran = subprocess.run([target / "sim" / "sealrun-sim", *flags], capture_output=True, text=True)
+        if found := BROKEN_PROMISE.findall(ran.stdout):
+            return min((int(seed), how) for seed, how in found)
+        first += count
+    return None
+
+
+def main() -> int:
+    mutants = tomllib.loads((HERE / "mutants.toml").read_text())
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="mutants to try; all by default")
+    parser.add_argument("--seeds", type=int, default=20_000, help="most seeds for each mutant")
+    parser.add_argument("--threads", type=int, default=2)
+    args = parser.parse_args()
+    if unknown := set(args.names) - set(mutants):
+        parser.error(f"no such mutant: {', '.join(sorted(unknown))}")
+    copy_source()
+    survivors = 0
+    for name in args.names or mutants:
+        edits = mutants[name]["edits"]
+        originals = {file: (SCRATCH / file).read_text() for file, _, _ in edits}
+        apply(edits)
+        caught = hunt(args.seeds, args.threads)
+        for file, text in originals.items():
+            (SCRATCH / file).write_text(text)
+        verdict = f"seed {caught[0]}: {caught[1]}" if caught else f"SURVIVED {args.seeds} seeds"
+        print(f"{name:28} {verdict}", flush=True)
+        survivors += caught is None
+    return 1 if survivors else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
