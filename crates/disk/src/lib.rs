@@ -8,7 +8,7 @@ mod real;
 pub use files::{create_private_dir, lock_dir, replace_file, sync_dir};
 pub use real::RealDisk;
 
-use std::io;
+use std::{io, ops::Range};
 
 /// Names one call of [`Disk::start_sync`]. They count up from 1 and finish in order.
 pub type SyncTicket = u64;
@@ -44,6 +44,9 @@ pub trait Disk {
     fn sync_now(&mut self) -> io::Result<()>;
 
     fn free_bytes(&self) -> io::Result<u64>;
+
+    /// A hint that these synced bytes will not be read soon, so that their memory can be reused.
+    fn evict(&mut self, _name: &str, _bytes: Range<u64>) {}
 
     fn read(&mut self, name: &str) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; self.len(name)? as usize];

@@ -5,6 +5,8 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io, mem,
+    num::NonZero,
+    ops::Range,
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{Arc, Condvar, Mutex, MutexGuard, mpsc},
@@ -130,6 +132,13 @@ impl Disk for RealDisk {
     fn free_bytes(&self) -> io::Result<u64> {
         let stats = rustix::fs::statvfs(&self.dir)?;
         Ok(stats.f_bavail * stats.f_frsize)
+    }
+
+    fn evict(&mut self, name: &str, bytes: Range<u64>) {
+        let len = NonZero::new(bytes.end.saturating_sub(bytes.start));
+        if let Some(file) = self.open.get(name).filter(|_| len.is_some()) {
+            _ = rustix::fs::fadvise(file, bytes.start, len, rustix::fs::Advice::DontNeed);
+        }
     }
 }
 

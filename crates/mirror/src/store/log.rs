@@ -19,6 +19,7 @@ use std::{
 const HEADER_BYTES: usize = 32;
 const MARK_OFFSET: usize = 16;
 const MAX_SEGMENT_BYTES: u64 = 128 << 20;
+const CACHED_BYTES: u64 = 2 << 20;
 const SCAN_BYTES: usize = 2 * Location::MAX_BYTES;
 /// Above this, a sync's time goes to its data, and zeroing ahead would only double the writing.
 const TRICKLE_BYTES: u64 = 64 * 1024;
@@ -200,6 +201,7 @@ impl<D: Disk> Log<D> {
             return Ok(false);
         }
         self.write_mark(before.place.segment)?;
+        self.evict_since(before.place);
         if self.syncs.is_empty() && self.written_bytes - before.written_bytes < TRICKLE_BYTES {
             self.extend_runway();
         }
@@ -230,6 +232,19 @@ impl<D: Disk> Log<D> {
             }
         }
         Ok(())
+    }
+
+    /// Entries are seldom read again, and writing into recycled memory is much cheaper than into
+    /// fresh memory. The first and last blocks stay, because they are still written to.
+    fn evict_since(&mut self, before: Place) {
+        let now = self.durable.place;
+        for segment in before.segment..now.segment {
+            self.disk.evict(&name(segment), 0..2 * MAX_SEGMENT_BYTES);
+        }
+        let block = |place: Place| u64::from(place.offset) / CACHED_BYTES;
+        if block(now) != block(before) {
+            self.disk.evict(&name(now.segment), CACHED_BYTES..block(now) * CACHED_BYTES);
+        }
     }
 
     /// A sync that must also record new blocks and a new file length takes longer.
