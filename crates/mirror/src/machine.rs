@@ -39,6 +39,8 @@ pub struct Mirror<D> {
     held: VecDeque<(Place, Parcel)>,
     held_bytes: u64,
     commands: VecDeque<LinkCommand>,
+    /// The relay has not yet shown that its directory has this mirror's keys.
+    publishing: bool,
     /// Hard limits of workers whom the host has put over their quota.
     over_quota: BTreeMap<Address, u64>,
     /// The disk's free space, and the log's written bytes when it was measured.
@@ -65,6 +67,7 @@ impl<D: Disk> Mirror<D> {
             held: VecDeque::new(),
             held_bytes: 0,
             commands: VecDeque::new(),
+            publishing: false,
             over_quota: BTreeMap::new(),
             free: (store.log.disk.free_bytes()?, store.log.written_bytes),
             stats: Stats::default(),
@@ -85,9 +88,8 @@ impl<D: Disk> Mirror<D> {
     pub fn handle_link(&mut self, event: &LinkEvent, now: Now) -> Result<(), Error> {
         self.advance_uptime(now);
         match event {
-            LinkEvent::Up => {
-                self.commands.push_back(LinkCommand::Publish(self.identity.public().clone()));
-            }
+            LinkEvent::Up => self.publish(),
+            LinkEvent::Keys(keys) if keys == self.identity.public() => self.publishing = false,
             LinkEvent::Delivery(delivery) => self.handle_delivery(delivery)?,
             _ => {}
         }
@@ -179,6 +181,13 @@ impl<D: Disk> Mirror<D> {
         }
     }
 
+    /// A lab's own mirror is found only through the relay's directory, and any message may be lost.
+    fn publish(&mut self) {
+        self.publishing = true;
+        self.commands.push_back(LinkCommand::Publish(self.identity.public().clone()));
+        self.commands.push_back(LinkCommand::Lookup(self.identity.address()));
+    }
+
     fn handle_delivery(&mut self, delivery: &Delivery) -> Result<(), Error> {
         let Ok(Envelope::Call(sealed, opening)) = Envelope::decode(&delivery.head) else {
             return self.reject();
@@ -250,6 +259,9 @@ impl<D: Disk> Mirror<D> {
     fn do_chores(&mut self, now: Now) -> Result<(), Error> {
         self.chore_at = now.tick + self.settings.chore_interval;
         self.clean_at.get_or_insert(now.tick);
+        if self.publishing {
+            self.publish();
+        }
         self.measure_disk()?;
         self.drop_old_workers()?;
         // Only a checkpoint records the uptime, which retention is counted in.

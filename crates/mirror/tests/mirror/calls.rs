@@ -2,7 +2,9 @@ use crate::rig::{Chain, Rig, append, ballot, small};
 use sealrun_protocol::{
     Hash,
     mirror::{Answer, Ballot, MirrorState, ToMirror},
+    route::{LinkCommand, LinkEvent},
 };
+use std::time::Duration;
 
 fn filled(count: usize) -> (Rig, Chain) {
     let (mut rig, chain) = (Rig::new(small()), Chain::default().grown(1, count, 100));
@@ -119,4 +121,18 @@ fn a_cargo_that_is_not_a_chain_changes_nothing() {
     }
     assert_eq!(rig.state(0), MirrorState::default());
     assert_eq!(rig.mirror.stats().rejected, 3);
+}
+
+#[test]
+fn keys_are_published_until_the_relay_shows_them() {
+    let mut rig = Rig::new(small());
+    let keys = rig.mirror.identity().public().clone();
+    let mut publications_after = |event| {
+        rig.mirror.handle_link(&event, rig.now).unwrap();
+        rig.pass(Duration::from_secs(25)).unwrap();
+        let commands = std::iter::from_fn(|| rig.mirror.poll_command());
+        commands.filter(|command| matches!(command, LinkCommand::Publish(_))).count()
+    };
+    assert_eq!(publications_after(LinkEvent::Up), 3);
+    assert_eq!(publications_after(LinkEvent::Keys(keys)), 0);
 }

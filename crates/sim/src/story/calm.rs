@@ -1,5 +1,6 @@
 //! Once the faults stop, all work must finish and every mirror must catch up. The owner does only
-//! what the manual says: stop all copies but one, and release that one if it is fenced.
+//! what the manual says: stop all copies but one, release that one if it is fenced, and replace
+//! the lab's own mirrors if they are wiped.
 
 use super::Story;
 use crate::{
@@ -46,6 +47,48 @@ impl Story {
         self.world.checker.verdict()
     }
 
+    /// With three members, one dead or frozen node must not hold up any work.
+    pub(super) fn work_with_a_node_down(&mut self) -> Result<(), Violation> {
+        let node = Who::Node(self.world.dice.below(self.world.nodes.len()));
+        tracing::debug!("{node:?} stays down");
+        self.world.report.count("fault: a node stays down until new work is done");
+        if self.world.dice.percent(50) {
+            self.world.stop(node, Stop::Kill);
+        }
+        self.world[node].paused_until = self.world.now + 10 * PATIENCE;
+        if self.world.dice.percent(50) {
+            self.world.stop(Who::Copy(self.only_copy()), Stop::PowerLoss);
+        }
+        let done = self.run_a_new_job();
+        self.world.resume(node);
+        done.and_then(|()| self.calm())
+    }
+
+    /// The lab names one or three of the mirrors that exist, or goes back to the relay's choice.
+    pub(super) fn choose_own_mirrors(&mut self) {
+        let count = self.world.dice.pick(&[0, 1, 3, 3]).min(self.world.nodes.len());
+        self.own_nodes = self.world.nodes.len() - count..self.world.nodes.len();
+        tracing::debug!("the lab's own mirrors are on nodes {:?}", self.own_nodes);
+        self.world.report.count("owner: named its own mirrors");
+        self.may_have_few_members = true;
+        self.names_mirrors = true;
+        self.mend_own_mirrors();
+    }
+
+    fn mend_own_mirrors(&mut self) {
+        if !self.names_mirrors {
+            return;
+        }
+        let copy = self.only_copy();
+        let world = &mut self.world;
+        world.own_mirrors =
+            world.nodes[self.own_nodes.clone()].iter().map(|node| node.address).collect();
+        world.name_own_mirrors(copy);
+        for mirror in world.wiped_mirrors.clone() {
+            world.declare_dead(copy, mirror);
+        }
+    }
+
     fn end_faults(&mut self) {
         let world = &mut self.world;
         (world.weather, world.trap) = (Weather::default(), None);
@@ -54,7 +97,8 @@ impl Story {
             (node.liar, node.deaf_until, node.mute_until) = Default::default();
         }
         for who in world.everyone() {
-            (world[who].paused_until, world[who].slow_disk_until) = Default::default();
+            world[who].slow_disk_until = Duration::ZERO;
+            world.resume(who);
             world.disk(who).inspect(|disk| disk.mend());
         }
         (0..CLIENTS).for_each(|client| world.abandon_queries(client));
@@ -107,6 +151,7 @@ impl Story {
                 });
             }
             self.world.release(self.only_copy());
+            self.mend_own_mirrors();
             self.world.run_for(LOOK_EVERY)?;
         }
         Ok(())

@@ -55,7 +55,8 @@ impl Story {
         let anyone = world.dice.pick(&everyone);
         let node = world.dice.below(world.nodes.len());
         let copy = world.dice.any((0..COPIES).filter(|&copy| world.copies[copy].is_some()));
-        let copy = Who::Copy(copy.expect("one copy always exists"));
+        let index = copy.expect("one copy always exists");
+        let copy = Who::Copy(index);
         let server = world.dice.pick(&[Who::Node(node), copy]);
         let disk = world.disk(server).expect("servers have disks");
         let (time, how) =
@@ -64,6 +65,7 @@ impl Story {
         world.report.count(fault.name());
         match fault {
             Fault::StopAny => world.stop(anyone, how),
+            Fault::StopWorker if world.dice.percent(20) => world.stop_gently(index),
             Fault::StopWorker => world.stop(copy, how),
             Fault::Trap => {
                 world.trap = Some(world.dice.pick(&[Trap::Spawn, Trap::Reply, Trap::Append]))

@@ -11,7 +11,7 @@ use crate::{
     world::{Site, World},
 };
 use sealrun_disk::fake::FakeDisk;
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 const HOUR: Duration = Duration::from_secs(3600);
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -30,6 +30,9 @@ struct Story {
     /// The worker had fewer than three mirrors at the last calm, or a drain may have left it so.
     may_have_few_members: bool,
     worker_is_damaged: bool,
+    /// Whether the lab has ever named mirrors of its own, and on which nodes they are now.
+    names_mirrors: bool,
+    own_nodes: Range<usize>,
     worker_backups: Vec<Site>,
     /// Each with its node, and the address of the mirror that is on it.
     mirror_backups: Vec<(usize, sealrun_protocol::Address, FakeDisk)>,
@@ -51,6 +54,8 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
         hostile,
         may_have_few_members: true,
         worker_is_damaged: false,
+        names_mirrors: false,
+        own_nodes: 0..0,
         worker_backups: Vec::new(),
         mirror_backups: Vec::new(),
         drafts: 0,
@@ -62,8 +67,14 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
     }
     story.calm()?;
     for _ in 0..rounds {
+        if story.world.dice.percent(8) {
+            story.choose_own_mirrors();
+        }
         story.storm(true)?;
         story.calm()?;
+        if !story.may_have_few_members && story.world.dice.percent(15) {
+            story.work_with_a_node_down()?;
+        }
         if story.world.dice.percent(50) {
             story.pass_days()?;
         }

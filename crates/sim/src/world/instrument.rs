@@ -4,7 +4,7 @@ use super::{Input, Trap, Who, World};
 use crate::Promise;
 use sealrun_bulk::{VaultEvent, archive};
 use sealrun_protocol::{
-    BlobId, Hash, JobId, Secret,
+    BlobId, Hash, JobId, PublicKeys, Secret,
     job::{Blob, Payload},
 };
 use sealrun_runner::{End, Finished, Output};
@@ -92,6 +92,13 @@ impl World {
             }
             Effect::Sweep { blobs, .. } => {
                 self.copy(copy).site.blobs.retain(|id| blobs.contains(id))
+            }
+            // Without this news, former mirrors are retired only after some hours.
+            Effect::SetMirrors(members, _) if self.dice.percent(70) => {
+                self.vault_says(
+                    copy,
+                    VaultEvent::Mirrored(members.iter().map(PublicKeys::address).collect()),
+                );
             }
             _ => {}
         }

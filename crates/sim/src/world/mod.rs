@@ -18,7 +18,7 @@ use crate::{Promise, Report, Violation, checker::Checker, dice::Dice};
 use sealrun_bulk::VaultEvent;
 use sealrun_disk::{SyncTicket, fake::FakeDisk};
 use sealrun_protocol::{
-    Epoch, Identity, JobId, Now,
+    Address, Epoch, Identity, JobId, Now,
     route::{LinkCommand, LinkEvent},
 };
 use sealrun_relay::{message::Message, router::Dial};
@@ -62,8 +62,11 @@ pub struct World {
     pub trap: Option<Trap>,
     /// Whether so many mirrors have been lost that a worker may begin a new epoch.
     pub epoch_may_change: bool,
-    /// The text of the worker's `worker.toml`.
-    pub settings: String,
+    /// The mirrors that the lab wants in place of the relay's choice.
+    pub own_mirrors: Vec<Address>,
+    pub wiped_mirrors: Vec<Address>,
+    /// The text of `worker.toml`, but for those mirrors.
+    settings: String,
     finder: Option<sealrun_journal::Finder>,
     epoch: Option<Epoch>,
     shelf: instrument::Shelf,
@@ -138,6 +141,8 @@ impl World {
                 .into(),
             trap: None,
             epoch_may_change: false,
+            own_mirrors: Vec::new(),
+            wiped_mirrors: Vec::new(),
             finder: None,
             epoch: None,
             shelf: Default::default(),
@@ -222,6 +227,15 @@ impl World {
             }
         }
         self.boot_later(who, 2000);
+    }
+
+    /// Ends a pause early.
+    pub fn resume(&mut self, who: Who) {
+        let until = std::mem::take(&mut self[who].paused_until);
+        let held = self.queue.extract_if((until, 0)..(until, u64::MAX), |_, event| event.0 == who);
+        for (_, event) in Vec::from_iter(held) {
+            self.enqueue(self.now, event);
+        }
     }
 
     pub fn boot_later(&mut self, who: Who, at_most_ms: u64) {

@@ -108,6 +108,7 @@ impl World {
         (node.liar, node.is_damaged) = (None, false);
         if disk.used_bytes() == 0 {
             node.roster = Roster::default();
+            self.wiped_mirrors.push(node.address);
         }
     }
 

@@ -4,7 +4,7 @@ use super::{Input, Stop, Who, World, instrument::Runner};
 use crate::{Promise, checker::Informed};
 use sealrun_disk::fake::FakeDisk;
 use sealrun_journal::{Finder, Phase};
-use sealrun_protocol::{BlobId, Now, route::LinkCommand};
+use sealrun_protocol::{Address, BlobId, Now, route::LinkCommand};
 use sealrun_worker::{
     Command, Config,
     machine::{Effect, Error, Worker},
@@ -33,6 +33,7 @@ pub(super) struct Process {
     pub worker: Worker<FakeDisk>,
     pub runner: Runner,
     has_served: bool,
+    stopping: bool,
 }
 
 /// Cuts a worker's power just after it next does this, when a crash is most likely to matter.
@@ -103,6 +104,32 @@ impl World {
         Some(self.copies[copy].as_ref()?.process.as_ref()?.worker.status())
     }
 
+    /// SIGTERM.
+    pub fn stop_gently(&mut self, copy: usize) {
+        if let Some(process) = self.process(copy) {
+            process.stopping = true;
+            process.worker.handle_stop();
+            self.step_worker(copy, |_, _| Ok(()));
+        }
+    }
+
+    /// Edits `worker.toml` to name [`World::own_mirrors`], if it does not, and reloads it.
+    pub fn name_own_mirrors(&mut self, copy: usize) {
+        let text = format!("mirrors = {}\n{}", serde_json::json!(self.own_mirrors), self.settings);
+        let site = &mut self.copy(copy).site;
+        if !site.settings.is_empty() && site.settings != text {
+            let config = Config::parse(&text).expect("valid settings");
+            (site.settings, site.edited) = (text, true);
+            self.step_worker(copy, |worker, _| worker.handle_config(config));
+        }
+    }
+
+    pub fn declare_dead(&mut self, copy: usize, mirror: Address) {
+        self.step_worker(copy, |worker, now| {
+            worker.handle_command(0, Command::DeclareDead { mirror }, now)
+        });
+    }
+
     /// Allows the guest to run these tasks, or revokes it.
     pub fn change_grant(&mut self, copy: usize, tasks: Option<Vec<String>>) {
         let (name, address) = ("guest".into(), self.guest());
@@ -124,10 +151,14 @@ impl World {
     }
 
     pub(super) fn boot_worker(&mut self, copy: usize) {
-        let full = Config::parse(&self.settings).expect("valid settings");
-        let (slots, site) = (full.slots, &self.copy(copy).site);
-        let mut config =
-            if site.settings.is_empty() { Config { slots, ..Config::default() } } else { full };
+        let mirrors = self.own_mirrors.clone();
+        let site = &self.copy(copy).site;
+        let recovering = site.settings.is_empty();
+        let mut config = match recovering {
+            true => Config { mirrors, ..Config::default() },
+            false => Config::parse(&site.settings).expect("valid settings"),
+        };
+        let runner = Runner::new(config.slots);
         config.edited = site.edited;
         (config.journal.reserve_bytes, config.journal.segment_bytes) = (16 << 10, 16 << 10);
         let (disk, now) = (site.disk.clone(), self.clock(Who::Copy(copy)));
@@ -135,7 +166,10 @@ impl World {
         match Worker::open(disk, self.worker.clone(), config, owner, self.dice.rng(), now) {
             Ok(worker) => {
                 self.copy(copy).process =
-                    Some(Process { worker, runner: Runner::new(slots), has_served: false });
+                    Some(Process { worker, runner, has_served: false, stopping: false });
+                if recovering {
+                    self.stop_gently(copy);
+                }
                 self.advance_worker(copy);
             }
             Err(error) => self.fail_worker(copy, error),
@@ -177,7 +211,7 @@ impl World {
 
     pub(super) fn boot_finder(&mut self) {
         let (owner, worker) = (self.clients[0].user.clone(), self.worker.address());
-        self.finder = Some(Finder::new(owner, worker, Vec::new(), self.dice.rng()));
+        self.finder = Some(Finder::new(owner, worker, self.own_mirrors.clone(), self.dice.rng()));
     }
 
     pub(super) fn step_finder(&mut self, act: impl FnOnce(&mut Finder, Now)) {
@@ -199,7 +233,7 @@ impl World {
         self.stop(Who::Finder, Stop::Kill);
     }
 
-    fn guest(&self) -> sealrun_protocol::Address {
+    fn guest(&self) -> Address {
         self.clients[super::CLIENTS - 1].user.address()
     }
 
@@ -208,7 +242,8 @@ impl World {
         let Some(process) = self.process(copy) else { return Ok(()) };
         process.worker.advance(now)?;
         self.carry_out_effects(copy)?;
-        let Process { worker, has_served, .. } = self.process(copy).expect("still running");
+        let Process { worker, has_served, stopping, .. } =
+            self.process(copy).expect("still running");
         let mut commands: Vec<_> = iter::from_fn(|| worker.poll_command()).collect();
         let appends =
             commands.iter().any(|c| matches!(c, LinkCommand::Send(p) if !p.cargo.is_empty()));
@@ -216,6 +251,7 @@ impl World {
             iter::from_fn(|| worker.poll_reply().transpose()).collect::<Result<Vec<_>, _>>()?;
         let (timeout, begins) = (worker.poll_timeout(), worker.is_serving() && !*has_served);
         *has_served |= begins;
+        let is_done = *stopping && *has_served && worker.is_idle() && worker.is_all_committed();
         if begins {
             self.note_serving(copy);
         }
@@ -228,6 +264,9 @@ impl World {
         self.send_all(who, commands);
         self.watch_syncs(who);
         self.wake_at(who, timeout);
+        if is_done {
+            self.stop(who, Stop::Kill);
+        }
         Ok(())
     }
 
@@ -259,7 +298,7 @@ impl World {
                     let site = &mut self.copy(copy).site;
                     (site.settings, site.edited) = (text, false);
                 }
-                Effect::Answer(number, Ok(_)) if number == self.grant_changes => {
+                Effect::Answer(number, Ok(_)) if number != 0 && number == self.grant_changes => {
                     // With other copies about, one of them may yet take an earlier `allow`.
                     if self.copies.iter().flatten().count() == 1 {
                         let (process, from_process) =
