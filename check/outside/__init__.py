@@ -1,0 +1,1 @@
+"""Checks sealrun's promises through its public command line, sharing no code with it."""

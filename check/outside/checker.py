@@ -1,0 +1,93 @@
+"""Joins the record with the counter, and judges every intent."""
+
+from collections import Counter
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+
+from . import rules
+from .counter import Start
+from .record import OPEN, Json, intent_of
+from .site import Site
+
+DOCUMENTED_EXITS = {None, 1, *rules.EXIT_CODES.values()}
+
+
+@dataclass
+class Report:
+    tally: Counter[str] = field(default_factory=Counter)
+    violations: list[tuple[str, str]] = field(default_factory=list)
+
+    def __str__(self) -> str:
+        out = [f"{count:>9,}  {name}" for name, count in sorted(self.tally.items())]
+        shown: Counter[str] = Counter()
+        for promise, detail in self.violations:
+            shown[promise] += 1
+            if shown[promise] <= 10:
+                out.append(f"VIOLATION of {promise}: {detail}")
+        return "\n".join([*out, f"FAIL: {dict(shown)}" if shown else "PASS"])
+
+
+def check(site: Site, events: Iterable[Json], starts: set[Start], never_crashed: Collection[str]) -> Report:
+    report = Report()
+    histories = _gather(events, report)
+    for start in starts:
+        if start.tag in histories:
+            histories[start.tag].starts.append(start)
+        else:
+            report.violations.append(("9 forbidden work", f"nobody asked for {start}"))
+    for tag, history in histories.items():
+        intent = history.intent
+        found = {
+            *rules.at_most_once(history),
+            *rules.ends_once(history),
+            *rules.truthful(history),
+            *rules.exit_codes(history),
+            *rules.right_result(history),
+            *rules.signed(history, site.users[intent.user], site.workers[intent.worker]),
+        }
+        if intent.worker in never_crashed and any(job["state"] == "interrupted" for job in history.seen):
+            found.add(("4 interrupted", "interrupted on a worker that never crashed"))
+        report.violations += [(rule, f"{tag} on {intent.worker}: {text}") for rule, text in sorted(found)]
+        _count(history, report.tally)
+    report.tally["starts counted"] = len(starts)
+    if not starts or not report.tally["proofs verified"]:
+        report.violations.append(("the check itself", "no job ran, or none was proven"))
+    return report
+
+
+def _gather(events: Iterable[Json], report: Report) -> dict[str, rules.History]:
+    histories: dict[str, rules.History] = {}
+    for event in events:
+        match event.pop("event"):
+            case "intent":
+                histories[event["tag"]] = rules.History(intent_of(event))
+            case "saw":
+                histories[event.pop("tag")].seen.append(event)
+            case "proof":
+                histories[event["tag"]].proofs.append(event["proof"])
+            case "files":
+                histories[event["tag"]].files.append(event)
+            case "fault":
+                report.tally[f"faults: {event['name']}"] += 1
+            case "violation":
+                report.violations.append((event["promise"], event["detail"]))
+            case "command" if event["hung"] or event["code"] not in DOCUMENTED_EXITS:
+                report.violations.append(("14 exit codes", f"hung or crashed: {event}"))
+            case "command" if event["code"] is None:
+                report.tally["faults: kill a client"] += 1
+            case "command" if event["code"] == 1:
+                report.tally[f"commands that exited 1: {event['args'][0]}"] += 1
+    return histories
+
+
+def _count(history: rules.History, tally: Counter[str]) -> None:
+    over = [job for job in history.seen if job["state"] not in OPEN]
+    tally["jobs"] += 1
+    tally[f"jobs: {history.intent.kind}, {over[0]['state'] if over else 'open'}"] += 1
+    tally["retries compared"] += max(0, len(history.ended) - 1)
+    tally["receipts seen before the end"] += any(
+        j["receipt_digest"] and j["state"] in OPEN for j in history.seen
+    )
+    tally["proofs verified"] += len(history.proofs)
+    tally["results fetched"] += len(history.files)
+    tally["results fetched, MiB"] += sum(int(files["fingerprint"][0]) for files in history.files) >> 20

@@ -1,0 +1,133 @@
+"""Runs a user's commands in one home folder, and records what they say."""
+
+import hashlib
+import json
+import random
+import shutil
+import subprocess
+import tempfile
+import threading
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from . import archive
+from .record import ENDED, Intent, Json, Record
+from .site import Site, environment
+
+# How far past its own --wait a command may run before it counts as hung. Downloads may carry on.
+GRACE_SECONDS = 120
+
+
+@dataclass
+class Client:
+    """`final` marks what is seen after the last fault. `wait` is each command's --wait, in seconds."""
+
+    site: Site
+    record: Record
+    user: str
+    home: Path
+    wait: int
+    final: bool = False
+
+    def __post_init__(self) -> None:
+        self.site.make_home(self.user, self.home)
+        self._added: set[str] = set()
+        self._adding = {worker: threading.Lock() for worker in self.site.workers}
+
+    def add(self, worker: str) -> bool:
+        with self._adding[worker]:
+            if worker not in self._added and self._run(["add", worker, self.site.workers[worker]])[0] == 0:
+                self._added.add(worker)
+            return worker in self._added
+
+    def send(self, verb: str, intent: Intent, *options: str, kill_after: float | None = None) -> Json | None:
+        """`run` or `submit`."""
+        params = [f"{name}={value}" for name, value in {"tag": intent.tag, **intent.params}.items()]
+        key = ["--key", intent.key] if intent.key else []
+        with tempfile.TemporaryDirectory(dir=self.home.parent) as scratch:
+            if intent.input_sha256:
+                (Path(scratch) / "reads").write_bytes(input_of(intent.tag))
+                params.append(f"input={scratch}/reads")
+            return self._job(intent, [verb, intent.worker, intent.task, *params, *key, *options], kill_after)
+
+    def ask(self, verb: str, intent: Intent, *options: str, kill_after: float | None = None) -> Json | None:
+        """`wait`, `fetch` or `cancel`, by key."""
+        return self._job(intent, [verb, f"{intent.worker}/{intent.key}", *options], kill_after)
+
+    def batch(self, sheet: Path, intents: list[Intent], kill_after: float | None = None) -> None:
+        if not all([self.add(worker) for worker in {intent.worker for intent in intents}]):
+            return
+        _, rows = self._run(["batch", str(sheet), f"--wait={self.wait}s"], kill_after)
+        for row in rows:
+            self.record.saw(intents[row["row"] - 1].tag, row, final=self.final)
+
+    def note_open_jobs(self) -> None:
+        """Records the receipts that this home holds, which `batch` does not print until the end."""
+        for listing in self._run(["jobs", "--open"])[1]:
+            for job in listing:
+                if job["receipt_digest"] and (tag := job["params"].get("tag")):
+                    self.record.saw(tag, job)
+
+    def prove(self, intent: Intent, job: str) -> None:
+        for proof in self._run(["proof", job])[1]:
+            self.record.add("proof", tag=intent.tag, proof=proof)
+
+    def fetch(self, intent: Intent, kill_after: float | None = None) -> None:
+        """Downloads a result, if asked with a kill part-way, and records a fingerprint of the folder."""
+        out = Path(tempfile.mkdtemp(dir=self.home.parent))
+        if kill_after is not None:
+            self.ask("fetch", intent, f"--out={out}", kill_after=kill_after)
+        job = self.ask("fetch", intent, f"--out={out}")
+        if job and job["state"] in ENDED and job["code"] != 1:
+            files = {path.name: path.read_bytes() for path in out.iterdir() if path.is_file()}
+            stdout, stderr = files.pop("stdout", b""), files.pop("stderr", b"")
+            self.record.add(
+                "files",
+                tag=intent.tag,
+                job=job["job"],
+                final=self.final,
+                fingerprint=archive.fingerprint(archive.build(stdout, stderr, files)),
+                stdout=stdout.decode(errors="replace"),
+                sha256=hashlib.sha256(files.get("data", b"")).hexdigest(),
+            )
+            self.prove(intent, job["job"])
+        shutil.rmtree(out)
+
+    def _job(self, intent: Intent, args: list[str], kill_after: float | None) -> Json | None:
+        if not self.add(intent.worker):
+            return None
+        code, jobs = self._run([*args, f"--wait={self.wait}s"], kill_after)
+        for job in jobs:
+            self.record.saw(intent.tag, job, verb=args[0], code=code, final=self.final)
+        return {**jobs[0], "code": code} if jobs else None
+
+    def _run(self, args: list[str], kill_after: float | None = None) -> tuple[int | None, list[Any]]:
+        """The exit code, or None if it was killed here, and the whole lines of JSON that it printed."""
+        began = time.monotonic()
+        pipe = subprocess.PIPE
+        command = ["sealrun", *args, "--json"]
+        with subprocess.Popen(command, env=environment(self.home), stdout=pipe, stderr=pipe) as process:
+            try:
+                out, err = process.communicate(timeout=kill_after or self.wait + GRACE_SECONDS)
+                code: int | None = process.returncode
+            except subprocess.TimeoutExpired:
+                process.kill()
+                (out, err), code = process.communicate(), None
+        self.record.add(
+            "command",
+            args=args,
+            home=self.home.name,
+            code=code,
+            hung=code is None and kill_after is None,
+            seconds=round(time.monotonic() - began, 2),
+            stderr=err[-600:].decode(errors="replace") if code else "",
+        )
+        return code, [json.loads(line) for line in out.split(b"\n")[:-1]]
+
+
+def input_of(tag: str) -> bytes:
+    """An input file that any process can make again: too large to travel inside a request."""
+    rng = random.Random(tag)
+    return rng.randbytes(rng.randrange(100 << 10, 5 << 20))

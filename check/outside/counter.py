@@ -1,0 +1,30 @@
+"""The side-effect counter: a UDP server that logs each start before it lets the task go on."""
+
+import socket
+import time
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+
+@dataclass(frozen=True, slots=True)
+class Start:
+    job: str
+    tag: str
+    nonce: str
+
+
+def serve(host: str, port: int, log: Path) -> None:
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as server, log.open("ab", buffering=0) as out:
+        server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+        server.bind((host, port))
+        while True:
+            datagram, sender = server.recvfrom(512)
+            if len(datagram.split()) == 3:
+                out.write(b"%.3f %s\n" % (time.time(), datagram.strip()))
+                server.sendto(b"\n", sender)
+
+
+def read(lines: Iterable[str]) -> set[Start]:
+    """The starts in a log. A resent datagram has the same nonce, and counts once."""
+    return {Start(*line.split()[1:]) for line in lines}

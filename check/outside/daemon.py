@@ -1,0 +1,69 @@
+"""A background process that can be killed, paused, and started again on another disk."""
+
+import json
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from .site import CommandFailed, sealrun
+
+PATIENCE_SECONDS = 90
+
+
+@dataclass
+class Daemon:
+    """`folder` is its disk. Its log and its backup are kept beside that."""
+
+    command: list[str]
+    folder: Path
+
+    def start(self) -> None:
+        with self.folder.with_suffix(".log").open("ab") as log:
+            self.process = subprocess.Popen(self.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def pause(self, seconds: float) -> None:
+        self.process.send_signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        self.process.send_signal(signal.SIGCONT)
+
+    def back_up(self) -> None:
+        """Copies the disk as a crash would leave it, but for the files of tasks that carry on."""
+        self.process.send_signal(signal.SIGSTOP)
+        subprocess.run(["cp", "-a", self.folder, self.folder.with_suffix(".old")], stderr=subprocess.DEVNULL)
+        self.process.send_signal(signal.SIGCONT)
+
+    def wipe(self) -> None:
+        self.kill()
+        # Renamed first, because a dead worker's keepers may still be writing there.
+        lost = self.folder.rename(self.folder.with_suffix(f".lost{time.time_ns()}"))
+        shutil.rmtree(lost, ignore_errors=True)
+
+    def roll_back(self) -> None:
+        self.wipe()
+        self.folder.with_suffix(".old").rename(self.folder)
+
+    def is_mirrored(self) -> bool:
+        """Whether this worker serves, with three mirrors that answer."""
+        try:
+            status: dict[str, Any] = json.loads(sealrun("worker", "status", "--dir", self.folder, "--json"))
+        except CommandFailed:
+            return False
+        members = [mirror for mirror in status["journal"]["mirrors"] if mirror["role"] == "member"]
+        return status["state"] == "serving" and [mirror["state"] for mirror in members] == ["answering"] * 3
+
+
+def until(what: str, condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise CommandFailed(f"waited {PATIENCE_SECONDS} s for {what}")
+        time.sleep(0.2)

@@ -1,0 +1,101 @@
+"""Offers work at a steady rate, and afterwards asks about every job again."""
+
+import itertools
+import random
+import secrets
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from .client import Client
+from .record import ENDED, Intent, Kind, Record, events, intent_of
+from .site import Site
+from .stories import Stories
+
+LAPTOP_SECONDS = 15
+MOST_OPEN_STORIES = 400
+
+
+@dataclass
+class Load:
+    """`homes` may be on a disk that loses power. `folder`, which holds the record, must not be."""
+
+    site: Site
+    users: list[str]
+    homes: Path
+    folder: Path
+    wait: int
+
+    def __post_init__(self) -> None:
+        self.record = Record(self.folder)
+        self.sheets = self.folder / "sheets"
+        self.sheets.mkdir(exist_ok=True)
+
+    def offer(self, rate: int, singles: int, largest_result: int, going: Callable[[], bool]) -> None:
+        """Each second, starts sheets with `rate` rows in all, and `singles` other stories."""
+        desks = [self.client(user, user) for user in self.users]
+        turns, began = itertools.count(), time.monotonic()
+        running: list[Future[None]] = []
+        with ThreadPoolExecutor(MOST_OPEN_STORIES) as pool:
+            for second in itertools.takewhile(lambda _: going(), itertools.count()):
+                if second % LAPTOP_SECONDS == 0:
+                    people = [Stories(d, self.client(d.user), self.sheets, largest_result) for d in desks]
+                due: list[Callable[[], None]] = [partial(p.sheet, -(-rate // len(people))) for p in people]
+                for turn in itertools.islice(turns, singles):
+                    choices = random.choice(people).singles()
+                    due.append(choices[turn % len(choices)])
+                due.append(random.choice(desks).note_open_jobs)
+                random.shuffle(due)
+                for place, story in enumerate(due):
+                    time.sleep(max(0, began + second + place / len(due) - time.monotonic()))
+                    running.append(pool.submit(story))
+        for future in running:
+            future.result()
+
+    def settle(self, threads: int) -> None:
+        """Repeats every intent in the record. One with a key is repeated from a home that never saw it."""
+        sheets: dict[str, list[Intent]] = defaultdict(list)
+        due: list[Callable[[], None]] = []
+        desks = {user: self.client(user, user, final=True) for user in self.users}
+        for event in events([self.folder]):
+            if event["event"] == "intent" and event["user"] in desks:
+                intent = intent_of(event)
+                if intent.sheet:
+                    sheets[intent.sheet].append(intent)
+                else:
+                    due.append(partial(self._settle_single, intent))
+        for name, intents in sheets.items():
+            due.append(partial(self._settle_sheet, self.sheets / name, intents, desks[intents[0].user]))
+        random.shuffle(due)
+        with ThreadPoolExecutor(threads) as pool:
+            list(pool.map(lambda step: step(), due))
+
+    def client(self, user: str, name: str | None = None, final: bool = False) -> Client:
+        home = self.homes / (name or f"{user}-{secrets.token_hex(6)}")
+        return Client(self.site, self.record, user, home, self.wait, final)
+
+    def _settle_sheet(self, path: Path, intents: list[Intent], desk: Client) -> None:
+        # A recorder that was killed may have noted only the first rows, and then sent none.
+        rows = path.read_text().splitlines(keepends=True)
+        if len(rows) > len(intents):
+            path.write_text("".join(rows[: len(intents)]))
+        if intents[0].key is None:
+            desk.batch(path, intents)
+            return
+        fresh = self.client(desk.user, final=True)
+        fresh.batch(path, intents)
+        fresh.fetch(random.choice(intents))
+
+    def _settle_single(self, intent: Intent) -> None:
+        fresh = self.client(intent.user, final=True)
+        if intent.kind == Kind.CANCELLED_FIRST:
+            fresh.ask("cancel", intent)
+        job = fresh.send("run", intent)
+        if job and job["state"] in ENDED:
+            fresh.fetch(intent)
+        elif job and job["state"] == "refused":
+            fresh.prove(intent, job["job"])

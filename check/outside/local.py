@@ -1,0 +1,157 @@
+"""The whole check on one machine: three relay nodes behind lossy proxies, workers, users and faults."""
+
+import random
+import shutil
+import socket
+import sys
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from functools import partial
+from pathlib import Path
+
+from . import checker, counter, record
+from .daemon import Daemon, until
+from .load import Load
+from .site import OWNER, CommandFailed, Site, sealrun
+from .stories import MARK, Stories
+
+MESSAGE_FAULTS = ["--drop=0.01", "--reorder=0.02", "--replay=0.02", "--corrupt=0.002", "--splice=0.002"]
+MESSAGE_FAULTS += ["--truncate=0.002", "--hold=0.002", "--hold-ms=2000"]
+USERS, REVOKED_USER = ["u0", "u1"], "u2"
+
+
+def run(folder: Path, rate: int, rounds: int) -> checker.Report:
+    with ExitStack() as stack:
+        world = World(folder, stack)
+        load = world.load
+        with ThreadPoolExecutor() as pool:
+            faults = pool.submit(world.suffer, rounds)
+            load.offer(rate, singles=3, largest_result=6 << 20, going=lambda: not faults.done())
+            faults.result()
+        load.wait = 60
+        load.settle(threads=24)
+        world.inspect()
+    starts = counter.read(record.lines(folder / "starts"))
+    return checker.check(world.site, record.events([load.folder]), starts, never_crashed=["w2"])
+
+
+class World:
+    def __init__(self, folder: Path, stack: ExitStack) -> None:
+        self.folder, self._stack = folder, stack
+        count, *ports = (f"127.0.0.1:{port}" for port in _free_ports(7))
+        nodes, fronts = ports[:3], ports[3:]
+        counting = [sys.executable, "-m", "outside", "count", f"--listen={count}", f"--log={folder}/starts"]
+        self._others = [self._start("counter", *counting)]
+        self.relays = []
+        for n, (node, front) in enumerate(zip(nodes, fronts, strict=True)):
+            peers = [f"--peer=ws://{peer}" for peer in nodes if peer != node]
+            self.relays.append(self._serve(f"r{n}", "relay", f"--listen={node}", *peers))
+            proxy = [f"--listen={front}", f"--upstream={node}", f"--dir={folder}", *MESSAGE_FAULTS]
+            seed = f"--seed={random.getrandbits(32)}"
+            self._others.append(self._start(f"proxy{n}", "sealrun-lab", "proxy", *proxy, seed))
+        link = [f"--relay=ws://{front}" for front in fronts]
+        self.site = Site.prepare(folder / "site", link, 3, 3, count, "slots = 8")
+        self.workers = []
+        for name in self.site.workers:
+            shutil.copytree(self.site.folder / "workers" / name, folder / name)
+            self.workers.append(self._serve(name, "worker", "run"))
+        self._await_mirrors()
+        for name in self.site.workers:
+            self.site.enrol(name, folder / name, folder / OWNER)
+        self.load = Load(self.site, USERS, folder / "homes", folder / "record", wait=10)
+
+    def suffer(self, rounds: int) -> None:
+        """Every kind of fault, with one lost disk at a time. Worker w2 is paused, but never crashes."""
+        outcast = self.load.client(REVOKED_USER)
+        until("a user to add a worker", partial(outcast.add, "w0"))
+        try_again = partial(Stories(outcast, outcast, self.load.sheets, 0).revoked, "w0")
+        for turn in range(rounds):
+            old, lost = self.workers[:2] if turn % 2 == 0 else self.workers[1::-1]
+            first, second, third = random.sample(self.relays, 3)
+            time.sleep(2)
+            old.back_up()
+            if turn == 0:
+                # After the backup, so that the rollback could bring the grant back.
+                sealrun("worker", "revoke", "--dir", old.folder, REVOKED_USER)
+            self._outage("kill a worker", lost)
+            with self._fault("pause a relay node"):
+                first.pause(2)
+            self._outage("kill a worker and a relay node", old, second)
+            self._lose_disk("roll a worker back", old, old.roll_back)
+            self._lose_disk("wipe and recover a worker", lost, partial(self._recover, lost))
+            third.back_up()
+            with self._fault("pause a worker"):
+                self.workers[2].pause(2)
+            self._lose_disk("roll a relay node back", third, third.roll_back)
+            self._outage("kill every relay node", *self.relays)
+            self._lose_disk("wipe a relay node", first, first.wipe)
+            self._outage("kill a worker", old)
+            self._await_mirrors()
+            try_again()
+
+    def inspect(self) -> None:
+        for daemon in [*self.relays, *self.workers, *self._others]:
+            if daemon.process.poll() is not None:
+                self._violation("6 never lost", f"{daemon.folder.name} stopped by itself")
+        for relay in self.relays:
+            relay.kill()
+            for path in [relay.folder.with_suffix(".log"), *relay.folder.rglob("*")]:
+                if path.is_file() and MARK.encode() in path.read_bytes():
+                    self._violation("15 the relay cannot read", f"{path} holds plain text")
+
+    def _outage(self, name: str, *daemons: Daemon) -> None:
+        with self._fault(name):
+            for daemon in daemons:
+                daemon.kill()
+            time.sleep(random.random())
+            for daemon in daemons:
+                daemon.start()
+
+    def _lose_disk(self, name: str, daemon: Daemon, lose: Callable[[], None]) -> None:
+        self._await_mirrors()
+        with self._fault(name):
+            lose()
+            daemon.start()
+
+    def _recover(self, worker: Daemon) -> None:
+        worker.wipe()
+        sealrun("worker", "recover", "--dir", worker.folder, worker.folder.name, home=self.folder / OWNER)
+
+    def _await_mirrors(self) -> None:
+        until("every worker to serve with three mirrors", lambda: all(w.is_mirrored() for w in self.workers))
+
+    @contextmanager
+    def _fault(self, name: str) -> Iterator[None]:
+        print(time.strftime("%X"), name, file=sys.stderr)
+        self.load.record.add("fault", name=name)
+        yield
+        time.sleep(1 + random.random())
+
+    def _violation(self, promise: str, detail: str) -> None:
+        self.load.record.add("violation", promise=promise, detail=detail)
+
+    def _serve(self, name: str, *args: str) -> Daemon:
+        return self._start(name, "sealrun", *args, f"--dir={self.folder / name}")
+
+    def _start(self, name: str, *command: str) -> Daemon:
+        daemon = Daemon(list(command), self.folder / name)
+        daemon.start()
+        self._stack.callback(daemon.kill)
+        return daemon
+
+
+def _free_ports(count: int) -> list[int]:
+    """Below the ephemeral range, so that no outgoing connection takes a dead node's port."""
+    ports: list[int] = []
+    for port in random.sample(range(10_000, 30_000), 100):
+        with socket.socket() as probe:
+            try:
+                probe.bind(("127.0.0.1", port))
+            except OSError:
+                continue
+        ports.append(port)
+        if len(ports) == count:
+            return ports
+    raise CommandFailed("no free ports")

@@ -1,0 +1,89 @@
+"""The record: what was meant, written before it is sent, and all that the commands then said."""
+
+import gzip
+import json
+import threading
+import time
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from enum import StrEnum
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+ENDED = {"succeeded", "failed", "cancelled", "interrupted"}
+OPEN = {"pending", "accepted", "running"}
+JOB_FIELDS = ["job", "state", "started", "exit_code", "stdout", "outcome_digest", "receipt_digest"]
+RARE_FIELDS = ["note", "reason", "conflicts_with", "contradiction", "expired"]
+
+
+class Kind(StrEnum):
+    """Why a job was sent, which decides how it may end."""
+
+    SHEET = "sheet"
+    KEYLESS = "keyless"
+    SLOW = "slow"
+    RACED = "raced"
+    FAILING = "failing"
+    CANCELLED = "cancelled"
+    CANCELLED_FIRST = "cancelled-first"
+    SHORT_LIVED = "short-lived"
+    LARGE_RESULT = "large-result"
+    LARGE_INPUT = "large-input"
+    CONFLICTING = "conflicting"
+    INVALID = "invalid"
+    REVOKED = "revoked"
+
+
+@dataclass(slots=True)
+class Intent:
+    """One piece of work that a user wants done at most once. The task reports its tag to the counter."""
+
+    tag: str
+    kind: Kind
+    user: str
+    worker: str
+    key: str | None
+    task: str = "effect"
+    params: dict[str, str] = field(default_factory=dict)
+    input_sha256: str | None = None
+    sheet: str | None = None
+
+
+class Record:
+    """An append-only file of JSON lines, shared by threads. Each line is one write."""
+
+    def __init__(self, folder: Path) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        self._file = (folder / f"{time.time_ns()}.jsonl").open("xb", buffering=0)
+        self._lock = threading.Lock()
+
+    def add(self, event: str, **fields: object) -> None:
+        line = json.dumps({"event": event, "at": round(time.time(), 2), **fields}, separators=(",", ":"))
+        with self._lock:
+            self._file.write(line.encode() + b"\n")
+
+    def intend(self, intent: Intent) -> None:
+        self.add("intent", **{name: getattr(intent, name) for name in Intent.__dataclass_fields__})
+
+    def saw(self, tag: str, job: Json, **context: object) -> None:
+        rare = {name: job[name] for name in RARE_FIELDS if job.get(name)}
+        self.add("saw", tag=tag, **{name: job[name] for name in JOB_FIELDS}, **rare, **context)
+
+
+def intent_of(event: Json) -> Intent:
+    fields = {name: event[name] for name in Intent.__dataclass_fields__}
+    return Intent(**{**fields, "kind": Kind(event["kind"])})
+
+
+def events(folders: Iterable[Path]) -> Iterator[Json]:
+    for folder in folders:
+        for path in sorted(folder.glob("*.jsonl*")):
+            yield from map(json.loads, lines(path))
+
+
+def lines(path: Path) -> Iterator[str]:
+    """Whole lines of a plain or gzipped file. A writer that was killed may have left half of one."""
+    with gzip.open(path, "rt") if path.suffix == ".gz" else path.open() as file:
+        yield from (line for line in file if line.endswith("\n"))

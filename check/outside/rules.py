@@ -1,0 +1,142 @@
+"""The promises, as rules about one intent. The numbers are those of promises.md."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from . import proof, wire
+from .counter import Start
+from .record import ENDED, OPEN, Intent, Json, Kind
+
+Findings = Iterator[tuple[str, str]]
+
+EXIT_CODES = {"succeeded": 0, "failed": 10, "cancelled": 11, "interrupted": 12, "refused": 13}
+EXIT_CODES |= {"unknown": 15, "conflict": 16} | dict.fromkeys(OPEN, 14)
+NO_ROOM_EXIT = 4  # The task could not write its file.
+ENDINGS = {
+    Kind.FAILING: {"failed", "interrupted"},
+    Kind.CANCELLED: {"succeeded", "cancelled", "interrupted"},
+    Kind.CANCELLED_FIRST: {"cancelled"},
+    Kind.SHORT_LIVED: {"succeeded", "interrupted", "refused"},
+    Kind.CONFLICTING: {"conflict"},
+    Kind.INVALID: {"refused"},
+    Kind.REVOKED: {"refused"},
+}
+NEVER_START = {Kind.CANCELLED_FIRST, Kind.CONFLICTING, Kind.INVALID, Kind.REVOKED}
+
+
+@dataclass(slots=True)
+class History:
+    """All that is known of one intent."""
+
+    intent: Intent
+    starts: list[Start] = field(default_factory=list)
+    seen: list[Json] = field(default_factory=list)
+    proofs: list[Json] = field(default_factory=list)
+    files: list[Json] = field(default_factory=list)
+
+    @property
+    def ended(self) -> list[Json]:
+        return [job for job in self.seen if job["state"] in ENDED]
+
+
+def at_most_once(h: History) -> Findings:
+    if len(h.starts) > 1:
+        yield "1 at most once", f"started {len(h.starts)} times: {h.starts}"
+    if len(jobs := {job["job"] for job in h.seen if job["receipt_digest"] or job["outcome_digest"]}) > 1:
+        yield "7 one job for a key or row", f"accepted as {sorted(jobs)}"
+    elif jobs and any(start.job not in jobs for start in h.starts):
+        yield "7 one job for a key or row", f"accepted as {jobs}, but ran as {h.starts}"
+    for job in h.seen:
+        if job["state"] in ENDED | {"accepted", "running"} and not job["receipt_digest"]:
+            yield "2 receipt", f"{job['state']} with no receipt"
+
+
+def ends_once(h: History) -> Findings:
+    last = [job for job in h.seen if job.get("final") and job["state"] not in OPEN]
+    if not last and h.intent.kind != Kind.REVOKED:
+        yield "3 ends", f"no answer after the faults; last seen as {h.seen[-1:]}"
+    if any(job["receipt_digest"] for job in h.seen) and any(job["state"] not in ENDED for job in last):
+        yield "3 ends", f"accepted, but finally {last}"
+    for name in ("outcome_digest", "state", "started", "exit_code"):
+        if len(values := {job[name] for job in h.ended}) > 1:
+            yield "5 identical retries", f"{name} was {values}"
+    if len(values := {job["stdout"] for job in h.ended} - {None}) > 1:
+        yield "5 identical retries", f"stdout was {values}"
+    if len(values := {job["receipt_digest"] for job in h.seen} - {None}) > 1:
+        yield "5 identical retries", f"receipts {values}"
+    if any(job.get("contradiction") or job.get("expired") for job in h.seen):
+        yield "5 identical retries", "the client reported a contradiction, or an expiry"
+
+
+def truthful(h: History) -> Findings:
+    ran = {start.job for start in h.starts}
+    if ran and h.intent.kind in NEVER_START:
+        yield "9 forbidden work", f"a {h.intent.kind} job started"
+    for job in (job for job in h.seen if job["state"] not in OPEN):
+        state = job["state"]
+        if job["job"] in ran and (state == "refused" or job["started"] is False):
+            yield "10 started", f"ran, but is {state} with started={job['started']}"
+        if state == "refused" and any(j["receipt_digest"] and j["job"] == job["job"] for j in h.seen):
+            yield "10 started", "both accepted and refused"
+        if job["exit_code"] in (0, 3) and (job["job"] not in ran or job["started"] is not True):
+            yield "10 started", f"exit code {job['exit_code']}, started={job['started']}, counted {h.starts}"
+        allowed = ENDINGS.get(h.intent.kind, {"succeeded", "interrupted"})
+        if state not in allowed and (state, job["exit_code"]) != ("failed", NO_ROOM_EXIT):
+            yield "11 fitting end", f"a {h.intent.kind} job is {state}: {job.get('note')}"
+        if state == "succeeded" and job["exit_code"] != 0:
+            yield "11 fitting end", f"succeeded with exit code {job['exit_code']}"
+
+
+def exit_codes(h: History) -> Findings:
+    for job in h.seen:
+        # 1 is any other error, such as a result that could not be saved.
+        if job.get("code") not in (None, 1):
+            receipted = job["verb"] == "submit" and job["receipt_digest"]
+            if job["code"] != EXIT_CODES[job["state"]] and not (receipted and job["code"] == 0):
+                yield "14 exit codes", f"{job['verb']} exited {job['code']} for {job['state']}"
+
+
+def right_result(h: History) -> Findings:
+    """A result is the output of the one start that was counted, with its input and its file."""
+    finished = [job for job in h.ended if job["exit_code"] in (0, 3)]
+    if not finished or not h.starts:
+        return
+    large = h.intent.kind == Kind.LARGE_RESULT
+    head = f"{h.intent.tag} {h.starts[0].nonce}\n"
+    head += f"{h.intent.input_sha256}  -\n" if h.intent.input_sha256 else ""
+    for job in finished:
+        if not large and job["stdout"] != head:
+            yield "12 right result", f"printed {job['stdout']!r}, not {head!r}"
+    for files in h.files:
+        if files["stdout"] != head + (f"{files['sha256']}  -\n" if large else ""):
+            yield "12 right result", f"saved {files}, but the task printed {head!r}"
+    if large and not any(files["final"] for files in h.files):
+        yield "6 never lost", "its result could not be fetched after the faults"
+
+
+def signed(h: History, user: str, worker: str) -> Findings:
+    outputs = {}
+    for document in h.proofs:
+        try:
+            proven = proof.verify(document, user, worker)
+        except wire.Rejected as error:
+            yield "13 proofs", str(error)
+            continue
+        request, outputs[document["job"]] = proven.request, proven.output
+        params = {name: value for name, value in request.params.items() if name != "input"}
+        only_cancels = not request.task and h.intent.kind in (Kind.CANCELLED, Kind.CANCELLED_FIRST)
+        asked = (h.intent.task, {"tag": h.intent.tag, **h.intent.params})
+        if request.key != h.intent.key or not (only_cancels or (request.task, params) == asked):
+            yield "13 proofs", f"the signed request is for other work: {request}"
+        for job in (job for job in h.seen if job["job"] == document["job"] and job["state"] not in OPEN):
+            for name in ("state", "started", "exit_code", "receipt_digest", "outcome_digest"):
+                if job[name] != getattr(proven, name):
+                    yield (
+                        "13 proofs",
+                        f"{name} was shown as {job[name]}, but signed as {getattr(proven, name)}",
+                    )
+    for files in h.files:
+        if files["job"] in outputs and files["fingerprint"] != outputs[files["job"]]:
+            yield "12 right result", "the saved folder is not the signed archive"
+        if files["final"] and not any(document["job"] == files["job"] for document in h.proofs):
+            yield "13 proofs", "no proof was given"

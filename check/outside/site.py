@@ -1,0 +1,100 @@
+"""The parties under test: their identities, addresses and settings, made once and copied to each machine."""
+
+import json
+import os
+import shutil
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+OWNER = "owner"
+TASK = Path(__file__).resolve().parent.parent / "task"
+GRANTED = ["effect", "with-input", "needs-key"]
+
+
+@dataclass(frozen=True)
+class Site:
+    folder: Path
+    link: list[str]
+    users: dict[str, str]
+    workers: dict[str, str]
+
+    @staticmethod
+    def load(folder: Path) -> "Site":
+        return Site(folder, **json.loads((folder / "site.json").read_text()))
+
+    @staticmethod
+    def prepare(
+        folder: Path, link: list[str], users: int, workers: int, counter: str, settings: str
+    ) -> "Site":
+        """`link` holds the relay options for `init`, and `settings` the top of each worker.toml."""
+        site = Site(folder, link, {}, {})
+        for user in [OWNER, *(f"u{n}" for n in range(users))]:
+            site.users[user] = sealrun("init", *link, home=folder / "users" / user)
+        for worker in (f"w{n}" for n in range(workers)):
+            place = folder / "workers" / worker
+            site.workers[worker] = sealrun(
+                "worker", "init", "--dir", place, *link, "--owner", site.users[OWNER]
+            )
+            with (place / "worker.toml").open("a") as config:
+                config.write(f"\n{settings}\n{_tasks(counter)}")
+        (folder / "site.json").write_text(
+            json.dumps({"link": link, "users": site.users, "workers": site.workers})
+        )
+        return site
+
+    def make_home(self, user: str, home: Path) -> Path:
+        """Sets up "another machine": a home folder with nothing but the user's identity."""
+        home.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if not (home / "identity").exists():
+            with open(shutil.copy(self.folder / "users" / user / "identity", home), "rb") as copy:
+                os.fsync(copy.fileno())  # Or a power cut would take it, through no fault of the client.
+        sealrun("init", *self.link, home=home)
+        return home
+
+    def enrol(self, worker: str, place: Path, owner_home: Path) -> None:
+        """Introduces the owner to a running worker, and lets every user run the granted tasks."""
+        sealrun("add", worker, self.workers[worker], home=self.make_home(OWNER, owner_home))
+        tasks = [f"--task={task}" for task in GRANTED]
+        for user, address in self.users.items():
+            if user != OWNER:
+                sealrun("worker", "allow", "--dir", place, user, address, *tasks)
+
+
+class CommandFailed(Exception):
+    """A step of the set-up, or of a repair, did not work."""
+
+
+def sealrun(*args: str | Path, home: Path | None = None, timeout: float = 120) -> str:
+    """Runs a command that must succeed, and returns its output."""
+    try:
+        done = subprocess.run(
+            ["sealrun", *args], env=environment(home), capture_output=True, text=True, timeout=timeout
+        )
+    except subprocess.TimeoutExpired as error:
+        raise CommandFailed(str(error)) from error
+    if done.returncode:
+        raise CommandFailed(f"sealrun {' '.join(map(str, args))}: exit {done.returncode}: {done.stderr}")
+    return done.stdout.strip()
+
+
+def environment(home: Path | None) -> dict[str, str]:
+    return {"PATH": os.environ["PATH"], "SEALRUN_HOME": str(home or "/nonexistent")}
+
+
+def _tasks(counter: str) -> str:
+    command = [str(TASK), counter.replace(":", "/"), "{tag}", "{seconds}", "{bytes}", "{exit}"]
+
+    def task(name: str, extra: str = "", *arguments: str) -> str:
+        return f"""
+[tasks.{name}]
+command = {json.dumps([*command, *arguments])}
+params.tag = {{ type = "string" }}
+params.seconds = {{ type = "int", min = 0, max = 60, default = 0 }}
+params.bytes = {{ type = "int", min = 0, default = 0 }}
+params.exit = {{ type = "int", min = 0, max = 3, default = 0 }}
+{extra}
+"""
+
+    with_input = task("with-input", 'params.input = { type = "file" }', "{input}")
+    return task("effect") + task("needs-key", "require_key = true") + task("not-granted") + with_input

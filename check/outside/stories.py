@@ -1,0 +1,149 @@
+"""What users do: each story is a few commands about one job, or one sheet."""
+
+import hashlib
+import json
+import random
+import secrets
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+from .client import Client, input_of
+from .record import ENDED, Intent, Kind
+
+# Every tag, and so every key, parameter and result, holds this. The relay must never see it.
+MARK = "reagent"
+
+
+@dataclass
+class Stories:
+    """`desk` is the user's lasting home, and `laptop` a newer one with the same identity."""
+
+    desk: Client
+    laptop: Client
+    sheets: Path
+    largest_result: int
+
+    def singles(self) -> list[Callable[[], None]]:
+        return [
+            self.slow,
+            self.raced,
+            self.failing,
+            self.cancelled,
+            self.cancelled_first,
+            self.short_lived,
+            self.large_result,
+            self.large_input,
+            self.conflicting,
+            self.invalid,
+        ]
+
+    def sheet(self, rows: int) -> None:
+        """A sheet for up to three workers. Some are killed and resumed, and some repeated elsewhere."""
+        name, keyed = _tag(), random.random() < 0.8
+        workers = random.choices(list(self.desk.site.workers), k=3)
+        kind = Kind.SHEET if keyed else Kind.KEYLESS
+        tags = [f"{name}-{row}" for row in range(rows)]
+        user = self.desk.user
+        intents = [
+            Intent(t, kind, user, random.choice(workers), t if keyed else None, sheet=name) for t in tags
+        ]
+        lines = (
+            {"worker": i.worker, "task": i.task, "key": i.key, "params": {"tag": i.tag}} for i in intents
+        )
+        path = self.sheets / name
+        path.write_text("".join(json.dumps(line) + "\n" for line in lines))
+        for intent in intents:
+            self.desk.record.intend(intent)
+        if random.random() < 0.3:
+            self.desk.batch(path, intents, kill_after=_soon())
+        (self.laptop if keyed and random.random() < 0.2 else self.desk).batch(path, intents)
+
+    def slow(self) -> None:
+        intent = self._intend(Kind.SLOW, seconds="2")
+        if self.desk.send("submit", intent):
+            self.laptop.fetch(intent)
+
+    def raced(self) -> None:
+        intent = self._intend(Kind.RACED)
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda client: client.send("run", intent), [self.desk, self.desk, self.laptop]))
+
+    def failing(self) -> None:
+        intent = self._intend(Kind.FAILING, exit="3")
+        self.desk.send("run", intent, kill_after=_soon())
+        self.desk.send("run", intent)
+
+    def cancelled(self) -> None:
+        intent = self._intend(Kind.CANCELLED, seconds=random.choice("01"))
+        with ThreadPoolExecutor() as pool:
+            sent = pool.submit(self.desk.send, "run", intent)
+            time.sleep(_soon())
+            random.choice([self.desk, self.laptop]).ask("cancel", intent)
+            sent.result()
+
+    def cancelled_first(self) -> None:
+        intent = self._intend(Kind.CANCELLED_FIRST)
+        if (job := self.desk.ask("cancel", intent)) and job["state"] in ENDED:
+            self.laptop.send("run", intent)
+
+    def short_lived(self) -> None:
+        self.desk.send("run", self._intend(Kind.SHORT_LIVED), "--ttl=1s")
+
+    def large_result(self) -> None:
+        intent = self._intend(Kind.LARGE_RESULT, bytes=str(random.randrange(90 << 10, self.largest_result)))
+        if self.desk.send("run", intent):
+            self.desk.fetch(intent, kill_after=_soon())
+
+    def large_input(self) -> None:
+        intent = self._intent(Kind.LARGE_INPUT)
+        intent.task, intent.input_sha256 = "with-input", hashlib.sha256(input_of(intent.tag)).hexdigest()
+        self.desk.record.intend(intent)
+        self.desk.send("submit", intent, kill_after=_soon())
+        random.choice([self.desk, self.laptop]).send("run", intent)
+
+    def conflicting(self) -> None:
+        first = self._intend(Kind.SLOW)
+        if (job := self.desk.send("submit", first)) and job["receipt_digest"]:
+            second = replace(first, tag=_tag(), kind=Kind.CONFLICTING)
+            self.desk.record.intend(second)
+            self.laptop.send("run", second)
+
+    def invalid(self) -> None:
+        good = self._intent(Kind.INVALID)
+        intent = random.choice(
+            [
+                replace(good, task="no-such-task"),
+                replace(good, task="not-granted"),
+                replace(good, task="needs-key", key=None),
+                replace(good, params={"seconds": "61"}),
+                replace(good, params={"extra": "1"}),
+            ]
+        )
+        self.desk.record.intend(intent)
+        self.desk.send("run", intent)
+
+    def revoked(self, worker: str) -> None:
+        intent = replace(self._intent(Kind.REVOKED), worker=worker)
+        self.desk.record.intend(intent)
+        self.desk.send("run", intent)
+
+    def _intend(self, kind: Kind, **params: str) -> Intent:
+        intent = replace(self._intent(kind), params=params)
+        self.desk.record.intend(intent)
+        return intent
+
+    def _intent(self, kind: Kind) -> Intent:
+        tag = _tag()
+        return Intent(tag, kind, self.desk.user, random.choice(list(self.desk.site.workers)), tag)
+
+
+def _tag() -> str:
+    return MARK + secrets.token_hex(6)
+
+
+def _soon() -> float:
+    """From 5 ms to 1.3 s, evenly on a log scale, so that kills land in every phase at any latency."""
+    return float(0.005 * 2 ** random.uniform(0, 8))

@@ -1,0 +1,136 @@
+"""The checker passes an honest history, and fails it after each single lie."""
+
+from collections.abc import Callable
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+import pytest
+from blake3 import blake3
+from test_vectors import USER, WORKER, signing_key
+
+from outside import archive, checker, counter, wire
+from outside.counter import Start
+from outside.record import Intent, Json, Kind
+from outside.site import Site
+
+SITE = Site(Path(), [], {"u": USER.text}, {"w": WORKER.text})
+STDOUT = "tag 42\n"
+RESULT = archive.build(STDOUT.encode(), b"", {})
+REQUEST = wire.encode(
+    [USER.address, WORKER.address, bytes(16), bytes(16), 1, bytes(16), "effect", {"tag": "tag"}, "key"]
+)
+JOB = wire.labelled(wire.REQUEST, REQUEST)
+
+
+def sign(signer: str, label: str, body: bytes) -> str:
+    signed = signing_key(signer).sign(label.encode() + b"\0" + wire.labelled(label, body))
+    return wire.encode([body, [], signed.signature]).hex()
+
+
+def statement(verdict: list[object], signer: str = "worker", job: bytes = JOB) -> str:
+    return sign(signer, wire.STATEMENT, wire.encode([job, 1, verdict]))
+
+
+SUCCESS: list[object] = [1, [0, True, 0, "", [0, RESULT]]]
+RECEIPT, OUTCOME = statement([0]), statement(SUCCESS)
+
+
+@dataclass
+class Run:
+    intent: Json
+    first: Json
+    retry: Json
+    proof: Json
+    files: Json
+    command: Json
+    starts: set[Start]
+
+    def broken_promises(self) -> set[int]:
+        events = [
+            {"event": "intent", **self.intent},
+            {"event": "saw", "tag": "tag", **self.first},
+            {"event": "saw", "tag": "tag", **self.retry},
+            {"event": "proof", "tag": "tag", "proof": self.proof},
+            {"event": "files", "tag": "tag", **self.files},
+            {"event": "command", **self.command},
+        ]
+        found = checker.check(SITE, events, self.starts, never_crashed=["w"]).violations
+        return {int(promise.split()[0]) for promise, _ in found if promise[0].isdigit()}
+
+
+def honest() -> Run:
+    job = {"job": JOB.hex(), "state": "succeeded", "started": True, "exit_code": 0, "stdout": STDOUT}
+    for name, signed in (("receipt_digest", RECEIPT), ("outcome_digest", OUTCOME)):
+        job[name] = blake3(bytes.fromhex(signed)).hexdigest()
+    proof = {
+        "job": JOB.hex(),
+        "request": sign("user", wire.REQUEST, REQUEST),
+        "receipt": RECEIPT,
+        "outcome": OUTCOME,
+    }
+    for name, party in (("user_key", USER), ("worker_key", WORKER)):
+        proof[name] = wire.encode([party.signing, party.sealing_hash]).hex()
+    return Run(
+        asdict(Intent("tag", Kind.SLOW, "u", "w", "key")),
+        {**job, "verb": "run", "code": 0},
+        {**job, "final": True},
+        proof,
+        {
+            "job": JOB.hex(),
+            "final": True,
+            "fingerprint": archive.fingerprint(RESULT),
+            "stdout": STDOUT,
+            "sha256": "",
+        },
+        {"args": ["run"], "code": 0, "hung": False},
+        {Start(JOB.hex(), "tag", "42")},
+    )
+
+
+LIES: dict[str, tuple[int, Callable[[Run], object]]] = {
+    "a second start": (1, lambda run: run.starts.add(Start(JOB.hex(), "tag", "43"))),
+    "accepted with no receipt": (2, lambda run: run.first.update(state="accepted", receipt_digest=None)),
+    "never ends": (3, lambda run: run.retry.update(state="running")),
+    "forgotten": (3, lambda run: run.retry.update(state="unknown")),
+    "interrupted with no crash": (4, lambda run: run.first.update(state="interrupted")),
+    "another outcome": (5, lambda run: run.retry.update(outcome_digest="00")),
+    "another receipt": (5, lambda run: run.retry.update(receipt_digest="00")),
+    "a lost result": (6, lambda run: [run.intent.update(kind="large-result"), run.files.update(final=False)]),
+    "a second job for the key": (7, lambda run: run.retry.update(job="00")),
+    "revoked work ran": (9, lambda run: run.intent.update(kind="revoked")),
+    "work that nobody sent": (9, lambda run: run.starts.add(Start("00", "stranger", "1"))),
+    "refused, but ran": (10, lambda run: run.first.update(state="refused", started=False)),
+    "succeeded, but never ran": (10, lambda run: run.starts.clear()),
+    "cancelled by nobody": (11, lambda run: run.first.update(state="cancelled")),
+    "another job's output": (12, lambda run: run.first.update(stdout="other 1\n")),
+    "another input": (12, lambda run: run.intent.update(input_sha256="00")),
+    "a corrupt download": (12, lambda run: run.files.update(fingerprint=archive.fingerprint(RESULT + b"!"))),
+    "a forged outcome": (13, lambda run: run.proof.update(outcome=statement(SUCCESS, signer="user"))),
+    "a spliced receipt": (13, lambda run: run.proof.update(receipt=statement([0], job=bytes(32)))),
+    "a proof with no receipt": (13, lambda run: run.proof.update(receipt=None)),
+    "another worker's proof": (13, lambda run: run.proof.update(worker_key=run.proof["user_key"])),
+    "a request for other work": (13, lambda run: run.intent.update(params={"seconds": "2"})),
+    "a wrong exit code": (14, lambda run: run.first.update(code=12)),
+    "a panic": (14, lambda run: run.command.update(code=101)),
+    "a hang": (14, lambda run: run.command.update(code=None, hung=True)),
+}
+
+
+def test_an_honest_run_passes() -> None:
+    assert honest().broken_promises() == set()
+
+
+@pytest.mark.parametrize("name", list(LIES))
+def test_a_lie_is_caught(name: str) -> None:
+    promise, tell = LIES[name]
+    run = honest()
+    tell(run)
+    assert promise in run.broken_promises()
+
+
+def test_an_empty_run_fails() -> None:
+    assert checker.check(SITE, [], set(), []).violations
+
+
+def test_a_resend_is_one_start_and_a_new_nonce_is_two() -> None:
+    assert len(counter.read(["1.0 job tag 42\n", "2.0 job tag 42\n", "3.0 job tag 43\n"])) == 2
