@@ -44,8 +44,10 @@ pub fn read_at(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
     file.read_exact_at(&mut bytes[done..], offset + done as u64)
 }
 
-pub fn sync_dir(dir: &Path) -> io::Result<()> {
-    File::open(if dir.as_os_str().is_empty() { Path::new(".") } else { dir })?.sync_all()
+/// Makes the name of `path` durable.
+pub fn sync_name(path: &Path) -> io::Result<()> {
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    sealrun_disk::sync_dir(parent.unwrap_or(Path::new(".")))
 }
 
 pub fn free_bytes(dir: &Path) -> io::Result<u64> {
@@ -98,7 +100,7 @@ fn directly(
         return 0;
     }
     let whole = len - len % BLOCK_BYTES;
-    let result = transfer(whole);
+    let result = sealrun_disk::in_background(|| transfer(whole));
     set_direct(file, false);
     result.map_or(0, |()| whole)
 }

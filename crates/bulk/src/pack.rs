@@ -98,6 +98,6 @@ fn seal_into(source: &Source, spool: &Path) -> Result<Blob, Error> {
     open().and_then(|slots| slots.file.set_len(0)).at(spool)?;
     let blob = seal(source, key, |pieces| open().and_then(|slots| slots.write(pieces)).at(spool))?;
     open().and_then(|slots| slots.file.sync_all()).at(spool)?;
-    direct::sync_dir(spool.parent().unwrap_or(spool)).at(spool)?;
+    direct::sync_name(spool).at(spool)?;
     Ok(blob)
 }

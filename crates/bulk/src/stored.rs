@@ -6,16 +6,14 @@
 
 use crate::{
     blob::{Piece, Pieces, covers, pieces, runs},
-    direct,
     slots::Slots,
     transfer::{on_disk, server::Stock},
 };
 use sealrun_protocol::BlobId;
 use std::{
-    fs::{self, DirBuilder},
+    fs,
     io::{self, ErrorKind},
     ops::Range,
-    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
@@ -61,14 +59,6 @@ pub fn list(dir: &Path) -> io::Result<Vec<(BlobId, u64)>> {
         }
     }
     Ok(blobs)
-}
-
-pub fn make_dir(dir: &Path) -> io::Result<()> {
-    if !dir.is_dir() {
-        DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
-        direct::sync_dir(dir.parent().unwrap_or(dir))?;
-    }
-    Ok(())
 }
 
 impl Stored {
@@ -182,9 +172,9 @@ impl Stored {
             Place::Whole => self.rename(state, Place::Partial)?,
             Place::Partial if self.path(Place::Partial).exists() => {}
             Place::Partial | Place::Nowhere => {
-                make_dir(&self.dir)?;
+                sealrun_disk::create_private_dir(&self.dir)?;
                 Slots::create(&self.path(Place::Partial), self.id)?;
-                direct::sync_dir(&self.dir)?;
+                sealrun_disk::sync_dir(&self.dir)?;
                 *state = State { held: Pieces::new(), place: Place::Partial };
             }
         }
@@ -216,7 +206,7 @@ impl Stored {
             }
             // The last process may have died between a write and its sync.
             slots.file.sync_data()?;
-            direct::sync_dir(&self.dir)?;
+            sealrun_disk::sync_dir(&self.dir)?;
             let mut held = Pieces::new();
             for run in runs(all) {
                 held.extend(slots.read(run)?.into_iter().map(|(index, _)| index..index + 1));

@@ -1,10 +1,12 @@
 //! One folder of files, behind an interface that a simulator can fake.
 
+mod courtesy;
 #[cfg(any(test, feature = "fake"))]
 pub mod fake;
 mod files;
 mod real;
 
+pub use courtesy::in_background;
 pub use files::{create_private_dir, lock_dir, replace_file, sync_dir};
 pub use real::RealDisk;
 

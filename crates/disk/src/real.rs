@@ -154,7 +154,7 @@ impl Changes {
             // After a failure Linux marks the pages clean, and a restart would read them as saved.
             let evict =
                 |_: &_| _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
-            file.sync_data().inspect_err(evict)?;
+            crate::courtesy::in_foreground(|| file.sync_data()).inspect_err(evict)?;
         }
         if self.names {
             sync_dir(dir)?;

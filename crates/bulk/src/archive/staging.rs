@@ -34,6 +34,8 @@ use std::{
 const SEPARATE_SYNCS: usize = 256;
 
 pub(crate) struct Staging {
+    /// Whether any of the contents may be on the disk already.
+    pub resumed: bool,
     manifest: Arc<Manifest>,
     dir: PathBuf,
     root: Folder,
@@ -54,12 +56,22 @@ impl Staging {
         let root = Folder::open(dir).at(dir)?;
         let stage_name = stage_name(content);
         let stage = lock(&root, &stage_name).at(dir)?.ok_or_else(|| Error::Busy(dir.into()))?;
-        let mut staging =
-            Self { manifest, dir: dir.into(), root, stage, stage_name, in_place: Vec::new() };
+        let mut staging = Self {
+            resumed: false,
+            manifest,
+            dir: dir.into(),
+            root,
+            stage,
+            stage_name,
+            in_place: Vec::new(),
+        };
         let members = staging.manifest.members().iter().enumerate();
         staging.in_place = members
             .map(|(index, member)| Ok(!is_saved(index, member) || staging.is_in_place(member)?))
             .collect::<Result<_, Error>>()?;
+        let mut members = staging.manifest.members().iter().zip(&staging.in_place);
+        let any_in_place = members.any(|(member, &in_place)| in_place && member.len > 0);
+        staging.resumed = any_in_place || staging.stage.names().at(dir)?.next().is_some();
         Ok(staging)
     }
 

@@ -5,86 +5,121 @@ use crate::{
     Error,
     archive::{Header, Manifest, Saved, Staging},
     blob::{Opener, Piece, Pieces, Shape, pieces},
+    direct::BLOCK_BYTES,
     transfer::{
         fetch::{Fetch, Sink},
         on_disk, on_thread,
     },
 };
 use futures_util::{StreamExt, stream};
-use sealrun_protocol::job::{Blob, Payload};
+use sealrun_protocol::{
+    Hash,
+    job::{Blob, Payload},
+    limits::PIECE_BYTES,
+};
 use std::{path::Path, sync::Arc};
 
-/// Chunks that are read back and hashed at once when resuming.
-const RESUME_THREADS: usize = 4;
+/// Chunks that are read back and hashed at once.
+const READ_BACK_THREADS: usize = 4;
 
+struct Download<'a, F> {
+    fetch: Fetch,
+    blob: &'a Blob,
+    shape: Shape,
+    staging: Arc<Staging>,
+    progress: F,
+}
+
+/// A chunk is vouched for in one of two ways: all its pieces pass through one [`Opener`], or it is
+/// read back from the disk and hashed.
 pub async fn download(
     mut fetch: Fetch,
     blob: &Blob,
     dir: &Path,
     mut progress: impl FnMut(Progress) + Send,
 ) -> Result<Saved, Error> {
-    let opener = Arc::new(Opener::new(blob)?);
-    let shape = opener.shape;
-    let mut state = Progress { done: 0, total: blob.len, received: 0 };
-    progress(state);
+    let shape = Shape::of(blob)?;
+    progress(Progress { done: 0, total: blob.len, received: 0 });
+    let (staging, head) = start(&mut fetch, blob, dir).await?;
+    let mut download = Download { fetch, blob, shape, staging, progress };
 
-    // The manifest's chunks are checked like any other, before any file gets its name.
-    let mut head = load(&mut fetch, &opener, 0..1).await?;
-    let head_len = blob.len.min(Header::decode(&head)?.manifest_len() as u64);
-    let head_pieces = 0..Shape { len: head_len }.pieces();
-    head.extend(load(&mut fetch, &opener, 1..head_pieces.end).await?);
-    let staging = open(dir, blob, Manifest::decode(&head, blob.len)?.into()).await?;
-
-    let mut wanted = Pieces::new();
-    let check = |(chunk, signed)| {
-        let staging = staging.clone();
-        let hash = move || shape.hash_chunk(chunk, |bytes, offset| staging.read_at(bytes, offset));
-        on_disk(move || (chunk, hash().is_ok_and(|hash| hash == signed)))
-    };
-    let mut checks =
-        stream::iter((0..).zip(blob.chunks.clone())).map(check).buffered(RESUME_THREADS);
-    while let Some((chunk, is_there)) = checks.next().await {
-        if is_there {
-            state.done += shape.bytes_in(shape.pieces_of(chunk)) as u64;
-            progress(state);
-        } else {
-            wanted.insert(shape.pieces_of(chunk));
-        }
+    let mut wanted = pieces(0..shape.pieces());
+    let mut unproven: Vec<_> = (0..head.chunks()).collect();
+    wanted.remove(0..head.pieces());
+    if download.staging.resumed {
+        let wrong = download.read_back((0..shape.chunks()).collect()).await;
+        wanted = wrong.iter().flat_map(|(_, blank)| blank.iter().cloned()).collect();
+        let is_partial = |(chunk, blank): &(u32, Pieces)| *blank != pieces(shape.pieces_of(*chunk));
+        unproven = wrong.into_iter().filter(is_partial).map(|(chunk, _)| chunk).collect();
     }
+    download.fetch(&wanted).await?;
 
-    // Where a chunk is already right, the head is left out: no hash would vouch for it.
-    let fresh: Vec<_> = wanted.intersection(&pieces(head_pieces.clone())).collect();
-    state.done += fresh.iter().map(|range| shape.bytes_in(range.clone()) as u64).sum::<u64>();
-    wanted.remove(head_pieces);
-    let into = staging.clone();
-    on_disk(move || {
-        fresh.into_iter().map(|range| shape.span(range)).try_for_each(|span| {
-            into.write_at(&head[span.start as usize..span.end as usize], span.start)
-        })
-    })
-    .await?;
-
-    let into = staging.clone();
-    let sink: Sink = Arc::new(move |batch: &[Piece]| {
-        opener.open(batch, |_, plain, offset| into.write_at(plain, offset))
-    });
-    let report = |stored, received| {
-        (state.done, state.received) = (state.done + stored, received);
-        progress(state);
-    };
-    fetch.run(&wanted, sink, report).await?;
-    progress(Progress { received: fetch.received, ..state });
-    drop(checks);
-    on_thread(move || staging.finish()).await
+    let wrong = download.read_back(unproven).await;
+    download.fetch(&wrong.into_iter().map(|(chunk, _)| shape.pieces_of(chunk)).collect()).await?;
+    on_thread(move || download.staging.finish()).await
 }
 
-async fn open(dir: &Path, blob: &Blob, manifest: Arc<Manifest>) -> Result<Arc<Staging>, Error> {
+impl<F: FnMut(Progress)> Download<'_, F> {
+    /// `wanted` is all that the disk is thought to lack.
+    async fn fetch(&mut self, wanted: &Pieces) -> Result<(), Error> {
+        let (opener, staging) = (Opener::new(self.blob)?, self.staging.clone());
+        let sink: Sink = Arc::new(move |batch: &[Piece]| {
+            opener.open(batch, |_, plain, offset| staging.write_at(plain, offset))
+        });
+        let lacking: usize = wanted.iter().map(|range| self.shape.bytes_in(range.clone())).sum();
+        let (total, mut done) = (self.blob.len, self.blob.len - lacking as u64);
+        let mut report = |stored, received| {
+            done += stored;
+            (self.progress)(Progress { done, total, received });
+        };
+        report(0, self.fetch.received);
+        self.fetch.run(wanted, sink, report).await
+    }
+
+    /// The chunks that are not right on the disk, each with its pieces that look unwritten.
+    async fn read_back(&mut self, chunks: Vec<u32>) -> Vec<(u32, Pieces)> {
+        let (shape, staging, hashes) = (self.shape, &self.staging, &self.blob.chunks);
+        let check = |chunk| {
+            let (staging, signed) = (staging.clone(), hashes[chunk as usize]);
+            on_disk(move || Some((chunk, blanks(&staging, shape, chunk, signed)?)))
+        };
+        let checked = stream::iter(chunks).map(check).buffered(READ_BACK_THREADS);
+        checked.collect::<Vec<_>>().await.into_iter().flatten().collect()
+    }
+}
+
+/// Fetches the manifest and writes the pieces that hold it, whose extent it returns.
+async fn start(fetch: &mut Fetch, blob: &Blob, dir: &Path) -> Result<(Arc<Staging>, Shape), Error> {
+    let opener = Arc::new(Opener::new(blob)?);
+    let mut head = load(fetch, &opener, 0..1).await?;
+    let extent = Shape { len: blob.len.min(Header::decode(&head)?.manifest_len() as u64) };
+    head.extend(load(fetch, &opener, 1..extent.pieces()).await?);
+    let manifest = Arc::new(Manifest::decode(&head, blob.len)?);
     let content = Payload::Blob(blob.clone()).content();
-    loop {
+    let staging = loop {
         let (dir, manifest) = (dir.to_owned(), manifest.clone());
         match on_disk(move || Staging::open(&dir, content, manifest)).await {
             Err(Error::Busy(_)) => tokio::time::sleep(Staging::BUSY_PAUSE).await,
-            result => return result.map(Arc::new),
+            result => break Arc::new(result?),
         }
-    }
+    };
+    on_disk(move || staging.write_at(&head, 0).map(|()| (staging, extent))).await
+}
+
+/// `None` if the chunk is right. Otherwise a guess at what is missing: pieces that cannot be read
+/// or have a block of zeros. A wrong guess is found out by the next reading.
+fn blanks(staging: &Staging, shape: Shape, chunk: u32, signed: Hash) -> Option<Pieces> {
+    let (mut blank, mut readable) = (Pieces::new(), true);
+    let hash = shape.hash_chunk(chunk, |bytes, offset| {
+        if staging.read_at(bytes, offset).is_err() {
+            readable = false;
+            bytes.fill(0);
+        }
+        let has_hole =
+            |piece: &[u8]| piece.chunks(BLOCK_BYTES).any(|b| b == &[0; BLOCK_BYTES][..b.len()]);
+        let indexed = ((offset / PIECE_BYTES as u64) as u32..).zip(bytes.chunks(PIECE_BYTES));
+        blank.extend(indexed.filter(|(_, piece)| has_hole(piece)).map(|(at, _)| at..at + 1));
+        Ok(())
+    });
+    (!readable || hash.ok() != Some(signed)).then_some(blank)
 }

@@ -72,7 +72,7 @@ impl Courier {
             let spool = served.lock().expect("no panic under this lock").get(&blob)?.upgrade();
             Some(spool? as Arc<dyn Stock>)
         });
-        let start = move || Exchange::start(connect(), lookup, drop);
+        let start = move || Exchange::start(Box::new(connect), lookup, drop);
         Self(Arc::new(Inner { exchange: LazyLock::new(Box::new(start)), spools }))
     }
 

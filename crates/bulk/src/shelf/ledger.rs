@@ -49,7 +49,7 @@ struct Entry {
 
 impl Ledger {
     pub fn open(config: ShelfConfig) -> io::Result<Self> {
-        stored::make_dir(&config.dir)?;
+        sealrun_disk::create_private_dir(&config.dir)?;
         let mut ledger = Self { config, over_quota: HashSet::new(), entries: BTreeMap::new() };
         for folder in fs::read_dir(&ledger.config.dir)? {
             let folder = folder?;

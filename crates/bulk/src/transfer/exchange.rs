@@ -1,7 +1,6 @@
 //! Shares one link among a party's transfers.
 
 use super::{
-    Task,
     server::{Lookup, Server},
     wire::Message,
 };
@@ -15,7 +14,10 @@ use std::{
     collections::HashMap,
     sync::{Arc, Mutex, MutexGuard, atomic::AtomicUsize},
 };
-use tokio::sync::mpsc;
+use tokio::{
+    runtime,
+    sync::{mpsc, oneshot},
+};
 
 /// A transfer that falls this far behind loses messages, rather than hold up the others.
 const QUEUED_ARRIVALS: usize = 512;
@@ -27,7 +29,7 @@ pub struct Exchange {
     /// How many transfers have pieces under way, and so share the memory for them.
     pub busy: Arc<AtomicUsize>,
     mailboxes: Mailboxes,
-    _router: Arc<Task>,
+    _stop: Arc<oneshot::Sender<()>>,
 }
 
 /// Makes a party's link when it is first needed.
@@ -67,10 +69,27 @@ struct Addressee {
 
 impl Exchange {
     /// Pulls are answered from `lookup`. `other` must not block.
-    pub fn start(link: Link, lookup: Lookup, other: impl Fn(Other) + Send + 'static) -> Self {
-        let (sender, mailboxes) = (link.sender(), Mailboxes::default());
-        let router = Task::spawn(route(link, lookup, mailboxes.clone(), other));
-        Self { link: sender, busy: Arc::default(), mailboxes, _router: Arc::new(router) }
+    ///
+    /// The link gets a thread to itself. Its bytes then never delay the caller's runtime, and pieces
+    /// come from one of the allocator's arenas, rather than swelling one for each of its threads.
+    pub fn start(connect: Connect, lookup: Lookup, other: impl Fn(Other) + Send + 'static) -> Self {
+        let own = runtime::Builder::new_current_thread().enable_all().build();
+        let link = {
+            let _inside = own.as_ref().map(runtime::Runtime::enter);
+            connect()
+        };
+        let (sender, mailboxes, (stop, stopped)) =
+            (link.sender(), Mailboxes::default(), oneshot::channel());
+        let routing = route(link, lookup, mailboxes.clone(), other);
+        let serve = async move {
+            tokio::select! { () = routing => {} _ = stopped => {} }
+        };
+        match own {
+            Ok(own) => drop(std::thread::spawn(move || own.block_on(serve))),
+            // With no descriptors to spare, sharing is better than failing.
+            Err(_) => drop(tokio::spawn(serve)),
+        }
+        Self { link: sender, busy: Arc::default(), mailboxes, _stop: Arc::new(stop) }
     }
 
     pub fn mailbox(&self, blob: BlobId) -> Mailbox {

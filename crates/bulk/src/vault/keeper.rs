@@ -465,11 +465,11 @@ impl Keeper {
 
     fn network(&mut self) -> &Network {
         self.network.get_or_insert_with(|| {
-            let link = self.connect.take().expect("this runs once")();
+            let connect = self.connect.take().expect("this runs once");
             let (blobs, post) = (self.blobs.clone(), self.chores.post.clone());
             let lookup: Lookup = Arc::new(move |_, id| Some(blobs.get(id)? as Arc<dyn Stock>));
             let exchange =
-                Exchange::start(link, lookup, move |other| post.send(Event::Link(other)));
+                Exchange::start(connect, lookup, move |other| post.send(Event::Link(other)));
             let (steps, queue) = mpsc::unbounded_channel();
             let (blobs, link) = (self.blobs.clone(), exchange.link.clone());
             let sending = Task::spawn(dispatch(queue, blobs.clone(), self.sessions.clone(), link));

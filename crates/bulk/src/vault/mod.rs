@@ -8,11 +8,7 @@ mod dispatch;
 mod keeper;
 mod replicator;
 
-use crate::{
-    direct,
-    stored::{self, Stored},
-    transfer::Task,
-};
+use crate::{direct, stored::Stored, transfer::Task};
 use chores::Chores;
 use keeper::{Event, Keeper};
 use sealrun_link::{Link, LinkConfig};
@@ -92,7 +88,7 @@ impl Vault {
         connect: impl FnOnce() -> Link + Send + 'static,
         on_event: impl Fn(VaultEvent) + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        stored::make_dir(&dir)?;
+        sealrun_disk::create_private_dir(&dir)?;
         let (sender, events) = mpsc::unbounded_channel();
         let post = Post(sender);
         let keeper = Keeper::new(

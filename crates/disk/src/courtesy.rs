@@ -1,0 +1,105 @@
+//! Makes a process's large reads and writes give way to its journals.
+//!
+//! A disk serves requests in turn, so a sync waits behind whatever a transfer has queued. While
+//! syncs are much slower than they can be, transfers leave growing gaps between their operations.
+//! With no syncs to protect, they run flat out.
+
+use std::{
+    sync::{Mutex, MutexGuard},
+    thread,
+    time::{Duration, Instant},
+};
+
+/// Transfers keep at least one part in this many of the disk's time.
+const LONGEST_STRETCH: f64 = 12.0;
+/// A sync is slow if it takes twice the fastest, plus this.
+const ALLOWANCE: Duration = Duration::from_micros(200);
+/// This long after the last sync, there is nothing to give way to.
+const QUIET: Duration = Duration::from_millis(200);
+
+static PACE: Mutex<Option<Pace>> = Mutex::new(None);
+
+struct Pace {
+    fastest_sync: Duration,
+    last_sync: Instant,
+    /// Operations start this many of their own lengths apart. Under 1, they are not held back.
+    stretch: f64,
+    usual_operation: Duration,
+    next_turn: Instant,
+}
+
+/// Runs one large read or write when its turn comes. Blocks.
+pub fn in_background<T>(operation: impl FnOnce() -> T) -> T {
+    let wait = pace().as_mut().map_or(Duration::ZERO, |pace| pace.take_turn(Instant::now()));
+    thread::sleep(wait);
+    let start = Instant::now();
+    let result = operation();
+    if let Some(pace) = pace().as_mut() {
+        pace.usual_operation = (pace.usual_operation * 7 + start.elapsed()) / 8;
+    }
+    result
+}
+
+/// Runs the sync of a file that jobs wait for.
+pub(crate) fn in_foreground<T>(sync: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let result = sync();
+    let now = Instant::now();
+    pace().get_or_insert_with(|| Pace::new(now)).note_sync(now - start, now);
+    result
+}
+
+impl Pace {
+    fn new(now: Instant) -> Self {
+        let (fastest_sync, usual_operation) = (Duration::from_secs(1), Duration::ZERO);
+        Self { fastest_sync, last_sync: now, stretch: 0.0, usual_operation, next_turn: now }
+    }
+
+    /// Settles where about one sync in ten is slow.
+    fn note_sync(&mut self, took: Duration, now: Instant) {
+        // The fastest is slowly forgotten, since it may have been luck.
+        self.fastest_sync = took.min(self.fastest_sync + self.fastest_sync / 4096);
+        self.stretch = match took > self.fastest_sync * 2 + ALLOWANCE {
+            true => (self.stretch * 1.1 + 0.1).min(LONGEST_STRETCH),
+            false => self.stretch * 0.99,
+        };
+        self.last_sync = now;
+    }
+
+    /// How long the caller must wait.
+    fn take_turn(&mut self, now: Instant) -> Duration {
+        if self.stretch < 1.0 || now > self.last_sync + QUIET {
+            return Duration::ZERO;
+        }
+        let turn = self.next_turn.max(now);
+        // One operation that met a stall must not stop all transfers for long.
+        self.next_turn = turn + self.usual_operation.mul_f64(self.stretch).min(QUIET);
+        turn - now
+    }
+}
+
+fn pace() -> MutexGuard<'static, Option<Pace>> {
+    PACE.lock().expect("no holder panics")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn transfers_wait_only_while_syncs_are_slow() {
+        let now = Instant::now();
+        let mut pace = Pace { usual_operation: MS, ..Pace::new(now) };
+        let mut gap_after = |syncs: Duration, at: Instant| {
+            (0..400).for_each(|_| pace.note_sync(syncs, now));
+            let first = pace.take_turn(at);
+            pace.take_turn(at) - first
+        };
+        assert_eq!(gap_after(MS, now), Duration::ZERO);
+        assert_eq!(gap_after(5 * MS, now), MS.mul_f64(LONGEST_STRETCH));
+        assert_eq!(gap_after(5 * MS, now + 2 * QUIET), Duration::ZERO);
+        assert_eq!(gap_after(MS, now), Duration::ZERO);
+    }
+}
