@@ -25,7 +25,10 @@ const SHARED_PIECES: usize = 384;
 const LEAST_SHARE: usize = 2;
 /// One batch is opened while another is written.
 const BATCHES: usize = 2;
-const BATCH_PIECES: usize = 32;
+const BATCH_PIECES: usize = 16;
+/// Each piece that waits for the disk holds back this many more. A kill loses what waits, and a
+/// window cannot see it.
+const BACKLOG_WEIGHT: usize = 8;
 
 /// Checks and stores pieces, which are in order. Returns the indexes of those that were bad.
 pub type Sink = Arc<dyn Fn(&[Piece]) -> Result<Vec<u32>, Error> + Send + Sync>;
@@ -88,7 +91,7 @@ impl Fetch {
                 self.set_busy(false);
                 return Ok(());
             }
-            let asked_at = self.ask(self.waiting.len() + storing);
+            let asked_at = self.ask(self.waiting.len() * BACKLOG_WEIGHT + storing);
             tokio::select! {
                 biased;
                 Some((bad, sources, pieces)) = batches.next() => {

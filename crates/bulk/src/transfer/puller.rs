@@ -86,11 +86,11 @@ impl Puller {
         let Some(source) = self.sources.get_mut(source as usize) else { return false };
         let fresh = self.missing.contains(&piece);
         if !source.window.in_flight().any(|asked| asked == piece) {
-            // An old stamp may be a replay, which says nothing about the path.
+            source.window.handle_late();
+// It may be a replay, whose stamp says nothing about the path.
             if !fresh {
                 return false;
             }
-            source.window.handle_late();
         }
         source.window.handle_answer(stamp, |asked| asked == piece, now);
         source.heard_at = now;
