@@ -64,7 +64,7 @@ impl Shelf {
         let shelf = self.clone();
         let lookup: Lookup =
             Arc::new(move |worker, blob| Some(shelf.ledger().get(worker, blob)? as Arc<dyn Stock>));
-        let server = Server::start(link.sender(), lookup);
+        let mut server = Server::start(link.sender(), lookup);
         let clerks: Vec<_> = (0..CLERKS).map(|_| self.start_clerk(link.sender())).collect();
         let _chores = [Task::spawn(self.clone().tidy()), Task::spawn(self.clone().scrub())];
         loop {

@@ -125,7 +125,7 @@ impl Mailboxes {
 }
 
 async fn route(link: Link, lookup: Lookup, mailboxes: Mailboxes, other: impl Fn(Other)) {
-    let server = Server::start(link.sender(), lookup);
+    let mut server = Server::start(link.sender(), lookup);
     loop {
         let delivery = match link.recv().await {
             LinkEvent::Delivery(delivery) => delivery,

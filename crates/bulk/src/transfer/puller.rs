@@ -87,7 +87,7 @@ impl Puller {
         let fresh = self.missing.contains(&piece);
         if !source.window.in_flight().any(|asked| asked == piece) {
             source.window.handle_late();
-// It may be a replay, whose stamp says nothing about the path.
+            // It may be a replay, whose stamp says nothing about the path.
             if !fresh {
                 return false;
             }

@@ -6,8 +6,9 @@ use super::{
 };
 use crate::blob::{Piece, Pieces, runs};
 use bytes::Bytes;
+use lru::LruCache;
 use sealrun_link::LinkSender;
-use sealrun_protocol::{Address, BlobId, route::Route};
+use sealrun_protocol::{Address, BlobId, Hash, codec, route::Route};
 use std::{ops::Range, sync::Arc};
 use tokio::sync::mpsc;
 
@@ -15,6 +16,7 @@ use tokio::sync::mpsc;
 const LANES: u64 = 4;
 /// Pulls beyond this in a lane are dropped, and asked again.
 const QUEUED_PULLS: usize = 1024;
+const REMEMBERED_PULLS: usize = 8192;
 
 /// Sealed pieces that can be served. Both calls may block.
 pub trait Stock: Send + Sync {
@@ -28,6 +30,8 @@ pub type Lookup = Arc<dyn Fn(Address, BlobId) -> Option<Arc<dyn Stock>> + Send +
 
 pub struct Server {
     lanes: Vec<(mpsc::Sender<(Route, Pull)>, Task)>,
+    /// A replayed pull would send its pieces a second time.
+    answered: LruCache<Hash, ()>,
 }
 
 impl Server {
@@ -42,10 +46,16 @@ impl Server {
             };
             (sender, Task::spawn(serve))
         };
-        Self { lanes: (0..LANES).map(lane).collect() }
+        Self { lanes: (0..LANES).map(lane).collect(), answered: LruCache::unbounded() }
     }
 
-    pub fn handle(&self, from: Route, mut pull: Pull) {
+    pub fn handle(&mut self, from: Route, mut pull: Pull) {
+        if self.answered.put(Hash::of(&codec::encode(&(from, &pull))), ()).is_some() {
+            return;
+        }
+        if self.answered.len() > REMEMBERED_PULLS {
+            self.answered.pop_lru();
+        }
         pull.pieces.0.truncate(MAX_PULL_PIECES);
         pull.pieces.0.shrink_to_fit();
         let _ = self.lanes[(pull.ticket.transfer % LANES) as usize].0.try_send((from, pull));

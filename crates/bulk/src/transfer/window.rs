@@ -19,7 +19,7 @@ const LONGEST_PROBE_GAP: Duration = Duration::from_secs(1);
 /// The least silence after which a peer's pieces are given to others.
 const SILENCE: Duration = Duration::from_secs(1);
 /// How long an overtaken piece may still arrive: at first, and after many have come late.
-const LEAST_PATIENCE: Duration = Duration::from_millis(10);
+const LEAST_PATIENCE: Duration = Duration::from_millis(30);
 const MOST_PATIENCE: Duration = Duration::from_secs(1);
 
 /// `K` names a piece. Call the `handle_*` methods, then the `poll_*` methods until they are done.
@@ -120,8 +120,12 @@ impl<K: Copy + PartialEq> Window<K> {
             self.size = (self.size + done).min(MAX_WINDOW as f64);
         }
         let lost_at = now + self.patience.max(self.usual_trip.unwrap_or_default() / 4);
-        for flight in self.flights.iter_mut().take_while(|flight| flight.stamp < stamp) {
-            flight.lost_at.get_or_insert(lost_at);
+        for flight in self.flights.iter_mut().take_while(|flight| flight.stamp <= stamp) {
+            match flight.stamp < stamp {
+                true => _ = flight.lost_at.get_or_insert(lost_at),
+                // Its request was only overtaken, and is being answered now.
+                false => flight.lost_at = flight.lost_at.and(Some(lost_at)),
+            }
         }
     }
 
@@ -209,8 +213,8 @@ mod tests {
         let mut window = three_in_flight();
         window.handle_answer(stamp(ms(41)), |piece| piece == 1, ms(81));
         assert_eq!(window.poll_lost(ms(82)), None);
-        assert_eq!(window.poll_timeout(false), Some(ms(91)));
-        assert_eq!([(); 2].map(|()| window.poll_lost(ms(91))), [Some(0), None]);
+        assert_eq!(window.poll_timeout(false), Some(ms(111)));
+        assert_eq!([(); 2].map(|()| window.poll_lost(ms(111))), [Some(0), None]);
     }
 
     #[test]
@@ -219,7 +223,7 @@ mod tests {
         assert!(window.poll_probe(false, ms(900)));
         assert_eq!(window.poll_lost(ms(900)), None);
         window.handle_answer(stamp(ms(900)), |piece| piece < 2, ms(940));
-        assert_eq!(window.poll_lost(ms(960)), Some(2));
+        assert_eq!(window.poll_lost(ms(970)), Some(2));
     }
 
     #[test]
