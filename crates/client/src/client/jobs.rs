@@ -58,6 +58,12 @@ impl Client {
             self.briefly(job.worker_address, self.reach(id, Goal::Reply)).await.transpose()?;
             job = self.job(id).await?;
         }
+        // A job that was found by its key comes without its request.
+        if job.user.is_none() && job.outcome_digest.is_some() && !job.expired {
+            let request = self.query(job.worker_address, Ask::Request(job.job));
+            self.briefly(job.worker_address, request).await;
+            job = self.job(id).await?;
+        }
         if job.contradiction {
             return Err(Error::Contradiction(job.job));
         }
@@ -91,9 +97,6 @@ impl Client {
         let (worker, is_kept) = (job.worker_address, job.outcome_digest.is_some() && !job.expired);
         if is_kept && job.receipt_digest.is_none() {
             self.briefly(worker, self.query(worker, Ask::Watch(job.job, false))).await;
-        }
-        if is_kept && job.user.is_none() {
-            self.briefly(worker, self.query(worker, Ask::Request(job.job))).await;
         }
         let user = self.home().identity().proof();
         let proof = self.with_jobs(vec![id], move |state| Proof::of(state.core.book(), id, user));

@@ -5,6 +5,8 @@ mod jobs;
 mod results;
 mod store;
 mod submit;
+#[cfg(test)]
+mod tests;
 mod updates;
 mod workers;
 

@@ -1,0 +1,111 @@
+//! Clients that share a home, with no relay.
+
+use crate::{
+    Client, Error, Home, JobState, LinkConfig, PlanError, Spec,
+    core::{Fact, Record},
+};
+use sealrun_protocol::{
+    GrantId, Identity, JobId, Label, Now, Rng, codec,
+    job::{Outcome, State, Statement, Verdict},
+    message::Card,
+    signed::Signed,
+};
+use std::{collections::BTreeSet, fs, time::Duration};
+use tempfile::TempDir;
+use tokio::{net::TcpSocket, task::JoinSet};
+
+/// A home with a saved card, whose relay refuses every connection.
+struct Offline {
+    dir: TempDir,
+    _unused_port: TcpSocket,
+}
+
+impl Offline {
+    async fn new() -> Self {
+        let (dir, socket) = (TempDir::new().unwrap(), TcpSocket::new_v4().unwrap());
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let url = format!("ws://{}", socket.local_addr().unwrap());
+        Home::create(dir.path(), LinkConfig::new([url])).unwrap();
+        let (keys, time_ms) = (worker().public().clone(), Now::system().wall_ms);
+        let (epoch, mirrors, wants_keys) = Default::default();
+        let card = Card { epoch, time_ms, grant: Some(GrantId([1; 16])), mirrors, wants_keys };
+        let (address, this) = (keys.address(), Self { dir, _unused_port: socket });
+        let name = Record::Name("lab".into(), Some(address));
+        let records = vec![Record::Worker(keys), Record::Card(address, card, time_ms), name];
+        this.open().await.transact(|it| it.commit(records)).await.unwrap();
+        this
+    }
+
+    async fn open(&self) -> Client {
+        Client::open(self.dir.path()).await.unwrap()
+    }
+}
+
+fn worker() -> Identity {
+    Identity::generate(&mut Rng::seeded(1))
+}
+
+/// Saves a 60 KB outcome, as if the worker had sent it.
+async fn finish(client: &Client, job: JobId) {
+    let output = sealrun_bulk::archive::inline(&[b'x'; 60_000], b"");
+    let (state, started, exit_code, note) = (State::Succeeded, Some(true), Some(0), String::new());
+    let verdict = Verdict::Ended(Outcome { state, started, exit_code, note, output });
+    let body = codec::encode(&Statement { job, time_ms: Now::system().wall_ms, verdict });
+    let signed = Signed::batch(&worker(), Label::Statement, vec![body]).remove(0);
+    let records = vec![Record::Job(job, Fact::Statement(signed))];
+    client.transact(move |it| it.recall(job).and_then(|()| it.commit(records))).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clients_that_race_across_rolls_agree_on_every_job() {
+    let home = Offline::new().await;
+    let mut racers = JoinSet::new();
+    for racer in 0..4 {
+        let client = home.open().await;
+        racers.spawn(async move {
+            let mut jobs = Vec::new();
+            for number in 0..120 {
+                let spec = match number % 2 {
+                    0 => Spec::new("lab", "t").key(&number.to_string()),
+                    _ => Spec { intent: Some([number; 32]), ..Spec::new("lab", "t") },
+                };
+                jobs.push(client.submit(spec).await.unwrap());
+                // A fifth of them stay open.
+                if number % 5 == racer {
+                    finish(&client, jobs[number as usize]).await;
+                }
+            }
+            jobs
+        });
+    }
+    let all = racers.join_all().await;
+    assert!(all.iter().all(|jobs| *jobs == all[0]));
+    assert!(fs::read_dir(home.dir.path().join("outbox")).unwrap().count() > 5, "it has rolled");
+
+    let client = home.open().await;
+    let listed = client.jobs(usize::MAX).await.unwrap();
+    assert_eq!(
+        BTreeSet::from_iter(listed.iter().map(|job| job.job)),
+        all[0].iter().copied().collect()
+    );
+    assert_eq!(listed.iter().filter(|job| job.state == JobState::Succeeded).count(), 96);
+    let open: Vec<_> = all[0].iter().copied().skip(4).step_by(5).collect();
+    assert_eq!(client.resume().await.unwrap(), open);
+    assert_eq!(client.resolve("lab/0").await.unwrap(), all[0][0]);
+    assert_eq!(client.resolve(&all[0][1].to_string()[..10]).await.unwrap(), all[0][1]);
+    assert!(matches!(client.resolve("").await, Err(Error::NoSuchJob(_))));
+}
+
+#[tokio::test]
+async fn one_client_sees_what_another_has_seen_end() {
+    let home = Offline::new().await;
+    let (one, other) = (home.open().await, home.open().await);
+    let job = one.submit(Spec::new("lab", "t")).await.unwrap();
+    let stopped = other.submit(Spec::new("lab", "t")).await;
+    assert!(matches!(stopped, Err(Error::Plan(PlanError::AlreadyOpen(open))) if open == job));
+    assert!(tokio::time::timeout(Duration::from_millis(10), other.wait(job)).await.is_err());
+    assert!(other.state().watchers.is_empty(), "a dropped wait leaves nothing behind");
+    finish(&one, job).await;
+    assert_ne!(other.submit(Spec::new("lab", "t")).await.unwrap(), job);
+    assert_eq!(other.wait(job).await.unwrap().state, JobState::Succeeded);
+}

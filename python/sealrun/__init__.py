@@ -1,0 +1,54 @@
+"""Run sealed jobs on lab workstations, at most once, with verified results.
+
+with sealrun.Client() as client:
+    job = client.run("lab", "sequence", {"cycles": 150}, key="FC8812")
+    client.fetch(job, "results")
+"""
+
+from ._aio import AsyncClient
+from ._blocking import Client
+from ._errors import (
+    AlreadyOpen,
+    Cancelled,
+    Conflict,
+    Contradiction,
+    Error,
+    Expired,
+    Failed,
+    Interrupted,
+    JobError,
+    NoSuchJob,
+    NotYetKnown,
+    Refused,
+    Unknown,
+    Unreachable,
+)
+from ._operations import verify
+from ._types import Job, LogChunk, Param, Spec, State, Task, Worker
+
+__all__ = [
+    "AlreadyOpen",
+    "AsyncClient",
+    "Cancelled",
+    "Client",
+    "Conflict",
+    "Contradiction",
+    "Error",
+    "Expired",
+    "Failed",
+    "Interrupted",
+    "Job",
+    "JobError",
+    "LogChunk",
+    "NoSuchJob",
+    "NotYetKnown",
+    "Param",
+    "Refused",
+    "Spec",
+    "State",
+    "Task",
+    "Unknown",
+    "Unreachable",
+    "Worker",
+    "verify",
+]

@@ -1,0 +1,105 @@
+"""The client whose methods are awaited."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import AsyncIterator, Callable, Coroutine
+from functools import wraps
+from itertools import count
+from typing import Any, Concatenate, ParamSpec, TypeVar
+
+from . import _native, _operations
+from ._errors import translated
+from ._operations import BaseClient, Many, One
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+class _Waiting:
+    """The calls that one event loop is waiting for. They all share one file descriptor."""
+
+    def __init__(self) -> None:
+        self.bell = _native.Bell()
+        self.events: dict[int, asyncio.Event] = {}
+
+    def wake(self) -> None:
+        for token in self.bell.take():
+            if event := self.events.get(token):
+                event.set()
+
+
+_waiting: dict[asyncio.AbstractEventLoop, _Waiting] = {}
+_tokens = count()
+
+
+async def _result(call: _native.Call) -> list[Any]:
+    loop, token = asyncio.get_running_loop(), next(_tokens)
+    if (waiting := _waiting.get(loop)) is None:
+        waiting = _waiting[loop] = _Waiting()
+        loop.add_reader(waiting.bell.fileno(), waiting.wake)
+    event = waiting.events[token] = asyncio.Event()
+    try:
+        call.ring(waiting.bell, token)
+        await event.wait()
+        return call.result()
+    finally:
+        call.cancel()
+        del waiting.events[token]
+        if not waiting.events:
+            loop.remove_reader(_waiting.pop(loop).bell.fileno())
+
+
+def _one(
+    start: Callable[Concatenate[BaseClient, P], One[T]],
+) -> Callable[Concatenate[BaseClient, P], Coroutine[Any, Any, T]]:
+    @wraps(start)
+    async def method(self: BaseClient, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        with translated():
+            operation = start(self, *args, **kwargs)
+            return operation.finish(await _result(operation.call))
+
+    return method
+
+
+def _many(
+    start: Callable[Concatenate[BaseClient, P], Many[T]],
+) -> Callable[Concatenate[BaseClient, P], AsyncIterator[T]]:
+    @wraps(start)
+    async def method(self: BaseClient, /, *args: P.args, **kwargs: P.kwargs) -> AsyncIterator[T]:
+        with translated():
+            operation = start(self, *args, **kwargs)
+            try:
+                while items := await _result(operation.feed.next()):
+                    for item in items:
+                        yield operation.read(item)
+            finally:
+                operation.feed.cancel()
+
+    return method
+
+
+class AsyncClient(BaseClient):
+    """`Client` for asyncio. Cancelling a task that waits for a job leaves the job alone."""
+
+    async def __aenter__(self) -> AsyncClient:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await asyncio.to_thread(self.close)
+
+    submit = _one(_operations.submit)
+    run = _one(_operations.run)
+    submit_many = _one(_operations.submit_many)
+    attach = _one(_operations.attach)
+    wait = _one(_operations.wait)
+    cancel = _one(_operations.cancel)
+    fetch = _one(_operations.fetch)
+    proof = _one(_operations.proof)
+    resume = _one(_operations.resume)
+    jobs = _one(_operations.jobs)
+    add = _one(_operations.add)
+    worker = _one(_operations.worker)
+    workers = _one(_operations.workers)
+    as_completed = _many(_operations.as_completed)
+    logs = _many(_operations.logs)

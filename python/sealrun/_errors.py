@@ -1,0 +1,119 @@
+"""Exceptions. All can be pickled, so they cross process pools."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from typing import TYPE_CHECKING
+
+from . import _native
+
+if TYPE_CHECKING:
+    from ._types import Job
+
+
+class NotYetKnown(TimeoutError):
+    """The wait ended before the job did. It may be running, and is left alone.
+
+    This is no `Error`, so that code which handles failures never takes it for one.
+    `ids` names the jobs to wait for again. `job` is the last view, if there was only one.
+    """
+
+    def __init__(self, message: str, ids: Sequence[str] = (), job: Job | None = None) -> None:
+        super().__init__(message)
+        self.ids = list(ids)
+        self.job = job
+
+
+class Error(Exception):
+    """A call failed, or a job ended otherwise than in success."""
+
+
+class JobError(Error):
+    """The worker signed a last word other than success. `job.started` says if the task ran."""
+
+    def __init__(self, job: Job) -> None:
+        super().__init__(job)
+        self.job = job
+
+    def __str__(self) -> str:
+        job = self.job
+        ran = {True: "it started", False: "it never started", None: "it may have started"}
+        parts = [
+            f"job {job.job[:12]} on {job.worker}: {job.state}",
+            None if job.exit_code is None else f"exit code {job.exit_code}",
+            job.note and repr(job.note),
+            job.conflicts_with and f"its key belongs to job {job.conflicts_with[:12]}",
+            None if job.conflicts_with else ran[job.started],
+        ]
+        return "; ".join(part for part in parts if part)
+
+
+class Failed(JobError):
+    """The task exited with an error, broke a limit, or could not be started."""
+
+
+class Cancelled(JobError):
+    """The job was cancelled, before or after its start."""
+
+
+class Interrupted(JobError):
+    """A crash cut the job short. It is never run again automatically."""
+
+
+class Refused(JobError):
+    """The job never started and never will, so it is safe to go to another worker."""
+
+
+class Unknown(JobError):
+    """The worker can no longer tell whether the job ran."""
+
+
+class Conflict(JobError):
+    """The key belongs to a job with other content, which may have run."""
+
+
+class AlreadyOpen(Error):
+    """Nothing was sent: the identical request `id` is not known to be over."""
+
+    def __init__(self, message: str, id: str = "") -> None:
+        super().__init__(message)
+        self.id = id
+
+
+class Unreachable(Error):
+    """A question to a worker got no answer. That says nothing about any job."""
+
+
+class NoSuchJob(Error):
+    """No job is known by that ID, prefix or key."""
+
+
+class Expired(Error):
+    """The worker no longer has the result."""
+
+
+class Contradiction(Error):
+    """The worker signed two statements about one job that cannot both be true."""
+
+
+_BY_KIND: dict[str, type[Error]] = {
+    "unreachable": Unreachable,
+    "no_such_job": NoSuchJob,
+    "expired": Expired,
+    "contradiction": Contradiction,
+}
+
+
+@contextmanager
+def translated() -> Iterator[None]:
+    """Turns the native half's one exception into the matching public one."""
+    try:
+        yield
+    except _native.Failure as failure:
+        kind, message, job = failure.args
+        if kind == "open":
+            raise AlreadyOpen(message, job) from None
+        if kind == "not_over":
+            raise NotYetKnown(message, [job]) from None
+        raise _BY_KIND.get(kind, Error)(message) from None

@@ -1,0 +1,254 @@
+"""Every operation, defined once. The blocking and the asyncio client differ only in waiting."""
+
+from __future__ import annotations
+
+import json
+import os
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
+from datetime import timedelta
+from numbers import Real
+from pathlib import Path
+from typing import Any, Generic, TypeVar
+
+from . import _native
+from ._errors import NotYetKnown, translated
+from ._types import Job, LogChunk, Params, Seconds, Spec, Worker, parse_job, parse_worker
+
+T = TypeVar("T")
+Folder = str | os.PathLike[str]
+Reference = Job | str
+
+
+@dataclass
+class One(Generic[T]):
+    """A call under way, and how to read its JSON."""
+
+    call: _native.Call
+    read: Callable[[Any], T]
+
+    def finish(self, items: list[Any]) -> T:
+        return self.read(json.loads(items[0]))
+
+
+@dataclass
+class Many(Generic[T]):
+    """A feed under way, and how to read each item."""
+
+    feed: _native.Feed
+    read: Callable[[Any], T]
+
+
+def verify(proof: Mapping[str, Any] | str, folder: Folder | None = None) -> Job:
+    """Checks a proof, and the job's files in `folder`, with no home and no network.
+
+    Compare the result's `worker_address` with the worker that you mean.
+    """
+    text = proof if isinstance(proof, str) else json.dumps(dict(proof))
+    with translated():
+        return parse_job(json.loads(_native.verify(text, folder)))
+
+
+class BaseClient:
+    """What both clients have without waiting."""
+
+    def __init__(self, home: Folder | None = None) -> None:
+        """Opens the home that `sealrun init` or `sealrun join` made: `$SEALRUN_HOME` by default."""
+        with translated():
+            self._native = _native.Client(home)
+            self.address: str = self._native.address()
+
+    def close(self) -> None:
+        """Saves what is unsaved. Jobs are left alone, and `resume` takes them up again."""
+        with translated():
+            self._native.close()
+
+
+def submit(
+    self: BaseClient,
+    worker: str,
+    task: str,
+    params: Params | None = None,
+    *,
+    key: str | None = None,
+    ttl: Seconds | None = None,
+    again: bool = False,
+    timeout: Seconds | None = None,
+) -> One[Job]:
+    """Saves and sends a request, and returns once the worker has accepted it.
+
+    The value of a `file` parameter is a local path, and the file or folder is sent along.
+    Repeating a `key` leads to the same job. Without one, a request identical to an open one
+    raises `AlreadyOpen`, unless `again` is true. The worker may accept it for `ttl` (an hour).
+    Raises `Refused`, `Conflict` or `Unknown`, or `NotYetKnown` after `timeout`.
+    """
+
+    def read(data: Any) -> Job:
+        job = parse_job(data)
+        return job.check() if job.state in ("pending", "refused", "conflict", "unknown") else job
+
+    spec = _spec(Spec(worker, task, params or {}, key, ttl, again))
+    return One(self._native.submit(spec, False, _duration(timeout)), read)
+
+
+def run(
+    self: BaseClient,
+    worker: str,
+    task: str,
+    params: Params | None = None,
+    *,
+    key: str | None = None,
+    ttl: Seconds | None = None,
+    again: bool = False,
+    timeout: Seconds | None = None,
+    check: bool = True,
+) -> One[Job]:
+    """`submit`, then `wait`."""
+    spec = _spec(Spec(worker, task, params or {}, key, ttl, again))
+    return One(self._native.submit(spec, True, _duration(timeout)), _ended(check))
+
+
+def submit_many(
+    self: BaseClient, specs: Iterable[Spec], *, timeout: Seconds | None = None
+) -> One[list[str]]:
+    """Saves all the requests or none, and returns their IDs, in order, once each is answered.
+
+    A refusal raises nothing here: it shows in `as_completed`, where `Job.request` is the ID.
+    After `timeout`, raises `NotYetKnown` with all the IDs.
+    """
+
+    def read(data: tuple[list[str], bool]) -> list[str]:
+        ids, answered = data
+        if not answered:
+            raise NotYetKnown("the requests are saved, but some have no receipt yet", ids)
+        return ids
+
+    return One(self._native.submit_many([_spec(s) for s in specs], _duration(timeout)), read)
+
+
+def attach(self: BaseClient, job: Reference) -> One[Job]:
+    """Finds a job by its ID, a unique prefix or "WORKER/KEY", and asks the worker how it is.
+
+    If the worker does not answer within a few seconds, gives what is saved.
+    """
+    return One(self._native.status(_reference(job)), parse_job)
+
+
+def wait(
+    self: BaseClient, job: Reference, *, timeout: Seconds | None = None, check: bool = True
+) -> One[Job]:
+    """Waits for the job's end. With `check`, any end but success raises its `JobError`.
+
+    After `timeout`, raises `NotYetKnown` and leaves the job alone. So does Ctrl-C.
+    """
+    return One(self._native.wait(_reference(job), _duration(timeout)), _ended(check))
+
+
+def as_completed(
+    self: BaseClient, jobs: Iterable[Reference], *, timeout: Seconds | None = None
+) -> Many[Job]:
+    """Gives each job once, as it ends, whatever its state: see `Job.check`.
+
+    After `timeout`, raises `NotYetKnown` with the IDs of the rest.
+    """
+
+    def read(item: str) -> Job:
+        data = json.loads(item)
+        if rest := data.get("remaining"):
+            raise NotYetKnown(f"{len(rest)} jobs are not known to be over", rest)
+        return parse_job(data)
+
+    return Many(self._native.endings([_reference(j) for j in jobs], _duration(timeout)), read)
+
+
+def cancel(self: BaseClient, job: Reference, *, timeout: Seconds | None = None) -> One[Job]:
+    """Cancels a job and returns its outcome, which says whether it had started or even finished.
+
+    Cancelling "WORKER/KEY" before any request has that key makes sure that none ever runs.
+    After `timeout`, raises `NotYetKnown`; the cancel is saved, and is sent when it can be.
+    """
+    return One(self._native.cancel(_reference(job), _duration(timeout)), _ended(False))
+
+
+def logs(self: BaseClient, job: Reference, *, follow: bool = False) -> Many[LogChunk]:
+    """Gives the job's output so far or, with `follow`, as it comes until the job is over."""
+    return Many(self._native.logs(_reference(job), follow), LogChunk._make)
+
+
+def fetch(self: BaseClient, job: Reference, folder: Folder) -> One[list[Path]]:
+    """Saves a finished job's verified files in `folder`, and returns their paths.
+
+    Output that is not empty is saved beside them, as `stdout` and `stderr`. Calling it again
+    resumes. Raises `NotYetKnown` if the job is not over.
+    """
+
+    def read(names: list[list[int]]) -> list[Path]:
+        paths = (Path(folder, os.fsdecode(bytes(name))) for name in names)
+        return [path for path in paths if not path.is_dir()]
+
+    return One(self._native.fetch(_reference(job), folder), read)
+
+
+def proof(self: BaseClient, job: Reference) -> One[dict[str, Any]]:
+    """The signed request, receipt and outcome, ready for `json.dump` and `sealrun.verify`."""
+    return One(self._native.proof(_reference(job)), dict)
+
+
+def resume(self: BaseClient) -> One[list[str]]:
+    """Starts sending and following every open job in the outbox, and returns their IDs."""
+    return One(self._native.resume(), list)
+
+
+def jobs(self: BaseClient, limit: int = 100) -> One[list[Job]]:
+    """What is saved about the newest `limit` jobs and all open ones, oldest first."""
+    return One(self._native.jobs(limit), lambda found: [parse_job(job) for job in found])
+
+
+def add(self: BaseClient, name: str, address: str) -> One[Worker]:
+    """Contacts a worker, pins it and gives it a local name."""
+    return One(self._native.add(name, address), parse_worker)
+
+
+def worker(self: BaseClient, worker: str) -> One[Worker]:
+    """Asks a worker for its tasks. If it cannot be reached, gives the saved ones."""
+    return One(self._native.worker(worker), parse_worker)
+
+
+def workers(self: BaseClient) -> One[list[Worker]]:
+    """The named workers, as saved."""
+    return One(self._native.workers(), lambda found: [parse_worker(each) for each in found])
+
+
+def _ended(check: bool) -> Callable[[Any], Job]:
+    def read(data: Any) -> Job:
+        job = parse_job(data)
+        return job.check() if check or not job.over else job
+
+    return read
+
+
+def _spec(spec: Spec) -> tuple[str, str, dict[str, str], str | None, timedelta | None, bool]:
+    params = {name: _text(name, value) for name, value in spec.params.items()}
+    return spec.worker, spec.task, params, spec.key, _duration(spec.ttl), spec.again
+
+
+def _text(name: str, value: object) -> str:
+    if isinstance(value, bool):
+        return "true" if value else "false"
+    if isinstance(value, os.PathLike):
+        return os.fsdecode(value)
+    # Anything else, such as None, would reach the instrument as a word that nobody meant.
+    if not isinstance(value, str | Real):
+        raise TypeError(f"parameter {name!r} must be text, a number, a bool or a path: {value!r}")
+    return value if isinstance(value, str) else str(value)
+
+
+def _duration(seconds: Seconds | None) -> timedelta | None:
+    if seconds is None or seconds == float("inf"):
+        return None
+    span = seconds if isinstance(seconds, timedelta) else timedelta(seconds=seconds)
+    return max(span, timedelta(0))
+
+
+def _reference(job: Reference) -> str:
+    return job.request if isinstance(job, Job) else job

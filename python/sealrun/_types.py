@@ -1,0 +1,167 @@
+"""The values that go in and come out."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field, fields
+from datetime import datetime, timedelta
+from os import PathLike
+from typing import Any, Literal, NamedTuple
+
+from . import _errors
+
+State = Literal[
+    "pending",
+    "accepted",
+    "running",
+    "succeeded",
+    "failed",
+    "cancelled",
+    "interrupted",
+    "refused",
+    "unknown",
+    "conflict",
+]
+Params = Mapping[str, str | int | float | bool | PathLike[str]]
+Seconds = float | timedelta
+
+_ERRORS: dict[str, type[_errors.JobError]] = {
+    "failed": _errors.Failed,
+    "cancelled": _errors.Cancelled,
+    "interrupted": _errors.Interrupted,
+    "refused": _errors.Refused,
+    "unknown": _errors.Unknown,
+    "conflict": _errors.Conflict,
+}
+
+
+@dataclass(frozen=True, slots=True)
+class Spec:
+    """One job of a batch. The fields are the arguments of `Client.submit`."""
+
+    worker: str
+    task: str
+    params: Params = field(default_factory=dict)
+    key: str | None = None
+    ttl: Seconds | None = None
+    again: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Job:
+    """What was known of a job at one moment. The fields are those of `sealrun status --json`."""
+
+    job: str
+    request: str
+    """The ID that was asked about. It differs from `job` when a key led to an earlier job."""
+    key: str | None
+    state: State
+    started: bool | None
+    """`None` where it may have started."""
+    exit_code: int | None
+    stdout: str | None = field(repr=False)
+    """Where it is UTF-8 of at most 64 KiB. `logs` and `fetch` give any output."""
+    stderr: str | None = field(repr=False)
+    outcome_digest: str | None = field(repr=False)
+    receipt_digest: str | None = field(repr=False)
+    expired: bool
+    worker: str
+    worker_address: str = field(repr=False)
+    user: str | None = field(repr=False)
+    task: str | None
+    params: dict[str, str] = field(hash=False)
+    note: str | None
+    reason: str | None
+    conflicts_with: str | None
+    queue_place: int | None
+    waiting: str | None
+    cancel_requested: bool
+    result_bytes: int | None
+    files: list[str] = field(hash=False)
+    contradiction: bool
+    submitted_at: datetime | None
+    may_start_until: datetime | None
+    ended_at: datetime | None
+    last_seen: datetime | None
+    expires_at: datetime | None
+
+    @property
+    def over(self) -> bool:
+        """Whether the worker has signed its last word."""
+        return self.state not in ("pending", "accepted", "running")
+
+    def check(self) -> Job:
+        """Returns the job if it succeeded, and otherwise raises the exception for its state."""
+        if self.state in _ERRORS:
+            raise _ERRORS[self.state](self)
+        if not self.over:
+            why = f" ({self.waiting})" if self.waiting else ""
+            message = f"job {self.job[:12]} is still {self.state}{why}; it may yet run or finish"
+            raise _errors.NotYetKnown(message, [self.request], self)
+        return self
+
+
+class LogChunk(NamedTuple):
+    """The next bytes of one stream. They may end in the middle of a line or a character."""
+
+    stream: Literal["stdout", "stderr"]
+    data: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class Param:
+    """A task's parameter."""
+
+    name: str
+    type: str
+    description: str
+    default: str | None
+    min: str | None
+    max: str | None
+    pattern: str | None
+    choices: list[str]
+
+
+@dataclass(frozen=True, slots=True)
+class Task:
+    """A task that this user may run."""
+
+    name: str
+    description: str
+    require_key: bool
+    params: list[Param]
+
+
+@dataclass(frozen=True, slots=True)
+class Worker:
+    """A pinned worker, as of its last answer."""
+
+    name: str
+    address: str
+    allowed: bool
+    online: bool
+    """Whether it answered during the call that returned this."""
+    last_seen: datetime | None
+    clock_offset_ms: int | None
+    tasks: list[Task]
+
+
+_JOB_FIELDS = [each.name for each in fields(Job)]
+
+
+def parse_job(data: dict[str, Any]) -> Job:
+    for name in ("submitted_at", "may_start_until", "ended_at", "last_seen", "expires_at"):
+        data[name] = _parse_time(data[name])
+    return Job(*(data[name] for name in _JOB_FIELDS))
+
+
+def parse_worker(data: dict[str, Any]) -> Worker:
+    for task in data["tasks"]:
+        task["params"] = [Param(**param) for param in task["params"]]
+    data["tasks"] = [Task(**task) for task in data["tasks"]]
+    data["last_seen"] = _parse_time(data["last_seen"])
+    return Worker(**data)
+
+
+def _parse_time(text: str | None) -> datetime | None:
+    return None if text is None else datetime.fromisoformat(text.replace("Z", "+00:00"))

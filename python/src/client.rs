@@ -1,0 +1,236 @@
+//! The Rust client's methods, each as a [`Call`] or a [`Feed`].
+
+use crate::call::{Call, Feed, Item, failure, lock, plain_failure};
+use pyo3::{exceptions::PyValueError, prelude::*};
+use sealrun_client::{self as rust, Error, Home, Proof, Result};
+use sealrun_protocol::{JobId, job::Params, message::Stream};
+use serde::Serialize;
+use serde_json::json;
+use std::{io, mem, path::PathBuf, process, sync::Mutex, time::Duration};
+use tokio::{
+    runtime::{Builder, Handle, Runtime},
+    task::block_in_place,
+    time::timeout,
+};
+
+/// Has a runtime of its own, so that a forked child can open a client although its parent had one.
+#[pyclass(frozen)]
+pub struct Client {
+    open: Mutex<Option<(rust::Client, Runtime)>>,
+    process: u32,
+}
+
+#[derive(FromPyObject)]
+struct Spec(String, String, Params, Option<String>, Option<Duration>, bool);
+
+/// Checks a proof offline, and returns the job as JSON.
+#[pyfunction]
+pub fn verify(py: Python<'_>, proof: &str, dir: Option<PathBuf>) -> PyResult<Item> {
+    let proof: Proof =
+        serde_json::from_str(proof).map_err(|e| failure(Error::BadProof(e.to_string())))?;
+    py.detach(|| proof.verify(dir.as_deref())).map(|job| Item::json(&job)).map_err(failure)
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(py: Python<'_>, home: Option<PathBuf>) -> PyResult<Self> {
+        let home = home.map_or_else(Home::default_dir, Ok).map_err(failure)?;
+        let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let client = py.detach(|| runtime.block_on(rust::Client::open(&home))).map_err(failure)?;
+        Ok(Self { open: Mutex::new(Some((client, runtime))), process: process::id() })
+    }
+
+    fn address(&self) -> PyResult<String> {
+        Ok(self.parts()?.0.address().to_string())
+    }
+
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
+        let Some((client, runtime)) = self.take() else { return Ok(()) };
+        py.detach(|| {
+            let closed = runtime.block_on(client.close());
+            runtime.shutdown_background();
+            closed.map_err(failure)
+        })
+    }
+
+    fn add(&self, name: String, address: &str) -> PyResult<Call> {
+        let address = address.parse().map_err(|e| PyValueError::new_err(format!("{e}")))?;
+        self.call(|client| async move { client.add(&name, address).await })
+    }
+
+    fn workers(&self) -> PyResult<Call> {
+        self.call(|client| async move { Ok(client.workers()) })
+    }
+
+    fn worker(&self, worker: String) -> PyResult<Call> {
+        self.call(|client| async move { client.worker(&worker).await })
+    }
+
+    /// Gives the job as it is at its receipt or, with `to_end`, at its end, or when time runs out.
+    fn submit(&self, spec: Spec, to_end: bool, limit: Option<Duration>) -> PyResult<Call> {
+        self.call(|client| async move {
+            let id = client.submit(spec.into()).await?;
+            reach(&client, id, to_end, limit).await
+        })
+    }
+
+    /// Gives the IDs, and whether every one was answered in time.
+    fn submit_many(&self, specs: Vec<Spec>, limit: Option<Duration>) -> PyResult<Call> {
+        self.call(|client| async move {
+            let ids = client.submit_many(specs.into_iter().map(Into::into).collect()).await?;
+            let mut answered = 0;
+            let receipts = async {
+                while let Some(id) = ids.get(answered) {
+                    client.accepted(*id).await?;
+                    answered += 1;
+                }
+                Ok(())
+            };
+            within(limit, receipts).await?;
+            let is_complete = answered == ids.len();
+            Ok((ids, is_complete))
+        })
+    }
+
+    fn status(&self, job: String) -> PyResult<Call> {
+        self.call(|client| async move { client.status(client.resolve(&job).await?).await })
+    }
+
+    fn wait(&self, job: String, limit: Option<Duration>) -> PyResult<Call> {
+        self.call(
+            |client| async move { reach(&client, client.resolve(&job).await?, true, limit).await },
+        )
+    }
+
+    fn cancel(&self, job: String, limit: Option<Duration>) -> PyResult<Call> {
+        self.call(
+            |client| async move { reach(&client, client.cancel(&job).await?, true, limit).await },
+        )
+    }
+
+    fn resume(&self) -> PyResult<Call> {
+        self.call(|client| async move { client.resume().await })
+    }
+
+    fn jobs(&self, limit: usize) -> PyResult<Call> {
+        self.call(|client| async move { client.jobs(limit).await })
+    }
+
+    fn proof(&self, job: String) -> PyResult<Call> {
+        self.call(|client| async move { client.proof(client.resolve(&job).await?).await })
+    }
+
+    fn fetch(&self, job: String, dir: PathBuf) -> PyResult<Call> {
+        self.call(|client| async move {
+            let saved = client.fetch(client.resolve(&job).await?, &dir, |_| {}).await?;
+            Ok(saved.files.into_iter().map(|file| file.path).collect::<Vec<_>>())
+        })
+    }
+
+    /// Gives each job as it ends. If time runs out, the last item lists the rest.
+    fn endings(&self, jobs: Vec<String>, limit: Option<Duration>) -> PyResult<Feed> {
+        let (client, runtime) = self.parts()?;
+        Ok(Feed::start(&runtime, |items| async move {
+            let mut ids = Vec::new();
+            for job in jobs {
+                ids.push(client.resolve(&job).await?);
+            }
+            let mut endings = client.endings(&ids).await?;
+            let deadline = limit.and_then(|limit| tokio::time::Instant::now().checked_add(limit));
+            loop {
+                let left = deadline.map(|at| at.duration_since(tokio::time::Instant::now()));
+                let (item, is_last) = match within(left, async { Ok(endings.next().await) }).await?
+                {
+                    Some(Some(job)) => (Item::json(&job?), false),
+                    Some(None) => return Ok(()),
+                    None => (Item::json(&json!({ "remaining": endings.remaining() })), true),
+                };
+                if items.send(item).await.is_err() || is_last {
+                    return Ok(());
+                }
+            }
+        }))
+    }
+
+    fn logs(&self, job: String, follow: bool) -> PyResult<Feed> {
+        let (client, runtime) = self.parts()?;
+        Ok(Feed::start(&runtime, |items| async move {
+            let sink = |stream, bytes: &[u8]| {
+                let name = if stream == Stream::Stdout { "stdout" } else { "stderr" };
+                let sent = block_in_place(|| items.blocking_send(Item::Log(name, bytes.into())));
+                sent.map_err(|_| io::ErrorKind::BrokenPipe.into())
+            };
+            client.logs(client.resolve(&job).await?, follow, sink).await
+        }))
+    }
+}
+
+impl Client {
+    fn call<T: Serialize, F>(&self, work: impl FnOnce(rust::Client) -> F) -> PyResult<Call>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let (client, runtime) = self.parts()?;
+        let work = work(client);
+        Ok(Call::start(&runtime, async move { Ok(vec![Item::json(&work.await?)]) }))
+    }
+
+    fn parts(&self) -> PyResult<(rust::Client, Handle)> {
+        if self.process != process::id() {
+            return Err(plain_failure(
+                "a client does not survive a fork; open one in this process",
+            ));
+        }
+        let open = lock(&self.open);
+        let (client, runtime) =
+            open.as_ref().ok_or_else(|| plain_failure("the client is closed"))?;
+        Ok((client.clone(), runtime.handle().clone()))
+    }
+
+    /// In a forked child the threads are gone and the files are the parent's, so nothing is touched.
+    fn take(&self) -> Option<(rust::Client, Runtime)> {
+        let open = lock(&self.open).take();
+        if self.process != process::id() {
+            mem::forget(open);
+            return None;
+        }
+        open
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        if let Some((client, runtime)) = self.take() {
+            let _ = runtime.block_on(client.close());
+            runtime.shutdown_background();
+        }
+    }
+}
+
+impl From<Spec> for rust::Spec {
+    fn from(Spec(worker, task, params, key, ttl, again): Spec) -> Self {
+        Self { worker, task, params, key, ttl, again, ..Self::default() }
+    }
+}
+
+/// Running out of time is no error: it gives the job as it is.
+async fn reach(
+    client: &rust::Client,
+    id: JobId,
+    to_end: bool,
+    limit: Option<Duration>,
+) -> Result<rust::Job> {
+    let goal = async { if to_end { client.wait(id).await } else { client.accepted(id).await } };
+    match within(limit, goal).await? {
+        Some(job) => Ok(job),
+        None => client.job(id).await,
+    }
+}
+
+async fn within<T>(
+    limit: Option<Duration>,
+    work: impl Future<Output = Result<T>>,
+) -> Result<Option<T>> {
+    timeout(limit.unwrap_or(Duration::MAX), work).await.ok().transpose()
+}

@@ -1,0 +1,65 @@
+"""Many jobs at once, and asyncio."""
+
+import asyncio
+import multiprocessing
+from pathlib import Path
+
+import pytest
+from conftest import Script
+
+import sealrun
+
+
+def test_a_long_history_keeps_its_keys_and_jobs(home: Path, script: Script) -> None:
+    specs = [
+        sealrun.Spec("lab", "script", script(f"printf %8000s {n}"), key=f"k{n}") for n in range(300)
+    ]
+    with sealrun.Client(home) as client:
+        ids = client.submit_many(specs)
+        ended = {job.request: job for job in client.as_completed(ids)}
+    assert [int(ended[id].stdout or "") for id in ids] == list(range(300))
+    assert max((home / "outbox").iterdir()).stat().st_size < 100_000
+    with sealrun.Client(home) as client:
+        assert [job.job for job in client.jobs(1000)] == ids
+        assert [job.job for job in client.jobs(2)] == ids[-2:]
+        assert client.attach(ids[7][:12]).outcome_digest == ended[ids[7]].outcome_digest
+        assert client.submit_many(specs) == ids
+    assert script.starts == 300
+
+
+def test_asyncio_runs_jobs_side_by_side(home: Path, script: Script, tmp_path: Path) -> None:
+    async def main() -> None:
+        async with sealrun.AsyncClient(home) as client:
+            text = f"echo up; until [ -e {tmp_path}/go ]; do sleep 0.05; done"
+            slow = await client.submit("lab", "script", script(text))
+            with pytest.raises(asyncio.TimeoutError):
+                await asyncio.wait_for(client.wait(slow), 0.1)
+            async for chunk in client.logs(slow, follow=True):
+                assert chunk == ("stdout", b"up\n")
+                (tmp_path / "go").touch()
+            # The second of these is stopped, and takes no other with it.
+            texts = [f"echo {n}" for n in [0, *range(50)]]
+            runs = (client.run("lab", "script", script(f"sleep 0.05; {text}")) for text in texts)
+            ended = await asyncio.gather(*runs, return_exceptions=True)
+            jobs = [job for job in ended if isinstance(job, sealrun.Job)]
+            assert [int(job.stdout or "") for job in jobs] == list(range(50))
+            assert sum(isinstance(job, sealrun.AlreadyOpen) for job in ended) == 1
+            assert [job.state async for job in client.as_completed([slow])] == ["succeeded"]
+
+    asyncio.run(main())
+    assert script.starts == 51
+
+
+def test_a_forked_child_opens_a_client_of_its_own(
+    client: sealrun.Client, home: Path, script: Script
+) -> None:
+    def child() -> None:
+        with pytest.raises(sealrun.Error, match="fork"):
+            client.jobs()
+        with sealrun.Client(home) as own:
+            own.run("lab", "script", script("echo child"), key="k")
+
+    process = multiprocessing.get_context("fork").Process(target=child)
+    process.start()
+    process.join()
+    assert (process.exitcode, client.wait("lab/k").stdout) == (0, "child\n")

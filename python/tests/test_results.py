@@ -1,0 +1,63 @@
+"""Files in, files and logs out, and proofs."""
+
+import os
+from pathlib import Path
+
+import pytest
+from conftest import Script
+
+import sealrun
+
+
+@pytest.mark.parametrize("size", [10, 9_000_000])
+def test_files_go_there_and_back_and_are_proved(
+    client: sealrun.Client, home: Path, tmp_path: Path, size: int
+) -> None:
+    sample, out = tmp_path / "3' reads.fq", tmp_path / "out"
+    sample.write_bytes(os.urandom(size))
+    job = client.run("lab", "copy", {"input": sample}, key="k")
+    assert (job.stdout, job.files) == ("copied\n", [sample.name])
+    assert (job.expires_at is not None) == (size > 100_000)
+    assert client.run("lab", "copy", {"input": sample}, key="k").job == job.job
+    assert client.fetch(job, out) == [out / sample.name]
+    assert (out / sample.name).read_bytes() == sample.read_bytes()
+    assert client.attach(job).expires_at is None
+    assert list((home / "spool").iterdir()) == []
+    proof = client.proof(job)
+    assert sealrun.verify(proof, out).outcome_digest == job.outcome_digest
+    (out / sample.name).write_bytes(os.urandom(size))
+    with pytest.raises(sealrun.Error, match="match"):
+        sealrun.verify(proof, out)
+
+
+def test_no_part_of_a_proof_can_be_changed(client: sealrun.Client, script: Script) -> None:
+    one, other = (client.proof(client.run("lab", "script", script(f"echo {n}"))) for n in (1, 2))
+    assert sealrun.verify(one).stdout == "1\n"
+    changes = [{part: other[part]} for part in ("job", "request", "receipt", "outcome")]
+    changes += [{"worker": client.address}, {"worker_key": one["user_key"]}]
+    changes += [{"outcome": one["receipt"]}, {"outcome": None, "receipt": None}]
+    for part in ("worker_key", "user_key", "request", "receipt", "outcome"):
+        for at in range(len(one[part]) // 2):
+            flipped = bytearray.fromhex(one[part])
+            flipped[at] ^= 1
+            changes.append({part: flipped.hex()})
+    for change in changes:
+        with pytest.raises(sealrun.Error, match="proof is not valid"):
+            sealrun.verify({**one, **change})
+
+
+@pytest.mark.parametrize("lines", [3, 100_000])
+def test_followed_logs_are_whole_and_never_repeat(
+    client: sealrun.Client, script: Script, tmp_path: Path, lines: int
+) -> None:
+    text = f"echo first; until [ -e {tmp_path}/go ]; do sleep 0.05; done; seq {lines}; echo e >&2"
+    job = client.submit("lab", "script", script(text))
+    seen = {"stdout": b"", "stderr": b""}
+    for stream, data in client.logs(job, follow=True):
+        (tmp_path / "go").touch()
+        seen[stream] += data
+    numbers = "".join(f"{n + 1}\n" for n in range(lines))
+    assert seen == {"stdout": f"first\n{numbers}".encode(), "stderr": b"e\n"}
+    assert (
+        b"".join(data for stream, data in client.logs(job) if stream == "stdout") == seen["stdout"]
+    )
