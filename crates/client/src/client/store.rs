@@ -130,11 +130,22 @@ impl<'a> Transaction<'a> {
             tracing::warn!(%error, "cannot save what workers said; they can be asked again");
         }
         if begun.outbox.moved {
-            begun.consider_rolling();
-            let State { core, watchers, .. } = &mut *begun.state();
-            core.retain(|job| begun.outbox.has(job) || watchers.contains_key(&job));
+            begun.leave_old_segment()?;
         }
         Ok(Some(begun))
+    }
+
+    /// Frees what is history now. A job that is still followed may have ended in a part of the old
+    /// segment that this process never read, and must not be carried forward as open.
+    fn leave_old_segment(&mut self) -> Result<()> {
+        self.consider_rolling();
+        let mut state = self.state();
+        let State { core, watchers, .. } = &mut *state;
+        core.retain(|job| self.outbox.has(job) || watchers.contains_key(&job));
+        let open = core.book().jobs().into_iter().filter(|(_, entry)| entry.is_open());
+        let left: Vec<_> = open.map(|(job, _)| job).filter(|job| !self.outbox.has(*job)).collect();
+        drop(state);
+        left.into_iter().try_for_each(|job| self.read_history(job))
     }
 
     /// A job that the newest segment lacks goes in whole, so that no segment depends on another.
@@ -157,11 +168,14 @@ impl<'a> Transaction<'a> {
     }
 
     fn recall_one(&mut self, job: JobId) -> Result<()> {
-        if !is_whole(self.state().core.book(), job) {
-            let records = self.history()?.records(&(Hash(job.0)..=Hash(job.0)))?;
-            let mut state = self.state();
-            records.into_iter().for_each(|record| state.core.apply(record));
-        }
+        let is_whole = is_whole(self.state().core.book(), job);
+        if is_whole { Ok(()) } else { self.read_history(job) }
+    }
+
+    fn read_history(&mut self, job: JobId) -> Result<()> {
+        let records = self.history()?.records(&(Hash(job.0)..=Hash(job.0)))?;
+        let mut state = self.state();
+        records.into_iter().for_each(|record| state.core.apply(record));
         Ok(())
     }
 
