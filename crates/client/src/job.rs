@@ -1,6 +1,6 @@
 //! A job as users see it.
 
-use crate::core::{Book, Entry, Hint};
+use crate::core::{Book, Entry, Hint, Said};
 use sealrun_bulk::archive::{self, Inline};
 use sealrun_protocol::{
     Address, Hash, JobId,
@@ -116,7 +116,7 @@ impl Job {
             key: entry.key.clone(),
             state: JobState::of(entry),
             started: entry.running.then_some(true),
-            receipt_digest: entry.receipt.as_ref().map(|said| said.signed.digest()),
+            receipt_digest: entry.receipt.as_ref().map(Said::digest),
             worker: book.name_of(entry.worker),
             worker_address: entry.worker,
             user: body.map(|body| body.user),
@@ -154,7 +154,7 @@ impl Job {
             Verdict::Ended(outcome) => {
                 (self.started, self.exit_code) = (outcome.started, outcome.exit_code);
                 self.note = Some(outcome.note).filter(|note| !note.is_empty());
-                self.outcome_digest = Some(said.signed.digest());
+                self.outcome_digest = Some(said.digest());
                 let is_old = |ended: Time| wall_ms.saturating_sub(ended.0) > RETENTION_MS;
                 self.expired = entry.dropped.is_some() || self.ended_at.is_some_and(is_old);
                 match outcome.output {

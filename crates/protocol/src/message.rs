@@ -115,7 +115,7 @@ pub struct Card {
 }
 
 /// Why a worker says "not now".
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode, thiserror::Error)]
 #[cbor(index_only)]
 pub enum Wait {
     #[n(0)]

@@ -3,7 +3,7 @@
 use super::{Client, Shared};
 use crate::{
     Job, JobState, Upload,
-    core::{Core, Event, Hint, QueryId, Record},
+    core::{Core, Entry, Event, Hint, QueryId, Record},
 };
 use sealrun_link::{Alarm, Lane, Link, LinkEvent, LinkSender};
 use sealrun_protocol::{
@@ -14,6 +14,7 @@ use sealrun_protocol::{
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     future::poll_fn,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     mem,
     pin::pin,
     sync::{Arc, Weak},
@@ -87,6 +88,14 @@ impl State {
             job.waiting = failure.or(self.obstacle(job.worker_address)).or(job.waiting);
         }
         Some(job)
+    }
+
+    /// Differs whenever an open job's view would, and is far cheaper to make and to keep.
+    pub fn glance(&self, id: JobId, entry: &Entry) -> u64 {
+        let upload = self.uploads.get(&id).map(|it| (it.progress.done, &it.failure));
+        let link = (&self.down, self.core.is_absent(entry.worker));
+        let known = (entry.receipt.is_some(), entry.running, entry.cancel, &entry.hint);
+        BuildHasherDefault::<DefaultHasher>::new().hash_one((upload, link, known))
     }
 
     /// Why the worker cannot be reached, if the relay has said so.

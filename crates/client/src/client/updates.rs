@@ -10,8 +10,8 @@ use tokio::sync::mpsc::{self, UnboundedReceiver};
 pub struct Updates {
     client: Client,
     goal: Goal,
-    /// With the last view that was passed on.
-    remaining: HashMap<JobId, Option<Box<Job>>>,
+    /// With a glance at the last view that was passed on.
+    remaining: HashMap<JobId, Option<u64>>,
     /// A job gets a few notices in its life, and one each time that it is asked about.
     changed: UnboundedReceiver<JobId>,
     finished: Vec<JobId>,
@@ -141,13 +141,16 @@ impl Updates {
         if !is_done && self.goal != Goal::Changes {
             return None;
         }
+        if !is_done {
+            let glance = state.glance(id, entry);
+            if last.replace(glance) == Some(glance) {
+                return None;
+            }
+        }
         let (is_large, job) = (entry.blob().is_some(), state.view(id)?);
         drop(state);
         if !is_done && !job.contradiction {
-            let differs = |last: &Job| Job { last_seen: last.last_seen, ..job.clone() } != *last;
-            let is_new =
-                last.as_deref().is_none_or(|last| last.state != job.state || differs(last));
-            return is_new.then(|| Ok(Job::clone(last.insert(Box::new(job)))));
+            return Some(Ok(job));
         } else if is_large && self.goal == Goal::Described && !job.contradiction {
             self.ending = Some(Box::new(job));
             return None;

@@ -7,6 +7,7 @@ use sealrun_protocol::{
     message::Wait,
     signed::Signed,
 };
+use std::sync::OnceLock;
 
 #[derive(Debug, Default)]
 pub struct Entry {
@@ -37,10 +38,11 @@ pub struct Said {
     pub signed: Signed,
     /// An inline result is left empty here, so that it is held only once. See [`Said::whole`].
     pub statement: Statement,
+    digest: OnceLock<Hash>,
 }
 
 /// The worker's latest unsigned word on a job. It settles nothing, and is not saved.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Hint {
     NotNow(Wait),
     Queued(u64),
@@ -115,10 +117,11 @@ impl Entry {
         {
             *bytes = Vec::new();
         }
+        let digest = OnceLock::new();
         match fit {
             Fit::Stale => return,
-            Fit::Receipt => self.receipt = Some(Said { signed, statement }),
-            Fit::LastWord => self.last_word = Some(Said { signed, statement }),
+            Fit::Receipt => self.receipt = Some(Said { signed, statement, digest }),
+            Fit::LastWord => self.last_word = Some(Said { signed, statement, digest }),
             Fit::Dropped => self.dropped = Some(signed),
             Fit::Contradiction => self.contradiction = Some(signed),
         }
@@ -163,7 +166,8 @@ impl Entry {
         let unless = |known: bool, fit| if known { Fit::Stale } else { fit };
         let contradiction = unless(self.contradiction.is_some(), Fit::Contradiction);
         let dropped = unless(self.dropped.is_some(), Fit::Dropped);
-        let digest = || self.last_word.as_ref().map(|said| said.signed.digest());
+        let digest = || self.last_word.as_ref().map(Said::digest);
+        let is_same = || self.last_word.as_ref().is_some_and(|said| said.signed == *signed);
         match (self.verdict(), &statement.verdict) {
             (Some(Refused(..) | Alias(_) | Conflict(_)), Accepted | Ended(_) | Expired(_)) => {
                 contradiction
@@ -176,7 +180,7 @@ impl Entry {
             }
             (Some(Unknown(_)), Unknown(_)) => Fit::Stale,
             (None | Some(Unknown(_)), _) => Fit::LastWord,
-            (Some(Ended(_)), Ended(_)) if digest() == Some(signed.digest()) => Fit::Stale,
+            (Some(Ended(_)), Ended(_)) if is_same() => Fit::Stale,
             (Some(Ended(_)), Expired(kept)) if digest() == Some(kept.outcome_digest) => dropped,
             (Some(Expired(kept)), Ended(_)) if kept.outcome_digest == signed.digest() => {
                 Fit::LastWord
@@ -190,6 +194,10 @@ impl Entry {
 }
 
 impl Said {
+    pub fn digest(&self) -> Hash {
+        *self.digest.get_or_init(|| self.signed.digest())
+    }
+
     /// The statement with its inline result.
     pub fn whole(&self) -> Statement {
         codec::decode(&self.signed.body).expect("it was decoded before")
