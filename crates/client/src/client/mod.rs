@@ -70,11 +70,7 @@ impl Client {
         let dir = home.outbox_dir();
         let store = Store::new(blocking(move || Outbox::open(&dir)).await?);
         let (extra_copies, observer) = (options.copies.saturating_sub(1), options.observer.clone());
-        let core = Core::new(
-            home.identity(),
-            Settings { extra_copies, observer, resend_on_timeout: false },
-            Rng::system(),
-        );
+        let core = Core::new(home.identity(), Settings { extra_copies, observer }, Rng::system());
         let client = Self(Arc::new(Shared {
             courier: Courier::new(home.identity(), home.relays().clone()),
             home,

@@ -58,8 +58,6 @@ pub struct Core {
 pub struct Settings {
     /// Sends each request this many more times at first, each sealed afresh. For load tests.
     pub extra_copies: u32,
-    /// On trial: send the requests again at each timeout, in place of a probe.
-    pub resend_on_timeout: bool,
     pub observer: Option<Observer>,
 }
 
@@ -212,7 +210,7 @@ impl Core {
     pub fn handle_timeout(&mut self, now: Now) {
         for (worker, peer) in &mut self.peers {
             if peer.timeout().is_some_and(|at| at <= now.tick) {
-                peer.handle_timeout(now.tick, &self.book, self.settings.resend_on_timeout);
+                peer.handle_timeout(now.tick, &self.book);
                 self.active.insert(*worker);
             }
         }

@@ -211,19 +211,11 @@ impl Peer {
         [self.probe_at, self.retry_at, self.sweep_at].into_iter().flatten().chain(queries).min()
     }
 
-    pub fn handle_timeout(&mut self, now: Duration, book: &Book, resend: bool) {
+    pub fn handle_timeout(&mut self, now: Duration, book: &Book) {
         let has_passed = |at: &mut Duration| *at <= now;
         if self.probe_at.take_if(has_passed).is_some() && !self.is_idle() {
             self.probe = true;
             *(if self.flights.is_empty() { &mut self.polls } else { &mut self.probes }) += 1;
-            if resend {
-                // The emptied flights stay, so that a late card still measures the round trip.
-                let empty = |flight: &mut Flight| {
-                    mem::replace(flight, Flight { sent: flight.sent, ..Flight::default() })
-                };
-                let lost: Vec<_> = self.flights.values_mut().map(empty).collect();
-                lost.into_iter().for_each(|flight| self.lose(flight, book));
-            }
         }
         if self.retry_at.take_if(has_passed).is_some() {
             self.blocked = false;

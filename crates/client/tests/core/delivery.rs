@@ -124,36 +124,8 @@ fn a_cancel_made_offline_survives_a_restart_and_replaces_the_request() {
 
 #[test]
 fn copies_really_reach_the_worker() {
-    let mut pair = Pair::with(9, Settings { extra_copies: 2, ..Settings::default() });
+    let mut pair = Pair::with(9, Settings { extra_copies: 2, observer: None });
     pair.submit_many(10);
     pair.run(60);
     assert_eq!(pair.submits(), 30);
-}
-
-#[test]
-#[ignore = "a measurement"]
-fn compare_retries() {
-    for (trip_ms, loss) in [(40, 1), (40, 10), (2000, 0), (10_000, 0), (10_000, 1)] {
-        for resend_on_timeout in [false, true] {
-            let (mut waits, mut submits) = (Vec::new(), 0);
-            for seed in 0..1000 {
-                let mut pair =
-                    Pair::with(seed, Settings { resend_on_timeout, ..Settings::default() });
-                pair.delay = Duration::from_millis(trip_ms / 2);
-                (pair.loss_percent, pair.ends_at_once) = (loss, true);
-                let (jobs, start) = (pair.submit_many(10), pair.now.tick);
-                while pair.core.book().is_open(jobs[9]) {
-                    pair.run_for(Duration::from_millis(10));
-                }
-                waits.push(pair.now.tick - start);
-                pair.run(30);
-                submits += pair.submits();
-            }
-            waits.sort();
-            let (p99, max, each) = (waits[989], waits[999], submits as f64 / 10_000.0);
-            println!(
-                "{trip_ms} ms {loss}% resend={resend_on_timeout}: {each:.2} a job, {p99:?} {max:?}"
-            );
-        }
-    }
 }

@@ -131,11 +131,7 @@ impl Pair {
     }
 
     pub fn run(&mut self, seconds: u64) {
-        self.run_for(Duration::from_secs(seconds));
-    }
-
-    pub fn run_for(&mut self, time: Duration) {
-        let end = self.now.tick + time;
+        let end = self.now.tick + Duration::from_secs(seconds);
         while self.now.tick < end {
             while let Some(LinkCommand::Send(parcel)) = self.core.poll_command(self.now) {
                 self.send(parcel.to[0].1.to_vec());
