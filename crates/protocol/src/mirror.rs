@@ -82,7 +82,8 @@ pub enum ToMirror {
     #[n(6)]
     GetRecovery(#[n(0)] Address),
     /// The mirror is no longer a member. It drops the log, and keeps the ballot and these
-    /// successors. An append from a ballot at least as high makes it a member again.
+    /// successors. It vouches for the log again only once appends have refilled it as far as
+    /// it was.
     #[n(7)]
     Retire(#[n(0)] Ballot, #[n(1)] Vec<Address>),
 }

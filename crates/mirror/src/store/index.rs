@@ -45,6 +45,10 @@ pub struct Worker {
     /// In [`Index::uptime_ms`].
     #[n(7)]
     pub heard_ms: u64,
+    /// The term and sequence number at which a dropped log ended. Until a refill gets that far,
+    /// `successors` stays set: an old prefix would vouch for a restored disk that names this mirror.
+    #[n(8)]
+    dropped: Option<(u64, u64)>,
     /// The place of its newest record. Replies wait until that is synced.
     #[cbor(skip)]
     pub changed_at: Place,
@@ -77,12 +81,14 @@ impl Index {
             Record::Entry(_, placement, entry) => {
                 if *placement == Placement::First {
                     worker.drop_entries(.., live);
-                    worker.successors = None;
                 } else if entry.seq.checked_sub(1) != Some(worker.last.seq) {
                     let conflict = index_of(entry.seq)?;
                     worker.drop_entries(conflict.., live);
                 }
                 worker.push(at, entry.position());
+                if worker.dropped.is_none_or(|dropped| (entry.term, entry.seq) >= dropped) {
+                    (worker.dropped, worker.successors) = (None, None);
+                }
                 *live.entry(at.place().segment).or_default() += at.bytes();
             }
             Record::Change(_, Change::Ballot(ballot)) => {
@@ -94,6 +100,7 @@ impl Index {
                 worker.drop_entries(..first, live);
             }
             Record::Change(_, Change::Retire(successors)) => {
+                worker.dropped = worker.dropped.max(Some((worker.last.term, worker.last.seq)));
                 worker.drop_entries(.., live);
                 (worker.last, worker.successors) = (Position::default(), Some(successors.clone()));
             }

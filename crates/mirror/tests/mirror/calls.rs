@@ -97,6 +97,19 @@ fn a_retired_mirror_does_not_know_until_a_newer_append_starts_a_log() {
     assert_eq!((rig.state(0).successors, rig.state(0).last), (None, chain.at(4)));
 }
 
+/// With only an old prefix, it would elect a restored disk that still names it as a member.
+#[test]
+fn a_retired_mirror_does_not_know_until_it_is_refilled_as_far_as_it_was() {
+    let (mut rig, chain) = filled(4);
+    let successors = vec![rig.address(1)];
+    rig.call(0, ToMirror::Retire(ballot(1), successors.clone()), &[]);
+    rig.call(0, append(1, true), &chain.cargo(1, 3));
+    rig.reopen().unwrap();
+    assert_eq!((rig.state(0).successors, rig.state(0).last), (Some(successors), chain.at(3)));
+    rig.call(0, append(1, false), &chain.cargo(4, 4));
+    assert_eq!(rig.state(0).successors, None);
+}
+
 #[test]
 fn only_the_owner_gets_the_recovery_envelope() {
     let mut rig = Rig::new(small());
