@@ -203,6 +203,9 @@ impl World {
         require(mirror.knows() || leader.admitted.has(id) || rules.has(Flaw::RefillInPlace))?;
         mirror.follow(ballot)?;
         mirror.append(whole.prefix(upto));
+        if !mirror.knows() {
+            return Some(());
+        }
         leader.admitted.set(id, false);
         leader.matched[id.0] = match mirror.log.last_term() == ballot.term {
             _ if rules.has(Flaw::NoTermRecord) => upto,
@@ -225,7 +228,7 @@ impl World {
     }
 
     /// Once every member holds the present set. The mirror keeps its ballot.
-    pub(crate) fn retire(&mut self, machine: Machine, id: Id) -> Option<()> {
+    pub(crate) fn retire(&mut self, machine: Machine, id: Id, rules: &Scenario) -> Option<()> {
         let worker = self.workers[machine as usize].as_mut()?;
         let (ballot, seq, mirror) =
             (worker.ballot, worker.log.manifest_seq(), &mut self.mirrors[id.0]);
@@ -233,6 +236,8 @@ impl World {
         require(change == Change::None && !members.has(id) && mirror.knows())?;
         require(members.ids().all(|member| leader.matched[member.0] >= seq))?;
         mirror.follow(ballot)?;
+        let last = (mirror.log.last_term(), mirror.log.last_seq());
+        mirror.dropped = (!rules.has(Flaw::VouchWhileRefilled)).then_some(last);
         mirror.log.0.clear();
         leader.matched[id.0] = 0;
         worker.sync(seq);

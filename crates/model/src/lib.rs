@@ -71,6 +71,8 @@ pub enum Flaw {
     ReceiptBeforeCommit,
     /// The target takes over as soon as it is filled, with no entry that needs both sets.
     NoJointEntry,
+    /// A retired mirror that joins again vouches for the log from the first entry that it gets.
+    VouchWhileRefilled,
 }
 
 /// What a search found.

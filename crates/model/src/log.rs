@@ -6,7 +6,7 @@ use arrayvec::ArrayVec;
 
 pub const MIRRORS: usize = 4;
 /// Not a bound of the search: a longer log would panic.
-const MAX_ENTRIES: usize = 14;
+const MAX_ENTRIES: usize = 16;
 
 /// A mirror's address.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::candidate::Candidate;
 use crate::leader::Leader;
-use crate::log::{Ballot, Entry, Id, Log, MIRRORS, Manifest, Record, Set};
+use crate::log::{Ballot, Entry, Id, Log, MIRRORS, Manifest, Position, Record, Set};
 use crate::{Flaw, Scenario};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -103,6 +103,8 @@ pub(crate) enum Role {
 pub(crate) struct Mirror {
     pub ballot: Ballot,
     pub log: Log,
+    /// Where its log ended when it was retired, until it has been refilled that far.
+    pub dropped: Option<Position>,
 }
 
 /// How many more times each of these may happen.
@@ -131,7 +133,7 @@ impl World {
         let synced = if scenario.accepted { 2 } else { 1 };
         let log = Log(records[..synced].iter().map(|&record| Entry { ballot, record }).collect());
         let mirror = |index| match scenario.members.has(Id(index)) {
-            true => Mirror { ballot, log: log.clone() },
+            true => Mirror { ballot, log: log.clone(), dropped: None },
             false => Mirror::default(),
         };
         let sets = || scenario.targets.iter().chain([&scenario.members]);
@@ -231,7 +233,7 @@ impl World {
             Step::Authorise(machine) => self.worker(machine)?.authorise(),
             Step::CallOff(machine) => self.worker(machine)?.call_off(),
             Step::Proceed(machine) => self.worker(machine)?.proceed(rules),
-            Step::Retire(machine, id) => self.retire(machine, id),
+            Step::Retire(machine, id) => self.retire(machine, id, rules),
 
             fault => self.suffer(fault, rules),
         }
@@ -251,7 +253,7 @@ impl Worker {
 impl Mirror {
     /// A mirror without entries can vouch for nothing, even if it has voted.
     pub fn knows(&self) -> bool {
-        self.log.last_seq() > 0
+        self.log.last_seq() > 0 && self.dropped.is_none()
     }
 
     pub fn vote(&mut self, ballot: Ballot) {
@@ -270,5 +272,6 @@ impl Mirror {
         if !self.log.continues(&log) {
             self.log = log;
         }
+        self.dropped.take_if(|dropped| (self.log.last_term(), self.log.last_seq()) >= *dropped);
     }
 }

@@ -143,6 +143,13 @@ mod large {
 
     #[test]
     #[ignore = "takes minutes"]
+    fn a_retired_mirror_that_vouches_while_it_is_refilled() {
+        let scenario = Scenario { copy: true, changes: 2, ..moving("A", &["A", "B"]) };
+        only_the_flaw_breaks(REFUSAL_HOLDS, Flaw::VouchWhileRefilled, scenario);
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
     fn a_copy_over_three_terms() {
         holds(Scenario { copy: true, last_term: 3, ..fresh() });
     }
@@ -167,8 +174,14 @@ mod large {
 
     #[test]
     #[ignore = "takes minutes"]
-    fn a_copy_and_a_wipe_while_one_of_three_is_replaced() {
-        holds(Scenario { copy: true, wipes: 1, ..moving("ABC", &["ABD"]) });
+    fn a_copy_while_a_sole_mirror_is_replaced_twice() {
+        holds(Scenario { copy: true, changes: 2, ..moving("A", &["B", "C"]) });
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn a_copy_while_one_of_three_is_replaced() {
+        holds(Scenario { copy: true, ..moving("ABC", &["ABD"]) });
     }
 
     #[test]
