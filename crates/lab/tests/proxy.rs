@@ -14,7 +14,8 @@ async fn start(faults: Faults) -> Proxy {
         let _ = from.forward(to).await;
     });
     let listen = "127.0.0.1:0".parse().unwrap();
-    Proxy::start(Settings { listen, upstream, faults, seed: 1, tape: None }).unwrap()
+    Proxy::start(Settings { listen, shared_port: false, upstream, faults, seed: 1, tape: None })
+        .unwrap()
 }
 
 /// Sends 100 numbered messages, and returns the echoes until there are 100 or the connection ends.

@@ -34,6 +34,8 @@ pub struct Shape {
     pub slots: usize,
     /// With `None`, there are no proxies.
     pub faults: Option<Faults>,
+    /// Each takes two open files for a connection, and all parties may choose one node.
+    pub proxies_per_node: usize,
     pub seed: u64,
     /// Whether the proxies capture what clients send, for [`Cluster::replay`].
     pub tape: bool,
@@ -45,6 +47,7 @@ pub struct Cluster {
     pub dir: PathBuf,
     pub nodes: Vec<Node>,
     pub workers: Vec<Worker>,
+    proxies: Vec<Process>,
     shape: Shape,
     /// What clients and workers are given. Nodes that are added later are not among them.
     urls: Vec<String>,
@@ -53,7 +56,8 @@ pub struct Cluster {
 pub struct Node {
     pub daemon: Daemon,
     pub address: SocketAddr,
-    proxy: Option<(Process, SocketAddr)>,
+    /// Where its proxies listen, or its own address if it has none.
+    front: SocketAddr,
 }
 
 impl Default for Shape {
@@ -63,6 +67,7 @@ impl Default for Shape {
             workers: 4,
             slots: 4,
             faults: None,
+            proxies_per_node: 1,
             seed: 1,
             tape: false,
             worker_env: Vec::new(),
@@ -74,8 +79,15 @@ impl Cluster {
     /// Returns once every worker serves.
     pub async fn start(programs: &Programs, dir: &Path, shape: Shape) -> Result<Self> {
         let (programs, dir) = (programs.clone(), dir.to_owned());
-        let mut cluster =
-            Self { programs, dir, nodes: Vec::new(), workers: Vec::new(), shape, urls: Vec::new() };
+        let mut cluster = Self {
+            programs,
+            dir,
+            nodes: Vec::new(),
+            workers: Vec::new(),
+            proxies: Vec::new(),
+            shape,
+            urls: Vec::new(),
+        };
         fs::create_dir(cluster.dir.join("servers"))?;
         fs::write(cluster.counter(), "")?;
         fs::write(cluster.bench_task(), task::BENCH_PROGRAM)?;
@@ -108,8 +120,8 @@ impl Cluster {
             arguments.extend(peers.map(|peer| format!("--peer=ws://{peer}").into()));
             let mut daemon = self.daemon(&format!("node{index}"), arguments);
             daemon.start()?;
-            let proxy = self.start_proxy(index, proxy_port, address)?;
-            self.nodes.push(Node { daemon, address, proxy });
+            let front = self.start_proxies(proxy_port, address)?;
+            self.nodes.push(Node { daemon, address, front });
         }
         for node in &mut self.nodes[first..] {
             node.until_listening().await?;
@@ -211,7 +223,7 @@ impl Cluster {
     /// Stops the proxies and adds up what they did.
     pub async fn stop_proxies(&mut self) -> Result<Tally> {
         let mut total = Tally::default();
-        for (mut proxy, _) in self.nodes.iter_mut().filter_map(|node| node.proxy.take()) {
+        for mut proxy in self.proxies.drain(..) {
             let (mut stdout, mut text) =
                 (proxy.child.stdout.take().context("no pipe")?, String::new());
             proxy.terminate().await?;
@@ -263,27 +275,23 @@ impl Cluster {
         Daemon::new(&self.programs, self.dir.join("servers").join(name), arguments)
     }
 
-    fn start_proxy(
-        &self,
-        index: usize,
-        listen: SocketAddr,
-        upstream: SocketAddr,
-    ) -> Result<Option<(Process, SocketAddr)>> {
-        let Some(faults) = &self.shape.faults else { return Ok(None) };
-        let mut command = self.programs.tied(&self.programs.lab, &[]);
-        command.args(["proxy", &format!("--listen={listen}"), &format!("--upstream={upstream}")]);
-        command.arg(format!(
-            "--seed={}",
-            self.shape.seed.wrapping_mul(1000).wrapping_add(index as u64)
-        ));
-        if self.shape.tape {
-            command.arg("--tape").arg(self.tape_path());
+    /// Returns the address at which parties should dial the node.
+    fn start_proxies(&mut self, listen: SocketAddr, node: SocketAddr) -> Result<SocketAddr> {
+        let Some(faults) = &self.shape.faults else { return Ok(node) };
+        for _ in 0..self.shape.proxies_per_node {
+            let index = self.proxies.len();
+            let seed = self.shape.seed.wrapping_mul(1000).wrapping_add(index as u64);
+            let mut command = self.programs.tied(&self.programs.lab, &[]);
+            command.args(["proxy", &format!("--listen={listen}"), &format!("--upstream={node}")]);
+            command.arg(format!("--seed={seed}")).args(faults.flags());
+            command.args((self.shape.proxies_per_node > 1).then_some("--shared-port"));
+            if self.shape.tape {
+                command.arg("--tape").arg(self.tape_path());
+            }
+            let log = self.dir.join(format!("servers/proxy{index}.log"));
+            self.proxies.push(Process::spawn(command.stdout(Stdio::piped()), &log)?);
         }
-        let log = self.dir.join(format!("servers/proxy{index}.log"));
-        Ok(Some((
-            Process::spawn(command.args(faults.flags()).stdout(Stdio::piped()), &log)?,
-            listen,
-        )))
+        Ok(listen)
     }
 
     fn make_worker(&self, index: usize, owner: &Home) -> Result<Worker> {
@@ -340,7 +348,7 @@ max_output = "16GiB"
 impl Node {
     /// Its proxy's, if it has one.
     pub fn url(&self) -> String {
-        format!("ws://{}", self.proxy.as_ref().map_or(self.address, |(_, address)| *address))
+        format!("ws://{}", self.front)
     }
 
     pub async fn until_listening(&mut self) -> Result<()> {

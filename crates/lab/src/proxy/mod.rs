@@ -38,6 +38,9 @@ pub struct Settings {
     /// Where clients and workers connect, as HOST:PORT.
     #[arg(long, default_value = "127.0.0.1:0")]
     pub listen: SocketAddr,
+    /// Let several proxies listen there, for more connections than one process may have.
+    #[arg(long)]
+    pub shared_port: bool,
     /// The relay node, as HOST:PORT. It must speak plain ws://.
     #[arg(long)]
     pub upstream: SocketAddr,
@@ -65,10 +68,12 @@ struct Shared {
 }
 
 impl Proxy {
-    pub fn start(Settings { listen, upstream, faults, seed, tape }: Settings) -> Result<Self> {
+    pub fn start(settings: Settings) -> Result<Self> {
+        let Settings { listen, shared_port, upstream, faults, seed, tape } = settings;
         let tap = tape.as_deref().map(Tap::open).transpose()?;
         let socket = if listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
+        socket.set_reuseport(shared_port)?;
         socket.bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
         let listener = socket.listen(4096)?;
         let address = listener.local_addr()?;

@@ -1,6 +1,6 @@
 //! The workload of `bench/nats`, on sealrun with its default settings.
 
-use super::{Stage, Verdict, Waits, amount, positive, round};
+use super::{Stage, USERS_PER_PROXY, Verdict, Waits, amount, positive, round};
 use crate::{
     harness::{Cluster, CpuSnapshot, Crowd, Habits, PATIENCE, Shape, sleep_ms, until},
     proxy::Faults,
@@ -56,7 +56,14 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
     let &Options { jobs, workers, users, nodes, slots, rate, rtt_ms, loss, .. } = options;
     let faults =
         (rtt_ms > 0 || loss > 0.0).then(|| Faults { rtt_ms, drop: loss, ..Faults::default() });
-    let shape = Shape { nodes, workers, slots, faults, ..Shape::default() };
+    let shape = Shape {
+        nodes,
+        workers,
+        slots,
+        faults,
+        proxies_per_node: users.div_ceil(USERS_PER_PROXY),
+        ..Shape::default()
+    };
     let mut cluster = Cluster::start(&stage.programs, &stage.dir, shape).await?;
     stage.say("the workers are up");
 

@@ -1,6 +1,6 @@
 //! F1: an outage ends, and every queued request arrives at once, three times over.
 
-use super::{Stage, Verdict, Waits, positive, round};
+use super::{Stage, USERS_PER_PROXY, Verdict, Waits, positive, round};
 use crate::{
     harness::{Cluster, Crowd, Habits, PATIENCE, Shape, journal_status, sleep_ms},
     proxy::Faults,
@@ -68,7 +68,13 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
     let &Options { jobs, users, history, seed, .. } = options;
     let (workers, drivers) = (usize::from(options.workers), usize::from(options.drivers));
     let faults = Some(Faults { drop: 0.01, ..Faults::default() });
-    let shape = Shape { workers, faults, seed, ..Shape::default() };
+    let shape = Shape {
+        workers,
+        faults,
+        seed,
+        proxies_per_node: users.div_ceil(USERS_PER_PROXY),
+        ..Shape::default()
+    };
     let mut cluster = Cluster::start(&stage.programs, &stage.dir, shape).await?;
 
     // Multiples of `drivers` are the newcomers, so that no flooding user shares their process.

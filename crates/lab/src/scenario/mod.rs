@@ -21,6 +21,9 @@ use crate::{
 use anyhow::Result;
 use std::{path::PathBuf, time::Instant};
 
+/// Keeps a proxy under 20,000 open files, even while each user has several dials under way.
+const USERS_PER_PROXY: usize = 2500;
+
 /// Where a scenario runs.
 pub struct Stage {
     pub programs: Programs,

@@ -78,6 +78,7 @@ pub async fn run(
             let faults = Faults { drop, rtt_ms: RTT_MS, ..Faults::default() };
             Proxy::start(Settings {
                 listen: ([127, 0, 0, 1], 0).into(),
+                shared_port: false,
                 upstream,
                 faults,
                 seed,
