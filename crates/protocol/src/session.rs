@@ -205,6 +205,10 @@ impl<S> Responder<S> {
         self.sessions.get_mut(id)
     }
 
+    pub fn states_mut(&mut self) -> impl Iterator<Item = &mut S> {
+        self.sessions.iter_mut().map(|(_, session)| &mut session.state)
+    }
+
     pub fn contains(&self, id: &SessionId) -> bool {
         self.sessions.contains(id)
     }

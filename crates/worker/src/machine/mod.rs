@@ -309,6 +309,7 @@ impl<D: Disk> Worker<D> {
             self.publish_keys();
         }
         self.expire_uploads();
+        self.replies.tidy(self.now.tick);
         if self.state.clock.needs_saving() {
             self.reserve(0)?;
         }

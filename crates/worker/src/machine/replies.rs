@@ -16,12 +16,16 @@ use sealrun_protocol::{
 };
 use std::{
     collections::{HashMap, VecDeque},
+    mem,
     sync::Arc,
+    time::Duration,
 };
 
 const MAX_SESSIONS: usize = 32_768;
 /// Statements remembered for each session, in case their message is reported lost.
 const MAX_SENT: usize = 2048;
+/// A session that was sent no statement for this long has its list of them dropped.
+const SENT_LIFETIME: Duration = Duration::from_secs(60);
 const MAX_WAITING_ITEMS: usize = 16_384;
 const MAX_WAITING_BYTES: usize = 32 << 20;
 const MAX_WATCHERS: usize = 32;
@@ -34,6 +38,7 @@ pub struct Replies {
     watchers: HashMap<JobId, Vec<SessionId>>,
     waiting: HashMap<SessionId, VecDeque<Item>>,
     waiting_bytes: usize,
+    tidy_at: Duration,
 }
 
 pub struct Peer {
@@ -42,6 +47,7 @@ pub struct Peer {
     sent: VecDeque<(u64, JobId)>,
     /// What replies with lower counters held is forgotten.
     sent_from: u64,
+    sent_lately: bool,
 }
 
 enum Item {
@@ -54,7 +60,7 @@ enum Item {
 
 impl Peer {
     pub fn new(route: Route, verifier: Verifier) -> Self {
-        Self { route, verifier, sent: VecDeque::new(), sent_from: 0 }
+        Self { route, verifier, sent: VecDeque::new(), sent_from: 0, sent_lately: false }
     }
 
     /// The jobs whose statements were in those replies, or `None` if that is forgotten.
@@ -69,6 +75,7 @@ impl Peer {
 
     fn note_sent(&mut self, counter: u64, job: JobId) {
         self.sent.push_back((counter, job));
+        self.sent_lately = true;
         if self.sent.len() > MAX_SENT {
             self.sent_from = self.sent.pop_front().map_or(0, |(counter, _)| counter + 1);
         }
@@ -84,6 +91,22 @@ impl Replies {
             watchers: HashMap::new(),
             waiting: HashMap::new(),
             waiting_bytes: 0,
+            tidy_at: Duration::ZERO,
+        }
+    }
+
+    /// Clients leave without a word. Their sessions stay, since they make replays cheap to drop.
+    pub fn tidy(&mut self, tick: Duration) {
+        if tick < self.tidy_at {
+            return;
+        }
+        self.tidy_at = tick + SENT_LIFETIME;
+        for peer in self.sessions.states_mut() {
+            if !mem::take(&mut peer.sent_lately)
+                && let Some((counter, _)) = mem::take(&mut peer.sent).pop_back()
+            {
+                peer.sent_from = peer.sent_from.max(counter + 1);
+            }
         }
     }
 
