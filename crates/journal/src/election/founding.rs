@@ -24,8 +24,8 @@ pub(super) fn search<D: Disk>(log: &Log<D>, mirrors: &mut Mirrors) {
 }
 
 /// Says why the search cannot yet conclude that there is no later log. With `patience_spent`, a
-/// worker that has no log at all overlooks one silent mirror of three or more, so that it can be
-/// set up while a node is down. Any other may since have moved to that one mirror alone.
+/// worker that has no log at all overlooks one silent mirror where it would have had three, so
+/// that it can be set up while a node is down. Any other may have moved to that one mirror alone.
 pub(super) fn doubt<D: Disk>(
     log: &Log<D>,
     mirrors: &Mirrors,
@@ -37,7 +37,9 @@ pub(super) fn doubt<D: Disk>(
     let successors = successors(log, mirrors);
     let must_exist = log.last().seq == 0 && (log.is_damaged() || !successors.is_empty());
     let lenient = patience_spent && !must_exist;
-    let may_be_new = log.last().seq == 0 && !must_exist;
+    let staying = mirrors.directory.seats().iter().filter(|seat| !seat.draining).count();
+    let offered = if mirrors.has_own() { mirrors.own().count() } else { staying };
+    let may_be_new = log.last().seq == 0 && !must_exist && offered >= FULL_SET;
     let mut addresses: BTreeSet<Address> = mirrors.own().chain(successors).collect();
     let mut silent = Vec::new();
     if !(lenient && mirrors.has_own()) {
@@ -51,8 +53,7 @@ pub(super) fn doubt<D: Disk>(
         }
     }
     addresses.retain(|address| !mirrors.dead.contains(address));
-    let overlooked =
-        usize::from(lenient && may_be_new && addresses.len() + silent.len() >= FULL_SET);
+    let overlooked = usize::from(lenient && may_be_new);
     let cleared =
         |&a: &Address| mirrors.peers.state(a).is_some() && !claims_better(log, mirrors, a);
     silent.extend(addresses.iter().filter(|address| !cleared(address)).map(Address::to_string));

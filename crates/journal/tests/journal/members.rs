@@ -283,3 +283,15 @@ fn an_earlier_runs_trim_is_in_effect_before_a_start_that_also_changes_members() 
     world.run_until("the lead", |world| world.phase(0) == Some(Phase::Leading));
     assert_eq!(world.journal(0).first_seq(), kept);
 }
+
+#[test]
+fn a_disk_from_before_the_first_start_waits_for_a_sole_mirror_that_went_down_draining() {
+    let mut world = World::running(1);
+    world.commit(0, b"entry");
+    world.restore(0, &FakeDisk::new());
+    world.add_node();
+    (world.nodes[0].up, world.nodes[0].draining) = (false, true);
+    world.start(0);
+    world.run_for(100 * SECOND);
+    assert_eq!(world.phase(0), Some(Phase::Starting));
+}

@@ -2,8 +2,12 @@
 //! or anything at all of the mirrors' while the worker's disk is safe.
 
 use super::Story;
-use crate::world::{COPIES, Liar, Site, Stop, Who};
+use crate::{
+    Violation,
+    world::{COPIES, Liar, Site, Stop, Trap, Who},
+};
 use sealrun_disk::fake::FakeDisk;
+use std::time::Duration;
 
 /// What a round has lost, and may lose again.
 #[derive(Clone, Copy)]
@@ -86,6 +90,34 @@ impl Story {
         }
     }
 
+    /// Restarts the worker again and again, while all mirrors together show it one of their pasts,
+    /// including what it sent them and never synced itself.
+    pub(super) fn rewind_mirrors(&mut self) -> Result<(), Violation> {
+        let copy = Who::Copy(self.only_copy());
+        let mut pasts = vec![Vec::from_iter(self.world.nodes.iter().map(|node| node.disk.copy()))];
+        for _ in 0..3 + self.world.dice.below(4) {
+            let world = &mut self.world;
+            let (past, lure) = (world.dice.below(pasts.len()), world.dice.pick(&[0, 0, 10]));
+            tracing::debug!("the mirrors go back to past {past}, with terms raised by {lure}");
+            world.report.count("loss: all mirrors rewound together");
+            let disks = Vec::from_iter(pasts[past].iter().map(FakeDisk::copy));
+            for (node, disk) in disks.iter().enumerate() {
+                let liar = Liar::new(disk.clone(), &world.worker, &mut world.dice);
+                world.nodes[node].liar = liar.map(|liar| liar.only_raising_terms(lure));
+            }
+            pasts.push(disks);
+            world.stop(copy, Stop::PowerLoss);
+            world.trap = world.dice.percent(50).then_some(Trap::Append);
+            world[copy].slow_disk_until =
+                world.now + world.dice.pick(&[0, 2]) * Duration::from_secs(1);
+            for _ in 0..self.world.dice.below(6) {
+                self.act();
+                self.world.run_for(Duration::from_millis(200))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Damage counts as a fault until it has been found, so a calm begins by looking for it.
     pub(super) fn find_damage(&mut self) {
         if std::mem::take(&mut self.worker_is_damaged) {
@@ -142,6 +174,10 @@ impl Story {
 
     fn mirror_backup(&mut self, node: usize) -> Option<FakeDisk> {
         let address = self.world.nodes[node].address;
+        // Until it boots, a wiped node still shows the address that the owner has declared dead.
+        if self.world.wiped_mirrors.contains(&address) {
+            return None;
+        }
         let own =
             self.mirror_backups.iter().filter(|backup| (backup.0, backup.1) == (node, address));
         self.world.dice.any(own).map(|(.., disk)| disk.copy())

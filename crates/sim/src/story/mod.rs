@@ -70,6 +70,9 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
         if story.world.dice.percent(8) {
             story.choose_own_mirrors();
         }
+        if hostile && story.world.dice.percent(30) {
+            story.rewind_mirrors()?;
+        }
         story.storm(true)?;
         story.calm()?;
         if !story.may_have_few_members && story.world.dice.percent(15) {

@@ -22,6 +22,8 @@ pub struct Liar {
     lie_percent: usize,
     /// Always agrees, which lets a worker get furthest on a false footing.
     flatters: bool,
+    /// Added to its term until it is asked to vote, so that a worker bids higher than it needs to.
+    lure: u64,
     old_states: Vec<MirrorState>,
     old_cargoes: Vec<Bytes>,
     rng: Rng,
@@ -39,10 +41,16 @@ impl Liar {
             disk,
             lie_percent: dice.pick(&[0, 5, 30, 100]),
             flatters: dice.percent(50),
+            lure: 0,
             old_states: Vec::new(),
             old_cargoes: Vec::new(),
             rng: dice.rng(),
         })
+    }
+
+    /// Makes it true to its disk in all but this.
+    pub fn only_raising_terms(self, lure: u64) -> Self {
+        Self { lie_percent: 0, flatters: false, lure, ..self }
     }
 
     pub(super) fn answer(&mut self, delivery: &Delivery, dice: &mut Dice) -> Option<LinkCommand> {
@@ -64,6 +72,10 @@ impl Liar {
         let (mut reply, mut cargo) = self.consult(&call, delivery)?;
         self.old_states.push(reply.state.clone());
         self.old_cargoes.extend((!delivery.cargo.is_empty()).then(|| delivery.cargo.clone()));
+        if matches!(call.1, ToMirror::Vote(_)) {
+            self.lure = 0;
+        }
+        reply.state.ballot.term += self.lure;
         if self.flatters {
             flatter(&call.1, &delivery.cargo, &mut reply);
         }
