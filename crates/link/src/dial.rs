@@ -23,7 +23,7 @@ use tokio_rustls::{
         pki_types::{CertificateDer, ServerName, pem::PemObject},
     },
 };
-use tokio_tungstenite::tungstenite::handshake::{client::generate_key, derive_accept_key};
+use tungstenite::handshake::{client::generate_key, derive_accept_key};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_RESPONSE_BYTES: usize = 16 << 10;
@@ -196,7 +196,7 @@ async fn upgrade(mut transport: Box<dyn Transport>, url: &RelayUrl) -> Result<So
         })?;
     match response.status {
         101 if response.accept == derive_accept_key(key.as_bytes()).as_bytes() => {
-            Ok(Socket::new(transport, response.rest, Role::Client).await)
+            Ok(Socket::new(transport, &response.rest, Role::Client))
         }
         status @ 502..=504 => Err(DialError::Unavailable(status)),
         status => Err(DialError::NotWebSocket(status)),

@@ -276,7 +276,7 @@ impl Connection {
                 }
                 (None, _) => break,
             };
-            self.socket.queue(frame.size_hint(), |out| frame.encode_into(out))?;
+            self.socket.queue(frame.size_hint(), |out| frame.encode_into(out));
             if turn == TURN {
                 cx.waker().wake_by_ref();
             }
@@ -289,7 +289,7 @@ impl Connection {
         while let Some(command) = far.command().await {
             poll_fn(|cx| self.socket.poll_ready(cx)).await?;
             let frame = Frame::from(command);
-            self.socket.queue(frame.size_hint(), |out| frame.encode_into(out))?;
+            self.socket.queue(frame.size_hint(), |out| frame.encode_into(out));
         }
         self.socket.close().await;
         Ok(())

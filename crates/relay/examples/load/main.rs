@@ -54,7 +54,7 @@ enum Command {
         kill: bool,
     },
     #[command(hide = true)]
-    Relay(sealrun_relay::Args),
+    Relay(Box<sealrun_relay::Args>),
 }
 
 #[tokio::main(worker_threads = 8)]
@@ -68,7 +68,7 @@ async fn main() {
         Command::Failover { kill } => {
             failover(if kill { Signal::KILL } else { Signal::STOP }).await
         }
-        Command::Relay(args) => sealrun_relay::run(args).await.unwrap(),
+        Command::Relay(args) => sealrun_relay::run(*args).await.unwrap(),
     }
 }
 
@@ -145,7 +145,7 @@ async fn cargo(count: usize, pieces: usize) {
     let (rate, cpu) =
         (gigabytes / start.elapsed().as_secs_f64(), (nodes.cpu() - cpu).div_f64(gigabytes));
     println!(
-        "{rate:.2} GB/s, {cpu:.0?} of the nodes' CPU for each GB, {} KiB",
+        "{rate:.2} GB/s, {cpu:.2?} of the nodes' CPU for each GB, {} KiB",
         nodes.resident_kib()
     );
 }

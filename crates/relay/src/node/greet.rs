@@ -118,6 +118,6 @@ async fn introduce(shared: &Shared, url: &str, lane: Lane) -> io::Result<(Socket
 }
 
 async fn send(socket: &mut Socket, message: Message) -> io::Result<()> {
-    socket.write(message)?;
+    socket.write(message);
     poll_fn(|cx| socket.poll_flush(cx)).await
 }

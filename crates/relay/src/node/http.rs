@@ -57,7 +57,7 @@ async fn upgrade(shared: &Shared, tcp: TcpStream, from: SocketAddr) -> Option<(S
     server.serve_connection(TokioIo::new(transport), service).with_upgrades().await.ok()?;
     let (upgraded, direct) = lock(&asked).take()?;
     let parts = upgraded.await.ok()?.downcast::<TokioIo<Box<dyn Transport>>>().ok()?;
-    let socket = Socket::new(parts.io.into_inner(), parts.read_buf.to_vec(), Role::Server).await;
+    let socket = Socket::new(parts.io.into_inner(), &parts.read_buf, Role::Server);
     Some((socket, direct))
 }
 

@@ -5,7 +5,6 @@ use crate::{
     message::Message,
     router::{DropReason, State},
 };
-use bytes::Bytes;
 use sealrun_link::{FarEnd, frame::Frame, socket::Socket};
 use std::{
     future::poll_fn,
@@ -15,15 +14,13 @@ use std::{
 
 const BATCH_MESSAGES: usize = 128;
 const BATCH_BYTES: usize = 128 << 10;
-/// A smaller message is copied, so that it cannot keep a large read buffer alive in a queue.
-const COPY_BELOW_BYTES: usize = 64 << 10;
 
 /// A socket, or the mirror in this process.
 pub trait Port {
     /// `None` is a message that could not be decoded.
     fn poll_message(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Option<Message>>>;
     fn take_activity(&mut self) -> bool;
-    fn write(&mut self, message: Message) -> io::Result<()>;
+    fn write(&mut self, message: Message);
     /// Ready once all that was written has left, so that the backlog stays in the router.
     fn poll_drained(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>>;
 }
@@ -86,7 +83,7 @@ fn turn(
     let mut again = more_to_read && after == State::Open;
     if !outgoing.messages.is_empty() {
         let more_to_write = outgoing.is_full();
-        outgoing.messages.into_iter().try_for_each(|message| port.write(message))?;
+        outgoing.messages.into_iter().for_each(|message| port.write(message));
         again |= port.poll_drained(cx)?.is_ready() && more_to_write;
     }
     if again {
@@ -114,10 +111,7 @@ impl Batch {
 
 impl Port for Socket {
     fn poll_message(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Option<Message>>> {
-        let mut bytes = ready!(self.poll_recv(cx))?;
-        if bytes.len() < COPY_BELOW_BYTES {
-            bytes = Bytes::copy_from_slice(&bytes);
-        }
+        let bytes = ready!(self.poll_recv(cx))?;
         Poll::Ready(Ok(Message::decode(&bytes).ok()))
     }
 
@@ -125,8 +119,8 @@ impl Port for Socket {
         Socket::take_activity(self)
     }
 
-    fn write(&mut self, message: Message) -> io::Result<()> {
-        self.queue(message.size_hint(), |out| message.encode_into(out))
+    fn write(&mut self, message: Message) {
+        self.queue(message.size_hint(), |out| message.encode_into(out));
     }
 
     fn poll_drained(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -144,11 +138,10 @@ impl Port for FarEnd {
         false
     }
 
-    fn write(&mut self, message: Message) -> io::Result<()> {
+    fn write(&mut self, message: Message) {
         if let Message::Party(frame) = message {
             frame.into_event().into_iter().for_each(|event| self.emit(event));
         }
-        Ok(())
     }
 
     fn poll_drained(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {

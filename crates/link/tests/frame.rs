@@ -1,0 +1,149 @@
+use bytes::Bytes;
+use proptest::{collection::vec, option, prelude::*};
+use sealrun_link::frame::{self, Frame, Login, MAX_RECIPIENTS};
+use sealrun_protocol::{
+    Address, Hash, Identity, KeyProof, PublicKeys, Secret, Signature,
+    codec::DecodeError,
+    limits::{MAX_MESSAGE_BYTES, MAX_PARCEL_BYTES},
+    route::{Lane, MirrorInfo, Route},
+};
+
+fn bytes() -> impl Strategy<Value = Bytes> {
+    vec(any::<u8>(), 0..300).prop_map(Bytes::from)
+}
+
+fn lane() -> impl Strategy<Value = Lane> {
+    prop_oneof![Just(Lane::Control), Just(Lane::Bulk)]
+}
+
+fn route() -> impl Strategy<Value = Route> {
+    prop_oneof![
+        (any::<[u8; 32]>(), lane())
+            .prop_map(|(a, lane)| Route::Service { address: Address(a), lane }),
+        any::<(u64, u64)>().prop_map(|(node, connection)| Route::Back { node, connection }),
+    ]
+}
+
+fn keys() -> impl Strategy<Value = PublicKeys> {
+    any::<([u8; 32], Vec<u8>)>().prop_map(|(signing, sealing)| PublicKeys { signing, sealing })
+}
+
+fn login() -> impl Strategy<Value = Frame> {
+    let parts = (any::<(u64, [u8; 32], [u8; 64], Option<String>)>(), lane(), option::of(lane()));
+    parts.prop_map(|((attempt, nonce, signature, token), lane, serve)| {
+        let key = KeyProof { signing: nonce, sealing_hash: Hash::of(&nonce) };
+        let signature = Signature(signature);
+        Frame::Login(Box::new(Login { attempt, nonce, key, signature, lane, serve, token }))
+    })
+}
+
+fn any_frame() -> impl Strategy<Value = Frame> {
+    let mirror = (any::<(String, bool, bool)>(), option::of(keys()))
+        .prop_map(|((seat, up, draining), keys)| MirrorInfo { seat, keys, up, draining });
+    prop_oneof![
+        any::<([u8; 32], bool)>()
+            .prop_map(|(nonce, draining)| Frame::Challenge { nonce, draining }),
+        login(),
+        any::<u64>().prop_map(|attempt| Frame::Welcome { attempt }),
+        any::<(u64, String)>().prop_map(|(attempt, reason)| Frame::Refused { attempt, reason }),
+        any::<u64>().prop_map(|id| Frame::Ping { id }),
+        any::<(u64, bool)>().prop_map(|(id, draining)| Frame::Pong { id, draining }),
+        (vec((route(), bytes()), 0..5), bytes()).prop_map(|(to, cargo)| Frame::Send { to, cargo }),
+        (route(), bytes(), bytes()).prop_map(|(from, head, cargo)| Frame::Deliver {
+            from,
+            head,
+            cargo
+        }),
+        any::<[u8; 32]>().prop_map(|address| Frame::Absent(Address(address))),
+        keys().prop_map(Frame::Publish),
+        any::<[u8; 32]>().prop_map(|address| Frame::Lookup(Address(address))),
+        keys().prop_map(Frame::Keys),
+        Just(Frame::ListMirrors),
+        vec(mirror, 0..4).prop_map(Frame::Mirrors),
+    ]
+}
+
+fn cargo_bytes(frame: &Frame) -> usize {
+    match frame {
+        Frame::Send { cargo, .. } | Frame::Deliver { cargo, .. } => cargo.len(),
+        _ => 0,
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 2000, rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn every_frame_comes_back_as_it_went(frame in any_frame()) {
+        prop_assert_eq!(Frame::decode(&frame.encode()), Ok(frame));
+    }
+
+    #[test]
+    fn damage_or_a_cut_before_the_cargo_is_noticed(frame in any_frame(), at: usize, flip in 1..=255u8) {
+        let mut message = frame.encode().to_vec();
+        let at = at % (message.len() - cargo_bytes(&frame));
+        prop_assert!(Frame::decode(&message[..at].to_vec().into()).is_err());
+        message[at] ^= flip;
+        prop_assert!(Frame::decode(&message.into()).is_err());
+    }
+
+    /// With a good checksum, as a hostile peer would send it.
+    #[test]
+    fn whatever_decodes_can_be_encoded_again(frame in any_frame(), edits in vec(any::<(usize, u8)>(), 1..4)) {
+        let mut message = frame.encode().to_vec();
+        message.truncate(message.len() - cargo_bytes(&frame) - 4);
+        for (at, byte) in edits {
+            let at = at % message.len();
+            message[at] = byte;
+        }
+        message.extend(crc32fast::hash(&message).to_le_bytes());
+        if let Ok(frame) = Frame::decode(&message.into()) {
+            prop_assert_eq!(Frame::decode(&frame.encode()), Ok(frame));
+        }
+    }
+}
+
+#[test]
+fn the_largest_parcel_fits_in_a_message_and_is_decoded_without_a_copy() {
+    let head = Bytes::from(vec![1; MAX_PARCEL_BYTES / MAX_RECIPIENTS - 1]);
+    let mut to = vec![(Route::bulk(Address([9; 32])), head); MAX_RECIPIENTS];
+    let cargo = Bytes::from(vec![2; MAX_RECIPIENTS]);
+    assert_eq!(frame::parcel_bytes(&to, &cargo), Some(MAX_PARCEL_BYTES));
+    let message = Frame::Send { to: to.clone(), cargo: cargo.clone() }.encode();
+    assert!(message.len() <= MAX_MESSAGE_BYTES);
+    let Ok(Frame::Send { to: heads, cargo: rest }) = Frame::decode(&message) else { panic!() };
+    assert!(
+        [&heads[0].1, &rest].iter().all(|part| message.as_ptr_range().contains(&part.as_ptr()))
+    );
+
+    to.push((Route::bulk(Address([9; 32])), Bytes::new()));
+    assert_eq!(frame::parcel_bytes(&to, &[]), None);
+    assert!(Frame::decode(&Frame::Send { to, cargo }.encode()).is_err());
+}
+
+#[test]
+fn another_version_is_named() {
+    assert_eq!(Frame::decode(&Bytes::from_static(&[2, 0])), Err(DecodeError::Version(2)));
+}
+
+#[test]
+fn the_examples_in_the_manual_are_what_the_code_makes() {
+    let manual: String = include_str!("../../../docs/relay.md").split_whitespace().collect();
+    let identity = Identity::from_seed(Secret([1; 32]));
+    let (head, cargo) = (Bytes::from("head"), Bytes::from("cargo"));
+    let frames = [
+        Frame::Challenge { nonce: [2; 32], draining: false },
+        Frame::Login(Login::sign(&identity, [2; 32], 7, Lane::Control, None, None).into()),
+        Frame::Welcome { attempt: 7 },
+        Frame::Ping { id: 1 },
+        Frame::ListMirrors,
+        Frame::Send {
+            to: vec![(Route::bulk(Address([3; 32])), head.clone())],
+            cargo: cargo.clone(),
+        },
+        Frame::Deliver { from: Route::Back { node: 4, connection: 5 }, head, cargo },
+    ];
+    let examples = frames.iter().map(|frame| hex::encode(frame.encode()));
+    let missing: Vec<_> = examples.filter(|example| !manual.contains(example)).collect();
+    assert!(missing.is_empty(), "{missing:#?}");
+}

@@ -1,0 +1,180 @@
+//! When a link pings, suspects and redials, in virtual time.
+
+use sealrun_link::{
+    Lane, LinkEvent, RelayUrl, UrlError,
+    frame::Frame,
+    line::{Credentials, Line, LineError},
+    redial::{LONGEST_DELAY, Redial},
+};
+use sealrun_protocol::{Address, Identity, Now, Rng};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+const ATTEMPT: u64 = 7;
+
+struct Bench {
+    line: Line,
+    ms: u64,
+    /// How long the node takes to answer a ping, if it does.
+    round_trip_ms: Option<u64>,
+    pongs: VecDeque<(u64, Frame)>,
+    pings: u32,
+}
+
+fn at(ms: u64) -> Now {
+    Now { tick: Duration::from_millis(ms), wall_ms: 0 }
+}
+
+fn challenged(serve: Option<Lane>) -> Line {
+    let identity = Arc::new(Identity::generate(&mut Rng::seeded(1)));
+    let credentials = Credentials { identity, token: None, serve, lane: Lane::Control };
+    let mut line = Line::new(credentials.into(), ATTEMPT, at(0));
+    line.handle_frame(Frame::Challenge { nonce: [1; 32], draining: false }, at(0)).unwrap();
+    assert!(matches!(line.poll_frame(), Some(Frame::Login(_))));
+    line
+}
+
+impl Bench {
+    fn new(serve: Option<Lane>, round_trip_ms: u64) -> Self {
+        let mut line = challenged(serve);
+        line.handle_frame(Frame::Welcome { attempt: ATTEMPT }, at(round_trip_ms)).unwrap();
+        let (ms, round_trip_ms) = (round_trip_ms, Some(round_trip_ms));
+        Self { line, ms, round_trip_ms, pongs: VecDeque::new(), pings: 0 }
+    }
+
+    fn step(&mut self) -> Result<(), LineError> {
+        self.ms += 1;
+        while let Some((_, pong)) = self.pongs.pop_front_if(|(due, _)| *due <= self.ms) {
+            self.line.handle_frame(pong, at(self.ms))?;
+        }
+        self.line.handle_timeout(at(self.ms))?;
+        if let Some(Frame::Ping { id }) = self.line.poll_frame() {
+            self.pings += 1;
+            let pong = Frame::Pong { id, draining: false };
+            self.pongs.extend(self.round_trip_ms.map(|delay| (self.ms + delay, pong)));
+        }
+        Ok(())
+    }
+
+    /// How long it took, if it happened within `limit_ms`.
+    fn until_suspect(&mut self, limit_ms: u64) -> Option<u64> {
+        (1..=limit_ms).find(|_| self.step().is_err() || self.line.is_suspect())
+    }
+}
+
+#[test]
+fn a_node_that_freezes_under_traffic_is_suspected_within_half_a_second_and_two_round_trips() {
+    for round_trip in [0, 40, 80, 300] {
+        let mut bench = Bench::new(None, round_trip);
+        bench.round_trip_ms = None;
+        bench.line.handle_sent(at(bench.ms));
+        assert!(bench.until_suspect(500 + 2 * round_trip).is_some(), "at {round_trip} ms");
+    }
+}
+
+#[test]
+fn a_distant_node_is_never_suspected() {
+    let mut bench = Bench::new(Some(Lane::Control), 700);
+    assert_eq!(bench.until_suspect(100_000), None);
+}
+
+#[test]
+fn a_node_that_has_become_slow_is_suspected_only_until_that_is_measured() {
+    let mut bench = Bench::new(Some(Lane::Control), 1);
+    bench.round_trip_ms = Some(600);
+    assert!(bench.until_suspect(1000).is_some());
+    (0..5000).for_each(|_| bench.step().unwrap());
+    assert_eq!(bench.until_suspect(60_000), None);
+}
+
+#[test]
+fn a_stall_of_this_process_accuses_nobody() {
+    let mut bench = Bench::new(None, 1);
+    bench.line.handle_sent(at(bench.ms));
+    bench.ms += 3_600_000;
+    assert_eq!(bench.until_suspect(1000), None);
+}
+
+#[test]
+fn a_recently_busy_worker_notices_a_freeze_unprompted_and_a_dormant_one_is_cheap() {
+    let mut busy = Bench::new(Some(Lane::Control), 1);
+    busy.round_trip_ms = None;
+    assert!(busy.until_suspect(600).is_some());
+
+    let mut dormant = Bench::new(Some(Lane::Control), 1);
+    assert_eq!(dormant.until_suspect(601_000), None);
+    dormant.pings = 0;
+    assert_eq!((dormant.until_suspect(61_000), dormant.pings), (None, 4));
+}
+
+#[test]
+fn an_idle_link_gives_up_on_a_silent_node_within_a_minute() {
+    let mut bench = Bench::new(None, 1);
+    bench.round_trip_ms = None;
+    assert_eq!((0..60_000).find_map(|_| bench.step().err()), Some(LineError::Silent));
+}
+
+#[test]
+fn answers_meant_for_another_connection_are_ignored_and_early_events_kept() {
+    let mut line = challenged(None);
+    let absent = Frame::Absent(Address([1; 32]));
+    let refused = |attempt| Frame::Refused { attempt, reason: "no\x1b[2J".into() };
+    for frame in [Frame::Welcome { attempt: 8 }, refused(8), absent.clone()] {
+        line.handle_frame(frame, at(1)).unwrap();
+    }
+    assert_eq!(line.poll_event(), None);
+    line.handle_frame(Frame::Welcome { attempt: ATTEMPT }, at(2)).unwrap();
+    assert_eq!([line.poll_event(), line.poll_event()], [Some(LinkEvent::Up), absent.into_event()]);
+    let error = challenged(None).handle_frame(refused(ATTEMPT), at(1)).unwrap_err();
+    assert_eq!(error.to_string(), "the relay refused the login: no [2J");
+}
+
+#[test]
+fn redials_start_quickly_level_off_and_can_be_hurried() {
+    let (mut redial, mut times) = (Redial::new(1, Rng::seeded(1)), Vec::new());
+    for ms in 0..1_200_000 {
+        if let Some(url) = redial.poll_dial(at(ms)) {
+            redial.handle_failure(url, at(ms));
+            times.push(Duration::from_millis(ms));
+        }
+    }
+    let gaps: Vec<_> = times.windows(2).map(|pair| pair[1] - pair[0]).collect();
+    assert!(gaps[0] <= Duration::from_millis(50));
+    assert!(gaps[10..].iter().all(|gap| (LONGEST_DELAY / 2..=LONGEST_DELAY).contains(gap)));
+    redial.handle_retry();
+    assert_eq!(redial.poll_dial(at(1_200_000)), Some(0));
+}
+
+#[test]
+fn a_dial_that_hangs_delays_the_next_url_only_briefly() {
+    let mut redial = Redial::new(3, Rng::seeded(1));
+    let mut dials: Vec<_> = (0..600).filter_map(|ms| redial.poll_dial(at(ms))).collect();
+    dials.sort();
+    assert_eq!(dials, [0, 1, 2]);
+}
+
+#[test]
+fn parties_spread_over_the_nodes_and_scatter_when_one_is_lost() {
+    let mut moves = [[0; 3]; 3];
+    for seed in 0..3000 {
+        let mut redial = Redial::new(3, Rng::seeded(seed));
+        let first = redial.poll_dial(at(0)).unwrap();
+        redial.handle_chosen(first, at(0));
+        redial.handle_lost(first, at(5000));
+        moves[first][(5000..5100).find_map(|ms| redial.poll_dial(at(ms))).unwrap()] += 1;
+    }
+    for (from, to) in (0..3).flat_map(|from| (0..3).map(move |to| (from, to))) {
+        assert!(if from == to { 0..1 } else { 400..600 }.contains(&moves[from][to]), "{moves:?}");
+    }
+}
+
+#[test]
+fn urls_are_checked_and_put_in_one_form() {
+    let parse = |text: &str| text.parse::<RelayUrl>().map(|url| url.to_string());
+    assert_eq!(parse("wss://Relay.Example"), Ok("wss://relay.example:443".into()));
+    assert_eq!(parse("ws://[::1]:7000/"), Ok("ws://[::1]:7000".into()));
+    assert_eq!(parse("wss://host/sealrun"), Ok("wss://host:443/sealrun".into()));
+    assert_eq!(parse("wss://user:secret@host"), Err(UrlError::Login));
+    for bad in ["", "host:1", "https://host", "ws://", "ws://host:99999", "ws://a b"] {
+        assert_eq!(parse(bad), Err(UrlError::Malformed(bad.into())));
+    }
+}
