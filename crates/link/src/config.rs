@@ -16,6 +16,7 @@ pub struct LinkConfig {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ca: Option<PathBuf>,
     /// `http://[USER:PASSWORD@]HOST:PORT`, used in place of `HTTPS_PROXY` and `NO_PROXY`.
+    /// Empty means no proxy.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub proxy: Option<String>,
 }

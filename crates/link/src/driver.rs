@@ -9,11 +9,7 @@ use crate::{
     socket::Socket,
 };
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use sealrun_protocol::{
-    Identity, Now, Rng,
-    codec::DecodeError,
-    route::{Lane, LinkEvent},
-};
+use sealrun_protocol::{Now, Rng, codec::DecodeError, route::LinkEvent};
 use std::{
     future::{pending, poll_fn},
     io,
@@ -64,24 +60,13 @@ enum Failure {
 }
 
 impl Driver {
-    pub fn new(
-        config: LinkConfig,
-        identity: Arc<Identity>,
-        serve: Option<Lane>,
-        lane: Lane,
-        far: FarEnd,
-    ) -> Self {
+    pub fn new(config: LinkConfig, credentials: Credentials, far: FarEnd) -> Self {
         let urls = config.urls().unwrap_or_else(|error| {
             far.emit(LinkEvent::Down(error.to_string()));
             Vec::new()
         });
         Self {
-            credentials: Arc::new(Credentials {
-                identity,
-                token: config.token.clone(),
-                serve,
-                lane,
-            }),
+            credentials: Arc::new(credentials),
             config: Arc::new(config),
             far,
             redial: Redial::new(urls.len(), Rng::system()),

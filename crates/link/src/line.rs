@@ -31,6 +31,8 @@ pub struct Credentials {
     pub token: Option<String>,
     pub serve: Option<Lane>,
     pub lane: Lane,
+    /// Keep checking the node while nothing is outstanding, for as long as there is work.
+    pub watchful: bool,
 }
 
 /// After each `handle_*`, drain [`Self::poll_event`] and [`Self::poll_frame`], and call
@@ -103,7 +105,7 @@ impl Line {
             (Frame::Challenge { nonce, .. }, Phase::ExpectWelcome { login, .. })
                 if login.nonce == nonce => {}
             (Frame::Challenge { nonce, draining }, _) => {
-                let Credentials { identity, token, serve, lane } = &*self.credentials;
+                let Credentials { identity, token, serve, lane, .. } = &*self.credentials;
                 let login =
                     Login::sign(identity, nonce, self.attempt, *lane, *serve, token.clone());
                 let login = Box::new(login);
@@ -197,8 +199,7 @@ impl Line {
         if let Some(silence) = &self.silence {
             return silence.next_probe;
         }
-        let watchful = self.credentials.serve == Some(Lane::Control)
-            && self.last_heard < self.last_work + WATCHFUL_FOR;
+        let watchful = self.credentials.watchful && self.last_heard < self.last_work + WATCHFUL_FOR;
         let idle = if watchful { WATCHFUL_PING } else { IDLE_PING };
         (self.last_heard + idle).min(self.last_sent + IDLE_PING)
     }

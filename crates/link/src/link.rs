@@ -1,6 +1,6 @@
 //! The handle through which a party sends commands and receives events.
 
-use crate::{LinkConfig, driver::Driver, frame, pipe::Pipe};
+use crate::{LinkConfig, driver::Driver, frame, line::Credentials, pipe::Pipe};
 use sealrun_protocol::{
     Identity,
     route::{Lane, LinkCommand, LinkEvent},
@@ -51,9 +51,15 @@ impl Link {
         serve: Option<Lane>,
         lane: Lane,
     ) -> Self {
-        let (link, far) = Self::pair();
-        tokio::spawn(Driver::new(config, identity, serve, lane, far).run());
-        link
+        let (token, watchful) = (config.token.clone(), serve == Some(Lane::Control));
+        Self::spawn(config, Credentials { identity, token, serve, lane, watchful })
+    }
+
+    /// A control link that serves nothing, but watches its node as a serving one does. It has left
+    /// a frozen node by the time that it is next needed.
+    pub fn connect_watchful(config: LinkConfig, identity: Arc<Identity>) -> Self {
+        let (token, lane) = (config.token.clone(), Lane::Control);
+        Self::spawn(config, Credentials { identity, token, serve: None, lane, watchful: true })
     }
 
     /// A link with no socket, whose other end is in this process.
@@ -102,6 +108,12 @@ impl Link {
     pub async fn close(self) {
         self.sender.0.commands.close();
         while poll_fn(|cx| self.sender.0.events.poll_pop(cx)).await.is_some() {}
+    }
+
+    fn spawn(config: LinkConfig, credentials: Credentials) -> Self {
+        let (link, far) = Self::pair();
+        tokio::spawn(Driver::new(config, credentials, far).run());
+        link
     }
 }
 

@@ -93,6 +93,16 @@ async fn fragments_cannot_add_up_to_more_than_the_limit() {
     assert!(recv(&mut ours).await.unwrap_err().to_string().contains("size limit"));
 }
 
+#[tokio::test]
+async fn a_lowered_limit_skips_large_messages_and_keeps_the_connection() {
+    let (mut ours, mut theirs) = pair(Role::Server, 1 << 20).await;
+    ours.keep_at_most(200);
+    for size in [100_000, 201, 200] {
+        theirs.send(vec![0; size].into()).await.unwrap();
+    }
+    assert_eq!(recv(&mut ours).await.unwrap().len(), 200);
+}
+
 #[test]
 fn a_frame_that_breaks_the_rules_ends_the_connection_after_the_good_ones() {
     for (bad, words) in [

@@ -26,7 +26,13 @@ fn at(ms: u64) -> Now {
 
 fn challenged(serve: Option<Lane>) -> Line {
     let identity = Arc::new(Identity::generate(&mut Rng::seeded(1)));
-    let credentials = Credentials { identity, token: None, serve, lane: Lane::Control };
+    let credentials = Credentials {
+        identity,
+        token: None,
+        serve,
+        lane: Lane::Control,
+        watchful: serve.is_some(),
+    };
     let mut line = Line::new(credentials.into(), ATTEMPT, at(0));
     line.handle_frame(Frame::Challenge { nonce: [1; 32], draining: false }, at(0)).unwrap();
     assert!(matches!(line.poll_frame(), Some(Frame::Login(_))));

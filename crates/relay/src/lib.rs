@@ -10,8 +10,9 @@ pub mod handshake;
 pub mod message;
 pub mod node;
 pub mod policy;
+pub mod quota;
 pub mod router;
-mod store;
+pub mod store;
 
 pub use args::{Args, run};
 pub use error::Error;

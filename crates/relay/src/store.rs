@@ -13,12 +13,13 @@
 use crate::{
     Error,
     policy::{Entry, Policy},
+    quota::Accounts,
     router::{Roster, SEALING_KEY_BYTES},
 };
 use minicbor::{Decode, Encode};
 use sealrun_disk::{create_private_dir, lock_dir, replace_file};
 use sealrun_link::frame;
-use sealrun_protocol::{Address, PublicKeys, codec::VERSION};
+use sealrun_protocol::{PublicKeys, codec::VERSION};
 use std::{
     collections::BTreeMap,
     fs::{self, File},
@@ -32,8 +33,6 @@ const SLOT_BYTES: usize = 32 + SEALING_KEY_BYTES;
 
 #[derive(Clone)]
 pub struct Store(PathBuf);
-
-pub type Accounts = BTreeMap<Address, String>;
 
 impl Store {
     pub fn create(dir: &Path) -> Result<Self, Error> {

@@ -104,6 +104,11 @@ impl Socket {
         std::mem::take(&mut self.reader.active)
     }
 
+    /// From now on, messages over `bytes` are skipped, so that a stranger cannot occupy memory.
+    pub fn keep_at_most(&mut self, bytes: usize) {
+        self.reader.keep_bytes = bytes.min(MAX_MESSAGE_BYTES);
+    }
+
     /// Says goodbye and waits for the other end's. Closing with unread data would reset the
     /// connection, and could destroy the last messages sent.
     pub async fn close(mut self) {

@@ -34,6 +34,9 @@ pub enum Received {
 pub struct Reader {
     /// Bytes have arrived since this was last cleared.
     pub active: bool,
+    /// Messages over this size are skipped.
+    pub keep_bytes: usize,
+    skipping: usize,
     role: Role,
     /// The start of a header that a read cut in two.
     header: Vec<u8>,
@@ -55,6 +58,8 @@ impl Reader {
     pub fn new(role: Role) -> Self {
         Self {
             active: false,
+            keep_bytes: MAX_MESSAGE_BYTES,
+            skipping: 0,
             role,
             header: Vec::new(),
             frame: None,
@@ -106,6 +111,8 @@ impl Reader {
     fn parse(&mut self, mut bytes: &[u8]) -> Result<(), &'static str> {
         loop {
             let Some(frame) = &mut self.frame else {
+                let skipped = self.skipping.min(bytes.len());
+                (self.skipping, bytes) = (self.skipping - skipped, &bytes[skipped..]);
                 if bytes.is_empty() {
                     return Ok(());
                 }
@@ -141,14 +148,20 @@ impl Reader {
         let room = match (header.opcode, &self.fragments) {
             (OpCode::Control(_), _) if header.is_final => MAX_CONTROL_BYTES,
             (OpCode::Data(Data::Binary | Data::Text), None) => MAX_MESSAGE_BYTES,
-            (OpCode::Data(Data::Continue), Some((_, begun))) => MAX_MESSAGE_BYTES - begun.len(),
+            (OpCode::Data(Data::Continue), Some((_, begun))) => {
+                self.keep_bytes.saturating_sub(begun.len())
+            }
             _ => return Err("a WebSocket fragment out of place"),
         };
         if length > room as u64 {
             return Err("a WebSocket message over the size limit");
         }
         let length = length as usize;
-        self.frame = Some(Frame { header, payload: Vec::with_capacity(length), length });
+        if length > self.keep_bytes {
+            self.skipping = length;
+        } else {
+            self.frame = Some(Frame { header, payload: Vec::with_capacity(length), length });
+        }
         Ok(&bytes[used..])
     }
 

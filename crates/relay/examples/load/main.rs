@@ -30,16 +30,7 @@ enum Command {
         count: usize,
     },
     /// Clients keep `window` messages each on the way to a worker, which echoes them
-    Messages {
-        #[arg(long, default_value_t = 1)]
-        nodes: usize,
-        #[arg(long, default_value_t = 200)]
-        pairs: usize,
-        #[arg(long, default_value_t = 16)]
-        window: usize,
-        #[arg(long, default_value_t = 1500)]
-        bytes: usize,
-    },
+    Messages(Messages),
     /// One sender streams pieces as fast as it is allowed, with no window of its own
     Cargo {
         #[arg(long, default_value_t = 1)]
@@ -57,13 +48,26 @@ enum Command {
     Relay(Box<sealrun_relay::Args>),
 }
 
+#[derive(clap::Args)]
+struct Messages {
+    #[arg(long, default_value_t = 1)]
+    nodes: usize,
+    #[arg(long, default_value_t = 288)]
+    pairs: usize,
+    #[arg(long, default_value_t = 16)]
+    window: usize,
+    #[arg(long, default_value_t = 1500)]
+    bytes: usize,
+    /// Put each client on its worker's node, where otherwise every pair of nodes is used alike
+    #[arg(long)]
+    steered: bool,
+}
+
 #[tokio::main(worker_threads = 8)]
 async fn main() {
     match Command::parse() {
         Command::Connections { count } => connections(count).await,
-        Command::Messages { nodes, pairs, window, bytes } => {
-            messages(nodes, pairs, window, bytes).await
-        }
+        Command::Messages(load) => messages(load).await,
         Command::Cargo { nodes, mebibytes } => cargo(nodes, (mebibytes << 20) / PIECE_BYTES).await,
         Command::Failover { kill } => {
             failover(if kill { Signal::KILL } else { Signal::STOP }).await
@@ -99,12 +103,13 @@ async fn connections(count: usize) {
     }
 }
 
-async fn messages(count: usize, pairs: usize, window: usize, bytes: usize) {
+async fn messages(Messages { nodes: count, pairs, window, bytes, steered }: Messages) {
     let nodes = Nodes::start(count).await;
     let mut clients = Vec::new();
     for pair in 0..pairs {
         let worker = echo_worker(&nodes.urls[pair % count..][..1]).await;
-        let (client, _) = connect(&nodes.urls[(pair + 1) % count..][..1], None).await;
+        let home = if steered { pair } else { pair / count };
+        let (client, _) = connect(&nodes.urls[home % count..][..1], None).await;
         clients.push((client, Route::control(worker)));
     }
     let (cpu, start, mut tasks) = (nodes.cpu(), Instant::now(), JoinSet::new());

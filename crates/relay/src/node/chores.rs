@@ -6,12 +6,13 @@ use super::{Shared, lock};
 use crate::{
     Error,
     policy::Policy,
+    quota::{Accounts, Audit},
     router::TICK,
-    store::{Accounts, Store},
+    store::Store,
 };
 use sealrun_protocol::PublicKeys;
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::BTreeMap,
     fs::File,
     io,
     sync::{Arc, mpsc},
@@ -124,34 +125,21 @@ impl Keeper {
         Ok(())
     }
 
-    /// Adds up what each institute's workers keep on the mirror, those that are offline included.
     fn audit_storage(&mut self) -> Result<(), Error> {
         let mirror = lock(&self.shared.mirror).clone();
         let Some(mirror) = mirror.filter(|_| self.policy.institutes().next().is_some()) else {
             return Ok(());
         };
-        let (mut accounts, mut totals) = (Accounts::new(), BTreeMap::<String, u64>::new());
+        let mut audit = Audit::default();
+        // In parts, so that routing never waits long for the lock.
         for workers in mirror.usage().chunks(256) {
-            self.shared.hub.with(|router, _| {
-                for &(worker, bytes) in workers {
-                    let known = self.accounts.get(&worker).map(String::as_str);
-                    if let Some(institute) = router.institute_of(worker).or(known) {
-                        *totals.entry(institute.into()).or_default() += bytes;
-                        accounts.insert(worker, institute.into());
-                    }
-                }
-            });
+            self.shared.hub.with(|router, _| audit.add(workers, router, &self.accounts));
         }
-        let is_over = |name: &String| {
-            let quota = self.policy.institute(name).and_then(|institute| institute.storage);
-            quota.is_some_and(|quota| totals[name] >= quota)
-        };
-        let over = accounts.iter().filter(|(_, name)| is_over(name)).map(|(worker, _)| *worker);
-        mirror.set_over_quota(over.collect::<HashSet<_>>());
-        *lock(&self.shared.stored) = totals.into_iter().collect();
-        if accounts != self.accounts {
-            self.store.save_accounts(&accounts)?;
-            self.accounts = accounts;
+        mirror.set_over_quota(audit.over_quota(&self.policy));
+        *lock(&self.shared.stored) = audit.totals.into_iter().collect();
+        if audit.accounts != self.accounts {
+            self.store.save_accounts(&audit.accounts)?;
+            self.accounts = audit.accounts;
         }
         Ok(())
     }

@@ -59,9 +59,12 @@ pub struct Config {
     /// The bound on queued and held messages [default: 1GiB]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
-    /// What the mirror keeps for one worker's journal before it asks the worker to wait
+    /// What the mirror keeps of one worker's journal before it stops new work [default: 16GiB]
     #[arg(long, value_name = "SIZE")]
-    pub worker_quota: Option<ByteSize>,
+    pub journal_quota: Option<ByteSize>,
+    /// What the mirror keeps of one worker's large results and inputs [default: 256GiB]
+    #[arg(long, value_name = "SIZE")]
+    pub result_quota: Option<ByteSize>,
 }
 
 impl Config {
@@ -132,4 +135,35 @@ impl Config {
 
 fn unusable<E: ToString>(path: &Path) -> impl FnOnce(E) -> Error {
     move |error| Error::Tls(path.into(), error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn access(bound: &str, adjust: impl FnOnce(&mut Config)) -> Result<Access, Error> {
+        let mut config = Config { listen: bound.into(), ..Config::default() };
+        adjust(&mut config);
+        config.settings(bound.parse().unwrap()).map(|settings| settings.access)
+    }
+
+    #[test]
+    fn beyond_loopback_a_node_is_neither_open_nor_plaintext_unless_told_so() {
+        assert_eq!(access("127.0.0.1:7", |_| {}).unwrap(), Access::UntilTokens);
+        for bound in ["0.0.0.0:7", "[::]:7", "192.0.2.1:7"] {
+            assert!(matches!(access(bound, |c| c.open = true), Err(Error::Plaintext(_))));
+            assert_eq!(access(bound, |c| c.plaintext = true).unwrap(), Access::Tokens);
+            assert_eq!(access(bound, |c| c.tls_cert = Some("c".into())).unwrap(), Access::Tokens);
+            let told = access(bound, |c| (c.plaintext, c.open) = (true, true));
+            assert_eq!(told.unwrap(), Access::Open);
+        }
+    }
+
+    #[test]
+    fn a_peer_beyond_loopback_needs_tls_and_a_secret() {
+        let with_peer = |url: &str| access("127.0.0.1:7", |c| c.peers = vec![url.parse().unwrap()]);
+        assert!(with_peer("ws://localhost:8").is_ok());
+        assert!(matches!(with_peer("ws://node.example:8"), Err(Error::Plaintext(_))));
+        assert!(matches!(with_peer("wss://node.example:8"), Err(Error::SecretNeeded)));
+    }
 }

@@ -16,6 +16,7 @@ use std::{future::poll_fn, io, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::time::timeout;
 
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_LOGIN_BYTES: usize = 4 << 10;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 const JOIN_REPEAT: Duration = Duration::from_millis(200);
 const FAREWELL: Duration = Duration::from_secs(1);
@@ -24,9 +25,11 @@ const NOTABLE_FAILURE: u32 = 5;
 
 /// Serves an accepted connection. A `direct` one came from this machine through no proxy.
 pub async fn welcome(shared: &Shared, mut socket: Socket, from: SocketAddr, direct: bool) {
+    socket.keep_at_most(MAX_LOGIN_BYTES);
     let login = Box::pin(timeout(LOGIN_TIMEOUT, admit(shared, &mut socket, direct))).await;
     match login {
         Ok(Ok(Ok(id))) => {
+            socket.keep_at_most(usize::MAX);
             let ended = pump(&mut socket, Attached { hub: &shared.hub, id }).await;
             tracing::debug!(%from, ?ended, "a connection has ended");
         }

@@ -9,8 +9,11 @@ use std::{io, path::PathBuf, sync::Arc};
 /// Ends only if the mirror's disk fails. A damaged store is replaced, under a new identity.
 pub async fn host(shared: Arc<Shared>, dir: PathBuf) -> Error {
     let mut config = Config::new(dir);
-    if let Some(quota) = shared.config.worker_quota {
+    if let Some(quota) = shared.config.journal_quota {
         config.settings.quota_bytes = quota.as_u64();
+    }
+    if let Some(quota) = shared.config.result_quota {
+        config.blob_quota_bytes = quota.as_u64();
     }
     loop {
         match serve(&shared, config.clone()).await {

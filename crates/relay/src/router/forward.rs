@@ -5,7 +5,7 @@
 
 use super::{
     ConnectionId, DropReason, Output, Router,
-    connection::Kind,
+    connection::{Connection, Kind},
     queue::{ENTRY_BYTES, Item, Packet, Sender},
     services::Service,
 };
@@ -19,7 +19,7 @@ use sealrun_protocol::{
 use std::time::Duration;
 
 /// For one connection, but never more than a quarter of the node's memory.
-const QUEUE_BYTES: usize = 128 << 20;
+const QUEUE_BYTES: usize = 256 << 20;
 /// When memory is short, only queues under this take more.
 const SHORT_QUEUE_BYTES: usize = 256 << 10;
 const UNCONFIRMED_BYTES: usize = 4 << 20;
@@ -116,15 +116,11 @@ impl Router {
         if !connection.awake {
             connection.last_progress = now.tick;
         }
-        // One slow client must not hold up a worker's answers to all the others.
-        let may_pause = now.tick < connection.last_progress + PAUSE
-            && matches!(&item, Item::Packet(packet)
-                if matches!(connection.kind, Kind::Outbound(_)) || is_service(&packet.to[0].0));
+        let may_pause = now.tick < connection.last_progress + PAUSE && may_pause(connection, &item);
         self.queued_bytes += item.bytes();
-        let flow = connection.queue.push(item);
-        let behind = flow.bytes > flow_bytes(connection.lane, limit) || waiting > limit / 4;
-        if may_pause && behind {
-            flow.paused = true;
+        let backlog = connection.queue.push(item);
+        if may_pause && (backlog > flow_bytes(connection.lane, limit) || waiting > limit / 4) {
+            connection.queue.note_paused(sender);
             self.pause(sender, true, now);
         }
         self.wake(id);
@@ -292,11 +288,24 @@ impl Router {
     }
 }
 
-/// What one sender may have waiting for one recipient before it is paused.
+/// Whether this recipient is worth slowing the item's sender down for.
+fn may_pause(recipient: &Connection, item: &Item) -> bool {
+    let Item::Packet(packet) = item else { return false };
+    match &recipient.kind {
+        // A worker commits on a majority of its mirrors, so one slow mirror must not hold it up.
+        Kind::Party(guest) if guest.resident && recipient.lane == Lane::Control => false,
+        // Nor must one slow client hold up its answers to all the others.
+        Kind::Party(_) => is_service(&packet.to[0].0),
+        Kind::Inbound(_) | Kind::Outbound(_) => true,
+    }
+}
+
+/// What one sender may have waiting for one recipient before it is paused. These are above the
+/// windows that the journal and transfers keep by themselves.
 fn flow_bytes(lane: Lane, queue_limit: usize) -> usize {
     match lane {
-        Lane::Control => queue_limit / 32,
-        Lane::Bulk => queue_limit / 8,
+        Lane::Control => queue_limit / 64,
+        Lane::Bulk => queue_limit / 16 * 3,
     }
 }
 

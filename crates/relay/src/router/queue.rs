@@ -37,6 +37,8 @@ pub enum Item {
 /// bytes, or the turn being served if that is later.
 #[derive(Default)]
 pub struct FairQueue {
+    /// Mostly there is just one item, which needs no turn and no allocation.
+    sole: Option<Item>,
     items: BTreeMap<(u64, u64), Item>,
     flows: BTreeMap<Sender, Flow>,
     serving: u64,
@@ -45,10 +47,10 @@ pub struct FairQueue {
 }
 
 #[derive(Default)]
-pub struct Flow {
-    pub bytes: usize,
+struct Flow {
+    bytes: usize,
     /// The sender was paused, and is to be told when it may go on.
-    pub paused: bool,
+    paused: bool,
     end: u64,
 }
 
@@ -84,19 +86,29 @@ impl FairQueue {
             || (self.bytes < limit && self.flows.get(&sender).is_none_or(|f| f.bytes < share()))
     }
 
-    pub fn push(&mut self, item: Item) -> &mut Flow {
-        let flow = self.flows.entry(item.sender()).or_default();
-        let turn = flow.end.max(self.serving);
-        flow.end = turn + item.bytes() as u64;
-        flow.bytes += item.bytes();
+    /// Returns the bytes that its sender now has waiting.
+    pub fn push(&mut self, item: Item) -> usize {
+        let was_empty = self.bytes == 0;
         self.bytes += item.bytes();
-        self.pushed += 1;
-        self.items.insert((turn, self.pushed), item);
-        flow
+        if was_empty {
+            self.sole = Some(item);
+            return self.bytes;
+        }
+        self.schedule_sole();
+        self.schedule(item)
+    }
+
+    pub fn note_paused(&mut self, sender: Sender) {
+        self.schedule_sole();
+        self.flows.entry(sender).and_modify(|flow| flow.paused = true);
     }
 
     /// Also says whether this brought a paused sender down to `resume_at` bytes.
     pub fn pop(&mut self, resume_at: usize) -> Option<(Item, bool)> {
+        if let Some(item) = self.sole.take() {
+            self.bytes = 0;
+            return Some((item, false));
+        }
         let ((turn, _), item) = self.items.pop_first()?;
         self.serving = self.serving.max(turn);
         self.bytes -= item.bytes();
@@ -118,6 +130,7 @@ impl FairQueue {
     pub fn extract(&mut self, wanted: impl Fn(&Packet) -> bool) -> Vec<Packet> {
         let is_wanted = |item: &Item| matches!(item, Item::Packet(packet) if wanted(packet));
         let mut packets = Vec::new();
+        self.schedule_sole();
         for (_, item) in self.items.extract_if(.., |_, item| is_wanted(item)) {
             let Item::Packet(packet) = item else { continue };
             self.bytes -= packet.bytes;
@@ -130,5 +143,21 @@ impl FairQueue {
 
     pub fn into_packets(mut self) -> Vec<Packet> {
         self.extract(|_| true)
+    }
+
+    fn schedule_sole(&mut self) {
+        if let Some(item) = self.sole.take() {
+            self.schedule(item);
+        }
+    }
+
+    fn schedule(&mut self, item: Item) -> usize {
+        let flow = self.flows.entry(item.sender()).or_default();
+        let turn = flow.end.max(self.serving);
+        flow.end = turn + item.bytes() as u64;
+        flow.bytes += item.bytes();
+        self.pushed += 1;
+        self.items.insert((turn, self.pushed), item);
+        flow.bytes
     }
 }

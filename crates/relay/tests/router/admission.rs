@@ -1,7 +1,7 @@
 use crate::net::*;
 use proptest::prelude::*;
 use sealrun_protocol::route::{Lane, Route};
-use sealrun_relay::{policy::*, router::*};
+use sealrun_relay::{policy::*, quota::*, router::*};
 
 fn set(net: &mut Net, node: usize, rule: Rule) {
     let (now, mut policy) = (net.now, net.router(node).policy().clone());
@@ -78,6 +78,28 @@ fn an_institute_is_held_to_its_rate_over_all_its_connections_and_others_are_not(
         net.run(TICK);
     }
     assert!((2_000_000..2_150_000).contains(&bytes), "{bytes} bytes in 20 s and one burst");
+}
+
+#[test]
+fn storage_is_charged_to_an_institute_for_workers_at_any_node_and_for_offline_ones() {
+    let mut net = Net::new(2);
+    let (tokens, storage) = (vec![token_digest("ebi")], Some(100));
+    set(
+        &mut net,
+        0,
+        Rule::Institute(Institute { name: "ebi".into(), tokens, rate: None, storage }),
+    );
+    login(&mut net, 1, Some("ebi")).unwrap();
+    let earlier = Accounts::from([(address(2), "ebi".into()), (address(3), "embl".into())]);
+    for (bytes, over) in [(59, vec![]), (60, vec![address(1), address(2)])] {
+        let mut audit = Audit::default();
+        audit.add(
+            &[(address(1), bytes), (address(2), 40), (address(3), 999)],
+            net.router(0),
+            &earlier,
+        );
+        assert_eq!(audit.over_quota(net.router(0).policy()), over.into_iter().collect());
+    }
 }
 
 proptest! {

@@ -115,10 +115,25 @@ fn a_stuck_recipient_holds_up_its_sender_only_briefly() {
 }
 
 #[test]
+fn a_slow_mirror_never_pauses_a_workers_commits() {
+    for mirror_node in [0, 1] {
+        let mut net = small_net(2);
+        let worker = net.serve(0, 1, Lane::Control);
+        let mirror = net.nodes[0].router.mirrors(net.now).remove(mirror_node).keys.unwrap();
+        net.nodes[mirror_node].router.poll_message(1, net.now).expect("the mirror's welcome");
+        for _ in 0..20 {
+            net.send(worker, Route::control(mirror.address()), BIG.clone());
+            assert_eq!(net.state(worker), State::Open);
+        }
+        assert!(net.gauges(mirror_node).queued_bytes > 20 * BIG.len());
+    }
+}
+
+#[test]
 fn a_slow_client_never_pauses_its_worker() {
     let mut net = small_net(2);
-    let (client, worker) = (net.client(1), net.serve(0, 1, Lane::Control));
-    net.send(client, Route::control(address(1)), "ask");
+    let (client, worker) = (net.client(1), net.serve(0, 1, Lane::Bulk));
+    net.send(client, Route::bulk(address(1)), "ask");
     let back = net.deliveries(worker)[0].from;
     for _ in 0..200 {
         net.send(worker, back, BIG.clone());

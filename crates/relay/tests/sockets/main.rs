@@ -1,4 +1,7 @@
 //! Real nodes and links on loopback. Waits are generous, and none is a measurement.
 
 mod cluster;
+mod faults;
+mod host;
+mod site;
 mod support;

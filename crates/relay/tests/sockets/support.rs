@@ -5,8 +5,12 @@ use sealrun_protocol::{
     route::{Delivery, MirrorInfo, Parcel, Route},
 };
 use sealrun_relay::node::{Config, Node};
-use std::{sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 use tempfile::TempDir;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 
 pub const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -160,4 +164,44 @@ pub async fn until(mut condition: impl FnMut() -> bool) {
         }
     };
     tokio::time::timeout(PATIENCE, wait).await.expect("the condition never held");
+}
+
+/// Runs one of the host's commands on a node's folder.
+pub async fn admin(dir: &TempDir, words: &str) -> Result<(), sealrun_relay::Error> {
+    #[derive(clap::Parser)]
+    struct Line {
+        #[command(flatten)]
+        args: sealrun_relay::Args,
+    }
+    let words = ["relay"].into_iter().chain(words.split(' '));
+    let line: Line = clap::Parser::parse_from(words.chain(["--dir", dir.path().to_str().unwrap()]));
+    sealrun_relay::run(line.args).await
+}
+
+/// Sends raw bytes to a node's port, and returns all that comes back.
+pub async fn raw(address: SocketAddr, request: &[u8]) -> String {
+    let (mut tcp, mut response) = (TcpStream::connect(address).await.unwrap(), Vec::new());
+    tcp.write_all(request).await.unwrap();
+    let _ = tokio::time::timeout(PATIENCE, tcp.read_to_end(&mut response)).await.unwrap();
+    String::from_utf8_lossy(&response).into()
+}
+
+pub async fn get(relay: &Relay, path: &str, headers: &str) -> String {
+    let request = format!("GET {path} HTTP/1.1\r\nHost: a\r\nConnection: close\r\n{headers}\r\n");
+    raw(relay.node.address(), request.as_bytes()).await
+}
+
+pub async fn until_shown(relay: &Relay, path: &str, words: &str) {
+    let wait = async {
+        while !get(relay, path, "").await.contains(words) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let shown = tokio::time::timeout(PATIENCE, wait).await.is_ok();
+    assert!(shown, "no {words:?} in {}", get(relay, path, "").await);
+}
+
+/// Keeps a test away from any proxy in the environment.
+pub fn direct(config: LinkConfig) -> LinkConfig {
+    LinkConfig { proxy: Some(String::new()), ..config }
 }

@@ -1,0 +1,169 @@
+//! What the relay's host sets up, and does to a running cluster.
+
+use crate::support::*;
+use sealrun_link::{Lane, LinkConfig};
+use sealrun_protocol::route::Route;
+use sealrun_relay::{
+    Error,
+    node::{Config, Node},
+    policy::{Institute, Rule, token_digest},
+    store::Store,
+};
+use std::path::PathBuf;
+use tempfile::TempDir;
+
+fn secret(dir: &TempDir, text: &str) -> Option<PathBuf> {
+    std::fs::write(dir.path().join(text), text).unwrap();
+    Some(dir.path().join(text))
+}
+
+/// As `token create` does, but with a token that the test knows.
+fn admit(dir: &TempDir, name: &str) {
+    let tokens = vec![token_digest(name)];
+    let rule = Rule::Institute(Institute { name: name.into(), tokens, ..Institute::default() });
+    let set = |policy: &mut sealrun_relay::policy::Policy| {
+        policy.set(rule, 0);
+        Ok(())
+    };
+    Store::create(dir.path()).unwrap().change_policy(set).unwrap();
+}
+
+fn with_token(relay: &Relay, token: &str) -> Guest {
+    Guest::dial(
+        LinkConfig { token: Some(token.into()), ..LinkConfig::new([relay.url()]) },
+        Some(Lane::Control),
+    )
+}
+
+async fn join(first: &Relay, cluster_secret: Option<PathBuf>) -> Relay {
+    let peers = vec![first.url().parse().unwrap()];
+    Relay::with(|config| (config.peers, config.cluster_secret) = (peers, cluster_secret)).await
+}
+
+#[tokio::test]
+async fn tokens_blocks_and_revocations_reach_every_node_and_survive_a_restart() {
+    let files = TempDir::new().unwrap();
+    let shared = secret(&files, "the cluster's own secret");
+    let first = Relay::with(|config| config.cluster_secret = shared.clone()).await;
+    let second = join(&first, shared.clone()).await;
+    let stranger = Guest::client(&[second.url()]).await;
+    admit(&first.dir, "ebi");
+    stranger.expect_down("a token is needed").await;
+    with_token(&second, "guess").expect_down("unknown or has been revoked").await;
+
+    let (member, rogue) =
+        (with_token(&second, "ebi").up().await, with_token(&second, "ebi").up().await);
+    admin(&first.dir, &format!("block {}", rogue.address())).await.unwrap();
+    rogue.expect_down("blocked this key").await;
+    admin(&second.dir, &format!("unblock {}", rogue.address())).await.unwrap();
+    round_trip(&rogue, &member, "back").await;
+
+    let series = "sealrun_institute_sent_bytes_total{institute=\"ebi\"}";
+    assert!(get(&second, "/metrics", "").await.contains(series));
+    assert!(!get(&second, "/metrics", "X-Forwarded-For: 192.0.2.1\r\n").await.contains("ebi"));
+
+    admin(&first.dir, "token create ebi --storage 1GiB").await.unwrap();
+    admin(&first.dir, "token revoke ebi --old").await.unwrap();
+    member.expect_down("has been revoked").await;
+    drop(first);
+    second.node.stop().await;
+    let node = Node::start(Config { cluster_secret: shared, ..config(&second.dir) }).await.unwrap();
+    Guest::dial(LinkConfig::new([node.url()]), None).expect_down("a token is needed").await;
+    let policy = Store::open(second.dir.path()).unwrap().policy().unwrap();
+    let Institute { tokens, storage, .. } = policy.institute("ebi").unwrap();
+    assert_eq!((tokens.len(), *storage), (1, Some(1 << 30)));
+}
+
+#[tokio::test]
+async fn a_node_without_the_secret_cannot_join() {
+    let files = TempDir::new().unwrap();
+    let guarded =
+        Relay::with(|config| config.cluster_secret = secret(&files, "the cluster's own secret"))
+            .await;
+    let dir = TempDir::new().unwrap();
+    admit(&dir, "ebi");
+    let has_tokens = Relay { node: Node::start(config(&dir)).await.unwrap(), dir };
+    for (relay, offered) in [
+        (&guarded, None),
+        (&guarded, secret(&files, "another cluster's secret")),
+        (&has_tokens, None),
+    ] {
+        let refusals = |relay: &Relay| relay.node.stats().0.refusals.values().sum::<u64>();
+        let (before, outsider) = (refusals(relay), join(relay, offered).await);
+        until(|| refusals(relay) > before + 2).await;
+        assert_eq!((relay.node.stats().1.peers, outsider.node.stats().1.peers_up), (0, 0));
+    }
+}
+
+#[tokio::test]
+async fn a_cluster_with_no_secret_refuses_its_first_token_rather_than_fall_apart() {
+    let [first, _second] = cluster().await;
+    until(|| !Store::open(first.dir.path()).unwrap().roster().seats.is_empty()).await;
+    assert!(matches!(admin(&first.dir, "token create ebi").await, Err(Error::SecretNeeded)));
+}
+
+#[tokio::test]
+async fn bad_settings_and_folders_stop_a_node_from_starting() {
+    let (running, dir) = (Relay::start(&[]).await, TempDir::new().unwrap());
+    let error = async |config| Node::start(config).await.err().expect("it started");
+    assert!(matches!(error(config(&running.dir)).await, Error::Locked(_)));
+    let listen = running.node.address().to_string();
+    assert!(matches!(error(Config { listen, ..config(&dir) }).await, Error::Listen(..)));
+    let cluster_secret = secret(&dir, "short");
+    assert!(matches!(
+        error(Config { cluster_secret, ..config(&dir) }).await,
+        Error::SecretShort(_)
+    ));
+    assert!(matches!(admin(&dir, "drain").await, Err(Error::NoFolder(_))));
+
+    admit(&dir, "ebi");
+    assert!(matches!(admin(&dir, "token revoke embl").await, Err(Error::NoInstitute(_))));
+    let path = dir.path().join("rules/policy");
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[12] ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+    assert!(matches!(error(config(&dir)).await, Error::Damaged(..)));
+}
+
+#[tokio::test]
+async fn draining_moves_those_who_can_move_and_still_serves_the_rest() {
+    let relays = cluster::<2>().await;
+    let mobile = Guest::worker(&[relays[0].url(), relays[1].url()]).await;
+    let home = relays.iter().find(|relay| relay.parties() == 1).unwrap();
+    let tied = Guest::client(&[home.url()]).await;
+    until_shown(home, "/readyz", "200 OK").await;
+    admin(&home.dir, "drain").await.unwrap();
+    until_shown(home, "/readyz", "503").await;
+    assert!(get(home, "/healthz", "").await.contains("200 OK"));
+    until(|| home.parties() == 1).await;
+    round_trip(&tied, &mobile, "still served").await;
+    mobile.mirrors(|all| all.iter().any(|m| m.seat == home.url() && m.draining && m.up)).await;
+    admin(&home.dir, "drain --undo").await.unwrap();
+    until_shown(home, "/readyz", "200 OK").await;
+}
+
+#[tokio::test]
+async fn a_forgotten_node_leaves_the_list_of_mirrors() {
+    let [first, second, third] = cluster().await;
+    until(|| Store::open(first.dir.path()).unwrap().roster().seats.len() == 2).await;
+    let url = third.url().to_owned();
+    third.node.stop().await;
+    admin(&first.dir, &format!("forget {url}")).await.unwrap();
+    Guest::client(&[second.url()]).await.mirrors(|all| all.len() == 2).await;
+}
+
+#[tokio::test]
+async fn metrics_count_deliveries_and_drops() {
+    let relay = Relay::start(&[]).await;
+    let worker = Guest::worker(&[relay.url()]).await;
+    worker.send(Route::control(worker.address()), "12345");
+    worker.send(Route::Back { node: 1, connection: 1 }, "nowhere");
+    for line in [
+        "sealrun_relay_dropped_total{reason=\"gone\"} 1\n",
+        "sealrun_relay_delivered_bytes_total 5\n",
+        "sealrun_relay_connections 1\n",
+        "sealrun_mirror_workers 0\n",
+    ] {
+        until_shown(&relay, "/metrics", line).await;
+    }
+}
