@@ -51,8 +51,14 @@ fn promises_hold_while_processes_are_killed_and_messages_damaged() {
 }
 
 #[test]
-fn a_download_resumes_after_a_relay_restart() {
-    pass("transfer --mib 256");
+fn a_download_resumes_after_each_party_is_killed() {
+    let verdict = pass("transfer --mib 256 --downloads 2 --untimed");
+    assert!(verdict["proxy"]["dropped"].as_u64().unwrap() > 0);
+}
+
+#[test]
+fn a_large_result_is_timed_through_the_command_line() {
+    assert!(pass("object --mb 20 --untimed")["exit_to_file_mb_s"].as_f64().unwrap() > 0.0);
 }
 
 #[test]
