@@ -36,6 +36,7 @@ pub(crate) struct Election {
     /// When the votes first sufficed, though a better log was still being copied.
     sufficed_at: Option<Duration>,
     fetch: Fetch,
+    losses: founding::Losses,
 }
 
 pub(crate) enum Outcome {
@@ -92,7 +93,10 @@ impl Election {
             up_since.is_ok_and(|&since| mirrors.peers.clock.reached(since + PATIENCE));
         let electorate = match vouched {
             true => Ok(Electorate::of(&manifest)),
-            false => self.new_epoch(&manifest, log, mirrors, patience_spent),
+            false => {
+                self.losses.update(&manifest, mirrors);
+                self.new_epoch(&manifest, log, mirrors, patience_spent)
+            }
         };
         let outcome = match electorate {
             Ok(electorate) => self.canvass(electorate, log, mirrors)?,
@@ -118,7 +122,7 @@ impl Election {
         if self.recovering && log.last().seq == 0 {
             return Err("a mirror that holds this worker's journal".into());
         }
-        if let Some(doubt) = founding::doubt(log, mirrors, patience_spent) {
+        if let Some(doubt) = founding::doubt(log, mirrors, &self.losses, patience_spent) {
             return Err(doubt);
         }
         let members = manifest.quorums().flatten();

@@ -3,7 +3,7 @@
 use super::fetch::claims_better;
 use crate::{
     log::Log,
-    manifest::{Member, contains},
+    manifest::{Manifest, Member, contains},
     mirrors::{FULL_SET, Mirrors},
 };
 use sealrun_disk::Disk;
@@ -12,6 +12,28 @@ use std::collections::BTreeSet;
 
 /// More than any set of members has.
 const MAX_SUCCESSORS: usize = 16;
+
+/// The mirrors that are known to have given up the log. It may have moved from one of them to a
+/// mirror that was asked too early, so only answers to later calls show that it is nowhere.
+#[derive(Default)]
+pub(super) struct Losses {
+    known: Vec<(Address, Option<Vec<Address>>)>,
+    /// The last call made before they were all known.
+    pub call: u64,
+}
+
+impl Losses {
+    pub fn update(&mut self, manifest: &Manifest, mirrors: &mut Mirrors) {
+        let lost = manifest.active().filter(|m| mirrors.is_lost(m)).map(|m| (m.address, None));
+        let states = mirrors.peers.states();
+        let retired = states.filter_map(|(at, state)| Some((at, Some(state.successors.clone()?))));
+        let known: Vec<_> = lost.chain(retired).collect();
+        if known != self.known {
+            (self.known, self.call) = (known, mirrors.peers.last_call());
+        }
+        mirrors.peers.doubt_through(self.call);
+    }
+}
 
 /// Asks every mirror that can be found whether it holds a later log.
 pub(super) fn search<D: Disk>(log: &Log<D>, mirrors: &mut Mirrors) {
@@ -29,6 +51,7 @@ pub(super) fn search<D: Disk>(log: &Log<D>, mirrors: &mut Mirrors) {
 pub(super) fn doubt<D: Disk>(
     log: &Log<D>,
     mirrors: &Mirrors,
+    losses: &Losses,
     patience_spent: bool,
 ) -> Option<String> {
     if !mirrors.directory.is_listed() {
@@ -52,10 +75,12 @@ pub(super) fn doubt<D: Disk>(
             }
         }
     }
-    addresses.retain(|address| !mirrors.dead.contains(address));
+    let members = log.manifest().into_iter().flat_map(|manifest| manifest.active());
+    let gone = Vec::from_iter(members.filter(|m| mirrors.is_gone(m)).map(|m| m.address));
+    addresses.retain(|address| !mirrors.dead.contains(address) && !gone.contains(address));
     let overlooked = usize::from(lenient && may_be_new);
-    let cleared =
-        |&a: &Address| mirrors.peers.state(a).is_some() && !claims_better(log, mirrors, a);
+    let is_fresh = |address| mirrors.peers.get(address).is_some_and(|p| p.answered > losses.call);
+    let cleared = |&a: &Address| is_fresh(a) && !claims_better(log, mirrors, a);
     silent.extend(addresses.iter().filter(|address| !cleared(address)).map(Address::to_string));
     (silent.len() > overlooked)
         .then(|| format!("mirrors that may hold this worker's journal: {}", silent.join(", ")))

@@ -22,6 +22,8 @@ pub(crate) struct Peer {
     /// When the first of those was.
     pub silent_since: Option<Duration>,
     pub heard_at: Duration,
+    /// The newest call that it has answered.
+    pub answered: u64,
     pub(super) session: Option<Initiator>,
     /// The session's counter on the reply that gave `state`.
     pub(super) state_counter: Option<u64>,
@@ -69,6 +71,7 @@ impl Peer {
                 self.measure(now - sent);
             }
         }
+        self.answered = self.answered.max(reply.call);
         if self.state_counter < Some(counter) {
             (self.state_counter, self.state) = (Some(counter), Some(reply.state.clone()));
         }

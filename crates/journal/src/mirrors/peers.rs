@@ -125,6 +125,15 @@ impl Peers {
         self.peers.values_mut().for_each(|peer| peer.current = false);
     }
 
+    /// Has every watched mirror probed that has answered nothing after this call.
+    pub fn doubt_through(&mut self, call: u64) {
+        self.peers.values_mut().for_each(|peer| peer.current &= peer.answered > call);
+    }
+
+    pub fn last_call(&self) -> u64 {
+        self.calls
+    }
+
     /// Keeps a mirror's state fresh.
     pub fn watch(&mut self, mirror: &Member) {
         let due = self.link.is_ok()

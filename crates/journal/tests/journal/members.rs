@@ -295,3 +295,23 @@ fn a_disk_from_before_the_first_start_waits_for_a_sole_mirror_that_went_down_dra
     world.run_for(100 * SECOND);
     assert_eq!(world.phase(0), Some(Phase::Starting));
 }
+
+#[test]
+fn a_log_that_moves_while_a_copy_looks_for_it_is_not_taken_for_lost() {
+    let mut world = World::running(1);
+    let second = world.add_node();
+    world.nodes[second].draining = true;
+    let clone = world.add_copy(world.copies[0].disk.copy());
+    world.confine(clone, &[second]);
+    world.start(clone);
+    world.run_for(2 * SECOND);
+
+    world.confine(clone, &[]);
+    (world.nodes[0].draining, world.nodes[second].draining) = (true, false);
+    settle_on(&mut world, &[second]);
+    report_results_copied(&mut world);
+    world.run_until("the retirement", |world| world.entries_on(0) == 0);
+    world.confine(clone, &[0]);
+    world.run_for(100 * SECOND);
+    assert_eq!(world.phase(clone), Some(Phase::Starting));
+}

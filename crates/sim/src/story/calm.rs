@@ -84,8 +84,12 @@ impl Story {
         world.own_mirrors =
             world.nodes[self.own_nodes.clone()].iter().map(|node| node.address).collect();
         world.name_own_mirrors(copy);
-        for mirror in world.wiped_mirrors.clone() {
-            world.declare_dead(copy, mirror);
+        self.declare_wiped_mirrors_dead();
+    }
+
+    fn declare_wiped_mirrors_dead(&mut self) {
+        for mirror in self.world.wiped_mirrors.clone() {
+            self.world.declare_dead(self.only_copy(), mirror);
         }
     }
 
@@ -152,6 +156,14 @@ impl Story {
             }
             self.world.release(self.only_copy());
             self.mend_own_mirrors();
+            // A mirror with a false past can send the worker looking for mirrors that are long gone.
+            if self.hostile && self.world.now > give_up_at - PATIENCE / 2 {
+                self.world
+                    .report
+                    .counts
+                    .insert("run: with a stall until mirrors were declared dead", 1);
+                self.declare_wiped_mirrors_dead();
+            }
             self.world.run_for(LOOK_EVERY)?;
         }
         Ok(())

@@ -33,6 +33,10 @@ impl Story {
         if let Some(Loss::Cloned { mirror_wiped_too }) = earlier {
             return self.trouble_clones(mirror_wiped_too && !self.may_have_few_members);
         }
+        // A folder from before the first start looks like a new worker's, and a new worker does not
+        // wait for one node of three. That is not tolerated if that node is its only mirror.
+        let skipped = if self.may_have_few_members { self.backups_before_setup } else { 0 };
+        let backups = &self.worker_backups[skipped..];
         let world = &mut self.world;
         let name = match world.dice.below(9) {
             0 => {
@@ -40,13 +44,13 @@ impl Story {
                 "loss: worker wiped and recovered"
             }
             1 | 2 => {
-                let backup = world.dice.any(&self.worker_backups)?.copy();
+                let backup = world.dice.any(backups)?.copy();
                 world.install(copy, backup);
                 "loss: worker rolled back"
             }
             3..=5 => {
                 let live = &world.copies[copy].as_ref()?.site;
-                let old = world.dice.any(&self.worker_backups).filter(|_| world.dice.percent(30));
+                let old = world.dice.any(backups).filter(|_| world.dice.percent(30));
                 let clone = old.unwrap_or(live).copy();
                 let mirror_wiped_too = world.dice.percent(40);
                 tracing::debug!("the worker is cloned");
