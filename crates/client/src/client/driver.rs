@@ -1,6 +1,6 @@
 //! The task that runs the core on the link, and passes its events to those who wait.
 
-use super::{Client, Shared};
+use super::{Client, Shared, submit::Submission};
 use crate::{
     Job, JobState, Upload,
     core::{Core, Entry, Event, Hint, QueryId, Record},
@@ -12,7 +12,7 @@ use sealrun_protocol::{
     message::{Ask, Tell, Wait},
 };
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet, VecDeque},
     future::poll_fn,
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     mem,
@@ -35,6 +35,8 @@ pub(super) struct State {
     pub core: Core,
     /// Applied, but not yet in the outbox.
     pub unsaved: Vec<Record>,
+    /// Each belongs to a caller who is waiting for the outbox.
+    pub submissions: VecDeque<Submission>,
     pub watchers: HashMap<JobId, Vec<UnboundedSender<JobId>>>,
     /// Workers whose keys are being looked up. No others are taken from the relay.
     pub wanted_keys: HashSet<Address>,
@@ -63,6 +65,7 @@ impl State {
         Self {
             core,
             unsaved: Vec::new(),
+            submissions: VecDeque::new(),
             watchers: HashMap::new(),
             wanted_keys: HashSet::new(),
             refreshes: HashMap::new(),

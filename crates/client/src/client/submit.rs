@@ -10,6 +10,7 @@ use futures_util::future::join_all;
 use sealrun_protocol::{
     Address, BlobId, Hash, JobId, Now, Rng,
     job::{Params, Payload},
+    limits::MAX_SIGNED_BATCH,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,6 +18,7 @@ use std::{
     path::{Path, PathBuf},
     time::Duration,
 };
+use tokio::sync::oneshot;
 
 /// A cancel by key stays valid for as long as is safe against the worker's limit of 7 days.
 const CANCEL_LIFETIME_MS: u64 = 6 * 24 * 3600 * 1000;
@@ -40,6 +42,13 @@ pub struct Spec {
     /// A name that only this home knows, for resuming a batch without keys. Submitting it again
     /// leads to the same job, unless that was refused.
     pub intent: Option<[u8; 32]>,
+}
+
+/// One call's jobs, which are saved all or none.
+pub(super) struct Submission {
+    drafts: Vec<Draft>,
+    spools: Vec<Spool>,
+    reply: oneshot::Sender<Result<Vec<JobId>>>,
 }
 
 /// Sealed inputs, which are deleted unless a saved request claims them.
@@ -77,7 +86,16 @@ impl Client {
             spools.extend(spool);
         }
         self.link();
-        self.transact(move |transaction| save(transaction, drafts, spools)).await
+        let (reply, mut saved) = oneshot::channel();
+        self.state().submissions.push_back(Submission { drafts, spools, reply });
+        // Whoever gets the outbox first saves the others' submissions too, under one sync.
+        loop {
+            tokio::select! {
+                biased;
+                jobs = &mut saved => return jobs.expect("every submission gets a reply"),
+                turn = self.transact(save_waiting) => turn?,
+            }
+        }
     }
 
     /// Cancels a job, given as for [`Client::resolve`]. Returns once the wish is durable.
@@ -158,22 +176,43 @@ impl Drop for Spool {
     }
 }
 
-fn save(
-    transaction: &mut Transaction,
-    drafts: Vec<Draft>,
-    mut spools: Vec<Spool>,
-) -> Result<Vec<JobId>> {
+fn save_waiting(transaction: &mut Transaction) -> Result<()> {
+    let mut state = transaction.state();
+    let count = state.submissions.len().min(MAX_SIGNED_BATCH);
+    let group: Vec<_> = state.submissions.drain(..count).filter(|s| !s.reply.is_closed()).collect();
+    drop(state);
+    // If they fail together, each is tried alone, so that an error reaches only its own caller.
+    let all = || group.iter().flat_map(|each| each.drafts.clone()).collect();
+    let together = (group.len() > 1).then(|| save(transaction, all()));
+    let mut together = together.and_then(Result::ok).map(Vec::into_iter);
+    for Submission { drafts, spools, reply } in group {
+        let jobs = match &mut together {
+            Some(jobs) => Ok(jobs.take(drafts.len()).collect()),
+            None => save(transaction, drafts),
+        };
+        keep_claimed(transaction, jobs.as_deref().unwrap_or_default(), spools);
+        let _ = reply.send(jobs);
+    }
+    Ok(())
+}
+
+fn save(transaction: &mut Transaction, drafts: Vec<Draft>) -> Result<Vec<JobId>> {
     drafts.iter().flat_map(Draft::tags).try_for_each(|tag| transaction.recall_tagged(tag))?;
     let plan = transaction.state().core.plan(drafts, Now::system());
     let plan = plan.map_err(|(index, error)| at_index(index)(error.into()))?;
     transaction.commit(plan.records)?;
-    let core = &mut transaction.state().core;
-    plan.jobs.iter().for_each(|job| core.track(*job));
-    let requests = plan.jobs.iter().filter_map(|job| core.book().job(*job)?.request.as_ref());
+    let mut state = transaction.state();
+    plan.jobs.iter().for_each(|job| state.core.track(*job));
+    state.wake();
+    Ok(plan.jobs)
+}
+
+fn keep_claimed(transaction: &Transaction, jobs: &[JobId], mut spools: Vec<Spool>) {
+    let core = &transaction.state().core;
+    let requests = jobs.iter().filter_map(|job| core.book().job(*job)?.request.as_ref());
     let claimed: BTreeSet<_> =
         requests.filter_map(|(request, _)| Some(request.inputs.as_ref()?.blob()?.id)).collect();
     spools.iter_mut().for_each(|spool| drop(spool.0.take_if(|(blob, _)| claimed.contains(blob))));
-    Ok(plan.jobs)
 }
 
 fn cancel(transaction: &mut Transaction, job: JobId) -> Result<()> {
@@ -199,7 +238,7 @@ fn cancel_key(transaction: &mut Transaction, worker: Address, key: String) -> Re
     // A pending request from here may yet lose the key to another, so name the key itself.
     let lifetime_ms = Some(CANCEL_LIFETIME_MS);
     let draft = Draft { worker, key: Some(key), lifetime_ms, ..Draft::default() };
-    save(transaction, vec![draft], Vec::new()).map(|jobs| jobs[0]).map_err(without_index)
+    save(transaction, vec![draft]).map(|jobs| jobs[0]).map_err(without_index)
 }
 
 fn pack(home: &Home, files: &[(String, PathBuf)]) -> Result<(Payload, Spool)> {

@@ -4,6 +4,7 @@ use crate::{
     Client, Error, Home, JobState, LinkConfig, PlanError, Spec,
     core::{Fact, Record},
 };
+use futures_util::future::{join_all, try_join_all};
 use sealrun_protocol::{
     GrantId, Identity, JobId, Label, Now, Rng, codec,
     job::{Outcome, State, Statement, Verdict},
@@ -108,4 +109,25 @@ async fn one_client_sees_what_another_has_seen_end() {
     finish(&one, job).await;
     assert_ne!(other.submit(Spec::new("lab", "t")).await.unwrap(), job);
     assert_eq!(other.wait(job).await.unwrap().state, JobState::Succeeded);
+}
+
+#[tokio::test]
+async fn submissions_side_by_side_share_a_signature_but_no_error() {
+    let home = Offline::new().await;
+    let client = home.open().await;
+    let submit = |number: usize| client.submit(Spec::new("lab", "t").param("n", number));
+    let jobs = try_join_all((0..100).map(submit)).await.unwrap();
+    let mut signatures = BTreeSet::new();
+    for (number, job) in jobs.iter().enumerate() {
+        let state = client.state();
+        let (request, signed) = state.core.book().job(*job).unwrap().request.as_ref().unwrap();
+        assert_eq!(request.params["n"], number.to_string());
+        signatures.insert(signed.signature.0);
+    }
+    assert!(signatures.len() < 100);
+
+    let mixed = join_all([100, 7, 101, 101, 102].map(submit)).await;
+    let stopped = |it: &_| matches!(it, Err(Error::Plan(PlanError::AlreadyOpen(_))));
+    assert_eq!(Vec::from_iter(mixed.iter().map(stopped)), [false, true, false, true, false]);
+    assert_eq!(home.open().await.resume().await.unwrap().len(), 103);
 }
