@@ -13,6 +13,8 @@ use std::{
     time::Duration,
 };
 
+/// What the fake vault says when it cannot find a job's inputs.
+pub const INPUTS_GONE: &str = "no copy of the inputs is left";
 const RETENTION: Duration = Duration::from_millis(RETENTION_MS);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -277,6 +279,8 @@ impl Job {
         let told = outcome.exit_code.zip(outcome.output.as_ref().map(Payload::content));
         if self.summary.is_some_and(|summary| summary != *digest) {
             Some((Promise::P3, "has another outcome in the key ledger"))
+        } else if outcome.note.contains(INPUTS_GONE) {
+            Some((Promise::P6, "failed because its confirmed inputs were deleted"))
         } else if outcome.started == Some(false) && self.spawns > 0 {
             Some((Promise::P1, "ran, and its outcome says that it did not"))
         } else if (told.is_some() || outcome.state == State::Succeeded)

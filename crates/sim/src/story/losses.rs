@@ -122,6 +122,40 @@ impl Story {
         Ok(())
     }
 
+    /// Drains nodes in turn, so that a long log leaves a mirror and comes back to it. The worker's
+    /// disk is rolled back just as the last move has begun to fill its newcomer.
+    pub(super) fn move_and_roll_back(&mut self) -> Result<(), Violation> {
+        self.world.report.count("loss: worker rolled back while its log moves");
+        self.may_have_few_members = true;
+        self.world.large_outputs_percent = 100;
+        let burst = (0..5).map(|_| self.draft("quick")).collect();
+        self.world.submit(0, burst);
+        self.world.run_for(Duration::from_secs(1))?;
+        self.world.large_outputs_percent = 2;
+        let homes = [(); 2].map(|()| self.world.dice.below(self.world.nodes.len()));
+        for home in homes {
+            self.back_up();
+            self.drain_all_but(home);
+            for _ in 0..6 {
+                self.act();
+                self.world.run_for(Duration::from_secs(1))?;
+            }
+        }
+        self.drain_all_but(homes[0]);
+        self.world.weather.lose = 20;
+        let used =
+            |story: &Self| story.world.nodes.iter().map(|node| node.disk.used_bytes()).sum::<u64>();
+        let (before, give_up_at) = (used(self), self.world.now + Duration::from_secs(6));
+        while used(self) < before + 50_000 && self.world.now < give_up_at {
+            self.world.run_for(Duration::from_millis(5))?;
+        }
+        let backup = self.world.dice.any(&self.worker_backups[self.backups_before_setup..]);
+        self.world.install(self.only_copy(), backup.expect("every calm makes one").copy());
+        self.world.run_for(Duration::from_secs(3))?;
+        (0..self.world.nodes.len()).for_each(|node| self.world.set_draining(node, false));
+        self.calm()
+    }
+
     /// Damage counts as a fault until it has been found, so a calm begins by looking for it.
     pub(super) fn find_damage(&mut self) {
         if std::mem::take(&mut self.worker_is_damaged) {
@@ -153,6 +187,11 @@ impl Story {
             world.release(copy);
         }
         Some(Loss::Cloned { mirror_wiped_too: false })
+    }
+
+    fn drain_all_but(&mut self, home: usize) {
+        tracing::debug!("every node but {home} drains");
+        (0..self.world.nodes.len()).for_each(|node| self.world.set_draining(node, node != home));
     }
 
     fn lose_mirror(&mut self, node: usize) -> Option<&'static str> {

@@ -76,6 +76,9 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
         if hostile && story.world.dice.percent(30) {
             story.rewind_mirrors()?;
         }
+        if !hostile && !story.names_mirrors && nodes > 1 && story.world.dice.percent(6) {
+            story.move_and_roll_back()?;
+        }
         story.storm(true)?;
         story.calm()?;
         if !story.may_have_few_members && story.world.dice.percent(15) {

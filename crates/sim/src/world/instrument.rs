@@ -1,7 +1,7 @@
 //! Fakes of the runner and the vault. Each keeps the contract of the real one, and takes its time.
 
 use super::{Input, Trap, Who, World};
-use crate::Promise;
+use crate::checker::INPUTS_GONE;
 use sealrun_bulk::{VaultEvent, archive};
 use sealrun_protocol::{
     BlobId, Hash, JobId, PublicKeys, Secret,
@@ -78,11 +78,9 @@ impl World {
                 self.vault_says(copy, VaultEvent::Kept(job));
             }
             Effect::Unpack(job, payload) => {
-                if payload.blob().is_some_and(|blob| !self.has_blob(copy, blob.id)) {
-                    self.checker
-                        .fail(Promise::P6, format!("the inputs of job {job:?} were deleted"));
-                }
-                self.vault_says(copy, VaultEvent::Unpacked { job, result: Ok(()) });
+                let is_gone = payload.blob().is_some_and(|blob| !self.has_blob(copy, blob.id));
+                let result = if is_gone { Err(INPUTS_GONE.into()) } else { Ok(()) };
+                self.vault_says(copy, VaultEvent::Unpacked { job, result });
             }
             Effect::Forget(blob) => {
                 runner.keeping.retain(|_, kept| *kept != blob);
@@ -114,8 +112,11 @@ impl World {
         let Some((began, end)) = runner.running.remove(&job).or(withdrawn) else { return };
         let mut output = Output::default();
         if let End::Exited(code) = end {
-            let stdout =
-                job.0.repeat(if self.dice.percent(2) { 2000 } else { 1 + self.dice.below(30) });
+            let stdout = job.0.repeat(if self.dice.percent(self.large_outputs_percent) {
+                2500
+            } else {
+                1 + self.dice.below(30)
+            });
             let mut payload = archive::inline(&stdout, &[]).expect("it is small");
             output = Output::Memory { stdout, stderr: Vec::new() };
             if self.dice.percent(15) {

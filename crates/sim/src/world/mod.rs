@@ -60,6 +60,8 @@ pub struct World {
     pub copies: [Option<worker::Copy>; COPIES],
     pub clients: Vec<Client>,
     pub trap: Option<Trap>,
+    /// How many tasks print so much that three of them fill a message.
+    pub large_outputs_percent: usize,
     /// Whether so many mirrors have been lost that a worker may begin a new epoch.
     pub epoch_may_change: bool,
     /// The mirrors that the lab wants in place of the relay's choice.
@@ -140,6 +142,7 @@ impl World {
                 .map(|user| Client::new(user, worker.public()))
                 .into(),
             trap: None,
+            large_outputs_percent: 2,
             epoch_may_change: false,
             own_mirrors: Vec::new(),
             wiped_mirrors: Vec::new(),
