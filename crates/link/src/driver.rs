@@ -79,7 +79,12 @@ impl Driver {
     }
 
     pub async fn run(mut self) {
+        let mut was_suspect = false;
         loop {
+            let suspect = self.current.as_ref().is_some_and(|current| current.line.is_suspect());
+            if !std::mem::replace(&mut was_suspect, suspect) && suspect {
+                self.redial.handle_suspicion(Now::system());
+            }
             let searching = self.current.as_ref().is_none_or(Connection::wants_out);
             let next_dial = if searching { self.start_dials() } else { self.abandon_dials() };
             let was_open = self.current.as_ref().is_some_and(|current| current.line.is_open());

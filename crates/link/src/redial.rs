@@ -1,6 +1,8 @@
 //! Which URL to dial, and when.
 //!
 //! Dials overlap: one that hangs, as it does on a frozen node, delays the next only briefly.
+//! But a busy relay looks much like a frozen one, and every dial makes it busier. So only the first
+//! sign of slowness is acted on at once, and each further one doubles the wait.
 
 use sealrun_protocol::{Now, Rng};
 use std::time::Duration;
@@ -13,6 +15,10 @@ const STAGGER: Duration = Duration::from_millis(250);
 const DIALS_PER_URL: u32 = 3;
 /// Parties that lost the same node do not all come back in the same instant.
 const SPREAD: Duration = Duration::from_millis(50);
+/// Slowness is forgotten once there has been none for this long.
+const CALM: Duration = Duration::from_secs(20);
+/// Caps the waits that slowness doubles at 8 s.
+const MAX_DOUBLINGS: u32 = 5;
 /// A connection that ends sooner counts as a failed dial.
 const SETTLED: Duration = Duration::from_secs(1);
 
@@ -22,6 +28,8 @@ pub struct Redial {
     next: usize,
     not_before: Duration,
     chosen_at: Duration,
+    /// Recent signs of slowness, and when the last was.
+    alarms: (u32, Duration),
     rng: Rng,
 }
 
@@ -36,7 +44,14 @@ impl Redial {
     pub fn new(urls: usize, mut rng: Rng) -> Self {
         let next = rng.below(urls as u64) as usize;
         let targets = vec![Target::default(); urls];
-        Self { targets, next, not_before: Duration::ZERO, chosen_at: Duration::ZERO, rng }
+        Self {
+            targets,
+            next,
+            not_before: Duration::ZERO,
+            chosen_at: Duration::ZERO,
+            alarms: (0, Duration::ZERO),
+            rng,
+        }
     }
 
     /// The index of a URL to dial now.
@@ -53,7 +68,8 @@ impl Redial {
         target.dialling += 1;
         target.not_before = now.tick + STAGGER * (1 << target.dialling);
         self.next = index + 1;
-        self.not_before = now.tick + STAGGER;
+        // Once every URL has a dial that hangs, the relay is busy rather than frozen.
+        self.not_before = now.tick + doubled((self.dialling() + 1).saturating_sub(count as u32));
         Some(index)
     }
 
@@ -72,12 +88,22 @@ impl Redial {
 
     /// A dial has won, and the others were dropped.
     pub fn handle_chosen(&mut self, index: usize, now: Now) {
+        if self.dialling() > 1 {
+            self.note_alarm(now);
+        }
         self.handle_abandoned();
         self.chosen_at = now.tick;
         self.not_before = now.tick;
         // If this node fails, its parties scatter over the others, and try it last.
         let others = self.targets.len() as u64 - 1;
         self.next = index + 1 + self.rng.below(others) as usize;
+    }
+
+    /// The chosen connection has gone quiet, and the search for another begins.
+    pub fn handle_suspicion(&mut self, now: Now) {
+        if let earlier @ 1.. = self.note_alarm(now) {
+            self.not_before = self.not_before.max(now.tick + self.rng.jitter(doubled(earlier)));
+        }
     }
 
     /// The dials in progress were dropped.
@@ -101,9 +127,50 @@ impl Redial {
             *target = Target::default();
         }
     }
+
+    fn dialling(&self) -> u32 {
+        self.targets.iter().map(|target| target.dialling).sum()
+    }
+
+    /// Returns how many came shortly before it.
+    fn note_alarm(&mut self, now: Now) -> u32 {
+        let (count, last) = self.alarms;
+        let earlier = if now.tick < last + CALM { count } else { 0 };
+        self.alarms = (earlier.saturating_add(1), now.tick);
+        earlier
+    }
 }
 
 /// How long to wait after this many failures in a row.
 pub fn backoff(failures: u32, rng: &mut Rng) -> Duration {
     rng.jitter((FIRST_DELAY * (1 << failures.min(10))).min(LONGEST_DELAY))
+}
+
+fn doubled(times: u32) -> Duration {
+    STAGGER * (1 << times.min(MAX_DOUBLINGS))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How long after a suspicion at this second the first dial leaves. That dial wins.
+    fn wait(redial: &mut Redial, second: u64) -> Duration {
+        let mut now = Now { tick: Duration::from_secs(second), wall_ms: 0 };
+        redial.handle_suspicion(now);
+        let wait = redial.poll_timeout().unwrap().saturating_sub(now.tick);
+        now.tick += wait;
+        let index = redial.poll_dial(now).unwrap();
+        redial.handle_chosen(index, now);
+        wait
+    }
+
+    #[test]
+    fn only_the_first_of_many_alarms_causes_a_dial_at_once() {
+        let mut redial = Redial::new(3, Rng::seeded(1));
+        let waits = [10, 20, 30, 40, 50, 60].map(|second| wait(&mut redial, second));
+        assert_eq!(waits[0], Duration::ZERO);
+        assert!(waits[1] >= STAGGER && waits[5] >= STAGGER * 16, "{waits:?}");
+        assert_eq!(wait(&mut redial, 100), Duration::ZERO);
+    }
 }
