@@ -177,13 +177,14 @@ impl Peer {
         self.next_reply = counter.saturating_add(1);
     }
 
-    pub fn acknowledge(&mut self, number: u64, now: Duration, book: &Book) {
+    /// Returns how long ago that message was sent, if that is still known.
+    pub fn acknowledge(&mut self, number: u64, now: Duration, book: &Book) -> Option<Duration> {
         let later = self.flights.split_off(&number);
         let overtaken = mem::replace(&mut self.flights, later);
-        if let Some(flight) = self.flights.remove(&number) {
-            self.pace.sample(now.saturating_sub(flight.sent));
-        }
+        let trip = self.flights.remove(&number).map(|flight| now.saturating_sub(flight.sent));
+        trip.into_iter().for_each(|trip| self.pace.sample(trip));
         overtaken.into_values().for_each(|flight| self.lose(flight, book));
+        trip
     }
 
     /// The connection is new: what was on its way may be lost, and the worker must learn the route.

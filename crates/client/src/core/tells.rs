@@ -7,9 +7,12 @@ use sealrun_protocol::{
     message::{Ask, Card, Progress, Tell},
     signed::Signed,
 };
+use std::time::Duration;
 
 /// A card that differs only in its time is saved no more often than this.
 const CARD_SAVE_INTERVAL_MS: u64 = 60_000;
+/// A card that took longer would date requests so early that they might be expired on arrival.
+const MAX_CARD_DELAY: Duration = Duration::from_secs(60);
 
 impl Core {
     pub(super) fn handle_tell(&mut self, worker: Address, tell: Tell, now: Now) {
@@ -85,10 +88,10 @@ impl Core {
         else {
             return;
         };
-        peer.acknowledge(number, now.tick, &self.book);
+        let trip = peer.acknowledge(number, now.tick, &self.book);
         let newest = peer.card.map_or(0, |(_, newest)| newest);
         // A card with the number 0 answers a join, and brings the new grant.
-        if (1..=newest).contains(&number) {
+        if number != 0 && trip.is_none_or(|trip| trip > MAX_CARD_DELAY) {
             return;
         }
         peer.card = Some((now.tick, newest.max(number)));

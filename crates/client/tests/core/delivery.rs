@@ -129,3 +129,13 @@ fn copies_really_reach_the_worker() {
     pair.run(60);
     assert_eq!(pair.submits(), 30);
 }
+
+#[test]
+fn a_card_that_was_held_for_long_does_not_count_as_fresh() {
+    let mut pair = Pair::new(10);
+    let worker = pair.draft(0).worker;
+    pair.delay = std::time::Duration::from_secs(100);
+    pair.core.query(worker, sealrun_protocol::message::Ask::Tasks);
+    pair.run(210);
+    assert!(pair.core.card_age(worker, pair.now).unwrap().as_secs() >= 210);
+}
