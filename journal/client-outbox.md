@@ -1,0 +1,40 @@
+# The client's outbox
+
+## The problem
+The outbox is what stops a killed and repeated command from making a second request. It must be durable before the first
+send, shared by processes, and loud about damage. It must also open in a few milliseconds after years of use, since every
+`sealrun run` opens it, and cost one descriptor, since the benchmark hosts about a thousand clients in a process.
+
+## Options
+- **A file for each job, or SQLite.** Not built. The first costs a create and a directory sync for each job. The second
+  can lose commits in silence when its log is damaged, and holds three descriptors.
+- **One log, read whole at start.** Simplest. It is the present code with `ROLL_BYTES` set to `u64::MAX`.
+- **A log in segments.** When the newest is over 1 MiB and less than half of it is live, a new one starts with a copy of
+  the workers and open jobs. Old segments are read only through a sorted index of IDs, keys and intents. Results are never
+  copied, and a roll never happens while statements are being saved.
+
+CPU time of a whole `sealrun run w1 echo`, mean of 40 by hyperfine. The machine was overloaded, so wall times say little.
+
+| Finished jobs | One log | Segments | Segments, repeating a `--key` |
+|---|---|---|---|
+| 0 | | 8.8 ms | |
+| 10,000 | 218 ms | 8.7 ms | 7.9 ms |
+| 50,000 | 1,196 ms | 7.7 ms | 11.2 ms |
+
+Segments won. A keyed submission still reads every index, at about 50 bytes a job, and open jobs are always read.
+
+## Torn or damaged
+Statements are not synced, so a power cut can leave holes near the end, and "bad record, so cut the tail" is tempting. It
+would also cut a damaged request that had been sent. So the header holds the length as of the last sync, written after that
+sync and not synced itself: it can lag but never lead. A bad record below it is damage. One above it is torn. What remains
+is a request that is damaged after a power cut which also lost that header write, and before the outbox is next opened.
+
+A process can die between its write and its sync. The next one to read that request syncs it before it may send it.
+
+## What went wrong
+- A test of four clients racing across rolls found 94 finished jobs where there were 96. A client that jumped to the newest
+  segment skipped the end of the old one, still took two jobs for open, and wrote them so at its own roll. It now looks up in
+  history any open job that the new segment lacks.
+- One sync for each call seemed enough, since there is `submit_many`. But `asyncio.gather` over 10,000 `run` calls did 309 to
+  622 jobs/s, against about 3,000 for a batch. Whoever gets the lock now saves all waiting submissions together, and falls back
+  to one at a time if any fails. That gave 2,936 to 5,145.
