@@ -14,6 +14,7 @@ pub const MAX_WINDOW: usize = 256;
 const MIN_WINDOW: usize = 4;
 /// The window grows while a round trip takes under twice the shortest, plus this.
 const QUEUE_ALLOWANCE: Duration = Duration::from_millis(10);
+const LEAST_PROBE_GAP: Duration = Duration::from_millis(10);
 const FIRST_PROBE_GAP: Duration = Duration::from_millis(100);
 const LONGEST_PROBE_GAP: Duration = Duration::from_secs(1);
 /// The least silence after which a peer's pieces are given to others.
@@ -104,7 +105,7 @@ impl<K: Copy + PartialEq> Window<K> {
     /// The peer answered the request with this stamp, and `arrived` says which pieces are done.
     pub fn handle_answer(&mut self, stamp: u64, arrived: impl Fn(K) -> bool, now: Duration) {
         let Some(trip) = now.checked_sub(Duration::from_micros(stamp)) else { return };
-        self.shortest_trip = self.shortest_trip.min(trip);
+
         // A probe that the relay held for an absent peer must not set the pace for long.
         let sample = if self.live { trip } else { trip.min(SILENCE) };
         self.usual_trip = Some(self.usual_trip.map_or(sample, |usual| (usual * 7 + sample) / 8));
@@ -114,7 +115,11 @@ impl<K: Copy + PartialEq> Window<K> {
         let before = self.flights.len();
         self.flights.retain(|flight| !arrived(flight.key));
         let done = (before - self.flights.len()) as f64;
-        if trip > self.shortest_trip * 2 + QUEUE_ALLOWANCE {
+        // A probe's trip has no disk and no piece in it, so no piece could match it.
+        if done > 0.0 {
+            self.shortest_trip = self.shortest_trip.min(trip);
+        }
+        if trip > self.shortest_trip.saturating_mul(2).saturating_add(QUEUE_ALLOWANCE) {
             self.size = (self.size - done / 2.0).max(MIN_WINDOW as f64);
         } else if before as f64 >= self.size / 2.0 {
             self.size = (self.size + done).min(MAX_WINDOW as f64);
@@ -186,7 +191,7 @@ impl<K: Copy + PartialEq> Window<K> {
     }
 
     fn probe_gap(&self) -> Duration {
-        let gap = self.usual_trip.map_or(FIRST_PROBE_GAP, |trip| trip + QUEUE_ALLOWANCE);
+        let gap = self.usual_trip.map_or(FIRST_PROBE_GAP, |trip| trip + LEAST_PROBE_GAP);
         (gap * (1 << self.unanswered_probes.min(8))).min(LONGEST_PROBE_GAP)
     }
 }
