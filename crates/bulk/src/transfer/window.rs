@@ -13,7 +13,7 @@ use std::{collections::VecDeque, time::Duration};
 pub const MAX_WINDOW: usize = 256;
 const MIN_WINDOW: usize = 4;
 /// The window grows while a round trip takes under twice the shortest, plus this.
-const QUEUE_ALLOWANCE: Duration = Duration::from_millis(10);
+const QUEUE_ALLOWANCE: Duration = Duration::from_millis(25);
 const LEAST_PROBE_GAP: Duration = Duration::from_millis(10);
 const FIRST_PROBE_GAP: Duration = Duration::from_millis(100);
 const LONGEST_PROBE_GAP: Duration = Duration::from_secs(1);
