@@ -61,6 +61,10 @@ def _gather(events: Iterable[Json], report: Report) -> dict[str, rules.History]:
         match event.pop("event"):
             case "intent":
                 histories[event["tag"]] = rules.History(intent_of(event))
+            case "saw" if event["tag"] not in histories:
+                report.violations.append(
+                    ("9 forbidden work", f"a client holds a job that nobody sent: {event}")
+                )
             case "saw":
                 histories[event.pop("tag")].seen.append(event)
             case "proof":

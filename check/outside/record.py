@@ -24,6 +24,7 @@ class Kind(StrEnum):
     SHEET = "sheet"
     KEYLESS = "keyless"
     SLOW = "slow"
+    PYTHON = "python"
     RACED = "raced"
     FAILING = "failing"
     CANCELLED = "cancelled"

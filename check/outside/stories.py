@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+from . import package
 from .client import Client, input_of
 from .record import ENDED, Intent, Kind
 
@@ -38,6 +39,7 @@ class Stories:
             self.large_input,
             self.conflicting,
             self.invalid,
+            *([self.python] if package.INSTALLED else []),
         ]
 
     def sheet(self, rows: int) -> None:
@@ -65,6 +67,9 @@ class Stories:
         intent = self._intend(Kind.SLOW, seconds="2")
         if self.desk.send("submit", intent):
             self.laptop.fetch(intent)
+
+    def python(self) -> None:
+        package.run(self.desk, self._intend(Kind.PYTHON))
 
     def raced(self) -> None:
         intent = self._intend(Kind.RACED)
