@@ -111,6 +111,14 @@ impl Envelope {
         codec::decode(head)
     }
 
+    /// Whether a head claims to be a [`Self::Reply`], without decoding the rest of it.
+    pub fn is_reply(head: &[u8]) -> bool {
+        codec::versioned(head).is_ok_and(|body| {
+            let mut decoder = minicbor::Decoder::new(body);
+            decoder.array().is_ok() && decoder.u8().is_ok_and(|variant| variant == 1)
+        })
+    }
+
     pub fn encode(&self) -> Bytes {
         codec::encode(self).into()
     }

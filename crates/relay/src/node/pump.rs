@@ -5,7 +5,7 @@ use crate::{
     message::Message,
     router::{DropReason, State},
 };
-use sealrun_link::{FarEnd, frame::Frame, socket::Socket};
+use sealrun_link::{FarEnd, Lane, frame::Frame, socket::Socket};
 use std::{
     future::poll_fn,
     io,
@@ -14,6 +14,9 @@ use std::{
 
 const BATCH_MESSAGES: usize = 128;
 const BATCH_BYTES: usize = 128 << 10;
+/// A trunk carries the traffic of thousands of parties, and would fall ever further behind with one
+/// batch for each round of their tasks. Bulk connections get one, to keep the rounds short.
+const CONTROL_TURNS: usize = 32;
 
 /// A socket, or the mirror in this process.
 pub trait Port {
@@ -27,25 +30,36 @@ pub trait Port {
 
 /// Runs until the port or the router ends the connection.
 pub async fn pump(port: &mut impl Port, attached: Attached<'_>) -> io::Result<()> {
+    let lane = attached.with(|router, _| router.lane(attached.id));
+    let turns = if lane == Some(Lane::Control) { CONTROL_TURNS } else { 1 };
     let mut state = None;
     poll_fn(|cx| {
-        let before = *state.get_or_insert_with(|| {
+        let state = state.get_or_insert_with(|| {
             attached.register(cx.waker());
             State::Open
         });
-        let after = turn(port, &attached, before, cx)?;
-        state = Some(after);
-        if after == State::Closed { Poll::Ready(Ok(())) } else { Poll::Pending }
+        for _ in 0..turns {
+            let again = turn(port, &attached, state, cx)?;
+            if *state == State::Closed {
+                return Poll::Ready(Ok(()));
+            } else if !again {
+                return Poll::Pending;
+            }
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
     })
     .await
 }
 
+/// Returns whether there is more to do at once.
 fn turn(
     port: &mut impl Port,
     attached: &Attached<'_>,
-    before: State,
+    state: &mut State,
     cx: &mut Context<'_>,
-) -> io::Result<State> {
+) -> io::Result<bool> {
+    let before = *state;
     let (mut incoming, mut outgoing) = (Batch::default(), Batch::default());
     let (mut malformed, mut ended) = (0, Ok(()));
     while before == State::Open && !incoming.is_full() && malformed < BATCH_MESSAGES {
@@ -86,10 +100,8 @@ fn turn(
         outgoing.messages.into_iter().for_each(|message| port.write(message));
         again |= port.poll_drained(cx)?.is_ready() && more_to_write;
     }
-    if again {
-        cx.waker().wake_by_ref();
-    }
-    Ok(after)
+    *state = after;
+    Ok(again)
 }
 
 #[derive(Default)]

@@ -110,7 +110,7 @@ impl Router {
         if used > self.memory_bytes || (short_of_memory && waiting > SHORT_QUEUE_BYTES) {
             return self.count_drop(DropReason::Memory);
         }
-        if !connection.queue.admits(sender, limit) {
+        if !connection.queue.admits(&item, limit) {
             return self.count_drop(DropReason::QueueFull);
         }
         if !connection.awake {

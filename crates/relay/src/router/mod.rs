@@ -219,6 +219,10 @@ impl Router {
         message
     }
 
+    pub fn lane(&self, id: ConnectionId) -> Option<Lane> {
+        self.connections.get(&id).map(|connection| connection.lane)
+    }
+
     pub fn state(&self, id: ConnectionId) -> State {
         match self.connections.contains_key(&id) {
             true if self.paused.contains(&id) => State::Paused,

@@ -1,13 +1,25 @@
 //! What waits for one connection. Senders take turns by bytes, and each one's order is kept.
+//!
+//! A byte that finishes work costs less of a turn than one that brings more. Otherwise a flood's
+//! thousands of clients would leave one mirror, and so all its workers, a thousandth of a trunk.
 
 use super::ConnectionId;
 use crate::message::Message;
 use bytes::Bytes;
-use sealrun_protocol::route::{Lane, Route};
+use sealrun_protocol::{
+    Envelope,
+    route::{Lane, Route},
+};
 use std::collections::BTreeMap;
 
 /// Charged for each entry beside its bytes: about what the maps and lists cost.
 pub const ENTRY_BYTES: usize = 512;
+/// For journal entries and workers' answers. A sender can claim it falsely, but gains only what
+/// that many connections would give it.
+const PROGRESS_WEIGHT: usize = 64;
+/// For replies as short as a mirror's, which speaks for all its workers.
+const ACKNOWLEDGEMENT_WEIGHT: usize = 512;
+const ACKNOWLEDGEMENT_BYTES: usize = 512;
 
 /// A connection at any node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,6 +84,21 @@ impl Item {
             Self::Hint(message) => message.size_hint() + ENTRY_BYTES,
         }
     }
+
+    fn weight(&self) -> usize {
+        let Self::Packet(Packet { lane: Lane::Control, to, cargo, .. }) = self else { return 1 };
+        match to.first().filter(|(_, head)| Envelope::is_reply(head)) {
+            _ if !cargo.is_empty() => PROGRESS_WEIGHT,
+            Some((_, head)) if head.len() < ACKNOWLEDGEMENT_BYTES => ACKNOWLEDGEMENT_WEIGHT,
+            Some(_) => PROGRESS_WEIGHT,
+            None => 1,
+        }
+    }
+
+    /// How much of its sender's turn it takes.
+    fn cost(&self) -> usize {
+        self.bytes().div_ceil(self.weight())
+    }
 }
 
 impl FairQueue {
@@ -80,8 +107,9 @@ impl FairQueue {
     }
 
     /// Past half of the limit, only senders under their share of that half get in.
-    pub fn admits(&self, sender: Sender, limit: usize) -> bool {
-        let share = || limit / 2 / self.flows.len().max(1);
+    pub fn admits(&self, item: &Item, limit: usize) -> bool {
+        let sender = item.sender();
+        let share = || (limit / 2 / self.flows.len().max(1) * item.weight()).min(limit / 2);
         self.bytes < limit / 2
             || (self.bytes < limit && self.flows.get(&sender).is_none_or(|f| f.bytes < share()))
     }
@@ -120,7 +148,7 @@ impl FairQueue {
             *self = Self::default();
         } else if flow.bytes == 0 {
             // Otherwise senders with one item at a time could keep everyone else waiting.
-            self.serving += (item.bytes() / self.flows.len()) as u64;
+            self.serving += (item.cost() / self.flows.len()) as u64;
             self.flows.remove(&item.sender());
         }
         Some((item, resume))
@@ -154,7 +182,7 @@ impl FairQueue {
     fn schedule(&mut self, item: Item) -> usize {
         let flow = self.flows.entry(item.sender()).or_default();
         let turn = flow.end.max(self.serving);
-        flow.end = turn + item.bytes() as u64;
+        flow.end = turn + item.cost() as u64;
         flow.bytes += item.bytes();
         self.pushed += 1;
         self.items.insert((turn, self.pushed), item);

@@ -212,3 +212,19 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_mirrors_replies_do_not_wait_for_a_crowds_backlog() {
+    use sealrun_protocol::{Envelope, session::Sealed};
+    let mut net = Net::new(1);
+    let (mirror, worker) = (net.serve(0, 2, Lane::Control), net.serve(0, 1, Lane::Control));
+    let sealed =
+        Sealed { session: Default::default(), instance: 1, counter: 0, ciphertext: vec![0; 200] };
+    let (call, reply) =
+        (Envelope::Call(sealed.clone(), None).encode(), Envelope::Reply(sealed).encode());
+    for client in [(); 100].map(|()| net.client(0)) {
+        (0..10).for_each(|_| net.send(client, Route::control(address(1)), call.clone()));
+    }
+    (0..50).for_each(|_| net.send(mirror, Route::control(address(1)), reply.clone()));
+    assert!(net.heads(worker).iter().rposition(|head| *head == reply).unwrap() < 150);
+}
