@@ -1,0 +1,42 @@
+# What the simulator found
+
+A seed replays only at the commit that it was run on, since any change shifts the random choices. So each fault got a
+directed test in `crates/journal/tests/journal/members.rs` or beside the code, and the tests of 1 to 6 were run without their
+fixes, and failed. All are in the journal's start-up or placement. None came from the client, the router or the worker's job logic.
+
+| | Fault | How it showed | Fix |
+|---|---|---|---|
+| 1 | An old disk whose members had all been replaced overlooked one silent node, "since a committed entry is on two". After drains the log was on that one node alone | A new epoch on an old log; 1 seed in 3,000 | Only a worker with no log overlooks a node (d0a6c28) |
+| 2 | A node that was down *and* draining was assumed to be empty, though its worker had not moved yet | A worker with one flipped bit began an empty epoch, and forgot a finished job; 1 in 8,000 | Such a node is waited for (d0a6c28) |
+| 3 | The same, for a folder from before the first start | 1 in 8,000 | A node is overlooked only where a worker would have had three members (e5608dd) |
+| 4 | A starting copy asked mirror B, the live copy then moved the log from A to B, and A said "retired". B's old answer counted as proof that the log was nowhere | A second epoch beside a live one; 1 in 20,000 | After each loss that it learns of, it asks every mirror again (8673977) |
+| 5 | A trim left by an earlier run took effect only once the *newest* manifest was committed. With a change of members under way, the worker replayed and began to compact entries that then vanished | The worker stopped with "entry 56 is not held"; 1 in 3,000 | The trim takes effect with the record of the term (d0a6c28) |
+| 6 | A sole mirror that was wiped while every node was draining was never replaced | Jobs waited for ever; 12 in 3,000 | A draining node is better than none (d0a6c28) |
+| 7 | A start waited for a retired mirror's successors although it knew that they were wiped | A stall; 1 in 20,000 | Members that are gone are not waited for (8673977); no directed test |
+
+Faults 1 to 4 share a cause: concluding that no later log exists. That is the one step that does not rest on two majorities
+meeting, so every shortcut in it was unsafe in some history.
+
+## Found and not fixed
+A folder from before the first start, restored after a one-mirror cluster has grown to three nodes and while that one mirror
+is down, begins an empty epoch (1 seed in 20,000). No disk can tell it from a new worker. The only sure fix is for every new
+worker to wait for every node, so that nobody can set one up while a node is down. That is far more common than these four
+conditions together, so the leniency stays, and the runs no longer restore such a folder to a worker with fewer than three
+mirrors. To close the gap, make `may_be_new` false in `election/founding.rs`, and remove `backups_before_setup` from the story.
+
+## Where the simulator was wrong
+- It expected no new epoch after one wipe, forgetting that drains can leave a worker with one mirror.
+- It rolled a node back to a mirror that the owner had already, truthfully, declared dead.
+- It called any failure to unpack inputs a loss, but a fenced copy may find them gone after the live copy has finished the job.
+  The checker now judges the outcome that a user sees.
+- It expected a client to follow an alias that came, unasked for by any wait, after *unknown*.
+- It expected a start to get past a hostile mirror that names long-dead successors. The worker rightly waits and says for whom,
+  and the owner now declares them dead.
+
+## Where it was blind
+- *Term not kept on disk* survived 4,000 seeds of independent liars. It needs all mirrors to go back to one past together, twice.
+  A plot that does that catches it.
+- The model found that a retired mirror vouched for the first part of its refill. No seed had, since logs fitted in one message
+  and rarely came back to a mirror. With large outputs and drains in turn, that mutant is caught too.
+
+Random faults found the shallow bugs within minutes, and the deep ones only once a plot pointed at them.
