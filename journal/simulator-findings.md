@@ -1,8 +1,8 @@
 # What the simulator found
 
-A seed replays only at the commit that it was run on, since any change shifts the random choices. So each fault got a
-directed test in `crates/journal/tests/journal/members.rs` or beside the code, and the tests of 1 to 6 were run without their
-fixes, and failed. All are in the journal's start-up or placement. None came from the client, the router or the worker's job logic.
+A seed replays only at the commit that it was run on, since any change shifts the random choices. So each fault but
+the seventh got a directed test in `crates/journal/tests/journal/members.rs`, which was seen to fail without its fix.
+All are in the journal's start-up or placement. None came from the client, the router or the worker's job logic.
 
 | | Fault | How it showed | Fix |
 |---|---|---|---|
@@ -13,6 +13,7 @@ fixes, and failed. All are in the journal's start-up or placement. None came fro
 | 5 | A trim left by an earlier run took effect only once the *newest* manifest was committed. With a change of members under way, the worker replayed and began to compact entries that then vanished | The worker stopped with "entry 56 is not held"; 1 in 3,000 | The trim takes effect with the record of the term (d0a6c28) |
 | 6 | A sole mirror that was wiped while every node was draining was never replaced | Jobs waited for ever; 12 in 3,000 | A draining node is better than none (d0a6c28) |
 | 7 | A start waited for a retired mirror's successors although it knew that they were wiped | A stall; 1 in 20,000 | Members that are gone are not waited for (8673977); no directed test |
+| 8 | A mirror retired long ago, then made a member again and rolled back or half refilled, still named a successor that had since been wiped. A start waited for it | A stall with honest mirrors; seeds 31,133 and 51,919 of the first long run | A mirror says in which term it was retired, and a log of a later term ignores its successors |
 
 Faults 1 to 4 share a cause: concluding that no later log exists. That is the one step that does not rest on two majorities
 meeting, so every shortcut in it was unsafe in some history.

@@ -78,7 +78,10 @@ impl<D: Disk> Call<'_, D> {
                 return Ok(None);
             }
             ToMirror::Retire(ballot, successors) => self.under(ballot, |call| {
-                if !call.is_late() && call.worker().successors.as_ref() != Some(&successors) {
+                let Worker { successors: named, retired_in, bytes, .. } = call.worker();
+                let is_repeat = (named.as_ref(), *retired_in, *bytes)
+                    == (Some(&successors), Some(ballot.term), 0);
+                if !call.is_late() && !is_repeat {
                     call.change(Change::Call(call.number))?;
                     call.change(Change::Retire(successors))?;
                 }
@@ -97,6 +100,7 @@ impl<D: Disk> Call<'_, D> {
             recovery: worker.recovery.as_ref().map(|recovery| recovery.hash),
             successors: worker.successors.clone(),
             short_of_space,
+            retired_in: worker.retired_in,
         }
     }
 

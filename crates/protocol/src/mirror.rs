@@ -117,6 +117,9 @@ pub struct MirrorState {
     /// The worker is near its quota, or the disk nearly full, so it should accept no new work.
     #[n(5)]
     pub short_of_space: bool,
+    /// The term in which `successors` was set. A log of a later term knows better than they do.
+    #[n(6)]
+    pub retired_in: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

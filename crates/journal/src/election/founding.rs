@@ -7,7 +7,7 @@ use crate::{
     mirrors::{FULL_SET, Mirrors},
 };
 use sealrun_disk::Disk;
-use sealrun_protocol::Address;
+use sealrun_protocol::{Address, mirror::MirrorState};
 use std::collections::BTreeSet;
 
 /// More than any set of members has.
@@ -108,7 +108,8 @@ pub(super) fn founders(mirrors: &Mirrors, survivors: &[Member]) -> Vec<Member> {
 fn successors<D: Disk>(log: &Log<D>, mirrors: &Mirrors) -> BTreeSet<Address> {
     let is_member =
         |address| log.manifest().is_none_or(|m| m.active().any(|m| m.address == address));
-    let retired = mirrors.peers.states().filter(|&(address, _)| is_member(address));
+    let is_news = |state: &MirrorState| state.retired_in.is_none_or(|term| term >= log.last().term);
+    let retired = mirrors.peers.states().filter(|&(at, state)| is_member(at) && is_news(state));
     retired
         .flat_map(|(_, state)| state.successors.iter().flatten().take(MAX_SUCCESSORS).copied())
         .collect()

@@ -315,3 +315,23 @@ fn a_log_that_moves_while_a_copy_looks_for_it_is_not_taken_for_lost() {
     world.run_for(100 * SECOND);
     assert_eq!(world.phase(clone), Some(Phase::Starting));
 }
+
+#[test]
+fn successors_named_before_the_logs_last_term_are_not_waited_for() {
+    let mut world = World::running(1);
+    let second = world.add_node();
+    world.nodes[0].draining = true;
+    settle_on(&mut world, &[second]);
+    report_results_copied(&mut world);
+    world.run_until("the retirement", |world| world.entries_on(0) == 0);
+    let retired = world.nodes[0].disk.copy();
+
+    world.cut_power(0, 0);
+    world.wipe_node(second);
+    (world.nodes[0].draining, world.nodes[second].draining) = (false, true);
+    world.lead(0);
+    settle_on(&mut world, &[0]);
+    world.cut_power(0, 0);
+    world.restore_node(0, &retired);
+    world.lead(0);
+}

@@ -49,6 +49,8 @@ pub struct Worker {
     /// `successors` stays set: an old prefix would vouch for a restored disk that names this mirror.
     #[n(8)]
     dropped: Option<(u64, u64)>,
+    #[n(9)]
+    pub retired_in: Option<u64>,
     /// The place of its newest record. Replies wait until that is synced.
     #[cbor(skip)]
     pub changed_at: Place,
@@ -87,7 +89,7 @@ impl Index {
                 }
                 worker.push(at, entry.position());
                 if worker.dropped.is_none_or(|dropped| (entry.term, entry.seq) >= dropped) {
-                    (worker.dropped, worker.successors) = (None, None);
+                    (worker.dropped, worker.successors, worker.retired_in) = (None, None, None);
                 }
                 *live.entry(at.place().segment).or_default() += at.bytes();
             }
@@ -101,6 +103,7 @@ impl Index {
             }
             Record::Change(_, Change::Retire(successors)) => {
                 worker.dropped = worker.dropped.max(Some((worker.last.term, worker.last.seq)));
+                worker.retired_in = Some(worker.ballot.term);
                 worker.drop_entries(.., live);
                 (worker.last, worker.successors) = (Position::default(), Some(successors.clone()));
             }

@@ -90,8 +90,12 @@ fn a_retired_mirror_does_not_know_until_a_newer_append_starts_a_log() {
     rig.mirror.handle_link(&held_back, rig.now).unwrap();
     assert_eq!(rig.reply(0).unwrap().0.answer, Answer::Gap);
     assert_eq!(rig.call(0, append(1, false), &chain.cargo(3, 4)), Answer::Gap);
-    let retired =
-        MirrorState { ballot: ballot(1), successors: Some(successors), ..Default::default() };
+    let retired = MirrorState {
+        ballot: ballot(1),
+        successors: Some(successors),
+        retired_in: Some(1),
+        ..Default::default()
+    };
     assert_eq!(rig.state(0), retired);
     rig.call(0, append(1, true), &chain.cargo(3, 4));
     assert_eq!((rig.state(0).successors, rig.state(0).last), (None, chain.at(4)));
