@@ -23,7 +23,7 @@ impl FakeClock {
     }
 
     /// Where Debian, Fedora and a build from source put it.
-    pub fn library() -> Option<PathBuf> {
+    fn library() -> Option<PathBuf> {
         let debian = format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH);
         let folders = [debian.as_str(), "/usr/lib64", "/usr/local/lib"];
         let paths = folders.map(|folder| Path::new(folder).join("faketime/libfaketimeMT.so.1"));
