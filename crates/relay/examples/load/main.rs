@@ -20,6 +20,10 @@ use std::{
 };
 use tokio::task::JoinSet;
 
+/// As in the shipped binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const RUN: Duration = Duration::from_secs(3);
 
 #[derive(Parser)]
@@ -122,10 +126,17 @@ async fn messages(Messages { nodes: count, pairs, window, bytes, steered }: Mess
                 answers += 1;
                 send(&client, worker, &body);
             }
-            answers
+            (answers, start.elapsed() * window as u32 / answers.max(1))
         });
     }
-    let delivered = 2 * tasks.join_all().await.into_iter().sum::<u32>();
+    let (answers, mut waits): (Vec<u32>, Vec<_>) = tasks.join_all().await.into_iter().unzip();
+    let delivered = 2 * answers.into_iter().sum::<u32>();
+    waits.sort();
+    println!(
+        "mean round trip: {:.0?} for the fastest client, {:.0?} for the slowest",
+        waits[0],
+        waits[pairs - 1]
+    );
     let (rate, each) = (f64::from(delivered) / RUN.as_secs_f64(), (nodes.cpu() - cpu) / delivered);
     println!("{rate:.0} messages a second, {each:.1?} of the nodes' CPU for each");
 }
