@@ -71,6 +71,13 @@ impl Core {
         };
         self.answer_queries(worker, is_asked, || Tell::Statement(signed.clone()));
         let Some(entry) = self.entry(worker, job) else { return };
+        // An outcome that overtook its receipt waits for it, or the job's proof would lack one.
+        if matches!(statement.verdict, Verdict::Ended(_))
+            && entry.receipt.is_none()
+            && entry.is_open()
+        {
+            return self.refresh(job);
+        }
         if entry.is_news(&statement, &signed) {
             self.events.push_back(Event::Save(Record::Job(job, Fact::Statement(signed.clone()))));
             self.book.add_statement(statement, signed);

@@ -20,6 +20,7 @@ fn an_identical_request_is_stopped_only_while_the_first_is_open() {
     assert_eq!(pair.submit(vec![pair.draft(0)]), Err(PlanError::AlreadyOpen(first)));
     let second = pair.submit(vec![Draft { again: true, ..pair.draft(0) }]).unwrap()[0];
     pair.run(1);
+    pair.say(first, Verdict::Accepted);
     [first, second].into_iter().for_each(|job| pair.say(job, ended(State::Succeeded)));
     pair.run(1);
     let third = pair.submit_many(1)[0];

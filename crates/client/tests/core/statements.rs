@@ -32,12 +32,12 @@ fn states_only_move_forward_and_contradictions_are_kept() {
         (vec![Conflict(JobId([9; 32]))], Is::Conflict, None, false),
         (vec![Accepted, unknown.clone()], Is::Unknown, None, false),
         (vec![good.clone(), Accepted, good.clone()], Is::Succeeded, Some(true), false),
-        (vec![good.clone(), unknown.clone()], Is::Succeeded, Some(true), false),
+        (vec![Accepted, good.clone(), unknown.clone()], Is::Succeeded, Some(true), false),
         (vec![unknown.clone(), good.clone()], Is::Succeeded, Some(true), false),
         (vec![refused.clone(), unknown], Is::Refused, Some(false), false),
-        (vec![good.clone(), ended(State::Failed)], Is::Succeeded, Some(true), true),
-        (vec![good.clone(), other_digest], Is::Succeeded, Some(true), true),
-        (vec![good, refused.clone()], Is::Succeeded, Some(true), true),
+        (vec![Accepted, good.clone(), ended(State::Failed)], Is::Succeeded, Some(true), true),
+        (vec![Accepted, good.clone(), other_digest], Is::Succeeded, Some(true), true),
+        (vec![Accepted, good, refused.clone()], Is::Succeeded, Some(true), true),
         (vec![Accepted, refused.clone()], Is::Accepted, None, true),
         (vec![refused, Accepted], Is::Refused, Some(false), true),
     ] {
@@ -53,14 +53,26 @@ fn states_only_move_forward_and_contradictions_are_kept() {
 
 #[test]
 fn a_statement_needs_the_pinned_key_and_the_right_job() {
-    let (mut pair, job) = after(&[]);
+    let (mut pair, job) = after(&[Verdict::Accepted]);
     let mut altered = pair.sign(job, ended(State::Succeeded));
     altered.signature.0[0] ^= 1;
     let strangers = sign(&pair.user, job, 0, ended(State::Succeeded));
     let anothers = pair.sign(JobId([7; 32]), ended(State::Succeeded));
     pair.tell([altered, strangers, anothers].map(Tell::Statement).into());
     pair.run(1);
-    assert_eq!(pair.view(job).state, JobState::Pending);
+    assert_eq!(pair.view(job).state, JobState::Accepted);
+}
+
+#[test]
+fn a_job_is_not_over_without_its_receipt() {
+    let (mut pair, job) = after(&[]);
+    pair.loss_percent = 100;
+    pair.say(job, Verdict::Accepted);
+    pair.loss_percent = 0;
+    pair.say(job, ended(State::Succeeded));
+    let views = [(); 3].map(|()| (pair.view(job), pair.run(1)).0);
+    assert!(views.iter().all(|view| view.receipt_digest.is_some() || !view.state.is_over()));
+    assert_eq!(views[2].state, JobState::Succeeded);
 }
 
 #[test]
@@ -82,6 +94,7 @@ fn an_alias_is_answered_by_the_first_job() {
     let (mut pair, job) = after(&[Verdict::Alias(first)]);
     assert_eq!(pair.view(job).state, JobState::Pending);
     pair.loss_percent = 100;
+    pair.say(first, Verdict::Accepted);
     pair.say(first, ended(State::Failed));
     pair.loss_percent = 0;
     pair.restart_client();
