@@ -6,7 +6,7 @@ use crate::{
     blob::{Piece, PieceKey, Shape, id_of},
     direct,
     error::At,
-    slots::Slots,
+    slots::{Access, Slots},
 };
 use sealrun_protocol::{
     Hash, Rng, Secret,
@@ -96,7 +96,9 @@ fn seal_into(source: &Source, spool: &Path) -> Result<Blob, Error> {
     let key = Secret(Rng::system().bytes());
     let open = || Slots::create(spool, id_of(&key));
     open().and_then(|slots| slots.file.set_len(0)).at(spool)?;
-    let blob = seal(source, key, |pieces| open().and_then(|slots| slots.write(pieces)).at(spool))?;
+    let blob = seal(source, key, |pieces| {
+        open().and_then(|slots| slots.write(pieces, Access::Direct)).at(spool)
+    })?;
     open().and_then(|slots| slots.file.sync_all()).at(spool)?;
     direct::sync_name(spool).at(spool)?;
     Ok(blob)

@@ -8,12 +8,13 @@ use crate::{
     direct::{self, BLOCK_BYTES, Scratch},
 };
 use bytes::Bytes;
+use sealrun_disk::in_background;
 use sealrun_protocol::{BlobId, limits::PIECE_BYTES};
 use std::{
     fs::{File, OpenOptions},
     io,
     ops::Range,
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::Path,
 };
 
@@ -27,6 +28,15 @@ pub const SLOT_BYTES: usize = (HEADER_BYTES + MAX_SEALED_BYTES).next_multiple_of
 pub struct Slots {
     pub file: File,
     id: BlobId,
+}
+
+/// How a call reaches the disk.
+#[derive(Clone, Copy)]
+pub enum Access {
+    /// For pieces that are about to be read again. The caller must sync writes at once.
+    Cached,
+    /// For a read that must see the disk itself, or a write that is not synced soon.
+    Direct,
 }
 
 impl Slots {
@@ -46,7 +56,7 @@ impl Slots {
     }
 
     /// No piece may be longer than [`MAX_SEALED_BYTES`]. Does not sync.
-    pub fn write(&self, pieces: &[Piece]) -> io::Result<()> {
+    pub fn write(&self, pieces: &[Piece], access: Access) -> io::Result<()> {
         for run in runs_of(pieces) {
             let mut bytes = Scratch::new(run.len() * SLOT_BYTES);
             let mut unused = 0;
@@ -59,16 +69,26 @@ impl Slots {
                 slot[end..].fill(0);
                 unused = SLOT_BYTES - end.next_multiple_of(BLOCK_BYTES);
             }
-            direct::write_at(&self.file, &bytes[..bytes.len() - unused], offset(run[0].0))?;
+            let (bytes, offset) = (&bytes[..bytes.len() - unused], offset(run[0].0));
+            match access {
+                Access::Cached => self.file.write_all_at(bytes, offset)?,
+                Access::Direct => direct::write_at(&self.file, bytes, offset)?,
+            }
         }
         Ok(())
     }
 
     /// The pieces of one run that are there and intact. A bad sector counts as damage.
-    pub fn read(&self, run: Range<u32>) -> io::Result<Vec<Piece>> {
+    pub fn read(&self, run: Range<u32>, access: Access) -> io::Result<Vec<Piece>> {
         let left = self.file.metadata()?.len().saturating_sub(offset(run.start));
         let mut bytes = Scratch::new(left.min((run.len() * SLOT_BYTES) as u64) as usize);
-        if direct::read_at(&self.file, &mut bytes, offset(run.start)).is_err() {
+        let read = match access {
+            Access::Cached => {
+                in_background(|| self.file.read_exact_at(&mut bytes, offset(run.start)))
+            }
+            Access::Direct => direct::read_at(&self.file, &mut bytes, offset(run.start)),
+        };
+        if read.is_err() {
             return Ok(Vec::new());
         }
         let slots = run.zip(bytes.chunks(SLOT_BYTES));

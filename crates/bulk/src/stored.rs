@@ -6,7 +6,7 @@
 
 use crate::{
     blob::{Piece, Pieces, covers, pieces, runs},
-    slots::Slots,
+    slots::{Access, Slots},
     transfer::{on_disk, server::Stock},
 };
 use sealrun_protocol::BlobId;
@@ -82,8 +82,8 @@ impl Stored {
             if new.is_empty() { Ok(None) } else { self.open_to_write(state).map(Some) }
         })?;
         if let Some(slots) = slots {
-            slots.write(&new)?;
-            slots.file.sync_data()?;
+            slots.write(&new, Access::Cached)?;
+            sealrun_disk::in_background(|| slots.file.sync_data())?;
         }
         self.with_state(|state| {
             state.held.extend(new.iter().map(|&(index, _)| index..index + 1));
@@ -138,12 +138,12 @@ impl Stored {
         let this = self.clone();
         for run in on_disk(move || this.held()).await.into_iter().flat_map(runs) {
             let this = self.clone();
-            on_disk(move || drop(this.read(run))).await;
+            on_disk(move || drop(this.try_read(run, Access::Direct))).await;
             tokio::time::sleep(SCRUB_PAUSE).await;
         }
     }
 
-    fn try_read(&self, run: Range<u32>) -> io::Result<Vec<Piece>> {
+    fn try_read(&self, run: Range<u32>, access: Access) -> io::Result<Vec<Piece>> {
         let mut expected = Vec::new();
         let slots = self.with_state(|state| {
             expected.extend(run.clone().filter(|index| state.held.contains(index)));
@@ -156,7 +156,7 @@ impl Stored {
                 slots => slots.map(Some),
             }
         })?;
-        let mut found = slots.map_or(Ok(Vec::new()), |slots| slots.read(run))?;
+        let mut found = slots.map_or(Ok(Vec::new()), |slots| slots.read(run, access))?;
         found.retain(|(index, _)| expected.contains(index));
         expected.retain(|&index| found.iter().all(|piece| piece.0 != index));
         if !expected.is_empty() {
@@ -204,12 +204,14 @@ impl Stored {
             if place == Place::Whole {
                 return Ok(State { held: pieces(all), place });
             }
-            // The last process may have died between a write and its sync.
+            // The last process may have died before a sync, or seen one fail, so the cache is not asked.
             slots.file.sync_data()?;
             sealrun_disk::sync_dir(&self.dir)?;
             let mut held = Pieces::new();
             for run in runs(all) {
-                held.extend(slots.read(run)?.into_iter().map(|(index, _)| index..index + 1));
+                held.extend(
+                    slots.read(run, Access::Direct)?.into_iter().map(|(index, _)| index..index + 1),
+                );
             }
             return Ok(State { held, place });
         }
@@ -242,7 +244,7 @@ impl Stock for Stored {
     }
 
     fn read(&self, run: Range<u32>) -> Vec<Piece> {
-        self.try_read(run).unwrap_or_else(|error| {
+        self.try_read(run, Access::Cached).unwrap_or_else(|error| {
             tracing::warn!(blob = %self.id, %error, "cannot read a stored blob");
             Vec::new()
         })

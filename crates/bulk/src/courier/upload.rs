@@ -5,7 +5,7 @@ use super::Progress;
 use crate::{
     Error,
     blob::{Piece, Pieces, Shape, pieces},
-    slots::Slots,
+    slots::{Access, Slots},
     transfer::{
         exchange::{Arrival, Exchange},
         server::Stock,
@@ -90,7 +90,8 @@ impl Stock for Spool {
 
     fn read(&self, run: Range<u32>) -> Vec<Piece> {
         let run = run.start.min(self.shape.pieces())..run.end.min(self.shape.pieces());
-        let found = match Slots::open(&self.path, self.id).and_then(|slots| slots.read(run.clone()))
+        let found = match Slots::open(&self.path, self.id)
+            .and_then(|slots| slots.read(run.clone(), Access::Direct))
         {
             Err(error) if error.kind() != ErrorKind::NotFound => return Vec::new(),
             found => found.unwrap_or_default(),
