@@ -75,6 +75,8 @@ enum Scenario {
     Transfer(scenario::transfer::Options),
     /// Times a large result from the task's exit to the client's file, and its download under loss.
     Object(scenario::object::Options),
+    #[command(flatten)]
+    Scale(scenario::scale::Scenario),
 }
 
 fn main() -> Result<ExitCode> {
@@ -104,6 +106,7 @@ impl Scenario {
             Self::Flood(options) => scenario::flood::run(stage, options).await,
             Self::Replay(options) => scenario::replay::run(stage, options).await,
             Self::Object(options) => scenario::object::run(stage, options).await,
+            Self::Scale(scenario) => scenario.run(stage).await,
             Self::Transfer(options) => scenario::transfer::run(stage, options).await,
         }
     }

@@ -30,6 +30,8 @@ const REPLAYS_PER_SECOND: f64 = 20_000.0;
 #[derive(Clone)]
 pub struct Shape {
     pub nodes: usize,
+    /// The URLs of further nodes, which somebody else runs.
+    pub outside: Vec<String>,
     pub workers: usize,
     pub slots: usize,
     /// With `None`, there are no proxies.
@@ -64,6 +66,7 @@ impl Default for Shape {
     fn default() -> Self {
         Self {
             nodes: 3,
+            outside: Vec::new(),
             workers: 4,
             slots: 4,
             faults: None,
@@ -95,6 +98,7 @@ impl Cluster {
 
         cluster.add_nodes(cluster.shape.nodes).await?;
         cluster.urls = cluster.nodes.iter().map(Node::url).collect();
+        cluster.urls.extend(cluster.shape.outside.clone());
         let owner = Home::create(&cluster.owner_home(), cluster.relay_settings())?;
         for index in 0..cluster.shape.workers {
             let mut worker = cluster.make_worker(index, &owner)?;
@@ -158,6 +162,7 @@ impl Cluster {
     pub async fn until_serving(&mut self) -> Result<()> {
         let running = self.workers.iter().filter(|worker| worker.daemon.process().is_some());
         let mirrors = self.nodes.iter().filter(|node| node.daemon.process().is_some()).count();
+        let mirrors = mirrors + self.shape.outside.len();
         let served =
             try_join_all(running.map(|worker| worker.until_mirrored(mirrors.min(3)))).await;
         self.check_alive()?;
@@ -361,7 +366,8 @@ impl Node {
     }
 }
 
-fn reserve_port() -> Result<TcpListener> {
+/// A loopback port that no outgoing connection will take.
+pub fn reserve_port() -> Result<TcpListener> {
     let bind = |_| TcpListener::bind(("127.0.0.1", rand::random_range(PORTS))).ok();
     (0..1000).find_map(bind).context("no free port")
 }

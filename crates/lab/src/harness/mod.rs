@@ -8,7 +8,7 @@ mod process;
 mod worker;
 
 pub use clock::FakeClock;
-pub use cluster::{Cluster, Node, Shape};
+pub use cluster::{Cluster, Node, Shape, reserve_port};
 pub use crowd::{Crowd, Habits};
 pub use daemon::Daemon;
 pub use process::{CpuSnapshot, Process, Programs, exec_tied, raise_file_limit};

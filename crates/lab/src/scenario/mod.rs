@@ -6,6 +6,7 @@ pub mod disks;
 pub mod flood;
 pub mod object;
 pub mod replay;
+pub mod scale;
 pub mod transfer;
 mod verdict;
 mod waits;
