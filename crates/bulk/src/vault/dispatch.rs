@@ -81,9 +81,10 @@ impl Sessions {
         Self { identity, peers: Arc::default() }
     }
 
-    pub fn set_mirrors(&self, mirrors: Vec<PublicKeys>) {
+    /// Adds `mirrors`, and forgets any other that is not `in_use`.
+    pub fn set_mirrors(&self, mirrors: Vec<PublicKeys>, in_use: &[Address]) {
         let mut peers = self.peers();
-        peers.retain(|_, peer| mirrors.contains(&peer.keys));
+        peers.retain(|address, _| in_use.contains(address));
         for keys in mirrors {
             peers.entry(keys.address()).or_insert(Peer { keys, session: None });
         }

@@ -263,7 +263,8 @@ impl Keeper {
             |keys: &[PublicKeys]| keys.iter().map(PublicKeys::address).collect::<Vec<_>>();
         self.members = addresses(&members);
         self.replicator.set_mirrors(&self.members, &addresses(&former), now());
-        self.sessions.set_mirrors([members, former].concat());
+        let in_use: Vec<_> = self.replicator.mirrors().collect();
+        self.sessions.set_mirrors([members, former].concat(), &in_use);
         self.repairing.clone().into_iter().for_each(|id| self.stop_filling(id));
         self.await_settling();
     }

@@ -63,6 +63,8 @@ struct Mirror {
     address: Address,
     /// It has left the set, and is only asked what it has.
     former: bool,
+    /// A former mirror that is no longer needed. Its questions are the blobs that it may drop.
+    retired: bool,
     window: Window<(BlobId, u32)>,
     /// As last reported.
     copies: BTreeMap<BlobId, Pieces>,
@@ -83,7 +85,18 @@ impl Replicator {
 
     pub fn set_mirrors(&mut self, members: &[Address], former: &[Address], now: Duration) {
         let list = |is_former| if is_former { former } else { members };
-        self.mirrors.retain(|mirror| list(mirror.former).contains(&mirror.address));
+        let is_listed =
+            |mirror: &Mirror| members.contains(&mirror.address) || former.contains(&mirror.address);
+        let kept: BTreeSet<_> =
+            self.blobs.keys().copied().filter(|&blob| self.census(blob).kept).collect();
+        for mirror in self.mirrors.iter_mut().filter(|m| m.former && !m.retired && !is_listed(m)) {
+            *mirror =
+                Mirror { retired: true, ..Mirror::new(mirror.address, true, kept.clone(), now) };
+        }
+        self.mirrors.retain(|mirror| match mirror.retired {
+            true => !is_listed(mirror),
+            false => list(mirror.former).contains(&mirror.address),
+        });
         for (former, &address) in
             [false, true].into_iter().flat_map(|is| list(is).iter().map(move |a| (is, a)))
         {
@@ -222,6 +235,7 @@ impl Replicator {
     }
 
     pub fn poll_step(&mut self, now: Duration) -> Option<Step> {
+        self.mirrors.retain(|m| !(m.retired && (m.questions.is_empty() || m.window.is_deaf())));
         for mirror in &mut self.mirrors {
             while let Some((blob, piece)) = mirror.window.poll_lost(now) {
                 if self.blobs.contains_key(&blob) {
@@ -237,7 +251,7 @@ impl Replicator {
             if mirror.window.poll_probe(mirror.is_curious(), now) {
                 // Naming what is in flight means that a lost report repeats no piece.
                 let flying: BTreeSet<_> = mirror.window.in_flight().map(|key| key.0).collect();
-                let item = |&blob| match self.blobs.get(&blob) {
+                let item = |&blob| match self.blobs.get(&blob).filter(|_| !mirror.retired) {
                     Some(tracked) => tracked.item,
                     None => Item { blob, count: 0, wish: Wish::Drop },
                 };
@@ -292,6 +306,7 @@ impl Mirror {
         Self {
             address,
             former,
+            retired: false,
             window: Window::new(now),
             copies: BTreeMap::new(),
             latest_stamp: 0,
@@ -303,7 +318,7 @@ impl Mirror {
     }
 
     fn ask(&mut self, blobs: impl IntoIterator<Item = BlobId>, now: Duration) {
-        self.questions.extend(blobs);
+        self.questions.extend(blobs.into_iter().filter(|_| !self.retired));
         if !self.questions.is_empty() {
             self.window.hurry(now);
         }

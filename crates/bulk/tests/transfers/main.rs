@@ -237,6 +237,8 @@ async fn a_disk_lost_just_after_a_move_is_refilled_from_the_former_mirrors() {
     world.vault.sweep([blob.id].into());
     assert_eq!(world.event().await, Kept(JOB));
     assert_eq!(world.event().await, Mirrored(world.sources().mirrors));
+    let former = world.retire_former_mirrors();
+    until(|| former.iter().all(|mirror| mirror.shelf.usage().is_empty())).await;
     assert!((0..3).all(|mirror| world.copy(Some(mirror), &blob).exists()));
 }
 

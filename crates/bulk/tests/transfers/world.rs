@@ -129,6 +129,12 @@ impl World {
         self.former = std::mem::replace(&mut self.mirrors, new);
     }
 
+    pub fn retire_former_mirrors(&mut self) -> Vec<Mirror> {
+        let former = std::mem::take(&mut self.former);
+        self.tell_mirrors();
+        former
+    }
+
     pub fn courier(&self) -> Courier {
         let net = self.net.clone();
         Courier::with_link(move || net.connect(None))
