@@ -82,14 +82,19 @@ impl Flood {
 }
 
 /// When each job would end if each worker started its jobs in this order, with no idle slot, and
-/// messages, commits and process starts took no time. In microseconds from the flood's start.
-pub fn ideal_ends_us(jobs: &[Job], order: impl Iterator<Item = usize>, slots: usize) -> Vec<u64> {
+/// messages and commits took no time. Each task takes `spawn_us` beside its sleep.
+pub fn ideal_ends_us(
+    jobs: &[Job],
+    order: impl Iterator<Item = usize>,
+    slots: usize,
+    spawn_us: u64,
+) -> Vec<u64> {
     let (mut ends, mut workers) = (vec![0; jobs.len()], HashMap::new());
     for (number, job) in order.filter_map(|number| Some((number, jobs.get(number)?))) {
         let free_at =
             workers.entry(job.worker).or_insert_with(|| BinaryHeap::from(vec![Reverse(0); slots]));
         let Reverse(start) = free_at.pop().unwrap_or_default();
-        ends[number] = start + job.script.map_or(0, |script| script.sleep_ms * 1000);
+        ends[number] = start + spawn_us + job.script.map_or(0, |script| script.sleep_ms * 1000);
         free_at.push(Reverse(ends[number]));
     }
     ends
@@ -136,7 +141,7 @@ mod tests {
             ..Job::default()
         };
         let jobs = [(0, 9), (0, 2), (0, 3), (1, 1)].map(job);
-        assert_eq!(ideal_ends_us(&jobs, 0..4, 2), [9000, 2000, 5000, 1000]);
-        assert_eq!(ideal_ends_us(&jobs, (0..4).rev(), 2), [11_000, 2000, 3000, 1000]);
+        assert_eq!(ideal_ends_us(&jobs, 0..4, 2, 1), [9001, 2001, 5002, 1001]);
+        assert_eq!(ideal_ends_us(&jobs, (0..4).rev(), 2, 0), [11_000, 2000, 3000, 1000]);
     }
 }

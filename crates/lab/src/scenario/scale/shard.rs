@@ -14,7 +14,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use std::{collections::BTreeMap, fs, net::SocketAddr};
+use std::{collections::BTreeMap, fs, net::SocketAddr, process::Command};
 
 /// As in the benchmark: each request and two retries.
 const COPIES: u32 = 3;
@@ -42,6 +42,7 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
     ensure!(flood.shard < flood.shards, "--shard must be less than --shards");
     ensure!(flood.shards <= flood.workers.min(flood.users), "a shard needs a worker and a user");
     let share = flood.share();
+    let spawn_us = spawn_us(stage)?;
     let gates = Gates::to(&rendezvous.relays, flood.shard).await?;
     let open = gates.open(&Faults::default())?;
     let outside = open.iter().map(Proxy::url).collect();
@@ -82,9 +83,14 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
     });
     verdict.figure("shards", flood.shards);
     verdict.figure("sums", sums);
-    verdict.figure("peaks", json!({ "worker_rss_mib": cluster.peak_rss_mib()[1] }));
+    verdict.figure(
+        "peaks",
+        json!({ "worker_rss_mib": cluster.peak_rss_mib()[1], "spawn_us": spawn_us }),
+    );
     let counter = fs::read_to_string(cluster.counter())?;
-    let ideal = ideal_ends_us(&crowd.jobs, counter.lines().flat_map(str::parse), slots);
+    let ideal = [spawn_us, 0].map(|spawn_us| {
+        ideal_ends_us(&crowd.jobs, counter.lines().flat_map(str::parse), slots, spawn_us)
+    });
     verdict.figure("histograms", histograms(&crowd.jobs, &record, start_us, &ideal));
     Ok(verdict)
 }
@@ -116,12 +122,26 @@ impl Gates {
     }
 }
 
+/// What the scripted task takes beside its sleep, with no sealrun, before the machine is loaded.
+fn spawn_us(stage: &Stage) -> Result<u64> {
+    let mut task = Command::new(&stage.programs.lab);
+    task.args(["task", "/dev/null", "0", "--sleep-ms=1"]);
+    let mut least = u64::MAX;
+    for _ in 0..50 {
+        let start_us = now_us();
+        ensure!(task.output()?.status.success(), "the scripted task fails");
+        least = least.min(now_us() - start_us - 1000);
+    }
+    Ok(least)
+}
+
 /// `added_ms` is each job's wait for its result, less its own wait under a perfect broker.
+/// `added_with_spawn_ms` charges sealrun for the tasks' own starts too.
 fn histograms(
     jobs: &[Job],
     record: &[Entry],
     start_us: u64,
-    ideal_us: &[u64],
+    [ideal_us, sleeps_us]: &[Vec<u64>; 2],
 ) -> BTreeMap<&'static str, Histogram> {
     let mut all = BTreeMap::<_, Histogram>::new();
     let mut answered = vec![false; jobs.len()];
@@ -136,6 +156,7 @@ fn histograms(
             add("result_ms", wait_us);
             add("ideal_ms", ideal_us[*job]);
             add("added_ms", wait_us.saturating_sub(ideal_us[*job]));
+            add("added_with_spawn_ms", wait_us.saturating_sub(sleeps_us[*job]));
         }
     }
     all
