@@ -117,7 +117,7 @@ async fn perform(scenario: &Scenario, place: &Place) -> Result<ExitCode> {
     let programs = Programs::beside(&std::env::current_exe()?)?;
     let parent = place.dir.canonicalize().context("bad --dir")?;
     let dir = tempfile::Builder::new().prefix("lab-").tempdir_in(parent)?.keep();
-    let stage = Stage::new(programs, dir);
+    let stage = Stage::new(programs, dir, place.keep);
     let mut interrupted = false;
     let result = tokio::select! {
         result = scenario.run(&stage) => result,
@@ -132,9 +132,7 @@ async fn perform(scenario: &Scenario, place: &Place) -> Result<ExitCode> {
     if place.keep || !(passed || interrupted) {
         stage.say(format!("the data is kept in {}", stage.dir.display()));
     } else {
-        // The processes were killed a moment ago, and may still be writing.
-        let remove = async || Ok(std::fs::remove_dir_all(&stage.dir).map(|()| true)?);
-        harness::until("the data is removed", remove).await?;
+        harness::remove(&stage.dir).await?;
     }
     println!("{}", verdict.to_json());
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -80,12 +80,7 @@ impl Daemon {
     /// Kills it and empties its disk.
     pub async fn wipe(&mut self) -> Result<()> {
         self.kill().await?;
-        // Its tasks' keepers may take a moment to notice and stop writing.
-        super::until(
-            "the disk is wiped",
-            async || Ok(fs::remove_dir_all(&self.dir).map(|()| true)?),
-        )
-        .await
+        super::remove(&self.dir).await
     }
 
     /// Copies its disk while it is paused, as a snapshot of a virtual machine would.

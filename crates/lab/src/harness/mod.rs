@@ -35,6 +35,11 @@ pub async fn until(what: &str, mut ask: impl AsyncFnMut() -> Result<bool>) -> Re
     }
 }
 
+/// Removes a folder in which processes that were just killed may still be writing.
+pub async fn remove(dir: &std::path::Path) -> Result<()> {
+    until("a folder is removed", async || Ok(std::fs::remove_dir_all(dir).map(|()| true)?)).await
+}
+
 pub async fn sleep_ms(ms: u64) {
     tokio::time::sleep(Duration::from_millis(ms)).await;
 }

@@ -2,7 +2,7 @@
 
 use super::{Mix, Stage, Verdict, Waits, positive};
 use crate::{
-    harness::{Cluster, Crowd, Habits, Shape, journal_status, sleep_ms, until},
+    harness::{Cluster, Crowd, Habits, Shape, journal_status, remove, sleep_ms, until},
     proxy::Faults,
     record::{State, now_us},
 };
@@ -92,6 +92,9 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
         fs::create_dir(&dir)?;
         let verdict = try_case(stage, &dir, options, case).await.unwrap_or_else(Verdict::of_error);
         stage.say(verdict.to_json());
+        if verdict.failures().is_empty() && !stage.keep {
+            remove(&dir).await?;
+        }
         overall.require(
             verdict.failures().is_empty(),
             format!("{name}: {}", verdict.failures().join("; ")),

@@ -30,6 +30,8 @@ pub struct Stage {
     pub programs: Programs,
     /// An empty folder on a real disk.
     pub dir: PathBuf,
+    /// Whether to leave the data of a run that passed.
+    pub keep: bool,
     start: Instant,
 }
 
@@ -40,8 +42,8 @@ pub struct Mix {
 }
 
 impl Stage {
-    pub fn new(programs: Programs, dir: PathBuf) -> Self {
-        Self { programs, dir, start: Instant::now() }
+    pub fn new(programs: Programs, dir: PathBuf, keep: bool) -> Self {
+        Self { programs, dir, keep, start: Instant::now() }
     }
 
     /// Reports progress on standard error.
