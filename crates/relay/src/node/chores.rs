@@ -17,10 +17,12 @@ use std::{
     io,
     sync::{Arc, mpsc},
     thread,
+    time::{Duration, Instant},
 };
 
 /// The mirror's figures are no fresher than this.
 const ROUNDS_PER_AUDIT: u64 = 10;
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(60);
 
 /// The thread does a last round and ends when this is dropped.
 pub struct Chores {
@@ -66,7 +68,7 @@ impl Chores {
 
 impl Keeper {
     fn run(mut self, stopped: &mpsc::Receiver<()>) {
-        let (mut complaint, mut last) = (None, false);
+        let (mut complained_at, mut last) = (None::<Instant>, false);
         for round in 0.. {
             let draining = self.store.is_draining();
             self.shared.hub.with(|router, _| router.set_draining(draining));
@@ -77,10 +79,11 @@ impl Keeper {
                 self.save_keys(),
                 if round % ROUNDS_PER_AUDIT == 0 { self.audit_storage() } else { Ok(()) },
             ];
-            let failure = results.into_iter().find_map(Result::err).map(|error| error.to_string());
-            if let Some(error) = failure.filter(|error| complaint.as_ref() != Some(error)) {
-                tracing::warn!(error, "cannot keep the node's folder up to date");
-                complaint = Some(error);
+            if let Some(error) = results.into_iter().find_map(Result::err)
+                && complained_at.is_none_or(|at| at.elapsed() >= COMPLAINT_INTERVAL)
+            {
+                tracing::warn!(%error, "cannot keep the node's folder up to date");
+                complained_at = Some(Instant::now());
             }
             if last {
                 return;
