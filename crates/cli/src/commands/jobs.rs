@@ -140,7 +140,7 @@ pub async fn fetch(
     let mut job = follow(client, id, client.wait(id), &mut stop).await?;
     if collect::has_result(&job) {
         collect::save(client, &job, &out, &mut stop).await?;
-        job = client.job(id).await?;
+        job.expires_at = client.job(id).await?.expires_at;
         output::note(format_args!("verified and saved in {}", out.display()));
         format.confirm(&job, describe::headline(&job))?;
     } else {

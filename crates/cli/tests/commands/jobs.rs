@@ -129,7 +129,11 @@ fn large_inputs_and_results_arrive_whole_and_verify_offline() {
     sealrun_protocol::Rng::seeded(1).fill(&mut reads);
     lab.write("in/deep/reads", &reads);
     lab.run("run lab copy input=in --key K").exits(0).says("sealrun fetch");
-    lab.run("fetch lab/K --out got").exits(0);
+    let job = lab.run("fetch lab/K --out got --json").exits(0).json();
+    assert!(
+        job["stdout"] == "" && job["files"] != serde_json::json!([]) && job["expires_at"].is_null(),
+        "{job}"
+    );
     assert!(fs::read(lab.path("got/copy/deep/reads")).unwrap() == reads);
     lab.write("proof", lab.run("proof lab/K").line());
 
