@@ -118,7 +118,7 @@ fn a_request_made_during_an_outage_runs_when_the_relay_is_back() {
     lab.run("doctor").exits(1).prints("cannot connect");
     let mut run = lab.spawn("run lab use name=a");
     eventually("it says why it waits", || run.stderr().contains("relay"));
-    lab.relay = lab.spawn(&format!("relay --listen {} --dir relay", &lab.url["ws://".len()..]));
+    lab.start_relay();
     run.finish().exits(0).prints("used a");
     assert_eq!(lab.uses("a"), 1);
 }

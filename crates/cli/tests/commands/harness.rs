@@ -139,6 +139,11 @@ impl Lab {
         self.worker = self.spawn("worker run --dir lab");
     }
 
+    pub fn start_relay(&mut self) {
+        self.relay =
+            self.spawn(&format!("relay --listen {} --dir relay", &self.url["ws://".len()..]));
+    }
+
     pub fn add_tasks(&self, toml: &str) {
         append(&self.path("lab/worker.toml"), toml);
     }

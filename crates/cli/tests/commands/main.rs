@@ -2,6 +2,7 @@
 
 mod admin;
 mod batch;
+mod disks;
 mod faults;
 mod harness;
 mod jobs;

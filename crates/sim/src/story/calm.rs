@@ -174,7 +174,7 @@ impl Story {
         waiting.map(|client| format!("client {client} gets no answer"))
     }
 
-    fn open_work(&mut self) -> Option<String> {
+    pub(super) fn open_work(&mut self) -> Option<String> {
         for client in 0..CLIENTS {
             let Some(book) = self.world.clients[client].book() else {
                 return Some(format!("client {client} is down"));

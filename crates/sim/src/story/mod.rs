@@ -3,6 +3,8 @@
 mod calm;
 mod faults;
 mod losses;
+#[cfg(test)]
+mod scripted;
 mod users;
 
 use crate::{
@@ -50,18 +52,7 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
     tracing::debug!("{nodes} nodes, hostile: {hostile}");
     world.epoch_may_change = hostile;
     world.report.count(if hostile { "run: hostile mirrors" } else { "run: honest mirrors" });
-    let mut story = Story {
-        world,
-        hostile,
-        may_have_few_members: true,
-        worker_is_damaged: false,
-        names_mirrors: false,
-        own_nodes: 0..0,
-        worker_backups: Vec::new(),
-        backups_before_setup: 0,
-        mirror_backups: Vec::new(),
-        drafts: 0,
-    };
+    let mut story = Story::new(world, hostile);
 
     // Nothing is promised of a disk's loss until the worker has been set up.
     if story.world.dice.percent(30) {
@@ -95,6 +86,21 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
 }
 
 impl Story {
+    fn new(world: World, hostile: bool) -> Self {
+        Self {
+            world,
+            hostile,
+            may_have_few_members: true,
+            worker_is_damaged: false,
+            names_mirrors: false,
+            own_nodes: 0..0,
+            worker_backups: Vec::new(),
+            backups_before_setup: 0,
+            mirror_backups: Vec::new(),
+            drafts: 0,
+        }
+    }
+
     fn storm(&mut self, may_lose_disks: bool) -> Result<(), Violation> {
         let (faults, weather) = (self.choose_faults(), self.choose_weather());
         let dice = &mut self.world.dice;

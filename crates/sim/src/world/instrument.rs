@@ -156,8 +156,11 @@ impl World {
             && runner.running.len() < runner.slots
             && let Some(job) = runner.waiting.pop_front()
         {
-            let is_quick = self.checker.request(job).is_some_and(|request| request.task == "quick");
-            let time = if is_quick { self.dice.millis(1, 15) } else { self.dice.millis(5, 1500) };
+            let time = match self.checker.request(job).map(|request| request.task.as_str()) {
+                Some("quick") => self.dice.millis(1, 15),
+                Some("marathon") => Duration::from_secs(8 * 24 * 3600),
+                _ => self.dice.millis(5, 1500),
+            };
             let end = match self.dice.below(30) {
                 0 => End::NotStarted("no such program".into()),
                 1 => End::Lost,

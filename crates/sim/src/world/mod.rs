@@ -194,6 +194,17 @@ impl World {
         self.checker.verdict()
     }
 
+    #[cfg(test)]
+    pub fn run_through_event_at(&mut self, who: Who) -> Result<(), Violation> {
+        loop {
+            let (&(at, _), &(next, ..)) = self.queue.first_key_value().expect("timers never end");
+            self.run_for(at.saturating_sub(self.now))?;
+            if next == who {
+                return Ok(());
+            }
+        }
+    }
+
     /// Time passes with every machine asleep, which is how weeks fit into a run.
     pub fn leap(&mut self, time: Duration) {
         self.now += time;

@@ -1,0 +1,120 @@
+//! Stories that chance would seldom tell in full.
+
+use super::{HOUR, Story, TASKS};
+use crate::{
+    Violation,
+    dice::Dice,
+    world::{Stop, Who, World},
+};
+use sealrun_client::core::Entry;
+use sealrun_protocol::{
+    JobId,
+    job::{State, Verdict},
+    message::Ask,
+};
+use std::time::Duration;
+
+const WORKER: Who = Who::Copy(0);
+const SPAWNED: &str = "job: spawned";
+
+#[test]
+fn work_that_outlasts_every_timeout_runs_once() -> Result<(), Violation> {
+    let mut story = Story::settled(0)?;
+    let before = story.world.report.counts[SPAWNED];
+    // One runs for 8 days while the other waits, and both requests expire after an hour.
+    let drafts = vec![story.draft("marathon"), story.draft("marathon")];
+    let jobs = story.world.submit(0, drafts);
+    for hour in 0..17 * 24 {
+        for request in story.world.clients[0].requests.clone() {
+            story.world.query(0, Ask::Submit(request));
+        }
+        story.world.replay();
+        story.world.run_for(Duration::from_secs(2))?;
+        story.world.abandon_queries(0);
+        if hour == 7 * 24 + 12 {
+            assert_eq!(story.world.report.counts[SPAWNED], before + 1);
+            assert!(
+                jobs.iter()
+                    .all(|&job| story.entry(job).receipt.is_some() && story.state(job).is_none())
+            );
+        }
+        story.world.leap(HOUR);
+    }
+    assert_eq!(story.world.report.counts[SPAWNED], before + 2);
+    assert!(jobs.iter().all(|&job| story.state(job) == Some(State::Succeeded)));
+    Ok(())
+}
+
+#[test]
+fn a_worker_stopped_after_any_event_repeats_and_loses_nothing() -> Result<(), Violation> {
+    let mut states = Vec::new();
+    for how in [Stop::Kill, Stop::PowerLoss] {
+        for events in 0.. {
+            let (mut story, jobs) = Story::with_work_sent()?;
+            for _ in 0..events {
+                story.world.run_through_event_at(WORKER)?;
+            }
+            if story.open_work().is_none() {
+                break;
+            }
+            story.world.stop(WORKER, how);
+            states.extend(story.finish(&jobs)?);
+        }
+    }
+    assert!(states.contains(&State::Interrupted) && states.contains(&State::Succeeded));
+    Ok(())
+}
+
+#[test]
+fn a_worker_stopped_at_any_write_repeats_and_loses_nothing() -> Result<(), Violation> {
+    let mut states = Vec::new();
+    for writes in 0.. {
+        let (mut story, jobs) = Story::with_work_sent()?;
+        let process = story.world[WORKER].process;
+        story.world.disk(WORKER).unwrap().fail_after(writes);
+        while story.world[WORKER].process == process && story.open_work().is_some() {
+            story.world.run_through_event_at(WORKER)?;
+        }
+        if story.world[WORKER].process == process {
+            break;
+        }
+        states.extend(story.finish(&jobs)?);
+    }
+    assert!(states.contains(&State::Interrupted) && states.contains(&State::Succeeded));
+    Ok(())
+}
+
+impl Story {
+    /// A worker with one slot and three mirrors, all level.
+    fn settled(seed: u64) -> Result<Self, Violation> {
+        let marathon = r#"tasks.marathon = { command = ["/m", "{n}"], params.n.type = "int" }"#;
+        let world = World::new(Dice::new(seed), 3, format!("slots = 1\n{TASKS}{marathon}"));
+        let mut story = Self::new(world, false);
+        story.calm().map(|()| story)
+    }
+
+    /// The same story each time, so that each caller can cut it off at another point.
+    fn with_work_sent() -> Result<(Self, Vec<JobId>), Violation> {
+        let mut story = Self::settled(1)?;
+        let mut drafts = ["reagent", "quick", "quick"].map(|task| story.draft(task));
+        drafts[0].key = Some("FC8812".into());
+        let jobs = story.world.submit(0, drafts.into());
+        Ok((story, jobs))
+    }
+
+    /// Lets the worker come back, sends every request again, and requires an outcome for each job.
+    fn finish(&mut self, jobs: &[JobId]) -> Result<Vec<State>, Violation> {
+        self.calm()?;
+        self.audit()?;
+        Ok(jobs.iter().map(|&job| self.state(job).expect("an outcome")).collect())
+    }
+
+    fn entry(&self, job: JobId) -> &Entry {
+        self.world.clients[0].book().and_then(|book| book.job(job)).expect("a job made here")
+    }
+
+    fn state(&self, job: JobId) -> Option<State> {
+        let Verdict::Ended(outcome) = self.entry(job).verdict()? else { return None };
+        Some(outcome.state)
+    }
+}
