@@ -1,0 +1,125 @@
+use sealrun_disk::fake::FakeDisk;
+use sealrun_journal::{Journal, Phase};
+use sealrun_mirror::Mirror;
+use sealrun_protocol::{
+    Identity, Now, Rng, Secret,
+    route::{Delivery, LinkCommand, LinkEvent, MirrorInfo, Route},
+};
+use std::{
+    error::Error,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+static WORKER: LazyLock<Arc<Identity>> =
+    LazyLock::new(|| Arc::new(Identity::from_seed(Secret([2; 32]))));
+static DISKS: LazyLock<[FakeDisk; 2]> = LazyLock::new(|| {
+    let disks = [FakeDisk::new(), FakeDisk::new()];
+    for _term in 0..3 {
+        assert!(Pair::open(disks.clone()).unwrap().work().unwrap());
+        disks.iter().for_each(|disk| disk.kill(0));
+    }
+    disks
+});
+
+/// A journal and its one mirror, with files so small that a few entries fill several.
+pub struct Pair {
+    journal: Journal<FakeDisk>,
+    mirror: Mirror<FakeDisk>,
+    disks: [FakeDisk; 2],
+    now: Now,
+}
+
+impl Pair {
+    /// The journal's disk and the mirror's, after three terms of appends and trims.
+    pub fn used_disks() -> [FakeDisk; 2] {
+        DISKS.each_ref().map(FakeDisk::copy)
+    }
+
+    pub fn open(disks: [FakeDisk; 2]) -> Result<Self> {
+        let now = Now { tick: Duration::ZERO, wall_ms: 1_800_000_000_000 };
+        let small = sealrun_journal::Settings {
+            reserve_bytes: 1,
+            segment_bytes: 500,
+            ..Default::default()
+        };
+        let journal = Journal::open(disks[0].clone(), WORKER.clone(), small, Rng::seeded(1), now)?;
+        let small = sealrun_mirror::Settings {
+            segment_bytes: 1000,
+            checkpoint_bytes: 1500,
+            runway_bytes: 0,
+            chore_interval: Duration::from_secs(1),
+            ..Default::default()
+        };
+        let mirror = Mirror::open(disks[1].clone(), small, Rng::seeded(2), now)?;
+        Ok(Self { journal, mirror, disks, now })
+    }
+
+    /// Whether the journal came to lead. Panics if it then holds a payload that nobody appended.
+    pub fn work(&mut self) -> Result<bool> {
+        self.journal.handle_link(&LinkEvent::Up, self.now)?;
+        (0..3).try_for_each(|_| self.pass_a_second())?;
+        if self.journal.phase() != Phase::Leading {
+            return Ok(false);
+        }
+        self.journal.replay(|seq, payload| assert_eq!(payload, seq.to_be_bytes()))?;
+        for _ in 0..6 {
+            self.journal.append(&(self.journal.last_seq() + 1).to_be_bytes())?;
+            self.journal.flush(self.now)?;
+            self.pass_a_second()?;
+        }
+        self.journal.trim(self.journal.first_seq() + 2)?;
+        self.journal.flush(self.now)?;
+        self.pass_a_second().map(|()| true)
+    }
+
+    fn pass_a_second(&mut self) -> Result<()> {
+        self.now.tick += Duration::from_secs(1);
+        self.journal.handle_timeout(self.now)?;
+        self.mirror.handle_timeout(self.now)?;
+        // Bounded, since the two may disagree for good.
+        for _ in 0..50 {
+            if !self.exchange()? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn exchange(&mut self) -> Result<bool> {
+        let Self { journal, mirror, disks, now } = self;
+        let mut busy = false;
+        while let Some(command) = journal.poll_command() {
+            busy = true;
+            if matches!(command, LinkCommand::ListMirrors) {
+                let keys = Some(mirror.identity().public().clone());
+                let seat = MirrorInfo { seat: "a".into(), keys, up: true, draining: false };
+                journal.handle_link(&LinkEvent::Mirrors(vec![seat]), *now)?;
+            }
+            for event in deliveries(command, &WORKER) {
+                mirror.handle_link(&event, *now)?;
+            }
+        }
+        mirror.flush(*now)?;
+        busy |= disks[0].finish_syncs() | disks[1].finish_syncs();
+        mirror.handle_synced(*now)?;
+        journal.handle_synced(*now)?;
+        while let Some(command) = mirror.poll_command() {
+            busy = true;
+            for event in deliveries(command, mirror.identity()) {
+                journal.handle_link(&event, *now)?;
+            }
+        }
+        Ok(busy)
+    }
+}
+
+fn deliveries(command: LinkCommand, sender: &Identity) -> Vec<LinkEvent> {
+    let LinkCommand::Send(parcel) = command else { return Vec::new() };
+    let from = Route::control(sender.address());
+    let deliver =
+        |(_, head)| LinkEvent::Delivery(Delivery { from, head, cargo: parcel.cargo.clone() });
+    parcel.to.into_iter().map(deliver).collect()
+}
