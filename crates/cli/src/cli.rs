@@ -182,7 +182,7 @@ A sheet is CSV or TSV with a column for each parameter, or JSON lines:
     Worker(admin::Command),
     /// Run a relay node and its mirror
     #[command(after_help = "Example:\n  sealrun relay --listen 127.0.0.1:7400 --dir relay")]
-    Relay(sealrun_relay::Args),
+    Relay(Box<sealrun_relay::Args>),
     /// Run a lab's own mirror, and print its address
     #[command(after_help = "\
 Example:
@@ -265,7 +265,7 @@ impl Cli {
             Command::Repair => identity::repair(format).map(done),
             Command::Doctor { dir } => doctor::run(dir, format).await,
             Command::Worker(command) => admin::run(command, format).await.map(done),
-            Command::Relay(args) => daemons::relay(args, format).await.map(done),
+            Command::Relay(args) => daemons::relay(*args, format).await.map(done),
             Command::Mirror(args) => daemons::mirror(args, format).await.map(done),
             Command::Cluster(command) => local::run(command, format).await.map(done),
             Command::Demo => local::demo(format).await.map(done),
