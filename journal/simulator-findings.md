@@ -2,7 +2,7 @@
 
 A seed replays only at the commit that it was run on, since any change shifts the random choices. So each fault but
 the seventh got a directed test in `crates/journal/tests/journal/members.rs`, which was seen to fail without its fix.
-All are in the journal's start-up or placement. None came from the client, the router or the worker's job logic.
+All are in the journal. None came from the client, the router or the worker's job logic.
 
 | | Fault | How it showed | Fix |
 |---|---|---|---|
@@ -14,8 +14,10 @@ All are in the journal's start-up or placement. None came from the client, the r
 | 6 | A sole mirror that was wiped while every node was draining was never replaced | Jobs waited for ever; 12 in 3,000 | A draining node is better than none (d0a6c28) |
 | 7 | A start waited for a retired mirror's successors although it knew that they were wiped | A stall; 1 in 20,000 | Members that are gone are not waited for (8673977); no directed test |
 | 8 | A mirror retired long ago, then made a member again and rolled back or half refilled, still named a successor that had since been wiped. A start waited for it | A stall with honest mirrors; seeds 31,133 and 51,919 of the first long run | A mirror says in which term it was retired, and a log of a later term ignores its successors |
+| 9 | A sole member was rolled back after the log had left it, so nothing ever corrected it. A week later an old copy of the worker won its vote and asked nobody else | A job ran twice; 1 in 100,000 | A start with one member first asks every listed mirror, for up to 1 s |
+| 10 | A mirror went back to an older term's entry with the same number as the leader's last. The leader compared lengths, and sent nothing | A start that never committed; 1 in 100,000 | A mirror without the leader's term is sent that term's record again |
 
-Faults 1 to 4 share a cause: concluding that no later log exists. That is the one step that does not rest on two majorities
+Faults 1 to 4 and 9 share a cause: concluding that no later log exists. That is the one step that does not rest on two majorities
 meeting, so every shortcut in it was unsafe in some history.
 
 ## Found and not fixed
@@ -24,6 +26,9 @@ is down, begins an empty epoch (1 seed in 20,000). No disk can tell it from a ne
 worker to wait for every node, so that nobody can set one up while a node is down. That is far more common than these four
 conditions together, so the leniency stays, and the runs no longer restore such a folder to a worker with fewer than three
 mirrors. To close the gap, make `may_be_new` false in `election/founding.rs`, and remove `backups_before_setup` from the story.
+
+The fix for 9 only narrows it. If the mirror with the later log is also unreachable, the old copy still wins. That takes two
+old disks at once, since a mirror that is no longer a member never catches up. The runs still try it.
 
 ## Where the simulator was wrong
 - It expected no new epoch after one wipe, forgetting that drains can leave a worker with one mirror.

@@ -91,6 +91,8 @@ impl Election {
         let up_since = mirrors.peers.link.as_ref();
         let patience_spent =
             up_since.is_ok_and(|&since| mirrors.peers.clock.reached(since + PATIENCE));
+        // A sole member that was rolled back after the log left it would vouch for an old disk.
+        let is_lone = !self.incumbent && manifest.members.len() == 1;
         let electorate = match vouched {
             true => Ok(Electorate::of(&manifest)),
             false => {
@@ -99,13 +101,16 @@ impl Election {
             }
         };
         let outcome = match electorate {
+            Ok(_) if is_lone && !patience_spent && !founding::all_have_answered(mirrors) => {
+                self.wait_for("the other mirrors, in case its journal has moved".into())
+            }
             Ok(electorate) => self.canvass(electorate, log, mirrors)?,
             Err(reason) => self.wait_for(reason),
         };
         if matches!(outcome, Outcome::Undecided) {
             manifest.quorums().flatten().for_each(|member| mirrors.watch(member));
             // The members that this disk remembers may have been replaced long ago.
-            if patience_spent || !vouched || mirrors.has_own() {
+            if patience_spent || !vouched || is_lone || mirrors.has_own() {
                 founding::search(log, mirrors);
             }
         }

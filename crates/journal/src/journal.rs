@@ -8,7 +8,7 @@ use crate::{
     leader::{Leader, Standing},
     log::Log,
     manifest::{Manifest, Recovery},
-    mirrors::{Mirrors, Peers, has_majority},
+    mirrors::{FULL_SET, Mirrors, Peers, has_majority},
 };
 use sealrun_disk::Disk;
 use sealrun_protocol::{
@@ -312,6 +312,7 @@ impl<D: Disk> Journal<D> {
         };
         manifest.active().any(|m| self.mirrors.peers.is_silent(m.address))
             || self.mirrors.own().any(|own| !manifest.names(own))
+            || manifest.members.len() < FULL_SET.min(self.mirrors.directory.seats().len())
     }
 
     /// While a leader bids for a higher term, its entries keep the term that it has won.

@@ -103,7 +103,9 @@ impl Leader {
         if knows(state) && state.ballot == self.ballot {
             self.admitted.remove(&reply.from);
         }
-        self.feed.handle_reply(reply, matched, &mirrors.peers);
+        let has_term = state.ballot == self.ballot && state.last.term == self.ballot.term;
+        let lacks = if has_term { u64::MAX } else { self.first_entry };
+        self.feed.handle_reply(reply, (matched, lacks), &mirrors.peers);
         self.rival_proven |= log.is_rival(&reply.cargo, self.ballot.term)?;
         Ok(())
     }

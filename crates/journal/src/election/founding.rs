@@ -45,6 +45,11 @@ pub(super) fn search<D: Disk>(log: &Log<D>, mirrors: &mut Mirrors) {
     }
 }
 
+pub(super) fn all_have_answered(mirrors: &Mirrors) -> bool {
+    let answered = |mirror: &Member| mirrors.peers.state(mirror.address).is_some();
+    mirrors.directory.is_listed() && mirrors.directory.all().all(answered)
+}
+
 /// Says why the search cannot yet conclude that there is no later log. With `patience_spent`, a
 /// worker that has no log at all overlooks one silent mirror where it would have had three, so
 /// that it can be set up while a node is down. Any other may have moved to that one mirror alone.

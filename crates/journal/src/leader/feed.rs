@@ -53,7 +53,8 @@ struct Flight {
 }
 
 impl Feed {
-    pub fn handle_reply(&mut self, reply: &Reply, matched: u64, peers: &Peers) {
+    /// `lacks` is an entry that the mirror is known not to have, however long its log is.
+    pub fn handle_reply(&mut self, reply: &Reply, (matched, lacks): (u64, u64), peers: &Peers) {
         let (Some(follower), Some(state)) = (self.0.get_mut(&reply.from), peers.state(reply.from))
         else {
             return;
@@ -70,7 +71,7 @@ impl Feed {
         let wanted = state.last.seq.saturating_add(1);
         match follower.flights.front() {
             // It was rolled back.
-            None => follower.next = follower.next.min(wanted),
+            None => follower.next = follower.next.min(wanted).min(lacks),
             // Replies come in order, so the oldest flight was lost or turned away.
             Some(oldest) if oldest.call <= reply.body.call => {
                 let gap = oldest.call == reply.body.call && reply.body.answer == Answer::Gap;

@@ -111,7 +111,9 @@ fn spares(
         if found.len() == count || to_beat.is_some_and(|rank| seat.rank >= rank) {
             break;
         }
-        let usable = seat.up && (!seat.draining || stranded);
+        // The list may be half a minute old, so a mirror's own answer counts for more.
+        let answers = seat.occupant.as_ref().is_some_and(|m| mirrors.peers.is_answering(m.address));
+        let usable = (seat.up || answers) && (!seat.draining || stranded);
         let Some(mirror) = seat.occupant.as_ref().filter(|_| usable) else {
             continue;
         };

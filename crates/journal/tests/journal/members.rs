@@ -1,6 +1,7 @@
 use crate::world::{MS, SECOND, World};
 use sealrun_disk::fake::FakeDisk;
 use sealrun_journal::{MirrorHealth, MirrorRole, Phase};
+use sealrun_protocol::mirror::ToMirror;
 
 fn is_settled(world: &mut World) -> bool {
     let mut active = world.journal(0).status().mirrors;
@@ -334,4 +335,48 @@ fn successors_named_before_the_logs_last_term_are_not_waited_for() {
     world.cut_power(0, 0);
     world.restore_node(0, &retired);
     world.lead(0);
+}
+
+#[test]
+fn a_start_with_one_member_finds_a_later_log_that_a_rolled_back_mirror_hides() {
+    let mut world = World::running(1);
+    let (old_worker, old_mirror) = (world.copies[0].disk.copy(), world.nodes[0].disk.copy());
+    let second = world.add_node();
+    world.nodes[0].draining = true;
+    settle_on(&mut world, &[second]);
+    world.commit(0, b"after the move");
+    world.restore_node(0, &old_mirror);
+    world.restore(0, &old_worker);
+    world.lead(0);
+    assert_eq!(world.payloads(0), ["after the move"]);
+}
+
+#[test]
+fn a_member_that_goes_back_to_another_entry_of_the_same_number_is_corrected_while_idle() {
+    let mut world = World::running(3);
+    let backup = world.copies[0].disk.copy();
+    world.confine(0, &[2]);
+    world.write(0, b"on one mirror");
+    world.run_for(SECOND);
+    let diverged = world.nodes[2].disk.copy();
+    world.restore(0, &backup);
+    world.confine(0, &[0, 1]);
+    world.lead(0);
+    world.confine(0, &[0, 1, 2]);
+    world.run_for(30 * SECOND);
+    world.restore_node(2, &diverged);
+    world.run_for(30 * SECOND);
+    assert_eq!(world.call(2, ToMirror::Probe).0.state.last.term, 2);
+}
+
+#[test]
+fn a_wiped_mirror_is_replaced_at_once_although_the_list_still_shows_its_node_as_down() {
+    let mut world = World::running(3);
+    world.run_for(100 * SECOND);
+    let began = world.now;
+    world.wipe_node(0);
+    world.nodes[0].shown_down = true;
+    world.commit(0, b"entry");
+    settle_on(&mut world, &[0, 1, 2]);
+    assert!(world.now - began < 3 * SECOND, "{:?}", world.now - began);
 }

@@ -61,6 +61,8 @@ pub struct Node {
     pub mirror: Mirror<FakeDisk>,
     pub up: bool,
     pub listed: bool,
+    /// The relay's list is out of date, and says that it is down.
+    pub shown_down: bool,
     pub draining: bool,
     liar: Option<(Responder<()>, Lie)>,
 }
@@ -115,7 +117,15 @@ impl World {
     pub fn add_node(&mut self) -> usize {
         let disk = FakeDisk::new();
         let mirror = self.open_mirror(&disk);
-        self.nodes.push(Node { disk, mirror, up: true, listed: true, draining: false, liar: None });
+        self.nodes.push(Node {
+            disk,
+            mirror,
+            up: true,
+            listed: true,
+            shown_down: false,
+            draining: false,
+            liar: None,
+        });
         self.nodes.len() - 1
     }
 

@@ -48,7 +48,7 @@ impl World {
         let info = |(index, node): (usize, &Node)| MirrorInfo {
             seat: format!("node{index}"),
             keys: Some(keys(node)),
-            up: node.up,
+            up: node.up && !node.shown_down,
             draining: node.draining,
         };
         match command {
