@@ -201,16 +201,24 @@ impl<S> Responder<S> {
                 self.sessions.pop_lru();
             }
             self.sessions.put(id, session);
+            self.sessions.demote(&id);
         }
-        let session = self.sessions.get_mut(&id).expect("present or just added");
+        let session = self.sessions.peek_mut(&id).expect("present or just added");
         session.channel.seen.check(counter)?;
         let plain = session.channel.decrypt(call, cargo)?;
         session.channel.seen.insert(counter)?;
-        Ok((session, codec::decode(&plain)?))
+        let message = codec::decode(&plain)?;
+        // Only a good call counts as a use.
+        Ok((self.sessions.get_mut(&id).expect("as above"), message))
+    }
+
+    /// Makes a session the next to be forgotten, so that strangers displace only each other.
+    pub fn demote(&mut self, id: &SessionId) {
+        self.sessions.demote(id);
     }
 
     pub fn get_mut(&mut self, id: &SessionId) -> Option<&mut Session<S>> {
-        self.sessions.get_mut(id)
+        self.sessions.peek_mut(id)
     }
 
     pub fn states_mut(&mut self) -> impl Iterator<Item = &mut S> {

@@ -125,3 +125,24 @@ fn text_forms_round_trip_and_catch_a_typo() {
     assert!(typo(invitation.to_string()).parse::<Invitation>().is_err());
     assert_eq!(invitation.to_string().parse(), Ok(invitation));
 }
+
+#[test]
+fn strangers_and_bad_calls_do_not_displace_a_session_in_use() {
+    let mut rng = Rng::seeded(1);
+    let [worker, caller] = [(); 2].map(|()| Arc::new(Identity::generate(&mut rng)));
+    let mut responder = Responder::new(worker.clone(), 2);
+    let mut open = |responder: &mut Responder<()>, cargo| {
+        let mut session = Initiator::new(&caller, worker.public(), &mut rng).unwrap();
+        let head = session.seal(&0u8, cargo, &mut rng);
+        let Ok(Envelope::Call(call, opening)) = Envelope::decode(&head) else { panic!() };
+        let opened = responder.open::<u8>((call, opening), CargoDigest::NONE, &mut rng, |_| ());
+        (session.id(), opened.is_ok())
+    };
+    let (user, _) = open(&mut responder, CargoDigest::NONE);
+    for _ in 0..3 {
+        assert!(!open(&mut responder, CargoDigest::of(b"other")).1);
+        let (stranger, _) = open(&mut responder, CargoDigest::NONE);
+        responder.demote(&stranger);
+        assert!(responder.get_mut(&stranger).is_some() && responder.contains(&user));
+    }
+}

@@ -299,8 +299,7 @@ impl Core {
 
     fn send_to(&mut self, worker: Address, now: Now) -> Option<()> {
         let peer = self.peers.get_mut(&worker)?;
-        let user = self.identity.address();
-        let message = peer.next_message(&self.book, user, now.tick, &mut self.rng)?;
+        let message = peer.next_message(&self.book, now.tick, &mut self.rng)?;
         for _ in 0..=if message.has_new { self.settings.extra_copies } else { 0 } {
             let head = peer.session.as_mut()?.seal(&message.asks, CargoDigest::NONE, &mut self.rng);
             self.commands.push_back(LinkCommand::Send(Parcel::new(Route::control(worker), head)));

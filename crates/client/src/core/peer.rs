@@ -6,7 +6,7 @@
 
 use super::{Book, Entry, Hint, QueryId, pace::Pace};
 use sealrun_protocol::{
-    Address, JobId, Rng,
+    JobId, Rng,
     job::Request,
     limits::BATCH_BYTES,
     message::{Ask, Wait},
@@ -233,13 +233,7 @@ impl Peer {
     }
 
     /// Returns `None` once there is nothing that may be sent now, and then sets the timers.
-    pub fn next_message(
-        &mut self,
-        book: &Book,
-        user: Address,
-        now: Duration,
-        rng: &mut Rng,
-    ) -> Option<Message> {
+    pub fn next_message(&mut self, book: &Book, now: Duration, rng: &mut Rng) -> Option<Message> {
         let number = self.last_number + 1;
         let mut message =
             Message { asks: vec![Ask::Card(number)], requests: Vec::new(), has_new: false };
@@ -253,7 +247,7 @@ impl Peer {
         let unacknowledged: usize = self.flights.values().map(|flight| flight.bytes).sum();
         if unacknowledged < MAX_UNACKNOWLEDGED_BYTES {
             self.add_queries(&mut message, &mut flight, now, rng);
-            self.add_jobs(&mut message, &mut flight, book, user);
+            self.add_jobs(&mut message, &mut flight, book);
         }
         if !mem::take(&mut self.probe) && message.asks.len() == 1 {
             self.set_timers(now, rng);
@@ -281,15 +275,13 @@ impl Peer {
         }
     }
 
-    fn add_jobs(&mut self, to: &mut Message, flight: &mut Flight, book: &Book, user: Address) {
+    fn add_jobs(&mut self, to: &mut Message, flight: &mut Flight, book: &Book) {
         while let Some(&(last, _, job)) = self.due.first() {
             let (Some(tracked), Some(entry)) = (self.jobs.get_mut(&job), book.job(job)) else {
                 self.due.pop_first();
                 continue;
             };
-            // A request signed with an earlier key of this user can only be watched.
-            let own =
-                entry.request.as_ref().filter(|(r, _)| entry.made_ms.is_some() && r.user == user);
+            let own = entry.request.as_ref().filter(|_| entry.made_ms.is_some());
             let unrecorded = entry.receipt.is_none() || entry.hint == Some(Hint::Missing);
             let signed = own.map(|(_, signed)| signed).filter(|_| unrecorded);
             let must_wait = self.blocked || self.unanswered.len() >= self.window;

@@ -15,7 +15,7 @@ use crate::state::{
 };
 use sealrun_disk::Disk;
 use sealrun_protocol::{
-    Hash, JobId,
+    Hash, JobId, codec,
     job::{Payload, Reason, Request, Verdict},
     limits::{CHUNK_BYTES, MAX_LIFETIME_MS, MAX_PAYLOAD_BYTES},
     message::{Tell, Wait},
@@ -44,16 +44,36 @@ impl<D: Disk> Worker<D> {
             self.answer(caller.session, job, true);
             return Ok(());
         }
+        if let Some(known) = self.state.jobs.get(&job)
+            && self.state.grants.get(&known.grant).is_some_and(|g| g.address == caller.user)
+        {
+            // It comes from a replaced key. Judged anew, a job that ran would be called refused.
+            self.replies.tell(caller.session, Tell::NotNow(job, Wait::NoGrant));
+            return Ok(());
+        }
         let Some(session) = self.replies.sessions.get_mut(&caller.session) else { return Ok(()) };
         match Request::verify(&signed, &mut session.state.verifier, self.identity.address()) {
             Ok(request) => {
                 self.admit(caller, job, (signed, request.into_inner()), cancel, Inputs::Unseen)
             }
-            Err(error) => {
-                self.replies.tell(caller.session, Tell::Invalid(job, error.to_string()));
-                Ok(())
-            }
+            Err(error) => match self.inherited(caller, &signed) {
+                Some(request) => self.admit(caller, job, (signed, request), cancel, Inputs::Unseen),
+                None => {
+                    self.replies.tell(caller.session, Tell::Invalid(job, error.to_string()));
+                    Ok(())
+                }
+            },
         }
+    }
+
+    /// A request from an earlier key of this user. Its grant has ended, so it can be told its fate
+    /// but never recorded, and its signature does not matter.
+    fn inherited(&self, caller: Caller, signed: &Signed) -> Option<Request> {
+        let request: Request = codec::decode(&signed.body).ok()?;
+        let (old, new) =
+            (self.state.grants.get(&request.grant)?, self.state.grant_of(caller.user)?);
+        let fits = old.address == request.user && request.worker == self.identity.address();
+        (fits && !old.live && old.name == new.name).then_some(request)
     }
 
     /// Cancels a job that has a record, or the job that it is an alias of.

@@ -14,6 +14,8 @@ use sealrun_protocol::{
 
 const MAX_EARLY_BYTES: usize = 4 << 20;
 const MAX_QUEUED_COMMANDS: usize = 1024;
+/// Enough to join. One call could otherwise fill the room for every user's replies.
+const MAX_STRANGER_ASKS: usize = 8;
 
 type Call = (Sealed, Option<Opening>);
 
@@ -47,13 +49,19 @@ impl<D: Disk> Worker<D> {
         let id = call.0.session;
         let peer = |key: &_| Peer::new(from, Verifier::new(*key));
         match self.replies.sessions.open::<Vec<Ask>>(call, CargoDigest::NONE, &mut self.rng, peer) {
-            Ok((session, asks)) => {
+            Ok((session, mut asks)) => {
                 session.state.route = from;
                 let caller = Caller { session: id, user: session.address() };
+                if !self.state.has_had_grant(caller.user) {
+                    asks.truncate(MAX_STRANGER_ASKS);
+                }
                 if asks.is_empty() {
                     self.replies.wake(id);
                 }
                 asks.into_iter().try_for_each(|ask| self.handle_ask(caller, ask))?;
+                if self.state.grant_of(caller.user).is_none() {
+                    self.replies.sessions.demote(&id);
+                }
             }
             Err(SessionError::NoSession) if self.commands.len() < MAX_QUEUED_COMMANDS => {
                 let head = Envelope::NoSession(id).encode();

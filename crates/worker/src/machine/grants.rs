@@ -62,6 +62,9 @@ impl<D: Disk> Worker<D> {
         if old.is_some_and(|old| old.address == address && old.tasks == tasks) {
             return Ok(());
         }
+        if let Some(old) = old.filter(|old| old.address != address) {
+            self.replies.unsubscribe(old.address);
+        }
         self.reserve(CHANGE_BYTES)?;
         self.end_grant(name)?;
         let id = GrantId(self.rng.bytes());

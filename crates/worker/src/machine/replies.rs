@@ -148,6 +148,12 @@ impl Replies {
         self.watchers.remove(job);
     }
 
+    pub fn unsubscribe(&mut self, user: Address) {
+        for watchers in self.watchers.values_mut() {
+            watchers.retain(|id| self.sessions.get_mut(id).is_some_and(|s| s.address() != user));
+        }
+    }
+
     /// Sends a statement that has just been committed.
     pub fn publish(&mut self, job: JobId, statement: &Signed, last: bool) {
         let watchers =

@@ -8,7 +8,7 @@ pub mod record;
 use clock::Clock;
 use record::{Grant, Head, Invite, KeyId, Owner, Record};
 use sealrun_protocol::{Address, BlobId, GrantId, Hash, JobId};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// The sequence number of a record that is in the open batch. It is above every committed one.
 pub const UNWRITTEN: u64 = u64::MAX;
@@ -30,6 +30,7 @@ pub struct State {
     pub homes: HashMap<Subject, u64>,
     by_name: BTreeMap<String, GrantId>,
     by_address: HashMap<Address, GrantId>,
+    once_granted: HashSet<Address>,
 }
 
 #[derive(Clone, Copy)]
@@ -123,12 +124,17 @@ impl State {
         self.by_name.values().filter_map(|id| self.grants.get(id))
     }
 
-    /// A job is visible to the address that sent it, and to whoever now has that user's name.
+    pub fn has_had_grant(&self, user: Address) -> bool {
+        self.once_granted.contains(&user)
+    }
+
+    /// A job is visible to whoever now has its user's name, so a replaced key reads nothing more.
+    /// While nobody has, it is visible to the address that sent it.
     pub fn job_of(&self, user: Address, job: &JobId) -> Option<Job> {
         let job = *self.jobs.get(job)?;
         let sender = self.grants.get(&job.grant)?;
-        let same_name = || self.grant_of(user).is_some_and(|grant| grant.name == sender.name);
-        (sender.address == user || same_name()).then_some(job)
+        let holder = if sender.live { None } else { self.grant_named(&sender.name) };
+        (holder.unwrap_or(sender).address == user).then_some(job)
     }
 
     fn begin(&mut self, head: Head, phase: Phase, seq: u64) {
@@ -155,6 +161,7 @@ impl State {
             self.by_name.remove(&grant.name);
             self.by_address.remove(&grant.address);
         }
+        self.once_granted.insert(grant.address);
         self.grants.insert(grant.id, grant.clone());
     }
 }

@@ -147,8 +147,12 @@ impl Bench {
 
     /// Returns what the worker said in answer.
     pub fn ask(&mut self, user: usize, ask: Ask) -> Vec<Tell> {
+        self.ask_all(user, vec![ask])
+    }
+
+    pub fn ask_all(&mut self, user: usize, asks: Vec<Ask>) -> Vec<Tell> {
         let before = self.told.len();
-        let head = self.sessions[user].seal(&[ask], CargoDigest::NONE, &mut self.rng);
+        let head = self.sessions[user].seal(&asks, CargoDigest::NONE, &mut self.rng);
         let from = Route::Back { node: 0, connection: user as u64 };
         let delivery = Delivery { from, head, cargo: Default::default() };
         self.worker.handle_link(LinkEvent::Delivery(delivery), self.now).unwrap();

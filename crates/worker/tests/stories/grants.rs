@@ -1,8 +1,8 @@
 use crate::bench::*;
 use sealrun_protocol::{
     Invitation,
-    job::{Reason, State, Verdict},
-    message::{Ask, Tell},
+    job::{Reason, Request, State, Verdict},
+    message::{Ask, Tell, Wait},
 };
 use sealrun_worker::Command;
 
@@ -80,4 +80,51 @@ fn a_new_identity_keeps_its_keys_and_results() {
     let again = bench.submit(1, &again);
     assert_eq!(bench.verdict(again), Some(Verdict::Alias(job)));
     assert_eq!(bench.outcome(1, job).state, State::Succeeded);
+}
+
+fn rotate(bench: &mut Bench, to: usize) {
+    let rotate = Ask::Rotate(bench.card(OWNER).grant.unwrap(), bench.users[to].public().clone());
+    assert_eq!(bench.ask(OWNER, rotate), [Tell::Rotated(bench.users[to].address())]);
+}
+
+#[test]
+fn a_replaced_key_reads_nothing_more_and_is_never_told_refused() {
+    let mut bench = Bench::new();
+    let request = bench.request(OWNER, "echo", |_| ());
+    let job = bench.submit(OWNER, &request);
+    rotate(&mut bench, 1);
+    bench.finish(job);
+    assert_eq!(bench.ask(OWNER, Ask::Watch(job, false)), [Tell::Missing(job)]);
+    assert_eq!(bench.ask(OWNER, Ask::Submit(request)), [Tell::NotNow(job, Wait::NoGrant)]);
+    assert_eq!(bench.verdict(job), Some(Verdict::Accepted));
+    assert_eq!(bench.outcome(1, job).state, State::Succeeded);
+}
+
+#[test]
+fn a_new_key_learns_the_fate_of_the_old_ones_requests() {
+    let mut bench = Bench::new();
+    bench.allow("bob", 2);
+    let ran = bench.request(OWNER, "echo", |_| ());
+    let held = bench.request(OWNER, "echo", |_| ());
+    let job = bench.submit(OWNER, &ran);
+    bench.finish(job);
+    rotate(&mut bench, 1);
+    assert!(matches!(bench.ask(2, Ask::Submit(held.clone()))[..], [Tell::Invalid(..)]));
+    bench.submit(1, &held);
+    let verdict = bench.verdict(Request::id(&held));
+    assert!(matches!(verdict, Some(Verdict::Refused(Reason::NotAllowed, _))));
+
+    bench.pass(9 * DAY);
+    assert_eq!(bench.ask(1, Ask::Watch(job, true)), [Tell::Missing(job)]);
+    bench.submit(1, &ran);
+    assert!(matches!(bench.verdict(job), Some(Verdict::Unknown(_))));
+    assert_eq!(bench.spawned, [job]);
+}
+
+#[test]
+fn a_strangers_call_gets_only_a_few_answers() {
+    let mut bench = Bench::new();
+    let cards = || (0..100).map(Ask::Card).collect();
+    assert_eq!(bench.ask_all(2, cards()).len(), 8);
+    assert_eq!(bench.ask_all(OWNER, cards()).len(), 100);
 }
