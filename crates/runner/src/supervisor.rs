@@ -15,6 +15,9 @@ use crate::{End, Finished, keeper};
 /// An idle runner keeps one keeper, so that its next job need not wait for one.
 const RETIRE_AFTER: Duration = Duration::from_secs(60);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// A keeper that was stopped, as its own task can do, enforces no cancel, timeout or limit.
+const RESUME_EVERY: Duration = Duration::from_secs(2);
+const EXIT_POLL: Duration = Duration::from_millis(2);
 
 pub struct Supervisor {
     setup: Setup,
@@ -25,6 +28,8 @@ pub struct Supervisor {
     keepers: Vec<Keeper>,
     /// After a keeper failed to start, none is started before this.
     retry_at: Option<Instant>,
+    heard_at: Instant,
+    resumed_at: Instant,
     buffer: Vec<u8>,
 }
 
@@ -43,8 +48,17 @@ impl Supervisor {
         let (table, claims) = Claims::create(slots)?;
         let queue = Arc::new(SharedQueue::new(ours, table, slots)?);
         let buffer = vec![0; MAX_MESSAGE_BYTES];
-        let mut this =
-            Self { setup, queue, offers, claims, keepers: Vec::new(), retry_at: None, buffer };
+        let mut this = Self {
+            setup,
+            queue,
+            offers,
+            claims,
+            keepers: Vec::new(),
+            retry_at: None,
+            heard_at: Instant::now(),
+            resumed_at: Instant::now(),
+            buffer,
+        };
         this.start_keeper(0)?;
         os::wait_readable(&[this.keepers[0].channel.as_fd()], None);
         this.hear(0);
@@ -74,14 +88,18 @@ impl Supervisor {
     }
 
     fn wait_and_hear(&mut self) {
-        let timeout = match self.retry_at {
-            Some(_) => Some(RETRY_AFTER),
-            None => (self.keepers.len() > 1).then_some(RETIRE_AFTER),
-        };
+        let timeout = if self.retry_at.is_some() { RETRY_AFTER } else { RESUME_EVERY };
         let mut sources: Vec<_> = self.keepers.iter().map(|k| k.channel.as_fd()).collect();
         sources.push(self.queue.bell.as_fd());
-        let mut ready = os::wait_readable(&sources, timeout);
-        if timeout == Some(RETIRE_AFTER) && !ready.contains(&true) {
+        let mut ready = os::wait_readable(&sources, Some(timeout));
+        let now = Instant::now();
+        if now >= self.resumed_at + RESUME_EVERY {
+            self.resumed_at = now;
+            self.keepers.iter().for_each(|keeper| os::resume(&keeper.process));
+        }
+        if ready.contains(&true) {
+            self.heard_at = now;
+        } else if self.keepers.len() > 1 && now >= self.heard_at + RETIRE_AFTER {
             return self.retire_spare_keepers();
         }
         if ready.pop() == Some(true) {
@@ -186,7 +204,10 @@ impl Drop for Supervisor {
         self.keepers.iter().for_each(|keeper| keeper.channel.shut_down());
         self.offers.shut_down();
         for keeper in &mut self.keepers {
-            let _ = keeper.process.wait();
+            while let Ok(None) = keeper.process.try_wait() {
+                os::resume(&keeper.process);
+                std::thread::sleep(EXIT_POLL);
+            }
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::process::Child;
 use std::time::Duration;
 use std::{fs, io, mem, ptr};
 
@@ -14,6 +15,11 @@ use crate::End;
 
 pub fn is_parent(pid: u32) -> bool {
     std::os::unix::process::parent_id() == pid
+}
+
+/// Lets a child go on if something has stopped it. Keepers block the signal, so it wakes no other.
+pub fn resume(child: &Child) {
+    let _ = process::kill_process(Pid::from_child(child), Signal::CONT);
 }
 
 /// A keeper's descendants. Readable when a child has ended.

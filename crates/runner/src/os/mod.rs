@@ -21,7 +21,7 @@ use rustix::fs::{Mode, OFlags, RawDir};
 
 pub use channel::{Bell, Channel};
 pub use claims::Claims;
-pub use family::{Children, Mark, is_parent};
+pub use family::{Children, Mark, is_parent, resume};
 pub use sandbox::Sandbox;
 pub use spawn::{Command, Process, check_program, spawn_self, take_channels};
 

@@ -6,8 +6,10 @@
 //!
 //! - **Covered.** The keeper has its own mount namespace, with an empty file system over each
 //!   private folder. The rules allow everything.
-//! - **Listed**, where namespaces are forbidden. The rules allow reading each entry beside the
-//!   private folders and beside their ancestors, and are rebuilt when those change.
+//! - **Listed**, where namespaces are forbidden. The rules allow reading, moving, removing and
+//!   truncating under each entry beside the private folders and beside their ancestors, and are
+//!   rebuilt when those change. Plain writes stay allowed everywhere: a right on a folder reaches
+//!   all below it, so forbidding them would also forbid every new file beside the worker's folder.
 
 use std::collections::BTreeSet;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -17,6 +19,7 @@ use std::{fs, io};
 
 use landlock::{
     AccessFs, BitFlags, PathBeneath, Ruleset, RulesetAttr, RulesetCreated, RulesetCreatedAttr,
+    make_bitflags,
 };
 use rustix::fs::{Mode, OFlags};
 use rustix::mount::{self, MountFlags, MountPropagationFlags};
@@ -91,12 +94,16 @@ impl Listing {
     }
 
     fn build(&mut self) -> io::Result<OwnedFd> {
-        let reading = AccessFs::ReadFile | AccessFs::ResolveUnix;
+        // A file that was linked or moved out of a private folder would be listed for the next task,
+        // and a link planted in one would be followed by the worker.
+        let guarded = make_bitflags!(AccessFs::{
+            ReadFile | ResolveUnix | Refer | RemoveFile | RemoveDir | MakeSym | Truncate
+        });
         let mut changed = self.times();
         for time in &mut changed {
             time.take_if(|time| time.elapsed().is_ok_and(|age| age < TIME_GRAIN));
         }
-        let mut rules = allow_on_root(reading)?;
+        let mut rules = allow_on_root(guarded)?;
         let entries = self.ancestors.iter().flat_map(fs::read_dir).flatten().flatten();
         let beside = (entries.map(|entry| entry.path()))
             .filter(|path| !self.ancestors.contains(path) && !self.private.contains(path));
@@ -104,7 +111,7 @@ impl Listing {
             // A rule on a link itself allows nothing, so none can lead into a private folder.
             if let Ok(entry) = open_path(&path) {
                 rules =
-                    rules.add_rule(PathBeneath::new(entry, reading)).map_err(io::Error::other)?;
+                    rules.add_rule(PathBeneath::new(entry, guarded)).map_err(io::Error::other)?;
             }
         }
         let rules = finish(rules)?;
@@ -117,7 +124,7 @@ impl Listing {
 fn allow_on_root(restricted: BitFlags<AccessFs>) -> io::Result<RulesetCreated> {
     // Any domain forbids moves between folders unless it allows `Refer`. `MakeBlock` is here so
     // that the set is not empty on the first ABI, which lacks `Refer`.
-    let allowed = AccessFs::Refer | AccessFs::MakeBlock;
+    let allowed = (AccessFs::Refer | AccessFs::MakeBlock) & !restricted;
     let root = PathBeneath::new(open_path(Path::new("/"))?, allowed);
     (Ruleset::default().handle_access(allowed | restricted))
         .and_then(|ruleset| ruleset.create()?.add_rule(root))

@@ -40,9 +40,11 @@ fn main() {
         recall_is_exact_under_load,
         kill_all_ends_running_and_waiting_jobs,
         a_dead_keeper_loses_one_job_and_no_process,
+        a_stopped_keeper_blocks_neither_cancel_nor_shutdown,
         a_dead_worker_takes_its_tasks_along,
         the_next_start_kills_what_a_dead_worker_and_keeper_left,
         the_sandbox_hides_the_worker_and_nothing_else,
+        a_task_cannot_move_or_destroy_the_workers_files,
         without_the_sandbox_nothing_is_hidden,
     ];
     if std::env::var_os("NESTED").is_none() {
@@ -257,6 +259,21 @@ fn a_dead_keeper_loses_one_job_and_no_process() {
     assert_eq!(rig::logs(&rig.next().output).0, "next\n");
 }
 
+fn a_stopped_keeper_blocks_neither_cancel_nor_shutdown() {
+    let rig = Rig::new(1);
+    rig.script(1, STUBBORN, "stop_grace = '100ms'");
+    rig::freeze(rig.stubborn_pids().keeper);
+    rig.runner.cancel(job(1));
+    assert_eq!(rig.next().end, End::Cancelled { started: true });
+
+    let rig = Rig::new(1);
+    rig.script(1, STUBBORN, "");
+    let pids = rig.stubborn_pids();
+    rig::freeze(pids.keeper);
+    drop(rig);
+    assert!(!alive(pids.keeper) && !alive(pids.daemon));
+}
+
 fn a_dead_worker_takes_its_tasks_along() {
     let (lab, mut worker, pids) = rig::doomed_worker();
     worker.kill().unwrap();
@@ -301,6 +318,31 @@ fn the_sandbox_hides_the_worker_and_nothing_else() {
     let script = "echo 1 >>$LAB/counter && head -c1 /dev/zero >/dev/null && $LAB/tool $LAB/samples";
     assert_eq!(rig.stdout(9, script), "S1\n");
     assert_eq!(rig.stdout(10, "cat $LAB/counter"), "1\n");
+}
+
+fn a_task_cannot_move_or_destroy_the_workers_files() {
+    let rig = Rig::new(1);
+    let attempts = [
+        "ln worker/key linked",
+        "mv worker/key moved",
+        "mv worker renamed",
+        "rm worker/key",
+        "echo >worker/key",
+        "ln -s key worker/planted",
+    ];
+    for (n, attempt) in (0..).step_by(2).zip(attempts) {
+        assert_ne!(
+            rig.run(n, &format!("cd $LAB && {attempt}"), "").end,
+            End::Exited(0),
+            "{attempt}"
+        );
+        let seen = rig.stdout(n + 1, "cd $LAB; cat linked moved renamed/key 2>/dev/null || true");
+        assert_eq!((seen.as_str(), rig.read("worker/key").as_str()), ("", "secret"), "{attempt}");
+    }
+    fs::create_dir(rig.lab().join("data")).unwrap();
+    let chores =
+        "cd $LAB/data; mkdir d; echo 1 >a; ln a d/b; echo 2 >a; ln -s d/b c; cat c; rm -r ./*";
+    assert_eq!(rig.stdout(99, chores), "2\n");
 }
 
 fn without_the_sandbox_nothing_is_hidden() {
