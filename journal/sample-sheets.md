@@ -9,7 +9,7 @@ has to say "this row, in this run of this sheet". These options were weighed by 
 | The sheet's bytes and the row's number | Fixing one cell, or saving the file from another program, reruns every row. |
 | The sheet's path and the row's content | Renaming the file reruns every row, and a pipe has no path. |
 | The row's content alone | Two unrelated sheets that share a control row get one job between them. |
-| **A series, found by the sheet's path or else by its rows; the row's content; its count among identical rows** | Editing and moving a sheet at once starts a new series. |
+| **A series, found by the sheet's path or else by its rows; the row's content; its count among identical rows** | Editing and moving a sheet at once would start a new series, so one that shares most rows with an earlier sheet is stopped until the user chooses. |
 
 The last one is used. Where it errs in the other direction, as when next week's plate is saved over this week's with an
 identical row, the row gets its old job and a note names `--again`. That costs a command rather than a reagent.

@@ -46,6 +46,9 @@ pub struct Batch {
     /// Make new jobs for the rows that have no key, although this sheet has been run before
     #[arg(long)]
     again: bool,
+    /// Keep the jobs of the rows that this sheet shares with an earlier one, of which it is an edited copy
+    #[arg(long, conflicts_with = "again")]
+    resume: bool,
 }
 
 pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
@@ -91,8 +94,13 @@ async fn checked_rows(client: &Client, args: &Batch) -> Result<Vec<Row>> {
 }
 
 async fn submit(client: &Client, args: &Batch, rows: &[Row]) -> Result<Vec<JobId>> {
-    let intents = series::intents(client.home().dir(), rows, args.path(), args.again)
-        .context("no job was sent")?;
+    let wish = match (args.again, args.resume) {
+        (true, _) => series::Wish::Again,
+        (_, true) => series::Wish::Resume,
+        _ => series::Wish::Unsaid,
+    };
+    let intents =
+        series::intents(client.home().dir(), rows, args.path(), wish).context("no job was sent")?;
     let specs = rows.iter().zip(intents).map(|(row, intent)| Spec {
         worker: row.worker.clone(),
         task: row.task.clone(),

@@ -1,32 +1,41 @@
 //! Recognises a sample sheet that has been run before, so that rows without keys resume too.
 //!
 //! One run of a sheet is a *series*. A sheet belongs to the series last saved for its path or, if
-//! there is none, for its rows. So neither editing a sheet nor moving it repeats a job.
+//! there is none, for its rows. So neither editing a sheet nor moving it repeats a job. After both
+//! at once, it can only be said to resemble an earlier one, and the user must choose.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use sealrun_disk::{create_private_dir, replace_file};
 use sealrun_protocol::{Hash, Rng};
 
 use crate::output;
 use crate::sheet::Row;
 
+/// What the user has said of the sheet's earlier runs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Wish {
+    Unsaid,
+    Again,
+    Resume,
+}
+
 /// For each row without a key, the tag under which the client keeps its job.
 pub fn intents(
     home: &Path,
     rows: &[Row],
     path: Option<&Path>,
-    again: bool,
+    wish: Wish,
 ) -> Result<Vec<Option<[u8; 32]>>> {
     let works: Vec<_> = rows.iter().map(|row| row.key.is_none().then(|| work(row))).collect();
     if works.iter().all(Option::is_none) {
         return Ok(vec![None; rows.len()]);
     }
-    let series = find(home, works.iter().flatten().copied().collect(), path, again)?;
+    let series = find(home, works.iter().flatten().copied().collect(), path, wish)?;
     let mut seen = HashMap::new();
     let mut tag = |work: Hash| {
         // Identical rows are replicates, each with its own job.
@@ -42,7 +51,7 @@ fn work(row: &Row) -> Hash {
 }
 
 /// The series is on disk before any of its jobs can be.
-fn find(home: &Path, mut works: Vec<Hash>, path: Option<&Path>, again: bool) -> Result<Hash> {
+fn find(home: &Path, mut works: Vec<Hash>, path: Option<&Path>, wish: Wish) -> Result<Hash> {
     works.sort();
     let parts: Vec<_> = works.iter().map(|work| &work.0[..]).collect();
     let by_rows = Hash::labelled("sealrun/1/sheet/rows", &parts);
@@ -56,19 +65,55 @@ fn find(home: &Path, mut works: Vec<Hash>, path: Option<&Path>, again: bool) -> 
         by_path.iter().chain([&by_rows]).map(|name| dir.join(name.to_string())).collect();
     let saved = files.iter().map(|file| load(file)).collect::<Result<Vec<_>>>()?;
     let series = match saved.iter().flatten().next() {
-        _ if again => Hash(Rng::system().bytes()),
+        _ if wish == Wish::Again => Hash(Rng::system().bytes()),
         Some(&series) => {
             output::note("this sheet has been run before, so it resumes (--again makes new jobs)");
             series
         }
-        // Not random, so that two processes that start together agree.
-        None => by_rows,
+        None => match most_alike(&dir, &works, by_rows)? {
+            Some((shared, series)) => {
+                ensure!(
+                    wish == Wish::Resume,
+                    "{shared} rows without keys were in a sheet that has been run before, and may have \
+                     started. --resume keeps their jobs; --again runs them a second time"
+                );
+                series
+            }
+            // Not random, so that two processes that start together agree.
+            None => by_rows,
+        },
     };
     for (file, _) in files.iter().zip(saved).filter(|(_, saved)| *saved != Some(series)) {
         let written = replace_file(file, series.to_string().as_bytes());
         written.with_context(|| format!("cannot write {}", file.display()))?;
     }
+    let list = dir.join(format!("{by_rows}.rows"));
+    replace_file(&list, &parts.concat())
+        .with_context(|| format!("cannot write {}", list.display()))?;
     Ok(series)
+}
+
+/// Among the sheets that share over half of their rows or of these, the one that shares most, and
+/// then the latest. Returns how many, and its series. A common control row is not enough.
+fn most_alike(dir: &Path, works: &[Hash], own: Hash) -> Result<Option<(usize, Hash)>> {
+    let works: HashSet<_> = works.iter().map(|work| &work.0).collect();
+    let mut best = None;
+    for entry in std::fs::read_dir(dir)? {
+        let list = entry?.path();
+        let sheet = list.with_extension("");
+        if list.extension().is_none_or(|end| end != "rows") || sheet.ends_with(own.to_string()) {
+            continue;
+        }
+        let bytes =
+            std::fs::read(&list).with_context(|| format!("cannot read {}", list.display()))?;
+        let earlier: HashSet<_> = bytes.as_chunks().0.iter().collect();
+        let shared = earlier.intersection(&works).count();
+        if 2 * shared > earlier.len().min(works.len()) {
+            best = best.max(Some((shared, list.metadata()?.modified()?, sheet)));
+        }
+    }
+    let Some((shared, _, sheet)) = best else { return Ok(None) };
+    Ok(load(&sheet)?.map(|series| (shared, series)))
 }
 
 fn load(file: &Path) -> Result<Option<Hash>> {

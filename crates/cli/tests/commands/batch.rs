@@ -96,3 +96,23 @@ fn json_lines_report_every_row_and_the_worst_state() {
     assert_eq!(lab.read("got/A/stdout"), "used a\n");
     assert_eq!(lab.read(&format!("got/{}/stdout", rows[1]["job"].as_str().unwrap())), "used b\n");
 }
+
+#[test]
+fn a_sheet_that_was_both_edited_and_moved_repeats_nothing_unasked() {
+    let lab = Lab::start();
+    let write = |file, names: &[&str]| {
+        let rows: String = names.iter().map(|name| format!("lab,use,{name}\n")).collect();
+        lab.write(file, format!("worker,task,name\n{rows}"));
+    };
+    write("s.csv", &["control", "a", "typo"]);
+    lab.run("batch s.csv").exits(0);
+    write("s (1).csv", &["control", "a", "b"]);
+    lab.run("batch 's (1).csv'").exits(1).says("no job was sent").says("2 rows");
+    lab.run("batch 's (1).csv' --resume").exits(0);
+    lab.run("batch 's (1).csv'").exits(0);
+    assert_eq!(["control", "a", "b"].map(|name| lab.uses(name)), [1, 1, 1]);
+
+    write("other.csv", &["control", "x", "y"]);
+    lab.run("batch other.csv").exits(0);
+    assert_eq!(lab.uses("control"), 2);
+}
