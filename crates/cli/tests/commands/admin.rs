@@ -103,6 +103,26 @@ fn the_owner_rebuilds_a_lost_worker_from_mirrors_of_the_labs_own() {
 }
 
 #[test]
+fn a_restart_does_not_wait_for_an_own_mirror_that_was_declared_dead() {
+    let mut lab = Lab::start();
+    let (_first, kept) = move_to_own_mirror(&lab);
+    let mut second = lab.spawn(&format!("mirror --dir second --relay {}", lab.url));
+    eventually("the mirror prints its address", || second.stdout().ends_with('\n'));
+    let dead = second.stdout().trim().to_owned();
+    lab.run(&format!("worker mirrors --dir lab --use {kept} --use {dead}")).exits(0);
+    eventually("both are members", || {
+        let mirrors = lab.run("worker mirrors --dir lab --json").exits(0).json();
+        mirrors.as_array().unwrap().iter().filter(|m| m["role"] == "member").count() == 2
+    });
+    second.kill();
+    lab.run(&format!("worker mirrors --dir lab --declare-dead {dead}")).exits(0);
+    lab.run("run lab use name=a").exits(0);
+    lab.worker.kill();
+    lab.start_worker();
+    lab.run("run lab use name=b").exits(0);
+}
+
+#[test]
 fn a_dead_mirror_is_waited_for_until_the_owner_says_so() {
     let mut lab = Lab::start();
     let (mut mirror, address) = move_to_own_mirror(&lab);

@@ -160,6 +160,12 @@ async fn mirrors(args: Mirrors, format: Format) -> Result<()> {
             "{mirror} is not one of this worker's mirrors; `sealrun worker mirrors` lists them"
         );
         ask(dir, Admin::DeclareDead { mirror }).await?;
+        // Or the next start would wait for it again. An empty list would mean the relay's mirrors.
+        let mut own = sealrun_worker::check(dir)?.mirrors;
+        if own.len() > 1 && own.contains(&mirror) {
+            own.retain(|other| *other != mirror);
+            set_mirrors(dir, &own)?;
+        }
     } else if args.use_relay || !args.own.is_empty() {
         set_mirrors(dir, &args.own)?;
         let reloaded = ask(dir, Admin::Reload).await;
