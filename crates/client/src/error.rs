@@ -29,6 +29,11 @@ pub enum Error {
     NameTaken(String),
     #[error("no answer from worker {worker}: {why}")]
     Unreachable { worker: String, why: String },
+    #[error(
+        "the worker was not found on this home's relay, and its invitation names another ({0}); \
+         a home uses one relay, so set SEALRUN_HOME to a new folder and join again"
+    )]
+    OtherRelay(String),
     #[error("worker {0} said no: {1}")]
     Denied(String, String),
     #[error("nothing was sent: {0}")]

@@ -95,6 +95,10 @@ impl Home {
         self.spool_dir().join(blob.to_string())
     }
 
+    pub(crate) fn is_rotating(&self) -> bool {
+        self.dir.join(NEXT_IDENTITY).exists()
+    }
+
     /// This home under the identity that a rotation moves to. It is durable before anyone sees it.
     pub(crate) fn with_next_identity(&self) -> Result<Self> {
         let _lock = lock(&self.dir)?;

@@ -18,17 +18,31 @@ pub async fn init(dir: &Path, relays: LinkConfig) -> Result<Address> {
 }
 
 /// Spends an invitation and pins its worker as `name`. Makes a home if there is none.
+///
+/// A home with no workers or open jobs takes the invitation's relays. Any other keeps its own.
 pub async fn join(dir: &Path, invitation: &Invitation, name: &str) -> Result<Worker> {
+    let (relays, token) = (invitation.relays.clone(), invitation.token.clone());
     let home = match Home::open(dir) {
         Err(Error::NoHome(_)) => {
-            let token = invitation.token.clone();
-            Home::create(dir, LinkConfig { token, ..LinkConfig::new(&invitation.relays) })?
+            Home::create(dir, LinkConfig { token, ..LinkConfig::new(relays) })?
+        }
+        Ok(home) if is_unused(&home).await? => {
+            let token = token.or_else(|| {
+                home.relays().token.clone().filter(|_| shares_a_relay(&home, invitation))
+            });
+            Home::create(dir, LinkConfig { relays, token, ..home.relays().clone() })?
         }
         home => home?,
     };
     let client = Client::open_with(home, Options::default()).await?;
     client.check_name(name, invitation.worker)?;
-    client.pin(invitation.worker).await?;
+    // Other URLs may well lead to the same cluster, so the home's are tried.
+    match client.pin(invitation.worker).await {
+        Err(Error::Unreachable { .. }) if !shares_a_relay(client.home(), invitation) => {
+            return Err(Error::OtherRelay(invitation.relays.join(", ")));
+        }
+        pinned => pinned?,
+    }
     if let Tell::Denied(why) = client.ask(invitation.worker, Ask::Join(invitation.secret)).await? {
         return Err(Error::Denied(name.into(), why));
     }
@@ -53,6 +67,14 @@ pub async fn rotate(dir: &Path) -> Result<Address> {
     for worker in &workers {
         old.ask(worker.address, Ask::Tasks).await?;
     }
+    // Going on would report a new key that no worker knows, perhaps to the victim of a theft.
+    if let Some(worker) = workers.first()
+        && !home.is_rotating()
+        && workers.iter().all(|worker| old.grant(worker.address).is_none())
+    {
+        let why = "this identity has no grant to move; it may have been revoked or replaced";
+        return Err(Error::Denied(worker.name.clone(), why.into()));
+    }
     let next = home.with_next_identity()?;
     for worker in &workers {
         // With no grant, it has moved already or there is nothing to move.
@@ -76,6 +98,16 @@ pub async fn rotate(dir: &Path) -> Result<Address> {
 /// After [`Error::Damaged`], keeps every record that is readable. Returns how many bytes were not.
 pub fn repair(dir: &Path) -> Result<u64> {
     outbox::repair(&Home::open(dir)?.outbox_dir())
+}
+
+async fn is_unused(home: &Home) -> Result<bool> {
+    let client = Client::open_with(home.clone(), Options::default()).await?;
+    Ok(client.workers().is_empty() && client.jobs(0).await?.is_empty())
+}
+
+fn shares_a_relay(home: &Home, invitation: &Invitation) -> bool {
+    let own = home.relays().urls().unwrap_or_default();
+    invitation.relays.iter().any(|url| url.parse().is_ok_and(|url| own.contains(&url)))
 }
 
 /// Lets a worker that this user owns seal its backup to them before they first contact it.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use sealrun_client::Home;
+use sealrun_client::{Client, Home};
 use sealrun_link::{LinkConfig, RelayUrl, UrlError};
 use sealrun_protocol::{Address, Invitation};
 use serde_json::json;
@@ -67,7 +67,12 @@ pub async fn join(args: Join, format: Format) -> Result<()> {
 }
 
 pub async fn rotate(format: Format) -> Result<()> {
-    let address = sealrun_client::rotate(&Home::default_dir()?).await?;
+    let dir = Home::default_dir()?;
+    let address = sealrun_client::rotate(&dir).await?;
+    for worker in Client::open(&dir).await?.workers().iter().filter(|worker| !worker.allowed) {
+        let name = text::word(&worker.name);
+        output::note(format_args!("{name} has not confirmed the new key; see `sealrun workers`"));
+    }
     output::note("your key is replaced; copy it again to your other machines and your backup");
     print(address, format)
 }

@@ -56,3 +56,34 @@ fn a_new_key_keeps_spent_job_keys_and_results() {
     assert_eq!([lab.uses("a"), lab.uses("b")], [1, 0]);
     assert_eq!(lab.run_as("ada", "repair --json").exits(0).json()["lost_bytes"], 0);
 }
+
+#[test]
+fn a_rotation_that_was_cut_short_resumes_and_one_with_nothing_to_move_fails() {
+    let lab = Lab::start();
+    let invitation = lab.run("worker invite --dir lab ada").line();
+    lab.run_as("ada", &format!("join {invitation}")).exits(0);
+    lab.copy("ada", "cut");
+    lab.copy("ada", "late");
+    let new = lab.run_as("ada", "rotate-key").line();
+
+    // As a crash leaves it once the worker has moved.
+    lab.copy("ada/identity", "cut/identity.next");
+    assert_eq!(lab.run_as("cut", "rotate-key").line(), new);
+    lab.run_as("cut", "run lab use name=a").exits(0);
+
+    lab.run_as("late", "rotate-key").exits(1).says("no grant to move");
+    assert_eq!(lab.read("late/identity.next"), "");
+}
+
+#[test]
+fn only_a_home_without_workers_takes_an_invitations_relay() {
+    let (lab, other) = (Lab::start(), Lab::start());
+    lab.run_as("ada", &format!("init --relay {} --token SECRET", other.url)).exits(0);
+    let invitation = lab.run("worker invite --dir lab ada").line();
+    lab.run_as("ada", &format!("join {invitation}")).exits(0);
+    assert!(!lab.read("ada/relays.json").contains("SECRET"), "another relay's token was kept");
+
+    let elsewhere = other.run("worker invite --dir lab ada").line();
+    lab.run_as("ada", &format!("join {elsewhere} far")).exits(1).says(&other.url);
+    lab.run_as("ada", "run lab use name=a").exits(0);
+}
