@@ -1,8 +1,9 @@
 # A review of the code against the threat model
 
-The review was by reading, by someone who wrote none of the code: all of `protocol`, `worker` and `journal`, most of `client`
-and `runner`, the mirror's calls, the relay's handshake, the WebSocket reader and the vault's keeper. The relay's router, the
-mirror's store, archive unpacking and the Python binding were not read. [docs/security.md](../docs/security.md) is the result for users.
+The review was by reading, by someone who wrote none of the code: `protocol`, `worker`, `journal`, `client` and `runner`, the
+mirror's calls, the relay's handshake and admission, the WebSocket reader, archives, the shelf and the vault's keeper. The relay's
+forwarding, the mirror's store, the transfer window and the Python binding were not read.
+[docs/security.md](../docs/security.md) is the result for users.
 
 No path to a double run, two outcomes or a wrong *refused* was found within the tolerated faults.
 
@@ -32,6 +33,7 @@ No path to a double run, two outcomes or a wrong *refused* was found within the 
 | A user can grow the journal for good, by rotating, or by requests with far deadlines that are refused or cancelled. | It needs a grant, and a user can fill the disk with jobs anyway. |
 | A rotation does not prove that the caller holds the new key, so a user can occupy the address of someone who has yet to join. | That person's `join` fails and names the user. |
 | After its key is forgotten and spent again, a dropped job's retry is called an alias or a conflict of the newer job. | It takes the owner's `forget-keys`, and nothing runs. |
+| A relay on loopback admits anybody until its first token, also through a proxy put in front of it. | Admission gives no power over jobs, and a proxy need not reveal itself. It can cost the host traffic and disk. |
 | Lying mirrors can fence a worker. | A copy that ignored them could run beside its clone. |
 
 ## Assumptions checked
