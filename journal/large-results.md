@@ -54,3 +54,4 @@ an overloaded disk it slows transfers for little gain.
 | `sealrun-lab transfer`: a client with ten downloads held 268 MiB | Probably the allocator: pieces were allocated on whichever of 32 threads read the socket | The bulk link has one thread; 70 MiB |
 | The same: 1.05 times the size was received | First guess, chunks left unfinished by a kill: resuming by the piece gave only 1.048. A log of repeats showed that each replayed pull was answered in full, and that pieces overtaken by 20 ms were called lost after 10 | Sources ignore repeated pulls, and the wait is 30 ms; 1.012 to 1.018 |
 | Two downloads into one folder, on two cores: verification failed in one run of six | It counted the other's partial folder as an added file | It ignores that folder |
+| A 256 MiB download on a busy disk received up to 1.085 times its size, in 4 runs of 12 | Pieces that had arrived during a stall of the disk died with the client | A transfer has at most a fortieth of its blob under way; 1.010 to 1.032 in 12 runs |

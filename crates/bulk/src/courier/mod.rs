@@ -144,7 +144,7 @@ impl Courier {
     }
 
     fn fetch(&self, blob: &Blob, from: &Sources) -> Fetch {
-        let mut fetch = Fetch::new(&self.0.exchange, from.worker, blob.id);
+        let mut fetch = Fetch::new(&self.0.exchange, from.worker, blob);
         from.mirrors.iter().for_each(|&mirror| fetch.add_source(mirror, false));
         fetch.add_source(from.worker, true);
         fetch

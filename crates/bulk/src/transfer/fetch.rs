@@ -10,11 +10,11 @@ use super::{
 };
 use crate::{
     Error,
-    blob::{Piece, Pieces, TAG_BYTES},
+    blob::{Piece, Pieces, Shape, TAG_BYTES},
 };
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use sealrun_protocol::{Address, BlobId, route::Route};
+use sealrun_protocol::{Address, BlobId, job::Blob, route::Route};
 use std::{
     collections::BTreeMap,
     sync::{Arc, atomic::Ordering},
@@ -23,6 +23,10 @@ use std::{
 /// Pieces that all of an exchange's transfers together may have asked for and not yet stored.
 const SHARED_PIECES: usize = 384;
 const LEAST_SHARE: usize = 2;
+/// A kill loses what is asked for and not yet stored, so that is held to a small part of the blob,
+/// though not so small that a long path crawls.
+const AT_RISK_ONE_IN: usize = 40;
+const LEAST_AT_RISK: usize = 48;
 /// One batch is opened while another is written.
 const BATCHES: usize = 2;
 const BATCH_PIECES: usize = 16;
@@ -43,6 +47,7 @@ pub struct Fetch {
     mailbox: Mailbox,
     worker: Address,
     blob: BlobId,
+    most_at_risk: usize,
     puller: Puller,
     /// Arrived and not yet stored, each with its source.
     waiting: BTreeMap<u32, (u32, Bytes)>,
@@ -50,13 +55,15 @@ pub struct Fetch {
 }
 
 impl Fetch {
-    pub fn new(exchange: &Exchange, worker: Address, blob: BlobId) -> Self {
+    pub fn new(exchange: &Exchange, worker: Address, blob: &Blob) -> Self {
         Self {
             received: 0,
             exchange: exchange.clone(),
-            mailbox: exchange.mailbox(blob),
+            mailbox: exchange.mailbox(blob.id),
             worker,
-            blob,
+            blob: blob.id,
+            most_at_risk: (Shape { len: blob.len }.pieces() as usize / AT_RISK_ONE_IN)
+                .max(LEAST_AT_RISK),
             puller: Puller::default(),
             takes_offers: false,
             waiting: BTreeMap::new(),
@@ -118,7 +125,7 @@ impl Fetch {
     /// Returns the time at which the puller had nothing more to ask.
     fn ask(&mut self, unstored: usize) -> std::time::Duration {
         let others = self.exchange.busy.load(Ordering::Relaxed) - usize::from(self.busy);
-        let share = (SHARED_PIECES / (others + 1)).max(LEAST_SHARE);
+        let share = (SHARED_PIECES / (others + 1)).clamp(LEAST_SHARE, self.most_at_risk);
         loop {
             let now = now();
             let Some(request) = self.puller.poll_request(share.saturating_sub(unstored), now)
