@@ -103,5 +103,5 @@ impl Sealer {
 
 /// Whether `entry` comes straight after `last` in one history.
 pub(crate) fn follows(entry: &Entry, last: Position) -> bool {
-    entry.seq == last.seq + 1 && entry.previous == last.link
+    entry.seq.checked_sub(1) == Some(last.seq) && entry.previous == last.link
 }

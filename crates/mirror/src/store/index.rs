@@ -80,6 +80,7 @@ impl Index {
                 *live.entry(at.place().segment).or_default() += at.bytes();
                 return Ok(());
             }
+            Record::Entry(_, _, entry) if entry.seq == 0 => return Err(damage_at(at.place())),
             Record::Entry(_, placement, entry) => {
                 if *placement == Placement::First {
                     worker.drop_entries(.., live);
@@ -115,6 +116,23 @@ impl Index {
         }
         (worker.changed_at, worker.heard_ms) = (at.place(), self.uptime_ms);
         Ok(())
+    }
+
+    /// Whether the totals match the entries, and those fit in the closed segments and the
+    /// open one up to `end`. All else relies on this.
+    pub fn adds_up(&self, closed: &BTreeMap<u32, u32>, end: Place) -> bool {
+        let mut live = BTreeMap::<u32, u64>::new();
+        let workers_add_up = self.workers.values().all(|worker| {
+            worker
+                .entries()
+                .for_each(|at| *live.entry(at.place().segment).or_default() += at.bytes());
+            worker.entries.len() as u64 <= worker.last.seq
+                && worker.entries().all(|at| at.bytes() > 0 && at.place() < end)
+                && worker.entries().map(Location::bytes).sum::<u64>() == worker.bytes
+        });
+        let len = |segment| closed.get(segment).map_or(end.offset, |&len| len);
+        let fits = live.iter().all(|(segment, &bytes)| bytes <= len(segment).into());
+        workers_add_up && fits && live == self.live
     }
 
     pub fn live_bytes(&self) -> u64 {

@@ -50,6 +50,9 @@ impl<D: Disk> Store<D> {
         }
         let bytes = disk.read(CHECKPOINT)?;
         let (seed, from, closed, mut index) = decode_checkpoint(&bytes)?;
+        if !index.adds_up(&closed, from) {
+            return Err(Error::Damaged("the checkpoint contradicts itself".into()));
+        }
         let log = Log::open(disk, settings, (from, closed), |record, at| index.apply(record, at))?;
         let checkpoint_len = bytes.len() as u64;
         Ok(Self { log, index, seed, blocked: false, checkpoint_len, checkpoint_at_bytes: 0 })
