@@ -9,7 +9,6 @@ use std::{
     io,
     ops::{Deref, DerefMut},
     os::unix::fs::FileExt,
-    path::Path,
 };
 
 /// What direct I/O asks of addresses, offsets and lengths.
@@ -42,17 +41,6 @@ pub fn read_at(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
         file.read_exact_at(&mut bytes[..len], offset)
     });
     file.read_exact_at(&mut bytes[done..], offset + done as u64)
-}
-
-/// Makes the name of `path` durable.
-pub fn sync_name(path: &Path) -> io::Result<()> {
-    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    sealrun_disk::sync_dir(parent.unwrap_or(Path::new(".")))
-}
-
-pub fn free_bytes(dir: &Path) -> io::Result<u64> {
-    let stats = rustix::fs::statvfs(dir)?;
-    Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
 }
 
 impl Scratch {

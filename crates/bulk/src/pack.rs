@@ -4,7 +4,6 @@ use crate::{
     Error,
     archive::Source,
     blob::{Piece, PieceKey, Shape, id_of},
-    direct,
     error::At,
     slots::{Access, Slots},
 };
@@ -100,6 +99,6 @@ fn seal_into(source: &Source, spool: &Path) -> Result<Blob, Error> {
         open().and_then(|slots| slots.write(pieces, Access::Direct)).at(spool)
     })?;
     open().and_then(|slots| slots.file.sync_all()).at(spool)?;
-    direct::sync_name(spool).at(spool)?;
+    sealrun_disk::sync_name(spool).at(spool)?;
     Ok(blob)
 }

@@ -1,4 +1,4 @@
-//! Durable and private files, for keys and settings.
+//! Durable and private files, for keys and settings, and the room that is left for them.
 
 use std::{
     fs::{DirBuilder, File, TryLockError},
@@ -11,7 +11,7 @@ use std::{
 pub fn create_private_dir(dir: &Path) -> io::Result<()> {
     if !dir.is_dir() {
         DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
-        sync_dir(parent(dir))?;
+        sync_name(dir)?;
     }
     Ok(())
 }
@@ -22,12 +22,17 @@ pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
     file.persist(path)?;
-    sync_dir(parent(path))
+    sync_name(path)
 }
 
 /// Makes the names in a folder durable.
 pub fn sync_dir(dir: &Path) -> io::Result<()> {
     File::open(dir)?.sync_all()
+}
+
+/// Makes the name of a file or folder durable.
+pub fn sync_name(path: &Path) -> io::Result<()> {
+    sync_dir(parent(path))
 }
 
 /// Holds a folder until the handle is dropped. `None` means that another process has it.
@@ -38,6 +43,17 @@ pub fn lock_dir(dir: &Path) -> io::Result<Option<File>> {
         Err(TryLockError::WouldBlock) => Ok(None),
         Err(TryLockError::Error(error)) => Err(error),
     }
+}
+
+/// The room that this account may still use on a folder's file system.
+pub fn free_bytes(dir: &Path) -> io::Result<u64> {
+    let stats = rustix::fs::statvfs(dir)?;
+    Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+}
+
+/// Whether a write failed for lack of room, and so may succeed later.
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 fn parent(path: &Path) -> &Path {

@@ -7,7 +7,9 @@ mod files;
 mod real;
 
 pub use courtesy::in_background;
-pub use files::{create_private_dir, lock_dir, replace_file, sync_dir};
+pub use files::{
+    create_private_dir, free_bytes, is_full, lock_dir, replace_file, sync_dir, sync_name,
+};
 pub use real::RealDisk;
 
 use std::{io, ops::Range};

@@ -130,8 +130,7 @@ impl Disk for RealDisk {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        let stats = rustix::fs::statvfs(&self.dir)?;
-        Ok(stats.f_bavail * stats.f_frsize)
+        crate::free_bytes(&self.dir)
     }
 
     fn evict(&mut self, name: &str, bytes: Range<u64>) {

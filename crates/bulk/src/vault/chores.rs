@@ -5,7 +5,6 @@ use crate::{
     Error,
     archive::{Header, Inline, Manifest, Source, Staging},
     blob::{Opener, Piece, Pieces, Shape, covers, id_of, runs},
-    direct,
     error::At,
     pack,
     slots::SLOT_BYTES,
@@ -173,7 +172,7 @@ impl Chores {
         let _permit = self.permits(shape).acquire().await;
         // Filling the disk, only to fail, would starve the journal each time.
         let needed = u64::from(shape.pieces()) * SLOT_BYTES as u64;
-        if direct::free_bytes(&self.dir).at(&self.dir)? < needed {
+        if sealrun_disk::free_bytes(&self.dir).at(&self.dir)? < needed {
             return Err(io::Error::from(ErrorKind::StorageFull)).at(&self.dir);
         }
         let key = Secret(Rng::system().bytes());
@@ -231,6 +230,5 @@ fn unpack(blob: &Blob, stored: &Stored, dest: &Path) -> Result<bool, Error> {
 }
 
 fn is_full(error: &Error) -> bool {
-    let full = [ErrorKind::StorageFull, ErrorKind::QuotaExceeded];
-    matches!(error, Error::Io { cause, .. } if full.contains(&cause.kind()))
+    matches!(error, Error::Io { cause, .. } if sealrun_disk::is_full(cause))
 }

@@ -8,7 +8,7 @@ mod dispatch;
 mod keeper;
 mod replicator;
 
-use crate::{direct, stored::Stored, transfer::Task};
+use crate::{stored::Stored, transfer::Task};
 use chores::Chores;
 use keeper::{Event, Keeper};
 use sealrun_link::{Link, LinkConfig};
@@ -147,7 +147,7 @@ impl Vault {
 
     /// On the vault's disk, or 0 if that cannot be told.
     pub fn free_bytes(&self) -> u64 {
-        direct::free_bytes(&self.dir).unwrap_or(0)
+        sealrun_disk::free_bytes(&self.dir).unwrap_or(0)
     }
 }
 

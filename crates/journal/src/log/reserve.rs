@@ -1,7 +1,7 @@
 //! A file of filler that is given up bit by bit, so that accepted jobs can end on a full disk.
 
-use sealrun_disk::Disk;
-use std::io::{self, ErrorKind};
+use sealrun_disk::{Disk, is_full};
+use std::io;
 
 const FILE: &str = "reserve";
 /// Space is freed in blocks, and a write may need some for the file system's own records.
@@ -63,9 +63,7 @@ impl Reserve {
 
 fn fitted(result: io::Result<()>) -> io::Result<bool> {
     match result {
-        Err(e) if matches!(e.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
-            Ok(false)
-        }
+        Err(error) if is_full(&error) => Ok(false),
         other => other.map(|()| true),
     }
 }

@@ -86,10 +86,6 @@ impl Proxy {
         format!("ws://{}", self.address)
     }
 
-    pub fn set_faults(&self, faults: Faults) {
-        lock(&self.shared).faults = faults;
-    }
-
     pub fn tally(&self) -> Tally {
         lock(&self.shared).tally
     }

@@ -9,7 +9,7 @@
 
 use super::record::{Location, Place, Record, checksum};
 use crate::{Error, Settings};
-use sealrun_disk::{Disk, SyncTicket};
+use sealrun_disk::{Disk, SyncTicket, is_full};
 use sealrun_protocol::codec::VERSION;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -355,10 +355,6 @@ impl<D: Disk> Log<D> {
             }
         })
     }
-}
-
-pub fn is_full(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 pub fn damage_at(place: Place) -> Error {

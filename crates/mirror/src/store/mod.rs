@@ -15,9 +15,9 @@ pub use record::{Change, Place, Placement, Record};
 
 use crate::{Error, Settings};
 use index::Index;
-use log::{Log, damage_at, is_full};
+use log::{Log, damage_at};
 use record::Location;
-use sealrun_disk::Disk;
+use sealrun_disk::{Disk, is_full};
 use sealrun_protocol::{
     Address, Identity, Rng, Secret,
     codec::{self, DecodeError},
