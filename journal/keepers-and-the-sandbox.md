@@ -30,7 +30,8 @@ memory, which the keeper or the worker takes by compare-and-swap.
 
 Landlock can only allow. "Everything but the worker's folder" means a rule for each entry beside it and beside each of its
 ancestors. A file created there later has no rule, and allowing its creation allows writes inside the worker's folder too.
-So that form leaves writes unrestricted, and is only the fallback. Where the system allows a mount namespace, the keeper
+So that form forbids new entries in those ancestors, and is only the fallback. (It first left writes unrestricted, which
+let a task edit `worker.toml`.) Where the system allows a mount namespace, the keeper
 covers the folder with an empty file system, and Landlock only guards processes and mounts. The process tests run under
 both forms, and as an ordinary account. The costs are in [spawn-cost.md](spawn-cost.md).
 

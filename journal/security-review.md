@@ -12,6 +12,7 @@ No path to a double run, two outcomes or a wrong *refused* was found within the 
 | Finding | Fix |
 |---|---|
 | Without mount namespaces, a job could hard-link the worker's key beside its folder, where the next job's rules allowed reading it. Moving the key or renaming the folder would have done the same. | Linking, moving, removing, truncating and symlinks are allowed only where reading is. The test fails on the old rules. |
+| There, a task could also create files in the worker's folder and write to them in place, `worker.toml` included. | Every write follows the rule for reading. The price is that tasks cannot add entries to the folders above the worker's. Refusing to start would have shut out most containers. |
 | A key that had been rotated away could go on reading its earlier jobs. | Only the name's present holder sees them. The old key's retry gets *not now*: judged anew, a job that ran would have been called refused. |
 | Editing and moving a sheet without keys reran its finished rows. | A sheet that shares most rows with an earlier one is stopped until the user chooses. Resuming unasked could return an old result for a new plate. |
 | One call from a stranger could hold 100,000 asks and fill the room for all replies. | A stranger's call gets 8. |
@@ -26,7 +27,7 @@ No path to a double run, two outcomes or a wrong *refused* was found within the 
 
 | Finding | Why |
 |---|---|
-| Without mount namespaces, a task can still create files in the worker's folder and write to them in place, `worker.toml` and other jobs' output included. | A Landlock right on a folder reaches all below it. Forbidding this would fail every task that creates a file in any folder above the worker's. |
+| Without mount namespaces, a task can change the modes and times of the worker's files. | Landlock has no right for either. A mode does not let a task read them. |
 | An outbox request that is damaged after a power cut, before its header reached the disk, passes for a torn write. A job without a key could then be submitted again. | It takes two faults on one record. The bytes cannot tell the two apart, so the only cure is a second sync for every submission. |
 | A declaration that a relay's mirror is dead is not stored. | Forgetting it costs a repeated command. Storing it would let a later start begin an epoch without asking a mirror that had come back. |
 | A replayed opening costs a key exchange once its session is forgotten. | No more than a fresh one, which anyone admitted can make. |

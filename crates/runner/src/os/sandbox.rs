@@ -6,10 +6,9 @@
 //!
 //! - **Covered.** The keeper has its own mount namespace, with an empty file system over each
 //!   private folder. The rules allow everything.
-//! - **Listed**, where namespaces are forbidden. The rules allow reading, moving, removing and
-//!   truncating under each entry beside the private folders and beside their ancestors, and are
-//!   rebuilt when those change. Plain writes stay allowed everywhere: a right on a folder reaches
-//!   all below it, so forbidding them would also forbid every new file beside the worker's folder.
+//! - **Listed**, where namespaces are forbidden. The rules allow reading and changing under each
+//!   entry beside the private folders and beside their ancestors, and are rebuilt when those change.
+//!   A right on a folder reaches all below it, so tasks can add nothing to the ancestors themselves.
 
 use std::collections::BTreeSet;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -18,8 +17,7 @@ use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use landlock::{
-    AccessFs, BitFlags, PathBeneath, Ruleset, RulesetAttr, RulesetCreated, RulesetCreatedAttr,
-    make_bitflags,
+    ABI, AccessFs, BitFlags, PathBeneath, Ruleset, RulesetAttr, RulesetCreated, RulesetCreatedAttr,
 };
 use rustix::fs::{Mode, OFlags};
 use rustix::mount::{self, MountFlags, MountPropagationFlags};
@@ -69,7 +67,7 @@ impl Sandbox {
             let _ = thread::remove_capability_from_bounding_set(power);
         }
         if covered {
-            return Ok(Self { rules: finish(allow_on_root(BitFlags::EMPTY)?)?, listing: None });
+            return Ok(Self { rules: allow_everything()?, listing: None });
         }
         let ancestors = private.iter().flat_map(|path| path.ancestors().skip(1));
         let ancestors = ancestors.map(Path::to_owned).collect();
@@ -94,16 +92,14 @@ impl Listing {
     }
 
     fn build(&mut self) -> io::Result<OwnedFd> {
-        // A file that was linked or moved out of a private folder would be listed for the next task,
-        // and a link planted in one would be followed by the worker.
-        let guarded = make_bitflags!(AccessFs::{
-            ReadFile | ResolveUnix | Refer | RemoveFile | RemoveDir | MakeSym | Truncate
-        });
+        // Every kind of change counts: a file that was linked or moved out of a private folder would
+        // be listed for the next task, and the worker would trust whatever was planted in one.
+        let guarded = AccessFs::from_write(ABI::V3) | AccessFs::ReadFile | AccessFs::ResolveUnix;
         let mut changed = self.times();
         for time in &mut changed {
             time.take_if(|time| time.elapsed().is_ok_and(|age| age < TIME_GRAIN));
         }
-        let mut rules = allow_on_root(guarded)?;
+        let mut rules = forbid(guarded)?;
         let entries = self.ancestors.iter().flat_map(fs::read_dir).flatten().flatten();
         let beside = (entries.map(|entry| entry.path()))
             .filter(|path| !self.ancestors.contains(path) && !self.private.contains(path));
@@ -120,15 +116,17 @@ impl Listing {
     }
 }
 
-/// Rules that restrict `restricted` and nothing else.
-fn allow_on_root(restricted: BitFlags<AccessFs>) -> io::Result<RulesetCreated> {
+fn allow_everything() -> io::Result<OwnedFd> {
     // Any domain forbids moves between folders unless it allows `Refer`. `MakeBlock` is here so
     // that the set is not empty on the first ABI, which lacks `Refer`.
-    let allowed = (AccessFs::Refer | AccessFs::MakeBlock) & !restricted;
+    let allowed = AccessFs::Refer | AccessFs::MakeBlock;
     let root = PathBeneath::new(open_path(Path::new("/"))?, allowed);
-    (Ruleset::default().handle_access(allowed | restricted))
-        .and_then(|ruleset| ruleset.create()?.add_rule(root))
-        .map_err(io::Error::other)
+    finish(forbid(allowed)?.add_rule(root).map_err(io::Error::other)?)
+}
+
+/// Rules that refuse `rights` wherever no rule is added.
+fn forbid(rights: BitFlags<AccessFs>) -> io::Result<RulesetCreated> {
+    Ruleset::default().handle_access(rights).and_then(Ruleset::create).map_err(io::Error::other)
 }
 
 fn finish(rules: RulesetCreated) -> io::Result<OwnedFd> {

@@ -44,7 +44,7 @@ fn main() {
         a_dead_worker_takes_its_tasks_along,
         the_next_start_kills_what_a_dead_worker_and_keeper_left,
         the_sandbox_hides_the_worker_and_nothing_else,
-        a_task_cannot_move_or_destroy_the_workers_files,
+        a_task_cannot_change_the_workers_folder,
         without_the_sandbox_nothing_is_hidden,
     ];
     if std::env::var_os("NESTED").is_none() {
@@ -145,7 +145,7 @@ fn large_logs_arrive_whole() {
 fn a_task_waits_while_its_logs_cannot_be_saved() {
     let rig = Rig::new(2);
     // A file in the way fails every write, as a full disk does.
-    let obstacle = rig.lab().join(format!("worker/run/jobs/{}", job(1)));
+    let obstacle = rig.top().join(format!("worker/run/jobs/{}", job(1)));
     fs::write(&obstacle, "").unwrap();
     rig.script(1, "touch $LAB/begun; seq 500000; touch $LAB/over", "");
     assert_eq!(rig.stdout(2, "until [ -e $LAB/begun ]; do sleep 0.01; done; sleep 0.5"), "");
@@ -307,47 +307,60 @@ fn the_next_start_kills_what_a_dead_worker_and_keeper_left() {
 fn the_sandbox_hides_the_worker_and_nothing_else() {
     let rig = Rig::new(1);
     let earlier = rig::folder(&rig.run(1, "echo secret >a", "").output).join("out/a");
-    let key = rig.lab().join("worker/key");
+    let key = rig.top().join("worker/key");
     let own_memory = format!("/proc/{}/environ", std::process::id());
     for (n, path) in (2..).zip([earlier.to_str().unwrap(), key.to_str().unwrap(), &own_memory]) {
         assert_eq!(rig.run(n, &format!("cat {path} >/dev/null"), "").end, End::Exited(1), "{path}");
     }
     // These appear only after the keeper has started.
-    fs::write(rig.lab().join("samples"), "S1\n").unwrap();
-    fs::copy("/bin/cat", rig.lab().join("tool")).unwrap();
-    let script = "echo 1 >>$LAB/counter && head -c1 /dev/zero >/dev/null && $LAB/tool $LAB/samples";
+    fs::write(rig.top().join("samples"), "S1\n").unwrap();
+    fs::copy("/bin/cat", rig.top().join("tool")).unwrap();
+    fs::write(rig.top().join("counter"), "").unwrap();
+    let script = "echo 1 >>$TOP/counter && head -c1 /dev/zero >/dev/null && \
+        $TOP/tool $TOP/samples >/dev/stdout";
     assert_eq!(rig.stdout(9, script), "S1\n");
-    assert_eq!(rig.stdout(10, "cat $LAB/counter"), "1\n");
+    assert_eq!(rig.stdout(10, "cat $TOP/counter"), "1\n");
 }
 
-fn a_task_cannot_move_or_destroy_the_workers_files() {
+fn a_task_cannot_change_the_workers_folder() {
     let rig = Rig::new(1);
     let attempts = [
         "ln worker/key linked",
+        "ln worker/key lab/linked",
         "mv worker/key moved",
+        "mv worker/key lab/moved",
         "mv worker renamed",
         "rm worker/key",
         "echo >worker/key",
+        "echo >>worker/key",
+        "echo 1<>worker/key",
         "ln -s key worker/planted",
+        "touch worker/planted",
+        "mkdir worker/planted",
+        "mkfifo worker/planted",
+        "touch lab/new; mv lab/new worker/planted",
     ];
     for (n, attempt) in (0..).step_by(2).zip(attempts) {
         assert_ne!(
-            rig.run(n, &format!("cd $LAB && {attempt}"), "").end,
+            rig.run(n, &format!("cd $TOP && {attempt}"), "").end,
             End::Exited(0),
             "{attempt}"
         );
-        let seen = rig.stdout(n + 1, "cd $LAB; cat linked moved renamed/key 2>/dev/null || true");
-        assert_eq!((seen.as_str(), rig.read("worker/key").as_str()), ("", "secret"), "{attempt}");
+        let seen =
+            rig.stdout(n + 1, "cd $TOP; cat linked moved renamed/key lab/* 2>/dev/null || true");
+        let key = fs::read_to_string(rig.top().join("worker/key")).unwrap();
+        assert_eq!((seen.as_str(), key.as_str()), ("", "secret"), "{attempt}");
+        assert!(rig.top().join("worker/planted").symlink_metadata().is_err(), "{attempt}");
     }
-    fs::create_dir(rig.lab().join("data")).unwrap();
+    fs::create_dir(rig.top().join("data")).unwrap();
     let chores =
-        "cd $LAB/data; mkdir d; echo 1 >a; ln a d/b; echo 2 >a; ln -s d/b c; cat c; rm -r ./*";
+        "cd $TOP/data; mkdir d; echo 1 >a; ln a d/b; echo 2 >a; ln -s d/b c; cat c; rm -r ./*";
     assert_eq!(rig.stdout(99, chores), "2\n");
 }
 
 fn without_the_sandbox_nothing_is_hidden() {
     let rig = Rig::within(rig::new_lab(), 1, false);
-    assert_eq!(rig.stdout(1, "cat $LAB/worker/key"), "secret");
+    assert_eq!(rig.stdout(1, "cat $TOP/worker/key"), "secret");
 }
 
 fn all_of_this_holds_for_an_ordinary_account() {

@@ -1,4 +1,4 @@
-//! A runner in a scratch folder, `$LAB`, whose private part is `$LAB/worker`.
+//! A runner in a scratch folder, `$TOP`. Its private part is `$TOP/worker`, and tasks use `$LAB`.
 
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -21,7 +21,7 @@ pub const STUBBORN: &str = "trap '' TERM; echo begun; touch partial; \
 pub struct Rig {
     pub runner: Runner,
     finished: Receiver<Finished>,
-    lab: Box<dyn AsRef<Path>>,
+    top: Box<dyn AsRef<Path>>,
 }
 
 pub struct Pids {
@@ -35,16 +35,20 @@ impl Rig {
         Self::within(new_lab(), slots, true)
     }
 
-    pub fn within(lab: impl AsRef<Path> + 'static, slots: u32, sandbox: bool) -> Self {
-        let worker = lab.as_ref().join("worker");
+    pub fn within(top: impl AsRef<Path> + 'static, slots: u32, sandbox: bool) -> Self {
+        let worker = top.as_ref().join("worker");
         let config = Config { dir: worker.join("run"), slots, private: vec![worker], sandbox };
         let (sender, finished) = mpsc::channel();
         let runner = Runner::start(config, move |done| drop(sender.send(done))).unwrap();
-        Self { runner, finished, lab: Box::new(lab) }
+        Self { runner, finished, top: Box::new(top) }
     }
 
-    pub fn lab(&self) -> &Path {
-        (*self.lab).as_ref()
+    pub fn top(&self) -> &Path {
+        (*self.top).as_ref()
+    }
+
+    pub fn lab(&self) -> PathBuf {
+        self.top().join("lab")
     }
 
     pub fn read(&self, name: &str) -> String {
@@ -58,8 +62,8 @@ impl Rig {
     }
 
     pub fn script(&self, number: u32, script: &str, settings: &str) {
-        let lab = self.lab();
-        let task = format!("command = ['sh', '-c', {script:?}]\nenv.LAB = {lab:?}\n{settings}");
+        let env = format!("env.TOP = {:?}\nenv.LAB = {:?}", self.top(), self.lab());
+        let task = format!("command = ['sh', '-c', {script:?}]\n{env}\n{settings}");
         self.launch(number, &task, &[]);
     }
 
@@ -81,13 +85,14 @@ impl Rig {
     }
 
     pub fn stubborn_pids(&self) -> Pids {
-        read_pids(self.lab())
+        read_pids(&self.lab())
     }
 }
 
 pub fn new_lab() -> TempDir {
     let lab = tempfile::tempdir().unwrap();
     fs::create_dir(lab.path().join("worker")).unwrap();
+    fs::create_dir(lab.path().join("lab")).unwrap();
     fs::write(lab.path().join("worker/key"), "secret").unwrap();
     lab
 }
@@ -97,7 +102,7 @@ pub fn doomed_worker() -> (TempDir, Child, Pids) {
     let lab = new_lab();
     let mut command = Command::new("/proc/self/exe");
     let worker = command.env("DOOMED_LAB", lab.path()).stdin(Stdio::piped()).spawn().unwrap();
-    let pids = read_pids(lab.path());
+    let pids = read_pids(&lab.path().join("lab"));
     (lab, worker, pids)
 }
 
