@@ -56,6 +56,17 @@ a list of the statements sent in it, for answering reports of loss, and clients 
 sessions would make each replayed opening cost a key decapsulation again. So the sessions stay, and the lists go after a
 minute or two without use.
 
+## Still open
+
+- **The flood's journals stall.** After a real 20-minute outage the longest stall was 7.6 s against a limit of 1 s. The
+  hot worker gave no receipt for 6 s, and almost no outcome until most other workers had finished. The likely causes are
+  that its one thread competes with 2,000 task slots, and that its mirrors' replies share a connection with its clients'
+  requests. Neither has been confirmed. That run's nodes were upgraded to the weighted queues during the outage.
+- **A node's memory stepped up** from 67 to 153 MiB between days 60 and 70 of `replay`, while the lab was short of CPU,
+  and stayed near that. The guess is a backlog of replays whose memory the allocator kept. An earlier run was level.
+- **Whether replays slow jobs** is not settled: 1.52 and 1.44 in full runs, 1.01 and 0.98 in short ones, all with more
+  noise than that between spells.
+
 ## Mistakes in the lab itself
 
 - The damaged-journal case zeroed the file that only reserves space. It was caught because the case demands that the
@@ -63,3 +74,5 @@ minute or two without use.
 - `chaos` waited for each restarted driver, so on a busy machine most kills came after the last job. It interrupted 26
   jobs then, and 237 once it kept its pace.
 - One proxy for each node ran out of open files when most parties chose that node.
+- `flood` held back its newcomers and crashes until the hot worker's mirrors had caught up. That took 16 s, and hid the
+  worst of the drain. They now begin with the first result.

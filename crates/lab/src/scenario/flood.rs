@@ -169,7 +169,6 @@ async fn harass(
     while crowd.report().await?.open >= jobs && changed.elapsed() < PATIENCE {
         sleep_ms(TICK_MS).await;
     }
-    cluster.workers[HOT].until_mirrored(2).await?;
     for tick in 0.. {
         let cancels = tick % 2 == 1;
         let job = Job {
