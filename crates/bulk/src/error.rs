@@ -16,6 +16,11 @@ pub enum Error {
     Malformed(&'static str),
     #[error("chunk {0} does not match its signed hash")]
     Mismatch(u32),
+    #[error(
+        "the worker and all its mirrors say that they lack this result, or part of it; the job is \
+         not affected. Try again if the worker is being restored, or ask its administrator"
+    )]
+    Nowhere,
     #[error("{0:?} already exists with other content; move it, or choose another folder")]
     Exists(PathBuf),
     #[error("another process is saving the same files in {0:?}")]

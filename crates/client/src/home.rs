@@ -95,6 +95,10 @@ impl Home {
         self.spool_dir().join(blob.to_string())
     }
 
+    pub(crate) fn listings_dir(&self) -> PathBuf {
+        self.dir.join("listings")
+    }
+
     pub(crate) fn is_rotating(&self) -> bool {
         self.dir.join(NEXT_IDENTITY).exists()
     }

@@ -22,6 +22,7 @@ pub mod core;
 mod error;
 mod home;
 mod job;
+mod listing;
 mod outbox;
 mod proof;
 mod setup;

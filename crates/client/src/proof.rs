@@ -1,14 +1,15 @@
 //! Evidence of what a worker signed, which needs no key, relay or home to check.
 
 use crate::{
-    Error, Job, Result,
+    Error, Home, Job, Result,
     core::{Book, Fact, Record},
+    listing,
 };
 use minicbor::{Decode, Encode};
 use sealrun_bulk::archive;
 use sealrun_protocol::{
     Address, JobId, KeyProof, codec,
-    job::{Request, Statement, Verdict},
+    job::{Payload, Request, Statement, Verdict},
     signed::{Signed, Verifier},
 };
 use serde::{Deserialize, Serialize};
@@ -36,10 +37,13 @@ pub struct Proof {
     /// A further statement, which cannot be true together with those.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub contradiction: Option<String>,
+    /// The names in a large result that was fetched. With it, a folder may hold other files too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub listing: Option<String>,
 }
 
 impl Proof {
-    /// Checks every signature and, with `dir`, that it holds exactly the job's files.
+    /// Checks every signature and, with `dir`, that it holds the job's files.
     ///
     /// The returned view comes from signed bytes alone, and its times are the worker's.
     pub fn verify(&self, dir: Option<&Path>) -> Result<Job> {
@@ -56,9 +60,15 @@ impl Proof {
         if view.contradiction {
             return Err(Error::Contradiction(self.job));
         }
+        let saved = self.listing.as_ref().map(hex::decode).transpose().map_err(bad)?;
+        let listing = saved.as_ref().and_then(|saved| listing::checked(self.job, saved));
+        require(listing.is_some() == saved.is_some(), "its listing is damaged")?;
         if let Some(dir) = dir {
             let payload = book.job(self.job).and_then(|entry| entry.result());
-            archive::verify(&payload.ok_or_else(|| bad("it lists no files to check"))?, dir)?;
+            match (payload.ok_or_else(|| bad("it lists no files to check"))?, listing) {
+                (Payload::Blob(blob), Some(names)) => archive::verify_listed(&blob, names, dir)?,
+                (payload, _) => archive::verify(&payload, dir)?,
+            };
         }
         Ok(Job { expires_at: None, ..view })
     }
@@ -76,7 +86,12 @@ impl Proof {
             receipt: entry.receipt.as_ref().map(|said| encode(&said.signed)),
             outcome: entry.last_word.as_ref().map(|said| encode(&said.signed)),
             contradiction: entry.contradiction.as_ref().map(encode),
+            listing: None,
         })
+    }
+
+    pub(crate) fn with_listing(self, home: &Home) -> Self {
+        Self { listing: listing::load(home, self.job).map(hex::encode), ..self }
     }
 
     fn facts(&self, worker: &mut Verifier) -> Result<Vec<Fact>> {

@@ -153,6 +153,11 @@ impl Manifest {
         Ok(manifest)
     }
 
+    /// The header and the listing, as [`Self::decode`] takes them.
+    pub(super) fn head(&self) -> &[u8] {
+        &self.head
+    }
+
     /// Of the whole archive.
     pub fn len(&self) -> u64 {
         self.spans.last().map_or(0, |span| span.end)

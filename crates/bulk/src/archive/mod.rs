@@ -10,7 +10,7 @@ mod staging;
 mod verify;
 
 pub use manifest::{Entry, Kind};
-pub use verify::verify;
+pub use verify::{verify, verify_listed};
 
 pub(crate) use manifest::{Header, Manifest};
 pub(crate) use source::Source;
@@ -45,6 +45,8 @@ pub struct Saved {
     pub stdout: Option<PathBuf>,
     pub stderr: Option<PathBuf>,
     pub files: Vec<Entry>,
+    /// The start of the archive, for [`verify_listed`].
+    pub listing: Vec<u8>,
 }
 
 /// An archive with no files, or `None` if it is too large to travel inline.

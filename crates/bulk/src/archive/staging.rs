@@ -131,7 +131,8 @@ impl Staging {
             fs::unlinkat(&self.stage.0, leftover, AtFlags::empty()).at(&self.dir)?;
         }
         let [stdout, stderr] = [0, 1].map(|at| (members[at].len > 0).then(|| self.path(at)));
-        Ok(Saved { stdout, stderr, files: self.manifest.files().to_vec() })
+        let (files, listing) = (self.manifest.files().to_vec(), self.manifest.head().to_vec());
+        Ok(Saved { stdout, stderr, files, listing })
     }
 
     fn is_in_place(&self, member: &Entry) -> Result<bool, Error> {

@@ -2,17 +2,19 @@
 
 use super::{
     folder::Folder,
-    manifest::{Entry, Manifest, STREAM_NAMES, find, free_name},
+    manifest::{Entry, Kind, Manifest, STREAM_NAMES, find, free_name},
     source::Walk,
     staging::stage_name,
 };
 use crate::{Error, blob::Shape, direct, error::At};
+use rustix::fs::FileType;
 use sealrun_protocol::job::{Blob, Payload};
 use std::path::Path;
 
 /// Checks, with no network, that `dir` holds what unpacking `payload` saves. Returns its files.
 ///
-/// A blob's listing is not in the signed bytes, so its folder must hold nothing else.
+/// A blob's listing is not in the signed bytes, so its folder must hold nothing else, unless you
+/// have the listing for [`verify_listed`].
 pub fn verify(payload: &Payload, dir: &Path) -> Result<Vec<Entry>, Error> {
     let root = Folder::open(dir).at(dir)?;
     match payload {
@@ -23,15 +25,29 @@ pub fn verify(payload: &Payload, dir: &Path) -> Result<Vec<Entry>, Error> {
             // Another process may be fetching the same result into this folder.
             let (mut found, stage) = (walk.finish().0, stage_name(payload.content()));
             found.retain(|entry| !entry.as_path().starts_with(&stage));
-            verify_blob(blob, &root, &found)
+            verify_blob(blob, &root, readings(&found))
         }
     }
 }
 
+/// Checks the files that [`Saved::listing`](super::Saved::listing) names, and ignores any others.
+///
+/// The listing needs no trust, since the signed hashes cover it.
+pub fn verify_listed(blob: &Blob, listing: &[u8], dir: &Path) -> Result<Vec<Entry>, Error> {
+    let (root, manifest) = (Folder::open(dir).at(dir)?, Manifest::decode(listing, blob.len)?);
+    let streams = manifest.members()[..STREAM_NAMES.len()].iter().filter(|stream| stream.len > 0);
+    for entry in streams.chain(manifest.files()) {
+        match (root.stat(&entry.path), entry.kind) {
+            (Ok((FileType::Directory, _)), Kind::Folder) => {}
+            (Ok((FileType::RegularFile, len)), Kind::File | Kind::Program) if len == entry.len => {}
+            _ => return Err(differs(entry)),
+        }
+    }
+    verify_blob(blob, &root, [manifest].into_iter())
+}
+
 fn verify_inline(bytes: &[u8], root: &Folder) -> Result<Vec<Entry>, Error> {
     let manifest = Manifest::decode(bytes, bytes.len() as u64)?;
-    let differs =
-        |entry: &Entry| Error::Differs(format!("{:?} is missing or changed", entry.as_path()));
     if let Some(entry) = manifest.files().iter().find(|entry| root.stat(&entry.path).is_err()) {
         return Err(differs(entry));
     }
@@ -42,7 +58,7 @@ fn verify_inline(bytes: &[u8], root: &Folder) -> Result<Vec<Entry>, Error> {
     for (index, (entry, signed)) in manifest.members().iter().zip(contents).enumerate() {
         let same = match entry.kind {
             _ if index < STREAM_NAMES.len() && signed.is_empty() => true,
-            super::Kind::Folder => root.folder(&entry.path).is_ok(),
+            Kind::Folder => root.folder(&entry.path).is_ok(),
             _ => root.read(&entry.path).is_ok_and(|file| {
                 let mut there = vec![0; signed.len()];
                 file.metadata().is_ok_and(|metadata| metadata.len() == entry.len)
@@ -57,10 +73,14 @@ fn verify_inline(bytes: &[u8], root: &Folder) -> Result<Vec<Entry>, Error> {
     Ok(manifest.into_files())
 }
 
-fn verify_blob(blob: &Blob, root: &Folder, found: &[Entry]) -> Result<Vec<Entry>, Error> {
+fn verify_blob(
+    blob: &Blob,
+    root: &Folder,
+    readings: impl Iterator<Item = Manifest>,
+) -> Result<Vec<Entry>, Error> {
     let shape = Shape::of(blob)?;
     let mut closest = None;
-    for manifest in readings(found).filter(|manifest| manifest.len() == blob.len) {
+    for manifest in readings.filter(|manifest| manifest.len() == blob.len) {
         let mut bad = None;
         for (chunk, signed) in (0..).zip(&blob.chunks) {
             let hash = shape.hash_chunk(chunk, |bytes, offset| {
@@ -87,6 +107,10 @@ fn verify_blob(blob: &Blob, root: &Folder, found: &[Entry]) -> Result<Vec<Entry>
     let suspects = manifest.overlaps(span.start, (span.end - span.start) as usize).take(5);
     let names: Vec<_> = suspects.map(|o| manifest.members()[o.member].as_path()).collect();
     Err(Error::Differs(format!("chunk {chunk} has changed; it holds part of {names:?}")))
+}
+
+fn differs(entry: &Entry) -> Error {
+    Error::Differs(format!("{:?} is missing or changed", entry.as_path()))
 }
 
 /// Each way to read a folder: a file called `stdout` may be the stream, or the task's own.

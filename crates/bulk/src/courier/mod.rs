@@ -31,7 +31,7 @@ static READERS: Semaphore = Semaphore::const_new(8);
 /// Opens its connection on first use, and any number of transfers share it.
 ///
 /// A transfer never gives up on the network. Bound it with a timeout, drop it to stop, and call
-/// again to resume.
+/// again to resume. A download ends with [`Error::Nowhere`] if every source says that it lacks it.
 #[derive(Clone)]
 pub struct Courier(Arc<Inner>);
 
@@ -147,6 +147,7 @@ impl Courier {
         let mut fetch = Fetch::new(&self.0.exchange, from.worker, blob);
         from.mirrors.iter().for_each(|&mirror| fetch.add_source(mirror, false));
         fetch.add_source(from.worker, true);
+        fetch.gives_up = true;
         fetch
     }
 }

@@ -43,6 +43,8 @@ pub struct Fetch {
     pub received: u64,
     /// Whether whoever offers the blob becomes a source.
     pub takes_offers: bool,
+    /// Whether to fail with [`Error::Nowhere`], and not wait for a source to get what all lack.
+    pub gives_up: bool,
     exchange: Exchange,
     mailbox: Mailbox,
     worker: Address,
@@ -66,6 +68,7 @@ impl Fetch {
                 .max(LEAST_AT_RISK),
             puller: Puller::default(),
             takes_offers: false,
+            gives_up: false,
             waiting: BTreeMap::new(),
             busy: false,
         }
@@ -97,6 +100,9 @@ impl Fetch {
             if self.puller.is_done() && batches.is_empty() {
                 self.set_busy(false);
                 return Ok(());
+            }
+            if self.gives_up && batches.is_empty() && self.puller.is_hopeless() {
+                return Err(Error::Nowhere);
             }
             let asked_at = self.ask(self.waiting.len() * BACKLOG_WEIGHT + storing);
             tokio::select! {

@@ -17,6 +17,8 @@ const MAX_SOURCES: usize = 16;
 const SHUN: Duration = Duration::from_millis(500);
 /// A source that gets this many pieces wrong between two reviews is not asked for any.
 const MAX_SPOILED: usize = 32;
+/// How long every source must go on saying that it lacks a piece. One may be starting or mending.
+const LACK_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Puller {
@@ -26,6 +28,8 @@ pub struct Puller {
     /// Missing, and in no window.
     unasked: Pieces,
     turn: usize,
+    /// Since when all the sources have said that they lack one of the missing pieces.
+    lacked_since: Option<Duration>,
 }
 
 /// With no pieces it is a probe.
@@ -43,6 +47,8 @@ struct Source {
     reserve: bool,
     window: Window<u32>,
     has: Pieces,
+    /// When it last said what it has.
+    said_at: Option<Duration>,
     /// When to doubt `has`, and to forgive `spoiled`.
     review_at: Duration,
     spoiled: Pieces,
@@ -56,8 +62,9 @@ impl Puller {
             return;
         }
         let (window, has, spoiled) = (Window::new(now), Pieces::new(), Pieces::new());
-        let (review_at, heard_at, absent) = (now, now, false);
-        let new = Source { route, reserve, window, has, review_at, spoiled, heard_at, absent };
+        let (said_at, review_at, heard_at, absent) = (None, now, now, false);
+        let new =
+            Source { route, reserve, window, has, said_at, review_at, spoiled, heard_at, absent };
         if self.sources.len() < MAX_SOURCES {
             self.sources.push(new);
         } else if let Some(old) = self.sources.iter_mut().min_by_key(|source| source.heard_at) {
@@ -73,6 +80,13 @@ impl Puller {
 
     pub fn is_done(&self) -> bool {
         self.missing.is_empty()
+    }
+
+    /// Whether every source has kept saying that it lacks a missing piece. Silence says nothing.
+    pub fn is_hopeless(&self) -> bool {
+        self.lacked_since.is_some_and(|since| {
+            self.sources.iter().all(|source| source.said_at >= Some(since + LACK_PATIENCE))
+        })
     }
 
     /// Leaves out a stalled source, whose pieces must not use up the others' budget.
@@ -122,10 +136,16 @@ impl Puller {
         let Some(source) = self.sources.get_mut(source as usize) else { return };
         source.window.handle_answer(stamp, |_| false, now);
         (source.has, source.heard_at, source.absent) = (has, now, false);
+        source.said_at = Some(now);
         if now >= source.review_at {
             source.spoiled.clear();
             source.review_at = now + SHUN;
         }
+        let mut nowhere = self.missing.clone();
+        self.sources.iter().for_each(|source| subtract(&mut nowhere, &source.has));
+        let all_said = self.sources.iter().all(|s| s.said_at.is_some() && !s.absent);
+        let is_lacked = all_said && !nowhere.is_empty();
+        self.lacked_since = is_lacked.then(|| self.lacked_since.unwrap_or(now));
     }
 
     pub fn handle_absent(&mut self, route: Route) {
@@ -303,6 +323,34 @@ mod tests {
     fn the_worker_serves_when_no_mirror_can() {
         let run = run(&[Peer::Empty, Peer::FreezesAfter(Duration::ZERO), Peer::Good], 1);
         assert_eq!(run.received, [0, 0, COUNT]);
+    }
+
+    /// When a puller of four pieces gives up, if it does within a minute. `has` gives each of two
+    /// sources' answers by the second, and no piece ever comes.
+    fn gives_up_at(has: impl Fn(u32, u64) -> Option<std::ops::Range<u32>>) -> Option<u64> {
+        let mut puller = Puller::default();
+        for node in 0..2 {
+            puller.add_source(Route::Back { node, connection: 0 }, node == 1, Duration::ZERO);
+        }
+        puller.want(&pieces(0..4));
+        (0..60).find(|&second| {
+            let now = Duration::from_secs(second);
+            for (source, has) in (0..2).filter_map(|at| Some((at, has(at, second)?))) {
+                puller.handle_has(source, stamp(now), pieces(has), now);
+            }
+            puller.is_hopeless()
+        })
+    }
+
+    #[test]
+    fn only_a_lasting_lack_at_every_source_is_hopeless() {
+        assert_eq!(gives_up_at(|_, _| Some(0..0)), Some(10));
+        assert_eq!(gives_up_at(|_, _| Some(0..3)), Some(10));
+        assert_eq!(gives_up_at(|source, _| Some(source * 2..source * 2 + 2)), None);
+        assert_eq!(gives_up_at(|source, _| (source == 0).then_some(0..0)), None);
+        assert_eq!(gives_up_at(|source, at| (source == 0 || at < 5).then_some(0..0)), None);
+        assert_eq!(gives_up_at(|source, at| (source == 0 || at >= 30).then_some(0..0)), Some(40));
+        assert_eq!(gives_up_at(|source, at| Some(0..if at < 9 { 0 } else { source * 4 })), None);
     }
 
     #[test]

@@ -67,6 +67,17 @@ async fn many_files_and_streams_arrive_and_what_cannot_be_packed_is_named() {
     assert_eq!(fs::read(got.join("stdout")).unwrap(), b"the task's own");
     assert!((0..1500).all(|n| fs::read(got.join(name(n))).unwrap() == noise(n)));
     assert_eq!(archive::verify(&payload, &got).unwrap(), summary.files);
+
+    fs::write(got.join("a/notes"), "mine").unwrap();
+    let verify = |listing: &[u8]| archive::verify_listed(blob, listing, &got);
+    assert_eq!(verify(&saved.listing).unwrap(), summary.files);
+    fs::rename(got.join("z"), got.join("y")).unwrap();
+    assert!(matches!(verify(&saved.listing), Err(Error::Differs(why)) if why.contains("\"z\"")));
+    let renamed = [saved.listing.strip_suffix(b"z").unwrap(), b"y"].concat();
+    assert!(matches!(verify(&renamed), Err(Error::Differs(why)) if why.contains("chunk 0")));
+    fs::rename(got.join("y"), got.join("z")).unwrap();
+    fs::write(got.join("stderr"), "warning, and more").unwrap();
+    assert!(matches!(verify(&saved.listing), Err(Error::Differs(why)) if why.contains("stderr")));
 }
 
 #[tokio::test]
@@ -198,6 +209,18 @@ async fn forgetting_and_sweeping_delete_every_copy_of_just_those_blobs() {
     let copies = |blob| [None, Some(0), Some(1), Some(2)].map(|at| world.copy(at, blob).exists());
     until(|| blobs[1..].iter().all(|blob| copies(blob) == [false; 4])).await;
     assert_eq!(copies(&blobs[0]), [true; 4]);
+}
+
+#[tokio::test]
+async fn a_download_of_what_every_source_lacks_fails() {
+    let mut world = World::new();
+    let blob = world.mirrored(MIB).await;
+    world.vault.forget(blob.id);
+    until(|| [None, Some(0), Some(1), Some(2)].iter().all(|&at| !world.copy(at, &blob).exists()))
+        .await;
+    let (courier, sources, got) = (world.courier(), world.sources(), world.path("got"));
+    let result = within(courier.download(&blob, &sources, &got, |_| {})).await;
+    assert!(matches!(result, Err(Error::Nowhere)), "{result:?}");
 }
 
 #[tokio::test]

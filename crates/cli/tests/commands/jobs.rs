@@ -143,6 +143,10 @@ fn large_inputs_and_results_arrive_whole_and_verify_offline() {
     verify(&format!("proof --worker {}", lab.run("address").line()))
         .exits(1)
         .says("another worker");
+    lab.write("got/proof", lab.read("proof"));
+    verify("got/proof got").exits(0);
+    lab.write("altered", lab.read("proof").replace(r#""listing":"01"#, r#""listing":"02"#));
+    verify("altered").exits(1).says("listing is damaged");
     reads[5 << 20] ^= 1;
     lab.write("got/copy/deep/reads", &reads);
     verify("proof got").exits(1).says("does not verify");

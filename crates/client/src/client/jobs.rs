@@ -101,7 +101,9 @@ impl Client {
         let user = self.home().identity().proof();
         let proof = self.with_jobs(vec![id], move |state| Proof::of(state.core.book(), id, user));
         let is_signed = |proof: &Proof| proof.receipt.is_some() || proof.outcome.is_some();
-        proof.await?.filter(is_signed).ok_or(Error::NotOver(id))
+        let proof = proof.await?.filter(is_signed).ok_or(Error::NotOver(id))?;
+        let home = self.home().clone();
+        Ok(super::blocking(move || proof.with_listing(&home)).await)
     }
 
     /// Sends a saved request again, and returns the last word that the worker gives for it now.

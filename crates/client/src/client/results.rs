@@ -5,6 +5,7 @@ use crate::{
     Error, Job, Progress, Result, Saved,
     core::{Fact, Record},
     job::MAX_TEXT_BYTES,
+    listing,
 };
 use sealrun_bulk::{Sources, archive::Inline};
 use sealrun_protocol::{
@@ -57,6 +58,10 @@ impl Client {
             None => return Err(Error::NoResult(job.job)),
         };
         let saved = self.0.courier.download(&blob, &self.sources(&job), dir, progress).await?;
+        let (home, id, names) = (self.home().clone(), job.job, saved.listing.clone());
+        if let Err(error) = blocking(move || listing::save(&home, id, &names)).await {
+            tracing::warn!(job = %id, %error, "cannot keep the result's listing for its proof");
+        }
         let fetched = vec![Record::Job(job.job, Fact::Fetched)];
         self.transact(move |transaction| transaction.commit(fetched)).await?;
         let told = self.query(job.worker_address, Ask::Delivered(job.job));
@@ -160,7 +165,7 @@ impl Client {
         match result.await? {
             _ if job.contradiction => Err(Error::Contradiction(id)),
             None if job.expired => Err(Error::Expired(id)),
-            // No clock can say that it is gone, but a download would wait for ever.
+            // No clock can say that it is gone, but the worker can, and sooner than a download.
             Some(Payload::Blob(blob)) if job.expired => {
                 let answer = self.ask(worker, Ask::Watch(id, true)).await?;
                 let is_kept = matches!(answer, Tell::Statement(signed) if Some(signed.digest()) == job.outcome_digest);

@@ -1,0 +1,31 @@
+//! The names and sizes of a large result's files, kept from its download for its proof.
+//!
+//! The signed hashes cover a listing but do not show it. Checking the files also checks the
+//! listing, so its checksum only serves to tell a damaged listing from a changed folder.
+
+use crate::Home;
+use sealrun_disk::{create_private_dir, replace_file};
+use sealrun_protocol::{Hash, JobId};
+use std::{fs, io};
+
+pub fn save(home: &Home, job: JobId, listing: &[u8]) -> io::Result<()> {
+    let dir = home.listings_dir();
+    create_private_dir(&dir)?;
+    replace_file(&dir.join(job.to_string()), &[listing, &checksum(job, listing).0].concat())
+}
+
+/// The listing with its checksum, if the job was fetched here.
+pub fn load(home: &Home, job: JobId) -> Option<Vec<u8>> {
+    let saved = fs::read(home.listings_dir().join(job.to_string())).ok()?;
+    checked(job, &saved).is_some().then_some(saved)
+}
+
+/// Takes the checksum off what [`load`] gave.
+pub fn checked(job: JobId, saved: &[u8]) -> Option<&[u8]> {
+    let (listing, sum) = saved.split_last_chunk()?;
+    (checksum(job, listing).0 == *sum).then_some(listing)
+}
+
+fn checksum(job: JobId, listing: &[u8]) -> Hash {
+    Hash::labelled("sealrun/1/listing", &[&job.0, listing])
+}
