@@ -131,15 +131,17 @@ fn a_slow_mirror_never_pauses_a_workers_commits() {
 
 #[test]
 fn a_slow_client_never_pauses_its_worker() {
-    let mut net = small_net(2);
-    let (client, worker) = (net.client(1), net.serve(0, 1, Lane::Bulk));
-    net.send(client, Route::bulk(address(1)), "ask");
-    let back = net.deliveries(worker)[0].from;
-    for _ in 0..200 {
-        net.send(worker, back, BIG.clone());
-        assert_eq!(net.state(worker), State::Open);
+    for (lane, client_node) in [Lane::Control, Lane::Bulk].map(|l| [(l, 0), (l, 1)]).concat() {
+        let mut net = small_net(2);
+        let (client, worker) = (net.client(client_node), net.serve(0, 1, lane));
+        net.send(client, Route::Service { address: address(1), lane }, "ask");
+        let back = net.deliveries(worker)[0].from;
+        for _ in 0..200 {
+            net.send(worker, back, BIG.clone());
+            assert_eq!(net.state(worker), State::Open, "{lane:?}, node {client_node}");
+        }
+        assert!(net.dropped(client_node, DropReason::QueueFull) > 0);
     }
-    assert!(net.dropped(1, DropReason::QueueFull) > 0);
 }
 
 #[test]
