@@ -100,7 +100,7 @@ impl Greeter {
                     return Verdict::Refused { attempt, why: Refusal::BadSignature };
                 };
                 let (lane, serve, token) = (login.lane, login.serve, login.token);
-                Verdict::Party(Party { address, lane, serve, token, attempt })
+                Verdict::Party(Party { address, lane, serve, token, attempt, remote: false })
             }
             Message::Peer(PeerFrame::Join(join)) if join.acceptor_nonce == self.nonce => {
                 let attempt = attempt_of(&join.dialler_nonce);

@@ -2,13 +2,14 @@
 
 use super::{
     Shared,
+    http::Path,
     hub::Attached,
     pump::{Port, pump},
 };
 use crate::{
     handshake::{Greeter, Joiner, Progress, Verdict},
     message::{Member, Message},
-    router::{ConnectionId, Dial, Refusal},
+    router::{ConnectionId, Dial, Party, Refusal},
 };
 use sealrun_link::{RelayUrl, frame::Frame, socket::Socket};
 use sealrun_protocol::{Rng, route::Lane};
@@ -23,10 +24,10 @@ const FAREWELL: Duration = Duration::from_secs(1);
 /// The failure that is logged. Earlier ones are usual while a cluster starts.
 const NOTABLE_FAILURE: u32 = 5;
 
-/// Serves an accepted connection. A `direct` one came from this machine through no proxy.
-pub async fn welcome(shared: &Shared, mut socket: Socket, from: SocketAddr, direct: bool) {
+/// Serves an accepted connection.
+pub async fn welcome(shared: &Shared, mut socket: Socket, from: SocketAddr, path: Path) {
     socket.keep_at_most(MAX_LOGIN_BYTES);
-    let login = Box::pin(timeout(LOGIN_TIMEOUT, admit(shared, &mut socket, direct))).await;
+    let login = Box::pin(timeout(LOGIN_TIMEOUT, admit(shared, &mut socket, path))).await;
     match login {
         Ok(Ok(Ok(id))) => {
             socket.keep_at_most(usize::MAX);
@@ -66,9 +67,9 @@ pub async fn join(shared: Arc<Shared>, dial: Dial) {
 async fn admit(
     shared: &Shared,
     socket: &mut Socket,
-    direct: bool,
+    path: Path,
 ) -> io::Result<Result<ConnectionId, Refusal>> {
-    let key = if direct { shared.cluster_key() } else { shared.key.clone() };
+    let key = if path == Path::Direct { shared.cluster_key() } else { shared.key.clone() };
     let leaving = shared.hub.with(|router, _| router.is_leaving());
     let greeter = Greeter::new(shared.me.clone(), key, leaving, &mut Rng::system());
     let (attempt, why) = loop {
@@ -78,6 +79,7 @@ async fn admit(
             Verdict::Undecided => continue,
             Verdict::Refused { attempt, why } => (attempt, Err(why)),
             Verdict::Party(party) => {
+                let party = Party { remote: path == Path::Remote, ..party };
                 (party.attempt, shared.hub.with(|router, now| router.attach_party(party, now)))
             }
             Verdict::Peer { attempt, member, lane, answer } => (

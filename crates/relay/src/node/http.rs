@@ -10,7 +10,10 @@ use hyper::{
     upgrade::OnUpgrade,
 };
 use hyper_util::rt::{TokioIo, TokioTimer};
-use sealrun_link::socket::{Role, Socket, Transport, accept_key};
+use sealrun_link::{
+    RelayUrl,
+    socket::{Role, Socket, Transport, accept_key},
+};
 use std::{
     convert::Infallible,
     net::SocketAddr,
@@ -21,18 +24,29 @@ use tokio::net::TcpStream;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_REQUEST_BYTES: usize = 16 << 10;
-/// A request with one of these came through a proxy or from a web page.
-const INDIRECT: [&str; 5] = ["forwarded", "origin", "via", "x-forwarded-for", "x-real-ip"];
+/// A request with one of these came through a proxy.
+const FORWARDED: [&str; 4] = ["forwarded", "via", "x-forwarded-for", "x-real-ip"];
+
+/// Where a request came from, as far as it shows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Path {
+    /// From a program on this machine.
+    Direct,
+    /// From this machine, but perhaps from a web page.
+    Page,
+    /// From another machine, or through a proxy.
+    Remote,
+}
 
 pub async fn serve(shared: Arc<Shared>, tcp: TcpStream, from: SocketAddr) {
     // Boxed, so that an open connection does not carry the state of its handshake for life.
-    if let Some((socket, direct)) = Box::pin(upgrade(&shared, tcp, from)).await {
-        greet::welcome(&shared, socket, from, direct).await;
+    if let Some((socket, path)) = Box::pin(upgrade(&shared, tcp, from)).await {
+        greet::welcome(&shared, socket, from, path).await;
     }
 }
 
-/// Answers requests until one asks for a WebSocket. Also says whether that one was direct.
-async fn upgrade(shared: &Shared, tcp: TcpStream, from: SocketAddr) -> Option<(Socket, bool)> {
+/// Answers requests until one asks for a WebSocket. Also says where that one came from.
+async fn upgrade(shared: &Shared, tcp: TcpStream, from: SocketAddr) -> Option<(Socket, Path)> {
     tcp.set_nodelay(true).ok()?;
     let tls = lock(&shared.tls).clone();
     let transport: Box<dyn Transport> = match tls {
@@ -41,13 +55,12 @@ async fn upgrade(shared: &Shared, tcp: TcpStream, from: SocketAddr) -> Option<(S
         }
         None => Box::new(tcp),
     };
-    let asked: Mutex<Option<(OnUpgrade, bool)>> = Mutex::default();
+    let asked: Mutex<Option<(OnUpgrade, Path)>> = Mutex::default();
     let service = service_fn(|mut request: Request<Incoming>| {
-        let direct = from.ip().to_canonical().is_loopback()
-            && !INDIRECT.iter().any(|name| request.headers().contains_key(*name));
-        let response = respond(shared, &request, direct);
+        let path = path_of(&request, from);
+        let response = respond(shared, &request, path == Path::Direct);
         if response.status() == StatusCode::SWITCHING_PROTOCOLS {
-            *lock(&asked) = Some((hyper::upgrade::on(&mut request), direct));
+            *lock(&asked) = Some((hyper::upgrade::on(&mut request), path));
         }
         std::future::ready(Ok::<_, Infallible>(response))
     });
@@ -55,10 +68,26 @@ async fn upgrade(shared: &Shared, tcp: TcpStream, from: SocketAddr) -> Option<(S
     server.timer(TokioTimer::new()).header_read_timeout(REQUEST_TIMEOUT);
     server.max_buf_size(MAX_REQUEST_BYTES);
     server.serve_connection(TokioIo::new(transport), service).with_upgrades().await.ok()?;
-    let (upgraded, direct) = lock(&asked).take()?;
+    let (upgraded, path) = lock(&asked).take()?;
     let parts = upgraded.await.ok()?.downcast::<TokioIo<Box<dyn Transport>>>().ok()?;
     let socket = Socket::new(parts.io.into_inner(), &parts.read_buf, Role::Server);
-    Some((socket, direct))
+    Some((socket, path))
+}
+
+fn path_of(request: &Request<Incoming>, from: SocketAddr) -> Path {
+    let headers = request.headers();
+    let names_loopback = |host: &HeaderValue| {
+        let url = format!("ws://{}", host.to_str().unwrap_or_default()).parse::<RelayUrl>();
+        url.is_ok_and(|url| url.is_loopback())
+    };
+    let is_local = from.ip().to_canonical().is_loopback()
+        && headers.get_all(header::HOST).iter().all(names_loopback)
+        && !FORWARDED.iter().any(|name| headers.contains_key(*name));
+    match (is_local, headers.contains_key(header::ORIGIN)) {
+        (true, false) => Path::Direct,
+        (true, true) => Path::Page,
+        (false, _) => Path::Remote,
+    }
 }
 
 fn respond(shared: &Shared, request: &Request<Incoming>, direct: bool) -> Response<String> {

@@ -112,6 +112,7 @@ fn refusal_name(refusal: Refusal) -> &'static str {
         Refusal::BadSignature => "bad_signature",
         Refusal::TokenMissing => "token_missing",
         Refusal::TokenUnknown => "token_unknown",
+        Refusal::NoTokens => "no_tokens",
         Refusal::Blocked => "blocked",
         Refusal::ClusterSecret => "cluster_secret",
         Refusal::SameSeat => "same_seat",

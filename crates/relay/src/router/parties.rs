@@ -23,7 +23,7 @@ const BURST: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
     Open,
-    /// Anybody, until the first token is made.
+    /// Anybody on this machine, until the first token is made.
     UntilTokens,
     Tokens,
 }
@@ -36,6 +36,8 @@ pub struct Party {
     pub serve: Option<Lane>,
     pub token: Option<String>,
     pub attempt: u64,
+    /// It came from another machine, or through a proxy.
+    pub remote: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -48,6 +50,11 @@ pub enum Refusal {
     TokenMissing,
     #[error("the token is unknown or has been revoked: ask the relay's host for a current one")]
     TokenUnknown,
+    #[error(
+        "the relay has no tokens yet, so it admits nobody through a proxy or by a name other than \
+         localhost: its host must run `sealrun relay token create`, or start it with --open"
+    )]
+    NoTokens,
     #[error("the relay's host has blocked this key")]
     Blocked,
     #[error("the nodes have no secret in common: give each the same file with --cluster-secret")]
@@ -70,7 +77,7 @@ pub struct Meter {
 impl Party {
     /// One with no token, for a simulator.
     pub fn new(address: Address, serve: Option<Lane>, lane: Lane) -> Self {
-        Self { address, lane, serve, token: None, attempt: 0 }
+        Self { address, lane, serve, token: None, attempt: 0, remote: false }
     }
 }
 
@@ -79,6 +86,9 @@ impl Router {
     pub fn attach_party(&mut self, party: Party, now: Now) -> Result<ConnectionId, Refusal> {
         let token = party.token.as_deref().map(token_digest);
         let institute = self.admit(party.address, token)?;
+        if party.remote && institute.is_none() && self.access != Access::Open {
+            return Err(Refusal::NoTokens);
+        }
         self.counters.logins += 1;
         Ok(self.attach(party, institute, false, now))
     }

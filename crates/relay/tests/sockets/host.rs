@@ -11,6 +11,10 @@ use sealrun_relay::{
 };
 use std::path::PathBuf;
 use tempfile::TempDir;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy_bidirectional},
+    net::{TcpListener, TcpStream},
+};
 
 fn secret(dir: &TempDir, text: &str) -> Option<PathBuf> {
     std::fs::write(dir.path().join(text), text).unwrap();
@@ -38,6 +42,52 @@ fn with_token(relay: &Relay, token: &str) -> Guest {
 async fn join(first: &Relay, cluster_secret: Option<PathBuf>) -> Relay {
     let peers = vec![first.url().parse().unwrap()];
     Relay::with(|config| (config.peers, config.cluster_secret) = (peers, cluster_secret)).await
+}
+
+/// The URL of a reverse proxy that sends `headers` in place of each request's `Host`.
+async fn behind_proxy(relay: &Relay, headers: &'static str) -> String {
+    let (front, back) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), relay.node.address());
+    let url = format!("ws://{}", front.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((near, _)) = front.accept().await {
+            tokio::spawn(async move {
+                let (mut near, mut line) = (BufReader::new(near), String::new());
+                let mut far = TcpStream::connect(back).await?;
+                while near.read_line(&mut line).await? > 0 && !line.starts_with("Host:") {
+                    far.write_all(std::mem::take(&mut line).as_bytes()).await?;
+                }
+                far.write_all(format!("{headers}\r\n").as_bytes()).await?;
+                copy_bidirectional(&mut near, &mut far).await
+            });
+        }
+    });
+    url
+}
+
+#[tokio::test]
+async fn behind_a_proxy_a_node_admits_nobody_until_it_has_tokens_or_is_told_to_be_open() {
+    let (unset, open) = (Relay::start(&[]).await, Relay::with(|config| config.open = true).await);
+    let dir = TempDir::new().unwrap();
+    admit(&dir, "ebi");
+    let has_tokens = Relay { node: Node::start(config(&dir)).await.unwrap(), dir };
+    let dial = async |relay, headers| {
+        let link = LinkConfig::new([behind_proxy(relay, headers).await]);
+        Guest::dial(LinkConfig { token: Some("ebi".into()), ..link }, None)
+    };
+    for headers in [
+        "Host: 127.0.0.1\r\nX-Forwarded-For: 192.0.2.1",
+        "Host: localhost\r\nForwarded: for=192.0.2.1",
+        "Host: relay.example",
+        "Host: 127.0.0.1.example:443",
+    ] {
+        dial(&unset, headers).await.expect_down("start it with --open").await;
+        dial(&open, headers).await.up().await;
+        dial(&has_tokens, headers).await.up().await;
+    }
+    assert_eq!(unset.parties(), 0);
+    for headers in ["Host: localhost:7400", "Host: [::1]:7400", "Host: 127.0.0.2"] {
+        dial(&unset, headers).await.up().await;
+    }
 }
 
 #[tokio::test]

@@ -116,6 +116,17 @@ impl Drop for Server {
     }
 }
 
+/// Behind nginx, nodes with no tokens must be told to be open.
+async fn open_cluster(size: usize) -> Vec<Relay> {
+    let mut relays: Vec<Relay> = Vec::new();
+    while relays.len() < size {
+        let peers = relays.iter().map(|relay| relay.url().parse().unwrap()).collect();
+        relays.push(Relay::with(|config| (config.peers, config.open) = (peers, true)).await);
+    }
+    until(|| relays.iter().all(|relay| relay.node.stats().1.peers_up == size - 1)).await;
+    relays
+}
+
 async fn talk(config: LinkConfig) -> (Guest, Guest) {
     let worker = Guest::dial(config.clone(), Some(Lane::Control)).up().await;
     let client = Guest::dial(config, None).up().await;
@@ -205,7 +216,7 @@ async fn the_environment_chooses_the_proxy() {
 #[tokio::test]
 #[ignore = "needs nginx"]
 async fn one_url_at_nginx_reaches_the_whole_cluster_and_outlives_a_node() {
-    let (pki, mut relays) = (Pki::new(), Vec::from(cluster::<3>().await));
+    let (pki, mut relays) = (Pki::new(), open_cluster(3).await);
     let nginx = Server::nginx(&pki, &relays, str::to_owned).await;
     let (client, worker) = talk(pki.link(&nginx.url())).await;
     client.mirrors(|mirrors| mirrors.iter().filter(|mirror| mirror.up).count() == 3).await;
@@ -215,12 +226,16 @@ async fn one_url_at_nginx_reaches_the_whole_cluster_and_outlives_a_node() {
     let forgetful =
         Server::nginx(&pki, &relays, |block| block.replace("$http_upgrade", "''")).await;
     Guest::dial(pki.link(&forgetful.url()), None).expect_down("Upgrade and Connection").await;
+
+    let unset = cluster::<1>().await;
+    let early = Server::nginx(&pki, &unset, str::to_owned).await;
+    Guest::dial(pki.link(&early.url()), None).expect_down("has no tokens yet").await;
 }
 
 #[tokio::test]
 #[ignore = "needs nginx"]
 async fn an_idle_link_outlasts_a_cut_at_20_s_and_comes_back_from_an_earlier_one() {
-    let (pki, relays) = (Pki::new(), cluster::<1>().await);
+    let (pki, relays) = (Pki::new(), open_cluster(1).await);
     let cutting_at =
         |s| move |block: &str| block.replace("read_timeout 60s", &format!("read_timeout {s}s"));
     let patient = Server::nginx(&pki, &relays, cutting_at(20)).await;

@@ -187,7 +187,8 @@ pub async fn raw(address: SocketAddr, request: &[u8]) -> String {
 }
 
 pub async fn get(relay: &Relay, path: &str, headers: &str) -> String {
-    let request = format!("GET {path} HTTP/1.1\r\nHost: a\r\nConnection: close\r\n{headers}\r\n");
+    let request =
+        format!("GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n{headers}\r\n");
     raw(relay.node.address(), request.as_bytes()).await
 }
 
