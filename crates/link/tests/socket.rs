@@ -103,6 +103,22 @@ async fn a_lowered_limit_skips_large_messages_and_keeps_the_connection() {
     assert_eq!(recv(&mut ours).await.unwrap().len(), 200);
 }
 
+#[tokio::test]
+async fn a_lowered_limit_also_bounds_the_answers_to_pings() {
+    let (mut ours, mut theirs) = pair(Role::Server, 1 << 20).await;
+    ours.keep_at_most(1000);
+    for _ in 0..100 {
+        theirs.send(Message::Ping(vec![0; 98].into())).await.unwrap();
+    }
+    theirs.send(Message::Close(None)).await.unwrap();
+    recv(&mut ours).await.unwrap_err();
+    let mut pongs = 0;
+    while theirs.next().await.unwrap().unwrap().is_pong() {
+        pongs += 1;
+    }
+    assert_eq!(pongs, 10);
+}
+
 #[test]
 fn a_frame_that_breaks_the_rules_ends_the_connection_after_the_good_ones() {
     for (bad, words) in [

@@ -58,7 +58,7 @@ impl Socket {
         loop {
             match ready!(self.reader.poll_next(cx, &mut self.transport))? {
                 Received::Binary(message) => return Poll::Ready(Ok(message)),
-                Received::Ping(data) if self.out.len() < MAX_MESSAGE_BYTES => {
+                Received::Ping(data) if self.out.len() < self.reader.keep_bytes => {
                     self.queue_frame(OpCode::Control(Control::Pong), 0, |out| out.extend(data));
                 }
                 Received::Ping(_) => {}
@@ -104,7 +104,8 @@ impl Socket {
         std::mem::take(&mut self.reader.active)
     }
 
-    /// From now on, messages over `bytes` are skipped, so that a stranger cannot occupy memory.
+    /// From now on, messages over `bytes` are skipped, and so are pings once that much waits to be
+    /// sent, so that a stranger cannot occupy memory.
     pub fn keep_at_most(&mut self, bytes: usize) {
         self.reader.keep_bytes = bytes.min(MAX_MESSAGE_BYTES);
     }
@@ -126,7 +127,8 @@ impl Socket {
 
     /// The payload is written in place. It moves only if `size_hint` misjudged the header's size.
     fn queue_frame(&mut self, opcode: OpCode, size_hint: usize, write: impl FnOnce(&mut Vec<u8>)) {
-        if self.out.is_empty() {
+        // A peer that pings and never reads must not get to hold a large buffer.
+        if self.out.is_empty() && matches!(opcode, OpCode::Data(_)) {
             self.out = SPARE.take();
         }
         let mask = (self.role == Role::Client).then(|| Rng::system().bytes());
