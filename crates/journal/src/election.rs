@@ -145,7 +145,7 @@ impl Election {
         mirrors: &mut Mirrors,
     ) -> Result<Outcome> {
         if self.may_bid(&electorate, log, mirrors) {
-            let term = mirrors.highest_term(log.term()) + 1;
+            let term = mirrors.highest_term(log.term()).saturating_add(1);
             // On disk first: lying mirrors could otherwise grant a term that has been used.
             if !log.save_term(term)? {
                 return Ok(self.wait_for("space on the worker's disk".into()));
