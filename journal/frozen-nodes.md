@@ -10,7 +10,7 @@ node speaks first. A false alarm then costs a dial, and no messages. Pings are c
 so a stall of the link's own process accuses nobody. Both ends count any bytes as a sign of life,
 since a ping can wait for seconds behind cargo on a slow line.
 
-That alone is not enough. `examples/load failover` freezes one of three nodes and sends one request
+That alone is not enough. `crates/relay/examples/load failover` freezes one of three nodes and sends one request
 to each of 200 idle workers, repeated only if the client's own link reconnects:
 
 | Version | Answered within 3 s | Slowest answer |

@@ -1,6 +1,6 @@
 # Checking from outside
 
-The simulator and the lab share the implementation's types, and so its assumptions. This check was written from the brief
+The simulator and the lab share the implementation's types, and so its assumptions. This check was written from the promises
 and the manual alone. [The manual's page](../docs/outside-check.md) has the method and the current figures.
 
 ## Choices

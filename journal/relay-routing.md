@@ -9,7 +9,7 @@ connection. Each node sends only on trunks that it dialled, which leaves no tie 
 dial at once. A membership library would have needed its own port and transport, and still no
 service table.
 
-**Forwarding or steering.** `examples/load messages` measures what steering could save at best, by
+**Forwarding or steering.** `crates/relay/examples/load messages` measures what steering could save at best, by
 putting each client on its worker's node. Three runs each, with glibc's allocator, on a busy machine:
 
 | Placement | Nodes' CPU for each message |

@@ -1,6 +1,6 @@
 # A review of the code against the threat model
 
-The review was by reading, by someone who wrote none of the code: `protocol`, `worker`, `journal`, `client` and `runner`, the
+The review was by reading, by a model that wrote none of the code: `protocol`, `worker`, `journal`, `client` and `runner`, the
 mirror's calls, the relay's handshake and admission, the WebSocket reader, archives, the shelf and the vault's keeper. The relay's
 forwarding, the mirror's store, the transfer window and the Python binding were not read.
 [docs/security.md](../docs/security.md) is the result for users.

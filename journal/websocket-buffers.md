@@ -15,7 +15,7 @@ keep a large buffer alive unless it was copied.
 - *tungstenite's frame headers, and our own buffers.* Reads go to a buffer of the thread's, or
   straight into the message. Write buffers go back to the thread once flushed. Commit `269b9db`.
 
-Measured in turn with `examples/load`, glibc's allocator, on a machine with a load average of 100 to
+Measured in turn with `crates/relay/examples/load`, glibc's allocator, on a machine with a load average of 100 to
 250. Memory is of one run, and the rest of three.
 
 | | tokio-tungstenite | Own buffers |

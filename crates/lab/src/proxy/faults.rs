@@ -70,7 +70,7 @@ pub struct Saboteur {
 }
 
 impl Faults {
-    /// The brief's relay: 1% of messages lost, 1% replayed and 1% reordered.
+    /// An unreliable relay: 1% of messages lost, 1% replayed and 1% reordered.
     pub fn unreliable() -> Self {
         Self { drop: 0.01, replay: 0.01, reorder: 0.01, ..Self::default() }
     }

@@ -1,4 +1,4 @@
-//! A WebSocket proxy that mistreats whole messages, as the brief's relay does.
+//! A WebSocket proxy that mistreats whole messages, as an unreliable relay does.
 
 mod faults;
 mod tape;

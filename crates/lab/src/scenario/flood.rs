@@ -46,7 +46,7 @@ pub struct Options {
     /// Finished jobs in the hot worker's journal beforehand: 7 days of its share of the flood.
     #[arg(long, default_value_t = 210_000)]
     history: usize,
-    /// How long the relay is down. The brief's outage is 1200.
+    /// How long the relay is down. The full outage is 1200.
     #[arg(long, default_value_t = 20)]
     outage_s: u64,
     /// Report the waits, but do not fail on them. For machines that are busy with other work.

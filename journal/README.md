@@ -1,0 +1,48 @@
+# Design journal
+
+Why sealrun is as it is: each entry has a problem, the options that were tried, and what went wrong. Its figures are those
+of the commits that it names. The [manual](../README.md#documentation) describes the present.
+
+## The journal and its mirrors
+
+| Entry | What it settles |
+|---|---|
+| [A log without snapshots](log-without-snapshots.md) | Why the journal is its own append-only log, bounded by trimming. |
+| [Compaction by carrying](compaction-by-carrying.md) | How keys, grants and unfinished jobs outlive a trim. |
+| [Terms and members](terms-and-members.md) | How a restored or cloned disk is caught, while mirrors come, go and lie. |
+| [Failed rules](failed-rules.md) | Simpler rules that run a job twice, and the model that shows it. |
+| [The mirror's store](mirror-store.md) | Why all of a mirror's workers share one log. |
+
+## Messages and the relay
+
+| Entry | What it settles |
+|---|---|
+| [Sessions and batched signatures](sessions-and-batched-signatures.md) | One key exchange for a session, and one signature for a batch. |
+| [Routing between nodes](relay-routing.md) | What is gossiped, and forwarding against steering. |
+| [Frozen nodes](frozen-nodes.md) | How a party leaves a frozen node without leaving a busy one. |
+| [WebSocket buffers](websocket-buffers.md) | Why sealrun does its own buffering. |
+| [Large results](large-results.md) | Pieces, windows, the page cache, and small jobs beside downloads. |
+
+## Clients
+
+| Entry | What it settles |
+|---|---|
+| [The outbox](client-outbox.md) | A durable list of jobs that processes share and that opens quickly. |
+| [Finding out what was lost](client-loss-detection.md) | Retries that do not add to a slow worker's load. |
+| [Sample sheets](sample-sheets.md) | What identifies a row that has no key. |
+
+## Running tasks
+
+| Entry | What it settles |
+|---|---|
+| [Keepers and the sandbox](keepers-and-the-sandbox.md) | Ending every descendant, and hiding the worker's folder, without root. |
+| [What a spawn costs](spawn-cost.md) | Where a short job's processor time goes. |
+
+## What the checks found
+
+| Entry | What it covers |
+|---|---|
+| [The simulator](simulator-findings.md) | Faults in elections and changes of members, and one that remains. |
+| [The lab](lab-findings.md) | Faults under overload and loss, on real processes. |
+| [The outside check](outside-check.md) | A checker written from the manual alone, and the missing receipts. |
+| [The security review](security-review.md) | What reading the code against the threat model fixed, and left. |
