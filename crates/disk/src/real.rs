@@ -2,6 +2,7 @@
 
 use crate::{Disk, SyncTicket, create_private_dir, replace_file, sync_dir};
 use std::{
+    cell::Cell,
     collections::BTreeMap,
     fs::{self, File},
     io, mem,
@@ -11,9 +12,11 @@ use std::{
     path::{Path, PathBuf},
     sync::{Arc, Condvar, Mutex, MutexGuard, mpsc},
     thread,
+    time::{Duration, Instant},
 };
 
 const MAX_OPEN_FILES: usize = 64;
+const FREE_SPACE_AGE: Duration = Duration::from_millis(20);
 
 pub struct RealDisk {
     dir: PathBuf,
@@ -22,6 +25,8 @@ pub struct RealDisk {
     requests: mpsc::Sender<Changes>,
     progress: Arc<Progress>,
     tickets: SyncTicket,
+    /// Free space is asked about for every job, which is too often for a system call.
+    free: Cell<Option<(Instant, u64)>>,
 }
 
 #[derive(Default)]
@@ -53,7 +58,7 @@ impl RealDisk {
             .name("sync".into())
             .spawn(move || sync_all(&folder, &queue, &shared, on_synced))?;
         let (dir, open, dirty) = (dir.to_owned(), BTreeMap::new(), Changes::default());
-        Ok(Self { dir, open, dirty, requests, progress, tickets: 0 })
+        Ok(Self { dir, open, dirty, requests, progress, tickets: 0, free: Cell::new(None) })
     }
 
     fn file(&mut self, name: &str, create: bool) -> io::Result<Arc<File>> {
@@ -130,7 +135,12 @@ impl Disk for RealDisk {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        crate::free_bytes(&self.dir)
+        if let Some((_, bytes)) = self.free.get().filter(|(at, _)| at.elapsed() < FREE_SPACE_AGE) {
+            return Ok(bytes);
+        }
+        let bytes = crate::free_bytes(&self.dir)?;
+        self.free.set(Some((Instant::now(), bytes)));
+        Ok(bytes)
     }
 
     fn evict(&mut self, name: &str, bytes: Range<u64>) {

@@ -15,6 +15,9 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Benchmarks and fault tests for the `sealrun` program that is beside this one.
 ///
 /// A scenario starts real processes on loopback, prints one JSON line with its verdict, and exits

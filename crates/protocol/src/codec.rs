@@ -1,7 +1,9 @@
 //! CBOR behind a version byte. No encoding is relied on to be canonical: the exact bytes are what
 //! is signed, stored and verified.
 
-use minicbor::{Decode, Decoder, Encode};
+use crate::cipher::OVERHEAD_BYTES;
+use minicbor::{Decode, Decoder, Encode, encode::Write};
+use std::convert::Infallible;
 
 /// Names the formats and the one cipher suite together.
 pub const VERSION: u8 = 1;
@@ -15,7 +17,8 @@ pub enum DecodeError {
 }
 
 pub fn encode<T: Encode<()> + ?Sized>(value: &T) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(256);
+    // Counting first is cheaper than growing. The spare room is for sealing in place.
+    let mut bytes = Vec::with_capacity(1 + encoded_len(value) + OVERHEAD_BYTES);
     bytes.push(VERSION);
     append(value, &mut bytes);
     bytes
@@ -24,6 +27,13 @@ pub fn encode<T: Encode<()> + ?Sized>(value: &T) -> Vec<u8> {
 /// Adds bare CBOR, for formats that are a sequence of items.
 pub fn append<T: Encode<()> + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
     minicbor::encode(value, bytes).expect("writing to memory cannot fail");
+}
+
+/// The size of the bare CBOR.
+pub fn encoded_len<T: Encode<()> + ?Sized>(value: &T) -> usize {
+    let mut counter = Counter(0);
+    minicbor::encode(value, &mut counter).expect("counting cannot fail");
+    counter.0
 }
 
 pub fn decode<'b, T: Decode<'b, ()>>(bytes: &'b [u8]) -> Result<T, DecodeError> {
@@ -52,5 +62,16 @@ pub fn versioned(bytes: &[u8]) -> Result<&[u8], DecodeError> {
 impl From<minicbor::decode::Error> for DecodeError {
     fn from(error: minicbor::decode::Error) -> Self {
         Self::Malformed(error.to_string())
+    }
+}
+
+struct Counter(usize);
+
+impl Write for Counter {
+    type Error = Infallible;
+
+    fn write_all(&mut self, bytes: &[u8]) -> Result<(), Infallible> {
+        self.0 += bytes.len();
+        Ok(())
     }
 }

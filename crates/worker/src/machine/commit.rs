@@ -2,7 +2,6 @@
 
 use super::{Effect, Error, Result, Worker};
 use crate::state::{UNWRITTEN, record::Record};
-use minicbor::encode::Write;
 use sealrun_disk::Disk;
 use sealrun_protocol::{
     JobId, Label, SessionId, Signature, codec,
@@ -11,7 +10,7 @@ use sealrun_protocol::{
     message::Tell,
     signed::Signed,
 };
-use std::{collections::VecDeque, convert::Infallible, mem, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 /// Leaves room for the version byte and the clock's record.
 const ENTRY_BYTES: usize = MAX_ENTRY_PAYLOAD_BYTES - 1024;
@@ -68,11 +67,10 @@ impl Commits {
 
 impl<D: Disk> Worker<D> {
     pub(super) fn record(&mut self, record: Record) -> Result {
-        let mut counter = Counter(record.statement().map_or(0, |_| PATH_BYTES));
-        minicbor::encode(&record, &mut counter).expect("counting cannot fail");
-        self.reserve(counter.0)?;
+        let bytes = codec::encoded_len(&record) + record.statement().map_or(0, |_| PATH_BYTES);
+        self.reserve(bytes)?;
         self.state.apply(&record, UNWRITTEN);
-        self.commits.open.bytes += counter.0;
+        self.commits.open.bytes += bytes;
         self.commits.open.records.push(record);
         Ok(())
     }
@@ -194,16 +192,5 @@ impl<D: Disk> Worker<D> {
             Step::Tell(session, tell) => self.replies.tell(session, tell),
             Step::Effect(effect) => self.effects.push_back(effect),
         }
-    }
-}
-
-struct Counter(usize);
-
-impl Write for Counter {
-    type Error = Infallible;
-
-    fn write_all(&mut self, bytes: &[u8]) -> std::result::Result<(), Infallible> {
-        self.0 += bytes.len();
-        Ok(())
     }
 }
