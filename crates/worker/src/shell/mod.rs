@@ -52,6 +52,8 @@ struct Shell {
     dir: PathBuf,
     worker: Worker<RealDisk>,
     link: Link,
+    /// The journal has a connection of its own, so that no flood of calls delays a commit.
+    mirror_link: Link,
     runner: Runner,
     vault: Vault,
     events: mpsc::UnboundedReceiver<Event>,
@@ -108,6 +110,7 @@ async fn serve(dir: &Path, config: Config) -> Result<()> {
     let synced = forward(&sender, |()| Event::Synced);
     let disk = RealDisk::open(&dir.join(setup::JOURNAL), move || synced(()))?;
     let link = Link::connect(config.link(), identity.clone(), Some(Lane::Control), Lane::Control);
+    let mirror_link = Link::connect_watchful(config.link(), identity.clone());
     tracing::info!(address = %identity.address(), "starting");
 
     let owner = setup::first_owner(&dir)?;
@@ -122,6 +125,7 @@ async fn serve(dir: &Path, config: Config) -> Result<()> {
         dir,
         worker,
         link,
+        mirror_link,
         runner,
         vault,
         events,
@@ -154,10 +158,15 @@ impl Shell {
             self.handle(event, began)?;
             self.carry_out_effects()?;
         }
+        while let Poll::Ready(event) = self.mirror_link.poll_recv(cx) {
+            self.worker.handle_link(event, began)?;
+        }
         while let Poll::Ready(event) = self.link.poll_recv(cx) {
             let now = Now::system();
-            self.note_link(&event);
-            self.worker.handle_link(event, now)?;
+            match event {
+                LinkEvent::Delivery(_) => self.worker.handle_link(event, now)?,
+                _ => self.note_link(&event),
+            }
             self.carry_out_effects()?;
             if now.tick > began.tick + TURN {
                 cx.waker().wake_by_ref();
@@ -185,7 +194,7 @@ impl Shell {
     fn send(&mut self) -> Result<bool> {
         let link = self.link.sender();
         while let Some(command) = self.worker.poll_command() {
-            link.send(command);
+            self.mirror_link.send(command);
         }
         while link.queued_bytes() < LINK_BACKLOG_BYTES {
             let Some(reply) = self.worker.poll_reply()? else { return Ok(false) };
@@ -245,6 +254,7 @@ impl Shell {
             LinkEvent::Up => {
                 tracing::info!("connected to the relay");
                 self.offline = None;
+                self.mirror_link.retry_now();
             }
             LinkEvent::Down(why) if self.offline.as_ref() != Some(why) => {
                 tracing::warn!("no connection to the relay: {why}");
