@@ -2,8 +2,8 @@
 //!
 //! Left to the kernel, hundreds of workers with sweeps of short jobs all crawl along together, and
 //! the longest sweep then finishes alone on an idle machine. So they take turns, longest first, in
-//! a small table that they all write. A worker with no busy neighbours is never held back, and the
-//! table is only advice: whatever is in it can cost [`LONGEST_WAIT`] and nothing else.
+//! a small table that they all write. Nobody waits while cores are idle or without busy neighbours,
+//! and the table is only advice: whatever is in it can cost [`LONGEST_WAIT`] and nothing else.
 
 use sealrun_protocol::Now;
 use std::{
@@ -34,6 +34,10 @@ struct Sweep {
     row: usize,
     /// Its greatest length so far, which keeps the order steady while it shrinks.
     longest: usize,
+    cores: usize,
+    /// Counts the machine's runnable threads.
+    runnable: fn() -> usize,
+    /// This sweep waits while longer ones hold this many slots.
     slots_to_share: usize,
     began: Duration,
     check_at: Duration,
@@ -61,6 +65,7 @@ impl Neighbours {
         sweep.longest = sweep.longest.max(waiting);
         if now.tick >= sweep.check_at {
             sweep.check_at = now.tick + INTERVAL;
+            sweep.adapt((sweep.runnable)());
             let taken = sweep.slots_ahead(slots, now).unwrap_or(0);
             sweep.must_wait =
                 taken >= sweep.slots_to_share && now.tick < sweep.began + LONGEST_WAIT;
@@ -81,11 +86,23 @@ impl Sweep {
             process,
             row: process as usize % ROWS,
             longest: 0,
-            // The rest is for the workers themselves, their syncs and the network.
-            slots_to_share: (cores * 5).div_ceil(8),
+            cores,
+            runnable: || runnable_threads().unwrap_or(0),
+            slots_to_share: fewest_slots(cores),
             began: now.tick,
             check_at: now.tick,
             must_wait: false,
+        }
+    }
+
+    /// Slots that wait for distant mirrors leave cores idle, and then more sweeps must run.
+    fn adapt(&mut self, runnable: usize) {
+        let step = self.cores.div_ceil(4);
+        if runnable < self.cores {
+            self.slots_to_share += step;
+        } else if runnable > self.cores * 3 / 2 {
+            self.slots_to_share =
+                self.slots_to_share.saturating_sub(step).max(fewest_slots(self.cores));
         }
     }
 
@@ -141,6 +158,17 @@ impl Row {
     }
 }
 
+/// The other cores are for the workers themselves, their syncs and the network.
+fn fewest_slots(cores: usize) -> usize {
+    (cores * 5).div_ceil(8)
+}
+
+/// The number before the slash in `/proc/loadavg`.
+fn runnable_threads() -> Option<usize> {
+    let text = std::fs::read_to_string("/proc/loadavg").ok()?;
+    text.split_once('/')?.0.rsplit(' ').next()?.parse().ok()
+}
+
 /// The name carries the table's version. The folder is shared, so the file must be this account's.
 fn open_table() -> io::Result<File> {
     let account = rustix::process::geteuid().as_raw();
@@ -165,7 +193,7 @@ mod tests {
         table.set_len((ROWS * ROW_BYTES) as u64).unwrap();
         std::array::from_fn(|index| {
             let mut sweep = Sweep::new(table.try_clone().ok(), (index * ROWS) as u32, at(0));
-            sweep.slots_to_share = 4;
+            (sweep.cores, sweep.slots_to_share, sweep.runnable) = (6, 4, || 100);
             Neighbours { sweep: Some(sweep) }
         })
     }
@@ -183,6 +211,16 @@ mod tests {
         assert!(short.must_wait(100, 4, at(100)));
         assert!(!long.must_wait(0, 4, at(150)));
         assert!(!short.must_wait(100, 4, at(200)));
+    }
+
+    #[test]
+    fn nobody_waits_while_cores_are_idle() {
+        let [mut long, mut short] = workers();
+        long.must_wait(900, 4, at(0));
+        assert!(short.must_wait(100, 4, at(0)));
+        short.sweep.as_mut().unwrap().runnable = || 2;
+        assert!(!short.must_wait(100, 4, at(50)));
+        assert!(runnable_threads().is_some_and(|count| count >= 1));
     }
 
     #[test]
