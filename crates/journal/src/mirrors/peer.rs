@@ -10,6 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 const FIRST_TIMEOUT: Duration = Duration::from_millis(250);
 /// A reply waits for a sync, whose time varies more than the network's.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(25);
+const LONGEST_MARGIN: Duration = Duration::from_millis(150);
 const MAX_TIMED_CALLS: usize = 512;
 /// Timeouts in a row that make a mirror silent. One is just a lost message.
 pub(super) const SILENT_STRIKES: u32 = 2;
@@ -109,7 +110,9 @@ impl Peer {
     }
 
     fn timeout(&self, now: Duration, heartbeat: Duration) -> Duration {
-        let expected = |(mean, spread): (Duration, Duration)| mean + TIMEOUT_MARGIN.max(spread * 4);
+        // One slow reply inflates the spread, and a loss just after it would stall commits.
+        let margin = |spread: Duration| (spread * 4).clamp(TIMEOUT_MARGIN, LONGEST_MARGIN);
+        let expected = |(mean, spread): (Duration, Duration)| mean + margin(spread);
         let first = self.round_trip.map_or(FIRST_TIMEOUT, expected).min(Duration::from_secs(2));
         // Its return is noticed within a small part of the time that it was away.
         let away = self.silent_since.map_or(Duration::ZERO, |since| now - since);
