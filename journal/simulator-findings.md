@@ -20,6 +20,8 @@ All are in the journal. None came from the client, the router or the worker's jo
 Faults 1 to 4 and 9 share a cause: concluding that no later log exists. That is the one step that does not rest on two majorities
 meeting, so every shortcut in it was unsafe in some history.
 
+After the last fix, seeds 0 to 99,999 were run again from the start, and all passed (54f7755).
+
 ## Found and not fixed
 A folder from before the first start, restored after a one-mirror cluster has grown to three nodes and while that one mirror
 is down, begins an empty epoch (1 seed in 20,000). No disk can tell it from a new worker. The only sure fix is for every new
