@@ -85,14 +85,17 @@ fn announce(cluster: &Cluster, format: Format) -> Result<()> {
         if cluster.workers.is_empty() {
             return format!("The relay is ready at {}. Ctrl-C stops it.", cluster.urls().join(", "));
         }
+        let workers = match cluster.workers.len() {
+            1 => "worker is w1".into(),
+            last => format!("workers are w1 to w{last}"),
+        };
         format!(
-            "The cluster is ready: its workers are w1 to w{}, and its relay is at {}.\n\
+            "The cluster is ready: its {workers}, and its relay is at {}.\n\
              Ctrl-C stops it. In another terminal:\n\n  \
              export SEALRUN_HOME={}\n  \
              sealrun tasks w1\n  \
              sealrun run w1 echo text=hello\n\n\
              To add tasks, edit {worker}/worker.toml and run `sealrun worker reload --dir {worker}`.",
-            cluster.workers.len(),
             cluster.urls().join(", "),
             text::word(&home.to_string_lossy()),
             worker = text::word(&cluster.dir.join("w1").to_string_lossy()),
