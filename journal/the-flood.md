@@ -1,0 +1,81 @@
+# Draining the flood
+
+The goal was a p99 wait of half that of NATS. **It was missed.** The current figures are in
+[performance](../docs/performance.md). All runs here are 300,000 jobs on 200 workers and 3 nodes, on 32 virtual cores.
+
+Measuring was the hard part. One machine was shared with builds and tests. Fresh machines differed threefold: on hosts
+without AVX-512 and with overcommitted cores, a spawn cost 3 to 5 ms in place of 1, nearly all of it waiting for the
+kernel's task-list lock. Two series of six runs were lost that way. Figures below are single runs unless they link to a
+series.
+
+## Where the first version stood
+
+p99 25.4 s and 1.82 ms of CPU a job, beside NATS's 32.0 s and 2.21 ms on the same machine. The busiest worker had
+delivered only half its results after 20.8 s. It has 17% of the jobs and four slots, so it needs about 11 s on an idle
+machine. The kernel gave it the same share as the other 199, and it then finished alone.
+
+## Wrong guess: it is the tasks' priority
+
+| Variant | p99, s | CPU, ms a job |
+|---|---|---|
+| None | 25.4 | 1.82 |
+| 100 ms between commits, 1,024 starts ahead | 25.6 | 1.87 |
+| That, and tasks at nice 0 to 19 by queue length | 45.0, 27.7 | 3.56, 2.07 |
+| That, with nice -19 to 0 | 24.1 | 1.81 |
+| That, with 100 µs time slices for long queues | 24.3 | 1.79 |
+
+Nothing helped, and lowering priorities hurt. The p99 wait for a *receipt* was 15 s, which gave it away: the busy worker's
+tasks were not the ones waiting. Its mirrors' replies sat in one queue behind 100 MB of requests, so it could not commit
+the starts.
+
+## A connection for the journal (b4e6a1b)
+
+With that, the p99 wait for a receipt fell to about 12 s, and in the outage test the longest stall fell from 7.6 s to
+1.1 s. Bounding the retry margin took it to 0.65 s. It costs each worker one more connection.
+
+## Taking turns on one machine (f015ee8)
+
+Workers with sweeps of short jobs now go longest first, and hold no more slots than five eighths of the cores. This only
+matters where many workers share a machine, as they do in the benchmark and rarely will in a lab. [The ablation](ablations.md)
+has the flood without it.
+
+| Slots shared, as a share of the cores | p50, s | p99, s | Receipt p99, s |
+|---|---|---|---|
+| No limit | 10.3 | 23.6 | 11.7 |
+| 60% | 13.5, 11.1 | 22.9, 19.9 | 6.6, 5.7 |
+| 40% | 14.1 | 23.4 | 5.9 |
+| 60%, short time slices for the longest sweep | 13.1 | 21.8 | 6.0 |
+| 60%, nice -10 for the longest sweep (needs root) | 11.4 | 18.4 | 6.6 |
+
+Other work took 7 to 11 cores in these runs, so they rank little. We rejected lowering priorities by queue length on other
+grounds too: a lone worker beside a busy aligner would pay for it.
+
+**The first form was a mistake.** It assumed that a slot uses a core. With 500 workers and 1% loss, the sweeps whose turn it
+was mostly waited for commits, and the p99 rose from 27.5 s to 50.3 s. The limit now grows while cores are idle, and that
+test gives 26.0 s.
+
+## The allocator
+
+glibc's allocator was a tenth of the samples outside spawning. mimalloc (d9ea837) halved that share, which is about 3% of
+the whole and under the noise. It took an idle worker from 12.8 to 15.3 MiB, so `sealrun` went back to glibc (5955fad). The
+lab's drivers, which each host 280 clients, keep it.
+
+## Why the goal is out of reach here
+
+| Part | CPU, ms a job |
+|---|---|
+| Tasks, keepers and the runner's thread | 0.85 to 0.9 |
+| Workers' own threads and syncs | about 0.25 |
+| Clients, with signing and the lab's recorder | 0.28 |
+| Relay nodes and mirrors | 0.14 |
+
+- Half of NATS's p99 is 14 to 16 s. At 1.5 ms a job, 32 cores need 14 s with perfect packing.
+- A bare loop that only spawns the task in 200 processes took 17 s or more for this many jobs
+  ([what a spawn costs](spawn-cost.md)).
+- Nothing moves in the first 1.5 s, while parties wait out their redial delay. Shortening it would bring back the
+  reconnect storm. NATS's clients are connected before its clock starts.
+- Outside spawning the profile is flat. No function has over 2% of the samples; the largest groups are wake-ups, copying,
+  BLAKE3 and curve arithmetic.
+
+Not tried: fewer polls from waiting clients, which we estimate at a third of all messages; sending the third mirror its
+entries lazily; whole-program optimisation.
