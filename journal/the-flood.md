@@ -4,8 +4,8 @@ The goal was a p99 wait of half that of NATS. **It was missed.** The current fig
 [performance](../docs/performance.md). All runs here are 300,000 jobs on 200 workers and 3 nodes, on 32 virtual cores.
 
 Measuring was the hard part. One machine was shared with builds and tests. Fresh machines differed threefold: on hosts
-without AVX-512 and with overcommitted cores, a spawn cost 3 to 5 ms in place of 1, nearly all of it waiting for the
-kernel's task-list lock. Two series of six runs were lost that way. Figures below are single runs unless they link to a
+without AVX-512 and with overcommitted cores, a spawn cost 3 to 5 ms in place of 1, most of it waiting for the
+kernel's task-list lock. Two series of experiments were lost that way. Figures below are single runs unless they link to a
 series.
 
 ## Where the first version stood
@@ -30,8 +30,8 @@ the starts.
 
 ## A connection for the journal (b4e6a1b)
 
-With that, the p99 wait for a receipt fell to about 12 s, and in the outage test the longest stall fell from 7.6 s to
-1.1 s. Bounding the retry margin took it to 0.65 s. It costs each worker one more connection.
+With that, the p99 wait for a receipt fell to about 12 s, and in the outage test, on a quieter machine, the longest
+stall fell from 7.6 s to 1.1 s. Bounding the retry margin took it to 0.65 s. It costs each worker one more connection.
 
 ## Taking turns on one machine (f015ee8)
 
@@ -65,16 +65,16 @@ lab's drivers, which each host 280 clients, keep it.
 | Part | CPU, ms a job |
 |---|---|
 | Tasks, keepers and the runner's thread | 0.85 to 0.9 |
-| Workers' own threads and syncs | about 0.25 |
+| Workers' own threads and syncs | about 0.25, by subtraction |
 | Clients, with signing and the lab's recorder | 0.28 |
 | Relay nodes and mirrors | 0.14 |
 
 - Half of NATS's p99 is 14 to 16 s. At 1.5 ms a job, 32 cores need 14 s with perfect packing.
-- A bare loop that only spawns the task in 200 processes took 17 s or more for this many jobs
+- A bare loop that only spawns the task in 200 processes reached 13,600 to 17,200 jobs/s, which is 17 s or more
   ([what a spawn costs](spawn-cost.md)).
 - Nothing moves in the first 1.5 s, while parties wait out their redial delay. Shortening it would bring back the
   reconnect storm. NATS's clients are connected before its clock starts.
-- Outside spawning the profile is flat. No function has over 2% of the samples; the largest groups are wake-ups, copying,
+- Outside spawning the profile is flat. No function has over 3% of the samples; the largest groups are wake-ups, copying,
   BLAKE3 and curve arithmetic.
 
 Not tried: fewer polls from waiting clients, which we estimate at a third of all messages; sending the third mirror its
