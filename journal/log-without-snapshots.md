@@ -20,8 +20,7 @@ with it. A test fails the disk at every step of an adoption.
 
 **Torn or damaged.** Several flushes are in flight, and unsynced writes land in any order, so an intact frame after a bad
 one proves nothing. Each frame therefore says what was synced when it was written. Damage to the last frames still looks
-like a tear, so safety does not rest on the difference: every start asks the mirrors. The difference decides the message,
-and whether an empty log may overlook a silent mirror.
+like a tear, so safety does not rest on the difference: every start asks the mirrors. The difference decides only the message.
 
 **Resending.** Measured in virtual time at a 40 ms round trip with 1% loss on each leg, 2,000 commits, one every 500 ms:
 

@@ -22,13 +22,15 @@ meeting, so every shortcut in it was unsafe in some history.
 
 After the last fix, seeds 0 to 99,999 were run again from the start, and all passed (54f7755).
 
-## Found and not fixed
-A folder from before the first start, restored after a one-mirror cluster has grown to three nodes and while that one mirror
-is down, begins an empty epoch (1 seed in 20,000). No disk can tell it from a new worker. The only sure fix is for every new
-worker to wait for every node, so that nobody can set one up while a node is down. That is far more common than these four
-conditions together, so the leniency stays, and the runs no longer restore such a folder to a worker with fewer than three
-mirrors. To close the gap, make `may_be_new` false in `election/founding.rs`, and remove `backups_before_setup` from the story.
+## A gap that was first left open
+A folder from before the first start, restored after a one-mirror cluster had grown to three nodes and while that one mirror
+was down, began an empty epoch and reopened spent keys (1 seed in 20,000). No disk can tell it from a new worker, and a new
+worker overlooked one silent node. At first that leniency was kept and the case was left out of the runs, because setting up
+a worker while a node is down is far more common. That was the wrong trade: the wait costs only time, and the gap cost a right
+answer. Now a worker with no log waits for every listed node, even if it has mirrors of its own, which also replaces the fixes
+for 1 to 3. The runs restore such folders again, and `recovery.rs` has the directed test.
 
+## Found and not fixed
 The fix for 9 only narrows it. If the mirror with the later log is also unreachable, the old copy still wins. That takes two
 old disks at once, since a mirror that is no longer a member never catches up. The runs still try it.
 

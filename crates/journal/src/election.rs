@@ -37,6 +37,8 @@ pub(crate) struct Election {
     sufficed_at: Option<Duration>,
     fetch: Fetch,
     losses: founding::Losses,
+    /// The last reason for waiting that was logged.
+    logged: String,
 }
 
 pub(crate) enum Outcome {
@@ -105,7 +107,13 @@ impl Election {
                 self.wait_for("the other mirrors, in case its journal has moved".into())
             }
             Ok(electorate) => self.canvass(electorate, log, mirrors)?,
-            Err(reason) => self.wait_for(reason),
+            Err(reason) => {
+                if patience_spent && reason != self.logged {
+                    tracing::warn!("waiting for {reason}");
+                    self.logged.clone_from(&reason);
+                }
+                self.wait_for(reason)
+            }
         };
         if matches!(outcome, Outcome::Undecided) {
             manifest.quorums().flatten().for_each(|member| mirrors.watch(member));

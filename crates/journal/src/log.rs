@@ -134,11 +134,6 @@ impl<D: Disk> Log<D> {
         self.marks.fenced
     }
 
-    /// Whether the disk is known to have held more than it does now.
-    pub fn is_damaged(&self) -> bool {
-        self.marks.held > (self.last().term, self.last().seq)
-    }
-
     pub fn has_room(&self) -> bool {
         !self.stalled && self.reserve.has_room(&self.disk)
     }

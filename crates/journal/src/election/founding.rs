@@ -12,6 +12,8 @@ use std::collections::BTreeSet;
 
 /// More than any set of members has.
 const MAX_SUCCESSORS: usize = 16;
+const WAY_OUT: &str = "Bring them back. Only if one is gone for good, have the relay's host run \
+    `sealrun relay forget URL`, or run `sealrun worker mirrors --declare-dead ADDRESS`";
 
 /// The mirrors that are known to have given up the log. It may have moved from one of them to a
 /// mirror that was asked too early, so only answers to later calls show that it is nowhere.
@@ -50,9 +52,9 @@ pub(super) fn all_have_answered(mirrors: &Mirrors) -> bool {
     mirrors.directory.is_listed() && mirrors.directory.all().all(answered)
 }
 
-/// Says why the search cannot yet conclude that there is no later log. With `patience_spent`, a
-/// worker that has no log at all overlooks one silent mirror where it would have had three, so
-/// that it can be set up while a node is down. Any other may have moved to that one mirror alone.
+/// Says why the search cannot yet conclude that there is no later log. No silent mirror is
+/// overlooked, even for a worker that looks new: its folder may be a backup from before its first
+/// start, and its log on that one mirror alone.
 pub(super) fn doubt<D: Disk>(
     log: &Log<D>,
     mirrors: &Mirrors,
@@ -62,33 +64,31 @@ pub(super) fn doubt<D: Disk>(
     if !mirrors.directory.is_listed() {
         return Some("the relay's list of mirrors".into());
     }
-    let successors = successors(log, mirrors);
-    let must_exist = log.last().seq == 0 && (log.is_damaged() || !successors.is_empty());
-    let lenient = patience_spent && !must_exist;
-    let staying = mirrors.directory.seats().iter().filter(|seat| !seat.draining).count();
-    let offered = if mirrors.has_own() { mirrors.own().count() } else { staying };
-    let may_be_new = log.last().seq == 0 && !must_exist && offered >= FULL_SET;
-    let mut addresses: BTreeSet<Address> = mirrors.own().chain(successors).collect();
+    let mut addresses: BTreeSet<Address> = mirrors.own().chain(successors(log, mirrors)).collect();
+    let seats = mirrors.directory.seats();
     let mut silent = Vec::new();
-    if !(lenient && mirrors.has_own()) {
-        // A node that went down while draining may still hold a log that had not moved yet.
-        let seats = mirrors.directory.seats().iter();
-        for seat in seats.filter(|seat| seat.up || !seat.draining || !may_be_new) {
+    // A lab that has its own mirrors and a log of its own does not depend on the relay's.
+    if !(patience_spent && mirrors.has_own() && log.last().seq > 0) {
+        for seat in seats {
             match &seat.occupant {
                 Some(mirror) => _ = addresses.insert(mirror.address),
-                None => silent.push(format!("{:?}", seat.name)),
+                None => silent.push(format!("node {:?}", seat.name)),
             }
         }
     }
     let members = log.manifest().into_iter().flat_map(|manifest| manifest.active());
     let gone = Vec::from_iter(members.filter(|m| mirrors.is_gone(m)).map(|m| m.address));
     addresses.retain(|address| !mirrors.dead.contains(address) && !gone.contains(address));
-    let overlooked = usize::from(lenient && may_be_new);
     let is_fresh = |address| mirrors.peers.get(address).is_some_and(|p| p.answered > losses.call);
     let cleared = |&a: &Address| is_fresh(a) && !claims_better(log, mirrors, a);
-    silent.extend(addresses.iter().filter(|address| !cleared(address)).map(Address::to_string));
-    (silent.len() > overlooked)
-        .then(|| format!("mirrors that may hold this worker's journal: {}", silent.join(", ")))
+    let name = |&address: &Address| match seats.iter().find(|seat| seat.holds(address)) {
+        Some(seat) => format!("node {:?} ({address})", seat.name),
+        None => address.to_string(),
+    };
+    silent.extend(addresses.iter().filter(|address| !cleared(address)).map(name));
+    (!silent.is_empty()).then(|| {
+        format!("mirrors that may hold this worker's journal: {}. {WAY_OUT}", silent.join(", "))
+    })
 }
 
 /// The members of a new epoch. Survivors come first, because they hold results.

@@ -35,7 +35,7 @@ pub(crate) struct Seat {
 }
 
 impl Seat {
-    fn holds(&self, address: Address) -> bool {
+    pub fn holds(&self, address: Address) -> bool {
         self.occupant.as_ref().is_some_and(|mirror| mirror.address == address)
     }
 }

@@ -22,7 +22,7 @@ fn a_new_worker_takes_three_seats_or_one() {
 }
 
 #[test]
-fn a_new_worker_overlooks_one_silent_mirror_but_not_two() {
+fn a_new_worker_waits_for_every_node_and_names_the_way_out() {
     let mut world = World::new(1, 3);
     world.confine(0, &[0]);
     world.start(0);
@@ -30,9 +30,42 @@ fn a_new_worker_overlooks_one_silent_mirror_but_not_two() {
     assert!(matches!(world.journal(0).append(b"too early"), Err(Error::NotLeading)));
     assert!(world.journal(0).status().waiting_for.unwrap().contains(&world.address(2).to_string()));
     world.confine(0, &[0, 1]);
-    world.run_until("leading", |world| world.phase(0) == Some(Phase::Leading));
+    world.run_for(600 * SECOND);
+    assert_eq!((world.phase(0), world.entries_on(0)), (Some(Phase::Starting), 0));
+    let reason = world.journal(0).status().waiting_for.unwrap();
+    assert_eq!(reason.matches("node \"").count(), 1, "{reason}");
+    assert!(reason.contains(&world.address(2).to_string()) && reason.contains("relay forget"));
     world.cuts.clear();
     world.run_until("the third copy", |world| world.entries_on(2) > 0);
+}
+
+#[test]
+fn a_disk_from_before_the_first_start_waits_for_a_sole_mirror_after_the_cluster_grew() {
+    let mut world = World::running(1);
+    world.commit(0, b"spent key");
+    let epoch = world.journal(0).epoch();
+    world.restore(0, &FakeDisk::new());
+    (0..2).for_each(|_| _ = world.add_node());
+    world.nodes[0].up = false;
+    world.start(0);
+    world.run_for(600 * SECOND);
+    assert_eq!(world.phase(0), Some(Phase::Starting));
+    world.nodes[0].up = true;
+    world.run_until("the lead", |world| world.phase(0) == Some(Phase::Leading));
+    assert_eq!((world.payloads(0), world.journal(0).epoch()), (vec!["spent key".into()], epoch));
+}
+
+#[test]
+fn a_new_worker_starts_once_a_silent_mirror_is_declared_dead() {
+    let mut world = World::new(1, 4);
+    world.nodes[3].up = false;
+    world.start(0);
+    world.run_for(600 * SECOND);
+    assert_eq!(world.phase(0), Some(Phase::Starting));
+    let dead = world.address(3);
+    world.journal(0).declare_dead(dead);
+    world.run_until("the lead", |world| world.phase(0) == Some(Phase::Leading));
+    assert_eq!(world.members(0), [0, 1, 2]);
 }
 
 #[test]

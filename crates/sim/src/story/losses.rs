@@ -33,10 +33,7 @@ impl Story {
         if let Some(Loss::Cloned { mirror_wiped_too }) = earlier {
             return self.trouble_clones(mirror_wiped_too && !self.may_have_few_members);
         }
-        // A folder from before the first start looks like a new worker's, and a new worker does not
-        // wait for one node of three. That is not tolerated if that node is its only mirror.
-        let skipped = if self.may_have_few_members { self.backups_before_setup } else { 0 };
-        let backups = &self.worker_backups[skipped..];
+        let backups = &self.worker_backups;
         let world = &mut self.world;
         let name = match world.dice.below(9) {
             0 => {
@@ -149,7 +146,7 @@ impl Story {
         while used(self) < before + 50_000 && self.world.now < give_up_at {
             self.world.run_for(Duration::from_millis(5))?;
         }
-        let backup = self.world.dice.any(&self.worker_backups[self.backups_before_setup..]);
+        let backup = self.world.dice.any(&self.worker_backups);
         self.world.install(self.only_copy(), backup.expect("every calm makes one").copy());
         self.world.run_for(Duration::from_secs(3))?;
         (0..self.world.nodes.len()).for_each(|node| self.world.set_draining(node, false));

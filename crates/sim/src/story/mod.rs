@@ -36,7 +36,6 @@ struct Story {
     names_mirrors: bool,
     own_nodes: Range<usize>,
     worker_backups: Vec<Site>,
-    backups_before_setup: usize,
     /// Each with its node, and the address of the mirror that is on it.
     mirror_backups: Vec<(usize, sealrun_protocol::Address, FakeDisk)>,
     /// Numbers requests, so that no two are alike by chance.
@@ -57,7 +56,6 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
     // Nothing is promised of a disk's loss until the worker has been set up.
     if story.world.dice.percent(30) {
         story.storm(false)?;
-        story.backups_before_setup = story.worker_backups.len();
     }
     story.calm()?;
     for _ in 0..rounds {
@@ -95,7 +93,6 @@ impl Story {
             names_mirrors: false,
             own_nodes: 0..0,
             worker_backups: Vec::new(),
-            backups_before_setup: 0,
             mirror_backups: Vec::new(),
             drafts: 0,
         }

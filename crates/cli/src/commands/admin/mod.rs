@@ -153,10 +153,14 @@ async fn mirrors(args: Mirrors, format: Format) -> Result<()> {
     let dir = &args.at.dir;
     let list = async || anyhow::Ok(ask(dir, Admin::Status).await?["journal"]["mirrors"].take());
     if let Some(mirror) = args.declare_dead {
-        let known = list().await?;
-        let is_known = |row: &Value| row["address"] == mirror.to_string();
+        let (journal, name) =
+            (ask(dir, Admin::Status).await?["journal"].take(), mirror.to_string());
+        let is_known = |row: &Value| row["address"] == name;
+        // A start may wait for a mirror that its own disk does not name.
+        let is_awaited = journal["waiting_for"].as_str().is_some_and(|why| why.contains(&name));
         ensure!(
-            known.as_array().is_some_and(|rows| rows.iter().any(is_known)),
+            is_awaited
+                || journal["mirrors"].as_array().is_some_and(|rows| rows.iter().any(is_known)),
             "{mirror} is not one of this worker's mirrors; `sealrun worker mirrors` lists them"
         );
         ask(dir, Admin::DeclareDead { mirror }).await?;
