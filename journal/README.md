@@ -49,3 +49,10 @@ of the commits that it names. The [manual](../README.md#documentation) describes
 | [Measuring scale](scale.md) | Shards, the perfect broker, and why restarts and the realistic flood miss their targets. |
 | [The outside check](outside-check.md) | A checker written from the manual alone, and the missing receipts. |
 | [The security review](security-review.md) | What reading the code against the threat model fixed, and left. |
+
+## Measured comparisons
+
+| Entry | What it covers |
+|---|---|
+| [The first working version](first-working.md) | The baseline, the later version against it, and what mirrors cost. |
+| [Ablations](ablations.md) | The flood without starts committed ahead, batched signatures or taking turns. |
