@@ -37,19 +37,6 @@ impl<D: Disk> Worker<D> {
         self.cancel_disallowed()
     }
 
-    /// The length of the queue, if short jobs are next in it and could start.
-    pub fn short_jobs_waiting(&self) -> usize {
-        let next = self.queue.peek(|_| true).filter(|_| !self.stopping && self.has_room());
-        let short = next.is_some_and(|job| self.pace.is_short(&self.active[&job].place.task));
-        let stalled = self.slots.len() >= self.config.slots && !self.pace.is_flowing(self.now.tick);
-        if short && !stalled { self.queue.len() } else { 0 }
-    }
-
-    /// While held, no short job starts, unless its task needs a key.
-    pub fn hold_short_jobs(&mut self, holding: bool) {
-        self.holding = holding;
-    }
-
     pub(super) fn start_jobs(&mut self) -> Result {
         while !self.stopping && !self.queue.is_empty() && !self.commits.is_backed_up() {
             let slots = self.config.slots;
@@ -66,16 +53,12 @@ impl<D: Disk> Worker<D> {
             };
             let running = |task: &str| self.slots.by_task.get(task).copied().unwrap_or(0);
             let below_limit = |task: &str| limit(task).is_none_or(|limit| running(task) < limit);
-            let precious =
-                |task: &str| self.config.tasks.get(task).is_none_or(|task| task.require_key);
-            let held = |task: &str| self.holding && self.pace.is_short(task) && !precious(task);
-            let Some(job) = self.queue.peek(|task| below_limit(task) && !held(task)) else { break };
+            let Some(job) = self.queue.peek(below_limit) else { break };
             let active = &self.active[&job];
             let task = &active.place.task;
             let short = self.pace.is_short(task);
-            if ahead
-                && (!short || precious(task) || limit(task).is_some() || active.inputs.is_some())
-            {
+            let precious = self.config.tasks.get(task).is_none_or(|task| task.require_key);
+            if ahead && (!short || precious || limit(task).is_some() || active.inputs.is_some()) {
                 break;
             }
             self.queue.take(&active.place, short);

@@ -2,7 +2,6 @@
 
 mod control;
 mod effects;
-mod neighbours;
 mod restore;
 
 pub use control::admin;
@@ -14,7 +13,6 @@ use crate::{
     setup,
 };
 use anyhow::{Context as _, Result, bail};
-use neighbours::Neighbours;
 use sealrun_bulk::{Vault, VaultConfig, VaultEvent};
 use sealrun_disk::RealDisk;
 use sealrun_link::{Alarm, Lane, Link, LinkEvent};
@@ -56,7 +54,6 @@ struct Shell {
     link: Link,
     /// The journal has a connection of its own, so that no flood of calls delays a commit.
     mirror_link: Link,
-    neighbours: Neighbours,
     runner: Runner,
     vault: Vault,
     events: mpsc::UnboundedReceiver<Event>,
@@ -129,7 +126,6 @@ async fn serve(dir: &Path, config: Config) -> Result<()> {
         worker,
         link,
         mirror_link,
-        neighbours: Neighbours::default(),
         runner,
         vault,
         events,
@@ -178,8 +174,6 @@ impl Shell {
             }
         }
         let now = Now::system();
-        let (waiting, slots) = (self.worker.short_jobs_waiting(), self.started_with.slots);
-        self.worker.hold_short_jobs(self.neighbours.must_wait(waiting, slots, now));
         self.worker.advance(now)?;
         if self.carry_out_effects()? {
             cx.waker().wake_by_ref();
@@ -189,10 +183,7 @@ impl Shell {
             return Poll::Ready(Ok(()));
         }
         if let Some(at) =
-            [self.worker.poll_timeout(), backlog, self.give_up_at, self.neighbours.check_at()]
-                .into_iter()
-                .flatten()
-                .min()
+            [self.worker.poll_timeout(), backlog, self.give_up_at].into_iter().flatten().min()
         {
             self.alarm.set(cx, at);
         }

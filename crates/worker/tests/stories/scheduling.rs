@@ -115,19 +115,3 @@ fn stopping_finishes_running_jobs_and_keeps_the_rest() {
     bench.restart();
     assert_eq!((bench.ending(running[0]).0, bench.runs(ahead)), (State::Succeeded, 1));
 }
-
-#[test]
-fn only_short_jobs_are_held_for_neighbours() {
-    let mut bench = Bench::new();
-    for _ in 0..4 {
-        let job = bench.start(OWNER, "echo");
-        bench.finish(job);
-    }
-    bench.worker.hold_short_jobs(true);
-    let (short, other) = (bench.start(OWNER, "echo"), bench.start(OWNER, "single"));
-    assert_eq!((bench.runs(short), bench.runs(other)), (0, 1));
-    assert_eq!(bench.worker.short_jobs_waiting(), 1);
-    bench.worker.hold_short_jobs(false);
-    bench.pass(Duration::from_millis(30));
-    assert_eq!(bench.runs(short), 1);
-}
