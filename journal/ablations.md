@@ -28,3 +28,15 @@ result p99 is inside the noise.
 **[Taking turns](the-flood.md)** between workers on one machine (without: workers keep their shared table, but none is ever
 held back) shows no gain in the result p99 at this size. It brings the acknowledgement p99 from 3.5 to 1.9 s, and delays the
 median result by about 0.4 s. It was not measured here at 300,000 jobs.
+
+A second comparison, against the commit before taking turns, had a fresh machine of the same kind. It was much noisier, and
+the older commit had the worse runs, so it suggests a gain on a contended host and does not measure one.
+
+| | b4e6a1b (no turns) | f015ee8 |
+|---|---|---|
+| Result p50, s | 8.3 (5.8 to 17.1) | 4.4 (4.2 to 5.9) |
+| Result p99, s | 14.2 (11.0 to 28.6) | 8.7 (8.1 to 12.9) |
+| Acknowledgement p99, s | 8.8 (6.8 to 14.5) | 2.1 (1.6 to 4.5) |
+| Jobs/s | 6,947 (3,468 to 8,908) | 11,266 (7,648 to 12,058) |
+| CPU | 3.37 (2.45 to 7.04) | 1.94 (1.79 to 2.97) |
+| Cores' wait for the host, s, by run | 122, 23, 39 | 51, 18, 15 |
