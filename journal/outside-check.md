@@ -24,6 +24,8 @@ and the manual alone. [The manual's page](../docs/outside-check.md) has the meth
 | The same | Separate, 250 jobs/s | 54,544 | 67 | 0 |
 | The same | Separate, 2,500 jobs/s | 525,382 | 265 | 0 |
 | `2cf34d5` | One machine, five runs | 14,552 | 0 | 0 |
+| `95cce76` | Separate, 250 jobs/s | 54,458 | 0 | 0 |
+| The same | Separate, 2,500 jobs/s | 522,869 | 0 | 0 |
 
 A job with no receipt is reported again, as a mismatch, if its proof is taken later. Those reports are not counted here,
 and only the first ten of each run were printed. In the first run on separate machines the replacement relay node could not
@@ -35,8 +37,8 @@ be started, so that run ended on two nodes.
   the receipt. One home of the first run then printed a proof with `"receipt": null`, which `verify` accepted. Nothing ran
   twice, but the first promise says that the client holds a receipt. The rule was kept as it was, and since `e63aab4` the
   client holds an outcome back until it has both.
-- **A replaced relay node is not always taken at once.** Many workers first shrink to two mirrors, and add the new one 22
-  to 30 s later. Either of the two could stall them in that time.
+- **A replaced relay node was not always taken at once.** Many workers first shrank to two mirrors, and added the new one 22
+  to 30 s later. Either of the two could stall them in that time. At `95cce76`, all 24 went straight to three, in both runs.
 - **The manual** had no format for proofs, which was guessed from a sample. It also warned against restoring a mirror's
   disk, while promising that any one disk may be restored. The check restores one in every round, with no harm seen.
 - **`fetch --json`** gave `stdout: null` for a short text output when the result was a blob. No rule checks this.
