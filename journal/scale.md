@@ -20,7 +20,8 @@ choice. So the perfect broker uses the order in the counter. Its tasks pay for t
 **Taking turns hurts the realistic flood.** At 350 workers the worst added wait was 30.8 s, and 30 s
 is the longest that a worker waits for its turn. With the table out of reach, p99 fell from 25.8 s
 to 4.85 s. That is one run each, under different outside load. The likely cause is that a job under
-250 ms counts as short even if it only sleeps, so holding it back frees no core.
+250 ms counts as short even if it only sleeps, so holding it back frees no core. At 1,170 workers
+p99 was 86.5 s. Taking turns was removed in 9ee0e17.
 
 **A worker panics if it cannot start a thread.** Tokio's `spawn_blocking` does that when its pool
 is empty and the kernel refuses one, here while discarding a job's folder or doing a transfer's disk

@@ -33,9 +33,9 @@ the starts.
 With that, the p99 wait for a receipt fell to about 12 s, and in the outage test, on a quieter machine, the longest
 stall fell from 7.6 s to 1.1 s. Bounding the retry margin took it to 0.65 s. It costs each worker one more connection.
 
-## Taking turns on one machine (f015ee8)
+## Taking turns on one machine (built in f015ee8, removed in 9ee0e17)
 
-Workers with sweeps of short jobs now go longest first, and hold no more slots than five eighths of the cores. This only
+Workers with sweeps of short jobs went longest first, and held no more slots than five eighths of the cores. This only
 matters where many workers share a machine, as they do in the benchmark and rarely will in a lab. [The ablation](ablations.md)
 has the flood without it.
 
@@ -51,8 +51,12 @@ Other work took 7 to 11 cores in these runs, so they rank little. We rejected lo
 grounds too: a lone worker beside a busy aligner would pay for it.
 
 **The first form was a mistake.** It assumed that a slot uses a core. With 500 workers and 1% loss, the sweeps whose turn it
-was mostly waited for commits, and the p99 rose from 27.5 s to 50.3 s. The limit now grows while cores are idle, and that
-test gives 26.0 s.
+was mostly waited for commits, and the p99 rose from 27.5 s to 50.3 s. Letting the limit grow while cores were idle
+(9ebaafb) brought that test to 26.0 s.
+
+**The second form lost too.** On the full flood it gave p99s of 19.8 to 24.0 s, and at 100,000 jobs the ablation could not
+tell it from none. On [realistic jobs](scale.md), which mostly sleep, it raised the added wait from 4.9 s to 25.8 s. We could
+have limited it to tasks of under 5 ms, which would have fitted it to the benchmark and to nobody else. We removed it.
 
 ## The allocator
 
