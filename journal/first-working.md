@@ -25,6 +25,9 @@ The full flood, `--jobs 300000`. **This machine was noisy**: its cores waited 9 
 Acknowledgements clearly come sooner. The medians overstate the other gains, because the later version had the quieter runs.
 The two runs with a like wait (25 and 20 s) give a result p99 of 24.8 against 20.0 s, and CPU of 1.81 against 1.69.
 
+f015ee8 had turn-taking and mimalloc, which were both [removed later](the-flood.md). The final version was not run in turn
+with `first-working`.
+
 ## What mirrors cost
 
 `experiment/no-mirrors` is `first-working` with the journal of 3231a4e, which commits on the local sync alone. It cannot

@@ -81,5 +81,7 @@ lab's drivers, which each host 280 clients, keep it.
 - Outside spawning the profile is flat. No function has over 3% of the samples; the largest groups are wake-ups, copying,
   BLAKE3 and curve arithmetic.
 
+The version that remains has a p99 of 21.7 s, 0.71 of NATS's. Its limit is again the busiest worker, which finishes alone.
+
 Not tried: fewer polls from waiting clients, which we estimate at a third of all messages; sending the third mirror its
 entries lazily; whole-program optimisation.
