@@ -32,6 +32,7 @@ that attempt's commit launches.
 | `chaos`, 20,000 jobs | 192 | 237 | 164 |
 | `flood`, with turn-taking that left cores idle | 190 | 1,022 | 875 |
 | `flood`, with turn-taking that did not | 85 | 73 | 59 |
+| `flood`, without turn-taking, as it is now | 59 | 1,423 | 1,401 |
 
-That is 0.7 to 4.6 jobs a crash on average. The bound is 512, for a crash of a worker in the middle of a sweep. These jobs
+That is 0.7 to 24 jobs a crash on average. The bound is 512, for a crash of a worker in the middle of a sweep. These jobs
 say `started: null`, since the worker cannot tell.

@@ -58,6 +58,11 @@ was mostly waited for commits, and the p99 rose from 27.5 s to 50.3 s. Letting t
 tell it from none. On [realistic jobs](scale.md), which mostly sleep, it raised the added wait from 4.9 s to 25.8 s. We could
 have limited it to tasks of under 5 ms, which would have fitted it to the benchmark and to nobody else. We removed it.
 
+**Removing it had a cost that we saw only afterwards.** With it, the outage test met its limits: a stall of 0.65 s, and 1.4 s
+for a newcomer's receipt. Without it they are 3.6 s and 12.6 s, one run each. The likely cause is that 2,000 slots then
+compete with the hot worker's own thread for 32 cores. Bounding the CPU that tasks take, by what they really use, may be the
+form that wins on both kinds of traffic.
+
 ## The allocator
 
 glibc's allocator was a tenth of the samples outside spawning. mimalloc (d9ea837) halved that share, which is about 3% of
