@@ -81,8 +81,9 @@ impl Outbox {
         }
     }
 
-    /// Closing the old file gives up its lock.
+    /// Closing the old file would not give up its lock while a forked child has it open too.
     fn move_to(&mut self, number: u64) -> Result<()> {
+        self.segment.file.unlock().at(&self.segment.path)?;
         self.segment = Segment::open(segment_path(&self.dir, number))?;
         (self.number, self.len, self.history) = (number, HEADER_BYTES, None);
         self.jobs.clear();

@@ -101,6 +101,16 @@ fn handles_take_turns_and_see_each_other_across_a_roll() {
 }
 
 #[test]
+fn a_forked_child_keeps_no_lock_on_an_old_segment() {
+    let dir = TempDir::new().unwrap();
+    let [mut parent, mut roller, mut late] = [(); 3].map(|()| Outbox::open(dir.path()).unwrap());
+    let _inherited = parent.segment.file.try_clone().unwrap();
+    lock(&mut roller).roll(&[]).unwrap();
+    drop(lock(&mut parent));
+    assert!(late.lock(false).unwrap().is_some());
+}
+
+#[test]
 fn a_roll_that_died_half_way_leaves_the_segment_in_use() {
     let (dir, path, _) = filled(&[request(1)]);
     let segment = Segment::open(path).unwrap();
