@@ -1,5 +1,8 @@
 //! A lab's administrator at work.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
 use rustix::process::Signal;
 
 use crate::harness::{Lab, Process, eventually};
@@ -39,6 +42,21 @@ fn a_folder_holds_one_worker() {
     lab.run("worker status --dir nowhere").exits(1).says("nowhere");
     lab.run("worker status --dir lab").exits(0).prints("slots").prints("mirrors");
     lab.run("run lab use name=a").exits(0);
+}
+
+#[test]
+fn a_folder_that_is_opened_to_other_accounts_is_closed_again() {
+    let mut lab = Lab::start();
+    let dir = lab.path("lab");
+    let open = || fs::set_permissions(&dir, Permissions::from_mode(0o777)).unwrap();
+    let is_private = || dir.metadata().unwrap().permissions().mode() & 0o777 == 0o700;
+    open();
+    eventually("the running worker closes it", is_private);
+    lab.worker.kill();
+    open();
+    lab.start_worker();
+    lab.run("run lab use name=a").exits(0);
+    assert!(is_private());
 }
 
 #[test]

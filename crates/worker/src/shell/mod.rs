@@ -2,6 +2,7 @@
 
 mod control;
 mod effects;
+mod privacy;
 mod restore;
 
 pub use control::admin;
@@ -81,6 +82,7 @@ async fn serve(dir: &Path, config: Config) -> Result<()> {
     let identity = Arc::new(setup::identity(&dir)?);
     let (sender, events) = mpsc::unbounded_channel();
     let mut helpers = JoinSet::new();
+    helpers.spawn(privacy::guard(&dir)?);
     let signals = [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()];
     for kind in signals {
         let (mut signal, sender) = (signal(kind)?, sender.clone());

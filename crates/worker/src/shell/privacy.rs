@@ -1,0 +1,38 @@
+//! Keeps the worker's folder closed to other accounts.
+//!
+//! The folder may have been made by hand, and without mount namespaces a task's `chmod -R` reaches
+//! it. Whoever can enter it may read the key, or plant a `worker.toml`.
+
+use anyhow::{Context, Result};
+use std::{
+    fs::{File, Permissions},
+    io,
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    time::Duration,
+};
+
+const CHECK_EVERY: Duration = Duration::from_secs(2);
+
+/// Closes the folder now. The future closes it again whenever it is found open.
+pub(super) fn guard(dir: &Path) -> Result<impl Future<Output = ()> + use<>> {
+    let folder = File::open(dir)?;
+    close(&folder).with_context(|| format!("cannot run `chmod 700` on {}", dir.display()))?;
+    Ok(async move {
+        loop {
+            tokio::time::sleep(CHECK_EVERY).await;
+            if let Err(error) = close(&folder) {
+                tracing::warn!(%error, "cannot close the worker's folder to other accounts");
+            }
+        }
+    })
+}
+
+fn close(folder: &File) -> io::Result<()> {
+    let mode = folder.metadata()?.permissions().mode();
+    if mode & 0o077 != 0 {
+        folder.set_permissions(Permissions::from_mode(mode & !0o077))?;
+        tracing::warn!("other accounts could look into the worker's folder; it is private now");
+    }
+    Ok(())
+}
