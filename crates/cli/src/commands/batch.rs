@@ -15,7 +15,8 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use super::jobs::Patience;
-use super::{collect, describe, series, workers};
+use super::series::{self, Series, Wish};
+use super::{collect, describe, workers};
 use crate::output;
 use crate::sheet::{self, Catalogue, Problem, Row};
 use crate::stop::Stop;
@@ -63,12 +64,21 @@ pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
         output::note(format_args!("{} jobs, and no problems. Nothing was sent", rows.len()));
         return Ok(ExitCode::SUCCESS);
     }
-    let ids = submit(client, &args, &rows).await?;
+    let series = series::join(client.home().dir(), &rows, args.path(), args.wish());
+    let series = series.context("no job was sent")?;
+    let ids = submit(client, &args, &rows, &series).await?;
     let mut stop = Stop::after(args.patience.wait)?;
     let mut report = Report::new(&rows, &ids, args.out.as_deref());
     let followed = follow(client, &mut report, &mut stop).await;
-    followed.context("the sheet's jobs may have started; run the same command again to resume")?;
-    Ok(report.finish())
+    let resume = if args.again { "the same command without --again" } else { "the same command" };
+    followed.with_context(|| format!("the sheet's jobs may have started; {resume} resumes"))?;
+    output::note(report.summary());
+    if report.is_open() {
+        output::note(format_args!("jobs that are not over may still run; {resume} resumes"));
+    } else {
+        series.finish();
+    }
+    Ok(report.exit_code())
 }
 
 async fn checked_rows(client: &Client, args: &Batch) -> Result<Vec<Row>> {
@@ -93,15 +103,13 @@ async fn checked_rows(client: &Client, args: &Batch) -> Result<Vec<Row>> {
     if problems.is_empty() { Ok(rows) } else { Err(args.reject(&problems)) }
 }
 
-async fn submit(client: &Client, args: &Batch, rows: &[Row]) -> Result<Vec<JobId>> {
-    let wish = match (args.again, args.resume) {
-        (true, _) => series::Wish::Again,
-        (_, true) => series::Wish::Resume,
-        _ => series::Wish::Unsaid,
-    };
-    let intents =
-        series::intents(client.home().dir(), rows, args.path(), wish).context("no job was sent")?;
-    let specs = rows.iter().zip(intents).map(|(row, intent)| Spec {
+async fn submit(
+    client: &Client,
+    args: &Batch,
+    rows: &[Row],
+    series: &Series,
+) -> Result<Vec<JobId>> {
+    let specs = rows.iter().zip(&series.intents).map(|(row, &intent)| Spec {
         worker: row.worker.clone(),
         task: row.task.clone(),
         params: row.params.iter().cloned().collect(),
@@ -113,6 +121,10 @@ async fn submit(client: &Client, args: &Batch, rows: &[Row]) -> Result<Vec<JobId
     });
     client.submit_many(specs.collect()).await.map_err(|error| match error {
         Error::Spec { index, source } => {
+            // A series that has only just begun has no jobs.
+            if args.again {
+                series.finish();
+            }
             args.reject(&[Problem::in_row(rows[index].number, source.to_string())])
         }
         error => error.into(),
@@ -147,6 +159,14 @@ async fn follow(client: &Client, report: &mut Report<'_>, stop: &mut Stop) -> Re
 }
 
 impl Batch {
+    fn wish(&self) -> Wish {
+        match (self.again, self.resume) {
+            (true, _) => Wish::Again,
+            (_, true) => Wish::Resume,
+            _ => Wish::Unsaid,
+        }
+    }
+
     fn path(&self) -> Option<&Path> {
         Some(self.file.as_path()).filter(|&path| path != Path::new("-"))
     }
@@ -253,11 +273,17 @@ impl<'a> Report<'a> {
         job.key.as_ref().filter(usable).cloned().unwrap_or_else(|| job.job.to_string())
     }
 
-    fn finish(self) -> ExitCode {
+    fn summary(&self) -> String {
         let counts: Vec<_> = self.states.iter().map(|(state, n)| format!("{n} {state}")).collect();
-        output::note(counts.join(", "));
+        counts.join(", ")
+    }
+
+    fn is_open(&self) -> bool {
+        self.open
+    }
+
+    fn exit_code(&self) -> ExitCode {
         if self.open {
-            output::note("jobs that are not over may still run; the same command resumes");
             return JobState::Pending.exit_code().into();
         }
         if self.worst == 0 && self.unsaved { ExitCode::FAILURE } else { self.worst.into() }

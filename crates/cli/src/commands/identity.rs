@@ -15,7 +15,7 @@ use crate::text;
 /// How to reach the relay.
 #[derive(Args)]
 pub struct Relays {
-    /// wss://HOST:PORT, or ws://HOST:PORT on loopback. Repeat it for more nodes
+    /// wss://HOST:PORT, or ws://HOST:PORT, which shows the token to the network. Repeat it for more nodes
     #[arg(long = "relay", value_name = "URL", required = true, value_parser = relay_url)]
     pub relays: Vec<String>,
     /// Your institute's token, if the relay asks for one

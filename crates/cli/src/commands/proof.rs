@@ -15,7 +15,7 @@ use crate::output::{self, Format};
 pub struct Verify {
     /// What `sealrun proof` printed
     file: PathBuf,
-    /// The folder that --out filled. Every file in it is checked against the signed outcome
+    /// The folder that --out filled. It must hold the signed result; other files in it are ignored
     dir: Option<PathBuf>,
     /// Fail unless this worker signed it
     #[arg(long, value_name = "ADDRESS")]

@@ -3,11 +3,14 @@
 //! One run of a sheet is a *series*. A sheet belongs to the series last saved for its path or, if
 //! there is none, for its rows. So neither editing a sheet nor moving it repeats a job. After both
 //! at once, it can only be said to resemble an earlier one, and the user must choose.
+//!
+//! A series that `--again` began is marked until its end has been seen, or repeating that command
+//! after a crash would begin one more.
 
 use std::collections::{HashMap, HashSet};
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use sealrun_disk::{create_private_dir, replace_file};
@@ -24,25 +27,37 @@ pub enum Wish {
     Resume,
 }
 
-/// For each row without a key, the tag under which the client keeps its job.
-pub fn intents(
-    home: &Path,
-    rows: &[Row],
-    path: Option<&Path>,
-    wish: Wish,
-) -> Result<Vec<Option<[u8; 32]>>> {
+pub struct Series {
+    /// For each row without a key, the tag under which the client keeps its job.
+    pub intents: Vec<Option<[u8; 32]>>,
+    mark: Option<PathBuf>,
+}
+
+impl Series {
+    /// Lets `--again` begin another.
+    pub fn finish(&self) {
+        if let Some(mark) = &self.mark {
+            // If it stays, `--again` only asks for one more resume.
+            let _ = std::fs::remove_file(mark);
+        }
+    }
+}
+
+pub fn join(home: &Path, rows: &[Row], path: Option<&Path>, wish: Wish) -> Result<Series> {
     let works: Vec<_> = rows.iter().map(|row| row.key.is_none().then(|| work(row))).collect();
     if works.iter().all(Option::is_none) {
-        return Ok(vec![None; rows.len()]);
+        return Ok(Series { intents: vec![None; rows.len()], mark: None });
     }
-    let series = find(home, works.iter().flatten().copied().collect(), path, wish)?;
+    let dir = home.join("sheets-1");
+    let series = find(&dir, works.iter().flatten().copied().collect(), path, wish)?;
     let mut seen = HashMap::new();
     let mut tag = |work: Hash| {
         // Identical rows are replicates, each with its own job.
         let replicate: u64 = *seen.entry(work).and_modify(|count| *count += 1).or_default();
         Hash::labelled("sealrun/1/sheet/intent", &[&series.0, &work.0, &replicate.to_be_bytes()]).0
     };
-    Ok(works.into_iter().map(|work| work.map(&mut tag)).collect())
+    let intents = works.into_iter().map(|work| work.map(&mut tag)).collect();
+    Ok(Series { intents, mark: Some(mark(&dir, series)) })
 }
 
 fn work(row: &Row) -> Hash {
@@ -51,7 +66,7 @@ fn work(row: &Row) -> Hash {
 }
 
 /// The series is on disk before any of its jobs can be.
-fn find(home: &Path, mut works: Vec<Hash>, path: Option<&Path>, wish: Wish) -> Result<Hash> {
+fn find(dir: &Path, mut works: Vec<Hash>, path: Option<&Path>, wish: Wish) -> Result<Hash> {
     works.sort();
     let parts: Vec<_> = works.iter().map(|work| &work.0[..]).collect();
     let by_rows = Hash::labelled("sealrun/1/sheet/rows", &parts);
@@ -59,18 +74,17 @@ fn find(home: &Path, mut works: Vec<Hash>, path: Option<&Path>, wish: Wish) -> R
     let path = path.filter(|path| path.is_file()).and_then(|path| path.canonicalize().ok());
     let by_path = path.map(|p| Hash::labelled("sealrun/1/sheet/path", &[p.as_os_str().as_bytes()]));
 
-    let dir = home.join("sheets-1");
-    create_private_dir(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    create_private_dir(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     let files: Vec<_> =
         by_path.iter().chain([&by_rows]).map(|name| dir.join(name.to_string())).collect();
     let saved = files.iter().map(|file| load(file)).collect::<Result<Vec<_>>>()?;
     let series = match saved.iter().flatten().next() {
-        _ if wish == Wish::Again => Hash(Rng::system().bytes()),
+        last if wish == Wish::Again => begin_again(dir, last.copied())?,
         Some(&series) => {
             output::note("this sheet has been run before, so it resumes (--again makes new jobs)");
             series
         }
-        None => match most_alike(&dir, &works, by_rows)? {
+        None => match most_alike(dir, &works, by_rows)? {
             Some((shared, series)) => {
                 ensure!(
                     wish == Wish::Resume,
@@ -91,6 +105,22 @@ fn find(home: &Path, mut works: Vec<Hash>, path: Option<&Path>, wish: Wish) -> R
     replace_file(&list, &parts.concat())
         .with_context(|| format!("cannot write {}", list.display()))?;
     Ok(series)
+}
+
+fn begin_again(dir: &Path, last: Option<Hash>) -> Result<Hash> {
+    ensure!(
+        last.is_none_or(|last| !mark(dir, last).exists()),
+        "this sheet's last run with --again was not seen to end, and its jobs may have started. \
+         Resume it without --again; after that, --again makes new jobs"
+    );
+    let series = Hash(Rng::system().bytes());
+    let mark = mark(dir, series);
+    replace_file(&mark, b"").with_context(|| format!("cannot write {}", mark.display()))?;
+    Ok(series)
+}
+
+fn mark(dir: &Path, series: Hash) -> PathBuf {
+    dir.join(format!("{series}.again"))
 }
 
 /// Among the sheets that share over half of their rows or of these, the one that shares most, and

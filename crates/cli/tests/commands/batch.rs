@@ -116,3 +116,17 @@ fn a_sheet_that_was_both_edited_and_moved_repeats_nothing_unasked() {
     lab.run("batch other.csv").exits(0);
     assert_eq!(lab.uses("control"), 2);
 }
+
+#[test]
+fn repeating_an_unfinished_again_starts_no_third_run() {
+    let lab = Lab::start();
+    lab.write("s.csv", "worker,task,name\nlab,use,quick\nlab,hold,slow\n");
+    lab.run("batch s.csv --again --ttl 9d").exits(1).says("7 days");
+    lab.run("batch s.csv --again --wait 200ms").exits(14).says("without --again");
+    lab.run("batch s.csv --again").exits(1).says("no job was sent").says("without --again");
+    lab.release("slow");
+    lab.run("batch s.csv").exits(0);
+    assert_eq!(["quick", "slow"].map(|name| lab.uses(name)), [1, 1]);
+    lab.run("batch s.csv --again").exits(0);
+    assert_eq!(["quick", "slow"].map(|name| lab.uses(name)), [2, 2]);
+}
