@@ -19,6 +19,7 @@ mod pack;
 mod shelf;
 mod slots;
 mod stored;
+mod threads;
 mod transfer;
 mod vault;
 
@@ -26,4 +27,5 @@ pub use courier::{Courier, Progress, Sources};
 pub use error::Error;
 pub use pack::{Inputs, pack_inputs};
 pub use shelf::{Shelf, ShelfConfig};
+pub use threads::on_thread;
 pub use vault::{Vault, VaultConfig, VaultEvent};

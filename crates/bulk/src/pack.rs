@@ -79,7 +79,9 @@ pub(crate) fn seal(
             .inspect_err(|_| next.store(shape.chunks(), Ordering::Relaxed))
     };
     let mut hashes = thread::scope(|scope| {
-        let others: Vec<_> = (1..THREADS.min(shape.chunks())).map(|_| scope.spawn(work)).collect();
+        // If no thread can start, this one does it all.
+        let start = |_| thread::Builder::new().spawn_scoped(scope, work).ok();
+        let others: Vec<_> = (1..THREADS.min(shape.chunks())).filter_map(start).collect();
         let mut hashes = work()?;
         for other in others {
             hashes.extend(other.join().expect("sealing does not panic")?);

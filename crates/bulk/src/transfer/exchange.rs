@@ -1,6 +1,7 @@
 //! Shares one link among a party's transfers.
 
 use super::{
+    on_thread,
     server::{Lookup, Server},
     wire::Message,
 };
@@ -85,7 +86,7 @@ impl Exchange {
             tokio::select! { () = routing => {} _ = stopped => {} }
         };
         match own {
-            Ok(own) => drop(std::thread::spawn(move || own.block_on(serve))),
+            Ok(own) => drop(on_thread(move || own.block_on(serve))),
             // With no descriptors to spare, sharing is better than failing.
             Err(_) => drop(tokio::spawn(serve)),
         }

@@ -10,12 +10,11 @@ pub mod server;
 pub mod window;
 pub mod wire;
 
+pub(crate) use crate::threads::{on_disk, on_thread};
+
 use sealrun_protocol::Now;
 use std::time::Duration;
-use tokio::{sync::Semaphore, task::AbortHandle};
-
-/// Each thread that touches pieces keeps buffers, so their number is what bounds memory.
-static DISK_THREADS: Semaphore = Semaphore::const_new(16);
+use tokio::task::AbortHandle;
 
 /// A background task that ends with its owner.
 pub struct Task(AbortHandle);
@@ -29,22 +28,6 @@ impl Task {
 impl Drop for Task {
     fn drop(&mut self) {
         self.0.abort();
-    }
-}
-
-/// Runs a short piece of disk work off the runtime's threads.
-pub async fn on_disk<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    let permit = DISK_THREADS.acquire().await;
-    on_thread(move || (work(), permit).0).await
-}
-
-/// Runs long blocking work, whose amount the caller bounds.
-pub async fn on_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(value) => value,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and is about to drop this task.
-        Err(_) => std::future::pending().await,
     }
 }
 

@@ -56,7 +56,6 @@ pub enum VaultEvent {
 /// No call blocks. It has no connection until it has a blob, and stops with its last clone.
 #[derive(Clone)]
 pub struct Vault {
-    dir: PathBuf,
     post: Post,
     _keeper: Arc<Task>,
 }
@@ -92,12 +91,12 @@ impl Vault {
         let (sender, events) = mpsc::unbounded_channel();
         let post = Post(sender);
         let keeper = Keeper::new(
-            Chores::new(dir.clone(), post.clone()),
+            Chores::new(dir, post.clone()),
             identity,
             Box::new(connect),
             Box::new(on_event),
         );
-        Ok(Self { dir, post, _keeper: Arc::new(Task::spawn(keeper.run(events))) })
+        Ok(Self { post, _keeper: Arc::new(Task::spawn(keeper.run(events))) })
     }
 
     /// `former` mirrors have left the set. They are read from, and never written to.
@@ -143,11 +142,6 @@ impl Vault {
     /// Forgets each blob on this disk that is neither in `live` nor named in an earlier call.
     pub fn sweep(&self, live: HashSet<BlobId>) {
         self.post.send(Event::Sweep(live));
-    }
-
-    /// On the vault's disk, or 0 if that cannot be told.
-    pub fn free_bytes(&self) -> u64 {
-        sealrun_disk::free_bytes(&self.dir).unwrap_or(0)
     }
 }
 
