@@ -7,7 +7,7 @@ use std::{
     cell::RefCell,
     fs::File,
     io,
-    ops::{Deref, DerefMut},
+    ops::{Deref, DerefMut, Range},
     os::unix::fs::FileExt,
 };
 
@@ -29,16 +29,16 @@ thread_local! {
 
 /// `file` must not be in use on another thread.
 pub fn write_at(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
-    let done = directly(file, bytes.as_ptr(), bytes.len(), offset, |len| {
-        file.write_all_at(&bytes[..len], offset)
+    let done = directly(file, bytes.as_ptr(), bytes.len(), offset, |part, at| {
+        file.write_all_at(&bytes[part], at)
     });
     file.write_all_at(&bytes[done..], offset + done as u64)
 }
 
 /// Fills all of `bytes`. `file` must not be in use on another thread.
 pub fn read_at(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
-    let done = directly(file, bytes.as_ptr(), bytes.len(), offset, |len| {
-        file.read_exact_at(&mut bytes[..len], offset)
+    let done = directly(file, bytes.as_ptr(), bytes.len(), offset, |part, at| {
+        file.read_exact_at(&mut bytes[part], at)
     });
     file.read_exact_at(&mut bytes[done..], offset + done as u64)
 }
@@ -81,14 +81,16 @@ fn directly(
     address: *const u8,
     len: usize,
     offset: u64,
-    transfer: impl FnOnce(usize) -> io::Result<()>,
+    mut transfer: impl FnMut(Range<usize>, u64) -> io::Result<()>,
 ) -> usize {
     let aligned = (address.addr() as u64 | offset).is_multiple_of(BLOCK_BYTES as u64);
     if !aligned || len < MIN_DIRECT_BYTES || !set_direct(file, true) {
         return 0;
     }
     let whole = len - len % BLOCK_BYTES;
-    let result = sealrun_disk::in_background(|| transfer(whole));
+    let result = sealrun_disk::in_slices(file, whole, |part| {
+        transfer(part.clone(), offset + part.start as u64)
+    });
     set_direct(file, false);
     result.map_or(0, |()| whole)
 }

@@ -12,7 +12,7 @@ use std::{
 
 /// Transfers keep at least one part in this many of the disk's time.
 const LONGEST_STRETCH: f64 = 12.0;
-/// A sync is slow if it takes twice the fastest, plus this.
+/// An operation is slow if it takes twice the fastest, plus this.
 const ALLOWANCE: Duration = Duration::from_micros(200);
 /// This long after the last sync, there is nothing to give way to.
 const QUIET: Duration = Duration::from_millis(200);
@@ -20,13 +20,16 @@ const QUIET: Duration = Duration::from_millis(200);
 static PACE: Mutex<Option<Pace>> = Mutex::new(None);
 
 struct Pace {
-    fastest_sync: Duration,
+    fastest_sync: Fastest,
     last_sync: Instant,
     /// Operations start this many of their own lengths apart. Under 1, they are not held back.
     stretch: f64,
     usual_operation: Duration,
     next_turn: Instant,
 }
+
+/// The best time of some kind of operation, which stands for its time at an idle disk.
+pub(crate) struct Fastest(Duration);
 
 /// Runs one large read or write when its turn comes. Blocks.
 pub fn in_background<T>(operation: impl FnOnce() -> T) -> T {
@@ -49,17 +52,28 @@ pub(crate) fn in_foreground<T>(sync: impl FnOnce() -> T) -> T {
     result
 }
 
+impl Fastest {
+    pub fn new() -> Self {
+        Self(Duration::from_secs(1))
+    }
+
+    /// Takes note of one more time, and judges it.
+    pub fn is_slow(&mut self, took: Duration) -> bool {
+        // The fastest is slowly forgotten, since it may have been luck.
+        self.0 = took.min(self.0 + self.0 / 4096);
+        took > self.0 * 2 + ALLOWANCE
+    }
+}
+
 impl Pace {
     fn new(now: Instant) -> Self {
-        let (fastest_sync, usual_operation) = (Duration::from_secs(1), Duration::ZERO);
+        let (fastest_sync, usual_operation) = (Fastest::new(), Duration::ZERO);
         Self { fastest_sync, last_sync: now, stretch: 0.0, usual_operation, next_turn: now }
     }
 
     /// Settles where about one sync in ten is slow.
     fn note_sync(&mut self, took: Duration, now: Instant) {
-        // The fastest is slowly forgotten, since it may have been luck.
-        self.fastest_sync = took.min(self.fastest_sync + self.fastest_sync / 4096);
-        self.stretch = match took > self.fastest_sync * 2 + ALLOWANCE {
+        self.stretch = match self.fastest_sync.is_slow(took) {
             true => (self.stretch * 1.1 + 0.1).min(LONGEST_STRETCH),
             false => self.stretch * 0.99,
         };

@@ -1,12 +1,14 @@
 //! One folder of files, behind an interface that a simulator can fake.
 
 mod courtesy;
+mod depth;
 #[cfg(any(test, feature = "fake"))]
 pub mod fake;
 mod files;
 mod real;
 
 pub use courtesy::in_background;
+pub use depth::in_slices;
 pub use files::{
     create_private_dir, free_bytes, is_full, lock_dir, replace_file, sync_dir, sync_name,
 };
