@@ -13,6 +13,8 @@ use std::{
 pub const BENCH_PROGRAM: &[u8] = include_bytes!(env!("TASK_PROGRAM"));
 /// What that program prints.
 pub const BENCH_RESULT_BYTES: u64 = 4096;
+/// `script.c`, compiled. It takes those, then the milliseconds to sleep and the size of its file.
+pub const SCRIPT_PROGRAM: &[u8] = include_bytes!(env!("SCRIPT_PROGRAM"));
 /// The file that a script leaves in its output folder.
 pub const RESULT_FILE: &str = "result.bin";
 

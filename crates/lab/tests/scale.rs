@@ -46,8 +46,8 @@ async fn shards_share_a_relay_and_their_verdicts_merge() {
     let urls: Vec<_> = relay.nodes.iter().map(|node| format!("--relay={}", node.url())).collect();
     let urls = urls.join(" ");
 
-    for shard in 0..2 {
-        let flood = "--realistic --jobs 200 --workers 6 --users 9 --rtt-ms 10 --drop 0.01";
+    for (shard, path) in [(0, "--rtt-ms 10 --drop 0.01"), (1, "--direct")] {
+        let flood = format!("--realistic --jobs 200 --workers 6 --users 9 {path}");
         let verdict = pass(dir, &format!("shard {urls} {flood} --shards 2 --shard {shard}")).await;
         fs::write(dir.join(shard.to_string()), verdict.to_string()).unwrap();
     }

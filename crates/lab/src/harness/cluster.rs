@@ -6,7 +6,7 @@ use crate::{
     task,
 };
 use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use sealrun_client::Home;
 use sealrun_link::LinkConfig;
 use sealrun_protocol::Address;
@@ -25,6 +25,8 @@ use tokio::{io::AsyncReadExt, task::JoinSet};
 /// a node that is down.
 const PORTS: std::ops::Range<u16> = 10_000..32_000;
 const GRANTS_AT_ONCE: usize = 256;
+/// Asking thousands of workers how they are would slow the start that is being waited for.
+const WATCHED_AT_ONCE: usize = 64;
 const REPLAYS_PER_SECOND: f64 = 20_000.0;
 
 #[derive(Clone)]
@@ -93,8 +95,13 @@ impl Cluster {
         };
         fs::create_dir(cluster.dir.join("servers"))?;
         fs::write(cluster.counter(), "")?;
-        fs::write(cluster.bench_task(), task::BENCH_PROGRAM)?;
-        fs::set_permissions(cluster.bench_task(), fs::Permissions::from_mode(0o755))?;
+        for (path, program) in [
+            (cluster.bench_task(), task::BENCH_PROGRAM),
+            (cluster.script_task(), task::SCRIPT_PROGRAM),
+        ] {
+            fs::write(&path, program)?;
+            fs::set_permissions(path, fs::Permissions::from_mode(0o755))?;
+        }
 
         cluster.add_nodes(cluster.shape.nodes).await?;
         cluster.urls = cluster.nodes.iter().map(Node::url).collect();
@@ -142,6 +149,11 @@ impl Cluster {
         self.dir.join("counter")
     }
 
+    /// Where [`task::SCRIPT_PROGRAM`] is.
+    pub fn script_task(&self) -> PathBuf {
+        self.dir.join("script")
+    }
+
     /// Lets each `(user, address, worker)` run all that worker's tasks.
     pub async fn grant(&self, grants: impl Iterator<Item = (usize, Address, usize)>) -> Result<()> {
         let allow = |(user, address, worker): (usize, Address, usize)| async move {
@@ -163,10 +175,11 @@ impl Cluster {
         let running = self.workers.iter().filter(|worker| worker.daemon.process().is_some());
         let mirrors = self.nodes.iter().filter(|node| node.daemon.process().is_some()).count();
         let mirrors = mirrors + self.shape.outside.len();
+        let mirrored = async |worker: &Worker| worker.until_mirrored(mirrors.min(3)).await;
         let served =
-            try_join_all(running.map(|worker| worker.until_mirrored(mirrors.min(3)))).await;
+            stream::iter(running).map(Ok).try_for_each_concurrent(WATCHED_AT_ONCE, mirrored).await;
         self.check_alive()?;
-        served.map(drop)
+        served
     }
 
     /// Starts every node and worker that is down.
@@ -318,8 +331,8 @@ impl Cluster {
     }
 
     fn tasks(&self) -> String {
-        let [bench, lab, counter] =
-            [self.bench_task(), self.programs.lab.clone(), self.counter()].map(|path| json!(path));
+        let [bench, script, counter] =
+            [self.bench_task(), self.script_task(), self.counter()].map(|path| json!(path));
         format!(
             r#"
 [tasks.bench]
@@ -328,7 +341,7 @@ params.label = {{ type = "string" }}
 params.padding = {{ type = "string" }}
 
 [tasks.script]
-command = [{lab}, "task", {counter}, "{{label}}", "--sleep-ms", "{{sleep_ms}}", "--file-bytes", "{{file_bytes}}"]
+command = [{script}, {counter}, "{{label}}", "{{sleep_ms}}", "{{file_bytes}}"]
 params.label = {{ type = "string" }}
 params.sleep_ms = {{ type = "int", min = 0 }}
 params.file_bytes = {{ type = "int", min = 0 }}

@@ -29,6 +29,10 @@ pub struct Options {
     /// shard that ends early does not relieve the relay.
     #[arg(long, default_value_t = 0)]
     stay_s: u64,
+    /// Use no proxies, for more connections than one process can carry. There is then no outage:
+    /// the workers stay connected, and the users sign, save and send their jobs from the start on.
+    #[arg(long, conflicts_with = "Faults")]
+    direct: bool,
     /// What happens, from the start on, between this machine's parties and the relay.
     #[command(flatten)]
     faults: Faults,
@@ -42,25 +46,33 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
     ensure!(flood.shard < flood.shards, "--shard must be less than --shards");
     ensure!(flood.shards <= flood.workers.min(flood.users), "a shard needs a worker and a user");
     let share = flood.share();
-    let spawn_us = spawn_us(stage)?;
-    let gates = Gates::to(&rendezvous.relays, flood.shard).await?;
+    let gated = if options.direct { &[] } else { &rendezvous.relays[..] };
+    let gates = Gates::to(gated, flood.shard).await?;
     let open = gates.open(&Faults::default())?;
-    let outside = open.iter().map(Proxy::url).collect();
+    let outside = match options.direct {
+        true => rendezvous.relays.clone(),
+        false => open.iter().map(Proxy::url).collect(),
+    };
     let shape = Shape { nodes: 0, outside, workers: share.workers, ..Shape::default() };
     let slots = shape.slots;
     let mut cluster = Cluster::start(&stage.programs, &stage.dir, shape).await?;
     stage.say("the workers are up");
+    let spawn_us = spawn_us(&cluster)?;
     let drivers = std::thread::available_parallelism()?.get().max(8);
     let habits = Habits { copies: COPIES, audit: false, ..Habits::new(share.users, drivers) };
     let mut crowd = Crowd::enrol(&cluster, habits, &share.grants).await?;
 
-    stage.say("the users are enrolled; the outage begins");
+    stage.say("the users are enrolled");
     drop(open);
-    crowd.submit(share.jobs).await?;
+    let (saved, fresh) =
+        if options.direct { (Vec::new(), share.jobs) } else { (share.jobs, Vec::new()) };
+    crowd.submit(saved).await?;
     let mut verdict = Verdict::default();
     rendezvous.meet(stage, &mut verdict).await?;
     let (before, start_us) = (CpuSnapshot::take()?.machine, now_us());
     let open = gates.open(&options.faults)?;
+    crowd.submit(fresh).await?;
+    stage.say("all jobs are submitted");
     crowd.settle(&mut cluster, PATIENCE).await?;
     let cpu_s = CpuSnapshot::take()?.machine - before;
     stage.say("all jobs have ended");
@@ -122,10 +134,10 @@ impl Gates {
     }
 }
 
-/// What the scripted task takes beside its sleep, with no sealrun, before the machine is loaded.
-fn spawn_us(stage: &Stage) -> Result<u64> {
-    let mut task = Command::new(&stage.programs.lab);
-    task.args(["task", "/dev/null", "0", "--sleep-ms=1"]);
+/// What the scripted task takes beside its sleep, with no sealrun, before the flood.
+fn spawn_us(cluster: &Cluster) -> Result<u64> {
+    let mut task = Command::new(cluster.script_task());
+    task.args(["/dev/null", "0", "1", "0"]);
     let mut least = u64::MAX;
     for _ in 0..50 {
         let start_us = now_us();
