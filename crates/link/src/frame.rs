@@ -69,6 +69,9 @@ pub enum Frame {
         /// The party should move to another node, if it can find one.
         #[n(1)]
         draining: bool,
+        /// A crowded node asks idle parties to leave this long between pings.
+        #[n(2)]
+        ping_gap_ms: Option<u32>,
     },
     #[n(6)]
     Send {

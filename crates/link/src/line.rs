@@ -20,7 +20,7 @@ const PROBE_STEP: Duration = Duration::from_millis(90);
 const PROBES_TO_SUSPECT: u32 = 3;
 /// A worker has nothing outstanding while requests for it pile up behind a frozen node, so one
 /// that has had work lately keeps asking.
-const WATCHFUL_PING: Duration = Duration::from_millis(200);
+pub const WATCHFUL_PING: Duration = Duration::from_millis(200);
 const WATCHFUL_FOR: Duration = Duration::from_secs(600);
 /// Events that overtook the welcome.
 const MAX_EARLY_EVENTS: usize = 16;
@@ -42,6 +42,7 @@ pub struct Line {
     attempt: u64,
     phase: Phase,
     draining: bool,
+    watchful_ping: Duration,
     opened: Duration,
     last_heard: Duration,
     last_sent: Duration,
@@ -84,6 +85,7 @@ impl Line {
             attempt,
             phase: Phase::ExpectChallenge,
             draining: false,
+            watchful_ping: WATCHFUL_PING,
             opened: now.tick,
             last_heard: now.tick,
             last_sent: now.tick,
@@ -126,7 +128,9 @@ impl Line {
             (Frame::Refused { attempt, reason }, _) if attempt == self.attempt => {
                 return Err(LineError::Refused(reason));
             }
-            (Frame::Pong { id, draining }, _) => {
+            (Frame::Pong { id, draining, ping_gap_ms }, _) => {
+                let gap = Duration::from_millis(ping_gap_ms.unwrap_or(0).into());
+                self.watchful_ping = gap.clamp(WATCHFUL_PING, IDLE_PING);
                 self.draining = draining;
                 if let Some((_, sent)) = self.timed_ping.take_if(|(timed, _)| *timed == id) {
                     self.round_trip = (self.round_trip + (now.tick - sent)) / 2;
@@ -200,7 +204,7 @@ impl Line {
             return silence.next_probe;
         }
         let watchful = self.credentials.watchful && self.last_heard < self.last_work + WATCHFUL_FOR;
-        let idle = if watchful { WATCHFUL_PING } else { IDLE_PING };
+        let idle = if watchful { self.watchful_ping } else { IDLE_PING };
         (self.last_heard + idle).min(self.last_sent + IDLE_PING)
     }
 

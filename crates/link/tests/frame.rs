@@ -47,7 +47,11 @@ fn any_frame() -> impl Strategy<Value = Frame> {
         any::<u64>().prop_map(|attempt| Frame::Welcome { attempt }),
         any::<(u64, String)>().prop_map(|(attempt, reason)| Frame::Refused { attempt, reason }),
         any::<u64>().prop_map(|id| Frame::Ping { id }),
-        any::<(u64, bool)>().prop_map(|(id, draining)| Frame::Pong { id, draining }),
+        any::<(u64, bool, Option<u32>)>().prop_map(|(id, draining, ping_gap_ms)| Frame::Pong {
+            id,
+            draining,
+            ping_gap_ms
+        }),
         (vec((route(), bytes()), 0..5), bytes()).prop_map(|(to, cargo)| Frame::Send { to, cargo }),
         (route(), bytes(), bytes()).prop_map(|(from, head, cargo)| Frame::Deliver {
             from,

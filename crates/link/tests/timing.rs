@@ -18,6 +18,7 @@ struct Bench {
     round_trip_ms: Option<u64>,
     pongs: VecDeque<(u64, Frame)>,
     pings: u32,
+    ping_gap_ms: Option<u32>,
 }
 
 fn at(ms: u64) -> Now {
@@ -44,7 +45,7 @@ impl Bench {
         let mut line = challenged(serve);
         line.handle_frame(Frame::Welcome { attempt: ATTEMPT }, at(round_trip_ms)).unwrap();
         let (ms, round_trip_ms) = (round_trip_ms, Some(round_trip_ms));
-        Self { line, ms, round_trip_ms, pongs: VecDeque::new(), pings: 0 }
+        Self { line, ms, round_trip_ms, pongs: VecDeque::new(), pings: 0, ping_gap_ms: None }
     }
 
     fn step(&mut self) -> Result<(), LineError> {
@@ -55,7 +56,7 @@ impl Bench {
         self.line.handle_timeout(at(self.ms))?;
         if let Some(Frame::Ping { id }) = self.line.poll_frame() {
             self.pings += 1;
-            let pong = Frame::Pong { id, draining: false };
+            let pong = Frame::Pong { id, draining: false, ping_gap_ms: self.ping_gap_ms };
             self.pongs.extend(self.round_trip_ms.map(|delay| (self.ms + delay, pong)));
         }
         Ok(())
@@ -110,6 +111,14 @@ fn a_recently_busy_worker_notices_a_freeze_unprompted_and_a_dormant_one_is_cheap
     assert_eq!(dormant.until_suspect(601_000), None);
     dormant.pings = 0;
     assert_eq!((dormant.until_suspect(61_000), dormant.pings), (None, 4));
+}
+
+#[test]
+fn a_crowded_node_can_slow_the_pings_but_neither_hurry_nor_stop_them() {
+    for (gap_ms, pings) in [(1, 149), (1000, 30), (u32::MAX, 2)] {
+        let mut bench = Bench { ping_gap_ms: Some(gap_ms), ..Bench::new(Some(Lane::Control), 1) };
+        assert_eq!((bench.until_suspect(30_000), bench.pings), (None, pings));
+    }
 }
 
 #[test]

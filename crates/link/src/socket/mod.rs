@@ -28,6 +28,8 @@ const BATCH_BYTES: usize = 64 << 10;
 thread_local! {
     /// A write buffer that some socket has finished with.
     static SPARE: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+    /// Unused masks. A system call for each was a twentieth of a busy node's time.
+    static MASKS: RefCell<Vec<[u8; 4]>> = const { RefCell::new(Vec::new()) };
 }
 
 /// TCP, with or without TLS.
@@ -131,7 +133,7 @@ impl Socket {
         if self.out.is_empty() && matches!(opcode, OpCode::Data(_)) {
             self.out = SPARE.take();
         }
-        let mask = (self.role == Role::Client).then(|| Rng::system().bytes());
+        let mask = (self.role == Role::Client).then(fresh_mask);
         let header = FrameHeader { opcode, mask, ..FrameHeader::default() };
         let start = self.out.len();
         let payload = start + header.len(size_hint as u64);
@@ -145,6 +147,15 @@ impl Socket {
         header.format(length, &mut &mut formatted[..]).expect("no header is longer");
         self.out.splice(start..payload, formatted[..header.len(length)].iter().copied());
     }
+}
+
+fn fresh_mask() -> [u8; 4] {
+    MASKS.with_borrow_mut(|masks| {
+        if masks.is_empty() {
+            masks.extend(Rng::system().bytes::<256>().as_chunks().0);
+        }
+        masks.pop().expect("it was just filled")
+    })
 }
 
 fn apply_mask(bytes: &mut [u8], mask: [u8; 4]) {

@@ -209,9 +209,7 @@ impl Router {
         let trunks = seats.flat_map(|seat| LANES.map(|lane| seat.outbound(lane))).flatten();
         for id in trunks.collect::<Vec<_>>() {
             let Some(trunk) = self.outbound(id) else { continue };
-            trunk.beats_queued += 1;
-            let beat = PeerFrame::Beat { id: trunk.beats_queued, gossip: trunk.next_gossip };
-            trunk.urgent.push_back(beat);
+            trunk.queue_beat();
             if trunk.urgent.len() > MAX_URGENT_FRAMES {
                 self.handle_closed(id, now);
             }

@@ -74,6 +74,23 @@ pub struct Outbound {
     /// freezes, they follow their service to its next node without waiting for a retry.
     pub unconfirmed: VecDeque<(u64, Packet)>,
     pub unconfirmed_bytes: usize,
+    /// Of those, the bytes that no beat has followed yet.
+    pub bytes_since_beat: usize,
+}
+
+impl Guest {
+    /// Whether it is one of a worker's two links that keep checking the node.
+    pub fn is_watchful(&self) -> bool {
+        self.follows_mirrors || self.serve == Some(Lane::Control)
+    }
+}
+
+impl Outbound {
+    pub fn queue_beat(&mut self) {
+        self.beats_queued += 1;
+        self.bytes_since_beat = 0;
+        self.urgent.push_back(PeerFrame::Beat { id: self.beats_queued, gossip: self.next_gossip });
+    }
 }
 
 impl Connection {
@@ -92,12 +109,14 @@ impl Connection {
         }
     }
 
-    pub fn pop_urgent(&mut self, draining: bool) -> Option<Message> {
+    pub fn pop_urgent(&mut self, draining: bool, ping_gap_ms: Option<u32>) -> Option<Message> {
         if std::mem::take(&mut self.greeting_due) && self.greeting.is_some() {
             return self.greeting.clone();
         }
         match &mut self.kind {
-            Kind::Party(_) => Some(Frame::Pong { id: self.pong_due.take()?, draining }.into()),
+            Kind::Party(_) => {
+                Some(Frame::Pong { id: self.pong_due.take()?, draining, ping_gap_ms }.into())
+            }
             Kind::Inbound(trunk) => {
                 let id = self.pong_due.take()?;
                 let missed_gossip = std::mem::take(&mut trunk.missed_gossip);

@@ -16,13 +16,18 @@ use sealrun_protocol::{
     Address, Now,
     route::{Lane, Route},
 };
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 /// For one connection, but never more than a quarter of the node's memory.
 const QUEUE_BYTES: usize = 256 << 20;
 /// When memory is short, only queues under this take more.
 const SHORT_QUEUE_BYTES: usize = 256 << 10;
 const UNCONFIRMED_BYTES: usize = 4 << 20;
+/// A busy trunk asks for confirmation this often, and so frees parcels that are still in the cache.
+const BEAT_BYTES: usize = 128 << 10;
+/// A longer queue is searched once a tick for all the services that have moved, and not once for
+/// each of the thousands that leave a lost node.
+const RECALL_AT_ONCE_ITEMS: usize = 256;
 /// A pause ends by itself, and a recipient that took nothing for this long causes no more.
 const PAUSE: Duration = Duration::from_millis(250);
 const ABSENT_HINT_GAP: Duration = Duration::from_millis(250);
@@ -55,6 +60,12 @@ impl Router {
 
     /// Recipients behind the same trunk share one copy of the cargo.
     fn route(&mut self, mut packet: Packet, now: Now) {
+        // The usual case needs no new lists.
+        if let [(route, _)] = packet.to[..]
+            && let Hop::Here(id) | Hop::Trunk(id) = self.next_hop(route, packet.from, packet.lane)
+        {
+            return self.enqueue(id, Item::Packet(packet), now);
+        }
         let mut trunks: Vec<(ConnectionId, Packet)> = Vec::new();
         for (route, head) in std::mem::take(&mut packet.to) {
             let part = |head| Packet { to: vec![(route, head)], ..packet.clone() };
@@ -145,6 +156,10 @@ impl Router {
             if keep && trunk.unconfirmed_bytes < UNCONFIRMED_BYTES {
                 trunk.unconfirmed_bytes += packet.bytes;
                 trunk.unconfirmed.push_back((trunk.beats_sent + 1, packet.clone()));
+                trunk.bytes_since_beat += packet.bytes;
+                if trunk.bytes_since_beat >= BEAT_BYTES {
+                    trunk.queue_beat();
+                }
             }
             self.counters.forwarded_parcels += 1;
             let Packet { to, cargo, .. } = packet;
@@ -188,26 +203,42 @@ impl Router {
         change(self);
         let after = way(self);
         if let Some(old) = before.filter(|_| before != after) {
-            self.recall(old, route, now);
+            self.begin_recall(old, route, now);
         }
         if after.is_some() {
             self.release(route, now);
         }
     }
 
-    fn recall(&mut self, id: ConnectionId, route: Route, now: Now) {
+    pub(super) fn finish_recalls(&mut self, now: Now) {
+        for (id, routes) in std::mem::take(&mut self.recalls) {
+            self.recall(id, &routes, now);
+        }
+    }
+
+    fn begin_recall(&mut self, id: ConnectionId, route: Route, now: Now) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let unconfirmed = connection.outbound().map_or(0, |trunk| trunk.unconfirmed.len());
+        if connection.queue.items() + unconfirmed > RECALL_AT_ONCE_ITEMS {
+            self.recalls.entry(id).or_default().insert(route);
+        } else {
+            self.recall(id, &BTreeSet::from([route]), now);
+        }
+    }
+
+    fn recall(&mut self, id: ConnectionId, routes: &BTreeSet<Route>, now: Now) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let mut recalled = Vec::new();
         if let Some(trunk) = connection.outbound() {
             for (_, packet) in &mut trunk.unconfirmed {
-                let to: Vec<_> = packet.to.extract_if(.., |(to, _)| *to == route).collect();
+                let to: Vec<_> = packet.to.extract_if(.., |(to, _)| routes.contains(to)).collect();
                 if !to.is_empty() {
                     recalled.push(Packet { to, ..packet.clone() });
                 }
             }
         }
         let queued =
-            connection.queue.extract(|packet| packet.to.iter().any(|(to, _)| *to == route));
+            connection.queue.extract(|packet| packet.to.iter().any(|(to, _)| routes.contains(to)));
         self.queued_bytes -= queued.iter().map(|packet| packet.bytes).sum::<usize>();
         for packet in recalled.into_iter().chain(queued) {
             self.route(packet, now);

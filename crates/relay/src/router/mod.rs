@@ -31,8 +31,11 @@ use crate::{
     policy::Policy,
 };
 use connection::{Connection, Kind};
-use sealrun_link::frame::Frame;
-use sealrun_protocol::{Now, PublicKeys, Rng, route::Lane};
+use sealrun_link::{frame::Frame, line::WATCHFUL_PING};
+use sealrun_protocol::{
+    Now, PublicKeys, Rng,
+    route::{Lane, Route},
+};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
@@ -40,6 +43,8 @@ use std::{
 
 pub const TICK: Duration = Duration::from_millis(100);
 const SWEEP: Duration = Duration::from_secs(1);
+/// The most that idle workers should cost a node, however many it has.
+const PINGS_PER_SECOND: usize = 5000;
 
 /// Never 0, and never used twice by one router.
 pub type ConnectionId = u64;
@@ -86,6 +91,7 @@ pub struct Router {
     draining: bool,
     /// Parties should move, but the mirror will soon be back.
     stopping: bool,
+    ping_gap_ms: Option<u32>,
 
     connections: BTreeMap<ConnectionId, Box<Connection>>,
     last_connection: ConnectionId,
@@ -93,6 +99,8 @@ pub struct Router {
     /// In the queues of all connections.
     queued_bytes: usize,
     holds: hold::Holds,
+    /// Services that have moved, by the connection in whose long queue they may have parcels.
+    recalls: BTreeMap<ConnectionId, BTreeSet<Route>>,
     services: services::Services,
     seats: seats::Seats,
     directory: directory::Directory,
@@ -124,11 +132,13 @@ impl Router {
             mirror: None,
             draining: false,
             stopping: false,
+            ping_gap_ms: None,
             connections: BTreeMap::new(),
             last_connection: 0,
             paused: BTreeSet::new(),
             queued_bytes: 0,
             holds: hold::Holds::new(settings.memory_bytes / 4),
+            recalls: BTreeMap::new(),
             services: services::Services::default(),
             directory: directory::Directory::default(),
             policy: Policy::default(),
@@ -192,6 +202,7 @@ impl Router {
         }
         self.last_tick = now.tick;
         self.review_pauses(now);
+        self.finish_recalls(now);
         self.beat(now);
         self.start_dials(now);
         if now.tick >= self.next_sweep {
@@ -209,7 +220,8 @@ impl Router {
     pub fn poll_message(&mut self, id: ConnectionId, now: Now) -> Option<Message> {
         let leaving = self.is_leaving();
         let connection = self.connections.get_mut(&id)?;
-        let message = connection.pop_urgent(leaving).or_else(|| self.pop_queued(id, now));
+        let message =
+            connection.pop_urgent(leaving, self.ping_gap_ms).or_else(|| self.pop_queued(id, now));
         let connection = self.connections.get_mut(&id)?;
         connection.awake = message.is_some();
         connection.last_progress = now.tick;
@@ -262,6 +274,14 @@ impl Router {
         self.counters.dropped[DropReason::HoldExpired as usize] += self.holds.expire(now);
         self.directory.expire_waiters(now);
         self.forget_seats();
+        self.pace_pings();
+    }
+
+    fn pace_pings(&mut self) {
+        let kinds = self.connections.values().map(|connection| &connection.kind);
+        let watchful = kinds.filter(|kind| matches!(kind, Kind::Party(it) if it.is_watchful()));
+        let gap_ms = (watchful.count() * 1000 / PINGS_PER_SECOND) as u32;
+        self.ping_gap_ms = (u128::from(gap_ms) > WATCHFUL_PING.as_millis()).then_some(gap_ms);
     }
 
     fn insert(&mut self, connection: Connection) -> ConnectionId {

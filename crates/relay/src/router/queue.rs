@@ -106,6 +106,10 @@ impl FairQueue {
         self.bytes
     }
 
+    pub fn items(&self) -> usize {
+        self.items.len() + usize::from(self.sole.is_some())
+    }
+
     /// Past half of the limit, only senders under their share of that half get in.
     pub fn admits(&self, item: &Item, limit: usize) -> bool {
         let sender = item.sender();

@@ -75,6 +75,35 @@ fn a_request_sent_into_a_frozen_node_follows_its_worker_without_a_retry() {
 }
 
 #[test]
+fn a_long_backlog_for_a_frozen_node_follows_its_workers_within_a_tick() {
+    let mut net = Net::new(3);
+    let client = net.client(0);
+    (1..=4).for_each(|name| _ = net.serve(1, name, Lane::Control));
+    net.nodes[1].frozen = true;
+    for name in (1..=4).cycle().take(1000) {
+        net.send(client, Route::control(address(name)), vec![name]);
+    }
+    let moved = [1, 2, 3].map(|name| (name, net.serve(2, name, Lane::Control)));
+    net.run(TICK);
+    for (name, worker) in moved {
+        assert_eq!(net.heads(worker), vec![vec![name]; 250]);
+    }
+}
+
+#[test]
+fn a_node_with_many_workers_asks_them_to_ping_less() {
+    let mut net = Net::new(1);
+    let client = net.client(0);
+    for (workers, ping_gap_ms) in [(500, None), (1999, Some(500))] {
+        (0..workers).for_each(|_| _ = net.serve(0, 1, Lane::Control));
+        net.run(SECOND);
+        net.command(client, Frame::Ping { id: 7 });
+        let pong = Frame::Pong { id: 7, draining: false, ping_gap_ms };
+        assert_eq!(net.take(client), Some(pong.into()));
+    }
+}
+
+#[test]
 fn a_frozen_node_is_listed_as_down_and_rejoins_when_it_thaws() {
     let mut net = Net::new(3);
     let (worker, client) = (net.serve(0, 1, Lane::Control), net.client(1));
