@@ -4,6 +4,7 @@ use super::{Client, store::Transaction, updates::Goal};
 use crate::{
     Error, Job, Proof, Result,
     core::{Book, Record, key_tag},
+    outbox::History,
 };
 use sealrun_protocol::{
     Address, Hash, JobId, Now, codec,
@@ -157,22 +158,11 @@ fn list(transaction: &mut Transaction, limit: usize) -> Result<Vec<Job>> {
     drop(state);
     let mut seen = BTreeSet::new();
     jobs.retain(|job| seen.insert(job.job));
-    jobs.reverse();
-    // Old jobs that are still live do not count, or they would hide newer ones in history.
-    let mut finished = jobs.iter().filter(|job| job.state.is_over()).count();
-    let mut segments = transaction.history()?.segments();
-    while finished < limit
-        && let Some(records) = segments.next()
-    {
-        let mut book = Book::default();
-        let about_jobs = records?.into_iter().filter(|record| matches!(record, Record::Job(..)));
-        workers.iter().cloned().chain(about_jobs).for_each(|record| book.apply(record));
+    if limit > 0 {
+        let book = newest_of(transaction.history()?, workers, limit)?;
         let older = listed(&book).filter_map(|job| Job::of(&book, job, Now::system().wall_ms));
-        let older: Vec<_> = older.filter(|job| seen.insert(job.job)).collect();
-        finished += older.len();
-        jobs.extend(older.into_iter().rev());
+        jobs.splice(..0, older.filter(|job| seen.insert(job.job)));
     }
-    jobs.reverse();
     jobs.sort_by_key(|job| job.submitted_at.or(job.ended_at));
     let mut left = jobs.len();
     jobs.retain(|job| {
@@ -180,6 +170,29 @@ fn list(transaction: &mut Transaction, limit: usize) -> Result<Vec<Job>> {
         left < limit || !job.state.is_over()
     });
     Ok(jobs)
+}
+
+/// A book with at least the newest `limit` jobs of the history, in their order.
+fn newest_of(history: &History, workers: Vec<Record>, limit: usize) -> Result<Book> {
+    let (mut jobs, mut newest, mut wanted) = (Vec::new(), history.newest_jobs(), limit);
+    loop {
+        let before = jobs.len();
+        jobs.extend(newest.by_ref().take(wanted).collect::<Result<Vec<_>>>()?);
+        let mut book = Book::default();
+        workers.iter().cloned().for_each(|record| book.apply(record));
+        let records = |job: JobId| history.records(&(Hash(job.0)..=Hash(job.0)));
+        for &job in jobs.iter().rev() {
+            records(job)?.into_iter().for_each(|record| book.apply(record));
+            if let Some(first) = book.job(job).and_then(|entry| entry.alias()) {
+                records(first)?.into_iter().for_each(|record| book.apply(record));
+            }
+        }
+        // An alias and its job are listed as one, so it may take more.
+        if jobs.len() - before < wanted || listed(&book).count() >= limit {
+            return Ok(book);
+        }
+        wanted = jobs.len();
+    }
 }
 
 fn find_prefix(transaction: &mut Transaction, prefix: String) -> Result<JobId> {

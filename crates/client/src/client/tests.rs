@@ -131,3 +131,27 @@ async fn submissions_side_by_side_share_a_signature_but_no_error() {
     assert_eq!(Vec::from_iter(mixed.iter().map(stopped)), [false, true, false, true, false]);
     assert_eq!(home.open().await.resume().await.unwrap().len(), 103);
 }
+
+#[tokio::test]
+async fn a_short_listing_is_the_end_of_the_whole_one_across_rolls() {
+    let home = Offline::new().await;
+    let (client, mut ids) = (home.open().await, Vec::new());
+    for number in 0..90 {
+        ids.push(client.submit(Spec::new("lab", "t").key(&number.to_string())).await.unwrap());
+        // The first ten are carried through every roll, and end last.
+        if number >= 10 {
+            finish(&client, ids[number]).await;
+        }
+    }
+    for &job in &ids[..10] {
+        finish(&client, job).await;
+    }
+    client.close().await.unwrap();
+    let client = home.open().await;
+    for limit in [0, 1, 25, 85, 90, 1000] {
+        let jobs = client.jobs(limit).await.unwrap();
+        assert!(jobs.iter().all(|job| job.state == JobState::Succeeded));
+        let listed = Vec::from_iter(jobs.iter().map(|job| job.job));
+        assert_eq!(listed, ids[90 - limit.min(90)..], "limit {limit}");
+    }
+}

@@ -11,6 +11,7 @@ use super::{
 use crate::{Result, core::Record, error::At};
 use sealrun_protocol::{Hash, JobId};
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     fs,
     ops::RangeInclusive,
@@ -60,18 +61,35 @@ impl History {
             }
             let segment = Segment::open(segment_path(&self.dir, *number))?;
             for row in rows {
-                records.push(segment.read(u128::from_be_bytes(*row) as u64)?);
+                records.push(segment.read(offset(row))?);
             }
         }
         records.retain(|record| record.tags().iter().any(|tag| tags.contains(tag)));
         Ok(records)
     }
 
-    /// Each segment's records, newest segment first.
-    pub fn segments(&self) -> impl Iterator<Item = Result<Vec<Record>>> {
-        self.indexes.keys().rev().map(|number| {
-            let records = read_all(&segment_path(&self.dir, *number))?;
-            Ok(records.into_iter().map(|(_, record)| record).collect())
+    /// The jobs by when they became known, newest first. It reads one record for each.
+    pub fn newest_jobs(&self) -> impl Iterator<Item = Result<JobId>> {
+        let firsts = self.indexes.iter().rev().flat_map(move |(&number, rows)| {
+            // A job that was carried forward belongs to the segment where it began.
+            let is_new = move |row: &&Row| {
+                let mut older = self.indexes.range(..number);
+                older.all(|(_, rows)| rows.binary_search_by_key(&tag(row), tag).is_err())
+            };
+            let firsts = rows.chunk_by(|a, b| tag(a) == tag(b)).map(|rows| &rows[0]);
+            let mut firsts: Vec<_> = firsts.collect();
+            firsts.sort_unstable_by_key(|row| Reverse(offset(row)));
+            // A request has a row for its key too.
+            let mut last = None;
+            let offsets = firsts.into_iter().filter(is_new).map(offset);
+            offsets.filter(move |&at| last.replace(at) != Some(at)).map(move |at| (number, at))
+        });
+        firsts.filter_map(|(number, offset)| {
+            let segment = Segment::open(segment_path(&self.dir, number));
+            match segment.and_then(|segment| segment.read(offset)) {
+                Ok(Record::Job(job, _)) => Some(Ok(job)),
+                other => other.err().map(Err),
+            }
         })
     }
 }
@@ -128,4 +146,12 @@ fn row(tag: &Hash, offset: u64) -> Row {
     row[..8].copy_from_slice(&tag.0[..8]);
     row[8..].copy_from_slice(&offset.to_be_bytes());
     row
+}
+
+fn tag(row: &Row) -> u64 {
+    (u128::from_be_bytes(*row) >> 64) as u64
+}
+
+fn offset(row: &Row) -> u64 {
+    u128::from_be_bytes(*row) as u64
 }
