@@ -63,8 +63,9 @@ fn repeated_columns(header: &Record) -> impl Iterator<Item = Problem> {
 }
 
 fn row(header: &Record, record: Record, ignored: &[String]) -> Result<Row, Problem> {
-    let number = record.number;
+    let (number, cells) = (record.number, record.cells.len());
     let mut row = Row { number, worker: "".into(), task: "".into(), key: None, params: vec![] };
+    let is_ignored = |name: &str| ignored.iter().any(|other| other.eq_ignore_ascii_case(name));
     for (index, cell) in record.cells.into_iter().enumerate().filter(|(_, c)| !c.is_empty()) {
         let Some(name) = header.cells.get(index).filter(|name| !name.is_empty()) else {
             let message = format!(
@@ -73,7 +74,7 @@ fn row(header: &Record, record: Record, ignored: &[String]) -> Result<Row, Probl
             );
             return Err(Problem::in_cell(number, &(index + 1).to_string(), message));
         };
-        if ignored.iter().any(|other| other.eq_ignore_ascii_case(name)) && !cell.contains('\n') {
+        if is_ignored(name) && !cell.contains('\n') {
             continue;
         } else if let Some(message) = damage(&cell) {
             return Err(Problem::in_cell(number, name, message));
@@ -90,6 +91,13 @@ fn row(header: &Record, record: Record, ignored: &[String]) -> Result<Row, Probl
             let message = "the cell is empty; every row below the header must be a job";
             return Err(Problem::in_cell(number, column, message));
         }
+    }
+    // A forgotten cell moves those after it into the wrong columns.
+    let is_read = |name: &&String| !name.is_empty() && !is_ignored(name);
+    if let Some(name) = header.cells.iter().skip(cells).find(is_read) {
+        let message = "the row ends before this column; if the cell is meant to be empty, add its \
+                       separator";
+        return Err(Problem::in_cell(number, name, message));
     }
     Ok(row)
 }

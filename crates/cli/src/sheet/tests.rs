@@ -62,11 +62,12 @@ fn problems_name_the_row_that_a_spreadsheet_shows() {
 
 #[test]
 fn what_could_be_misread_is_refused() {
-    let cases: [(&[u8], &str); 9] = [
+    let cases: [(&[u8], &str); 10] = [
         (b"", "no row names the columns"),
         (b"worker,task\n", "it holds no jobs"),
         (b"worker,task,key,Key\nw,t,a,b\n", "row 1, column Key: the header names it twice"),
         (b"worker,task,s\nw,t,\"open\nw,t,lost\n", "row 2, column s: the cell holds a line break"),
+        (b"worker,task,key,s,n\nw,t,S2,151\n", "row 2, column n: the row ends before"),
         (b"worker,task,s\nw,t,Zo\xeb\n", "row 2: this is not UTF-8"),
         (b"PK\x03\x04\x14\0", "row 1: this is not UTF-8"),
         (br#"{"worker":"w","task":"t","kye":"a"}"#, "row 1: unknown field `kye`"),
