@@ -3,27 +3,33 @@
 use std::io;
 use std::time::Duration;
 
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 pub struct Stop {
-    signals: [Signal; 2],
-    interrupted: bool,
+    interrupted: watch::Receiver<bool>,
     deadline: Option<Instant>,
 }
 
 impl Stop {
     /// From now on, the signals no longer end the process.
     pub fn after(wait: Option<Duration>) -> io::Result<Self> {
-        Ok(Self {
-            signals: [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?],
-            interrupted: false,
-            deadline: wait.and_then(|wait| Instant::now().checked_add(wait)),
-        })
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        let (sender, interrupted) = watch::channel(false);
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+            }
+            sender.send(true)
+        });
+        Ok(Self { interrupted, deadline: wait.and_then(|wait| Instant::now().checked_add(wait)) })
     }
 
     /// The work's result, or `None` if a signal or the deadline came first.
-    pub async fn within<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
+    pub async fn within<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         match self.deadline {
             Some(at) => self.unless_interrupted(tokio::time::timeout_at(at, work)).await?.ok(),
             None => self.unless_interrupted(work).await,
@@ -31,18 +37,13 @@ impl Stop {
     }
 
     /// The work's result, or `None` if a signal came first.
-    pub async fn unless_interrupted<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
-        let [interrupt, terminate] = &mut self.signals;
-        if !self.interrupted {
-            tokio::select! {
-                biased;
-                _ = interrupt.recv() => {}
-                _ = terminate.recv() => {}
-                result = work => return Some(result),
-            }
+    pub async fn unless_interrupted<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let mut interrupted = self.interrupted.clone();
+        tokio::select! {
+            biased;
+            _ = interrupted.wait_for(|&signalled| signalled) => None,
+            result = work => Some(result),
         }
-        self.interrupted = true;
-        None
     }
 
     pub fn deadline(&self) -> Option<Instant> {

@@ -22,7 +22,7 @@ pub fn has_result(job: &Job) -> bool {
     job.state == JobState::Succeeded || (job.result_bytes.is_some() && at_hand)
 }
 
-pub async fn save(client: &Client, job: &Job, dir: &Path, stop: &mut Stop) -> Result<Saved> {
+pub async fn save(client: &Client, job: &Job, dir: &Path, stop: &Stop) -> Result<Saved> {
     let moved = AtomicBool::new(false);
     let mut bar = None;
     let download = client.fetch(job.request, dir, |progress: Progress| {
@@ -43,12 +43,7 @@ pub async fn save(client: &Client, job: &Job, dir: &Path, stop: &mut Stop) -> Re
 }
 
 /// Prints the task's standard output and error, from `saved` if they are there.
-pub async fn print(
-    client: &Client,
-    job: &Job,
-    saved: Option<&Saved>,
-    stop: &mut Stop,
-) -> Result<()> {
+pub async fn print(client: &Client, job: &Job, saved: Option<&Saved>, stop: &Stop) -> Result<()> {
     let moved = AtomicBool::new(false);
     let mut output = TaskOutput::default();
     let mut sink = |stream, bytes: &[u8]| {
@@ -90,7 +85,7 @@ fn print_saved(
 async fn while_moving<T>(
     download: impl Future<Output = Result<T, sealrun_client::Error>>,
     moved: &AtomicBool,
-    stop: &mut Stop,
+    stop: &Stop,
 ) -> Result<T> {
     let deadline = stop.deadline();
     let mut download = std::pin::pin!(download);

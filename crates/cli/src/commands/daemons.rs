@@ -36,7 +36,7 @@ pub async fn mirror(args: Mirror, format: Format) -> Result<()> {
         .identity()
         .address();
     identity::print(address, format)?;
-    let mut stop = Stop::after(None)?;
+    let stop = Stop::after(None)?;
     let ended = stop.unless_interrupted(sealrun_mirror::run(config, args.relays.into())).await;
     Ok(ended.unwrap_or(Ok(()))?)
 }

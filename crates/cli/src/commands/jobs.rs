@@ -64,10 +64,10 @@ pub async fn run(
     to: Delivery,
     format: Format,
 ) -> Result<ExitCode> {
-    let mut stop = Stop::after(to.patience.wait)?;
+    let stop = Stop::after(to.patience.wait)?;
     let (began, keyed) = (Now::system().wall_ms, request.key.is_some());
-    let id = send(client, request, &mut stop).await?;
-    let job = finish(client, id, to, &mut stop, format).await?;
+    let id = send(client, request, &stop).await?;
+    let job = finish(client, id, to, &stop, format).await?;
     let is_earlier = job.job != job.request || job.submitted_at.is_some_and(|at| at.0 < began);
     if keyed && is_earlier && job.state != JobState::Conflict {
         let ended = job.ended_at.map(|at| format!(", which ended {}", text::relative(at.0)));
@@ -83,8 +83,8 @@ pub async fn wait(
     format: Format,
 ) -> Result<ExitCode> {
     let id = client.resolve(&job.job).await?;
-    let mut stop = Stop::after(to.patience.wait)?;
-    Ok(exit_code(&finish(client, id, to, &mut stop, format).await?))
+    let stop = Stop::after(to.patience.wait)?;
+    Ok(exit_code(&finish(client, id, to, &stop, format).await?))
 }
 
 pub async fn submit(
@@ -93,9 +93,9 @@ pub async fn submit(
     patience: Patience,
     format: Format,
 ) -> Result<ExitCode> {
-    let mut stop = Stop::after(patience.wait)?;
-    let id = send(client, request, &mut stop).await?;
-    let job = follow(client, id, client.accepted(id), &mut stop).await?;
+    let stop = Stop::after(patience.wait)?;
+    let id = send(client, request, &stop).await?;
+    let job = follow(client, id, client.accepted(id), &stop).await?;
     format.print(&job, || job.job.to_string())?;
     // A quick job may be over by the time that its receipt arrives. That is no concern of `submit`.
     let accepted = match job.state {
@@ -120,7 +120,7 @@ pub async fn cancel(
     format: Format,
 ) -> Result<ExitCode> {
     let id = client.cancel(&job.job).await?;
-    let job = follow(client, id, client.wait(id), &mut Stop::after(patience.wait)?).await?;
+    let job = follow(client, id, client.wait(id), &Stop::after(patience.wait)?).await?;
     if job.state.is_over() && job.state != JobState::Cancelled {
         output::note("the job had ended before the cancel reached it");
     }
@@ -136,10 +136,10 @@ pub async fn fetch(
     format: Format,
 ) -> Result<ExitCode> {
     let id = client.resolve(&job.job).await?;
-    let mut stop = Stop::after(patience.wait)?;
-    let mut job = follow(client, id, client.wait(id), &mut stop).await?;
+    let stop = Stop::after(patience.wait)?;
+    let mut job = follow(client, id, client.wait(id), &stop).await?;
     if collect::has_result(&job) {
-        collect::save(client, &job, &out, &mut stop).await?;
+        collect::save(client, &job, &out, &stop).await?;
         job.expires_at = client.job(id).await?.expires_at;
         output::note(format_args!("verified and saved in {}", out.display()));
         format.confirm(&job, describe::headline(&job))?;
@@ -200,7 +200,7 @@ fn name_and_value(text: &str) -> Result<(String, String), String> {
     }
 }
 
-async fn send(client: &Client, request: Request, stop: &mut Stop) -> Result<JobId> {
+async fn send(client: &Client, request: Request, stop: &Stop) -> Result<JobId> {
     let Request { worker, task, key, ttl, again, .. } = request;
     let mut params = Params::new();
     for (name, value) in request.params {
@@ -219,7 +219,7 @@ async fn finish(
     client: &Client,
     id: JobId,
     to: Delivery,
-    stop: &mut Stop,
+    stop: &Stop,
     format: Format,
 ) -> Result<Job> {
     let mut job = follow(client, id, client.wait(id), stop).await?;
@@ -248,7 +248,7 @@ async fn follow(
     client: &Client,
     id: JobId,
     goal: impl Future<Output = Result<Job, Error>>,
-    stop: &mut Stop,
+    stop: &Stop,
 ) -> Result<Job> {
     let reached = stop.within(async {
         tokio::select! {

@@ -9,7 +9,6 @@ pub mod doctor;
 pub mod identity;
 pub mod jobs;
 pub mod proof;
-mod series;
 pub mod workers;
 
 use std::time::Duration;

@@ -29,7 +29,7 @@ struct Demo {
 }
 
 pub async fn demo(format: Format) -> Result<()> {
-    let mut stop = Stop::after(Some(TIME_LIMIT))?;
+    let stop = Stop::after(Some(TIME_LIMIT))?;
     let scratch = tempfile::Builder::new().prefix("sealrun-demo-").tempdir()?;
     let instrument = scratch.path().join("instrument");
     std::fs::create_dir(&instrument)?;

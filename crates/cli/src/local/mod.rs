@@ -46,7 +46,7 @@ Example:
 }
 
 pub async fn run(Command::Up { dir, relays, workers }: Command, format: Format) -> Result<()> {
-    let mut stop = Stop::after(None)?;
+    let stop = Stop::after(None)?;
     let mut cluster = Cluster::create(&dir, Shape { relays, workers }, SAMPLE_TASKS).await?;
     let ended = stop.unless_interrupted(keep_up(&mut cluster, format)).await;
     cluster.stop().await;

@@ -130,3 +130,18 @@ fn repeating_an_unfinished_again_starts_no_third_run() {
     lab.run("batch s.csv --again").exits(0);
     assert_eq!(["quick", "slow"].map(|name| lab.uses(name)), [2, 2]);
 }
+
+#[test]
+fn small_and_large_results_are_all_saved_side_by_side() {
+    let lab = Lab::start();
+    let size = |n: usize| if n.is_multiple_of(20) { 200_000 + n } else { 1 + n };
+    let row = |n| format!("lab,script,K{n},head -c {} /dev/zero\n", size(n));
+    lab.write("s.csv", format!("worker,task,key,text\n{}", (0..80).map(row).collect::<String>()));
+    lab.write("got/K7/stdout", "in the way");
+    let rows = lab.run("batch s.csv --out got").exits(1).says("80 succeeded").rows();
+    for n in (0..80).filter(|&n| n != 7) {
+        assert_eq!(rows[n]["out"], format!("got/K{n}"));
+        assert_eq!(lab.read(&format!("got/K{n}/stdout")).len(), size(n));
+    }
+    assert_eq!((&rows[7]["out"], &*lab.read("got/K7/stdout")), (&Value::Null, "in the way"));
+}

@@ -1,5 +1,8 @@
 //! `batch`: checks a sample sheet, submits its jobs, and reports each as it ends.
 
+mod report;
+mod series;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -9,22 +12,18 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use futures_util::future::join_all;
-use sealrun_client::{Client, Error, Job, JobState, Spec};
+use sealrun_client::{Client, Error, Spec};
 use sealrun_protocol::JobId;
 use serde_json::json;
-use tokio::time::timeout;
 
 use super::jobs::Patience;
-use super::series::{self, Series, Wish};
-use super::{collect, describe, workers};
+use super::workers;
 use crate::output;
 use crate::sheet::{self, Catalogue, Problem, Row};
 use crate::stop::Stop;
 use crate::text;
-
-/// When no job has ended for this long, the user is told why.
-const FIRST_NEWS: Duration = Duration::from_secs(2);
-const LATER_NEWS: Duration = Duration::from_secs(20);
+use report::Report;
+use series::{Series, Wish};
 
 #[derive(Args)]
 pub struct Batch {
@@ -67,9 +66,9 @@ pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
     let series = series::join(client.home().dir(), &rows, args.path(), args.wish());
     let series = series.context("no job was sent")?;
     let ids = submit(client, &args, &rows, &series).await?;
-    let mut stop = Stop::after(args.patience.wait)?;
+    let stop = Stop::after(args.patience.wait)?;
     let mut report = Report::new(&rows, &ids, args.out.as_deref());
-    let followed = follow(client, &mut report, &mut stop).await;
+    let followed = report.follow(client, &stop).await;
     let resume = if args.again { "the same command without --again" } else { "the same command" };
     followed.with_context(|| format!("the sheet's jobs may have started; {resume} resumes"))?;
     output::note(report.summary());
@@ -131,33 +130,6 @@ async fn submit(
     })
 }
 
-async fn follow(client: &Client, report: &mut Report<'_>, stop: &mut Stop) -> Result<()> {
-    let mut endings = client.endings(&report.ids).await?;
-    let (mut patience, mut told) = (FIRST_NEWS, String::new());
-    while let Some(ending) = stop.within(timeout(patience, endings.next())).await {
-        match ending {
-            Ok(Some(job)) => report.add(client, job?, stop).await?,
-            Ok(None) => break,
-            Err(_) => {
-                let Some(&first) = report.ids.iter().find(|id| report.rows.contains_key(id)) else {
-                    continue;
-                };
-                let (open, headline) =
-                    (report.rows.len(), describe::headline(&client.job(first).await?));
-                let news = format!("{open} still open; the first is {headline}");
-                if news != told {
-                    output::note(&news);
-                }
-                (patience, told) = (LATER_NEWS, news);
-            }
-        }
-    }
-    for id in endings.remaining() {
-        report.add(client, client.job(id).await?, stop).await?;
-    }
-    Ok(())
-}
-
 impl Batch {
     fn wish(&self) -> Wish {
         match (self.again, self.resume) {
@@ -198,94 +170,5 @@ impl Batch {
             message += &format!("\n  and {} more problems", firsts.len() - SHOWN);
         }
         anyhow!(message)
-    }
-}
-
-/// Prints a line for each row, and keeps count.
-struct Report<'a> {
-    ids: Vec<JobId>,
-    /// Rows that repeat a key share a job.
-    rows: HashMap<JobId, Vec<&'a Row>>,
-    out: Option<&'a Path>,
-    /// Keys that two workers, or a disk that ignores case, would give the same folder.
-    shared_names: HashSet<String>,
-    states: BTreeMap<String, usize>,
-    worst: u8,
-    open: bool,
-    unsaved: bool,
-}
-
-impl<'a> Report<'a> {
-    fn new(rows: &'a [Row], ids: &[JobId], out: Option<&'a Path>) -> Self {
-        let mut by_id: HashMap<_, Vec<_>> = HashMap::new();
-        let (mut unique, mut names, mut shared_names) = (vec![], HashSet::new(), HashSet::new());
-        for (row, &id) in rows.iter().zip(ids) {
-            let sharing = by_id.entry(id).or_default();
-            sharing.push(row);
-            if sharing.len() == 1 {
-                unique.push(id);
-                let name = row.key.as_ref().map(|key| key.to_lowercase());
-                shared_names.extend(name.filter(|name| !names.insert(name.clone())));
-            }
-        }
-        let states = BTreeMap::new();
-        Self {
-            ids: unique,
-            rows: by_id,
-            out,
-            shared_names,
-            states,
-            worst: 0,
-            open: false,
-            unsaved: false,
-        }
-    }
-
-    async fn add(&mut self, client: &Client, job: Job, stop: &mut Stop) -> Result<()> {
-        let mut line = serde_json::to_value(&job)?;
-        if let Some(out) = self.out.filter(|_| collect::has_result(&job)) {
-            let dir = out.join(self.folder_name(&job));
-            match collect::save(client, &job, &dir, stop).await {
-                Ok(_) => line["out"] = dir.to_string_lossy().into(),
-                Err(error) => {
-                    output::error(&error);
-                    self.unsaved = true;
-                }
-            }
-        }
-        self.open |= !job.state.is_over();
-        self.worst = self.worst.max(job.state.exit_code());
-        for row in self.rows.remove(&job.request).unwrap_or_default() {
-            *self.states.entry(job.state.to_string()).or_default() += 1;
-            line["row"] = row.number.into();
-            output::json(&line)?;
-        }
-        Ok(())
-    }
-
-    fn folder_name(&self, job: &Job) -> String {
-        let usable = |key: &&String| {
-            key.starts_with(char::is_alphanumeric)
-                && key.len() < 200
-                && key.chars().all(|c| c.is_alphanumeric() || "-_.".contains(c))
-                && !self.shared_names.contains(&key.to_lowercase())
-        };
-        job.key.as_ref().filter(usable).cloned().unwrap_or_else(|| job.job.to_string())
-    }
-
-    fn summary(&self) -> String {
-        let counts: Vec<_> = self.states.iter().map(|(state, n)| format!("{n} {state}")).collect();
-        counts.join(", ")
-    }
-
-    fn is_open(&self) -> bool {
-        self.open
-    }
-
-    fn exit_code(&self) -> ExitCode {
-        if self.open {
-            return JobState::Pending.exit_code().into();
-        }
-        if self.worst == 0 && self.unsaved { ExitCode::FAILURE } else { self.worst.into() }
     }
 }
