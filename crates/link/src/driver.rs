@@ -41,7 +41,6 @@ struct Connection {
     socket: Socket,
     line: Line,
     alarm: Alarm,
-    steered: bool,
     /// The version in the last frame, if this program cannot read it.
     other_version: Option<u8>,
 }
@@ -92,13 +91,6 @@ impl Driver {
             let change = poll_fn(|cx| {
                 let Some(current) = &mut self.current else { return Poll::Pending };
                 current.poll(cx, Some(&self.far))?;
-                // Only a URL that was given is ever dialled.
-                if let Some(Ok(seat)) = current.line.poll_steer().map(|seat| seat.parse())
-                    && let Some(index) = self.urls.iter().position(|url| *url == seat)
-                    && index != current.url
-                {
-                    current.steered |= self.redial.handle_steer(index, Now::system());
-                }
                 let same = current.wants_out() == searching && current.line.is_open() == was_open;
                 if same { Poll::Pending } else { Poll::Ready(Ok(())) }
             });
@@ -201,14 +193,8 @@ impl Connection {
     ) -> Result<Self, Failure> {
         let socket = dial(&url, &config).await?;
         let line = Line::new(credentials, Rng::system().u64(), Now::system());
-        let mut new = Self {
-            url: index,
-            socket,
-            line,
-            alarm: Alarm::default(),
-            steered: false,
-            other_version: None,
-        };
+        let mut new =
+            Self { url: index, socket, line, alarm: Alarm::default(), other_version: None };
         let challenged = poll_fn(|cx| {
             new.poll(cx, None)?;
             if new.line.is_challenged() { Poll::Ready(Ok(())) } else { Poll::Pending }
@@ -221,7 +207,7 @@ impl Connection {
     }
 
     fn wants_out(&self) -> bool {
-        self.line.is_suspect() || self.line.is_draining() || self.steered
+        self.line.is_suspect() || self.line.is_draining()
     }
 
     /// Does all that can be done now. Without `far`, it only waits for the challenge.

@@ -101,9 +101,6 @@ pub enum Frame {
     ListMirrors,
     #[n(13)]
     Mirrors(#[n(0)] Vec<MirrorInfo>),
-    /// Most of this party's parcels go to the node of this name.
-    #[n(14)]
-    Steer(#[n(0)] String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

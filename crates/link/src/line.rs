@@ -42,7 +42,6 @@ pub struct Line {
     attempt: u64,
     phase: Phase,
     draining: bool,
-    steer: Option<String>,
     watchful_ping: Duration,
     opened: Duration,
     last_heard: Duration,
@@ -86,7 +85,6 @@ impl Line {
             attempt,
             phase: Phase::ExpectChallenge,
             draining: false,
-            steer: None,
             watchful_ping: WATCHFUL_PING,
             opened: now.tick,
             last_heard: now.tick,
@@ -138,7 +136,6 @@ impl Line {
                     self.round_trip = (self.round_trip + (now.tick - sent)) / 2;
                 }
             }
-            (Frame::Steer(seat), _) => self.steer = Some(seat),
             (frame, _) => {
                 self.last_work = now.tick;
                 if self.is_open() || self.events.len() < MAX_EARLY_EVENTS {
@@ -196,11 +193,6 @@ impl Line {
 
     pub fn poll_frame(&mut self) -> Option<Frame> {
         self.frame.take()
-    }
-
-    /// The name of a node that would suit this party better.
-    pub fn poll_steer(&mut self) -> Option<String> {
-        self.steer.take()
     }
 
     pub fn poll_event(&mut self) -> Option<LinkEvent> {

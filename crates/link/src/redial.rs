@@ -22,11 +22,7 @@ const MAX_DOUBLINGS: u32 = 5;
 /// A connection that ends sooner counts as a failed dial.
 const SETTLED: Duration = Duration::from_secs(1);
 
-/// A party that talks to many workers would otherwise be sent from node to node.
-const STEER_GAP: Duration = Duration::from_secs(60);
-
 pub struct Redial {
-    next_steer: Duration,
     targets: Vec<Target>,
     /// Where the search for a target starts. Random at first, which spreads parties over nodes.
     next: usize,
@@ -49,7 +45,6 @@ impl Redial {
         let next = rng.below(urls as u64) as usize;
         let targets = vec![Target::default(); urls];
         Self {
-            next_steer: Duration::ZERO,
             targets,
             next,
             not_before: Duration::ZERO,
@@ -124,15 +119,6 @@ impl Redial {
         self.targets[index].dialling += 1;
         self.handle_failure(index, now);
         self.not_before += Duration::from_micros(self.rng.below(SPREAD.as_micros() as u64));
-    }
-
-    /// Returns whether to move to that URL.
-    pub fn handle_steer(&mut self, index: usize, now: Now) -> bool {
-        let follow = now.tick >= self.next_steer;
-        if follow {
-            (self.next, self.next_steer) = (index, now.tick + STEER_GAP);
-        }
-        follow
     }
 
     /// Forgets every delay.

@@ -47,7 +47,6 @@ pub struct Guest {
     pub resident: bool,
     /// It has asked for the mirrors, so it is told when they change.
     pub follows_mirrors: bool,
-    pub vote: super::steer::Vote,
     pub last_absent: Option<(Address, Duration)>,
     /// A recipient of its parcels is behind.
     pub blocked_until: Duration,

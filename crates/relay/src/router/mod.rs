@@ -20,7 +20,6 @@ mod queue;
 mod seats;
 mod services;
 mod stats;
-mod steer;
 
 pub use directory::{DIRECTORY_SLOTS, SEALING_KEY_BYTES};
 pub use parties::{Access, Party, Refusal};

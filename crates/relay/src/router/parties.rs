@@ -165,9 +165,6 @@ impl Router {
         }
         match frame {
             Frame::Send { to, cargo } => {
-                if let (Lane::Control, [(route, _)]) = (lane, &to[..]) {
-                    self.steer(id, *route, now);
-                }
                 self.handle_parcel(
                     Sender { node: self.me.node, connection: id },
                     lane,
@@ -223,7 +220,6 @@ impl Router {
             institute: institute.clone(),
             resident,
             follows_mirrors: false,
-            vote: Default::default(),
             last_absent: None,
             blocked_until: Duration::ZERO,
             throttled_until: Duration::ZERO,

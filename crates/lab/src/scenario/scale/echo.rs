@@ -29,7 +29,8 @@ const LOST_AFTER: Duration = Duration::from_secs(20);
 pub struct Options {
     #[command(flatten)]
     rendezvous: Rendezvous,
-    /// Clients, each with an echoing worker.
+    /// Clients, each with an echoing worker. Every pair of nodes is used alike if this is a
+    /// multiple of the square of their number.
     #[arg(long, default_value_t = 144, value_parser = positive)]
     pairs: usize,
     /// Messages that each client keeps on the way.
@@ -53,8 +54,8 @@ struct Client {
 pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
     let relays = &options.rendezvous.relays;
     let pair = async |pair: usize| {
-        let worker = connect(&relays[pair % relays.len()..][..1], Some(Lane::Control)).await?;
-        anyhow::Ok((worker, connect(relays, None).await?.0))
+        let worker = connect(&relays[pair % relays.len()], Some(Lane::Control)).await?;
+        anyhow::Ok((worker, connect(&relays[pair / relays.len() % relays.len()], None).await?.0))
     };
     let pairs = try_join_all((0..options.pairs).map(pair)).await?;
     let mut verdict = Verdict::default();
@@ -81,16 +82,8 @@ impl Client {
         let mut echoes = 0;
         (0..window).for_each(|_| self.send());
         while !self.unanswered.is_empty() {
-            let event = timeout(LOST_AFTER, self.link.recv()).await;
-            let head = match event.context("a message was lost")? {
-                LinkEvent::Delivery(delivery) => delivery.head,
-                // What was on its way when the client moved is lost.
-                LinkEvent::Up => {
-                    self.unanswered.iter().for_each(|&number| self.transmit(number));
-                    continue;
-                }
-                _ => continue,
-            };
+            let answer = timeout(LOST_AFTER, delivery(&self.link)).await;
+            let head = answer.context("a message was lost")?.head;
             let (number, filler) = head.split_first_chunk().context("an echo was cut short")?;
             ensure!(filler == &self.filler[8..], "an echo was changed");
             // The relay may repeat a message.
@@ -106,14 +99,10 @@ impl Client {
     }
 
     fn send(&mut self) {
-        self.transmit(self.sent);
+        let head = Bytes::from([&self.sent.to_le_bytes(), &self.filler[8..]].concat());
+        self.link.send(LinkCommand::Send(Parcel::new(self.worker, head)));
         self.unanswered.insert(self.sent);
         self.sent += 1;
-    }
-
-    fn transmit(&self, number: u64) {
-        let head = Bytes::from([&number.to_le_bytes(), &self.filler[8..]].concat());
-        self.link.send(LinkCommand::Send(Parcel::new(self.worker, head)));
     }
 }
 
@@ -124,12 +113,12 @@ async fn echo(link: Link) {
     }
 }
 
-async fn connect(urls: &[String], serve: Option<Lane>) -> Result<(Link, Address)> {
+async fn connect(url: &str, serve: Option<Lane>) -> Result<(Link, Address)> {
     let identity = Arc::new(Identity::generate(&mut Rng::system()));
-    let config = LinkConfig::new(urls);
+    let config = LinkConfig::new(&[url.to_owned()]);
     let link = Link::connect(config, identity.clone(), serve, Lane::Control);
     let up = timeout(PATIENCE, async { while link.recv().await != LinkEvent::Up {} });
-    up.await.with_context(|| format!("cannot log in at {urls:?}"))?;
+    up.await.with_context(|| format!("cannot log in at {url}"))?;
     Ok((link, identity.address()))
 }
 
