@@ -25,11 +25,23 @@ Segments won. A keyed submission still reads every index, at about 50 bytes a jo
 
 ## Torn or damaged
 Statements are not synced, so a power cut can leave holes near the end, and "bad record, so cut the tail" is tempting. It
-would also cut a damaged request that had been sent. So the header holds the length as of the last sync, written after that
-sync and not synced itself: it can lag but never lead. A bad record below it is damage. One above it is torn. What remains
-is a request that is damaged after a power cut which also lost that header write, and before the outbox is next opened.
+would also cut a damaged request that had been sent. So the header holds the length as of the last sync. A bad record below it
+is damage. One above it is torn.
 
-A process can die between its write and its sync. The next one to read that request syncs it before it may send it.
+At first the header was written after the sync and not synced itself. A power cut could lose it, and a request that was then
+damaged was cut off in silence, although it had been sent. A test that keeps the file as of its last sync showed it.
+
+| Option | Outcome |
+|---|---|
+| Write the header first, and sync once | A record torn in that sync and one damaged after it leave the same bytes. Every torn write would need `sealrun repair`. Not built. |
+| Write each request twice, and sync once | A new format, and a lost end of the file takes both. Not built. |
+| Sync the record, then sync the header, then send | Built. Exact, and the format is unchanged. |
+
+The second sync overwrites in place. On an idle ext4 virtio disk it took 0.15 and 0.17 ms beside 0.22 and 0.26 ms for the first
+(medians of two runs of 300), once for each batch of submissions.
+
+A process can die before either sync. The header is flagged until the second is done, so the next one to read that request
+repeats both before it may send it.
 
 ## What went wrong
 - A test of four clients racing across rolls found 94 finished jobs where there were 96. A client that jumped to the newest

@@ -118,6 +118,10 @@ impl Locked<'_> {
             saved = saved.and_then(|()| self.sync(end));
         }
         if saved.is_err() {
+            let segment = &self.outbox.segment;
+            if segment.header().is_ok_and(|header| header.synced > start) {
+                let _ = segment.set_header(Header { synced: start, closed: true });
+            }
             let _ = file.set_len(start);
             return saved;
         }
@@ -145,15 +149,13 @@ impl Locked<'_> {
 
     fn catch_up(&mut self, header: Header) -> Result<()> {
         let segment = &self.outbox.segment;
-        if header.closed {
-            segment.set_header(Header { closed: false, ..header })?;
-        }
         let scan = segment.scan(self.outbox.len, header)?;
         if scan.is_torn {
             segment.file.set_len(scan.end).at(&segment.path)?;
         }
-        // Its writer died before the sync, and this process may go on to send it.
-        if scan.records.iter().any(|(at, record)| *at >= header.synced && record.is_vital()) {
+        // Its writer died before one of the syncs, and this process may go on to send it.
+        let is_unsynced = |(at, record): &(u64, Record)| *at >= header.synced && record.is_vital();
+        if header.closed || scan.records.iter().any(is_unsynced) {
             self.sync(scan.end)?;
         }
         self.news = scan.records.into_iter().map(|(_, record)| record).collect();
@@ -162,9 +164,13 @@ impl Locked<'_> {
         Ok(())
     }
 
+    /// One sync cannot do: a record that was torn in it and one that was damaged after it would
+    /// leave the same bytes.
     fn sync(&self, synced: u64) -> Result<()> {
         let segment = &self.outbox.segment;
-        segment.file.sync_data().at(&segment.path)?;
+        segment.sync()?;
+        segment.set_header(Header { synced, closed: true })?;
+        segment.sync()?;
         segment.set_header(Header { synced, closed: false })
     }
 }

@@ -4,8 +4,9 @@
 //! header   "sealbox", version (1), synced length (8), closed (1), CRC-32 of those (4)
 //! record   length (4), CRC-32 of the length and the body (4), body
 //! ```
-//! Numbers are little-endian. The synced length is written only after the sync that it describes.
-//! So a bad record before it is damage, and one after it is a torn write that nobody acted on.
+//! Numbers are little-endian. The synced length is written only after the sync that it describes,
+//! and is itself synced before anything is sent. So a bad record before it is damage, and one after
+//! it is a torn write that nobody acted on.
 
 use crate::{Error, Result, core::Record, error::At};
 use sealrun_protocol::{codec, limits::MAX_MESSAGE_BYTES};
@@ -29,7 +30,7 @@ pub struct Segment {
 #[derive(Clone, Copy, Default)]
 pub struct Header {
     pub synced: u64,
-    /// A later segment may have taken over.
+    /// A later segment may have taken over, or this header may not be synced yet.
     pub closed: bool,
 }
 
@@ -71,6 +72,13 @@ impl Segment {
 
     pub fn set_header(&self, header: Header) -> Result<()> {
         self.file.write_all_at(&header.encode(), 0).at(&self.path)
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        self.file.sync_data().at(&self.path)?;
+        #[cfg(test)]
+        super::tests::note_sync(&self.path);
+        Ok(())
     }
 
     pub fn scan(&self, from: u64, header: Header) -> Result<Scan> {

@@ -1,7 +1,17 @@
 use super::*;
 use crate::core::Fact;
 use sealrun_protocol::{Hash, Signature, signed::Signed};
+use std::cell::RefCell;
 use tempfile::TempDir;
+
+thread_local! {
+    /// The segment's bytes at each sync. The last is all that a power cut is sure to leave.
+    static SYNCED: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
+}
+
+pub fn note_sync(path: &Path) {
+    SYNCED.with_borrow_mut(|all| all.push(fs::read(path).unwrap()));
+}
 
 fn signed(number: u8) -> Signed {
     Signed { body: vec![number; 20], path: Vec::new(), signature: Signature([0; 64]) }
@@ -34,6 +44,17 @@ fn filled(records: &[Record]) -> (TempDir, PathBuf, Vec<u8>) {
     (dir, path, bytes)
 }
 
+fn assert_all_damage_shows(dir: &TempDir, path: &Path, bytes: &[u8]) {
+    for at in 0..bytes.len() {
+        let mut flipped = bytes.to_vec();
+        flipped[at] ^= 0x10;
+        for damaged in [&flipped[..], &bytes[..at]] {
+            fs::write(path, damaged).unwrap();
+            assert!(matches!(read(dir), Err(Error::Damaged { .. })), "byte {at}");
+        }
+    }
+}
+
 #[test]
 fn a_tail_torn_at_any_byte_heals() {
     let (dir, path, before) = filled(&[request(1)]);
@@ -50,13 +71,26 @@ fn a_tail_torn_at_any_byte_heals() {
 #[test]
 fn no_flipped_byte_or_lost_end_drops_a_synced_request_in_silence() {
     let (dir, path, bytes) = filled(&[request(1), statement(1), request(2)]);
-    for at in 0..bytes.len() {
-        let mut flipped = bytes.clone();
-        flipped[at] ^= 0x10;
-        for damaged in [&flipped[..], &bytes[..at]] {
-            fs::write(&path, damaged).unwrap();
-            assert!(matches!(read(&dir), Err(Error::Damaged { .. })), "byte {at}");
-        }
+    assert_all_damage_shows(&dir, &path, &bytes);
+}
+
+#[test]
+fn damage_just_after_a_power_cut_does_not_pass_for_a_torn_tail() {
+    let (dir, path, _) = filled(&[request(1), request(2)]);
+    let left = SYNCED.take().pop().unwrap();
+    assert_all_damage_shows(&dir, &path, &left);
+    fs::write(&path, left).unwrap();
+    assert_eq!(read(&dir).unwrap(), [request(1), request(2)]);
+}
+
+#[test]
+fn a_reader_finishes_whichever_sync_the_writer_died_before() {
+    let (dir, path, _) = filled(&[request(1)]);
+    for written in SYNCED.take() {
+        fs::write(&path, written).unwrap();
+        assert_eq!(read(&dir).unwrap(), [request(1)]);
+        let left = SYNCED.take().pop().expect("a sync before the request may be sent");
+        assert_all_damage_shows(&dir, &path, &left);
     }
 }
 
