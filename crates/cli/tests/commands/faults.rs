@@ -1,6 +1,6 @@
 //! Faults that have made other systems repeat or lose work.
 
-use rustix::process::Signal;
+use rustix::process::{Resource, Rlimit, Signal};
 
 use crate::harness::{Lab, eventually, is_alive};
 
@@ -121,4 +121,32 @@ fn a_request_made_during_an_outage_runs_when_the_relay_is_back() {
     lab.start_relay();
     run.finish().exits(0).prints("used a");
     assert_eq!(lab.uses("a"), 1);
+}
+
+/// Root is exempt from the limit on processes, so it is room for their stacks that threads lack.
+#[test]
+fn a_worker_that_can_start_no_more_threads_goes_on() {
+    const STACK_BYTES: u64 = 1 << 30;
+    let mut lab = Lab::start();
+    lab.worker.kill();
+    let stack = STACK_BYTES.to_string();
+    lab.worker = lab.spawn_with("owner", "worker run --dir lab", &[("RUST_MIN_STACK", &stack)]);
+    let folder = lab.path("lab/jobs/jobs").join(lab.hold("a"));
+    let status = std::fs::read_to_string(format!("/proc/{}/status", lab.worker.pid())).unwrap();
+    let used = status.split_whitespace().skip_while(|word| *word != "VmSize:").nth(1).unwrap();
+    let current = Some(used.parse::<u64>().unwrap() * 1024 + STACK_BYTES / 2);
+    let ample = rustix::process::getrlimit(Resource::As);
+    let limit = |to| rustix::process::prlimit(Some(lab.worker.pid()), Resource::As, to).unwrap();
+    limit(Rlimit { current, ..ample });
+
+    lab.run("run lab use name=b").exits(0);
+    lab.release("a");
+    // Its files may have to wait for a thread.
+    let code = lab.run("wait lab/a --wait 1s").code;
+    assert!(matches!(code, Some(0 | 14)), "{code:?}");
+    limit(ample);
+    lab.run("wait lab/a --wait 60s --out result").exits(0);
+    eventually("its folder goes", || !folder.exists());
+    assert_eq!((lab.read("result/part").as_str(), lab.uses("a")), ("part\n", 1));
+    assert!(!lab.worker.stderr().contains("panicked"));
 }

@@ -72,6 +72,10 @@ impl Scratch {
 
     /// `line` is split as a shell would.
     pub fn spawn_as(&self, home: &str, line: &str) -> Process {
+        self.spawn_with(home, line, &[])
+    }
+
+    pub fn spawn_with(&self, home: &str, line: &str, variables: &[(&str, &str)]) -> Process {
         static COUNT: AtomicU32 = AtomicU32::new(0);
         let number = COUNT.fetch_add(1, Ordering::Relaxed);
         let logs = ["out", "err"].map(|end| self.path(&format!("log-{number}.{end}")));
@@ -80,6 +84,7 @@ impl Scratch {
             .current_dir(self.0.path())
             .env("SEALRUN_HOME", self.path(home))
             .env("SEALRUN_PARENT_PID", std::process::id().to_string())
+            .envs(variables.iter().copied())
             .stdin(Stdio::null())
             .stdout(File::create(&logs[0]).unwrap())
             .stderr(File::create(&logs[1]).unwrap())
@@ -185,8 +190,12 @@ impl Process {
         text(&self.logs[1])
     }
 
+    pub fn pid(&self) -> Pid {
+        Pid::from_child(&self.child)
+    }
+
     pub fn signal(&self, signal: Signal) {
-        rustix::process::kill_process(Pid::from_child(&self.child), signal).unwrap();
+        rustix::process::kill_process(self.pid(), signal).unwrap();
     }
 
     pub fn kill(&mut self) {

@@ -5,8 +5,35 @@ use crate::{machine::Effect, setup};
 use anyhow::Result;
 use sealrun_disk::{create_private_dir, replace_file};
 use sealrun_protocol::{JobId, limits::BATCH_BYTES};
+use sealrun_runner::Runner;
 use serde_json::json;
-use std::fs;
+use std::{fs, io, sync::mpsc, thread};
+
+/// Deletes jobs' folders, since a large result takes long enough to hold up other jobs. Its thread
+/// starts with the worker: later on, the machine may have none to spare.
+pub(super) struct Sweeper(Option<(mpsc::Sender<JobId>, thread::JoinHandle<()>)>);
+
+impl Sweeper {
+    pub fn start(runner: Runner) -> io::Result<Self> {
+        // The queue holds one ID for each folder that is still on disk.
+        let (sender, jobs) = mpsc::channel();
+        let sweep = move || jobs.into_iter().for_each(|job| runner.discard(job));
+        Ok(Self(Some((sender, thread::Builder::new().name("sweeper".into()).spawn(sweep)?))))
+    }
+
+    fn discard(&self, job: JobId) {
+        self.0.iter().for_each(|(sender, _)| _ = sender.send(job));
+    }
+}
+
+impl Drop for Sweeper {
+    fn drop(&mut self) {
+        if let Some((sender, thread)) = self.0.take() {
+            drop(sender);
+            let _ = thread.join();
+        }
+    }
+}
 
 impl Shell {
     /// Returns whether any was answered at once, which gives the state machine more to do.
@@ -30,7 +57,7 @@ impl Shell {
                 let bytes = runner.read_log(job, stream, offset, BATCH_BYTES);
                 worker.handle_log(session, (job, stream, offset), bytes);
             }
-            Effect::Discard(job) => self.discard(job),
+            Effect::Discard(job) => self.sweeper.discard(job),
             Effect::SetAside(job, folder) => {
                 let aside = self.dir.join("oversize");
                 let moved = create_private_dir(&aside)
@@ -75,11 +102,5 @@ impl Shell {
             }
         }
         Ok(())
-    }
-
-    /// Deleting a large result takes long enough to hold up other jobs.
-    fn discard(&self, job: JobId) {
-        let runner = self.runner.clone();
-        tokio::task::spawn_blocking(move || runner.discard(job));
     }
 }

@@ -56,6 +56,7 @@ struct Shell {
     /// The journal has a connection of its own, so that no flood of calls delays a commit.
     mirror_link: Link,
     runner: Runner,
+    sweeper: effects::Sweeper,
     vault: Vault,
     events: mpsc::UnboundedReceiver<Event>,
     askers: HashMap<u64, oneshot::Sender<Answer>>,
@@ -106,6 +107,7 @@ async fn serve(dir: &Path, config: Config) -> Result<()> {
     };
     let runner = Runner::start(tasks, forward(&sender, Event::Finished))
         .context("cannot prepare to run tasks")?;
+    let sweeper = effects::Sweeper::start(runner.clone()).context("cannot start a thread")?;
     let blobs =
         VaultConfig { dir: dir.join("blobs"), identity: identity.clone(), link: config.link() };
     let vault = Vault::start(blobs, forward(&sender, Event::Vault))?;
@@ -129,6 +131,7 @@ async fn serve(dir: &Path, config: Config) -> Result<()> {
         link,
         mirror_link,
         runner,
+        sweeper,
         vault,
         events,
         askers: HashMap::new(),
