@@ -30,9 +30,9 @@ a worker while a node is down is far more common. That was the wrong trade: the 
 answer. Now a worker with no log waits for every listed node, even if it has mirrors of its own, which also replaces the fixes
 for 1 to 3. The runs restore such folders again, and `recovery.rs` has the directed test.
 
-## Found and not fixed
-The fix for 9 only narrows it. If the mirror with the later log is also unreachable, the old copy still wins. That takes two
-old disks at once, since a mirror that is no longer a member never catches up. The runs still try it.
+## A second gap that was first left open
+The fix for 9 only narrowed it: if the mirror with the later log was also unreachable, the old copy still won. Such a start
+now waits ([terms-and-members.md](terms-and-members.md#two-old-disks)).
 
 ## Where the simulator was wrong
 - It expected no new epoch after one wipe, forgetting that drains can leave a worker with one mirror.

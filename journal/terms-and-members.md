@@ -38,8 +38,40 @@ gone, and the test demands under 3 s.
 ## When to fence
 
 The plain rule fences a leader at any sight of a higher term. One lying mirror of three could then stop a worker until its
-owner came, and so could a clone that died after one vote. Fencing now needs a blocked majority, or an entry that the rival
-sealed. Otherwise the leader waits 10 s, checks that a majority still follows, and wins a higher term. Safety never rested
-on fencing, only on majorities.
+owner came, and so could a clone that died after one vote. The second version fenced on a blocked majority, or on an entry that the rival
+sealed. That still let a hostile host kill running jobs, and a clone that died between its votes and its first entry left no
+copy running. Safety never rested on fencing, only on majorities, so fencing can demand proof:
+
+- *Sign the ballot.* It changes the wire format and the mirror's store, and proves only that a rival bid. Not built.
+- *Demand the rival's entry.* Built. A winner's first act is to seal one, and no format changes. A blocked leader stops
+  leading, keeps its jobs, asks every mirror for that entry, and bids again every 10 s.
+
+A blocked leader must not simply carry on. Members that a rival has retired look lost, and it would replace them on its own
+word. So with most members lost it waits, and asks for a restart. In the simulator that took a hostile host or a wiped mirror
+beside the block. Its owner now restarts such a copy, where before it released it.
 
 Terms that leap by more than 2^32 are ignored, since a mirror that claimed the largest term would block every later start.
+
+## Two old disks
+
+A mirror that is rolled back after the log has left it never catches up, so it stays a fault for ever, and a later restore
+of the worker makes two. Four directed tests in `restores.rs` each lost a committed entry:
+
+| History | Cause | Now |
+|---|---|---|
+| The worker and its former sole member are restored, and the present mirror is down | A silent node was overlooked after 1 s | With one member, none is overlooked |
+| Two of three members are old, and the third answers 100 ms late | The first majority won | Every mirror answers or times out first |
+| Three former members are old, and the present ones are up | Only the named members were asked | Every listed mirror is asked |
+| One member has 6 MB more | The copy was dropped after 1 s | It goes on while it brings new genuine entries |
+
+The price: a silent node adds up to 0.75 s to a start, and in a cluster of two nodes a worker cannot start while either is down.
+That made it matter that a declaration of death was forgotten at each restart, so it is now kept in `marks`.
+
+Could a mirror itself notice that it is old? None of these was built:
+
+- *Treat every restart as a possible restore*, and need all three votes if one is from a mirror that has restarted. That
+  closes the rest of the gap, but a site with one dead node could not come back from a power cut without every owner's help.
+  [Guarantees](../docs/guarantees.md#old-disks) has the two histories that force the choice.
+- *Remember the store's inode and birth time.* Snapshots of a volume keep both, and a move to a larger disk changes both. It
+  would miss real restores and discard sound stores.
+- *Let other nodes witness its progress.* The witness may be the node that is down, or be restored with it.

@@ -2,6 +2,9 @@
 
 mod fetch;
 mod founding;
+mod rival;
+
+pub(crate) use rival::{RIVAL_PATIENCE, ask_for_proof};
 
 use crate::{
     Result,
@@ -23,12 +26,14 @@ use std::time::Duration;
 const PATIENCE: Duration = Duration::from_secs(1);
 const FIRST_BACKOFF: Duration = Duration::from_millis(200);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(10);
+const COPYING: &str = "a later journal that is being copied from a mirror";
 
 #[derive(Default)]
 pub(crate) struct Election {
     pub waiting_for: String,
     /// It is already serving, so it may neither adopt another log nor begin an epoch.
     incumbent: bool,
+    rival_proven: bool,
     recovering: bool,
     ballot: Option<Ballot>,
     bids: u32,
@@ -44,7 +49,7 @@ pub(crate) struct Election {
 pub(crate) enum Outcome {
     Undecided,
     Won(Box<Leader>),
-    /// Only an incumbent gives up.
+    /// Only an incumbent gives up, and only on proof.
     Deposed,
 }
 
@@ -61,9 +66,9 @@ impl Election {
         Self { recovering, ..Self::default() }
     }
 
-    /// For a leader that needs a higher term.
-    pub fn as_incumbent() -> Self {
-        Self { incumbent: true, ..Self::default() }
+    /// For a leader that needs a higher term, and may bid for it from this time.
+    pub fn as_incumbent(bid_at: Duration) -> Self {
+        Self { incumbent: true, next_bid_at: Some(bid_at), ..Self::default() }
     }
 
     /// For a starting worker that won, but was outbid before it could commit.
@@ -78,35 +83,27 @@ impl Election {
         log: &mut Log<D>,
         mirrors: &Mirrors,
     ) -> Result<()> {
+        if self.incumbent {
+            self.rival_proven |= log.is_rival(&reply.cargo, log.last().term)?;
+        }
         self.fetch.handle_reply(reply, log, mirrors)
     }
 
     pub fn advance<D: Disk>(&mut self, log: &mut Log<D>, mirrors: &mut Mirrors) -> Result<Outcome> {
-        if !self.incumbent {
+        if self.rival_proven {
+            return Ok(Outcome::Deposed);
+        } else if self.incumbent {
+            ask_for_proof(log, mirrors, |state| knows(state) && log.is_behind(state.last));
+        } else {
             self.fetch.advance(log, mirrors)?;
         }
         let manifest = log.manifest().cloned().unwrap_or_default();
-        let vouched = manifest.quorums().all(|set| has_majority(set, |m| !mirrors.is_lost(m)));
-        if self.incumbent && !vouched {
-            return Ok(Outcome::Deposed);
-        }
         let up_since = mirrors.peers.link.as_ref();
         let patience_spent =
             up_since.is_ok_and(|&since| mirrors.peers.clock.reached(since + PATIENCE));
-        // A sole member that was rolled back after the log left it would vouch for an old disk.
-        let is_lone = !self.incumbent && manifest.members.len() == 1;
-        let electorate = match vouched {
-            true => Ok(Electorate::of(&manifest)),
-            false => {
-                self.losses.update(&manifest, mirrors);
-                self.new_epoch(&manifest, log, mirrors, patience_spent)
-            }
-        };
-        let outcome = match electorate {
-            Ok(_) if is_lone && !patience_spent && !founding::all_have_answered(mirrors) => {
-                self.wait_for("the other mirrors, in case its journal has moved".into())
-            }
+        let outcome = match self.electorate(&manifest, log, mirrors, patience_spent) {
             Ok(electorate) => self.canvass(electorate, log, mirrors)?,
+            Err(_) if self.fetch.is_busy() => self.wait_for(COPYING.into()),
             Err(reason) => {
                 if patience_spent && reason != self.logged {
                     tracing::warn!("waiting for {reason}");
@@ -118,11 +115,39 @@ impl Election {
         if matches!(outcome, Outcome::Undecided) {
             manifest.quorums().flatten().for_each(|member| mirrors.watch(member));
             // The members that this disk remembers may have been replaced long ago.
-            if patience_spent || !vouched || is_lone || mirrors.has_own() {
-                founding::search(log, mirrors);
-            }
+            founding::search(log, mirrors);
         }
         Ok(outcome)
+    }
+
+    /// Who may be asked to vote, or what must be known first.
+    fn electorate<D: Disk>(
+        &mut self,
+        manifest: &Manifest,
+        log: &Log<D>,
+        mirrors: &mut Mirrors,
+        patience_spent: bool,
+    ) -> std::result::Result<Electorate, String> {
+        if !manifest.quorums().all(|set| has_majority(set, |m| !mirrors.is_lost(m))) {
+            if self.incumbent {
+                return Err(rival::UNPROVEN.into());
+            }
+            self.losses.update(manifest, mirrors);
+            return self.new_epoch(manifest, log, mirrors, patience_spent);
+        }
+        // A member that was rolled back after the log left it never catches up, and would vouch
+        // for an old disk. So every mirror gets a hearing, and a sole member's word never does.
+        let is_lone = manifest.quorums().all(|set| set.len() == 1);
+        let doubt = if self.incumbent {
+            None
+        } else if !patience_spent && !founding::all_were_tried(mirrors) {
+            Some("the other mirrors, in case one has a later journal".into())
+        } else if is_lone {
+            founding::doubt(log, mirrors, &self.losses, patience_spent)
+        } else {
+            None
+        };
+        doubt.map_or_else(|| Ok(Electorate::of(manifest)), Err)
     }
 
     fn new_epoch<D: Disk>(
@@ -167,22 +192,23 @@ impl Election {
         let ballot = self.ballot.filter(|ballot| ballot.term > log.last().term);
         let missing = electorate.names(|m| !electorate.counts(mirrors, m, granted));
         let Some(ballot) = ballot.filter(|_| electorate.suffices(mirrors, granted)) else {
-            if self.incumbent && self.is_hopeless(&electorate, log, mirrors) {
-                return Ok(Outcome::Deposed);
-            }
-            self.ask_for_votes(&electorate, mirrors);
-            return Ok(match self.fetch.is_busy() {
-                true => self.wait_for("a later journal that is being copied from a mirror".into()),
-                false => self.wait_for(format!("votes from mirrors: {missing}")),
-            });
+            self.ask_for_votes(&electorate, log, mirrors);
+            return Ok(self.wait_for(if self.incumbent {
+                rival::UNPROVEN.into()
+            } else if self.fetch.is_busy() {
+                COPYING.into()
+            } else {
+                format!("votes from mirrors: {missing}")
+            }));
         };
         if !self.incumbent && !own_mirrors_agree(log, mirrors) {
             return Ok(self.wait_for("a majority of the lab's own mirrors".into()));
         }
         // A better log on a minority was never committed, unless one of the voters was rolled back.
         let sufficed_at = *self.sufficed_at.get_or_insert(mirrors.peers.clock.now());
-        if self.fetch.is_busy() && !mirrors.peers.clock.reached(sufficed_at + PATIENCE) {
-            return Ok(Outcome::Undecided);
+        let give_up_at = sufficed_at.max(self.fetch.gained_at) + PATIENCE;
+        if self.fetch.is_busy() && !mirrors.peers.clock.reached(give_up_at) {
+            return Ok(self.wait_for(COPYING.into()));
         }
         log.drop_staged()?;
         Ok(Outcome::Won(Box::new(take_office(ballot, electorate, log, mirrors))))
@@ -199,40 +225,30 @@ impl Election {
             let outbid =
                 |_: &Member, state: &MirrorState| believable(state) && refuses(state, ballot);
             let outbid = electorate.all().any(|member| electorate.counts(mirrors, member, outbid));
-            if self.incumbent || !outbid && ballot.term > log.last().term {
+            if !outbid && ballot.term > log.last().term {
                 return false;
             }
             // Two copies that start together must not outbid each other for ever.
             let backoff = doubled(FIRST_BACKOFF, self.bids - 1, LONGEST_BACKOFF);
             let (now, rng) = (mirrors.peers.clock.now(), &mut mirrors.peers.rng);
-            self.next_bid_at.get_or_insert_with(|| now + rng.jitter(backoff));
+            let mut pause = || if self.incumbent { RIVAL_PATIENCE } else { rng.jitter(backoff) };
+            self.next_bid_at = self.next_bid_at.or_else(|| Some(now + pause()));
         }
-        electorate.suffices(mirrors, |_, state| believable(state))
+        // An incumbent adopts nothing, so a bid against a better log would only disturb its owner.
+        let is_beaten = |m: &Member| self.incumbent && claims_better(log, mirrors, m.address);
+        electorate.suffices(mirrors, |member, state| believable(state) && !is_beaten(member))
             && self.next_bid_at.is_none_or(|at| mirrors.peers.clock.reached(at))
     }
 
-    fn is_hopeless<D: Disk>(
-        &self,
-        electorate: &Electorate,
-        log: &Log<D>,
-        mirrors: &Mirrors,
-    ) -> bool {
-        let against = |m: &Member| {
-            let state = mirrors.peers.state(m.address).zip(self.ballot);
-            state.is_some_and(|(state, ballot)| refuses(state, ballot))
-                || claims_better(log, mirrors, m.address)
-                || mirrors.is_lost(m)
-        };
-        !electorate.quorums.iter().all(|set| has_majority(set, |member| !against(member)))
-    }
-
-    fn ask_for_votes(&self, electorate: &Electorate, mirrors: &mut Mirrors) {
+    fn ask_for_votes<D: Disk>(&self, electorate: &Electorate, log: &Log<D>, mirrors: &mut Mirrors) {
         let Some(ballot) = self.ballot else { return };
         for member in electorate.all() {
             let open =
                 electorate.counts(mirrors, member, |_, state| state.ballot.term < ballot.term);
             // A mirror has one question at a time. Its vote is asked for once its log is copied.
-            if open && !self.fetch.is_reading(member.address) {
+            let is_read = self.fetch.is_reading(member.address)
+                || self.incumbent && claims_better(log, mirrors, member.address);
+            if open && !is_read {
                 mirrors.peers.ask(member, ToMirror::Vote(ballot));
             }
         }

@@ -4,7 +4,7 @@ mod report;
 
 use crate::{
     Error, Phase, Repair, Result, Settings,
-    election::{Election, Outcome},
+    election::{Election, Outcome, RIVAL_PATIENCE},
     leader::{Leader, Standing},
     log::Log,
     manifest::{Manifest, Recovery},
@@ -68,7 +68,7 @@ impl<D: Disk> Journal<D> {
         let worker = identity.address();
         let peers = Peers::new(identity, settings.heartbeat, rng);
         let mut journal = Self {
-            mirrors: Mirrors::new(peers, worker, settings.own_mirrors),
+            mirrors: Mirrors::new(peers, worker, settings.own_mirrors, log.dead()),
             first_seq: log.first_seq(),
             log,
             role,
@@ -219,9 +219,11 @@ impl<D: Disk> Journal<D> {
         self.wake();
     }
 
-    /// The owner's word that this mirror will never answer again.
+    /// The owner's word that this mirror will never answer again. It is saved by the next
+    /// [`Self::handle_timeout`], which is due at once, and holds until [`crate::release`].
     pub fn declare_dead(&mut self, mirror: Address) {
         self.mirrors.dead.insert(mirror);
+        self.log.note_dead(mirror);
         self.wake();
     }
 
@@ -235,6 +237,7 @@ impl<D: Disk> Journal<D> {
     fn advance(&mut self, now: Now) -> Result<()> {
         self.mirrors.peers.clock.set(now.tick);
         self.mirrors.peers.expire();
+        self.log.save_dead()?;
         if let Role::Candidate(election) = &mut self.role {
             match election.advance(&mut self.log, &mut self.mirrors)? {
                 Outcome::Undecided => {}
@@ -264,12 +267,8 @@ impl<D: Disk> Journal<D> {
         match leader.standing(manifest, &mut self.mirrors) {
             Standing::Secure => {}
             Standing::Deposed => return self.step_down(),
-            Standing::Outbid if self.committed == 0 => return self.step_down(),
-            Standing::Outbid => {
-                self.role = Role::Candidate(Box::new(Election::as_incumbent()));
-                self.wake();
-                return Ok(());
-            }
+            Standing::Outbid => return self.stand_again(Duration::ZERO),
+            Standing::Blocked => return self.stand_again(RIVAL_PATIENCE),
         }
         let was_starting = self.committed == 0;
         self.committed = self.committed.max(leader.committed(manifest, &self.log, &self.mirrors));
@@ -281,6 +280,18 @@ impl<D: Disk> Journal<D> {
             self.log.drop_before(self.first_seq)?;
         }
         leader.advance(self.first_seq, &mut self.log, &mut self.mirrors)
+    }
+
+    /// A copy that has served goes on running its jobs while it wins a higher term.
+    fn stand_again(&mut self, pause: Duration) -> Result<()> {
+        if self.committed == 0 {
+            return self.step_down();
+        }
+        tracing::warn!("mirrors show a later term; looking for another copy of this worker");
+        let bid_at = self.mirrors.peers.clock.now() + pause;
+        self.role = Role::Candidate(Box::new(Election::as_incumbent(bid_at)));
+        self.wake();
+        Ok(())
     }
 
     /// A copy that has served is fenced. One that is still starting may try again.

@@ -6,6 +6,7 @@ mod placement;
 
 use crate::{
     Result,
+    election::{RIVAL_PATIENCE, ask_for_proof},
     log::Log,
     manifest::{Manifest, Member, contains},
     mirrors::{Mirrors, Reply, has_majority, is_believable, knows},
@@ -18,9 +19,6 @@ use sealrun_protocol::{
     mirror::{Ballot, MirrorState, Position, ToMirror},
 };
 use std::{collections::BTreeSet, time::Duration};
-
-/// How long a rival that has outbid this leader on a minority gets to finish its election.
-const RIVAL_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(crate) struct Leader {
     ballot: Ballot,
@@ -43,8 +41,10 @@ pub(crate) struct Leader {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Standing {
     Secure,
-    /// Another copy has won a term, or holds enough votes to stop every commit.
+    /// An entry shows that another copy has won a term.
     Deposed,
+    /// Enough mirrors claim a higher term to stop every commit.
+    Blocked,
     /// A rival got only a minority and gave up. Those mirrors need a higher term to follow again.
     Outbid,
 }
@@ -118,8 +118,10 @@ impl Leader {
         let ahead = |m: &Member| ahead(m) && !mirrors.dead.contains(&m.address);
         let usable = |m: &Member| !ahead(m) && !self.is_lost(m, mirrors);
         let blocked = |set: &[Member]| set.iter().any(ahead) && !has_majority(set, usable);
-        if self.rival_proven || manifest.quorums().any(blocked) {
+        if self.rival_proven {
             return Standing::Deposed;
+        } else if manifest.quorums().any(blocked) {
+            return Standing::Blocked;
         }
         let within_reach = |(address, state): (Address, &MirrorState)| {
             let believable = state.ballot.term > term && is_believable(state.ballot.term, term);
@@ -174,7 +176,7 @@ impl Leader {
                 mirrors.peers.ask(member, chore);
             }
         }
-        self.ask_for_proof(&manifest, mirrors);
+        ask_for_proof(log, mirrors, |state| self.claims_rival(state));
         manifest.active().for_each(|member| mirrors.watch(member));
         Ok(())
     }
@@ -229,18 +231,5 @@ impl Leader {
     fn claims_rival(&self, state: &MirrorState) -> bool {
         let same_term = state.last.term == self.ballot.term && state.ballot != self.ballot;
         knows(state) && (state.last.term > self.ballot.term || same_term)
-    }
-
-    /// One mirror's word does not fence a worker, but an entry that a rival sealed does.
-    fn ask_for_proof(&self, manifest: &Manifest, mirrors: &mut Mirrors) {
-        let claims = mirrors.peers.states().filter(|(_, state)| self.claims_rival(state));
-        for (address, seq) in claims.map(|(a, state)| (a, state.last.seq)).collect::<Vec<_>>() {
-            let mut known = manifest.active().chain(mirrors.directory.all());
-            if let Some(mirror) =
-                known.find(|m| m.address == address && !mirrors.dead.contains(&address))
-            {
-                mirrors.peers.ask(mirror, ToMirror::Read(seq));
-            }
-        }
     }
 }

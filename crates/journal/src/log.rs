@@ -18,12 +18,14 @@ use reserve::Reserve;
 use scan::Scan;
 use sealrun_disk::{Disk, SyncTicket};
 use sealrun_protocol::{
-    Identity, Rng, codec,
+    Address, Identity, Rng, codec,
     mirror::{Entry, Position},
 };
 use std::{collections::VecDeque, sync::Arc};
 
 const REPLAY_BYTES: usize = 1 << 20;
+/// Older declarations are forgotten at a restart. Their mirrors left the set long ago.
+const MAX_DEAD: usize = 256;
 
 pub(crate) struct Log<D> {
     disk: D,
@@ -33,6 +35,8 @@ pub(crate) struct Log<D> {
     marks: Marks,
     /// Whether the disk had room for `marks`.
     marks_saved: bool,
+    /// `marks` names a dead mirror that the disk has not been given.
+    newly_dead: bool,
     chain: Chain,
     /// A mirror's log that does not continue `chain`, while it is being copied.
     staged: Chain,
@@ -61,10 +65,11 @@ impl<D: Disk> Log<D> {
         let loaded = Marks::load(&mut disk)?;
         let Scan { best, synced, tail_bytes, next_number } = Scan::of(&mut disk, &sealer)?;
         let Position { term, seq, .. } = best.last;
+        let lost_marks = loaded.is_none();
         let mut marks = loaded.unwrap_or(Marks { held: (1, 1), ..Marks::default() });
         marks.held = marks.held.max(synced).max((term, seq));
         marks.term = marks.term.max(marks.held.0);
-        let repair = match marks.held > (term, seq) || loaded.is_none() {
+        let repair = match marks.held > (term, seq) || lost_marks {
             true => Some(Repair::Damage { intact_through: seq }),
             false => (tail_bytes > 0).then_some(Repair::TornTail { bytes: tail_bytes }),
         };
@@ -75,6 +80,7 @@ impl<D: Disk> Log<D> {
             rng,
             marks,
             marks_saved: true,
+            newly_dead: false,
             chain: best,
             staged: Chain::default(),
             segment_bytes: settings.segment_bytes.min(1 << 30),
@@ -132,6 +138,28 @@ impl<D: Disk> Log<D> {
 
     pub fn is_fenced(&self) -> bool {
         self.marks.fenced
+    }
+
+    /// The mirrors that the owner has declared dead.
+    pub fn dead(&self) -> &[Address] {
+        self.marks.dead.as_deref().unwrap_or_default()
+    }
+
+    pub fn note_dead(&mut self, mirror: Address) {
+        let dead = self.marks.dead.get_or_insert_default();
+        if !dead.contains(&mirror) {
+            dead.push(mirror);
+            dead.drain(..dead.len().saturating_sub(MAX_DEAD));
+            self.newly_dead = true;
+        }
+    }
+
+    /// A full disk only delays it.
+    pub fn save_dead(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.newly_dead) {
+            self.save_marks()?;
+        }
+        Ok(())
     }
 
     pub fn has_room(&self) -> bool {

@@ -29,8 +29,8 @@ pub(crate) struct Mirrors {
 }
 
 impl Mirrors {
-    pub fn new(peers: Peers, worker: Address, own: Vec<Address>) -> Self {
-        let (directory, dead) = (Directory::new(worker), BTreeSet::new());
+    pub fn new(peers: Peers, worker: Address, own: Vec<Address>, dead: &[Address]) -> Self {
+        let (directory, dead) = (Directory::new(worker), dead.iter().copied().collect());
         let mut mirrors = Self { peers, directory, dead, filled: Vec::new(), own: Vec::new() };
         mirrors.set_own(own);
         mirrors

@@ -17,6 +17,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Fetch {
+    /// When a copy last brought genuine entries that no earlier one had.
+    pub gained_at: Duration,
+    furthest_staged: u64,
     source: Option<Source>,
     /// How often each mirror has failed to back its claim, and when it may try again.
     failures: BTreeMap<Address, (u32, Duration)>,
@@ -78,7 +81,13 @@ impl Fetch {
         }
         source.asked_at = mirrors.peers.clock.now();
         let staging = source.staging.is_some();
-        match if staging { log.stage(&reply.cargo)? } else { log.extend(&reply.cargo)? } {
+        let adopted = if staging { log.stage(&reply.cargo)? } else { log.extend(&reply.cargo)? };
+        let staged = if let Adopted::Staged(next) = adopted { next } else { 0 };
+        if adopted == Adopted::Improved || staged > self.furthest_staged {
+            self.gained_at = source.asked_at;
+            self.furthest_staged = self.furthest_staged.max(staged);
+        }
+        match adopted {
             Adopted::Improved if staging => self.source = None,
             Adopted::Improved => {}
             Adopted::Staged(next) => source.staging = Some(next),

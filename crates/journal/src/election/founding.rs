@@ -47,9 +47,14 @@ pub(super) fn search<D: Disk>(log: &Log<D>, mirrors: &mut Mirrors) {
     }
 }
 
-pub(super) fn all_have_answered(mirrors: &Mirrors) -> bool {
-    let answered = |mirror: &Member| mirrors.peers.state(mirror.address).is_some();
-    mirrors.directory.is_listed() && mirrors.directory.all().all(answered)
+/// Whether each mirror has answered, or has had its chance.
+pub(super) fn all_were_tried(mirrors: &Mirrors) -> bool {
+    let tried = |&Member { address, .. }: &Member| {
+        mirrors.peers.state(address).is_some()
+            || mirrors.peers.is_silent(address)
+            || mirrors.dead.contains(&address)
+    };
+    mirrors.directory.is_listed() && mirrors.directory.all().all(tried)
 }
 
 /// Says why the search cannot yet conclude that there is no later log. No silent mirror is

@@ -3,11 +3,11 @@
 use crate::Result;
 use minicbor::{Decode, Encode};
 use sealrun_disk::Disk;
-use sealrun_protocol::codec;
+use sealrun_protocol::{Address, codec};
 
 pub(super) const FILE: &str = "marks";
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub(crate) struct Marks {
     /// The highest term that this disk has bid for.
     #[n(0)]
@@ -17,6 +17,9 @@ pub(crate) struct Marks {
     /// A term and sequence number that this disk once held. A log short of it was damaged.
     #[n(2)]
     pub held: (u64, u64),
+    /// Mirrors that the owner has declared dead, oldest first. Release 0.1.0 wrote none.
+    #[n(3)]
+    pub dead: Option<Vec<Address>>,
 }
 
 impl Marks {
@@ -43,9 +46,10 @@ impl Marks {
 }
 
 /// Clears the fenced mark, so that this copy of the worker takes over when it next starts.
+/// It also takes back every declaration that a mirror is dead.
 pub fn release(disk: &mut impl Disk) -> Result<()> {
-    if let Some(marks) = Marks::load(disk)?.filter(|marks| marks.fenced) {
-        disk.replace(FILE, &Marks { fenced: false, ..marks }.encode())?;
+    if let Some(marks) = Marks::load(disk)?.filter(|marks| marks.fenced || marks.dead.is_some()) {
+        disk.replace(FILE, &Marks { fenced: false, dead: None, ..marks }.encode())?;
     }
     Ok(())
 }

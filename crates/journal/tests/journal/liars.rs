@@ -105,3 +105,23 @@ fn random_lies_from_every_mirror_cost_an_intact_disk_no_entry() {
         }
     }
 }
+
+#[test]
+fn all_mirrors_together_cannot_fence_a_worker_without_a_rivals_entry() {
+    let endless = Position { term: u64::MAX, seq: u64::MAX, ..Position::default() };
+    for (nodes, term) in [(1, 1000), (3, 1000), (3, u64::MAX)] {
+        let mut world = World::running(nodes);
+        world.commit(0, b"started");
+        let (reply, true_log) = world.call(0, ToMirror::Read(1));
+        let honest = Vec::from_iter(world.nodes.iter().map(|node| node.disk.copy()));
+        for last in [endless, Position::default(), reply.state.last] {
+            (0..nodes).for_each(|node| claim(&mut world, node, term, last, true_log.clone()));
+            world.run_for(60 * SECOND);
+            assert_eq!(world.phase(0), Some(Phase::Leading));
+        }
+        let seq = world.write(0, b"ended");
+        (0..nodes).for_each(|node| world.reform(node, &honest[node]));
+        world.run_until("a commit", |world| world.journal(0).committed() >= seq);
+        assert_eq!(world.payloads(0), ["started", "ended"]);
+    }
+}

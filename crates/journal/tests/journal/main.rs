@@ -6,4 +6,5 @@ mod members;
 mod random;
 mod recovery;
 mod replication;
+mod restores;
 mod world;

@@ -261,6 +261,41 @@ fn a_vote_that_a_dead_rival_got_from_a_minority_is_outbid() {
 }
 
 #[test]
+fn a_rival_that_died_with_every_vote_and_no_entry_fences_nobody() {
+    let mut world = World::running(3);
+    for term in [50, 60] {
+        (0..3).for_each(|node| _ = world.call(node, ToMirror::Vote(Ballot { term, candidate: 7 })));
+        let seq = world.write(0, b"waits");
+        world.run_for(5 * SECOND);
+        let status = world.journal(0).status();
+        assert!(status.committed < seq && status.waiting_for.unwrap().contains("no proof"));
+        assert!(world.reaches(6 * SECOND, |world| world.journal(0).committed() >= seq));
+    }
+}
+
+#[test]
+fn an_original_whose_members_were_all_retired_finds_the_rivals_entry_elsewhere() {
+    let mut world = World::running(1);
+    let clone = world.add_copy(world.copies[0].disk.copy());
+    let second = world.add_node();
+    world.nodes[0].draining = true;
+    world.confine(0, &[]);
+    world.lead(clone);
+    world.run_until("the move", |world| world.members(clone) == [second]);
+    let address = world.address(second);
+    world.journal(clone).blobs_mirrored(&[address]);
+    world.run_until("the retirement", |world| world.entries_on(0) == 0);
+
+    let seq = world.write(0, b"never committed");
+    world.confine(0, &[0]);
+    world.run_for(600 * SECOND);
+    assert!(world.journal(0).committed() < seq);
+    world.cuts.clear();
+    world.run_until("fenced", |world| world.phase(0) == Some(Phase::Fenced));
+    world.commit(clone, b"undisturbed");
+}
+
+#[test]
 fn only_the_owner_finds_the_envelope_and_new_members_get_it_too() {
     let mut world = World::running(3);
     let owner = Arc::new(Identity::generate(&mut world.rng));

@@ -200,6 +200,12 @@ impl World {
         self.nodes[node].liar = Some((responder, Box::new(lie)));
     }
 
+    /// The node stops lying, and restarts on this disk.
+    pub fn reform(&mut self, node: usize, disk: &FakeDisk) {
+        self.nodes[node].liar = None;
+        self.restore_node(node, disk);
+    }
+
     /// Only these nodes can be reached by the copy.
     pub fn confine(&mut self, copy: usize, nodes: &[usize]) {
         self.cuts.retain(|&(cut, _)| cut != copy);

@@ -1,6 +1,6 @@
 //! Once the faults stop, all work must finish and every mirror must catch up. The owner does only
-//! what the manual says: stop all copies but one, release that one if it is fenced, and replace
-//! the lab's own mirrors if they are wiped.
+//! what the manual says: stop all copies but one, release that one if it is fenced, restart it if
+//! its status goes on asking for that, and replace the lab's own mirrors if they are wiped.
 
 use super::Story;
 use crate::{
@@ -145,7 +145,7 @@ impl Story {
 
     /// `pending` says what is still not done.
     fn wait_for(&mut self, pending: fn(&mut Self) -> Option<String>) -> Result<(), Violation> {
-        let give_up_at = self.world.now + PATIENCE;
+        let (give_up_at, mut restarted) = (self.world.now + PATIENCE, false);
         while let Some(what) = pending(self) {
             if self.world.now > give_up_at {
                 let status = self.world.status(self.only_copy()).unwrap_or_default();
@@ -164,9 +164,25 @@ impl Story {
                     .insert("run: with a stall until mirrors were declared dead", 1);
                 self.declare_wiped_mirrors_dead();
             }
+            if !restarted && self.world.now > give_up_at - PATIENCE * 2 / 3 {
+                restarted = self.restart_if_asked();
+            }
             self.world.run_for(LOOK_EVERY)?;
         }
         Ok(())
+    }
+
+    /// A copy that is blocked by a rival which has left no entry is not fenced. It says so instead.
+    fn restart_if_asked(&mut self) -> bool {
+        let status = self.world.status(self.only_copy()).unwrap_or_default();
+        let reason = status["journal"]["waiting_for"].as_str();
+        let asked = reason.is_some_and(|reason| reason.contains("restart this one"));
+        if asked {
+            self.world.report.count("owner: restarted a copy that was blocked without proof");
+            // As a real gentle stop ends, once it has waited in vain for its last commit.
+            self.world.stop(Who::Copy(self.only_copy()), Stop::Kill);
+        }
+        asked
     }
 
     fn open_queries(&mut self) -> Option<String> {

@@ -1,0 +1,119 @@
+//! A worker's disk and a mirror's are both old. That is more than is promised, but the start must
+//! still find the later log wherever a mirror that can be asked has it.
+
+use crate::world::{MS, SECOND, World};
+use sealrun_journal::{Phase, release};
+
+fn await_lead(world: &mut World) {
+    world.run_until("the lead", |world| world.phase(0) == Some(Phase::Leading));
+}
+
+/// Commits an entry after `moved`, and then puts the worker and these nodes back to before it.
+fn rewound(nodes: usize, restored: &[usize], moved: impl FnOnce(&mut World)) -> World {
+    let mut world = World::running(nodes);
+    let worker = world.copies[0].disk.copy();
+    let mirrors = Vec::from_iter(world.nodes.iter().map(|node| node.disk.copy()));
+    moved(&mut world);
+    world.commit(0, b"started");
+    world.run_for(SECOND);
+    restored.iter().for_each(|&node| world.restore_node(node, &mirrors[node]));
+    world.restore(0, &worker);
+    world
+}
+
+#[test]
+fn an_old_disk_and_its_old_sole_mirror_wait_for_the_present_one() {
+    for added in [1, 2] {
+        let mut world = rewound(1, &[0], |world| {
+            (0..added).for_each(|_| _ = world.add_node());
+            world.nodes[0].draining = added == 1;
+            world.run_for(100 * SECOND);
+            assert!(world.members(0).contains(&1));
+        });
+        world.confine(0, &[0]);
+        world.start(0);
+        world.run_for(600 * SECOND);
+        assert_eq!(world.phase(0), Some(Phase::Starting));
+        let reason = world.journal(0).status().waiting_for.unwrap();
+        assert!(reason.contains("node1") && reason.contains("relay forget"), "{reason}");
+        world.cuts.clear();
+        await_lead(&mut world);
+        assert_eq!(world.payloads(0), ["started"]);
+    }
+}
+
+#[test]
+fn an_old_majority_does_not_outrun_a_member_with_the_later_log() {
+    let mut world = rewound(3, &[0, 1], |_| ());
+    world.confine(0, &[0, 1]);
+    world.start(0);
+    world.run_for(100 * MS);
+    world.cuts.clear();
+    await_lead(&mut world);
+    assert_eq!(world.payloads(0), ["started"]);
+}
+
+#[test]
+fn former_members_that_were_restored_do_not_hide_the_present_ones() {
+    let mut world = rewound(3, &[0, 1, 2], |world| {
+        (0..3).for_each(|_| _ = world.add_node());
+        (0..3).for_each(|node| world.nodes[node].draining = true);
+        world.run_for(1300 * SECOND);
+        assert_eq!(world.members(0), [3, 4, 5]);
+    });
+    world.lead(0);
+    assert_eq!(world.payloads(0), ["started"]);
+}
+
+#[test]
+fn a_long_later_log_on_one_mirror_is_copied_to_its_end() {
+    let mut world = rewound(3, &[0, 1], |world| {
+        (0..30).for_each(|_| _ = world.commit(0, &[b'x'; 200_000]));
+    });
+    world.latency = 40 * MS;
+    world.lead(0);
+    assert_eq!(world.payloads(0).pop().unwrap(), "started");
+}
+
+#[test]
+fn a_silent_node_delays_a_start_with_three_members_by_under_a_second() {
+    let mut world = World::running(4);
+    for node in 0..4 {
+        world.cut_power(0, 0);
+        world.cuts = [(0, node)].into();
+        let began = world.now;
+        world.lead(0);
+        assert!(world.now - began < SECOND, "{:?}", world.now - began);
+    }
+}
+
+#[test]
+fn a_mirror_stays_dead_across_restarts_until_the_owner_takes_it_back() {
+    let mut world = World::running(2);
+    let other = 1 - world.members(0)[0];
+    world.nodes[other].up = false;
+    let dead = world.address(other);
+    world.journal(0).declare_dead(dead);
+    world.run_for(MS);
+    for _ in 0..2 {
+        world.cut_power(0, 0);
+        world.lead(0);
+    }
+    world.cut_power(0, 0);
+    release(&mut world.copies[0].disk).unwrap();
+    world.start(0);
+    world.run_for(600 * SECOND);
+    assert!(world.journal(0).status().waiting_for.unwrap().contains(&dead.to_string()));
+}
+
+#[test]
+fn a_member_that_was_declared_dead_does_not_come_back_after_a_restart() {
+    let mut world = World::running(3);
+    let dead = world.address(0);
+    world.journal(0).declare_dead(dead);
+    world.run_until("two members", |world| world.members(0) == [1, 2]);
+    world.cut_power(0, 0);
+    world.lead(0);
+    world.run_for(600 * SECOND);
+    assert_eq!(world.members(0), [1, 2]);
+}
