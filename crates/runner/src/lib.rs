@@ -40,6 +40,9 @@ pub struct Finished {
     pub ran_for: Duration,
     #[n(3)]
     pub output: Output,
+    /// What its processes used, in user and system mode.
+    #[n(4)]
+    pub cpu_time: Duration,
 }
 
 /// Why a launch is over.
@@ -86,7 +89,8 @@ pub enum Output {
 
 impl Finished {
     fn unstarted(job: JobId, end: End) -> Self {
-        Self { job, end, ran_for: Duration::ZERO, output: Output::default() }
+        let (ran_for, cpu_time) = Default::default();
+        Self { job, end, ran_for, cpu_time, output: Output::default() }
     }
 }
 

@@ -122,6 +122,11 @@ impl Queue {
         self.offered.is_empty() && self.backlog.is_empty()
     }
 
+    /// Whether every slot has several launches waiting for it.
+    pub fn is_deep(&self) -> bool {
+        self.offered.len() >= 8 * self.keepers.len()
+    }
+
     /// Offers launches from the backlog for as long as there is room.
     pub fn refill(&mut self) {
         while !self.backlog.is_empty()

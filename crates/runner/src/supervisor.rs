@@ -17,6 +17,8 @@ const RETIRE_AFTER: Duration = Duration::from_secs(60);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// A keeper that was stopped, as its own task can do, enforces no cancel, timeout or limit.
 const RESUME_EVERY: Duration = Duration::from_secs(2);
+/// While the slots have plenty in hand, reports gather for this long and then cost one wake-up.
+const GATHER: Duration = Duration::from_millis(5);
 const EXIT_POLL: Duration = Duration::from_millis(2);
 
 pub struct Supervisor {
@@ -83,6 +85,9 @@ impl Supervisor {
                 return;
             }
             finished.into_iter().for_each(&on_finished);
+            if self.queue.with(|queue| queue.is_deep()) {
+                os::wait_readable(&[self.queue.bell.as_fd()], Some(GATHER));
+            }
             self.wait_and_hear();
         }
     }
@@ -113,18 +118,18 @@ impl Supervisor {
         }
     }
 
-    /// Reads one report. Returns false if the keeper is gone.
+    /// Reads the reports that are waiting. Returns false if the keeper is gone.
     fn hear(&mut self, index: usize) -> bool {
         let keeper = &mut self.keepers[index];
-        let Some(message) = keeper.channel.receive(&mut self.buffer) else { return false };
-        match wire::decode(message) {
-            Ok(Report::Ready) => keeper.trouble = None,
-            Ok(Report::Broken(trouble)) => keeper.trouble = Some(trouble),
-            Ok(Report::Skipped) => {}
-            Ok(Report::Done(ticket, finished)) => self.queue.with(|q| q.finish(ticket, finished)),
-            Err(_) => return false,
+        loop {
+            match keeper.channel.try_receive(&mut self.buffer).and_then(wire::decode) {
+                Ok(Report::Ready) => keeper.trouble = None,
+                Ok(Report::Broken(trouble)) => keeper.trouble = Some(trouble),
+                Ok(Report::Skipped) => {}
+                Ok(Report::Done(ticket, done)) => self.queue.with(|q| q.finish(ticket, done)),
+                Err(error) => return error.kind() == io::ErrorKind::WouldBlock,
+            }
         }
-        true
     }
 
     fn start_wanted_keepers(&mut self) {
@@ -188,7 +193,7 @@ impl Supervisor {
             }
             for (ticket, job) in lost {
                 let output = folders.salvage(job);
-                let finished = Finished { job, end: End::Lost, ran_for: Duration::ZERO, output };
+                let finished = Finished { output, ..Finished::unstarted(job, End::Lost) };
                 self.queue.with(|queue| queue.finish(ticket, finished));
             }
         }

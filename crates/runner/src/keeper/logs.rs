@@ -54,7 +54,9 @@ impl Logs {
     /// Reads once from a pipe, without waiting. Returns whether it held anything.
     pub fn read(&mut self, index: usize) -> bool {
         let Some(pipe) = &self.pipes[index] else { return false };
-        self.unsaved[index].reserve(READ_BYTES);
+        if self.unsaved[index].spare_capacity_mut().len() < READ_BYTES / 2 {
+            self.unsaved[index].reserve(READ_BYTES);
+        }
         match os::read_more(pipe.as_fd(), &mut self.unsaved[index]) {
             Ok(bytes) if bytes > 0 => {
                 self.total_bytes += bytes as u64;

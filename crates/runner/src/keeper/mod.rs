@@ -10,10 +10,10 @@ mod watch;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crate::folders::{self, Folders};
-use crate::os::{self, Channel, Children, Claims, Command, Process, Sandbox};
+use crate::os::{self, Channel, Children, Claims, Command, Core, Process, Sandbox};
 use crate::task::INPUTS_TOKEN;
 use crate::wire::{self, MAX_MESSAGE_BYTES, Offer, Report, Setup};
 use crate::{End, Finished, Launch, Output};
@@ -21,6 +21,8 @@ use logs::Logs;
 
 /// The only argument of a keeper.
 pub const FLAG: &str = "--sealrun-keeper";
+/// A longer job does not feel the cost of moving to another core.
+const QUICK: Duration = Duration::from_millis(10);
 
 /// Every program that starts a [`Runner`](crate::Runner) calls this first in `main`. It returns
 /// at once, unless the runner started this process as a keeper: then it never returns.
@@ -45,6 +47,7 @@ struct Keeper<'a> {
     public: Folders,
     marker: File,
     children: Children,
+    core: Core,
     /// Whether the last task logged more than a pipe holds, so that the next may too.
     talkative: bool,
     /// Whether the slot's folder is not ready for a job, as happens while the disk is full.
@@ -77,6 +80,7 @@ impl<'a> Keeper<'a> {
             public,
             marker,
             children,
+            core: Core::default(),
             talkative,
             untidy,
             sandbox,
@@ -88,16 +92,17 @@ impl<'a> Keeper<'a> {
         let mut buffer = vec![0; MAX_MESSAGE_BYTES];
         let _ = self.tidy();
         report(self.worker, &Report::Ready)?;
+        let mut undisturbed = false;
         // Offers outlive the worker in their socket, and must not start once it is dead.
-        while let Some(message) = offers.receive(&mut buffer)
+        while let Some(offer) = self.next_offer(offers, &mut buffer, undisturbed).transpose()?
             && os::is_parent(self.setup.worker_pid)
         {
-            let offer: Offer = wire::decode(message)?;
             if !self.claims.claim(offer.ticket, slot) {
                 report(self.worker, &Report::Skipped)?;
                 continue;
             }
             let finished = self.run(&offer);
+            undisturbed = finished.ran_for < QUICK.min(finished.cpu_time * 8 / 5);
             self.untidy |= offer.launch.has_inputs || matches!(finished.output, Output::Folder(_));
             let done = Report::Done(offer.ticket, finished);
             if let Err(error) = report(self.worker, &done) {
@@ -107,6 +112,22 @@ impl<'a> Keeper<'a> {
             let _ = self.tidy();
         }
         Ok(())
+    }
+
+    /// Stays on its core only while that is paying: the last job had it to itself, and the next
+    /// is already waiting. Otherwise the kernel knows better where there is room.
+    fn next_offer(
+        &mut self,
+        offers: &Channel,
+        buffer: &mut [u8],
+        undisturbed: bool,
+    ) -> Option<io::Result<Offer>> {
+        if undisturbed && let Ok(message) = offers.try_receive(buffer) {
+            self.core.stay();
+            return Some(wire::decode(message));
+        }
+        self.core.leave();
+        offers.receive(buffer).map(wire::decode)
     }
 
     /// Done ahead of the next job where possible. Only for that job is a failure an error.
@@ -151,7 +172,8 @@ impl<'a> Keeper<'a> {
         let (logs, outputs) = Logs::new(launch.job)?;
         let rules = self.sandbox.as_mut().map(Sandbox::rules).transpose()?;
         let args = launch.args.iter().map(fill).collect();
-        Ok((Process::spawn(Command { args, env, dir: &out, outputs, rules })?, logs))
+        let cores = self.core.allowed();
+        Ok((Process::spawn(Command { args, env, dir: &out, outputs, rules, cores })?, logs))
     }
 
     fn explain(&self, launch: &Launch, cause: &str) -> String {

@@ -41,13 +41,13 @@ pub fn watch(
         worker_gone: false,
         abandoned: false,
     };
-    watch.until_all_are_gone(&mut process);
+    let cpu_time = watch.until_all_are_gone(&mut process);
     let ran_for = began.elapsed();
     let output = watch.put_away();
     let Watch { end, logs, .. } = watch;
     keeper.talkative = logs.total_bytes() > MEMORY_BYTES as u64;
     let output = output.unwrap_or_else(|| logs.into_memory());
-    Finished { job: offer.launch.job, end: end.unwrap_or(End::Lost), ran_for, output }
+    Finished { job: offer.launch.job, end: end.unwrap_or(End::Lost), ran_for, cpu_time, output }
 }
 
 struct Watch<'a> {
@@ -70,13 +70,16 @@ struct Watch<'a> {
 }
 
 impl Watch<'_> {
-    fn until_all_are_gone(&mut self, process: &mut os::Process) {
+    /// Returns the CPU time that they used.
+    fn until_all_are_gone(&mut self, process: &mut os::Process) -> Duration {
+        let mut cpu_time = Duration::ZERO;
         loop {
             let timers =
                 [self.term_at, self.kill_at, self.listen_at, self.save_at, Some(self.check_at)];
             let next = timers.into_iter().flatten().min();
             if self.wait(next.map(|at| at.saturating_duration_since(Instant::now()))) {
                 let reaped = self.keeper.children.reap(process);
+                cpu_time += reaped.cpu_time;
                 if let Some(end) = reaped.end
                     && self.end.is_none()
                 {
@@ -84,7 +87,7 @@ impl Watch<'_> {
                     self.term_at = Some(Instant::now() + LINGER);
                 }
                 if reaped.none_left {
-                    return;
+                    return cpu_time;
                 }
             }
             self.handle_timers(Instant::now());

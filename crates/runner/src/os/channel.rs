@@ -42,12 +42,22 @@ impl Channel {
 
     /// Waits for a message. `None` means that the other end is gone.
     pub fn receive<'b>(&self, buffer: &'b mut [u8]) -> Option<&'b [u8]> {
+        self.receive_with(buffer, RecvFlags::empty()).ok()
+    }
+
+    /// Fails with `WouldBlock` when no message is waiting.
+    pub fn try_receive<'b>(&self, buffer: &'b mut [u8]) -> io::Result<&'b [u8]> {
+        self.receive_with(buffer, RecvFlags::DONTWAIT)
+    }
+
+    fn receive_with<'b>(&self, buffer: &'b mut [u8], flags: RecvFlags) -> io::Result<&'b [u8]> {
         loop {
-            match net::recv(self, &mut *buffer, RecvFlags::empty()) {
+            match net::recv(self, &mut *buffer, flags) {
                 // A peer that closes with mail unread causes one reset, ahead of its last words.
                 Err(Errno::INTR | Errno::CONNRESET) => {}
-                Ok((0, _)) | Err(_) => return None,
-                Ok((length, _)) => return Some(&buffer[..length]),
+                Err(error) => return Err(error.into()),
+                Ok((0, _)) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Ok((length, _)) => return Ok(&buffer[..length]),
             }
         }
     }

@@ -2,13 +2,14 @@
 
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
-use std::process::Child;
+use std::process::{Child, ExitStatus};
 use std::time::Duration;
 use std::{fs, io, mem, ptr};
 
 use rustix::io::Errno;
-use rustix::process::{self, Pid, PidfdFlags, Resource, Rlimit, Signal, WaitOptions};
+use rustix::process::{self, Pid, PidfdFlags, Resource, Rlimit, Signal};
 
 use super::{Process, check, wait_readable};
 use crate::End;
@@ -28,6 +29,7 @@ pub struct Children(OwnedFd);
 pub struct Reaped {
     /// How the task's own process ended, if it just did.
     pub end: Option<End>,
+    pub cpu_time: Duration,
     pub none_left: bool,
 }
 
@@ -60,12 +62,24 @@ impl Children {
     /// Collects every child that has ended.
     pub fn reap(&self, task: &mut Process) -> Reaped {
         let _ = rustix::io::read(self, &mut [0; size_of::<libc::signalfd_siginfo>()]);
-        let mut end = None;
+        let (mut end, mut cpu_time) = (None, Duration::ZERO);
         loop {
-            match process::wait(WaitOptions::NOHANG) {
-                Ok(Some((pid, status))) if task.is(pid) => end = task.ended(status),
-                Ok(Some(_)) => {}
-                other => return Reaped { end, none_left: other.err() == Some(Errno::CHILD) },
+            // SAFETY: all zeros is a valid `rusage`, and the call only fills in it and `status`.
+            let (pid, status, usage) = unsafe {
+                let (mut status, mut usage) = (0, mem::zeroed());
+                (check(libc::wait4(-1, &mut status, libc::WNOHANG, &mut usage)), status, usage)
+            };
+            match pid.map(|pid| Pid::from_raw(pid as i32)) {
+                Ok(Some(pid)) => {
+                    cpu_time += duration(usage.ru_utime) + duration(usage.ru_stime);
+                    if task.is(pid) {
+                        end = task.ended(ExitStatus::from_raw(status));
+                    }
+                }
+                other => {
+                    let none_left = other.is_err_and(|e| e.raw_os_error() == Some(libc::ECHILD));
+                    return Reaped { end, cpu_time, none_left };
+                }
             }
         }
     }
@@ -84,6 +98,10 @@ impl AsFd for Children {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.as_fd()
     }
+}
+
+fn duration(time: libc::timeval) -> Duration {
+    Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000)
 }
 
 /// One pass, parents first. It may miss a process that forks or is orphaned meanwhile.

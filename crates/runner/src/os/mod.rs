@@ -5,6 +5,7 @@ compile_error!("a sealrun worker needs Linux");
 
 mod channel;
 mod claims;
+mod core;
 mod family;
 mod sandbox;
 mod spawn;
@@ -21,6 +22,7 @@ use rustix::fs::{Mode, OFlags, RawDir};
 
 pub use channel::{Bell, Channel};
 pub use claims::Claims;
+pub use core::Core;
 pub use family::{Children, Mark, is_parent, resume};
 pub use sandbox::Sandbox;
 pub use spawn::{Command, Process, check_program, spawn_self, take_channels};

@@ -7,13 +7,14 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::Path;
-use std::process::Child;
+use std::process::{Child, ExitStatus};
 use std::ptr::{self, NonNull};
 use std::sync::atomic::{AtomicI32, Ordering};
 
-use rustix::process::{self, Pid, WaitOptions, WaitStatus};
+use rustix::process::{self, Pid, WaitOptions};
+use rustix::thread::CpuSet;
 use syscalls::{Errno, Sysno, syscall};
 
 use super::{Channel, check};
@@ -57,6 +58,8 @@ pub struct Command<'a> {
     pub outputs: [OwnedFd; 2],
     /// The Landlock rules that the task is put under.
     pub rules: Option<BorrowedFd<'a>>,
+    /// The cores that it may use, if they are not the keeper's.
+    pub cores: Option<CpuSet>,
 }
 
 /// A task's own process.
@@ -79,6 +82,7 @@ struct Plan {
     /// Open in the child's own table of descriptors.
     outputs: [RawFd; 2],
     rules: Option<RawFd>,
+    cores: Option<CpuSet>,
     keeper: Pid,
     errno: AtomicI32,
     stack: Box<[UnsafeCell<MaybeUninit<u128>>]>,
@@ -100,6 +104,7 @@ impl Process {
             dir: CString::new(command.dir.as_os_str().as_bytes())?,
             outputs: command.outputs.each_ref().map(AsRawFd::as_raw_fd),
             rules: command.rules.map(|rules| rules.as_raw_fd()),
+            cores: command.cores,
             keeper: process::getpid(),
             errno: AtomicI32::new(0),
             stack: (0..STACK_BYTES / 16).map(|_| UnsafeCell::new(MaybeUninit::uninit())).collect(),
@@ -117,11 +122,10 @@ impl Process {
     }
 
     /// `status` is what waiting for this process gave.
-    pub(super) fn ended(&mut self, status: WaitStatus) -> Option<End> {
+    pub(super) fn ended(&mut self, status: ExitStatus) -> Option<End> {
         self.reaped = true;
         match self.plan().errno.load(Ordering::Acquire) {
-            0 => (status.exit_status().map(End::Exited))
-                .or(status.terminating_signal().map(End::Signalled)),
+            0 => status.code().map(End::Exited).or(status.signal().map(End::Signalled)),
             errno => Some(End::NotStarted(io::Error::from_raw_os_error(errno).to_string())),
         }
     }
@@ -181,6 +185,11 @@ fn exec(plan: &Plan) -> Result<usize, Errno> {
             syscall!(Sysno::landlock_restrict_self, rules, 0)?;
         }
         syscall!(Sysno::rt_sigprocmask, libc::SIG_SETMASK, &raw const no_signals, 0, 8)?;
+        if let Some(cores) = &plan.cores {
+            // A failure is harmless, as in `Core::leave`.
+            let _ =
+                syscall!(Sysno::sched_setaffinity, 0, size_of::<CpuSet>(), ptr::from_ref(cores));
+        }
         let (args, env) = (plan.args.pointers.as_ptr(), plan.env.pointers.as_ptr());
         syscall!(Sysno::execve, plan.program.as_ptr(), args, env)
     }

@@ -25,6 +25,7 @@ fn main() {
     let mut trials = trials![
         a_short_job_stays_in_memory,
         the_environment_is_clean,
+        every_task_of_a_sweep_has_all_cores,
         files_go_to_their_own_job_only,
         a_task_cannot_spoil_the_slot,
         inputs_reach_the_task_and_then_go,
@@ -63,6 +64,20 @@ fn a_short_job_stays_in_memory() {
     assert_eq!(rig::logs(&done.output), ("out\n".into(), "err\n".into()));
     assert_eq!(rig.run(2, "kill -SEGV $$", "").end, End::Signalled(11));
     assert_eq!(rig.run(3, "true", "").output, Output::default());
+}
+
+fn every_task_of_a_sweep_has_all_cores() {
+    let rig = Rig::new(1);
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    let ours = status.lines().find(|line| line.starts_with("Cpus_allowed:")).unwrap();
+    for number in 0..200 {
+        rig.launch(number, "command = ['grep', 'Cpus_allowed:', '/proc/self/status']", &[]);
+    }
+    for _ in 0..200 {
+        let done = rig.next();
+        assert_eq!(rig::logs(&done.output).0.trim_end(), ours);
+        assert!(!done.cpu_time.is_zero());
+    }
 }
 
 fn the_environment_is_clean() {

@@ -126,7 +126,8 @@ impl World {
             self.checker.note_exit(job, code, &payload, now);
         }
         self.fill_slots(copy);
-        let finished = Finished { job, end, ran_for: now - began, output };
+        let ran_for = now - began;
+        let finished = Finished { job, end, ran_for, cpu_time: ran_for, output };
         self.step_worker(copy, |worker, now| worker.handle_finished(finished, now));
     }
 
