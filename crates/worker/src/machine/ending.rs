@@ -25,10 +25,10 @@ pub const REVOKED: &str = "its user's grant was revoked before it started";
 impl<D: Disk> Worker<D> {
     pub fn handle_finished(&mut self, finished: Finished, now: Now) -> Result {
         self.set_time(now);
-        let Finished { job, end, ran_for, output } = finished;
+        let Finished { job, end, ran_for, cpu_time, output } = finished;
         let Some(active) = self.active.get(&job) else { return Ok(()) };
         if matches!(end, End::Exited(_) | End::Signalled(_)) || ran_for >= SHORT {
-            self.pace.note_run(&active.place.task, ran_for, now.tick);
+            self.pace.note_run(&active.place.task, ran_for, cpu_time, now.tick);
         }
         let oversize = end == End::OutputLimit;
         let outcome = outcome_of(end, active.cancelled);

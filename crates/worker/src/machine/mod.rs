@@ -59,6 +59,8 @@ pub struct Worker<D: Disk> {
     serving: bool,
     draining: bool,
     stopping: bool,
+    /// Other workers on this machine have their turn.
+    holding: bool,
     /// A grant has ended, and jobs that needed it are still to be cancelled.
     grants_narrowed: bool,
     /// The link is up, and the relay has not yet shown that its directory has our keys.
@@ -172,6 +174,7 @@ impl<D: Disk> Worker<D> {
             serving: false,
             draining: false,
             stopping: false,
+            holding: false,
             grants_narrowed: false,
             unlisted: false,
             commits: Default::default(),

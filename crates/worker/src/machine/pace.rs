@@ -18,7 +18,7 @@ const BUSY_GAP: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub struct Pace {
-    streaks: HashMap<String, u32>,
+    streaks: HashMap<String, Streak>,
     /// Moving averages.
     run_time: Duration,
     commit_time: Duration,
@@ -27,18 +27,27 @@ pub struct Pace {
     pub flowed_at: Option<Duration>,
 }
 
+/// A task's latest runs.
+#[derive(Default)]
+struct Streak {
+    short_runs: u32,
+    /// A bit for each, set if it kept a core busy. On a crowded machine few do, so one is enough.
+    busy_runs: u32,
+}
+
 impl Pace {
-    pub fn note_run(&mut self, task: &str, ran_for: Duration, tick: Duration) {
+    pub fn note_run(&mut self, task: &str, ran_for: Duration, cpu_time: Duration, tick: Duration) {
         if !self.streaks.contains_key(task) {
-            self.streaks.insert(task.into(), 0);
+            self.streaks.insert(task.into(), Streak::default());
         }
         let streak = self.streaks.get_mut(task).expect("just added");
+        streak.busy_runs = streak.busy_runs << 1 | u32::from(cpu_time >= ran_for / 2);
         if ran_for < SHORT {
-            *streak = streak.saturating_add(1);
+            streak.short_runs = streak.short_runs.saturating_add(1);
             self.run_time = average(self.run_time, ran_for, 16);
             self.flowed_at = Some(tick);
         } else {
-            *streak = 0;
+            streak.short_runs = 0;
         }
     }
 
@@ -48,7 +57,12 @@ impl Pace {
     }
 
     pub fn is_short(&self, task: &str) -> bool {
-        self.streaks.get(task).is_some_and(|&streak| streak >= STREAK)
+        self.streaks.get(task).is_some_and(|streak| streak.short_runs >= STREAK)
+    }
+
+    /// Short, and computing rather than waiting for an instrument, a disk or a timer.
+    pub fn is_busy(&self, task: &str) -> bool {
+        self.is_short(task) && self.streaks[task].busy_runs != 0
     }
 
     pub fn is_flowing(&self, tick: Duration) -> bool {

@@ -15,6 +15,8 @@ pub struct Queue {
     turns: VecDeque<String>,
     /// Short jobs that the user at the front has had in this turn.
     taken: u32,
+    /// How many jobs each task has here.
+    by_task: BTreeMap<String, usize>,
     len: usize,
     bytes: usize,
 }
@@ -44,6 +46,10 @@ impl Queue {
         self.len == 0
     }
 
+    pub fn by_task(&self) -> impl Iterator<Item = (&String, usize)> {
+        self.by_task.iter().map(|(task, &count)| (task, count))
+    }
+
     pub fn is_full_for(&self, user: &str) -> bool {
         self.bytes > MAX_BYTES || self.users.get(user).is_some_and(|u| u.bytes > MAX_BYTES / 4 * 3)
     }
@@ -58,10 +64,13 @@ impl Queue {
         user.bytes += place.bytes();
         self.bytes += place.bytes();
         self.len += 1;
+        *self.by_task.entry(place.task.clone()).or_default() += 1;
     }
 
     /// The next job among the tasks that can start. A user with none of those keeps their place.
     pub fn peek(&self, can_start: impl Fn(&str) -> bool) -> Option<JobId> {
+        // Or every user would be looked at in vain, again and again.
+        self.by_task.keys().find(|task| can_start(task))?;
         self.turns.iter().find_map(|user| {
             let tasks = self.users[user].tasks.iter().filter(|(task, _)| can_start(task));
             tasks.filter_map(|(_, jobs)| jobs.front()).min().map(|&(_, job)| job)
@@ -91,6 +100,11 @@ impl Queue {
         user.bytes -= place.bytes();
         self.bytes -= place.bytes();
         self.len -= 1;
+        let left = self.by_task.get_mut(&place.task).expect("it has an index");
+        *left -= 1;
+        if *left == 0 {
+            self.by_task.remove(&place.task);
+        }
         if user.tasks.is_empty() {
             self.users.remove(&place.user);
             if self.turns.pop_back_if(|user| *user == place.user).is_none()

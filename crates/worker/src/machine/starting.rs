@@ -37,6 +37,23 @@ impl<D: Disk> Worker<D> {
         self.cancel_disallowed()
     }
 
+    /// How many short, busy jobs are queued or started, unless long jobs or a full disk stop them.
+    pub fn busy_jobs(&self) -> usize {
+        let blocked =
+            self.slots.launched >= self.config.slots && !self.pace.is_flowing(self.now.tick);
+        if blocked || self.stopping || !self.has_room() {
+            return 0;
+        }
+        let started = self.slots.by_task.iter().map(|(task, &count)| (task, count as usize));
+        let all = self.queue.by_task().chain(started);
+        all.filter(|(task, _)| self.pace.is_busy(task)).map(|(_, count)| count).sum()
+    }
+
+    /// While held, no short, busy job starts, unless its task needs a key.
+    pub fn hold_busy_jobs(&mut self, holding: bool) {
+        self.holding = holding;
+    }
+
     pub(super) fn start_jobs(&mut self) -> Result {
         while !self.stopping && !self.queue.is_empty() && !self.commits.is_backed_up() {
             let slots = self.config.slots;
@@ -53,12 +70,16 @@ impl<D: Disk> Worker<D> {
             };
             let running = |task: &str| self.slots.by_task.get(task).copied().unwrap_or(0);
             let below_limit = |task: &str| limit(task).is_none_or(|limit| running(task) < limit);
-            let Some(job) = self.queue.peek(below_limit) else { break };
+            let precious =
+                |task: &str| self.config.tasks.get(task).is_none_or(|task| task.require_key);
+            let held = |task: &str| self.holding && self.pace.is_busy(task) && !precious(task);
+            let Some(job) = self.queue.peek(|task| below_limit(task) && !held(task)) else { break };
             let active = &self.active[&job];
             let task = &active.place.task;
             let short = self.pace.is_short(task);
-            let precious = self.config.tasks.get(task).is_none_or(|task| task.require_key);
-            if ahead && (!short || precious || limit(task).is_some() || active.inputs.is_some()) {
+            if ahead
+                && (!short || precious(task) || limit(task).is_some() || active.inputs.is_some())
+            {
                 break;
             }
             self.queue.take(&active.place, short);

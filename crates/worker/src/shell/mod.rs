@@ -2,6 +2,7 @@
 
 mod control;
 mod effects;
+mod neighbours;
 mod privacy;
 mod restore;
 
@@ -14,6 +15,7 @@ use crate::{
     setup,
 };
 use anyhow::{Context as _, Result, bail};
+use neighbours::Neighbours;
 use sealrun_bulk::{Vault, VaultConfig, VaultEvent};
 use sealrun_disk::RealDisk;
 use sealrun_link::{Alarm, Lane, Link, LinkEvent};
@@ -55,6 +57,7 @@ struct Shell {
     link: Link,
     /// The journal has a connection of its own, so that no flood of calls delays a commit.
     mirror_link: Link,
+    neighbours: Neighbours,
     runner: Runner,
     sweeper: effects::Sweeper,
     vault: Vault,
@@ -130,6 +133,7 @@ async fn serve(dir: &Path, config: Config) -> Result<()> {
         worker,
         link,
         mirror_link,
+        neighbours: Neighbours::default(),
         runner,
         sweeper,
         vault,
@@ -179,6 +183,8 @@ impl Shell {
             }
         }
         let now = Now::system();
+        let (waiting, slots) = (self.worker.busy_jobs(), self.started_with.slots);
+        self.worker.hold_busy_jobs(self.neighbours.must_wait(waiting, slots, now));
         self.worker.advance(now)?;
         if self.carry_out_effects()? {
             cx.waker().wake_by_ref();
@@ -188,7 +194,10 @@ impl Shell {
             return Poll::Ready(Ok(()));
         }
         if let Some(at) =
-            [self.worker.poll_timeout(), backlog, self.give_up_at].into_iter().flatten().min()
+            [self.worker.poll_timeout(), backlog, self.give_up_at, self.neighbours.check_at()]
+                .into_iter()
+                .flatten()
+                .min()
         {
             self.alarm.set(cx, at);
         }

@@ -50,6 +50,8 @@ pub struct Bench {
     pub effects: Vec<Effect>,
     pub told: Vec<Tell>,
     pub settings: String,
+    /// What each job uses, of the millisecond that it takes.
+    pub cpu_time: Duration,
     identity: Arc<Identity>,
     mirror: Mirror<FakeDisk>,
     mirror_disk: FakeDisk,
@@ -77,6 +79,7 @@ impl Bench {
             effects: Vec::new(),
             told: Vec::new(),
             settings: SETTINGS.into(),
+            cpu_time: Duration::ZERO,
             identity,
             mirror_disk,
             sessions: Vec::new(),
@@ -192,7 +195,8 @@ impl Bench {
     pub fn finish_with(&mut self, job: JobId, end: End, output: Output) {
         assert!(self.running.contains(&job));
         self.running.retain(|&running| running != job);
-        let finished = Finished { job, end, ran_for: Duration::from_millis(1), output };
+        let ran_for = Duration::from_millis(1);
+        let finished = Finished { job, end, ran_for, cpu_time: self.cpu_time, output };
         self.worker.handle_finished(finished, self.now).unwrap();
         self.pass(Duration::from_millis(30));
     }
