@@ -7,7 +7,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use sealrun_link::{Lane, Link, LinkCommand, LinkConfig, LinkEvent};
 use sealrun_protocol::{
     Address, Identity, Rng,
@@ -15,7 +15,7 @@ use sealrun_protocol::{
 };
 use serde_json::json;
 use std::{
-    collections::HashSet,
+    collections::HashMap,
     ops::Range,
     sync::Arc,
     time::{Duration, Instant},
@@ -23,6 +23,8 @@ use std::{
 use tokio::{task::JoinSet, time::timeout};
 
 const WARM_UP: Duration = Duration::from_secs(2);
+const RESEND_AFTER: Duration = Duration::from_secs(2);
+const LOGINS_AT_ONCE: usize = 256;
 const LOST_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
@@ -40,6 +42,9 @@ pub struct Options {
     bytes: u16,
     #[arg(long, default_value_t = 10, value_parser = positive)]
     seconds: usize,
+    /// For runs in which a node is lost: every party gets every URL, and clients send again.
+    #[arg(long)]
+    roam: bool,
 }
 
 struct Client {
@@ -48,16 +53,21 @@ struct Client {
     /// Each message is this, with its number in place of the first 8 bytes.
     filler: Vec<u8>,
     sent: u64,
-    unanswered: HashSet<u64>,
+    /// With the time at which each was first sent.
+    unanswered: HashMap<u64, Instant>,
+    resends: bool,
 }
 
 pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
     let relays = &options.rendezvous.relays;
+    let urls =
+        |node: usize| if options.roam { relays } else { &relays[node % relays.len()..][..1] };
     let pair = async |pair: usize| {
-        let worker = connect(&relays[pair % relays.len()], Some(Lane::Control)).await?;
-        anyhow::Ok((worker, connect(&relays[pair / relays.len() % relays.len()], None).await?.0))
+        let worker = connect(urls(pair), Some(Lane::Control)).await?;
+        anyhow::Ok((worker, connect(urls(pair / relays.len()), None).await?.0))
     };
-    let pairs = try_join_all((0..options.pairs).map(pair)).await?;
+    let pairs = stream::iter(0..options.pairs).map(pair).buffered(LOGINS_AT_ONCE);
+    let pairs: Vec<_> = pairs.try_collect().await?;
     let mut verdict = Verdict::default();
     options.rendezvous.meet(stage, &mut verdict).await?;
 
@@ -68,41 +78,72 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
         workers.spawn(echo(worker));
         let filler = (0..options.bytes).map(|_| rand::random()).collect();
         let worker = Route::control(address);
-        let client = Client { link, worker, filler, sent: 0, unanswered: HashSet::new() };
+        let client = Client {
+            link,
+            worker,
+            filler,
+            sent: 0,
+            unanswered: HashMap::new(),
+            resends: options.roam,
+        };
         clients.spawn(client.run(options.window, counted.clone()));
     }
-    let echoes = clients.join_all().await.into_iter().sum::<Result<u64>>()?;
+    let tallies = clients.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
+    let echoes: u64 = tallies.iter().map(|(echoes, _)| echoes).sum();
+    let longest = tallies.iter().map(|(_, longest)| longest.as_millis()).max();
+    verdict.figure("peaks", json!({ "longest_wait_ms": longest }));
     verdict.figure("sums", json!({ "messages_per_s": 2 * echoes / options.seconds as u64 }));
     Ok(verdict)
 }
 
 impl Client {
-    /// Counts the echoes that come in that time. Every message must come back, and unchanged.
-    async fn run(mut self, window: usize, counted: Range<Instant>) -> Result<u64> {
-        let mut echoes = 0;
+    /// Counts the echoes that come in that time, and finds the longest wait for one. Every message
+    /// must come back, and unchanged.
+    async fn run(mut self, window: usize, counted: Range<Instant>) -> Result<(u64, Duration)> {
+        let (mut echoes, mut longest) = (0, Duration::ZERO);
         (0..window).for_each(|_| self.send());
         while !self.unanswered.is_empty() {
-            let answer = timeout(LOST_AFTER, delivery(&self.link)).await;
+            let answer = timeout(LOST_AFTER, self.answer()).await;
             let head = answer.context("a message was lost")?.head;
             let (number, filler) = head.split_first_chunk().context("an echo was cut short")?;
             ensure!(filler == &self.filler[8..], "an echo was changed");
             // The relay may repeat a message.
-            if self.unanswered.remove(&u64::from_le_bytes(*number)) {
+            if let Some(sent) = self.unanswered.remove(&u64::from_le_bytes(*number)) {
                 let now = Instant::now();
+                longest = longest.max(now - sent);
                 echoes += u64::from(counted.contains(&now));
                 if now < counted.end {
                     self.send();
                 }
             }
         }
-        Ok(echoes)
+        Ok((echoes, longest))
+    }
+
+    async fn answer(&self) -> Delivery {
+        if !self.resends {
+            return delivery(&self.link).await;
+        }
+        loop {
+            match timeout(RESEND_AFTER, self.link.recv()).await {
+                Ok(LinkEvent::Delivery(delivery)) => return delivery,
+                Ok(LinkEvent::Up) | Err(_) => {
+                    self.unanswered.keys().for_each(|&number| self.transmit(number))
+                }
+                Ok(_) => {}
+            }
+        }
     }
 
     fn send(&mut self) {
-        let head = Bytes::from([&self.sent.to_le_bytes(), &self.filler[8..]].concat());
-        self.link.send(LinkCommand::Send(Parcel::new(self.worker, head)));
-        self.unanswered.insert(self.sent);
+        self.transmit(self.sent);
+        self.unanswered.insert(self.sent, Instant::now());
         self.sent += 1;
+    }
+
+    fn transmit(&self, number: u64) {
+        let head = Bytes::from([&number.to_le_bytes(), &self.filler[8..]].concat());
+        self.link.send(LinkCommand::Send(Parcel::new(self.worker, head)));
     }
 }
 
@@ -113,12 +154,12 @@ async fn echo(link: Link) {
     }
 }
 
-async fn connect(url: &str, serve: Option<Lane>) -> Result<(Link, Address)> {
+async fn connect(urls: &[String], serve: Option<Lane>) -> Result<(Link, Address)> {
     let identity = Arc::new(Identity::generate(&mut Rng::system()));
-    let config = LinkConfig::new(&[url.to_owned()]);
+    let config = LinkConfig::new(urls);
     let link = Link::connect(config, identity.clone(), serve, Lane::Control);
     let up = timeout(PATIENCE, async { while link.recv().await != LinkEvent::Up {} });
-    up.await.with_context(|| format!("cannot log in at {url}"))?;
+    up.await.with_context(|| format!("cannot log in at {urls:?}"))?;
     Ok((link, identity.address()))
 }
 
