@@ -152,6 +152,10 @@ def as_completed(
     After `timeout`, raises `NotYetKnown` with the IDs of the rest.
     """
 
+    # Text is iterable too, and each of its characters could be the prefix of some other job.
+    if isinstance(jobs, str):
+        raise TypeError("give a list of jobs, or use `wait` for one")
+
     def read(item: str) -> Job:
         data = json.loads(item)
         if rest := data.get("remaining"):
@@ -240,6 +244,9 @@ def _text(name: str, value: object) -> str:
     # Anything else, such as None, would reach the instrument as a word that nobody meant.
     if not isinstance(value, str | Real):
         raise TypeError(f"parameter {name!r} must be text, a number, a bool or a path: {value!r}")
+    # So would an empty cell of a data frame, as "nan".
+    if value != value:
+        raise ValueError(f"parameter {name!r} is NaN; leave it out, or give a value")
     return value if isinstance(value, str) else str(value)
 
 

@@ -186,6 +186,10 @@ def test_bad_input_sends_nothing(client: sealrun.Client, script: Script, tmp_pat
             client.submit_many([good, bad])
     with pytest.raises(TypeError, match="text"):
         client.submit("lab", "script", {"text": None})  # type: ignore[dict-item]
+    with pytest.raises(ValueError, match="NaN"):
+        client.submit("lab", "script", {**good.params, "text": float("nan")})
+    with pytest.raises(TypeError, match="list"):
+        next(client.as_completed("3fa9"))
     with pytest.raises(sealrun.Error, match="sealrun init"):
         sealrun.Client(tmp_path / "no-home")
     assert client.jobs() == []
