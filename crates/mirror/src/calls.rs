@@ -12,8 +12,9 @@ use sealrun_protocol::{
 };
 use std::sync::LazyLock;
 
-/// These two stay in memory, and go into every checkpoint or reply.
-const MAX_RECOVERY_BYTES: usize = 16 * 1024;
+/// These two stay in memory, and go into every checkpoint or reply. Anyone admitted can leave
+/// them under each of `max_workers` keys, outside every quota. A real envelope has about 1.2 KiB.
+const MAX_RECOVERY_BYTES: usize = 2 * 1024;
 const MAX_SUCCESSORS: usize = 64;
 
 static STRANGER: LazyLock<Worker> = LazyLock::new(Worker::default);

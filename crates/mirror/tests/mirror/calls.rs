@@ -1,6 +1,6 @@
 use crate::rig::{Chain, Rig, append, ballot, small};
 use sealrun_protocol::{
-    Hash,
+    Hash, Identity, Rng,
     mirror::{Answer, Ballot, MirrorState, ToMirror},
     route::{LinkCommand, LinkEvent},
 };
@@ -125,6 +125,16 @@ fn only_the_owner_gets_the_recovery_envelope() {
         Answer::Recovery(Some(b"sealed".to_vec()))
     );
     assert_eq!(rig.call(0, ToMirror::GetRecovery(worker), &[]), Answer::Recovery(None));
+}
+
+#[test]
+fn a_recovery_envelope_may_not_be_much_larger_than_a_real_one() {
+    let (mut rig, mut rng) = (Rig::new(small()), Rng::seeded(1));
+    let (worker, owner) = (Identity::generate(&mut rng), Identity::generate(&mut rng));
+    let real = owner.public().seal("recovery", worker.to_text().as_bytes(), &mut rng).unwrap();
+    let set = |envelope| ToMirror::SetRecovery(ballot(1), owner.address(), envelope);
+    assert_eq!(rig.call(0, set(real.repeat(2)), &[]), Answer::Full);
+    assert_eq!(rig.call(0, set(real), &[]), Answer::Done);
 }
 
 #[test]
