@@ -101,7 +101,9 @@ Example:
         #[arg(long = "mirror", value_name = "ADDRESS")]
         mirrors: Vec<Address>,
     },
-    /// Let a copy that was fenced start again. It will fence any other copy
+    /// Let a copy that was fenced start again, and take back every --declare-dead
+    ///
+    /// Stop the worker first. At its next start it fences any other copy.
     Release(Folder),
     /// Make job keys usable again. Repeating an old command with such a key runs a second job
     ForgetKeys {
