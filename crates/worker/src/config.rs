@@ -25,6 +25,8 @@ pub struct Config {
     pub max_keys: usize,
     /// Whether tasks are kept out of the worker's folder.
     pub sandbox: bool,
+    /// Other folders that the sandbox keeps them out of.
+    pub hide: Vec<PathBuf>,
     pub tasks: Tasks,
     /// Empty only while a worker is being recovered.
     #[serde(skip)]
@@ -47,6 +49,8 @@ pub enum ConfigError {
     Slots,
     #[error("mirrors must name at most {MAX_MIRRORS} mirrors, each once")]
     Mirrors,
+    #[error("hide must list full paths")]
+    Hide,
     #[error("it is over the limit of {} KiB", MAX_TEXT_BYTES / 1024)]
     TooLarge,
 }
@@ -64,6 +68,8 @@ impl Config {
             Err(ConfigError::Slots)
         } else if repeated || mirrors.len() > MAX_MIRRORS {
             Err(ConfigError::Mirrors)
+        } else if config.hide.iter().any(|path| path.is_relative()) {
+            Err(ConfigError::Hide)
         } else if codec::encode(&config.tasks.describe()).len() > MAX_TEXT_BYTES {
             Err(ConfigError::TooLarge)
         } else {
@@ -88,6 +94,7 @@ impl Default for Config {
             slots: 4,
             max_keys: 1_000_000,
             sandbox: true,
+            hide: Vec::new(),
             tasks: Tasks::default(),
             text: String::new(),
             journal: Default::default(),

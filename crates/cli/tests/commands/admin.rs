@@ -60,6 +60,19 @@ fn a_folder_that_is_opened_to_other_accounts_is_closed_again() {
 }
 
 #[test]
+fn a_task_cannot_read_the_identity_of_an_owner_on_the_same_account() {
+    let mut lab = Lab::start();
+    let read = format!("run lab script 'text=cat {}'", lab.path("owner/identity").display());
+    assert_eq!(lab.run(&read).exits(10).stdout, "");
+
+    // As after a recovery on another machine, where the owner's home is not.
+    lab.worker.kill();
+    lab.write("lab/worker.toml", lab.read("lab/worker.toml").replace("/owner\"]", "/gone\"]"));
+    lab.start_worker();
+    assert_eq!(lab.run(&read).exits(0).stdout, lab.read("owner/identity"));
+}
+
+#[test]
 fn drain_and_sigterm_let_running_jobs_finish() {
     let mut lab = Lab::start();
     lab.hold("a");

@@ -105,7 +105,7 @@ async fn serve(dir: &Path, config: Config) -> Result<()> {
     let tasks = sealrun_runner::Config {
         dir: dir.join("jobs"),
         slots: config.slots as u32,
-        private: vec![dir.clone()],
+        private: privacy::hidden(&dir, &config.hide),
         sandbox: config.sandbox,
     };
     let runner = Runner::start(tasks, forward(&sender, Event::Finished))
@@ -255,11 +255,11 @@ impl Shell {
             Ok(config) => config,
             Err(error) => return Ok(Err(format!("nothing was reloaded: {error:#}"))),
         };
-        let fixed = |config: &Config| (config.link(), config.slots, config.sandbox);
+        let fixed = |it: &Config| (it.link(), it.slots, it.sandbox, it.hide.clone());
         let needs_restart = fixed(&config) != fixed(&self.started_with);
         self.worker.handle_config(config)?;
-        let note = "the tasks were reloaded, but a change of relays, token, ca, proxy, slots or \
-                    sandbox needs a restart";
+        let note = "the tasks were reloaded, but a change of relays, token, ca, proxy, slots, \
+                    sandbox or hide needs a restart";
         Ok(if needs_restart { Err(note.into()) } else { Ok(()) })
     }
 

@@ -1,4 +1,4 @@
-//! Keeps the worker's folder closed to other accounts.
+//! Keeps the worker's folder closed to other accounts, and says what to hide from tasks.
 //!
 //! The folder may have been made by hand, and without mount namespaces a task's `chmod -R` reaches
 //! it. Whoever can enter it may read the key, or plant a `worker.toml`.
@@ -8,7 +8,7 @@ use std::{
     fs::{File, Permissions},
     io,
     os::unix::fs::PermissionsExt,
-    path::Path,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -26,6 +26,15 @@ pub(super) fn guard(dir: &Path) -> Result<impl Future<Output = ()> + use<>> {
             }
         }
     })
+}
+
+/// The settings outlive the machine, so a recovered worker may name folders that are not here.
+pub(super) fn hidden(dir: &Path, others: &[PathBuf]) -> Vec<PathBuf> {
+    let (present, absent): (Vec<_>, Vec<_>) = others.iter().cloned().partition(|it| it.exists());
+    if !absent.is_empty() {
+        tracing::warn!(?absent, "these are not there, so they are not hidden from tasks");
+    }
+    [vec![dir.to_owned()], present].concat()
 }
 
 fn close(folder: &File) -> io::Result<()> {

@@ -128,8 +128,14 @@ fn ensure_own(dir: &Path) -> Result<()> {
 fn init(dir: &Path, Relays { relays, token, ca }: Relays, owner: Address) -> Result<Address> {
     // With the owner's keys at hand, the worker can be recovered from its first moment.
     let home = Home::default_dir().and_then(|dir| Home::open(&dir)).ok();
-    let owner_keys = home.filter(|h| h.address() == owner).map(|h| h.identity().public().clone());
-    sealrun_worker::init(dir, InitOptions { relays, owner, owner_keys, token, ca })
+    let home = home.filter(|home| home.address() == owner);
+    let owner_keys = home.as_ref().map(|home| home.identity().public().clone());
+    let address = sealrun_worker::init(dir, InitOptions { relays, owner, owner_keys, token, ca })?;
+    // That identity opens the worker's backup, so tasks must not read it either.
+    if let Some(home) = home {
+        set_list(dir, "hide", &[home.dir().display()])?;
+    }
+    Ok(address)
 }
 
 async fn recover(dir: &Path, worker: String, mirrors: Vec<Address>, format: Format) -> Result<()> {
@@ -168,10 +174,10 @@ async fn mirrors(args: Mirrors, format: Format) -> Result<()> {
         let mut own = sealrun_worker::check(dir)?.mirrors;
         if own.len() > 1 && own.contains(&mirror) {
             own.retain(|other| *other != mirror);
-            set_mirrors(dir, &own)?;
+            set_list(dir, "mirrors", &own)?;
         }
     } else if args.use_relay || !args.own.is_empty() {
-        set_mirrors(dir, &args.own)?;
+        set_list(dir, "mirrors", &args.own)?;
         let reloaded = ask(dir, Admin::Reload).await;
         reloaded.context("worker.toml is changed, but the worker has not read it")?;
         output::note("the mirrors change one at a time; run this without options to follow it");
@@ -181,14 +187,14 @@ async fn mirrors(args: Mirrors, format: Format) -> Result<()> {
 }
 
 /// Keeps the administrator's comments and layout.
-fn set_mirrors(dir: &Path, mirrors: &[Address]) -> Result<()> {
+fn set_list(dir: &Path, name: &str, items: &[impl ToString]) -> Result<()> {
     sealrun_worker::check(dir)?;
     ensure_own(dir)?;
     let path = dir.join("worker.toml");
     let edit = || {
         let mut settings: toml_edit::DocumentMut = std::fs::read_to_string(&path)?.parse()?;
-        let list: toml_edit::Array = mirrors.iter().map(Address::to_string).collect();
-        settings["mirrors"] = toml_edit::value(list);
+        let list: toml_edit::Array = items.iter().map(ToString::to_string).collect();
+        settings[name] = toml_edit::value(list);
         anyhow::Ok(sealrun_disk::replace_file(&path, settings.to_string().as_bytes())?)
     };
     edit().with_context(|| format!("cannot change {}", path.display()))
