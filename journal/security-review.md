@@ -1,8 +1,8 @@
 # A review of the code against the threat model
 
 The review was by reading, by a model that wrote none of the code: `protocol`, `worker`, `journal`, `client` and `runner`, the
-mirror's calls, the relay's handshake and admission, the WebSocket reader, archives, the shelf and the vault's keeper. The relay's
-forwarding, the mirror's store, the transfer window and the Python binding were not read.
+mirror's calls, the relay's handshake and admission, the WebSocket reader, archives, the shelf and the vault's keeper. A
+[second review](#the-second-review) read the rest.
 [docs/security.md](../docs/security.md) is the result for users.
 
 No path to a double run, two outcomes or a wrong *refused* was found within the tolerated faults.
@@ -30,14 +30,14 @@ No path to a double run, two outcomes or a wrong *refused* was found within the 
 | Finding | Why |
 |---|---|
 | Without mount namespaces, a task can change the modes and times of the worker's files. | Landlock has no right for either. A mode does not let a task read them. |
-| An outbox request that is damaged after a power cut, before its header reached the disk, passes for a torn write. A job without a key could then be submitted again. | It takes two faults on one record. The bytes cannot tell the two apart, so the only cure is a second sync for every submission. |
-| A declaration that a relay's mirror is dead is not stored. | Forgetting it costs a repeated command. Storing it would let a later start begin an epoch without asking a mirror that had come back. |
 | A replayed opening costs a key exchange once its session is forgotten. | No more than a fresh one, which anyone admitted can make. |
 | A user can grow the journal for good, by rotating, or by requests with far deadlines that are refused or cancelled. | It needs a grant, and a user can fill the disk with jobs anyway. |
 | A rotation does not prove that the caller holds the new key, so a user can occupy the address of someone who has yet to join. | That person's `join` fails and names the user. |
 | After its key is forgotten and spent again, a dropped job's retry is called an alias or a conflict of the newer job. | It takes the owner's `forget-keys`, and nothing runs. |
 | A relay on loopback admits anybody until its first token, through a proxy that sets no forwarding header and a loopback `Host`. | Such a request looks like a local one. Admission gives no power over jobs. It can cost the host traffic and disk. |
-| Lying mirrors can fence a worker. | A copy that ignored them could run beside its clone. |
+
+Three more were left at first and have since been fixed: a damaged outbox request that passed for a torn write, a declaration
+of a dead mirror that a restart forgot, and fencing by lying mirrors.
 
 ## Assumptions checked
 
@@ -48,5 +48,54 @@ No path to a double run, two outcomes or a wrong *refused* was found within the 
 | WebSocket | The reader enforces masking, reserved bits and opcodes, fragment order and sizes before it allocates. It is laxer than RFC 6455 in that text is dropped without a UTF-8 check, a close's payload is not read, a length need not be in its shortest form, and a broken rule ends the connection with no close code. Its buffers, up to about 1 MiB for each connection, are not counted in the relay's `--memory`. |
 | Syncs | A failed one is final and evicts its pages. New names sync their folder. What a killed process left is synced before it is read. |
 | Processes | Keepers have one thread, as `PR_SET_PDEATHSIG` needs. Strays are killed through pidfds. |
-| Dependencies | All come from the registry, under permissive licences; `hpke-rs` (MPL-2.0) is for tests only. They were not checked against an advisory database. |
+| Dependencies | All come from the registry, under permissive licences; `hpke-rs` (MPL-2.0) is for tests only. See [below](#dependencies) for advisories. |
 | Logs | A search of the log calls found no token, secret or parameter. `Secret` and `LinkConfig` hide theirs from `Debug`. |
+
+## The second review
+
+Another model, which also wrote none of the code, read the relay's router, gossip, handshake and quotas, the mirror's calls and
+store, the shelf, the puller and its window, the command line, the Python package and the units. It then used the product on
+loopback. It found no way for a relay, a mirror, a stranger or another user to read, forge or repeat a job. What it found lay
+at the edges: advice in messages, neighbours on one account, and limits.
+
+| Finding | How it was found | Fix |
+|---|---|---|
+| A `batch --again` that was cut short said that the same command resumes. That command ran every row without a key once more. | Following each message's advice with each option. | It is refused until that run has been seen to end. Resuming unasked would have ignored a real wish for a third run. |
+| A row with a forgotten cell was read with its values in the wrong columns, and the last one's default. | Reading the parser. 163 re-saved forms of three sheets showed no other silent misreading. | An error. |
+| Under the systemd template, all workers share an account, and a task read its neighbour's key. | Reading the unit, then a task that tried. | The unit covers the other folders. Checked with `systemd-analyze verify` and with the same mounts made by hand, but never under systemd, and by no automated test. Finding neighbours in the worker would miss those made later, and cost a mount for each in every keeper. |
+| With the example in `worker init --help`, a task could read the owner's identity, which opens the worker's backup. | Asking what else the account holds. | `init` puts that home in the new `hide` setting. Hiding it always would have changed existing workers unasked. |
+| A worker's folder that was made by hand, or opened by a task's `chmod -R`, stayed open to other accounts. | Following up the first review's `chmod`. | The worker closes it at its start, and every 2 s. |
+| After a `fork`, the first roll of the outbox left its old segment locked, and every other client of the home hung. | A comment said that closing gives up the lock. flock(2) says that it does so only once every copy is closed. | It unlocks first. |
+| Made-up workers could pin 16 KiB each in a mirror's memory and checkpoint, 3 GiB in all, across restarts. | Multiplying each limit by the number of keys. | 2 KiB, and as much again for successors. |
+| Python sent NaN, a data frame's empty cell, as `nan`. `as_completed(id)` took each character for a prefix. | Reading. | Errors. |
+| With 50,000 jobs in a home, `jobs` took 1.3 to 2.1 s and 281 MiB. | Timing small against large. | It finds the newest in the index: 22 to 36 ms and 18 MiB. `jobs --all` went from 1.4 to 2.2 s (one run each). |
+| `batch --out` took 3.2 to 3.7 s for 2,000 small results, waiting for one sync after another. | The same. | 32 at a time: 0.3 to 0.7 s. |
+
+One guess was wrong: Python's `submit` seemed to hide that a key had been cancelled in advance. Such a job has a receipt, and
+the command line treats it alike.
+
+| Left | Why |
+|---|---|
+| A token's holder can store under made-up workers, outside its institute's quota, and can use up a mirror's places for workers for good. | A mirror does not learn which login a call came through. Forgetting a ballot would let it grant a term twice. |
+| One piece reserves room for a whole blob, and may evict other workers' delivered blobs. | Otherwise two uploads could each get half of the room. Undelivered blobs are never evicted. |
+| A small pull brings up to 4 MiB, and a rate counts only what is sent. Parties that do not read can fill a node's queues for a minute at a time. | It takes a token, memory stays under `--memory`, and senders retry. |
+| A replayed opening still costs a key exchange. | A list of old sessions would not help, since a fresh opening is as cheap to send. |
+| A login does not name the relay, so a hostile relay can log in elsewhere as its user. | It gains a route there, and no key. |
+| `ws://` beyond loopback shows the token. | Private networks use it, and the relay serves it only with `--plaintext`. |
+
+### Dependencies
+
+The advisory database could not be fetched, so a stored copy was searched, crate by crate. The newest entry seen was of
+27 October 2026. `cargo update` had nothing newer for the main workspace.
+
+| Crates | Result |
+|---|---|
+| `aws-lc-rs`, `blake3`, `getrandom`, `hpke`, `landlock`, `libmimalloc-sys`, `minicbor`, `ml-kem`, `module-lattice`, `x-wing`, `x25519-dalek` | No entry. |
+| `anyhow`, `bytes`, `cmov`, `keccak`, `rand`, `rustix`, `shlex`, `tracing-subscriber` | Each has one, and the locked version is patched. |
+| `aws-lc-sys`, `lru`, `pyo3`, `rustls`, `rustls-webpki`, `tokio` | The newest one to five were read, and the locked version is patched. Earlier ones were not opened. |
+| `aes-gcm`, `curve25519-dalek`, `ed25519-dalek`, `http`, `hyper`, `mimalloc`, `tokio-rustls`, `tungstenite` | Entries of 2024 or earlier only. They were not opened. |
+
+Drafts without a number were not read. The other shipped crates, about 150, were not looked up, nor were those that only the
+tests, the fuzzers and the NATS harness use. Two look-ups in the Python advisory database found nothing stored, so no Python
+requirement was checked. The lock files of `python` and `fuzz` have the main one's versions of every registry crate that they
+share. No dependency is unused. A second copy of the TOML parser was removed.
