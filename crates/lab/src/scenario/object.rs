@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use sealrun_client::Home;
 use sealrun_link::LinkConfig;
 use sealrun_worker::Command;
-use serde_json::json;
+use serde_json::{Map, Value, json};
 use std::{
     fs::{self, OpenOptions},
     io::Write,
@@ -23,6 +23,12 @@ use std::{
 const RTT_MS: u64 = 40;
 const LOSS: f64 = 0.01;
 const LEAST_SHARE_UNDER_LOSS: f64 = 0.8;
+/// How many files, and the bytes in each.
+const SMALL_RESULTS: [(usize, u64); 6] =
+    [(1, 10_000), (1, 100_000), (1, 5_000_000), (1, 100_000_000), (200, 4000), (10_000, 4000)];
+const SMALL_RUNS: usize = 5;
+/// The folder that the task `copy` gives as its result, beside `exited`.
+const ORIGINAL: &str = "original";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -31,6 +37,12 @@ pub struct Options {
     mb: usize,
     #[arg(long, default_value_t = 3, value_parser = positive)]
     nodes: usize,
+    /// Time several smaller results instead, some of many files.
+    #[arg(long)]
+    small: bool,
+    /// Where the result is saved, such as a disk other than the servers'. By default, under --dir.
+    #[arg(long)]
+    downloads_dir: Option<PathBuf>,
     /// Do not judge the rates, as on a busy machine.
     #[arg(long)]
     untimed: bool,
@@ -45,24 +57,25 @@ struct User<'a> {
     out: PathBuf,
 }
 
-pub async fn run(
-    stage: &Stage,
-    &Options { mb, nodes, untimed, seed }: &Options,
-) -> Result<Verdict> {
+pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
+    let &Options { mb, nodes, untimed, seed, .. } = options;
     let shape = Shape { nodes, workers: 1, ..Shape::default() };
     let mut cluster = Cluster::start(&stage.programs, &stage.dir, shape).await?;
     let (bytes, exited) = (mb as u64 * 1_000_000, stage.dir.join("exited"));
-    add_task(&cluster, bytes, &exited).await?;
-    let user = User { stage, home: stage.dir.join("user"), out: stage.dir.join("out") };
+    add_tasks(&cluster, bytes, &exited).await?;
+    let downloads = tempfile::tempdir_in(options.downloads_dir.as_ref().unwrap_or(&stage.dir))?;
+    let user = User { stage, home: stage.dir.join("user"), out: downloads.path().join("out") };
     let address = Home::create(&user.home, cluster.relay_settings())?.address();
     cluster.grant([(0, address, 0)].into_iter()).await?;
     user.sealrun(&["add", "w", &cluster.workers[0].address.to_string()]).await?;
     let (mut verdict, rate) = (Verdict::default(), |seconds: f64| (mb as f64 / seconds).round());
     let out = user.out.to_string_lossy();
+    if options.small {
+        verdict.figure("exit_to_files_ms", small_results(&user, &exited).await?);
+        return Ok(verdict);
+    }
 
-    user.sealrun(&["run", "w", "object", "--key", "k", "--out", &out]).await?;
-    let seconds = fs::metadata(&exited)?.modified()?.elapsed()?.as_secs_f64();
-    verdict.figure("exit_to_file_mb_s", rate(seconds));
+    verdict.figure("exit_to_file_mb_s", rate(user.run("object", "k", &exited).await?));
     user.check(bytes).await?;
     let fetch = async || -> Result<f64> {
         let start = Instant::now();
@@ -106,7 +119,40 @@ pub async fn run(
     Ok(verdict)
 }
 
+/// The least, the median and the most time for each of [`SMALL_RESULTS`].
+async fn small_results(user: &User<'_>, exited: &Path) -> Result<Map<String, Value>> {
+    let (original, mut figures) = (exited.with_file_name(ORIGINAL), Map::new());
+    for (files, bytes) in SMALL_RESULTS {
+        let (name, mut times) = (format!("{files}x{bytes}"), Vec::new());
+        fs::create_dir(&original)?;
+        for file in (0..files).map(|number| number.to_string()) {
+            task::write_noise(&file, bytes, &mut fs::File::create(original.join(&file))?)?;
+        }
+        for run in 0..SMALL_RUNS {
+            // The lab's own files and deletions must not be charged to the next run.
+            rustix::fs::syncfs(fs::File::open(&original)?)?;
+            times.push((user.run("copy", &format!("{name}-{run}"), exited).await? * 1e3).round());
+            for file in (0..files).map(|number| number.to_string()) {
+                let same = fs::read(user.out.join(&file))? == fs::read(original.join(&file))?;
+                ensure!(same, "a file is wrong");
+            }
+            fs::remove_dir_all(&user.out)?;
+        }
+        fs::remove_dir_all(&original)?;
+        times.sort_by(f64::total_cmp);
+        figures.insert(name, json!([0, SMALL_RUNS / 2, SMALL_RUNS - 1].map(|at| times[at])));
+    }
+    Ok(figures)
+}
+
 impl User<'_> {
+    /// Returns the seconds from the task's exit to the command's.
+    async fn run(&self, task: &str, key: &str, exited: &Path) -> Result<f64> {
+        self.sealrun(&["run", "w", task, "--key", key, "--out", &self.out.to_string_lossy()])
+            .await?;
+        Ok(fs::metadata(exited)?.modified()?.elapsed()?.as_secs_f64())
+    }
+
     async fn sealrun(&self, arguments: &[&str]) -> Result<()> {
         let programs = &self.stage.programs;
         let mut command = programs.tied(&programs.sealrun, &[]);
@@ -129,14 +175,17 @@ impl User<'_> {
     }
 }
 
-/// The task's last act is to create `exited`, whose time starts the clock.
-async fn add_task(cluster: &Cluster, bytes: u64, exited: &Path) -> Result<()> {
+/// Each task's last act is to create `exited`, whose time starts the clock.
+async fn add_tasks(cluster: &Cluster, bytes: u64, exited: &Path) -> Result<()> {
     let script = format!(r#""$0" task "$1" {} --file-bytes {bytes} && : > "$2""#, task::label(0));
     let command = json!(["/bin/sh", "-c", script, cluster.programs.lab, cluster.counter(), exited]);
     let worker = &cluster.workers[0];
     let mut settings =
         OpenOptions::new().append(true).open(worker.daemon.dir.join("worker.toml"))?;
     writeln!(settings, "\n[tasks.object]\ncommand = {command}\nmax_output = \"16GiB\"")?;
+    let script = r#"cp -R "$0/." "$SEALRUN_OUT" && : > "$1""#;
+    let command = json!(["/bin/sh", "-c", script, exited.with_file_name(ORIGINAL), exited]);
+    writeln!(settings, "\n[tasks.copy]\ncommand = {command}\nmax_output = \"16GiB\"")?;
     fs::write(exited, "")?;
     worker.admin(Command::Reload).await.map(drop)
 }
