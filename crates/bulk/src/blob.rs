@@ -8,8 +8,13 @@ use sealrun_protocol::{
     BlobId, Hash, Secret,
     job::Blob,
     limits::{CHUNK_BYTES, MAX_PAYLOAD_BYTES, PIECE_BYTES},
+    message::Preview,
 };
-use std::{collections::BTreeMap, ops::Range, sync::Mutex};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{Mutex, OnceLock},
+};
 
 pub const TAG_BYTES: usize = 16;
 pub const PIECES_PER_CHUNK: u32 = (CHUNK_BYTES / PIECE_BYTES) as u32;
@@ -44,7 +49,8 @@ pub struct PieceKey {
 pub struct Opener {
     pub shape: Shape,
     key: PieceKey,
-    hashes: Vec<Hash>,
+    /// As signed or, before anything is signed, as found.
+    hashes: Vec<OnceLock<Hash>>,
     open_chunks: Mutex<BTreeMap<u32, Vec<Option<ChainingValue>>>>,
 }
 
@@ -157,7 +163,26 @@ impl PieceKey {
 impl Opener {
     pub fn new(blob: &Blob) -> Result<Self, Error> {
         let (shape, key) = (Shape::of(blob)?, PieceKey::new(&blob.key));
-        Ok(Self { shape, key, hashes: blob.chunks.clone(), open_chunks: Mutex::default() })
+        let hashes = blob.chunks.iter().map(|&hash| hash.into()).collect();
+        Ok(Self { shape, key, hashes, open_chunks: Mutex::default() })
+    }
+
+    /// Notes the chunks' hashes, for [`Self::hash_of`], and has nothing to check them against.
+    pub fn unsigned(Preview { key, len }: Preview) -> Result<Self, Error> {
+        if !(1..=MAX_PAYLOAD_BYTES).contains(&len) {
+            return Err(Error::Malformed("the blob's length is out of range"));
+        }
+        let (shape, key) = (Shape { len }, PieceKey::new(&key));
+        let hashes = vec![OnceLock::new(); shape.chunks() as usize];
+        Ok(Self { shape, key, hashes, open_chunks: Mutex::default() })
+    }
+
+    pub fn id(&self) -> BlobId {
+        self.key.id
+    }
+
+    pub fn hash_of(&self, chunk: u32) -> Option<Hash> {
+        self.hashes.get(chunk as usize)?.get().copied()
     }
 
     /// Passes each stretch of genuine pieces to `take`, with its plaintext and offset. Returns
@@ -209,7 +234,8 @@ impl Opener {
             let (left, right) = halves(&all);
             hazmat::merge_subtrees_root(&left, &right, Mode::Hash)
         };
-        (hash == self.hashes[chunk as usize].0).then_some(()).ok_or(Error::Mismatch(chunk))
+        let expected = self.hashes[chunk as usize].get_or_init(|| Hash(hash.into()));
+        (hash == expected.0).then_some(()).ok_or(Error::Mismatch(chunk))
     }
 }
 

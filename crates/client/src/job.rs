@@ -185,7 +185,7 @@ impl Job {
     fn explain(&mut self, entry: &Entry) {
         self.waiting = match &entry.hint {
             Some(Hint::NotNow(why)) => Some(why.to_string()),
-            Some(Hint::Storing) => {
+            Some(Hint::Storing(_)) => {
                 Some("the task has exited, and its result is being stored".into())
             }
             Some(Hint::Missing) => Some("the worker has no record of it at present".into()),

@@ -28,7 +28,7 @@ mod proof;
 mod setup;
 
 pub use self::core::{Observed, Observer, PlanError};
-pub use client::{Client, Options, Spec, Updates, Worker};
+pub use client::{Client, HeadStart, Options, Spec, Updates, Worker};
 pub use error::{Error, Result};
 pub use home::Home;
 pub use job::{Job, JobState, Time, Upload};

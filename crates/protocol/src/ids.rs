@@ -62,7 +62,7 @@ name!(/** Random; it is all that a reader of sealed pieces needs. */ BlobId, 16,
 name!(/** Taken from the hash of a session's encapsulation. */ SessionId, 16, hex "session ID");
 
 /// Key material, which is never printed.
-#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Secret(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 32]);
 

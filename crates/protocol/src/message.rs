@@ -153,7 +153,16 @@ pub enum Progress {
     Running,
     /// It has exited, and its result is being stored.
     #[n(2)]
-    Storing,
+    Storing(#[n(0)] Option<Preview>),
+}
+
+/// Enough to start fetching a large result before its outcome is signed. It promises nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+pub struct Preview {
+    #[n(0)]
+    pub key: Secret,
+    #[n(1)]
+    pub len: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -197,4 +206,25 @@ pub struct ParamInfo {
     pub pattern: Option<String>,
     #[n(7)]
     pub choices: Vec<String>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec;
+
+    #[test]
+    fn a_preview_is_an_extra_field_that_older_clients_skip() {
+        #[derive(Debug, PartialEq, Encode, Decode)]
+        #[cbor(flat)]
+        enum Older {
+            #[n(2)]
+            Storing,
+        }
+        let new = Progress::Storing(Some(Preview { key: Secret([7; 32]), len: 9 }));
+        let read: (Older, u8) = codec::decode(&codec::encode(&(new, 5))).unwrap();
+        assert_eq!(read, (Older::Storing, 5));
+        let read: (Progress, u8) = codec::decode(&codec::encode(&(Older::Storing, 5))).unwrap();
+        assert_eq!(read, (Progress::Storing(None), 5));
+    }
 }

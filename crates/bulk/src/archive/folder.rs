@@ -48,6 +48,11 @@ impl Folder {
         Ok(names.filter(|name| !matches!(name.as_deref(), Ok(b"." | b".."))))
     }
 
+    /// Deletes all that is in it, which must not include folders.
+    pub fn clear(&self) -> io::Result<()> {
+        self.names()?.try_for_each(|name| Ok(fs::unlinkat(&self.0, name?, AtFlags::empty())?))
+    }
+
     /// Calls `act` with the folder that holds `path`, and its last name.
     pub fn within<T>(
         &self,

@@ -18,7 +18,7 @@ use rustix::{
     fs::{self, AtFlags, FileType, Mode, OFlags, RenameFlags},
     io::Errno,
 };
-use sealrun_protocol::Hash;
+use sealrun_protocol::{BlobId, Hash};
 use std::{
     collections::BTreeSet,
     fs::{File, TryLockError},
@@ -75,6 +75,32 @@ impl Staging {
         Ok(staging)
     }
 
+    /// Stands for the content of a blob that has yet to be signed.
+    pub fn early_name(blob: BlobId) -> Hash {
+        Hash::labelled("sealrun/1/early", &[&blob.0])
+    }
+
+    /// Takes over the partial files that a dead process left under another name, if there are any.
+    /// If there are some under this name too, the others are deleted.
+    pub fn inherit(dir: &Path, from: Hash, to: Hash) {
+        let (Ok(root), from) = (Folder::open(dir), stage_name(from)) else { return };
+        let Ok(stage) = root.folder(from.as_bytes()) else { return };
+        if stage.0.try_lock().is_ok() && rename_stage(&root, &from, to).is_err() {
+            let _ = stage.clear();
+            let _ = fs::unlinkat(&root.0, from, AtFlags::REMOVEDIR);
+        }
+    }
+
+    /// Fails if partial files have that name already.
+    pub fn rename(&mut self, content: Hash) -> io::Result<()> {
+        rename_stage(&self.root, &self.stage_name, content).map(|name| self.stage_name = name)
+    }
+
+    /// Deletes the partial files.
+    pub fn clear(&self) -> Result<(), Error> {
+        self.stage.clear().at(&self.dir)
+    }
+
     pub fn open_when_free(
         dir: &Path,
         content: Hash,
@@ -96,6 +122,11 @@ impl Staging {
     }
 
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> Result<(), Error> {
+        // The manifest was read before any hash vouched for it, and these bytes may be the proof.
+        let head = self.manifest.head().get(offset as usize..).unwrap_or_default();
+        if head.iter().zip(bytes).any(|(read, now)| read != now) {
+            return Err(Error::Malformed("its listing changed between two readings"));
+        }
         for Overlap { member, offset, part } in self.manifest.overlaps(offset, bytes.len()) {
             let (part, path) = (&bytes[part], self.path(member));
             if self.in_place[member] {
@@ -127,9 +158,7 @@ impl Staging {
         }
         let parents: BTreeSet<_> = new.iter().map(|&index| split(&members[index].path).0).collect();
         self.sync(parents.iter().map(|path| Ok(self.root.folder(path.unwrap_or(b"."))?.0)))?;
-        for leftover in self.stage.names().at(&self.dir)?.flatten() {
-            fs::unlinkat(&self.stage.0, leftover, AtFlags::empty()).at(&self.dir)?;
-        }
+        self.clear()?;
         let [stdout, stderr] = [0, 1].map(|at| (members[at].len > 0).then(|| self.path(at)));
         let (files, listing) = (self.manifest.files().to_vec(), self.manifest.head().to_vec());
         Ok(Saved { stdout, stderr, files, listing })
@@ -210,6 +239,13 @@ impl Drop for Staging {
 /// An archive cannot hold a file of this name, which depends on its own hash.
 pub(super) fn stage_name(content: Hash) -> String {
     format!(".sealrun-partial-{content:.32}")
+}
+
+/// A plain rename would replace a folder that another process has locked and not yet written to.
+fn rename_stage(root: &Folder, from: &str, content: Hash) -> io::Result<String> {
+    let to = stage_name(content);
+    fs::renameat_with(&root.0, from, &root.0, &to, RenameFlags::NOREPLACE)?;
+    Ok(to)
 }
 
 fn is_saved(index: usize, member: &Entry) -> bool {

@@ -4,7 +4,7 @@ use super::{
     folder::Folder,
     manifest::{Entry, Kind, Manifest, STREAM_NAMES, find, free_name},
     source::Walk,
-    staging::stage_name,
+    staging::{Staging, stage_name},
 };
 use crate::{Error, blob::Shape, direct, error::At};
 use rustix::fs::FileType;
@@ -23,8 +23,9 @@ pub fn verify(payload: &Payload, dir: &Path) -> Result<Vec<Entry>, Error> {
             let mut walk = Walk::default();
             walk.children(&root, b"").at(dir)?;
             // Another process may be fetching the same result into this folder.
-            let (mut found, stage) = (walk.finish().0, stage_name(payload.content()));
-            found.retain(|entry| !entry.as_path().starts_with(&stage));
+            let stages = [payload.content(), Staging::early_name(blob.id)].map(stage_name);
+            let mut found = walk.finish().0;
+            found.retain(|entry| !stages.iter().any(|stage| entry.as_path().starts_with(stage)));
             verify_blob(blob, &root, readings(&found))
         }
     }

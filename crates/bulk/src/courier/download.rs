@@ -1,10 +1,10 @@
 //! A whole result, from its pieces straight into its files.
 
-use super::{Progress, reader::load};
+use super::{Progress, early::Early, reader::manifest};
 use crate::{
     Error,
-    archive::{Header, Manifest, Saved, Staging},
-    blob::{Opener, Piece, Pieces, Shape, pieces},
+    archive::{Saved, Staging},
+    blob::{Opener, Piece, Pieces, Shape, pieces, subtract},
     direct::BLOCK_BYTES,
     transfer::{
         fetch::{Fetch, Sink},
@@ -36,16 +36,30 @@ pub async fn download(
     mut fetch: Fetch,
     blob: &Blob,
     dir: &Path,
+    early: Option<Arc<Early>>,
     mut progress: impl FnMut(Progress) + Send,
 ) -> Result<Saved, Error> {
     let shape = Shape::of(blob)?;
     progress(Progress { done: 0, total: blob.len, received: 0 });
-    let (staging, head) = start(&mut fetch, blob, dir).await?;
+    let signed = blob.clone();
+    let taken_over = match early {
+        Some(early) => on_thread(move || early.hand_over(&signed)).await,
+        None => None,
+    };
+    let (mut wanted, mut unproven) = (pieces(0..shape.pieces()), Vec::new());
+    let staging = match taken_over {
+        Some((staging, right)) => {
+            subtract(&mut wanted, &right);
+            Arc::new(staging)
+        }
+        None => {
+            let (staging, head) = start(&mut fetch, blob, dir).await?;
+            unproven.extend(0..head.chunks());
+            wanted.remove(0..head.pieces());
+            staging
+        }
+    };
     let mut download = Download { fetch, blob, shape, staging, progress };
-
-    let mut wanted = pieces(0..shape.pieces());
-    let mut unproven: Vec<_> = (0..head.chunks()).collect();
-    wanted.remove(0..head.pieces());
     if download.staging.resumed {
         let wrong = download.read_back((0..shape.chunks()).collect()).await;
         wanted = wrong.iter().flat_map(|(_, blank)| blank.iter().cloned()).collect();
@@ -90,15 +104,16 @@ impl<F: FnMut(Progress)> Download<'_, F> {
 
 /// Fetches the manifest and writes the pieces that hold it, whose extent it returns.
 async fn start(fetch: &mut Fetch, blob: &Blob, dir: &Path) -> Result<(Arc<Staging>, Shape), Error> {
-    let opener = Arc::new(Opener::new(blob)?);
-    let mut head = load(fetch, &opener, 0..1).await?;
-    let extent = Shape { len: blob.len.min(Header::decode(&head)?.manifest_len() as u64) };
-    head.extend(load(fetch, &opener, 1..extent.pieces()).await?);
-    let manifest = Arc::new(Manifest::decode(&head, blob.len)?);
-    let content = Payload::Blob(blob.clone()).content();
+    let (manifest, head) = manifest(fetch, &Opener::new(blob)?.into()).await?;
+    let extent = Shape { len: head.len() as u64 };
+    let (content, early) = (Payload::Blob(blob.clone()).content(), Staging::early_name(blob.id));
     let staging = loop {
         let (dir, manifest) = (dir.to_owned(), manifest.clone());
-        match on_disk(move || Staging::open(&dir, content, manifest)).await {
+        let open = move || {
+            Staging::inherit(&dir, early, content);
+            Staging::open(&dir, content, manifest)
+        };
+        match on_disk(open).await {
             Err(Error::Busy(_)) => tokio::time::sleep(Staging::BUSY_PAUSE).await,
             result => break Arc::new(result?),
         }

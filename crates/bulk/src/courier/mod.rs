@@ -1,12 +1,14 @@
 //! The client's side: downloads results and uploads inputs.
 
 mod download;
+mod early;
 mod reader;
 mod upload;
 
 use crate::{
     Error,
     archive::{Saved, Summary},
+    blob::id_of,
     error::At,
     transfer::{
         exchange::Exchange,
@@ -14,14 +16,17 @@ use crate::{
         server::{Lookup, Stock},
     },
 };
+use early::Early;
 use reader::Reader;
 use sealrun_link::{Link, LinkConfig};
-use sealrun_protocol::{Address, BlobId, Identity, job::Blob, route::Lane};
+use sealrun_protocol::{Address, BlobId, Identity, job::Blob, message::Preview, route::Lane};
 use std::{
     collections::HashMap,
+    convert::Infallible,
+    future::pending,
     io::Write,
     path::Path,
-    sync::{Arc, LazyLock, Mutex, Weak},
+    sync::{Arc, LazyLock, Mutex, MutexGuard, Weak},
 };
 use tokio::sync::Semaphore;
 
@@ -54,6 +59,7 @@ pub struct Progress {
 struct Inner {
     exchange: LazyLock<Exchange, Box<dyn FnOnce() -> Exchange + Send>>,
     spools: Spools,
+    early: Mutex<Vec<Weak<Early>>>,
 }
 
 /// The uploads under way.
@@ -73,7 +79,11 @@ impl Courier {
             Some(spool? as Arc<dyn Stock>)
         });
         let start = move || Exchange::start(Box::new(connect), lookup, drop);
-        Self(Arc::new(Inner { exchange: LazyLock::new(Box::new(start)), spools }))
+        Self(Arc::new(Inner {
+            exchange: LazyLock::new(Box::new(start)),
+            spools,
+            early: Mutex::default(),
+        }))
     }
 
     /// Saves a result in `dir`, as [`Inline::unpack`](crate::archive::Inline::unpack) does.
@@ -85,7 +95,25 @@ impl Courier {
         dir: &Path,
         progress: impl FnMut(Progress) + Send,
     ) -> Result<Saved, Error> {
-        download::download(self.fetch(blob, from), blob, dir, progress).await
+        let early = self.early().iter().filter_map(Weak::upgrade).find(|it| it.is_for(blob, dir));
+        download::download(self.fetch(blob, from), blob, dir, early, progress).await
+    }
+
+    /// Gives a later [`Self::download`] into `dir` a head start, with what the mirrors have of a
+    /// result that is still being stored. It never ends: keep it until that download has begun.
+    /// If it is dropped sooner, what it fetched is deleted.
+    pub async fn download_early(&self, preview: Preview, from: &Sources, dir: &Path) -> Infallible {
+        let Ok(early) = Early::new(preview, dir) else { return pending().await };
+        self.early().push(Arc::downgrade(&early));
+        let mut fetch = Fetch::new(&self.0.exchange, from.worker, id_of(&preview.key), preview.len);
+        // The worker's uplink is busy with the mirrors.
+        from.mirrors.iter().for_each(|&mirror| fetch.add_source(mirror, false));
+        fetch.expect_growth();
+        if let Err(error) = early.run(fetch).await {
+            // The download will meet this again if it matters.
+            tracing::debug!(%error, "an early download has stopped");
+        }
+        pending().await
     }
 
     /// The listing, and each stream that is at most `limit` bytes, without fetching the files.
@@ -143,8 +171,14 @@ impl Courier {
         spool.offer(&self.0.exchange, worker, progress).await
     }
 
+    fn early(&self) -> MutexGuard<'_, Vec<Weak<Early>>> {
+        let mut all = self.0.early.lock().expect("no panic under this lock");
+        all.retain(|early| early.strong_count() > 0);
+        all
+    }
+
     fn fetch(&self, blob: &Blob, from: &Sources) -> Fetch {
-        let mut fetch = Fetch::new(&self.0.exchange, from.worker, blob);
+        let mut fetch = Fetch::new(&self.0.exchange, from.worker, blob.id, blob.len);
         from.mirrors.iter().for_each(|&mirror| fetch.add_source(mirror, false));
         fetch.add_source(from.worker, true);
         fetch.gives_up = true;

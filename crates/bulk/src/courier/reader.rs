@@ -22,9 +22,21 @@ pub struct Reader {
     start: u64,
 }
 
+/// Fetches the pieces that hold the manifest, and returns their plaintext too. As with [`load`],
+/// no hash has vouched for them yet.
+pub async fn manifest(
+    fetch: &mut Fetch,
+    opener: &Arc<Opener>,
+) -> Result<(Arc<Manifest>, Vec<u8>), Error> {
+    let (len, mut head) = (opener.shape.len, load(fetch, opener, 0..1).await?);
+    let extent = Shape { len: len.min(Header::decode(&head)?.manifest_len() as u64) };
+    head.extend(load(fetch, opener, 1..extent.pieces()).await?);
+    Ok((Manifest::decode(&head, len)?.into(), head))
+}
+
 /// Fetches a range of pieces and returns their plaintext. Each is authentic, but a chunk's hash
 /// is checked only once `opener` has seen all of it.
-pub async fn load(
+async fn load(
     fetch: &mut Fetch,
     opener: &Arc<Opener>,
     range: Range<u32>,

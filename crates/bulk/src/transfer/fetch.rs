@@ -14,7 +14,7 @@ use crate::{
 };
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use sealrun_protocol::{Address, BlobId, job::Blob, route::Route};
+use sealrun_protocol::{Address, BlobId, route::Route};
 use std::{
     collections::BTreeMap,
     sync::{Arc, atomic::Ordering},
@@ -57,15 +57,14 @@ pub struct Fetch {
 }
 
 impl Fetch {
-    pub fn new(exchange: &Exchange, worker: Address, blob: &Blob) -> Self {
+    pub fn new(exchange: &Exchange, worker: Address, blob: BlobId, len: u64) -> Self {
         Self {
             received: 0,
             exchange: exchange.clone(),
-            mailbox: exchange.mailbox(blob.id),
+            mailbox: exchange.mailbox(blob),
             worker,
-            blob: blob.id,
-            most_at_risk: (Shape { len: blob.len }.pieces() as usize / AT_RISK_ONE_IN)
-                .max(LEAST_AT_RISK),
+            blob,
+            most_at_risk: (Shape { len }.pieces() as usize / AT_RISK_ONE_IN).max(LEAST_AT_RISK),
             puller: Puller::default(),
             takes_offers: false,
             gives_up: false,
@@ -76,6 +75,11 @@ impl Fetch {
 
     pub fn add_source(&mut self, address: Address, reserve: bool) {
         self.puller.add_source(Route::bulk(address), reserve, now());
+    }
+
+    /// The sources are still being filled.
+    pub fn expect_growth(&mut self) {
+        self.puller.growing = true;
     }
 
     /// Returns once `sink` has taken all of `wanted`, or fails. After each batch, `progress` gets

@@ -15,6 +15,8 @@ use std::time::Duration;
 const MAX_SOURCES: usize = 16;
 /// How long a source is not asked for a piece that it got wrong, or asked what it has again.
 const SHUN: Duration = Duration::from_millis(500);
+/// The same for a source that is being filled and has got nothing wrong.
+const GROWTH_PAUSE: Duration = Duration::from_millis(40);
 /// A source that gets this many pieces wrong between two reviews is not asked for any.
 const MAX_SPOILED: usize = 32;
 /// How long every source must go on saying that it lacks a piece. One may be starting or mending.
@@ -22,6 +24,8 @@ const LACK_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Puller {
+    /// Whether the sources are still being filled, and so should be asked often what they have.
+    pub growing: bool,
     sources: Vec<Source>,
     /// Wanted, and not here yet.
     missing: Pieces,
@@ -139,7 +143,7 @@ impl Puller {
         source.said_at = Some(now);
         if now >= source.review_at {
             source.spoiled.clear();
-            source.review_at = now + SHUN;
+            source.review_at = now + if self.growing { GROWTH_PAUSE } else { SHUN };
         }
         let mut nowhere = self.missing.clone();
         self.sources.iter().for_each(|source| subtract(&mut nowhere, &source.has));

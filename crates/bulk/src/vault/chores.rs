@@ -18,6 +18,7 @@ use crate::{
 use sealrun_protocol::{
     BlobId, JobId, Rng, Secret,
     job::{Blob, Payload},
+    message::Preview,
 };
 use std::{
     io::{self, ErrorKind},
@@ -53,7 +54,7 @@ impl Chores {
     pub async fn pack(self, job: JobId, folder: PathBuf) {
         let (mut tries, mut warned) = (0, false);
         let (payload, note) = loop {
-            let error = match self.try_pack(folder.clone()).await {
+            let error = match self.try_pack(job, folder.clone()).await {
                 Ok(packed) => break packed,
                 Err(error) => error,
             };
@@ -157,7 +158,11 @@ impl Chores {
         self.post.send(Event::Emit(VaultEvent::Unpacked { job, result }));
     }
 
-    async fn try_pack(&self, folder: PathBuf) -> Result<(Payload, Option<String>), Error> {
+    async fn try_pack(
+        &self,
+        job: JobId,
+        folder: PathBuf,
+    ) -> Result<(Payload, Option<String>), Error> {
         let permit = self.small.acquire().await;
         let (source, inline) = on_thread(move || {
             let source = Source::job(&folder)?;
@@ -179,13 +184,16 @@ impl Chores {
         let (id, count, dir) = (id_of(&key), shape.pieces(), self.dir.clone());
         let stored = self.stored(id);
         self.post.send(Event::Packing { id, count, stored: stored.clone() });
+        if is_large(shape) {
+            self.post.send(Event::Emit(VaultEvent::Packing(job, Preview { key, len: shape.len })));
+        }
         let store = move |pieces: &[Piece]| stored.write(count, pieces).map(drop).at(&dir);
         let blob = on_thread(move || pack::seal(&source, key, store)).await;
         Ok((Payload::Blob(blob.inspect_err(|_| self.post.send(Event::Forget(id)))?), note))
     }
 
     fn permits(&self, shape: Shape) -> &Semaphore {
-        if shape.chunks() <= 4 { &self.small } else { &self.large }
+        if is_large(shape) { &self.large } else { &self.small }
     }
 }
 
@@ -227,6 +235,10 @@ fn unpack(blob: &Blob, stored: &Stored, dest: &Path) -> Result<bool, Error> {
         }
     }
     staging.ok_or(Error::Malformed("the listing is cut short"))?.finish().map(|_| true)
+}
+
+fn is_large(shape: Shape) -> bool {
+    shape.chunks() > 4
 }
 
 fn is_full(error: &Error) -> bool {

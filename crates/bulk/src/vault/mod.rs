@@ -15,6 +15,7 @@ use sealrun_link::{Link, LinkConfig};
 use sealrun_protocol::{
     Address, BlobId, Identity, JobId, PublicKeys,
     job::{Blob, Payload},
+    message::Preview,
     route::Lane,
 };
 use std::{
@@ -33,6 +34,8 @@ pub struct VaultConfig {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum VaultEvent {
+    /// A large result has begun to reach the mirrors. If packing starts again, so does this.
+    Packing(JobId, Preview),
     /// The payload is inline, or synced on this disk. The note names what was left out.
     Packed {
         job: JobId,

@@ -1,5 +1,6 @@
 //! A vault, shelves and couriers together, through faults of the network and the disks.
 
+mod early;
 mod net;
 mod world;
 

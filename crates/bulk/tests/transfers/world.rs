@@ -5,6 +5,7 @@ use sealrun_bulk::{Courier, Shelf, ShelfConfig, Sources, Vault, VaultEvent, arch
 use sealrun_protocol::{
     Address, Identity, JobId, Rng,
     job::{Blob, Payload},
+    message::Preview,
 };
 use std::{
     fs,
@@ -25,6 +26,8 @@ pub struct World {
     pub events: mpsc::UnboundedReceiver<VaultEvent>,
     pub worker: Arc<Identity>,
     pub mirrors: Vec<Mirror>,
+    /// Of the last large result.
+    pub preview: Option<Preview>,
     former: Vec<Mirror>,
     pub configure: fn(&mut ShelfConfig),
     dir: TempDir,
@@ -79,6 +82,7 @@ impl World {
             events,
             worker,
             mirrors: Vec::new(),
+            preview: None,
             former: Vec::new(),
             configure,
             dir,
@@ -151,9 +155,12 @@ impl World {
     /// Packs the folder `job`.
     pub async fn pack(&mut self) -> (Payload, Option<String>) {
         self.vault.pack(JOB, self.path("job"));
-        match self.event().await {
-            VaultEvent::Packed { job: JOB, payload, note } => (payload, note),
-            other => panic!("{other:?}"),
+        loop {
+            match self.event().await {
+                VaultEvent::Packing(JOB, preview) => self.preview = Some(preview),
+                VaultEvent::Packed { job: JOB, payload, note } => return (payload, note),
+                other => panic!("{other:?}"),
+            }
         }
     }
 

@@ -136,6 +136,7 @@ pub async fn fetch(
     format: Format,
 ) -> Result<ExitCode> {
     let id = client.resolve(&job.job).await?;
+    let _head_start = client.head_start(id, &out);
     let stop = Stop::after(patience.wait)?;
     let mut job = follow(client, id, client.wait(id), &stop).await?;
     if collect::has_result(&job) {
@@ -222,6 +223,7 @@ async fn finish(
     stop: &Stop,
     format: Format,
 ) -> Result<Job> {
+    let _head_start = to.out.as_ref().map(|dir| client.head_start(id, dir));
     let mut job = follow(client, id, client.wait(id), stop).await?;
     let mut saved = None;
     if let Some(dir) = to.out.as_ref().filter(|_| collect::has_result(&job)) {

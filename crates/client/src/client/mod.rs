@@ -1,6 +1,7 @@
 //! The shell around the core: it owns the link, the outbox and the clock.
 
 mod driver;
+mod head_start;
 mod jobs;
 mod results;
 mod store;
@@ -10,6 +11,7 @@ mod tests;
 mod updates;
 mod workers;
 
+pub use head_start::HeadStart;
 pub use submit::Spec;
 pub use updates::Updates;
 pub use workers::Worker;

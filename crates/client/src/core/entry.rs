@@ -4,7 +4,7 @@ use super::Fact;
 use sealrun_protocol::{
     Address, Hash, JobId, codec,
     job::{Blob, Payload, Request, Statement, Verdict},
-    message::Wait,
+    message::{Preview, Wait},
     signed::Signed,
 };
 use std::sync::OnceLock;
@@ -46,7 +46,7 @@ pub struct Said {
 pub enum Hint {
     NotNow(Wait),
     Queued(u64),
-    Storing,
+    Storing(Option<Box<Preview>>),
     Missing,
     Invalid(String),
 }

@@ -121,7 +121,7 @@ impl Core {
         let hint = match progress {
             Progress::Queued(ahead) => Some(Hint::Queued(ahead)),
             Progress::Running => None,
-            Progress::Storing => Some(Hint::Storing),
+            Progress::Storing(preview) => Some(Hint::Storing(preview.map(Box::new))),
         };
         let has_started = !matches!(progress, Progress::Queued(_));
         if self.hint(worker, job, hint).is_some_and(|entry| has_started && !entry.running) {

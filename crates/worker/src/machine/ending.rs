@@ -14,6 +14,7 @@ use sealrun_disk::Disk;
 use sealrun_protocol::{
     JobId, Now,
     job::{Outcome, Payload, State, Verdict},
+    message::{Progress, Tell},
 };
 use sealrun_runner::{End, Finished, Output};
 use std::mem;
@@ -63,6 +64,14 @@ impl<D: Disk> Worker<D> {
         self.set_time(now);
         let stage = |job| self.active.get(job).map(|active: &Active| &active.stage);
         match &event {
+            &VaultEvent::Packing(job, preview) => {
+                if let Some(active) = self.active.get_mut(&job) {
+                    active.preview = Some(preview.into());
+                    let storing = Progress::Storing(Some(preview));
+                    self.replies.tell_watchers(job, &Tell::Progress(job, storing));
+                }
+                Ok(())
+            }
             VaultEvent::Packed { job, payload, note } => {
                 self.packed(*job, payload.clone(), note.clone())
             }

@@ -5,7 +5,7 @@ use sealrun_disk::Disk;
 use sealrun_protocol::{
     BlobId, Hash, JobId,
     job::{Outcome, Params, Payload, Request},
-    message::Progress,
+    message::{Preview, Progress},
 };
 use sealrun_runner::Launch;
 use std::{
@@ -27,6 +27,8 @@ pub struct Active {
     pub upload: Option<BlobId>,
     /// Why it was cancelled while it could not be ended at once.
     pub cancelled: Option<&'static str>,
+    /// Its large result, while that is being stored.
+    pub preview: Option<Box<Preview>>,
 }
 
 pub enum Stage {
@@ -102,8 +104,17 @@ impl<D: Disk> Worker<D> {
         self.queue.push(job, &place);
         let (params, inputs) = (request.params, request.inputs.map(Box::new));
         let (stage, has_files, cancelled) = (Stage::Queued, false, None);
-        let active =
-            Active { place, stage, has_files, params, definition, inputs, upload, cancelled };
+        let active = Active {
+            place,
+            stage,
+            has_files,
+            params,
+            definition,
+            inputs,
+            upload,
+            cancelled,
+            preview: None,
+        };
         self.active.insert(job, active);
     }
 
@@ -113,7 +124,9 @@ impl<D: Disk> Worker<D> {
             Stage::Queued => Progress::Queued(self.queue.jobs_ahead(&active.place)),
             Stage::Staging | Stage::Starting { .. } => Progress::Queued(0),
             Stage::Launched => Progress::Running,
-            Stage::Packing(_) | Stage::Exited(_) => Progress::Storing,
+            Stage::Packing(_) | Stage::Exited(_) => {
+                Progress::Storing(active.preview.as_deref().copied())
+            }
         })
     }
 

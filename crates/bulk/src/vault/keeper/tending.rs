@@ -59,7 +59,7 @@ impl Keeper {
         let exchange = self.network().exchange.clone();
         let Some(entry) = self.entries.get_mut(&id).filter(|e| e.filling.is_none()) else { return };
         let Some(blob) = entry.blob.clone() else { return };
-        let mut fetch = Fetch::new(&exchange, self.address, &blob);
+        let mut fetch = Fetch::new(&exchange, self.address, id, blob.len);
         fetch.takes_offers = entry.upload;
         if !entry.upload {
             self.replicator.mirrors().for_each(|mirror| fetch.add_source(mirror, false));

@@ -1,0 +1,56 @@
+//! Fetching a large result while its worker is still storing it.
+
+use super::Client;
+use crate::core::Hint;
+use futures_util::future::OptionFuture;
+use sealrun_protocol::{JobId, message::Preview};
+use std::path::Path;
+use tokio::task::AbortHandle;
+
+/// See [`Client::head_start`]. Dropping it deletes whatever no `fetch` has taken over.
+#[must_use]
+pub struct HeadStart(AbortHandle);
+
+impl Client {
+    /// Makes a later [`Client::fetch`] of the job into `dir` shorter, by fetching a large result as
+    /// it reaches the mirrors. Call it before waiting, and keep the value until after the fetch.
+    ///
+    /// It changes only how long that takes: no file gets its name before the outcome vouches for it.
+    pub fn head_start(&self, id: JobId, dir: &Path) -> HeadStart {
+        let (client, dir) = (self.clone(), dir.to_owned());
+        let task = self.0.runtime.spawn(async move { client.follow_previews(id, &dir).await });
+        HeadStart(task.abort_handle())
+    }
+
+    async fn follow_previews(&self, id: JobId, dir: &Path) {
+        let Ok(mut updates) = self.updates(&[id]).await else { return };
+        let (mut current, mut early) = (None, None);
+        loop {
+            let job = tokio::select! {
+                Some(Ok(job)) = updates.next() => job,
+                Some(never) = OptionFuture::from(early.as_mut()) => match never {},
+                else => return,
+            };
+            // A worker that restarts packs the result again, under another key.
+            if let Some(preview) = self.preview(id).filter(|&preview| current != Some(preview)) {
+                let (courier, sources) = (&self.0.courier, self.sources(&job));
+                let download = async move { courier.download_early(preview, &sources, dir).await };
+                (current, early) = (Some(preview), Some(Box::pin(download)));
+            }
+        }
+    }
+
+    fn preview(&self, id: JobId) -> Option<Preview> {
+        let state = self.state();
+        match &state.core.book().answering(id).filter(|(_, entry)| entry.is_open())?.1.hint {
+            Some(Hint::Storing(preview)) => preview.as_deref().copied(),
+            _ => None,
+        }
+    }
+}
+
+impl Drop for HeadStart {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
