@@ -136,7 +136,9 @@ impl Staging {
                     return Err(Error::Exists(path));
                 }
             } else {
-                self.create(member).and_then(|to| direct::write_at(&to, part, offset)).at(path)?;
+                let is_whole = part.len() as u64 == self.manifest.members()[member].len;
+                let file = self.create(member, !is_whole);
+                file.and_then(|to| direct::write_at(&to, part, offset)).at(path)?;
             }
         }
         Ok(())
@@ -146,8 +148,12 @@ impl Staging {
     pub fn finish(&self) -> Result<Saved, Error> {
         let members = self.manifest.members();
         let new: Vec<usize> = (0..members.len()).filter(|&index| !self.in_place[index]).collect();
-        let files = new.iter().filter(|&&member| members[member].kind != Kind::Folder);
-        self.sync(files.map(|&member| self.create(member)))?;
+        let files = new.iter().copied().filter(|&member| members[member].kind != Kind::Folder);
+        // The hashes say nothing of an empty file, or of what an old one has past its end.
+        for member in files.clone().filter(|&member| self.resumed || members[member].len == 0) {
+            self.create(member, true).at(self.path(member))?;
+        }
+        self.sync(files.map(|member| self.create(member, true)))?;
         for &member in &new {
             match self.place(member) {
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => {
@@ -185,13 +191,13 @@ impl Staging {
         direct::read_at(&file, bytes, offset)
     }
 
-    /// Opens a partial file, which has its full length from the start.
-    fn create(&self, member: usize) -> io::Result<File> {
+    /// Opens a partial file, and gives it its full length if asked to.
+    fn create(&self, member: usize, set_len: bool) -> io::Result<File> {
         let entry = &self.manifest.members()[member];
         let mode = Mode::from_raw_mode(if entry.kind == Kind::Program { 0o777 } else { 0o666 });
         let flags = OFlags::WRONLY | OFlags::CREATE;
         let file = self.stage.file(member.to_string().as_bytes(), flags, mode)?;
-        if file.metadata()?.len() != entry.len {
+        if set_len && file.metadata()?.len() != entry.len {
             file.set_len(entry.len)?;
         }
         Ok(file)
@@ -215,11 +221,14 @@ impl Staging {
         })
     }
 
-    fn sync(&self, mut files: impl Iterator<Item = io::Result<File>>) -> Result<(), Error> {
+    fn sync(&self, mut files: impl Iterator<Item = io::Result<File>> + Clone) -> Result<(), Error> {
         #[cfg(target_os = "linux")]
         if self.in_place.len() > SEPARATE_SYNCS {
-            files.try_for_each(|file| file.map(drop)).at(&self.dir)?;
             return fs::syncfs(&self.root.0).at(&self.dir);
+        } else {
+            // Linux starts to write them all at this hint, so the syncs do not wait for each in turn.
+            let start = |file| _ = fs::fadvise(file, 0, None, fs::Advice::DontNeed);
+            files.clone().flatten().for_each(start);
         }
         files.try_for_each(|file| file?.sync_all()).at(&self.dir)
     }

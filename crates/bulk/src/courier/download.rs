@@ -3,7 +3,7 @@
 use super::{Progress, early::Early, reader::manifest};
 use crate::{
     Error,
-    archive::{Saved, Staging},
+    archive::{Manifest, Saved, Staging},
     blob::{Opener, Piece, Pieces, Shape, pieces, subtract},
     direct::BLOCK_BYTES,
     transfer::{
@@ -31,12 +31,13 @@ struct Download<'a, F> {
 }
 
 /// A chunk is vouched for in one of two ways: all its pieces pass through one [`Opener`], or it is
-/// read back from the disk and hashed.
+/// read back from the disk and hashed. `first_chunks` are verified already, and hold the manifest.
 pub async fn download(
     mut fetch: Fetch,
     blob: &Blob,
     dir: &Path,
     early: Option<Arc<Early>>,
+    first_chunks: Option<Arc<Vec<u8>>>,
     mut progress: impl FnMut(Progress) + Send,
 ) -> Result<Saved, Error> {
     let shape = Shape::of(blob)?;
@@ -46,37 +47,38 @@ pub async fn download(
         Some(early) => on_thread(move || early.hand_over(&signed)).await,
         None => None,
     };
-    let (mut wanted, mut unproven) = (pieces(0..shape.pieces()), Vec::new());
-    let staging = match taken_over {
-        Some((staging, right)) => {
-            subtract(&mut wanted, &right);
-            Arc::new(staging)
-        }
-        None => {
-            let (staging, head) = start(&mut fetch, blob, dir).await?;
-            unproven.extend(0..head.chunks());
-            wanted.remove(0..head.pieces());
-            staging
-        }
+    let (mut wanted, opener) = (pieces(0..shape.pieces()), Arc::new(Opener::new(blob)?));
+    let (staging, written) = match taken_over {
+        Some(taken_over) => taken_over,
+        None => start(&mut fetch, &opener, blob, dir, first_chunks).await?,
     };
-    let mut download = Download { fetch, blob, shape, staging, progress };
+    let mut download = Download { fetch, blob, shape, staging: staging.into(), progress };
     if download.staging.resumed {
-        let wrong = download.read_back((0..shape.chunks()).collect()).await;
-        wanted = wrong.iter().flat_map(|(_, blank)| blank.iter().cloned()).collect();
-        let is_partial = |(chunk, blank): &(u32, Pieces)| *blank != pieces(shape.pieces_of(*chunk));
-        unproven = wrong.into_iter().filter(is_partial).map(|(chunk, _)| chunk).collect();
+        download.resume().await?;
+    } else {
+        subtract(&mut wanted, &written);
+        download.fetch(&wanted, opener).await?;
     }
-    download.fetch(&wanted).await?;
-
-    let wrong = download.read_back(unproven).await;
-    download.fetch(&wrong.into_iter().map(|(chunk, _)| shape.pieces_of(chunk)).collect()).await?;
     on_thread(move || download.staging.finish()).await
 }
 
 impl<F: FnMut(Progress)> Download<'_, F> {
+    async fn resume(&mut self) -> Result<(), Error> {
+        let shape = self.shape;
+        let wrong = self.read_back((0..shape.chunks()).collect()).await;
+        let blank = wrong.iter().flat_map(|(_, blank)| blank.iter().cloned()).collect();
+        self.fetch(&blank, Opener::new(self.blob)?.into()).await?;
+
+        let is_partial = |(chunk, blank): &(u32, Pieces)| *blank != pieces(shape.pieces_of(*chunk));
+        let unproven = wrong.into_iter().filter(is_partial).map(|(chunk, _)| chunk).collect();
+        let wrong = self.read_back(unproven).await;
+        let whole = wrong.into_iter().map(|(chunk, _)| shape.pieces_of(chunk)).collect();
+        self.fetch(&whole, Opener::new(self.blob)?.into()).await
+    }
+
     /// `wanted` is all that the disk is thought to lack.
-    async fn fetch(&mut self, wanted: &Pieces) -> Result<(), Error> {
-        let (opener, staging) = (Opener::new(self.blob)?, self.staging.clone());
+    async fn fetch(&mut self, wanted: &Pieces, opener: Arc<Opener>) -> Result<(), Error> {
+        let staging = self.staging.clone();
         let sink: Sink = Arc::new(move |batch: &[Piece]| {
             opener.open(batch, |_, plain, offset| staging.write_at(plain, offset))
         });
@@ -102,10 +104,19 @@ impl<F: FnMut(Progress)> Download<'_, F> {
     }
 }
 
-/// Fetches the manifest and writes the pieces that hold it, whose extent it returns.
-async fn start(fetch: &mut Fetch, blob: &Blob, dir: &Path) -> Result<(Arc<Staging>, Shape), Error> {
-    let (manifest, head) = manifest(fetch, &Opener::new(blob)?.into()).await?;
-    let extent = Shape { len: head.len() as u64 };
+/// Writes the pieces that hold the manifest, and returns which those are.
+async fn start(
+    fetch: &mut Fetch,
+    opener: &Arc<Opener>,
+    blob: &Blob,
+    dir: &Path,
+    first_chunks: Option<Arc<Vec<u8>>>,
+) -> Result<(Staging, Pieces), Error> {
+    let (manifest, head) = match first_chunks {
+        Some(head) => (Manifest::decode(&head, blob.len)?.into(), head),
+        None => manifest(fetch, opener).await.map(|(manifest, head)| (manifest, head.into()))?,
+    };
+    let written = pieces(0..Shape { len: head.len() as u64 }.pieces());
     let (content, early) = (Payload::Blob(blob.clone()).content(), Staging::early_name(blob.id));
     let staging = loop {
         let (dir, manifest) = (dir.to_owned(), manifest.clone());
@@ -115,10 +126,10 @@ async fn start(fetch: &mut Fetch, blob: &Blob, dir: &Path) -> Result<(Arc<Stagin
         };
         match on_disk(open).await {
             Err(Error::Busy(_)) => tokio::time::sleep(Staging::BUSY_PAUSE).await,
-            result => break Arc::new(result?),
+            result => break result?,
         }
     };
-    on_disk(move || staging.write_at(&head, 0).map(|()| (staging, extent))).await
+    on_disk(move || staging.write_at(&head, 0).map(|()| (staging, written))).await
 }
 
 /// `None` if the chunk is right. Otherwise a guess at what is missing: pieces that cannot be read

@@ -3,6 +3,7 @@
 mod download;
 mod early;
 mod reader;
+mod recent;
 mod upload;
 
 use crate::{
@@ -18,6 +19,7 @@ use crate::{
 };
 use early::Early;
 use reader::Reader;
+use recent::Recent;
 use sealrun_link::{Link, LinkConfig};
 use sealrun_protocol::{Address, BlobId, Identity, job::Blob, message::Preview, route::Lane};
 use std::{
@@ -60,6 +62,7 @@ struct Inner {
     exchange: LazyLock<Exchange, Box<dyn FnOnce() -> Exchange + Send>>,
     spools: Spools,
     early: Mutex<Vec<Weak<Early>>>,
+    recent: Recent,
 }
 
 /// The uploads under way.
@@ -83,6 +86,7 @@ impl Courier {
             exchange: LazyLock::new(Box::new(start)),
             spools,
             early: Mutex::default(),
+            recent: Recent::default(),
         }))
     }
 
@@ -96,7 +100,8 @@ impl Courier {
         progress: impl FnMut(Progress) + Send,
     ) -> Result<Saved, Error> {
         let early = self.early().iter().filter_map(Weak::upgrade).find(|it| it.is_for(blob, dir));
-        download::download(self.fetch(blob, from), blob, dir, early, progress).await
+        let first_chunks = self.0.recent.take(blob);
+        download::download(self.fetch(blob, from), blob, dir, early, first_chunks, progress).await
     }
 
     /// Gives a later [`Self::download`] into `dir` a head start, with what the mirrors have of a
@@ -121,6 +126,7 @@ impl Courier {
         let _permit = READERS.acquire().await;
         let mut reader = Reader::new(self.fetch(blob, from), blob)?;
         let manifest = reader.manifest().await?;
+        reader.first_chunks().into_iter().for_each(|bytes| self.0.recent.keep(blob, bytes));
         let [stdout_len, stderr_len] = manifest.streams().map(|span| span.end - span.start);
         let mut streams = [None, None];
         for (span, stream) in manifest.streams().into_iter().zip(&mut streams) {

@@ -18,7 +18,7 @@ pub struct Reader {
     fetch: Fetch,
     opener: Arc<Opener>,
     /// The stretch that was fetched last, and its offset.
-    loaded: Vec<u8>,
+    loaded: Arc<Vec<u8>>,
     start: u64,
 }
 
@@ -57,13 +57,18 @@ async fn load(
 
 impl Reader {
     pub fn new(fetch: Fetch, blob: &Blob) -> Result<Self, Error> {
-        Ok(Self { fetch, opener: Opener::new(blob)?.into(), loaded: Vec::new(), start: 0 })
+        Ok(Self { fetch, opener: Opener::new(blob)?.into(), loaded: Arc::default(), start: 0 })
     }
 
     pub async fn manifest(&mut self) -> Result<Manifest, Error> {
         let len = self.opener.shape.len;
         let header = Header::decode(&self.bytes(0..len.min(Header::BYTES as u64)).await?)?;
         Manifest::decode(&self.bytes(0..len.min(header.manifest_len() as u64)).await?, len)
+    }
+
+    /// What was fetched last, if that is the start of the archive.
+    pub fn first_chunks(&self) -> Option<Arc<Vec<u8>>> {
+        (self.start == 0).then(|| self.loaded.clone())
     }
 
     pub async fn bytes(&mut self, span: Range<u64>) -> Result<Vec<u8>, Error> {
@@ -87,9 +92,9 @@ impl Reader {
                 let first = (span.start / CHUNK_BYTES as u64) as u32;
                 let end = Shape { len: span.end }.chunks().min(first + CHUNKS_AT_ONCE);
                 let range = first * PIECES_PER_CHUNK..self.opener.shape.pieces_of(end - 1).end;
-                self.loaded = Vec::new();
+                self.loaded = Arc::default();
                 self.start = self.opener.shape.span(range.clone()).start;
-                self.loaded = load(&mut self.fetch, &self.opener, range).await?;
+                self.loaded = load(&mut self.fetch, &self.opener, range).await?.into();
             }
             let rest = &self.loaded[(span.start - self.start) as usize..];
             let part = &rest[..(rest.len() as u64).min(span.end - span.start) as usize];

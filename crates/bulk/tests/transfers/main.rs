@@ -121,6 +121,21 @@ async fn a_download_resumes_and_does_not_trust_its_partial_files() {
 }
 
 #[tokio::test]
+async fn a_download_does_not_fetch_again_what_its_summary_did() {
+    let mut world = World::new();
+    for len in [200_000, 5 * MIB] {
+        let blob = world.mirrored(len).await;
+        let (courier, sources, got) = (world.courier(), world.sources(), world.path("got"));
+        within(courier.summary(&blob, &sources, 0)).await.unwrap();
+        let mut received = 0;
+        within(courier.download(&blob, &sources, &got, |p| received = p.received)).await.unwrap();
+        assert!(received < len as u64 / 2, "{received}");
+        assert!(fs::read(got.join("data")).unwrap() == noise(len));
+        fs::remove_dir_all(got).unwrap();
+    }
+}
+
+#[tokio::test]
 async fn two_downloads_into_one_folder_both_succeed() {
     let mut world = World::new();
     let blob = world.mirrored(9 * MIB).await;
