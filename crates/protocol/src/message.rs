@@ -67,7 +67,7 @@ pub enum Tell {
     #[n(3)]
     NotNow(#[n(0)] JobId, #[n(1)] Wait),
     #[n(4)]
-    Progress(#[n(0)] JobId, #[n(1)] Progress),
+    Progress(#[n(0)] JobId, #[n(1)] Progress, #[n(2)] Option<Preview>),
     /// No record has this ID. That proves nothing: submit the saved request to get a statement.
     #[n(5)]
     Missing(#[n(0)] JobId),
@@ -153,7 +153,7 @@ pub enum Progress {
     Running,
     /// It has exited, and its result is being stored.
     #[n(2)]
-    Storing(#[n(0)] Option<Preview>),
+    Storing,
 }
 
 /// Enough to start fetching a large result before its outcome is signed. It promises nothing.
@@ -218,13 +218,13 @@ mod tests {
         #[derive(Debug, PartialEq, Encode, Decode)]
         #[cbor(flat)]
         enum Older {
-            #[n(2)]
-            Storing,
+            #[n(4)]
+            Progress(#[n(0)] JobId, #[n(1)] Progress),
         }
-        let new = Progress::Storing(Some(Preview { key: Secret([7; 32]), len: 9 }));
-        let read: (Older, u8) = codec::decode(&codec::encode(&(new, 5))).unwrap();
-        assert_eq!(read, (Older::Storing, 5));
-        let read: (Progress, u8) = codec::decode(&codec::encode(&(Older::Storing, 5))).unwrap();
-        assert_eq!(read, (Progress::Storing(None), 5));
+        let (job, preview) = (JobId([1; 32]), Preview { key: Secret([7; 32]), len: 9 });
+        let new = |preview| vec![Tell::Progress(job, Progress::Storing, preview); 2];
+        let old = [(); 2].map(|()| Older::Progress(job, Progress::Storing));
+        assert_eq!(codec::decode::<Vec<Older>>(&codec::encode(&new(Some(preview)))).unwrap(), old);
+        assert_eq!(codec::decode::<Vec<Tell>>(&codec::encode(&old)).unwrap(), new(None));
     }
 }

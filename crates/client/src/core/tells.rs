@@ -4,7 +4,7 @@ use super::{Core, Entry, Event, Fact, Hint, Observed, Record, peer::Query};
 use sealrun_protocol::{
     Address, JobId, Now,
     job::{Request, Statement, Verdict},
-    message::{Ask, Card, Progress, Tell},
+    message::{Ask, Card, Preview, Progress, Tell},
     signed::Signed,
 };
 use std::time::Duration;
@@ -34,7 +34,9 @@ impl Core {
             Tell::NotNow(job, why) => self.postpone(worker, job, Hint::NotNow(why), now),
             Tell::Invalid(job, why) => self.postpone(worker, job, Hint::Invalid(why), now),
             Tell::Missing(job) => self.handle_missing(worker, job),
-            Tell::Progress(job, progress) => self.handle_progress(worker, job, progress),
+            Tell::Progress(job, progress, preview) => {
+                self.handle_progress(worker, job, progress, preview)
+            }
             Tell::Found(key, Some(job)) if self.book.job(job).is_none() => {
                 self.save(Record::Job(job, Fact::Found(worker, Some(key))));
             }
@@ -117,11 +119,17 @@ impl Core {
         }
     }
 
-    fn handle_progress(&mut self, worker: Address, job: JobId, progress: Progress) {
+    fn handle_progress(
+        &mut self,
+        worker: Address,
+        job: JobId,
+        progress: Progress,
+        preview: Option<Preview>,
+    ) {
         let hint = match progress {
             Progress::Queued(ahead) => Some(Hint::Queued(ahead)),
             Progress::Running => None,
-            Progress::Storing(preview) => Some(Hint::Storing(preview.map(Box::new))),
+            Progress::Storing => Some(Hint::Storing(preview.map(Box::new))),
         };
         let has_started = !matches!(progress, Progress::Queued(_));
         if self.hint(worker, job, hint).is_some_and(|entry| has_started && !entry.running) {

@@ -78,10 +78,10 @@ fn a_job_is_not_over_without_its_receipt() {
 #[test]
 fn late_hints_take_nothing_back() {
     let (mut pair, job) = after(&[Verdict::Accepted]);
-    pair.tell(vec![Tell::Progress(job, Progress::Queued(4))]);
+    pair.tell(vec![Tell::Progress(job, Progress::Queued(4), None)]);
     pair.run(1);
     assert_eq!(pair.view(job).queue_place, Some(4));
-    let progress = [Progress::Running, Progress::Queued(3)].map(|it| Tell::Progress(job, it));
+    let progress = [Progress::Running, Progress::Queued(3)].map(|it| Tell::Progress(job, it, None));
     pair.tell([&progress[..], &[Tell::NotNow(job, Wait::Busy)]].concat());
     pair.run(1);
     let view = pair.view(job);

@@ -98,7 +98,8 @@ impl<D: Disk> Worker<D> {
     pub(super) fn watch(&mut self, session: SessionId, job: JobId, wants_receipt: bool) {
         self.answer(session, job, wants_receipt);
         if let Some(progress) = self.progress(&job) {
-            self.replies.tell(session, Tell::Progress(job, progress));
+            let preview = self.active[&job].preview.as_deref().copied();
+            self.replies.tell(session, Tell::Progress(job, progress, preview));
         }
     }
 

@@ -67,8 +67,8 @@ impl<D: Disk> Worker<D> {
             &VaultEvent::Packing(job, preview) => {
                 if let Some(active) = self.active.get_mut(&job) {
                     active.preview = Some(preview.into());
-                    let storing = Progress::Storing(Some(preview));
-                    self.replies.tell_watchers(job, &Tell::Progress(job, storing));
+                    let storing = Tell::Progress(job, Progress::Storing, Some(preview));
+                    self.replies.tell_watchers(job, &storing);
                 }
                 Ok(())
             }

@@ -124,9 +124,7 @@ impl<D: Disk> Worker<D> {
             Stage::Queued => Progress::Queued(self.queue.jobs_ahead(&active.place)),
             Stage::Staging | Stage::Starting { .. } => Progress::Queued(0),
             Stage::Launched => Progress::Running,
-            Stage::Packing(_) | Stage::Exited(_) => {
-                Progress::Storing(active.preview.as_deref().copied())
-            }
+            Stage::Packing(_) | Stage::Exited(_) => Progress::Storing,
         })
     }
 

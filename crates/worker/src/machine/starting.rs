@@ -124,7 +124,7 @@ impl<D: Disk> Worker<D> {
             if matches!(self.active[job].stage, Stage::Launched)
                 && !mem::replace(&mut holder.announced, true)
             {
-                self.replies.tell_watchers(*job, &Tell::Progress(*job, Progress::Running));
+                self.replies.tell_watchers(*job, &Tell::Progress(*job, Progress::Running, None));
             }
         }
     }
