@@ -9,19 +9,41 @@ connection. Each node sends only on trunks that it dialled, which leaves no tie 
 dial at once. A membership library would have needed its own port and transport, and still no
 service table.
 
-**Forwarding or steering.** `crates/relay/examples/load messages` measures what steering could save at best, by
-putting each client on its worker's node. Three runs each, with glibc's allocator, on a busy machine:
+**Forwarding or steering.** Both were built: steering is 39aea99, and 17f3b06 removes it. A node
+kept a majority vote over where a client's parcels went. At a lead of eight it named that node, and
+the client moved if it had been given that URL, at most once a minute. One run each, on an idle
+machine; the first four rows are `bench/capacity`, in messages a second:
 
-| Placement | Nodes' CPU for each message |
-|---|---|
-| 3 nodes, steered | 3.1 to 3.7 µs |
-| 3 nodes, any pair | 6.7 to 8.0 µs |
-| 12 nodes, any pair | 9.2 to 9.9 µs |
+| | Forwarding | Steering |
+|---|---|---|
+| 16 in flight for each of 576 clients, 3 nodes | 682,000 | 967,000 |
+| The same, 12 nodes | 2,407,000 (3.53 times) | 3,835,000 (3.96 times) |
+| 1 in flight for each of 2,304 clients, 3 nodes | 149,000 | 137,000 |
+| The same, 12 nodes | 416,000 (2.79 times) | 451,000 (3.30 times) |
+| The flood, p99 to the receipt | 10.5 s | 12.6 s |
+| The flood, p99 to the result | 20.7 s | 23.3 s |
+| The flood, nodes' CPU for each job | 0.137 ms | 0.170 ms |
+| The flood, sends of each request (3 are asked for) | 3.16 | 3.34 |
 
-Forwarding doubles the cost of a message, but a job in the flood takes about five, so steering would
-save some 20 µs of 2,400. It could not be had in full either: a user has several workers, a worker's
-mirrors are on three nodes, and a party behind a load balancer cannot choose. It was not built. By
-CPU alone, 12 nodes carry about 3.2 times what 3 do; that was not measured on separate machines.
+Steering wins where a client has one worker and sends in batches. Without batches the system calls
+on the parties' own sockets dominate, and it saves next to nothing. In the flood it lost on every
+count, though one pair of runs can differ by a tenth anyway. A user has three workers, most bytes go
+to mirrors on three different nodes, and a move costs a login and a resend just when the relay is
+busiest. It also does nothing behind a load balancer. So forwarding stayed.
+
+**Cheaper trunks.** Twelve nodes first carried 3.03 times what three did with batches (1,829,000
+against 604,000), and 3.45 times without. Three changes made together (6b31188) brought the first to
+3.53:
+
+- A dialled WebSocket masks each frame, and each mask was a system call: 4% of a node's time. They
+  are now drawn 64 at a time.
+- A trunk kept up to 4 MiB of parcels until the next beat confirmed them. Eleven trunks' worth is
+  more than the processor's cache, and two trunks' worth is not. It now beats every 128 KiB.
+- A parcel with one recipient is passed on without building new lists.
+
+None of that shows in the flood, where a job costs the nodes 0.137 ms against 0.14 before. Of that,
+21% is the mirror with its syncs, 17% is waking threads, 12% is the C library's allocator, and the rest
+is spread thinly. Nothing there was worth more than 0.02 ms.
 
 **One lock.** The router is one state machine behind a mutex. Decoding, signatures and sockets are
 outside it, and a connection takes it once for each batch. In a profile of the flood, half of the
