@@ -3,6 +3,7 @@
 mod cli;
 mod commands;
 mod local;
+mod memory;
 mod output;
 mod sheet;
 mod stop;
@@ -11,9 +12,6 @@ mod text;
 use std::process::ExitCode;
 
 use clap::Parser;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     sealrun_runner::helper_main();

@@ -101,6 +101,7 @@ impl Replies {
             return;
         }
         self.tidy_at = tick + SENT_LIFETIME;
+        self.watchers.shrink_to_fit();
         for peer in self.sessions.states_mut() {
             if !mem::take(&mut peer.sent_lately)
                 && let Some((counter, _)) = mem::take(&mut peer.sent).pop_back()

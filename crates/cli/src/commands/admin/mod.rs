@@ -31,6 +31,7 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
         }
         Command::Run(at) => {
             daemons::start_log(format);
+            tokio::spawn(crate::memory::give_back());
             sealrun_worker::run(&at.dir).await
         }
         Command::Status(at) => {
