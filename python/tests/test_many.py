@@ -51,15 +51,22 @@ def test_asyncio_runs_jobs_side_by_side(home: Path, script: Script, tmp_path: Pa
 
 
 def test_a_forked_child_opens_a_client_of_its_own(
-    client: sealrun.Client, home: Path, script: Script
+    client: sealrun.Client, home: Path, script: Script, tmp_path: Path
 ) -> None:
+    # A download leaves idle threads behind, which a child does not inherit.
+    large = client.run("lab", "script", script("head -c 3000000 /dev/zero > large"))
+    client.fetch(large, tmp_path / "parent")
+
     def child() -> None:
         with pytest.raises(sealrun.Error, match="fork"):
             client.jobs()
         with sealrun.Client(home) as own:
             own.run("lab", "script", script("echo child"), key="k")
+            own.fetch(large, tmp_path / "child")
 
     process = multiprocessing.get_context("fork").Process(target=child)
     process.start()
-    process.join()
+    process.join(60)
+    process.kill()
     assert (process.exitcode, client.wait("lab/k").stdout) == (0, "child\n")
+    assert (tmp_path / "child/large").stat().st_size == 3_000_000

@@ -32,6 +32,8 @@ struct State {
     /// Threads that will look at the queue before they do anything else.
     free: usize,
     warned: bool,
+    /// The process whose threads and work these are.
+    process: u32,
 }
 
 /// Runs blocking work, whose amount the caller bounds. As with tokio's `spawn_blocking`, it begins
@@ -50,7 +52,7 @@ pub(crate) async fn on_disk<T: Send + 'static>(work: impl FnOnce() -> T + Send +
 
 impl Pool {
     const fn new(start_thread: fn(&'static Pool) -> io::Result<()>) -> Self {
-        let state = State { queue: VecDeque::new(), free: 0, warned: false };
+        let state = State { queue: VecDeque::new(), free: 0, warned: false, process: 0 };
         Self { state: Mutex::new(state), more: Condvar::new(), start_thread }
     }
 
@@ -60,7 +62,7 @@ impl Pool {
     ) -> impl Future<Output = T> + Send + 'static {
         let (done, result) = oneshot::channel();
         let work = move || drop(done.send(catch_unwind(AssertUnwindSafe(work))));
-        self.lock().queue.push_back(Box::new(work));
+        self.lock().own().queue.push_back(Box::new(work));
         self.more.notify_one();
         if !self.staff() {
             tokio::spawn(async {
@@ -105,6 +107,18 @@ impl Pool {
 
     fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no panic under this lock")
+    }
+}
+
+impl State {
+    /// A forked child, as in Python's process pools, has none of its parent's threads.
+    fn own(&mut self) -> &mut Self {
+        if std::mem::replace(&mut self.process, std::process::id()) != self.process {
+            // Dropping the parent's work could delete its files.
+            std::mem::forget(std::mem::take(&mut self.queue));
+            self.free = 0;
+        }
+        self
     }
 }
 

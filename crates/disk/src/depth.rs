@@ -19,8 +19,9 @@ use std::{
 const SLICE_BYTES: usize = 256 << 10;
 const MOST_SLICES: f64 = 32.0;
 
-/// By device, so that a slow disk does not hold up a fast one.
-static GATES: Mutex<BTreeMap<u64, Arc<Gate>>> = Mutex::new(BTreeMap::new());
+/// By device, so that a slow disk does not hold up a fast one. Also by process, since what was under
+/// way at a fork never ends in the child.
+static GATES: Mutex<BTreeMap<(u32, u64), Arc<Gate>>> = Mutex::new(BTreeMap::new());
 
 struct Gate {
     depth: Mutex<Depth>,
@@ -62,7 +63,8 @@ pub fn in_slices(
 impl Gate {
     fn of(device: u64) -> Arc<Self> {
         let new = || Arc::new(Self { depth: Mutex::new(Depth::new()), freed: Condvar::new() });
-        GATES.lock().expect("no holder panics").entry(device).or_insert_with(new).clone()
+        let key = (std::process::id(), device);
+        GATES.lock().expect("no holder panics").entry(key).or_insert_with(new).clone()
     }
 
     fn depth(&self) -> MutexGuard<'_, Depth> {
