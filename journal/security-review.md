@@ -56,16 +56,18 @@ of a dead mirror that a restart forgot, and fencing by lying mirrors.
 Another model, which also wrote none of the code, read the relay's router, gossip, handshake and quotas, the mirror's calls and
 store, the shelf, the puller and its window, the command line, the Python package and the units. It then used the product on
 loopback. It found no way for a relay, a mirror, a stranger or another user to read, forge or repeat a job. What it found lay
-at the edges: advice in messages, neighbours on one account, and limits.
+at the edges: advice in messages, a revoked key's open watch, neighbours on one account, and limits.
 
 | Finding | How it was found | Fix |
 |---|---|---|
 | A `batch --again` that was cut short said that the same command resumes. That command ran every row without a key once more. | Following each message's advice with each option. | It is refused until that run has been seen to end. Resuming unasked would have ignored a real wish for a third run. |
+| After `revoke` and then `allow` with a new address, the usual answer to a stolen key, the old key still got the outcomes of the jobs that it was watching. | Asking who can receive the key in a result's preview. | Every former holder of the name is unsubscribed. |
 | A row with a forgotten cell was read with its values in the wrong columns, and the last one's default. | Reading the parser. 163 re-saved forms of three sheets showed no other silent misreading. | An error. |
 | Under the systemd template, all workers share an account, and a task read its neighbour's key. | Reading the unit, then a task that tried. | The unit covers the other folders. Checked with `systemd-analyze verify` and with the same mounts made by hand, but never under systemd, and by no automated test. Finding neighbours in the worker would miss those made later, and cost a mount for each in every keeper. |
 | With the example in `worker init --help`, a task could read the owner's identity, which opens the worker's backup. | Asking what else the account holds. | `init` puts that home in the new `hide` setting. Hiding it always would have changed existing workers unasked. |
 | A worker's folder that was made by hand, or opened by a task's `chmod -R`, stayed open to other accounts. | Following up the first review's `chmod`. | The worker closes it at its start, and every 2 s. |
 | After a `fork`, the first roll of the outbox left its old segment locked, and every other client of the home hung. | A comment said that closing gives up the lock. flock(2) says that it does so only once every copy is closed. | It unlocks first. |
+| A new, process-wide pool of threads counted a parent's idle threads after a `fork`, so the child's large fetch hung. | Reading later changes with the last finding in mind. | The pool starts afresh in a new process. |
 | Made-up workers could pin 16 KiB each in a mirror's memory and checkpoint, 3 GiB in all, across restarts. | Multiplying each limit by the number of keys. | 2 KiB, and as much again for successors. |
 | Python sent NaN, a data frame's empty cell, as `nan`. `as_completed(id)` took each character for a prefix. | Reading. | Errors. |
 | With 50,000 jobs in a home, `jobs` took 1.3 to 2.1 s and 281 MiB. | Timing small against large. | It finds the newest in the index: 22 to 36 ms and 18 MiB. `jobs --all` went from 1.4 to 2.2 s (one run each). |
@@ -80,6 +82,7 @@ the command line treats it alike.
 | One piece reserves room for a whole blob, and may evict other workers' delivered blobs. | Otherwise two uploads could each get half of the room. Undelivered blobs are never evicted. |
 | A small pull brings up to 4 MiB, and a rate counts only what is sent. Parties that do not read can fill a node's queues for a minute at a time. | It takes a token, memory stays under `--memory`, and senders retry. |
 | A replayed opening still costs a key exchange. | A list of old sessions would not help, since a fresh opening is as cheap to send. |
+| A key that was rotated away can read its own earlier jobs again if its name is revoked, for the 7 days that they are kept. | Grants are not ordered, so the worker cannot tell a name's last holder from an earlier one. |
 | A login does not name the relay, so a hostile relay can log in elsewhere as its user. | It gains a route there, and no key. |
 | `ws://` beyond loopback shows the token. | Private networks use it, and the relay serves it only with `--plaintext`. |
 

@@ -101,6 +101,19 @@ fn a_replaced_key_reads_nothing_more_and_is_never_told_refused() {
 }
 
 #[test]
+fn a_revoked_key_hears_nothing_more_once_its_name_has_moved() {
+    let mut bench = Bench::new();
+    bench.allow("bob", 1);
+    let request = bench.request(1, "echo", |_| ());
+    let job = bench.submit(1, &request);
+    bench.command(Command::Revoke { name: "bob".into() }).unwrap();
+    bench.allow("bob", 2);
+    bench.finish(job);
+    assert_eq!(bench.verdict(job), Some(Verdict::Accepted));
+    assert_eq!(bench.outcome(2, job).state, State::Succeeded);
+}
+
+#[test]
 fn a_new_key_learns_the_fate_of_the_old_ones_requests() {
     let mut bench = Bench::new();
     bench.allow("bob", 2);
