@@ -106,7 +106,7 @@ fn a_revoked_key_hears_nothing_more_once_its_name_has_moved() {
     bench.allow("bob", 1);
     let request = bench.request(1, "echo", |_| ());
     let job = bench.submit(1, &request);
-    bench.command(Command::Revoke { name: "bob".into() }).unwrap();
+    bench.command(Command::Revoke { name: "bob".into() }).unwrap().unwrap();
     bench.allow("bob", 2);
     bench.finish(job);
     assert_eq!(bench.verdict(job), Some(Verdict::Accepted));
