@@ -22,7 +22,7 @@ mod log;
 mod symmetry;
 mod world;
 
-use stateright::{Checker, Expectation, HasDiscoveries, Model, Property};
+use stateright::{Checker, CheckerBuilder, Expectation, HasDiscoveries, Model, Property};
 
 pub use log::{Id, Set};
 pub use world::{Machine, Step, World};
@@ -109,19 +109,35 @@ impl Scenario {
     /// Visits every state, breadth first, or stops when one of these promises is broken. With one
     /// thread the result is always the same, and its trace is a shortest one.
     pub fn check(self, promises: &[&'static str], threads: usize) -> Verdict {
-        let is_hope = |property: &Property<Self>| property.expectation == Expectation::Sometimes;
-        let hopes = self.properties().into_iter().filter(is_hope).map(|property| property.name);
+        Verdict::of(self.search(promises, threads).spawn_bfs().join(), promises)
+    }
+
+    /// The same, depth first. Its traces are long, but it keeps only a hash of each state, and
+    /// not a frontier of whole ones.
+    pub fn check_frugally(self, promises: &[&'static str], threads: usize) -> Verdict {
+        Verdict::of(self.search(promises, threads).spawn_dfs().join(), promises)
+    }
+
+    fn search(self, promises: &[&'static str], threads: usize) -> CheckerBuilder<Self> {
         let until = HasDiscoveries::AnyOf(promises.iter().copied().collect());
-        let checker = self.checker().threads(threads).finish_when(until).spawn_bfs().join();
-        Verdict {
-            states: checker.unique_state_count(),
-            violation: promises.iter().find_map(|p| Some(checker.discovery(p)?.into_actions())),
-            never_seen: hopes.filter(|name| checker.discovery(name).is_none()).collect(),
-        }
+        self.checker().threads(threads).finish_when(until)
     }
 
     fn has(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
+    }
+}
+
+impl Verdict {
+    fn of(checker: impl Checker<Scenario>, promises: &[&'static str]) -> Self {
+        let properties = checker.model().properties().into_iter();
+        let hopes = properties.filter(|it| it.expectation == Expectation::Sometimes);
+        let hopes = hopes.map(|property| property.name);
+        Self {
+            states: checker.unique_state_count(),
+            violation: promises.iter().find_map(|p| Some(checker.discovery(p)?.into_actions())),
+            never_seen: hopes.filter(|name| checker.discovery(name).is_none()).collect(),
+        }
     }
 }
 

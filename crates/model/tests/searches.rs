@@ -22,7 +22,7 @@ fn moving(members: &str, targets: &[&str]) -> Scenario {
 
 fn holds(scenario: Scenario) {
     let threads = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));
-    let verdict = scenario.check(&[STARTS_ONCE, REFUSAL_HOLDS], threads);
+    let verdict = scenario.check_frugally(&[STARTS_ONCE, REFUSAL_HOLDS], threads);
     println!("{} states", verdict.states);
     assert_eq!((verdict.violation, verdict.never_seen), (None, Vec::new()));
 }
@@ -182,6 +182,12 @@ mod large {
     #[ignore = "takes minutes"]
     fn a_copy_while_one_of_three_is_replaced() {
         holds(Scenario { copy: true, ..moving("ABC", &["ABD"]) });
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn a_copy_and_a_wipe_while_one_of_three_is_replaced() {
+        holds(Scenario { copy: true, wipes: 1, ..moving("ABC", &["ABD"]) });
     }
 
     #[test]
