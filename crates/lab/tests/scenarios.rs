@@ -71,6 +71,11 @@ fn promises_hold_when_mirrors_fail() {
 }
 
 #[test]
+fn mirrors_that_forge_and_replay_replies_interrupt_no_job() {
+    disks("mirrors-forge");
+}
+
+#[test]
 fn promises_hold_when_nodes_come_and_go() {
     disks("node-killed node-frozen nodes-replaced rolling-restart");
 }

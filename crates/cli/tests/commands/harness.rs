@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -279,10 +279,14 @@ pub fn is_alive(pid: impl std::fmt::Display) -> bool {
 }
 
 /// Each lab has a loopback address of its own, where no other test can take its port.
-fn start_relay(scratch: &Scratch) -> (Process, String) {
+pub fn free_address() -> SocketAddr {
     let [a, b, c] = sealrun_protocol::Rng::system().bytes();
     let host = format!("127.{}.{b}.{}", a.max(1), c.clamp(1, 254));
-    let listen = TcpListener::bind((host, 0)).unwrap().local_addr().unwrap();
+    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap()
+}
+
+fn start_relay(scratch: &Scratch) -> (Process, String) {
+    let listen = free_address();
     let relay = scratch.spawn(&format!("relay --listen {listen} --dir relay"));
     eventually("the relay listens", || TcpStream::connect(listen).is_ok());
     (relay, format!("ws://{listen}"))

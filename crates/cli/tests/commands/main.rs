@@ -2,9 +2,11 @@
 
 mod admin;
 mod batch;
+mod clocks;
 mod disks;
 mod faults;
 mod harness;
 mod jobs;
 mod local;
 mod people;
+mod proxy;

@@ -4,7 +4,7 @@ use crate::world::{SECOND, World};
 use proptest::prelude::*;
 use sealrun_disk::{Disk, fake::FakeDisk};
 use sealrun_journal::{Error, Journal, Phase, Repair, Settings};
-use sealrun_protocol::{Identity, Now, Rng, limits::MAX_ENTRY_PAYLOAD_BYTES};
+use sealrun_protocol::{Identity, Now, Rng, limits::MAX_ENTRY_PAYLOAD_BYTES, mirror::Entry};
 use std::sync::{Arc, LazyLock};
 
 const FIRST_SEGMENT: &str = "000000000000.log";
@@ -240,5 +240,25 @@ proptest! {
         prop_assert!(payloads.starts_with(&read));
         let named = matches!(journal.status().repair, Some(Repair::Damage { .. }));
         prop_assert!(named || read.len() == payloads.len() || file == 2);
+    }
+}
+
+/// Fuzzing found that the frame after such a one, in its segment or the next, overflowed.
+#[test]
+fn the_largest_sequence_number_under_a_good_checksum_is_damage() {
+    const SEQ_AT: usize = 17 + 13;
+    for alone_in_its_segment in [false, true] {
+        let (mut world, payloads) = with_entries(40, 3000);
+        let repair = restart_after(&mut world, |disk| {
+            disk.edit("000000000001.log", |bytes| {
+                let end = 17 + Entry::parse(&bytes[17..]).unwrap().0.bytes.len();
+                bytes[SEQ_AT..SEQ_AT + 8].fill(0xff);
+                let crc = crc32fast::hash(&bytes[8..end]);
+                bytes[4..8].copy_from_slice(&crc.to_be_bytes());
+                bytes.truncate(if alone_in_its_segment { end } else { bytes.len() });
+            })
+        });
+        assert!(matches!(repair, Some(Repair::Damage { .. })), "{repair:?}");
+        assert_eq!(world.payloads(0), payloads);
     }
 }

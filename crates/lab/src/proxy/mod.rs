@@ -1,9 +1,11 @@
 //! A WebSocket proxy that mistreats whole messages, as an unreliable relay does.
 
 mod faults;
+mod forger;
 mod tape;
 
 pub use faults::{Faults, Tally};
+pub use forger::Forger;
 pub use tape::{Stranger, Tape};
 
 use anyhow::{Context, Result, bail};

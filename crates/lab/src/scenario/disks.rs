@@ -3,7 +3,7 @@
 use super::{Mix, Stage, Verdict, Waits, positive};
 use crate::{
     harness::{Cluster, Crowd, Habits, Shape, journal_status, remove, sleep_ms, until},
-    proxy::Faults,
+    proxy::{Faults, Forger},
     record::{State, now_us},
 };
 use anyhow::{Context, Result};
@@ -12,6 +12,7 @@ use std::{
     fs,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 const USERS: usize = 40;
@@ -66,6 +67,8 @@ enum Case {
     RollingRestart,
     /// All mirrors deny what they confirmed and grant old terms again, as the workers restart.
     MirrorsLie,
+    /// All mirrors forge and replay replies, and claim that each worker has a rival.
+    MirrorsForge,
 }
 
 struct Trial<'a> {
@@ -198,6 +201,7 @@ impl Trial<'_> {
                 }
             }
             Case::MirrorsLie => self.lie(&backup).await?,
+            Case::MirrorsForge => self.forge(&backup).await?,
         }
         Ok(())
     }
@@ -297,6 +301,28 @@ impl Trial<'_> {
             self.cluster.until_serving().await?;
         }
         Ok(())
+    }
+
+    /// No worker is harmed, so none may stop and no job may be interrupted.
+    async fn forge(&mut self, backup: &Path) -> Result<()> {
+        let (time, mut forgers) = (Duration::from_millis(4 * self.options.beat_ms), Vec::new());
+        for (index, node) in self.cluster.nodes.iter().enumerate() {
+            let copy = backup.with_extension(index.to_string());
+            node.daemon.back_up(&copy).await?;
+            let forger = Forger::open(&copy.join("mirror"))?;
+            forgers.push(forger.serve(format!("ws://{}", node.address), time));
+        }
+        let term = |journal: serde_json::Value| journal["term"].as_u64();
+        let before = term(self.cluster.workers[VICTIM].journal().await?);
+        let forging = tokio::spawn(futures_util::future::join_all(forgers));
+        while !forging.is_finished() {
+            self.beat().await?;
+        }
+        self.verdict.figure("forged_replies", forging.await?.iter().sum::<u64>());
+        let victim = &self.cluster.workers[VICTIM];
+        let has_outbid = async || Ok(term(victim.journal().await?) > before);
+        until("the worker bids above its supposed rival", has_outbid).await?;
+        self.cluster.until_serving().await
     }
 }
 

@@ -129,3 +129,46 @@ fn damage_behind_the_checkpoint_is_found_unasked() {
     rig.reopen().unwrap();
     assert!(matches!(rig.pass(Duration::from_secs(20)), Err(Error::Damaged(_))));
 }
+
+/// This and the next take damage that a CRC-32 misses. Fuzzing found that each overflowed.
+#[test]
+fn an_entry_numbered_zero_under_a_good_checksum_is_damage() {
+    let (mut rig, chain) = (Rig::new(small()), Chain::default().grown(1, 1, 100));
+    rig.call(0, append(1, false), &chain.cargo(1, 1));
+    rig.disk.kill(0);
+    rig.disk.edit("00000000.log", |bytes| {
+        let entry = bytes.windows(chain.0[0].len()).position(|at| at == chain.0[0]).unwrap();
+        let (record, end) = (entry - 41, entry + chain.0[0].len());
+        bytes[entry + 13..entry + 21].fill(0);
+        let crc =
+            crc32fast::hash(&[&(record as u64).to_be_bytes(), &bytes[record + 4..end]].concat());
+        bytes[record..record + 4].copy_from_slice(&crc.to_be_bytes());
+    });
+    assert!(matches!(rig.reopen(), Err(Error::Damaged(_))));
+}
+
+#[test]
+fn a_checkpoint_that_contradicts_itself_under_a_good_checksum_is_damage() {
+    let (mut rig, chain) = (Rig::new(small()), Chain::default().grown(1, 12, 2000));
+    rig.call(0, append(1, false), &chain.cargo(1, 12));
+    rig.pass(Duration::from_secs(20)).unwrap();
+    rig.disk.kill(0);
+    let (sound, mut contradictions) = (rig.disk.copy(), 0);
+    // The key, at the start, can be anything.
+    for at in 36..rig.disk.read("checkpoint").unwrap().len() - 4 {
+        rig.disk.restore(&sound);
+        rig.disk.edit("checkpoint", |bytes| {
+            let (body, crc) = bytes.split_last_chunk_mut().unwrap();
+            body[at] = u8::from(body[at] == 0);
+            *crc = crc32fast::hash(body).to_be_bytes();
+        });
+        // Dropping the log takes each entry's size off the totals.
+        let retire = ToMirror::Retire(ballot(2), Vec::new());
+        match rig.reopen().and_then(|()| rig.try_call(0, retire, &[])) {
+            Ok(_) => {}
+            Err(Error::Damaged(why)) => contradictions += usize::from(why.contains("contradicts")),
+            Err(error) => panic!("byte {at}: {error}"),
+        }
+    }
+    assert!(contradictions >= 12, "{contradictions}");
+}
