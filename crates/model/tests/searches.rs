@@ -4,7 +4,7 @@
 //! cargo test --release -p sealrun-model -- --nocapture --include-ignored --test-threads 1
 //! ```
 
-use sealrun_model::{Flaw, REFUSAL_HOLDS, STARTS_ONCE, Scenario, Set};
+use sealrun_model::{Flaw, REFUSAL_HOLDS, STARTS_ONCE, Scenario, Set, Verdict};
 
 fn fresh() -> Scenario {
     Scenario::default()
@@ -21,8 +21,12 @@ fn moving(members: &str, targets: &[&str]) -> Scenario {
 }
 
 fn holds(scenario: Scenario) {
+    holds_by(Scenario::check, scenario);
+}
+
+fn holds_by(search: fn(Scenario, &[&'static str], usize) -> Verdict, scenario: Scenario) {
     let threads = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));
-    let verdict = scenario.check_frugally(&[STARTS_ONCE, REFUSAL_HOLDS], threads);
+    let verdict = search(scenario, &[STARTS_ONCE, REFUSAL_HOLDS], threads);
     println!("{} states", verdict.states);
     assert_eq!((verdict.violation, verdict.never_seen), (None, Vec::new()));
 }
@@ -187,7 +191,8 @@ mod large {
     #[test]
     #[ignore = "takes minutes"]
     fn a_copy_and_a_wipe_while_one_of_three_is_replaced() {
-        holds(Scenario { copy: true, wipes: 1, ..moving("ABC", &["ABD"]) });
+        let scenario = Scenario { copy: true, wipes: 1, ..moving("ABC", &["ABD"]) };
+        holds_by(Scenario::check_frugally, scenario);
     }
 
     #[test]
