@@ -8,13 +8,16 @@ use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use std::{
     collections::BTreeMap,
     io,
+    net::{IpAddr, SocketAddr, ToSocketAddrs},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, PoisonError},
+    thread,
     time::Duration,
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    sync::oneshot,
 };
 use tokio_rustls::{
     TlsConnector,
@@ -84,7 +87,7 @@ pub async fn dial(url: &RelayUrl, config: &LinkConfig) -> Result<Socket, DialErr
 }
 
 async fn connect(host: &str, port: u16) -> io::Result<TcpStream> {
-    let tcp = TcpStream::connect((host, port)).await?;
+    let tcp = TcpStream::connect(&resolve(host, port).await?[..]).await?;
     // Dialling a closed local port can pick that same port as the source. Such a connection to
     // itself would keep the relay from listening there again.
     if tcp.local_addr()? == tcp.peer_addr()? {
@@ -93,6 +96,18 @@ async fn connect(host: &str, port: u16) -> io::Result<TcpStream> {
     }
     tcp.set_nodelay(true)?;
     Ok(tcp)
+}
+
+/// tokio's resolver panics when no thread can be started, which would end the link for good.
+async fn resolve(host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(ip) = host.parse::<IpAddr>() {
+        return Ok(vec![(ip, port).into()]);
+    }
+    let ((sender, found), name) = (oneshot::channel(), (host.to_owned(), port));
+    thread::Builder::new()
+        .name("resolver".into())
+        .spawn(move || sender.send(name.to_socket_addrs()))?;
+    Ok(found.await.map_err(io::Error::other)??.collect())
 }
 
 fn proxy_for(url: &RelayUrl, config: &LinkConfig) -> Result<Option<Intercept>, DialError> {
