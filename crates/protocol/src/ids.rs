@@ -79,12 +79,19 @@ impl Hash {
 
     /// Hashes `label`, a zero byte and the parts. Only the last part may vary in length.
     pub fn labelled(label: &str, parts: &[&[u8]]) -> Self {
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(label.as_bytes()).update(&[0]);
-        for part in parts {
-            hasher.update(part);
+        // BLAKE3 hashes several chunks at a time only if it is given them together.
+        let len = label.len() + 1 + parts.iter().map(|part| part.len()).sum::<usize>();
+        let (mut short, mut long) = ([0; 128], Vec::new());
+        let joined = short.get_mut(..len).unwrap_or_else(|| {
+            long.resize(len, 0);
+            &mut long
+        });
+        let mut at = 0;
+        for part in [label.as_bytes(), &[0]].iter().chain(parts) {
+            joined[at..at + part.len()].copy_from_slice(part);
+            at += part.len();
         }
-        Self(hasher.finalize().into())
+        Self::of(joined)
     }
 }
 
