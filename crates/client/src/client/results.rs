@@ -1,6 +1,6 @@
 //! A job's output: its logs while it runs, and its result afterwards.
 
-use super::{Client, blocking, updates::Goal};
+use super::{Client, State, blocking, updates::Goal};
 use crate::{
     Error, Job, Progress, Result, Saved,
     core::{Fact, Record},
@@ -79,6 +79,9 @@ impl Client {
         sink: impl FnMut(Stream, &[u8]) -> io::Result<()> + Send,
     ) -> Result<()> {
         let mut tail = Tail { sink, passed: [0; 2], failure: None };
+        if let Some(bytes) = self.with_jobs(vec![id], move |state| small_result(state, id)).await? {
+            return tail.pass_all(&bytes);
+        }
         let mut job = self.job(id).await?;
         if !job.state.is_over() {
             job = tokio::select! {
@@ -87,21 +90,16 @@ impl Client {
                 live = self.live_logs(id, follow, &mut tail) => return live,
             };
         }
-        let (tail, result) = (Mutex::new(tail), self.result(&job).await?);
-        let replay = |stream| Replay { tail: &tail, stream, offset: 0 };
-        let (mut stdout, mut stderr) = (replay(Stream::Stdout), replay(Stream::Stderr));
-        let outcome = match result {
-            Some(Payload::Inline(bytes)) => {
-                let all = Inline::read(&bytes)?;
-                let written = stdout.write_all(all.stdout).and(stderr.write_all(all.stderr));
-                written.map_err(Error::Output)
-            }
-            Some(Payload::Blob(blob)) => {
-                let sources = self.sources(&job);
-                self.0.courier.streams(&blob, &sources, stdout, stderr).await.map_err(Error::Files)
-            }
-            None => Ok(()),
+        let blob = match self.result(&job).await? {
+            Some(Payload::Inline(bytes)) => return tail.pass_all(&bytes),
+            Some(Payload::Blob(blob)) => blob,
+            None => return Ok(()),
         };
+        let (tail, sources) = (Mutex::new(tail), self.sources(&job));
+        let replay = |stream| Replay { tail: &tail, stream, offset: 0 };
+        let (stdout, stderr) = (replay(Stream::Stdout), replay(Stream::Stderr));
+        let outcome =
+            self.0.courier.streams(&blob, &sources, stdout, stderr).await.map_err(Error::Files);
         let failure = tail.into_inner().ok().and_then(|tail| tail.failure);
         failure.map_or(outcome, |failure| Err(Error::Output(failure)))
     }
@@ -183,6 +181,12 @@ impl Client {
 }
 
 impl<F: FnMut(Stream, &[u8]) -> io::Result<()>> Tail<F> {
+    fn pass_all(&mut self, archive: &[u8]) -> Result<()> {
+        let all = Inline::read(archive)?;
+        self.pass(Stream::Stdout, 0, all.stdout).map_err(Error::Output)?;
+        self.pass(Stream::Stderr, 0, all.stderr).map_err(Error::Output)
+    }
+
     fn pass(&mut self, stream: Stream, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let passed = &mut self.passed[stream as usize];
         let new = &bytes[passed.saturating_sub(offset).min(bytes.len() as u64) as usize..];
@@ -202,5 +206,13 @@ impl<F: FnMut(Stream, &[u8]) -> io::Result<()>> Write for Replay<'_, F> {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+/// The usual case, which needs no view of the job.
+fn small_result(state: &State, id: JobId) -> Option<Vec<u8>> {
+    match state.core.book().job(id).filter(|entry| entry.contradiction.is_none())?.result()? {
+        Payload::Inline(bytes) => Some(bytes),
+        Payload::Blob(_) => None,
     }
 }
