@@ -5,9 +5,12 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use std::{
     fs::{File, OpenOptions},
-    io::{BufRead, BufReader, Write},
+    io::{BufRead, BufReader, BufWriter, Write},
     path::Path,
+    sync::{Mutex, MutexGuard, PoisonError},
 };
+
+const BUFFER_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Entry {
@@ -57,8 +60,11 @@ pub enum State {
     Conflict,
 }
 
-/// Appends to a record. Each entry is one write, so killing the process loses none.
-pub struct Recorder(File);
+/// Appends to a record.
+pub struct Recorder {
+    file: Mutex<BufWriter<File>>,
+    at_once: bool,
+}
 
 impl State {
     /// Whether this is one of the four ends of an accepted job.
@@ -68,17 +74,30 @@ impl State {
 }
 
 impl Recorder {
-    pub fn open(path: &Path) -> Result<Self> {
+    /// With `at_once`, each entry is one write, so killing the process loses none.
+    pub fn open(path: &Path, at_once: bool) -> Result<Self> {
         let mut file = OpenOptions::new().create(true).append(true).open(path)?;
         // A kill can cut a write short at a page boundary, so close any unfinished line.
         file.write_all(b"\n")?;
-        Ok(Self(file))
+        Ok(Self { file: BufWriter::with_capacity(BUFFER_BYTES, file).into(), at_once })
     }
 
     pub fn record(&self, job: usize, event: Event) -> Result<()> {
-        let mut line = serde_json::to_vec(&Entry { at_us: now_us(), job, event })?;
-        line.push(b'\n');
-        Ok((&self.0).write_all(&line)?)
+        let mut file = self.file();
+        serde_json::to_writer(&mut *file, &Entry { at_us: now_us(), job, event })?;
+        file.write_all(b"\n")?;
+        if self.at_once {
+            file.flush()?;
+        }
+        Ok(())
+    }
+
+    pub fn flush(&self) -> Result<()> {
+        Ok(self.file().flush()?)
+    }
+
+    fn file(&self) -> MutexGuard<'_, BufWriter<File>> {
+        self.file.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

@@ -35,6 +35,7 @@ pub struct Settings {
     #[arg(long, default_value_t = 1)]
     pub copies: u32,
     /// Also record every repeat of a statement, not only what the library hands to its caller.
+    /// Without it, entries are written at the next report at the latest, so do not kill the driver.
     #[arg(long)]
     pub audit: bool,
 }
@@ -87,7 +88,7 @@ pub fn home(dir: &Path, user: usize) -> PathBuf {
 
 pub async fn run(settings: Settings) -> Result<()> {
     let instruments = Arc::new(Instruments {
-        recorder: Recorder::open(&settings.record)?,
+        recorder: Recorder::open(&settings.record, settings.audit)?,
         settings,
         open: 0.into(),
         sent: 0.into(),
@@ -98,7 +99,9 @@ pub async fn run(settings: Settings) -> Result<()> {
     let mut orders = BufReader::new(tokio::io::stdin()).lines();
     while let Some(line) = orders.next_line().await? {
         driver.obey(serde_json::from_str(&line)?).await?;
-        println!("{}", serde_json::to_string(&driver.instruments.report())?);
+        let report = driver.instruments.report();
+        driver.instruments.recorder.flush()?;
+        println!("{}", serde_json::to_string(&report)?);
     }
     each(driver.users.values(), async |user| user.client.close().await.map_err(Into::into)).await
 }
