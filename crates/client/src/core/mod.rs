@@ -39,6 +39,9 @@ use std::{
     time::Duration,
 };
 
+/// Moving to another node is quicker than this, so the whole relay was away.
+const OUTAGE: Duration = Duration::from_millis(500);
+
 pub struct Core {
     identity: Arc<Identity>,
     settings: Settings,
@@ -49,6 +52,7 @@ pub struct Core {
     /// Workers for which there may be something to send.
     active: BTreeSet<Address>,
     link_is_up: bool,
+    lost_at: Option<Duration>,
     last_query: u64,
     commands: VecDeque<LinkCommand>,
     events: VecDeque<Event>,
@@ -103,6 +107,7 @@ impl Core {
             sessions: BTreeMap::new(),
             active: BTreeSet::new(),
             link_is_up: false,
+            lost_at: None,
             last_query: 0,
             commands: VecDeque::new(),
             events: VecDeque::new(),
@@ -189,10 +194,16 @@ impl Core {
         match event {
             LinkEvent::Up => {
                 self.link_is_up = true;
+                if self.lost_at.take().is_some_and(|at| now.tick >= at + OUTAGE) {
+                    self.peers.values_mut().for_each(|peer| peer.pace.expect_rush());
+                }
                 self.peers.values_mut().for_each(|peer| peer.reconnected(&self.book));
                 self.active.extend(self.peers.keys());
             }
-            LinkEvent::Down(_) => self.link_is_up = false,
+            LinkEvent::Down(_) => {
+                self.link_is_up = false;
+                self.lost_at.get_or_insert(now.tick);
+            }
             LinkEvent::Absent(worker) => {
                 if let Some(peer) = self.peers.get_mut(worker) {
                     peer.absent = true;

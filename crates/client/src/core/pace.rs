@@ -4,6 +4,8 @@ use sealrun_protocol::Rng;
 use std::time::Duration;
 
 const FIRST_GUESS: Duration = Duration::from_millis(250);
+/// After an outage, everybody's backlog is ahead of the first answer.
+const GUESS_IN_A_RUSH: Duration = Duration::from_millis(1500);
 const SHORTEST: Duration = Duration::from_millis(100);
 /// Bounds how long a worker's return, or the loss of its last message, can go unnoticed.
 const LONGEST: Duration = Duration::from_secs(4);
@@ -13,9 +15,15 @@ const FIRST_POLL: Duration = Duration::from_millis(800);
 #[derive(Default)]
 pub(super) struct Pace {
     mean_and_deviation: Option<(Duration, Duration)>,
+    rush: bool,
 }
 
 impl Pace {
+    /// Forgets what was measured, and expects a slow first answer.
+    pub fn expect_rush(&mut self) {
+        *self = Self { mean_and_deviation: None, rush: true };
+    }
+
     pub fn sample(&mut self, trip: Duration) {
         self.mean_and_deviation = Some(match self.mean_and_deviation {
             None => (trip, trip / 2),
@@ -36,6 +44,7 @@ impl Pace {
 
     fn timeout(&self) -> Duration {
         let measured = self.mean_and_deviation.map(|(mean, spread)| mean + spread * 4);
-        measured.unwrap_or(FIRST_GUESS).clamp(SHORTEST, LONGEST)
+        let guess = if self.rush { GUESS_IN_A_RUSH } else { FIRST_GUESS };
+        measured.unwrap_or(guess).clamp(SHORTEST, LONGEST)
     }
 }

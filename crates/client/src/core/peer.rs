@@ -55,7 +55,7 @@ pub(super) struct Peer {
     last_number: u64,
     next_reply: u64,
     missed: BTreeSet<u64>,
-    pace: Pace,
+    pub pace: Pace,
     probe: bool,
     probe_at: Option<Duration>,
     retry_at: Option<Duration>,
