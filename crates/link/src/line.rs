@@ -203,8 +203,7 @@ impl Line {
         if let Some(silence) = &self.silence {
             return silence.next_probe;
         }
-        let watchful = self.credentials.watchful && self.last_heard < self.last_work + WATCHFUL_FOR;
-        let idle = if watchful { self.watchful_ping } else { IDLE_PING };
+        let idle = if self.is_watchful() { self.watchful_ping } else { IDLE_PING };
         (self.last_heard + idle).min(self.last_sent + IDLE_PING)
     }
 
@@ -223,8 +222,17 @@ impl Line {
         self.silence.as_ref().is_some_and(|silence| silence.probes > PROBES_TO_SUSPECT)
     }
 
+    /// Others count on this party: it serves their requests, and has had some lately.
+    pub fn is_in_demand(&self) -> bool {
+        self.is_open() && self.credentials.serve.is_some() && self.is_watchful()
+    }
+
     pub fn is_draining(&self) -> bool {
         self.draining
+    }
+
+    fn is_watchful(&self) -> bool {
+        self.credentials.watchful && self.last_heard < self.last_work + WATCHFUL_FOR
     }
 
     fn expect_answer(&mut self, now: Now) {

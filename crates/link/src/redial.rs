@@ -9,6 +9,9 @@ use std::time::Duration;
 
 const FIRST_DELAY: Duration = Duration::from_millis(20);
 pub const LONGEST_DELAY: Duration = Duration::from_secs(2);
+const LONGEST_EAGER_DELAY: Duration = Duration::from_millis(320);
+/// With more URLs than this, each is dialled less often, so that a link's rate stays the same.
+const USUAL_URLS: u32 = 3;
 /// The head start of one dial over the next.
 const STAGGER: Duration = Duration::from_millis(250);
 /// More than one, because a load balancer may have handed the first to a frozen node.
@@ -22,6 +25,17 @@ const MAX_DOUBLINGS: u32 = 5;
 /// A connection that ends sooner counts as a failed dial.
 const SETTLED: Duration = Duration::from_secs(1);
 
+/// A party's place in the order in which parties come back after an outage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Haste {
+    /// A worker that was in use. Behind its clients, it would find its mirrors behind all their
+    /// requests, and could start nothing until the relay had passed those on.
+    Eager,
+    Usual,
+    /// A client. Thousands of backlogs arrive evenly, and not all in the first moment.
+    Patient,
+}
+
 pub struct Redial {
     targets: Vec<Target>,
     /// Where the search for a target starts. Random at first, which spreads parties over nodes.
@@ -30,6 +44,7 @@ pub struct Redial {
     chosen_at: Duration,
     /// Recent signs of slowness, and when the last was.
     alarms: (u32, Duration),
+    haste: Haste,
     rng: Rng,
 }
 
@@ -50,6 +65,7 @@ impl Redial {
             not_before: Duration::ZERO,
             chosen_at: Duration::ZERO,
             alarms: (0, Duration::ZERO),
+            haste: Haste::Usual,
             rng,
         }
     }
@@ -82,8 +98,21 @@ impl Redial {
         let target = &mut self.targets[index];
         target.dialling = target.dialling.saturating_sub(1);
         target.failures += 1;
-        target.not_before = now.tick + backoff(target.failures, &mut self.rng);
+        let (doublings, longest) = match self.haste {
+            Haste::Eager => (target.failures, LONGEST_EAGER_DELAY),
+            Haste::Usual => (target.failures, LONGEST_DELAY),
+            Haste::Patient => (2 * target.failures.min(10) - 1, LONGEST_DELAY),
+        };
+        let longest = longest * (self.targets.len() as u32).max(USUAL_URLS) / USUAL_URLS;
+        let at = now.tick + self.rng.jitter(delay(doublings, longest));
+        self.targets[index].not_before = at;
         self.not_before = now.tick;
+        // Whichever URL was due first would otherwise bring most clients back early.
+        let is_resting = |target: &Target| target.dialling == 0 && target.not_before > now.tick;
+        let are_few = self.targets.len() as u32 <= USUAL_URLS;
+        if self.haste == Haste::Patient && are_few && self.targets.iter().all(is_resting) {
+            self.targets.iter_mut().for_each(|target| target.not_before = at);
+        }
     }
 
     /// A dial has won, and the others were dropped.
@@ -121,6 +150,10 @@ impl Redial {
         self.not_before += Duration::from_micros(self.rng.below(SPREAD.as_micros() as u64));
     }
 
+    pub fn set_haste(&mut self, haste: Haste) {
+        self.haste = haste;
+    }
+
     /// Forgets every delay.
     pub fn handle_retry(&mut self) {
         for target in self.targets.iter_mut().filter(|target| target.dialling == 0) {
@@ -143,7 +176,11 @@ impl Redial {
 
 /// How long to wait after this many failures in a row.
 pub fn backoff(failures: u32, rng: &mut Rng) -> Duration {
-    rng.jitter((FIRST_DELAY * (1 << failures.min(10))).min(LONGEST_DELAY))
+    rng.jitter(delay(failures, LONGEST_DELAY))
+}
+
+fn delay(doublings: u32, longest: Duration) -> Duration {
+    (FIRST_DELAY * (1 << doublings.min(10))).min(longest)
 }
 
 fn doubled(times: u32) -> Duration {

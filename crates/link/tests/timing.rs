@@ -4,7 +4,7 @@ use sealrun_link::{
     Lane, LinkEvent, RelayUrl, UrlError,
     frame::Frame,
     line::{Credentials, Line, LineError},
-    redial::{LONGEST_DELAY, Redial},
+    redial::{Haste, LONGEST_DELAY, Redial},
 };
 use sealrun_protocol::{Address, Identity, Now, Rng};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -157,6 +157,52 @@ fn redials_start_quickly_level_off_and_can_be_hurried() {
     assert!(gaps[10..].iter().all(|gap| (LONGEST_DELAY / 2..=LONGEST_DELAY).contains(gap)));
     redial.handle_retry();
     assert_eq!(redial.poll_dial(at(1_200_000)), Some(0));
+}
+
+#[test]
+fn a_dead_relay_is_dialled_at_a_bounded_rate_however_many_urls_it_has() {
+    let rates = [(Haste::Eager, 12), (Haste::Usual, 2), (Haste::Patient, 2)];
+    for (urls, (haste, per_second)) in [3, 12].into_iter().flat_map(|n| rates.map(|r| (n, r))) {
+        let (mut redial, mut dials) = (Redial::new(urls, Rng::seeded(1)), 0);
+        redial.set_haste(haste);
+        for ms in 0..160_000 {
+            while let Some(url) = redial.poll_dial(at(ms)) {
+                redial.handle_failure(url, at(ms));
+                dials += u32::from(ms >= 60_000);
+            }
+        }
+        assert!((per_second * 90..per_second * 110).contains(&dials), "{urls} URLs: {dials}");
+    }
+}
+
+#[test]
+fn after_a_long_outage_busy_workers_come_back_first_and_clients_evenly() {
+    let back = Duration::from_secs(1200);
+    let waits = |haste| {
+        let wait = |seed| {
+            let (mut redial, mut now) = (Redial::new(3, Rng::seeded(seed)), at(0));
+            redial.set_haste(haste);
+            while now.tick < back {
+                redial.poll_dial(now).into_iter().for_each(|url| redial.handle_failure(url, now));
+                now.tick = redial.poll_timeout().unwrap().max(now.tick);
+            }
+            (now.tick - back).as_millis()
+        };
+        let mut waits: Vec<_> = (0..100).map(wait).collect();
+        waits.sort();
+        waits
+    };
+    let (workers, clients) = (waits(Haste::Eager), waits(Haste::Patient));
+    assert!(workers[50] < 100 && workers[99] <= 320, "{workers:?}");
+    assert!(clients[20] > 150 && clients[80] > 1000 && clients[99] <= 2000, "{clients:?}");
+}
+
+#[test]
+fn only_a_worker_that_was_lately_used_is_in_demand() {
+    let (mut worker, client) = (Bench::new(Some(Lane::Control), 1), Bench::new(None, 1));
+    assert!(worker.line.is_in_demand() && !client.line.is_in_demand());
+    assert_eq!(worker.until_suspect(601_000), None);
+    assert!(!worker.line.is_in_demand());
 }
 
 #[test]
