@@ -5,15 +5,11 @@ use crate::{
     dial::{DialError, dial},
     frame::Frame,
     line::{Credentials, Line, LineError},
-    redial::{Haste, Redial},
+    redial::Redial,
     socket::Socket,
 };
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use sealrun_protocol::{
-    Now, Rng,
-    codec::DecodeError,
-    route::{Lane, LinkEvent},
-};
+use sealrun_protocol::{Now, Rng, codec::DecodeError, route::LinkEvent};
 use std::{
     future::{pending, poll_fn},
     io,
@@ -69,13 +65,11 @@ impl Driver {
             far.emit(LinkEvent::Down(error.to_string()));
             Vec::new()
         });
-        let mut redial = Redial::new(urls.len(), Rng::system());
-        redial.set_haste(haste(&credentials));
         Self {
             credentials: Arc::new(credentials),
             config: Arc::new(config),
             far,
-            redial,
+            redial: Redial::new(urls.len(), Rng::system()),
             current: None,
             dials: FuturesUnordered::new(),
             failures: vec![None; urls.len()],
@@ -165,8 +159,7 @@ impl Driver {
 
     fn handle_lost(&mut self, failure: Failure) {
         let Some(lost) = self.current.take() else { return };
-        let haste = if lost.line.is_in_demand() { Haste::Eager } else { haste(&self.credentials) };
-        self.redial.set_haste(haste);
+        self.redial.set_eager(lost.line.is_in_demand());
         self.redial.handle_lost(lost.url, Now::system());
         let reason = self.describe(lost.url, &failure);
         self.failures[lost.url] = Some(reason.clone());
@@ -291,13 +284,6 @@ impl Connection {
         }
         self.socket.close().await;
         Ok(())
-    }
-}
-
-fn haste(credentials: &Credentials) -> Haste {
-    match credentials {
-        Credentials { serve: None, lane: Lane::Control, watchful: false, .. } => Haste::Patient,
-        _ => Haste::Usual,
     }
 }
 

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 const FIRST_DELAY: Duration = Duration::from_millis(20);
 pub const LONGEST_DELAY: Duration = Duration::from_secs(2);
+/// For a worker that was in use. Behind its clients, it would find its mirrors behind all their
+/// requests, and could start nothing until the relay had passed those on.
 const LONGEST_EAGER_DELAY: Duration = Duration::from_millis(320);
 /// With more URLs than this, each is dialled less often, so that a link's rate stays the same.
 const USUAL_URLS: u32 = 3;
@@ -25,17 +27,6 @@ const MAX_DOUBLINGS: u32 = 5;
 /// A connection that ends sooner counts as a failed dial.
 const SETTLED: Duration = Duration::from_secs(1);
 
-/// A party's place in the order in which parties come back after an outage.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Haste {
-    /// A worker that was in use. Behind its clients, it would find its mirrors behind all their
-    /// requests, and could start nothing until the relay had passed those on.
-    Eager,
-    Usual,
-    /// A client. Thousands of backlogs arrive evenly, and not all in the first moment.
-    Patient,
-}
-
 pub struct Redial {
     targets: Vec<Target>,
     /// Where the search for a target starts. Random at first, which spreads parties over nodes.
@@ -44,7 +35,7 @@ pub struct Redial {
     chosen_at: Duration,
     /// Recent signs of slowness, and when the last was.
     alarms: (u32, Duration),
-    haste: Haste,
+    longest_delay: Duration,
     rng: Rng,
 }
 
@@ -65,7 +56,7 @@ impl Redial {
             not_before: Duration::ZERO,
             chosen_at: Duration::ZERO,
             alarms: (0, Duration::ZERO),
-            haste: Haste::Usual,
+            longest_delay: LONGEST_DELAY,
             rng,
         }
     }
@@ -95,24 +86,12 @@ impl Redial {
     }
 
     pub fn handle_failure(&mut self, index: usize, now: Now) {
+        let longest = self.longest_delay * (self.targets.len() as u32).max(USUAL_URLS) / USUAL_URLS;
         let target = &mut self.targets[index];
         target.dialling = target.dialling.saturating_sub(1);
         target.failures += 1;
-        let (doublings, longest) = match self.haste {
-            Haste::Eager => (target.failures, LONGEST_EAGER_DELAY),
-            Haste::Usual => (target.failures, LONGEST_DELAY),
-            Haste::Patient => (2 * target.failures.min(10) - 1, LONGEST_DELAY),
-        };
-        let longest = longest * (self.targets.len() as u32).max(USUAL_URLS) / USUAL_URLS;
-        let at = now.tick + self.rng.jitter(delay(doublings, longest));
-        self.targets[index].not_before = at;
+        target.not_before = now.tick + self.rng.jitter(delay(target.failures, longest));
         self.not_before = now.tick;
-        // Whichever URL was due first would otherwise bring most clients back early.
-        let is_resting = |target: &Target| target.dialling == 0 && target.not_before > now.tick;
-        let are_few = self.targets.len() as u32 <= USUAL_URLS;
-        if self.haste == Haste::Patient && are_few && self.targets.iter().all(is_resting) {
-            self.targets.iter_mut().for_each(|target| target.not_before = at);
-        }
     }
 
     /// A dial has won, and the others were dropped.
@@ -150,8 +129,9 @@ impl Redial {
         self.not_before += Duration::from_micros(self.rng.below(SPREAD.as_micros() as u64));
     }
 
-    pub fn set_haste(&mut self, haste: Haste) {
-        self.haste = haste;
+    /// Whether to keep dialling often, however long the relay stays away.
+    pub fn set_eager(&mut self, eager: bool) {
+        self.longest_delay = if eager { LONGEST_EAGER_DELAY } else { LONGEST_DELAY };
     }
 
     /// Forgets every delay.
@@ -179,8 +159,8 @@ pub fn backoff(failures: u32, rng: &mut Rng) -> Duration {
     rng.jitter(delay(failures, LONGEST_DELAY))
 }
 
-fn delay(doublings: u32, longest: Duration) -> Duration {
-    (FIRST_DELAY * (1 << doublings.min(10))).min(longest)
+fn delay(failures: u32, longest: Duration) -> Duration {
+    (FIRST_DELAY * (1 << failures.min(10))).min(longest)
 }
 
 fn doubled(times: u32) -> Duration {

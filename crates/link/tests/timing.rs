@@ -4,7 +4,7 @@ use sealrun_link::{
     Lane, LinkEvent, RelayUrl, UrlError,
     frame::Frame,
     line::{Credentials, Line, LineError},
-    redial::{Haste, LONGEST_DELAY, Redial},
+    redial::{LONGEST_DELAY, Redial},
 };
 use sealrun_protocol::{Address, Identity, Now, Rng};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -161,10 +161,10 @@ fn redials_start_quickly_level_off_and_can_be_hurried() {
 
 #[test]
 fn a_dead_relay_is_dialled_at_a_bounded_rate_however_many_urls_it_has() {
-    let rates = [(Haste::Eager, 12), (Haste::Usual, 2), (Haste::Patient, 2)];
-    for (urls, (haste, per_second)) in [3, 12].into_iter().flat_map(|n| rates.map(|r| (n, r))) {
+    for (urls, eager, per_second) in [(3, false, 2), (12, false, 2), (3, true, 12), (12, true, 12)]
+    {
         let (mut redial, mut dials) = (Redial::new(urls, Rng::seeded(1)), 0);
-        redial.set_haste(haste);
+        redial.set_eager(eager);
         for ms in 0..160_000 {
             while let Some(url) = redial.poll_dial(at(ms)) {
                 redial.handle_failure(url, at(ms));
@@ -176,12 +176,12 @@ fn a_dead_relay_is_dialled_at_a_bounded_rate_however_many_urls_it_has() {
 }
 
 #[test]
-fn after_a_long_outage_busy_workers_come_back_first_and_clients_evenly() {
+fn after_a_long_outage_busy_workers_come_back_first() {
     let back = Duration::from_secs(1200);
-    let waits = |haste| {
+    let waits = |eager| {
         let wait = |seed| {
             let (mut redial, mut now) = (Redial::new(3, Rng::seeded(seed)), at(0));
-            redial.set_haste(haste);
+            redial.set_eager(eager);
             while now.tick < back {
                 redial.poll_dial(now).into_iter().for_each(|url| redial.handle_failure(url, now));
                 now.tick = redial.poll_timeout().unwrap().max(now.tick);
@@ -192,9 +192,9 @@ fn after_a_long_outage_busy_workers_come_back_first_and_clients_evenly() {
         waits.sort();
         waits
     };
-    let (workers, clients) = (waits(Haste::Eager), waits(Haste::Patient));
+    let (workers, clients) = (waits(true), waits(false));
     assert!(workers[50] < 100 && workers[99] <= 320, "{workers:?}");
-    assert!(clients[20] > 150 && clients[80] > 1000 && clients[99] <= 2000, "{clients:?}");
+    assert!((200..600).contains(&clients[50]) && clients[99] <= 2000, "{clients:?}");
 }
 
 #[test]
