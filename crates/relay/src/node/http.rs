@@ -1,6 +1,10 @@
 //! The HTTP front: TLS, the WebSocket upgrade, `/healthz`, `/readyz` and `/metrics`.
 
-use super::{Shared, greet, lock, metrics};
+use super::{
+    Shared,
+    greet::{self, MainLine},
+    lock, metrics,
+};
 use hyper::{
     Request, Response, StatusCode,
     body::Incoming,
@@ -14,12 +18,7 @@ use sealrun_link::{
     RelayUrl,
     socket::{Role, Socket, Transport, accept_key},
 };
-use std::{
-    convert::Infallible,
-    net::SocketAddr,
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::{convert::Infallible, net::SocketAddr, sync::Mutex, time::Duration};
 use tokio::net::TcpStream;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -38,11 +37,11 @@ pub enum Path {
     Remote,
 }
 
-pub async fn serve(shared: Arc<Shared>, tcp: TcpStream, from: SocketAddr) {
+/// Returns the connection if it deserves a task of its own.
+pub async fn serve(shared: &Shared, tcp: TcpStream, from: SocketAddr) -> Option<MainLine> {
     // Boxed, so that an open connection does not carry the state of its handshake for life.
-    if let Some((socket, path)) = Box::pin(upgrade(&shared, tcp, from)).await {
-        greet::welcome(&shared, socket, from, path).await;
-    }
+    let (socket, path) = Box::pin(upgrade(shared, tcp, from)).await?;
+    greet::welcome(shared, socket, from, path).await
 }
 
 /// Answers requests until one asks for a WebSocket. Also says where that one came from.

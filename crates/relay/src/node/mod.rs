@@ -1,7 +1,8 @@
-//! A running node: the router behind a lock, and a task for each connection.
+//! A running node: the router behind a lock, and the tasks that serve its connections.
 
 mod chores;
 mod config;
+mod crowd;
 mod greet;
 mod http;
 mod hub;
@@ -30,6 +31,7 @@ use std::{
 };
 use tokio::{
     net::{TcpListener, TcpSocket},
+    runtime::Handle,
     sync::mpsc,
     task::JoinSet,
     time::MissedTickBehavior,
@@ -38,6 +40,8 @@ use tokio_rustls::TlsAcceptor;
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
+/// More than one, so that threads can even out their work.
+const CROWDS_PER_THREAD: usize = 2;
 /// How long a stopping node waits for its parties to move to others.
 const HANDOVER: Duration = Duration::from_secs(2);
 
@@ -176,20 +180,30 @@ async fn bind(listen: &str) -> io::Result<TcpSocket> {
 }
 
 async fn accept(shared: Arc<Shared>, listener: TcpListener) -> Error {
-    let mut connections = JoinSet::new();
+    let (mut tasks, threads) = (JoinSet::new(), Handle::current().metrics().num_workers());
+    let open_crowd = |_| {
+        let (door, arrivals) = mpsc::unbounded_channel();
+        tasks.spawn(crowd::serve(shared.clone(), arrivals));
+        door
+    };
+    let crowds: Vec<_> = (0..threads * CROWDS_PER_THREAD).map(open_crowd).collect();
+    let mut next = 0;
     loop {
         tokio::select! {
             accepted = listener.accept() => match accepted {
-                Ok((tcp, from)) => drop(connections.spawn(http::serve(shared.clone(), tcp, from))),
+                Ok(arrival) => {
+                    next = (next + 1) % crowds.len();
+                    let _ = crowds[next].send(arrival);
+                }
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept: is the limit on open files too low?");
                     tokio::time::sleep(5 * TICK).await;
                 }
             },
-            Some(ended) = connections.join_next() => if let Err(panic) = ended {
-                return Error::Io(panic.into());
-            },
+            Some(ended) = tasks.join_next() => {
+                return ended.unwrap_or_else(|panic| Error::Io(panic.into()));
+            }
         }
     }
 }

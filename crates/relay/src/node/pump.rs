@@ -3,7 +3,7 @@
 use super::hub::Attached;
 use crate::{
     message::Message,
-    router::{DropReason, State},
+    router::{ConnectionId, DropReason, Router, State},
 };
 use sealrun_link::{FarEnd, Lane, frame::Frame, socket::Socket};
 use std::{
@@ -30,6 +30,15 @@ pub trait Port {
 
 /// Runs until the port or the router ends the connection.
 pub async fn pump(port: &mut impl Port, attached: Attached<'_>) -> io::Result<()> {
+    pump_until(port, &attached, |_, _| false).await.map(drop)
+}
+
+/// Like [`pump`], but returns true as soon as `leave` holds. Another task may then take over.
+pub async fn pump_until(
+    port: &mut impl Port,
+    attached: &Attached<'_>,
+    leave: fn(&Router, ConnectionId) -> bool,
+) -> io::Result<bool> {
     let lane = attached.with(|router, _| router.lane(attached.id));
     let turns = if lane == Some(Lane::Control) { CONTROL_TURNS } else { 1 };
     let mut state = None;
@@ -39,9 +48,9 @@ pub async fn pump(port: &mut impl Port, attached: Attached<'_>) -> io::Result<()
             State::Open
         });
         for _ in 0..turns {
-            let again = turn(port, &attached, state, cx)?;
-            if *state == State::Closed {
-                return Poll::Ready(Ok(()));
+            let (again, leaves) = turn(port, attached, state, leave, cx)?;
+            if leaves || *state == State::Closed {
+                return Poll::Ready(Ok(leaves));
             } else if !again {
                 return Poll::Pending;
             }
@@ -52,13 +61,14 @@ pub async fn pump(port: &mut impl Port, attached: Attached<'_>) -> io::Result<()
     .await
 }
 
-/// Returns whether there is more to do at once.
+/// Returns whether there is more to do at once, and whether to leave.
 fn turn(
     port: &mut impl Port,
     attached: &Attached<'_>,
     state: &mut State,
+    leave: fn(&Router, ConnectionId) -> bool,
     cx: &mut Context<'_>,
-) -> io::Result<bool> {
+) -> io::Result<(bool, bool)> {
     let before = *state;
     let (mut incoming, mut outgoing) = (Batch::default(), Batch::default());
     let (mut malformed, mut ended) = (0, Ok(()));
@@ -78,7 +88,7 @@ fn turn(
     let drained = ended.and_then(|()| Ok(port.poll_drained(cx)?.is_ready()));
 
     let id = attached.id;
-    let after = attached.with(|router, now| {
+    let (after, leaves) = attached.with(|router, now| {
         incoming.messages.into_iter().for_each(|message| router.handle_message(id, message, now));
         (0..malformed).for_each(|_| router.count_drop(DropReason::Malformed));
         if active {
@@ -90,7 +100,7 @@ fn turn(
         {
             outgoing.push(message);
         }
-        router.state(id)
+        (router.state(id), leave(router, id))
     });
     drained?;
 
@@ -101,7 +111,7 @@ fn turn(
         again |= port.poll_drained(cx)?.is_ready() && more_to_write;
     }
     *state = after;
-    Ok(again)
+    Ok((again, leaves))
 }
 
 #[derive(Default)]
