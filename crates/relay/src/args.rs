@@ -9,8 +9,6 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// One lock guards the router, and the kernel does most of the rest, so more would mostly idle.
 const USUAL_THREADS: usize = 4;
-/// A busy task's turn can take milliseconds, so tokio's usual 61 would leave sockets unwatched.
-const TURNS_PER_EVENT_CHECK: u32 = 7;
 
 #[derive(Debug, clap::Args)]
 #[command(args_conflicts_with_subcommands = true, arg_required_else_help = true)]
@@ -36,7 +34,6 @@ pub async fn run(args: Args) -> Result<(), Error> {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let threads = args.threads.map_or(cores.min(USUAL_THREADS), NonZero::get);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.event_interval(TURNS_PER_EVENT_CHECK);
     let runtime = builder.worker_threads(threads).thread_name("relay").enable_all().build()?;
     let result = runtime.spawn(serve(config)).await;
     runtime.shutdown_background();

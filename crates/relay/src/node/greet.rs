@@ -4,12 +4,12 @@ use super::{
     Shared,
     http::Path,
     hub::Attached,
-    pump::{Port, pump, pump_until},
+    pump::{Port, pump},
 };
 use crate::{
     handshake::{Greeter, Joiner, Progress, Verdict},
     message::{Member, Message},
-    router::{ConnectionId, Dial, Party, Refusal, Router},
+    router::{ConnectionId, Dial, Party, Refusal},
 };
 use sealrun_link::{RelayUrl, frame::Frame, socket::Socket};
 use sealrun_protocol::{Rng, route::Lane};
@@ -24,31 +24,14 @@ const FAREWELL: Duration = Duration::from_secs(1);
 /// The failure that is logged. Earlier ones are usual while a cluster starts.
 const NOTABLE_FAILURE: u32 = 5;
 
-/// A trunk, or a worker's or a mirror's control link, on its way to [`serve_main_line`].
-pub struct MainLine {
-    socket: Socket,
-    id: ConnectionId,
-    from: SocketAddr,
-}
-
-/// Serves an accepted connection, until it ends or turns out to be a main line.
-pub async fn welcome(
-    shared: &Shared,
-    mut socket: Socket,
-    from: SocketAddr,
-    path: Path,
-) -> Option<MainLine> {
+/// Serves an accepted connection.
+pub async fn welcome(shared: &Shared, mut socket: Socket, from: SocketAddr, path: Path) {
     socket.keep_at_most(MAX_LOGIN_BYTES);
     let login = Box::pin(timeout(LOGIN_TIMEOUT, admit(shared, &mut socket, path))).await;
     match login {
         Ok(Ok(Ok(id))) => {
             socket.keep_at_most(usize::MAX);
-            let attached = Attached { hub: &shared.hub, id };
-            let ended = pump_until(&mut socket, &attached, Router::is_main_line).await;
-            if matches!(ended, Ok(true)) {
-                std::mem::forget(attached);
-                return Some(MainLine { socket, id, from });
-            }
+            let ended = pump(&mut socket, Attached { hub: &shared.hub, id }).await;
             tracing::debug!(%from, ?ended, "a connection has ended");
         }
         Ok(Ok(Err(refusal))) => {
@@ -57,12 +40,6 @@ pub async fn welcome(
         }
         Ok(Err(_)) | Err(_) => {}
     }
-    None
-}
-
-pub async fn serve_main_line(shared: Arc<Shared>, mut line: MainLine) {
-    let ended = pump(&mut line.socket, Attached { hub: &shared.hub, id: line.id }).await;
-    tracing::debug!(from = %line.from, ?ended, "a connection has ended");
 }
 
 /// Dials another node, and serves the trunk.

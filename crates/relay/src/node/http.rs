@@ -1,10 +1,6 @@
 //! The HTTP front: TLS, the WebSocket upgrade, `/healthz`, `/readyz` and `/metrics`.
 
-use super::{
-    Shared,
-    greet::{self, MainLine},
-    lock, metrics,
-};
+use super::{Shared, greet, lock, metrics};
 use hyper::{
     Request, Response, StatusCode,
     body::Incoming,
@@ -18,7 +14,12 @@ use sealrun_link::{
     RelayUrl,
     socket::{Role, Socket, Transport, accept_key},
 };
-use std::{convert::Infallible, net::SocketAddr, sync::Mutex, time::Duration};
+use std::{
+    convert::Infallible,
+    net::SocketAddr,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 use tokio::net::TcpStream;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -37,11 +38,11 @@ pub enum Path {
     Remote,
 }
 
-/// Returns the connection if it deserves a task of its own.
-pub async fn serve(shared: &Shared, tcp: TcpStream, from: SocketAddr) -> Option<MainLine> {
+pub async fn serve(shared: Arc<Shared>, tcp: TcpStream, from: SocketAddr) {
     // Boxed, so that an open connection does not carry the state of its handshake for life.
-    let (socket, path) = Box::pin(upgrade(shared, tcp, from)).await?;
-    greet::welcome(shared, socket, from, path).await
+    if let Some((socket, path)) = Box::pin(upgrade(&shared, tcp, from)).await {
+        greet::welcome(&shared, socket, from, path).await;
+    }
 }
 
 /// Answers requests until one asks for a WebSocket. Also says where that one came from.

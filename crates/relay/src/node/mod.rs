@@ -1,8 +1,7 @@
-//! A running node: the router behind a lock, and the tasks that serve its connections.
+//! A running node: the router behind a lock, and a task for each connection.
 
 mod chores;
 mod config;
-mod crowd;
 mod greet;
 mod http;
 mod hub;
@@ -31,7 +30,6 @@ use std::{
 };
 use tokio::{
     net::{TcpListener, TcpSocket},
-    runtime::Handle,
     sync::mpsc,
     task::JoinSet,
     time::MissedTickBehavior,
@@ -40,8 +38,6 @@ use tokio_rustls::TlsAcceptor;
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
-/// More than one, so that threads can even out their work.
-const CROWDS_PER_THREAD: usize = 2;
 /// How long a stopping node waits for its parties to move to others.
 const HANDOVER: Duration = Duration::from_secs(2);
 
@@ -180,30 +176,20 @@ async fn bind(listen: &str) -> io::Result<TcpSocket> {
 }
 
 async fn accept(shared: Arc<Shared>, listener: TcpListener) -> Error {
-    let (mut tasks, threads) = (JoinSet::new(), Handle::current().metrics().num_workers());
-    let open_crowd = |_| {
-        let (door, arrivals) = mpsc::unbounded_channel();
-        tasks.spawn(crowd::serve(shared.clone(), arrivals));
-        door
-    };
-    let crowds: Vec<_> = (0..threads * CROWDS_PER_THREAD).map(open_crowd).collect();
-    let mut next = 0;
+    let mut connections = JoinSet::new();
     loop {
         tokio::select! {
             accepted = listener.accept() => match accepted {
-                Ok(arrival) => {
-                    next = (next + 1) % crowds.len();
-                    let _ = crowds[next].send(arrival);
-                }
+                Ok((tcp, from)) => drop(connections.spawn(http::serve(shared.clone(), tcp, from))),
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept: is the limit on open files too low?");
                     tokio::time::sleep(5 * TICK).await;
                 }
             },
-            Some(ended) = tasks.join_next() => {
-                return ended.unwrap_or_else(|panic| Error::Io(panic.into()));
-            }
+            Some(ended) = connections.join_next() => if let Err(panic) = ended {
+                return Error::Io(panic.into());
+            },
         }
     }
 }

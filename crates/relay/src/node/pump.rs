@@ -3,7 +3,7 @@
 use super::hub::Attached;
 use crate::{
     message::Message,
-    router::{ConnectionId, DropReason, Router, State},
+    router::{DropReason, State},
 };
 use sealrun_link::{FarEnd, Lane, frame::Frame, socket::Socket};
 use std::{
@@ -30,15 +30,6 @@ pub trait Port {
 
 /// Runs until the port or the router ends the connection.
 pub async fn pump(port: &mut impl Port, attached: Attached<'_>) -> io::Result<()> {
-    pump_until(port, &attached, |_, _| false).await.map(drop)
-}
-
-/// Like [`pump`], but returns true as soon as `leave` holds. Another task may then take over.
-pub async fn pump_until(
-    port: &mut impl Port,
-    attached: &Attached<'_>,
-    leave: fn(&Router, ConnectionId) -> bool,
-) -> io::Result<bool> {
     let lane = attached.with(|router, _| router.lane(attached.id));
     let turns = if lane == Some(Lane::Control) { CONTROL_TURNS } else { 1 };
     let mut state = None;
@@ -48,9 +39,9 @@ pub async fn pump_until(
             State::Open
         });
         for _ in 0..turns {
-            let (again, leaves) = turn(port, attached, state, leave, cx)?;
-            if leaves || *state == State::Closed {
-                return Poll::Ready(Ok(leaves));
+            let again = turn(port, &attached, state, cx)?;
+            if *state == State::Closed {
+                return Poll::Ready(Ok(()));
             } else if !again {
                 return Poll::Pending;
             }
@@ -61,14 +52,13 @@ pub async fn pump_until(
     .await
 }
 
-/// Returns whether there is more to do at once, and whether to leave.
+/// Returns whether there is more to do at once.
 fn turn(
     port: &mut impl Port,
     attached: &Attached<'_>,
     state: &mut State,
-    leave: fn(&Router, ConnectionId) -> bool,
     cx: &mut Context<'_>,
-) -> io::Result<(bool, bool)> {
+) -> io::Result<bool> {
     let before = *state;
     let (mut incoming, mut outgoing) = (Batch::default(), Batch::default());
     let (mut malformed, mut ended) = (0, Ok(()));
@@ -88,7 +78,7 @@ fn turn(
     let drained = ended.and_then(|()| Ok(port.poll_drained(cx)?.is_ready()));
 
     let id = attached.id;
-    let (after, leaves) = attached.with(|router, now| {
+    let after = attached.with(|router, now| {
         incoming.messages.into_iter().for_each(|message| router.handle_message(id, message, now));
         (0..malformed).for_each(|_| router.count_drop(DropReason::Malformed));
         if active {
@@ -100,7 +90,7 @@ fn turn(
         {
             outgoing.push(message);
         }
-        (router.state(id), leave(router, id))
+        router.state(id)
     });
     drained?;
 
@@ -111,7 +101,7 @@ fn turn(
         again |= port.poll_drained(cx)?.is_ready() && more_to_write;
     }
     *state = after;
-    Ok((again, leaves))
+    Ok(again)
 }
 
 #[derive(Default)]

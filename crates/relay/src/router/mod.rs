@@ -235,14 +235,6 @@ impl Router {
         self.connections.get(&id).map(|connection| connection.lane)
     }
 
-    /// Whether many parties wait for this connection: a trunk, or a worker's or mirror's own.
-    pub fn is_main_line(&self, id: ConnectionId) -> bool {
-        self.connections.get(&id).is_some_and(|connection| match &connection.kind {
-            Kind::Party(guest) => guest.serve == Some(Lane::Control) || guest.follows_mirrors,
-            Kind::Inbound(_) | Kind::Outbound(_) => true,
-        })
-    }
-
     pub fn state(&self, id: ConnectionId) -> State {
         match self.connections.contains_key(&id) {
             true if self.paused.contains(&id) => State::Paused,
