@@ -22,6 +22,9 @@ use std::{
 
 /// The wait before a question that was answered, but had no effect, is put again.
 const FIRST_REST: Duration = Duration::from_millis(500);
+/// With no node to be had for this long, their mirrors have probably restarted. New sessions cost
+/// less than finding that out, which takes two round trips and every entry sent meanwhile.
+const OUTAGE: Duration = Duration::from_secs(1);
 const MAX_QUESTION_COPIES: usize = 8;
 
 pub(crate) struct Peers {
@@ -31,6 +34,7 @@ pub(crate) struct Peers {
     pub commands: VecDeque<LinkCommand>,
     /// When the link came up, or why it is down.
     pub link: Result<Duration, String>,
+    lost_at: Option<Duration>,
     identity: Arc<Identity>,
     peers: BTreeMap<Address, Peer>,
     /// One series for all sessions, so that a mirror can tell a delayed call from a newer one.
@@ -54,6 +58,7 @@ impl Peers {
             heartbeat,
             commands: VecDeque::new(),
             link: Err("not connected yet".into()),
+            lost_at: None,
             identity,
             peers: BTreeMap::new(),
             calls: 0,
@@ -93,9 +98,13 @@ impl Peers {
         match event {
             LinkEvent::Up => {
                 self.link = Ok(self.clock.now());
+                if self.lost_at.take().is_some_and(|at| self.clock.now() >= at + OUTAGE) {
+                    self.peers.values_mut().for_each(|peer| peer.session = None);
+                }
                 self.forgive();
             }
             LinkEvent::Down(reason) => {
+                self.lost_at.get_or_insert(self.clock.now());
                 self.link = Err(reason.clone());
                 self.forgive();
             }
