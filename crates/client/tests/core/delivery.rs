@@ -31,6 +31,23 @@ fn a_slow_worker_gets_each_request_once() {
 }
 
 #[test]
+fn an_outage_delays_the_first_probe_and_a_move_to_another_node_does_not() {
+    for (away_s, found_within_a_second) in [(0, true), (1, false)] {
+        let mut pair = Pair::new(1);
+        pair.core.handle_link(&LinkEvent::Down("lost".into()), pair.now);
+        let job = pair.submit_many(1)[0];
+        pair.run(away_s);
+        pair.core.handle_link(&LinkEvent::Up, pair.now);
+        let lost: Vec<_> = std::iter::from_fn(|| pair.core.poll_command(pair.now)).collect();
+        assert_eq!(lost.len(), 1);
+        pair.run(1);
+        assert_eq!(pair.view(job).state == JobState::Accepted, found_within_a_second);
+        pair.run(3);
+        assert_eq!(pair.view(job).state, JobState::Accepted);
+    }
+}
+
+#[test]
 fn a_gap_recovers_a_lost_outcome_at_once() {
     let mut pair = Pair::new(2);
     let jobs = pair.submit_many(2);
