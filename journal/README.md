@@ -20,6 +20,7 @@ of the commits that it names. The [manual](../README.md#documentation) describes
 | [Sessions and batched signatures](sessions-and-batched-signatures.md) | One key exchange for a session, and one signature for a batch. |
 | [Routing between nodes](relay-routing.md) | What is gossiped, and forwarding against steering. |
 | [Frozen nodes](frozen-nodes.md) | How a party leaves a frozen node without leaving a busy one. |
+| [After an outage](after-an-outage.md) | Who comes back first, why the first commit was late, and what clients cost. |
 | [WebSocket buffers](websocket-buffers.md) | Why sealrun does its own buffering. |
 | [Large results](large-results.md) | Pieces, windows, the page cache, and small jobs beside downloads. |
 

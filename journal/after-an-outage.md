@@ -1,0 +1,66 @@
+# The first seconds after an outage
+
+## The problem
+In the flood, nothing ran for the first 1.5 s, and we had blamed the redial delay. **That was wrong.** Counters, read every
+0.1 s, showed nearly everybody logged in by 0.6 s. It was the first *commit* that came at 1.4 s, and at 2.0 s on the busiest worker.
+
+- Workers came back after their clients, having failed for longer. Clients got 26,000 hints that a worker was absent.
+- A worker then needed three round trips to its mirrors: to learn that its session was gone, to open one, and to append.
+- By then the relay was passing on some 700 MB of requests. A round trip to a mirror took 0.2 to 0.5 s.
+
+The disk was another wrong guess. It wrote a flat 320 MB/s, which looked like a cap, but 24 writers get 1,550 MiB/s from it
+and a mirror's sync took 2 to 4 ms. The relay's threads spent as long waiting for a core as running (6.9 s against 7.0).
+
+All figures are single runs of 300,000 jobs on one machine. Its speed drifted by 10 to 20% between runs.
+
+## What stayed
+| Change | Before | After |
+|---|---|---|
+| A worker that was in use redials every 0.16 to 0.32 s | half of the workers in by 0.4 s | by 0.2 s |
+| New mirror sessions after a second without a link (measured with the row above) | first commit at 1.4 s | within 0.2 s, though most workers still waited over 1 s |
+| A client's first probe after an outage waits 1.5 to 3 s | 31,700 probes | 10,400 |
+| All three | 3.25 sends a job | 3.09 |
+
+A busy worker now dials a dead relay 12 times a second. Any other link dials twice a second as before, and neither rate grows
+with the number of URLs any more. The price of the later probe is that a first message that is really lost costs about 2 s more.
+
+Three smaller savings were not measured alone: hashing a label and its body in one piece, reading a small result without
+building a view of its job, and buffering the lab's record, which had cost two writes a job.
+
+## What failed
+**Spreading the clients out** (49d1313, removed in b6dd0a3). Clients dialled all URLs together and backed off faster, so their
+backlogs arrived evenly. These runs had the new mirror sessions and the later probe.
+
+| Redial | Busiest worker's first commit | p99, s | CPU, ms a job |
+|---|---|---|---|
+| As before | 0.4 to 0.6 s | 15.5 | 1.53 |
+| Workers first, clients over 2 s | under 0.2 s | 16.7 | 1.59 |
+| Workers first, clients over 3 s | 0.2 to 0.4 s | 17.6 | 1.70 |
+
+The wait followed the total CPU time, and not the first commit. Nothing was gained for making every user wait longer.
+
+**Serving clients from a few shared tasks** (1b058e1, removed in 9b2389e), so that trunks and workers would get their turns
+sooner. Mirrors answered no sooner (0.58 s on average, against 0.64), logins were slower, and 2,751 links suspected their
+node, against 364. The p99 was 24.3 s against 22.7. Both runs came before workers took turns.
+
+**Nice -10 for the relay's threads**, as a diagnosis, took requests in about twice as fast and left the round trip to a mirror
+as it was.
+
+## What clients still cost
+The aim was 0.15 ms a job. **It was missed.** About a third of their time is signing and saving before the relay returns,
+which the wait does not include. The rest is flat: the kernel has 27%, curve arithmetic and the allocator about 9% each, and
+BLAKE3 7%.
+
+| For each job, before these changes | |
+|---|---|
+| Messages sent, with all copies | 0.52 |
+| Of those, polls and probes | 0.12 and 0.11 |
+| Messages received | 0.67 |
+| Pings | 0.13 |
+| Signature checks | 0.23 |
+| Writes to the outbox, none synced | 0.28 |
+
+Not tried, for these reasons:
+- **aws-lc-rs for Ed25519** would save 7 µs on each check, or 2 µs a job, and it accepts small-order keys.
+- **Fewer polls.** They already come 2 to 4 s apart, and they bound how long a lost last outcome goes unnoticed.
+- **A greeting before the requests.** The busiest worker would open thousands of sessions before it saw its first job.
