@@ -61,7 +61,9 @@ def _local(parent: Path, rate: int, rounds: int, keep: bool) -> int:
 
 
 def _load(args: argparse.Namespace) -> Load:
-    return Load(Site.load(args.site), args.user, args.homes, args.record, args.wait)
+    return Load(
+        Site.load(args.site), args.user, args.homes, args.record, args.wait, getattr(args, "outcast", None)
+    )
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -98,6 +100,7 @@ def _parser() -> argparse.ArgumentParser:
     offer.add_argument("--rate", type=int, required=True, help="sheet rows a second")
     offer.add_argument("--singles", type=int, default=3, help="other stories a second")
     offer.add_argument("--largest-result", type=int, default=6 << 20, metavar="BYTES")
+    offer.add_argument("--outcast", metavar="USER", help="a further user, whom you revoke during the run")
     settle = command("settle", "After the faults, repeat every recorded job", "site", "homes", "record")
     settle.add_argument("--threads", type=int, default=32)
     for sub, wait in ((offer, 20), (settle, 60)):

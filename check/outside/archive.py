@@ -7,18 +7,25 @@ from blake3 import blake3
 
 CHUNK = 4 << 20
 ALIGNED_FROM = 1 << 20
+HEADER = struct.Struct(">BIQQ")
 
 
 def build(stdout: bytes, stderr: bytes, files: dict[str, bytes]) -> bytes:
     """The archive of two streams and some plain, top-level files."""
     entries = sorted((name.encode(), data) for name, data in files.items())
     listing = b"".join(struct.pack(">BQH", 1, len(data), len(name)) + name for name, data in entries)
-    out = bytearray(struct.pack(">BIQQ", 1, len(listing), len(stdout), len(stderr)) + listing)
+    out = bytearray(HEADER.pack(1, len(listing), len(stdout), len(stderr)) + listing)
     for data in [stdout, stderr, *(data for _, data in entries)]:
         if len(data) >= ALIGNED_FROM:
             out += bytes(-len(out) % 4096)
         out += data
     return bytes(out)
+
+
+def small_stdout(archive: bytes) -> bytes:
+    """The standard output in an archive that travels inside an outcome."""
+    _, listing, length, _ = HEADER.unpack_from(archive)
+    return archive[HEADER.size + listing :][:length]
 
 
 def fingerprint(archive: bytes) -> list[str]:

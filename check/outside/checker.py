@@ -1,12 +1,13 @@
 """Joins the record with the counter, and judges every intent."""
 
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 
 from . import rules
 from .counter import Start
-from .record import OPEN, Json, intent_of
+from .forgery import FORGERIES
+from .record import OPEN, Json, Kind, intent_of
 from .site import Site
 
 DOCUMENTED_EXITS = {None, 1, *rules.EXIT_CODES.values()}
@@ -41,6 +42,7 @@ def check(site: Site, events: Iterable[Json], starts: set[Start], never_crashed:
             *rules.at_most_once(history),
             *rules.ends_once(history),
             *rules.truthful(history),
+            *rules.never_runs(history),
             *rules.exit_codes(history),
             *rules.right_result(history),
             *rules.signed(history, site.users[intent.user], site.workers[intent.worker]),
@@ -52,7 +54,20 @@ def check(site: Site, events: Iterable[Json], starts: set[Start], never_crashed:
     report.tally["starts counted"] = len(starts)
     if not starts or not report.tally["proofs verified"]:
         report.violations.append(("the check itself", "no job ran, or none was proven"))
+    report.violations += [("the check itself", gap) for gap in _gaps(histories.values())]
     return report
+
+
+def _gaps(histories: Collection[rules.History]) -> Iterator[str]:
+    """That nothing forbidden ran means little, unless it had a path to a worker that ran its control."""
+    answered = [h for h in histories if h.answer]
+    for name in sorted(FORGERIES.keys() - {h.intent.forgery for h in answered}):
+        yield f"never got through: {name}"
+    if not any(h.intent.kind == Kind.REVOKED for h in answered):
+        yield "no revoked user's request was answered"
+    for kind in (Kind.CONTROL, Kind.BEFORE_REVOCATION):
+        if not any(h.intent.kind == kind and h.starts and h.replays for h in histories):
+            yield f"no {kind} request ran and was replayed"
 
 
 def _gather(events: Iterable[Json], report: Report) -> dict[str, rules.History]:
@@ -61,6 +76,8 @@ def _gather(events: Iterable[Json], report: Report) -> dict[str, rules.History]:
         match event.pop("event"):
             case "intent":
                 histories[event["tag"]] = rules.History(intent_of(event))
+            case "capture":
+                histories |= {sent["tag"]: rules.History(intent_of(sent)) for sent in event["intents"]}
             case "saw" if event["tag"] not in histories:
                 report.violations.append(
                     ("9 forbidden work", f"a client holds a job that nobody sent: {event}")
@@ -71,6 +88,18 @@ def _gather(events: Iterable[Json], report: Report) -> dict[str, rules.History]:
                 histories[event["tag"]].proofs.append(event["proof"])
             case "files":
                 histories[event["tag"]].files.append(event)
+            case "left":
+                histories[event["tag"]].left.append(event["sha256"])
+            case "answered":
+                for tag, answer in event["answers"].items():
+                    histories[tag].answer = answer
+            case "replayed":
+                for tag in event["tags"]:
+                    histories[tag].replays += 1
+            case "regranted":
+                report.violations.append(
+                    ("18 revoked", f"{event['worker']} has {event['user']}'s grant again")
+                )
             case "fault":
                 report.tally[f"faults: {event['name']}"] += 1
             case "violation":
@@ -85,6 +114,16 @@ def _gather(events: Iterable[Json], report: Report) -> dict[str, rules.History]:
 
 
 def _count(history: rules.History, tally: Counter[str]) -> None:
+    if history.intent.forgery:
+        group = history.intent.forgery.split(":")[0]
+        tally[f"forgeries: {group}, {history.answer or 'no path shown'}"] += 1
+        tally["forgeries"] += 1
+        tally["forgeries replayed, times"] += history.replays
+        return
+    if history.replays:
+        tally[f"replays answered: {history.intent.kind}"] += history.replays
+    if history.intent.kind == Kind.LARGE_RESULT:
+        tally["large results fetched under load"] += sum(not files["final"] for files in history.files)
     over = [job for job in history.seen if job["state"] not in OPEN]
     tally["jobs"] += 1
     tally[f"jobs: {history.intent.kind}, {over[0]['state'] if over else 'open'}"] += 1

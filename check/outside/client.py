@@ -9,6 +9,7 @@ import tempfile
 import threading
 import time
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -74,12 +75,21 @@ class Client:
         for proof in self._run(["proof", job])[1]:
             self.record.add("proof", tag=intent.tag, proof=proof)
 
-    def fetch(self, intent: Intent, kill_after: float | None = None) -> None:
-        """Downloads a result, if asked with a kill part-way, and records a fingerprint of the folder."""
+    def fetch(self, intent: Intent, kill_after: float | None = None, submit: bool = False) -> None:
+        """Downloads a result, if asked with a kill part-way, and records a fingerprint of the folder.
+
+        With `submit` it uses `run --out`, which starts to fetch before the outcome is signed.
+        """
+        get = partial(self.send, "run") if submit else partial(self.ask, "fetch")
         out = Path(tempfile.mkdtemp(dir=self.home.parent))
         if kill_after is not None:
-            self.ask("fetch", intent, f"--out={out}", kill_after=kill_after)
-        job = self.ask("fetch", intent, f"--out={out}")
+            get(intent, f"--out={out}", kill_after=kill_after)
+            if (out / "data").exists():
+                digest = hashlib.sha256((out / "data").read_bytes()).hexdigest()
+                self.record.add("left", tag=intent.tag, sha256=digest)
+        began = time.time()
+        job = get(intent, f"--out={out}")
+        span = [began, time.time()]
         if job and job["state"] in ENDED and job["code"] != 1:
             files = {path.name: path.read_bytes() for path in out.iterdir() if path.is_file()}
             stdout, stderr = files.pop("stdout", b""), files.pop("stderr", b"")
@@ -88,6 +98,7 @@ class Client:
                 tag=intent.tag,
                 job=job["job"],
                 final=self.final,
+                span=span,
                 fingerprint=archive.fingerprint(archive.build(stdout, stderr, files)),
                 stdout=stdout.decode(errors="replace"),
                 sha256=hashlib.sha256(files.get("data", b"")).hexdigest(),

@@ -12,43 +12,58 @@ from functools import partial
 from pathlib import Path
 
 from .client import Client
+from .probes import Capture, Probes
 from .record import ENDED, Intent, Kind, Record, events, intent_of
 from .site import Site
 from .stories import Stories
 
 LAPTOP_SECONDS = 15
+OUTCAST_SECONDS = 4  # Between its visits to one worker.
 MOST_OPEN_STORIES = 400
 
 
 @dataclass
 class Load:
-    """`homes` may be on a disk that loses power. `folder`, which holds the record, must not be."""
+    """`homes` may be on a disk that loses power. `folder`, which holds the record, must not be.
+
+    `outcast` is a further user, whom workers will revoke while the load runs.
+    """
 
     site: Site
     users: list[str]
     homes: Path
     folder: Path
     wait: int
+    outcast: str | None = None
 
     def __post_init__(self) -> None:
         self.record = Record(self.folder)
         self.sheets = self.folder / "sheets"
         self.sheets.mkdir(exist_ok=True)
+        self.probes = Probes(self.site, self.record, self.wait)
 
     def offer(self, rate: int, singles: int, largest_result: int, going: Callable[[], bool]) -> None:
-        """Each second, starts sheets with `rate` rows in all, and `singles` other stories."""
+        """Each second, starts sheets with `rate` rows in all, `singles` other stories, and the probes."""
         desks = [self.client(user, user) for user in self.users]
         turns, began = itertools.count(), time.monotonic()
         running: list[Future[None]] = []
+        workers = list(self.site.workers)
+        visits = itertools.cycle(workers)
         with ThreadPoolExecutor(MOST_OPEN_STORIES) as pool:
             for second in itertools.takewhile(lambda _: going(), itertools.count()):
                 if second % LAPTOP_SECONDS == 0:
                     people = [Stories(d, self.client(d.user), self.sheets, largest_result) for d in desks]
+                    running.append(pool.submit(random.choice(people).downloads, going))
                 due: list[Callable[[], None]] = [partial(p.sheet, -(-rate // len(people))) for p in people]
                 for turn in itertools.islice(turns, singles):
                     choices = random.choice(people).singles()
                     due.append(choices[turn % len(choices)])
                 due.append(random.choice(desks).note_open_jobs)
+                due.append(partial(self.probes.forge, random.choice(self.users), random.choice(workers)))
+                due.append(self.probes.replay_one)
+                if self.outcast:
+                    for worker in itertools.islice(visits, -(-len(workers) // OUTCAST_SECONDS)):
+                        due.append(partial(self.probes.use_old_grant, self.outcast, worker))
                 random.shuffle(due)
                 for place, story in enumerate(due):
                     time.sleep(max(0, began + second + place / len(due) - time.monotonic()))
@@ -58,11 +73,14 @@ class Load:
 
     def settle(self, threads: int) -> None:
         """Repeats every intent in the record. One with a key is repeated from a home that never saw it."""
+        self.probes.wait = self.wait
         sheets: dict[str, list[Intent]] = defaultdict(list)
         due: list[Callable[[], None]] = []
         desks = {user: self.client(user, user, final=True) for user in self.users}
         for event in events([self.folder]):
-            if event["event"] == "intent" and event["user"] in desks:
+            if event["event"] == "capture":
+                due.append(partial(self.probes.replay, Capture.of(event), final=True))
+            elif event["event"] == "intent" and event["user"] in desks:
                 intent = intent_of(event)
                 if intent.sheet:
                     sheets[intent.sheet].append(intent)

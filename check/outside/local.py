@@ -60,12 +60,13 @@ class World:
         self._await_mirrors()
         for name in self.site.workers:
             self.site.enrol(name, folder / name, folder / OWNER)
-        self.load = Load(self.site, USERS, folder / "homes", folder / "record", wait=10)
+        self.load = Load(self.site, USERS, folder / "homes", folder / "record", 10, REVOKED_USER)
 
     def suffer(self, rounds: int) -> None:
         """Every kind of fault, with one lost disk at a time. Worker w2 is paused, but never crashes."""
         outcast = self.load.client(REVOKED_USER)
         until("a user to add a worker", partial(outcast.add, "w0"))
+        until("that user's own client to hold a card", lambda: "w0" in self.load.probes.granted)
         try_again = partial(Stories(outcast, outcast, self.load.sheets, 0).revoked, "w0")
         for turn in range(rounds):
             old, lost = self.workers[:2] if turn % 2 == 0 else self.workers[1::-1]

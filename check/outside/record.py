@@ -34,7 +34,10 @@ class Kind(StrEnum):
     LARGE_INPUT = "large-input"
     CONFLICTING = "conflicting"
     INVALID = "invalid"
+    BEFORE_REVOCATION = "before-revocation"
     REVOKED = "revoked"
+    FORGED = "forged"
+    CONTROL = "control"
 
 
 @dataclass(slots=True)
@@ -50,6 +53,7 @@ class Intent:
     params: dict[str, str] = field(default_factory=dict)
     input_sha256: str | None = None
     sheet: str | None = None
+    forgery: str | None = None
 
 
 class Record:

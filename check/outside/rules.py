@@ -19,9 +19,13 @@ ENDINGS = {
     Kind.SHORT_LIVED: {"succeeded", "interrupted", "refused"},
     Kind.CONFLICTING: {"conflict"},
     Kind.INVALID: {"refused"},
+    Kind.BEFORE_REVOCATION: {"succeeded", "interrupted", "cancelled", "refused"},
     Kind.REVOKED: {"refused"},
+    Kind.FORGED: {"refused", "unknown"},
 }
-NEVER_START = {Kind.CANCELLED_FIRST, Kind.CONFLICTING, Kind.INVALID, Kind.REVOKED}
+NEVER_START = {Kind.CANCELLED_FIRST, Kind.CONFLICTING, Kind.INVALID}
+# These need no answer, and must not even be accepted.
+UNAUTHORISED = {Kind.FORGED: "16 forged", Kind.REVOKED: "18 revoked"}
 
 
 @dataclass(slots=True)
@@ -33,6 +37,9 @@ class History:
     seen: list[Json] = field(default_factory=list)
     proofs: list[Json] = field(default_factory=list)
     files: list[Json] = field(default_factory=list)
+    left: list[str] = field(default_factory=list)
+    answer: str | None = None
+    replays: int = 0
 
     @property
     def ended(self) -> list[Json]:
@@ -53,7 +60,7 @@ def at_most_once(h: History) -> Findings:
 
 def ends_once(h: History) -> Findings:
     last = [job for job in h.seen if job.get("final") and job["state"] not in OPEN]
-    if not last and h.intent.kind != Kind.REVOKED:
+    if not last and h.intent.kind not in UNAUTHORISED:
         yield "3 ends", f"no answer after the faults; last seen as {h.seen[-1:]}"
     if any(job["receipt_digest"] for job in h.seen) and any(job["state"] not in ENDED for job in last):
         yield "3 ends", f"accepted, but finally {last}"
@@ -87,6 +94,17 @@ def truthful(h: History) -> Findings:
             yield "11 fitting end", f"succeeded with exit code {job['exit_code']}"
 
 
+def never_runs(h: History) -> Findings:
+    if rule := UNAUTHORISED.get(h.intent.kind):
+        what = h.intent.forgery or "a revoked user's request"
+        if h.starts:
+            yield rule, f"started ({what})"
+        if any(job["receipt_digest"] for job in h.seen):
+            yield rule, f"accepted ({what})"
+    if h.replays and len(h.starts) > 1:
+        yield "17 replayed", f"started {len(h.starts)} times in {h.replays} replays"
+
+
 def exit_codes(h: History) -> Findings:
     for job in h.seen:
         # 1 is any other error, such as a result that could not be saved.
@@ -98,6 +116,9 @@ def exit_codes(h: History) -> Findings:
 
 def right_result(h: History) -> Findings:
     """A result is the output of the one start that was counted, with its input and its file."""
+    for digest in h.left:
+        if any(files["sha256"] != digest for files in h.files):
+            yield "12 right result", "a killed download left a file with its final name and other contents"
     finished = [job for job in h.ended if job["exit_code"] in (0, 3)]
     if not finished or not h.starts:
         return

@@ -16,6 +16,7 @@ from .record import ENDED, Intent, Kind
 
 # Every tag, and so every key, parameter and result, holds this. The relay must never see it.
 MARK = "reagent"
+DOWNLOAD_SECONDS = 15
 
 
 @dataclass
@@ -44,7 +45,7 @@ class Stories:
 
     def sheet(self, rows: int) -> None:
         """A sheet for up to three workers. Some are killed and resumed, and some repeated elsewhere."""
-        name, keyed = _tag(), random.random() < 0.8
+        name, keyed = new_tag(), random.random() < 0.8
         workers = random.choices(list(self.desk.site.workers), k=3)
         kind = Kind.SHEET if keyed else Kind.KEYLESS
         tags = [f"{name}-{row}" for row in range(rows)]
@@ -99,8 +100,18 @@ class Stories:
 
     def large_result(self) -> None:
         intent = self._intend(Kind.LARGE_RESULT, bytes=str(random.randrange(90 << 10, self.largest_result)))
-        if self.desk.send("run", intent):
-            self.desk.fetch(intent, kill_after=_soon())
+        early = random.random() < 0.5
+        if early or self.desk.send("run", intent):
+            self.desk.fetch(intent, kill_after=_soon(), submit=early)
+
+    def downloads(self, going: Callable[[], bool]) -> None:
+        """Saves a result of many chunks as it is made, then again and again, so faults strike downloads."""
+        size = random.randrange(3 * self.largest_result, 6 * self.largest_result)
+        intent, began = self._intend(Kind.LARGE_RESULT, bytes=str(size)), time.monotonic()
+        self.desk.fetch(intent, submit=True)
+        while going() and time.monotonic() - began < DOWNLOAD_SECONDS:
+            time.sleep(0.2)
+            self.laptop.fetch(intent, kill_after=random.choice([None, _soon()]))
 
     def large_input(self) -> None:
         intent = self._intent(Kind.LARGE_INPUT)
@@ -112,7 +123,7 @@ class Stories:
     def conflicting(self) -> None:
         first = self._intend(Kind.SLOW)
         if (job := self.desk.send("submit", first)) and job["receipt_digest"]:
-            second = replace(first, tag=_tag(), kind=Kind.CONFLICTING)
+            second = replace(first, tag=new_tag(), kind=Kind.CONFLICTING)
             self.desk.record.intend(second)
             self.laptop.send("run", second)
 
@@ -141,11 +152,11 @@ class Stories:
         return intent
 
     def _intent(self, kind: Kind) -> Intent:
-        tag = _tag()
+        tag = new_tag()
         return Intent(tag, kind, self.desk.user, random.choice(list(self.desk.site.workers)), tag)
 
 
-def _tag() -> str:
+def new_tag() -> str:
     return MARK + secrets.token_hex(6)
 
 

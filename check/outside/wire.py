@@ -13,6 +13,7 @@ from nacl.signing import VerifyKey
 REQUEST = "sealrun/1/request"
 STATEMENT = "sealrun/1/statement"
 ACCEPTED, ENDED, REFUSED = 0, 1, 2
+VERDICTS = ["accepted", "ended", "refused", "unknown", "alias", "conflict", "expired"]
 STATES = ["succeeded", "failed", "cancelled", "interrupted"]
 
 
@@ -93,8 +94,8 @@ def labelled(label: str, data: bytes) -> bytes:
     return blake3(label.encode() + b"\0" + data).digest()
 
 
-def encode(item: object) -> bytes:
-    return b"\x01" + cbor2.dumps(item)
+def encode(item: object, version: int = 1) -> bytes:
+    return bytes([version]) + cbor2.dumps(item)
 
 
 def decode(message: bytes) -> Any:
@@ -126,6 +127,6 @@ def _open(message: bytes, label: str, signer: Party) -> tuple[bytes, bytes]:
     try:
         # libsodium is strict in the way that the protocol asks.
         VerifyKey(signer.signing).verify(label.encode() + b"\0" + node, signature)
-    except (BadSignatureError, ValueError) as error:
+    except (BadSignatureError, TypeError, ValueError) as error:
         raise Rejected("bad signature") from error
     return leaf, body

@@ -1,7 +1,7 @@
 """The checker passes an honest history, and fails it after each single lie."""
 
 from collections.abc import Callable
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
 import pytest
@@ -10,6 +10,7 @@ from test_vectors import USER, WORKER, signing_key
 
 from outside import archive, checker, counter, wire
 from outside.counter import Start
+from outside.forgery import FORGERIES
 from outside.record import Intent, Json, Kind
 from outside.site import Site
 
@@ -44,6 +45,7 @@ class Run:
     files: Json
     command: Json
     starts: set[Start]
+    more: list[Json] = field(default_factory=list)
 
     def broken_promises(self) -> set[int]:
         events = [
@@ -53,6 +55,7 @@ class Run:
             {"event": "proof", "tag": "tag", "proof": self.proof},
             {"event": "files", "tag": "tag", **self.files},
             {"event": "command", **self.command},
+            *self.more,
         ]
         found = checker.check(SITE, events, self.starts, never_crashed=["w"]).violations
         return {int(promise.split()[0]) for promise, _ in found if promise[0].isdigit()}
@@ -87,6 +90,16 @@ def honest() -> Run:
     )
 
 
+def unauthorised(run: Run, kind: str, ran: bool) -> None:
+    """Leaves only a start, or only a receipt."""
+    run.intent.update(kind=kind)
+    if ran:
+        run.first.update(receipt_digest=None)
+        run.retry.update(receipt_digest=None)
+    else:
+        run.starts.clear()
+
+
 LIES: dict[str, tuple[int, Callable[[Run], object]]] = {
     "a second start": (1, lambda run: run.starts.add(Start(JOB.hex(), "tag", "43"))),
     "accepted with no receipt": (2, lambda run: run.first.update(state="accepted", receipt_digest=None)),
@@ -97,7 +110,7 @@ LIES: dict[str, tuple[int, Callable[[Run], object]]] = {
     "another receipt": (5, lambda run: run.retry.update(receipt_digest="00")),
     "a lost result": (6, lambda run: [run.intent.update(kind="large-result"), run.files.update(final=False)]),
     "a second job for the key": (7, lambda run: run.retry.update(job="00")),
-    "revoked work ran": (9, lambda run: run.intent.update(kind="revoked")),
+    "invalid work ran": (9, lambda run: run.intent.update(kind="invalid")),
     "work that nobody sent": (9, lambda run: run.starts.add(Start("00", "stranger", "1"))),
     "refused, but ran": (10, lambda run: run.first.update(state="refused", started=False)),
     "succeeded, but never ran": (10, lambda run: run.starts.clear()),
@@ -112,7 +125,26 @@ LIES: dict[str, tuple[int, Callable[[Run], object]]] = {
     "a request for other work": (13, lambda run: run.intent.update(params={"seconds": "2"})),
     "a wrong exit code": (14, lambda run: run.first.update(code=12)),
     "a panic": (14, lambda run: run.command.update(code=101)),
+    "half a file under its final name": (
+        12,
+        lambda run: run.more.append({"event": "left", "tag": "tag", "sha256": "00"}),
+    ),
     "a hang": (14, lambda run: run.command.update(code=None, hung=True)),
+    "a forgery ran": (16, lambda run: unauthorised(run, "forged", ran=True)),
+    "a forgery was accepted": (16, lambda run: unauthorised(run, "forged", ran=False)),
+    "a replay ran": (
+        17,
+        lambda run: [
+            run.more.append({"event": "replayed", "tags": ["tag"]}),
+            run.starts.add(Start(JOB.hex(), "tag", "43")),
+        ],
+    ),
+    "revoked work ran": (18, lambda run: unauthorised(run, "revoked", ran=True)),
+    "revoked work was accepted": (18, lambda run: unauthorised(run, "revoked", ran=False)),
+    "a grant came back": (
+        18,
+        lambda run: run.more.append({"event": "regranted", "user": "u", "worker": "w"}),
+    ),
 }
 
 
@@ -130,6 +162,22 @@ def test_a_lie_is_caught(name: str) -> None:
 
 def test_an_empty_run_fails() -> None:
     assert checker.check(SITE, [], set(), []).violations
+
+
+@pytest.mark.parametrize("lost", [None, *FORGERIES, Kind.REVOKED, Kind.CONTROL, Kind.BEFORE_REVOCATION])
+def test_a_probe_that_never_got_through_fails_the_check(lost: str | None) -> None:
+    valid = [Kind.CONTROL, Kind.BEFORE_REVOCATION]
+    intents = [Intent(name, Kind.FORGED, "u", "w", None, forgery=name) for name in FORGERIES]
+    intents += [Intent(kind, kind, "u", "w", None) for kind in [Kind.REVOKED, *valid]]
+    tags = [intent.tag for intent in intents if intent.tag != lost]
+    events: list[Json] = [
+        {"event": "capture", "intents": [asdict(intent) for intent in intents]},
+        {"event": "answered", "answers": dict.fromkeys(tags, "silence")},
+        {"event": "replayed", "tags": tags},
+    ]
+    found = checker.check(SITE, events, {Start("00", kind, "1") for kind in valid}, []).violations
+    gaps = [text for promise, text in found if promise == "the check itself" and "proven" not in text]
+    assert [lost in text for text in gaps] == ([True] if lost else [])
 
 
 def test_a_resend_is_one_start_and_a_new_nonce_is_two() -> None:

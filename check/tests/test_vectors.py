@@ -7,7 +7,8 @@ import pytest
 from blake3 import blake3
 from nacl.signing import SigningKey
 
-from outside import archive, wire
+from outside import archive, link, wire
+from outside.session import Identity, from_text
 
 VECTORS = json.loads((Path(__file__).parents[2] / "docs" / "vectors.json").read_text())
 CASES = {(case["kind"], case["name"]): case for case in VECTORS["cases"] if case["kind"] != "call"}
@@ -49,6 +50,16 @@ def test_addresses_and_digests() -> None:
     assert (request.job.hex(), request.content.hex()) == (VECTORS["job_id"], VECTORS["content"])
     outcome = wire.read_statement(message("statement", "outcome"), WORKER)
     assert (outcome.job, outcome.digest.hex()) == (request.job, VECTORS["outcome_digest"])
+
+
+def test_an_identity_from_its_seed() -> None:
+    user = Identity(bytes.fromhex(VECTORS["user"]["seed"]))
+    assert (user.sealing.hex(), user.party) == (VECTORS["user"]["sealing_key"], USER)
+    assert from_text(VECTORS["user"]["address"]) == USER.address
+
+
+def test_a_frame_in_the_manual() -> None:
+    assert link.frame([link.WELCOME, 7]) == bytes.fromhex("01 820207 b6801bd7")
 
 
 def test_the_archive_in_the_manual() -> None:
