@@ -2,7 +2,8 @@
 //!
 //! A sync is several requests, one after another, and each waits behind all that is queued. The
 //! syncs may be another process's, so this cannot watch them. It watches its own operations
-//! instead, and has only as much under way as the disk takes without slowing down.
+//! instead, and has only as much under way as the disk takes without slowing down. If even one
+//! slice at a time is slowed, others are using the disk, and a crowd of transfers leaves them gaps.
 
 use crate::courtesy::Fastest;
 use std::{
@@ -12,12 +13,19 @@ use std::{
     ops::Range,
     os::unix::fs::MetadataExt,
     sync::{Arc, Condvar, Mutex, MutexGuard},
+    thread,
     time::{Duration, Instant},
 };
 
 /// The least that may be under way. Smaller operations cost the disk more than they save a sync.
 const SLICE_BYTES: usize = 256 << 10;
 const MOST_SLICES: f64 = 32.0;
+/// More callers than one transfer has.
+const CROWD: usize = 5;
+/// The part of the disk's time that a crowd always gets.
+const LEAST_SHARE: f64 = 0.5;
+/// One operation that met a stall must not stop all transfers for long.
+const LONGEST_REST: Duration = Duration::from_millis(10);
 
 /// By device, so that a slow disk does not hold up a fast one. Also by process, since what was under
 /// way at a fork never ends in the child.
@@ -30,7 +38,9 @@ struct Gate {
 
 /// Counts slices.
 struct Depth {
+    /// Under 1, it is the part of the time that one slice may be under way.
     allowed: f64,
+    callers: usize,
     under_way: usize,
     fastest: Fastest,
 }
@@ -40,24 +50,13 @@ struct Depth {
 pub fn in_slices(
     file: &File,
     len: usize,
-    mut operation: impl FnMut(Range<usize>) -> io::Result<()>,
+    operation: impl FnMut(Range<usize>) -> io::Result<()>,
 ) -> io::Result<()> {
-    let (gate, mut done) = (Gate::of(file.metadata()?.dev()), 0);
-    while done < len {
-        let depth = gate.freed.wait_while(gate.depth(), |depth| depth.room() == 0);
-        let slices = depth.expect("no holder panics").begin((len - done).div_ceil(SLICE_BYTES));
-        let end = len.min(done + slices * SLICE_BYTES);
-        let mut took = Duration::ZERO;
-        let result = crate::in_background(|| {
-            let start = Instant::now();
-            operation(done..end).inspect(|()| took = start.elapsed())
-        });
-        gate.depth().end(slices, result.is_ok().then_some(took));
-        gate.freed.notify_all();
-        result?;
-        done = end;
-    }
-    Ok(())
+    let gate = Gate::of(file.metadata()?.dev());
+    gate.depth().callers += 1;
+    let result = gate.pass(len, operation);
+    gate.depth().callers -= 1;
+    result
 }
 
 impl Gate {
@@ -67,6 +66,30 @@ impl Gate {
         GATES.lock().expect("no holder panics").entry(key).or_insert_with(new).clone()
     }
 
+    fn pass(
+        &self,
+        len: usize,
+        mut operation: impl FnMut(Range<usize>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut done = 0;
+        while done < len {
+            let depth = self.freed.wait_while(self.depth(), |depth| depth.room() == 0);
+            let slices = depth.expect("no holder panics").begin((len - done).div_ceil(SLICE_BYTES));
+            let end = len.min(done + slices * SLICE_BYTES);
+            let took = crate::in_background(|| {
+                let start = Instant::now();
+                operation(done..end).map(|()| start.elapsed())
+            });
+            let rest = took.as_ref().map_or(Duration::ZERO, |&took| self.depth().note(took));
+            thread::sleep(rest);
+            self.depth().under_way -= slices;
+            self.freed.notify_all();
+            took?;
+            done = end;
+        }
+        Ok(())
+    }
+
     fn depth(&self) -> MutexGuard<'_, Depth> {
         self.depth.lock().expect("no holder panics")
     }
@@ -74,11 +97,11 @@ impl Gate {
 
 impl Depth {
     fn new() -> Self {
-        Self { allowed: 1.0, under_way: 0, fastest: Fastest::new() }
+        Self { allowed: 1.0, callers: 0, under_way: 0, fastest: Fastest::new() }
     }
 
     fn room(&self) -> usize {
-        (self.allowed as usize).saturating_sub(self.under_way)
+        (self.allowed as usize).max(1).saturating_sub(self.under_way)
     }
 
     /// Returns how many of the wanted slices may go.
@@ -88,16 +111,21 @@ impl Depth {
         slices
     }
 
-    /// Settles where about one operation in three is slow. One that failed has no time.
-    fn end(&mut self, slices: usize, took: Option<Duration>) {
-        let change = match took.map(|took| self.fastest.is_slow(took)) {
-            Some(true) => -0.2,
+    /// Takes the time of an operation, and returns how long its room must stay empty.
+    ///
+    /// It settles where one operation in three is slow, or for a crowd at one slice, one in twenty.
+    fn note(&mut self, took: Duration) -> Duration {
+        let is_crowd = self.callers >= CROWD;
+        let change = match self.fastest.is_slow(took) {
+            true => -0.2,
             // Room that goes unused has not been shown to be safe.
-            Some(false) if self.room() == 0 => 0.1,
-            _ => 0.0,
+            false if self.room() > 0 => 0.0,
+            false if is_crowd && self.allowed < 2.0 => 0.01,
+            false => 0.1,
         };
-        self.allowed = (self.allowed + change).clamp(1.0, MOST_SLICES);
-        self.under_way -= slices;
+        let least = if is_crowd { LEAST_SHARE } else { 1.0 };
+        self.allowed = (self.allowed + change).clamp(least, MOST_SLICES);
+        took.mul_f64((1.0 / self.allowed - 1.0).max(0.0)).min(LONGEST_REST)
     }
 }
 
@@ -110,7 +138,8 @@ mod tests {
         let mut depth = Depth::new();
         let round = |_| {
             let slices = depth.begin(usize::MAX);
-            depth.end(slices, Some(Duration::from_micros(fixed_us + each_us * slices as u64)));
+            depth.note(Duration::from_micros(fixed_us + each_us * slices as u64));
+            depth.under_way -= slices;
             slices
         };
         (0..500).map(round).collect::<Vec<_>>()[400..].iter().copied().max().unwrap()
@@ -121,6 +150,21 @@ mod tests {
         assert!(settles_at(50, 250) <= 4, "a local disk");
         assert!(settles_at(100, 2000) <= 3, "a slow one");
         assert!(settles_at(5000, 250) >= 20, "a file server");
+    }
+
+    #[test]
+    fn only_a_crowd_at_a_shared_disk_leaves_gaps() {
+        let idle_share = |callers, slow_one_in: u32| {
+            let mut depth = Depth { callers, under_way: 1, ..Depth::new() };
+            let took = |n| Duration::from_micros(if n % slow_one_in == 0 { 900 } else { 250 });
+            let (busy, idle): (Vec<_>, Vec<_>) =
+                (1..1000).map(|n| (took(n), depth.note(took(n)))).unzip();
+            let [busy, idle] = [busy, idle].map(|times| times.iter().sum::<Duration>());
+            idle.div_duration_f64(busy + idle)
+        };
+        assert!((0.4..=0.5).contains(&idle_share(16, 5)));
+        assert!(idle_share(16, 100) < 0.01);
+        assert_eq!(idle_share(2, 5), 0.0);
     }
 
     #[test]
