@@ -11,6 +11,28 @@ and the manual alone. [The manual's page](../docs/outside-check.md) has the meth
 - **The last retry comes from a new home.** The first home would answer from its own outbox, and prove nothing about the
   worker. If a worker has forgotten a job, this retry runs it again, and the counter shows it.
 - **Proofs are sampled.** Each takes a process of its own. Other sheet rows are compared by their digests.
+- **Bad requests come from a second client.** The command line cannot send them, and a proxy that damages sealed messages
+  tests only the seal. So the first runs left most of P4 to the project's own tests. The client was written from the protocol
+  pages, and worked at its first run. Those pages do not say which draft of `DeriveKeyPair` is meant: of three readings, the
+  vectors matched the labelled SHAKE256 one.
+- **Each batch of bad requests ends in a valid one.** A worker is silent about what it cannot decode, and so is a broken
+  test. The control is built by the same code and follows them down the same connection. It has no key, since a spent key
+  would stop a replay that the job's ID had let through.
+- **The revoked user ignores the card.** The command line sees that the grant has gone and sends nothing, so the earlier
+  check never put the question to the worker.
+
+## Can the rules fail?
+
+`check/lint` gives the checker one lie for each rule. The rules for bad requests were also tried against real workers, in one
+run with three changes to the recorder:
+
+| Change | The checker reported |
+|---|---|
+| Every forgery was left valid | Starts of all 23 forms |
+| Each replay was signed again with a new nonce | 36 requests that started more than once |
+| A user was taken for revoked on a worker that still allowed them | 8 starts, and the grant's return |
+
+No worker with a deliberate fault was run against these rules.
 
 ## Runs
 
@@ -26,6 +48,7 @@ and the manual alone. [The manual's page](../docs/outside-check.md) has the meth
 | `2cf34d5` | One machine, five runs | 14,552 | 0 | 0 |
 | `95cce76` | Separate, 250 jobs/s | 54,458 | 0 | 0 |
 | The same | Separate, 2,500 jobs/s | 522,869 | 0 | 0 |
+| `10e54d8` | One machine, two runs, with bad requests | 4,216 | 0 | 0 |
 
 A job with no receipt is reported again, as a mismatch, if its proof is taken later. Those reports are not counted here,
 and only the first ten of each run were printed. In the first run on separate machines the replacement relay node could not
