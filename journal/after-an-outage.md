@@ -27,6 +27,16 @@ with the number of URLs any more. The price of the later probe is that a first m
 Three smaller savings were not measured alone: hashing a label and its body in one piece, reading a small result without
 building a view of its job, and buffering the lab's record, which had cost two writes a job.
 
+**None of this is shown to shorten the flood.** One run of each, before (24aa3cf) and after (8d645be):
+
+| | Before | After |
+|---|---|---|
+| Flood, p99 | 15.9 s | 19.0 s, with a stall in its tenth second that we did not explain |
+| Flood, clients' CPU a job | 0.32 ms | 0.33 ms |
+| Flood, sends a job | 3.21 | 3.11 |
+| 30,000 jobs at 40 ms and 1% loss, p99 | 4.2 s | 3.8 s |
+| Steady, p99 | 0.0 ms | 12.9 ms |
+
 ## What failed
 **Spreading the clients out** (49d1313, removed in b6dd0a3). Clients dialled all URLs together and backed off faster, so their
 backlogs arrived evenly. These runs had the new mirror sessions and the later probe.
