@@ -35,7 +35,7 @@ building a view of its job, and buffering the lab's record, which had cost two w
 | Flood, clients' CPU a job | 0.32 ms | 0.33 ms |
 | Flood, sends a job | 3.21 | 3.11 |
 | 30,000 jobs at 40 ms and 1% loss, p99 | 4.2 s | 3.8 s |
-| Steady, p99 | not measured: the run was cut off | 12.9 ms |
+| Steady, p99 | 13.2 ms, beside other work | 12.9 ms |
 
 ## What failed
 **Spreading the clients out** (49d1313, removed in b6dd0a3). Clients dialled all URLs together and backed off faster, so their
