@@ -23,7 +23,8 @@ use sealrun_protocol::{
 };
 use std::{collections::VecDeque, sync::Arc};
 
-const REPLAY_BYTES: usize = 1 << 20;
+/// Small enough to stay in the processor's cache while it is checked and decrypted.
+const READ_BYTES: usize = 256 * 1024;
 /// Older declarations are forgotten at a restart. Their mirrors left the set long ago.
 const MAX_DEAD: usize = 256;
 
@@ -232,7 +233,7 @@ impl<D: Disk> Log<D> {
     /// One sealed entry and as many more as fit in about `max_bytes`, and where they end.
     pub fn cargo(&mut self, from: u64, max_bytes: usize) -> Result<(Vec<u8>, u64)> {
         let mut cargo = Vec::new();
-        let last = self.chain.read(&mut self.disk, from, max_bytes, |frame| {
+        let last = self.chain.read(&mut self.disk, from, max_bytes, &mut Vec::new(), |frame| {
             cargo.extend_from_slice(frame.entry.bytes);
             Ok(())
         })?;
@@ -245,13 +246,16 @@ impl<D: Disk> Log<D> {
 
     pub fn read(&mut self, seq: u64) -> Result<Option<Vec<u8>>> {
         let mut found = None;
-        self.read_payloads(seq, 0, |_, payload| found = Some(payload.to_vec()))?;
+        self.read_payloads(seq, 0, &mut Default::default(), |_, payload| {
+            found = Some(payload.to_vec())
+        })?;
         Ok(found)
     }
 
     pub fn replay(&mut self, mut from: u64, mut visit: impl FnMut(u64, &[u8])) -> Result<()> {
+        let mut buffers = Default::default();
         while from <= self.last().seq {
-            from = self.read_payloads(from, REPLAY_BYTES, &mut visit)? + 1;
+            from = self.read_payloads(from, READ_BYTES, &mut buffers, &mut visit)? + 1;
         }
         Ok(())
     }
@@ -260,11 +264,11 @@ impl<D: Disk> Log<D> {
         &mut self,
         from: u64,
         max_bytes: usize,
+        [frames, scratch]: &mut [Vec<u8>; 2],
         mut visit: impl FnMut(u64, &[u8]),
     ) -> Result<u64> {
-        let mut scratch = Vec::new();
-        self.chain.read(&mut self.disk, from, max_bytes, |Frame { entry, .. }| {
-            let opened = self.sealer.open(&entry, &mut scratch);
+        self.chain.read(&mut self.disk, from, max_bytes, frames, |Frame { entry, .. }| {
+            let opened = self.sealer.open(&entry, scratch);
             if let (Kind::Payload, payload) = opened.ok_or(Error::Damaged(entry.seq))? {
                 visit(entry.seq, payload);
             }

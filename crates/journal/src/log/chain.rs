@@ -72,6 +72,7 @@ impl Chain {
         disk: &mut impl Disk,
         from: u64,
         max_bytes: usize,
+        buffer: &mut Vec<u8>,
         mut visit: impl FnMut(Frame) -> Result<()>,
     ) -> Result<u64> {
         if from < self.first_seq() || from > self.last.seq {
@@ -82,7 +83,8 @@ impl Chain {
         let start = index.checked_sub(1).map_or(0, |before| segment.ends[before] as usize);
         let ends = &segment.ends[index..];
         let count = ends.partition_point(|&end| end as usize - start <= max_bytes).max(1);
-        let bytes = segment.read(disk, start, ends[count - 1] as usize)?;
+        let bytes = room_in(buffer, ends[count - 1] as usize - start);
+        segment.read(disk, start, bytes)?;
         let mut rest = &bytes[..];
         for seq in from..from + count as u64 {
             let frame = Frame::parse(rest).filter(|frame| frame.entry.seq == seq);
@@ -126,15 +128,22 @@ impl Segment {
         self.len() - self.unwritten.len()
     }
 
-    fn read(&self, disk: &mut impl Disk, start: usize, end: usize) -> Result<Vec<u8>> {
-        let written = self.written();
-        let mut bytes = vec![0; written.clamp(start, end) - start];
-        if !bytes.is_empty() {
-            disk.read_at(&file_name(self.number), start as u64, &mut bytes)?;
+    fn read(&self, disk: &mut impl Disk, start: usize, bytes: &mut [u8]) -> Result<()> {
+        let (written, end) = (self.written(), start + bytes.len());
+        let (stored, waiting) = bytes.split_at_mut(written.clamp(start, end) - start);
+        if !stored.is_empty() {
+            disk.read_at(&file_name(self.number), start as u64, stored)?;
         }
-        bytes.extend(&self.unwritten[start.saturating_sub(written)..end.saturating_sub(written)]);
-        Ok(bytes)
+        let rest = start.saturating_sub(written)..end.saturating_sub(written);
+        waiting.copy_from_slice(&self.unwritten[rest]);
+        Ok(())
     }
+}
+
+/// A buffer that is used again costs neither fresh pages nor their zeroing.
+pub(super) fn room_in(buffer: &mut Vec<u8>, len: usize) -> &mut [u8] {
+    buffer.resize(buffer.len().max(len), 0);
+    &mut buffer[..len]
 }
 
 pub(super) fn file_name(number: u64) -> String {

@@ -1,7 +1,7 @@
 //! Finds the best complete log among the segment files, whatever a crash or damage has left.
 
 use super::{
-    chain::{Chain, Segment, segment_files},
+    chain::{Chain, Segment, room_in, segment_files},
     frame::{Frame, Kind, Sealer, follows},
 };
 use crate::{Error, Result};
@@ -29,13 +29,15 @@ struct Run {
 impl Scan {
     pub fn of(disk: &mut impl Disk, sealer: &Sealer) -> Result<Self> {
         let (mut scan, mut run) = (Self::default(), Run::default());
+        let mut buffer = Vec::new();
         for (number, name) in segment_files(disk)? {
-            let bytes = disk.read(&name)?;
-            let first = Frame::parse(&bytes);
+            let bytes = room_in(&mut buffer, disk.len(&name)? as usize);
+            disk.read_at(&name, 0, bytes)?;
+            let first = Frame::parse(bytes);
             if first.is_none_or(|first| !follows(&first.entry, run.chain.last)) {
                 scan.consider(mem::take(&mut run), sealer)?;
             }
-            let intact = scan.read_frames(&mut run, number, &bytes);
+            let intact = scan.read_frames(&mut run, number, bytes);
             scan.search(&bytes[intact..]);
             scan.next_number = number + 1;
         }

@@ -9,8 +9,11 @@
 //!
 //! No row launches a job whose last record is a start.
 
+mod parked;
+
 use super::{Effect, Result, Worker, stages::Stage, uploads::ticket};
 use crate::state::{Job, Phase, record::Record};
+use parked::Parked;
 use sealrun_disk::Disk;
 use sealrun_protocol::{
     JobId, codec,
@@ -21,10 +24,12 @@ use std::{collections::HashSet, mem};
 impl<D: Disk> Worker<D> {
     pub(super) fn recover(&mut self) -> Result {
         let (state, mut failure, mut order) = (&mut self.state, Ok(()), Vec::new());
+        let mut parked = Parked::default();
         self.journal.replay(|seq, payload| match Record::decode_all(payload) {
-            Ok(records) => records.iter().for_each(|record| state.apply(record, seq)),
+            Ok(records) => records.iter().for_each(|record| parked.apply(state, record, seq)),
             Err(error) => failure = Err(error),
         })?;
+        parked.put_back(state);
         failure?;
         self.serving = true;
         self.state.clock.advance(self.now);
