@@ -36,3 +36,18 @@ the gap first and both give 80 ms, at 1.44 times the bytes: everything after a g
 window each time, and traffic grew without limit: past 10,000 messages in one instant. A mirror now keeps its window
 while it is not being fed. Two related ways to multiply traffic were closed in the same search: a mirror has one open
 question at a time, and waits 250 ms after denying what it had confirmed.
+
+## Restarting with a million records
+
+It took 2 to 3 s, against a target of 2. The guess was that reading the journal twice was to blame: once to find the best log,
+and once to replay it after the election. A profile put all copying from the kernel at 15% and both CRC passes at 5%, and
+lookups in the tree of jobs at 38%. One pass would also have to replay a log that the election may yet replace, so both stay.
+
+| Build | Seconds from start to `serving`, taken in turn |
+|---|---|
+| Before (37691e8) | 2.47, 2.19, 2.47 |
+| mimalloc, smaller reads, and IDs compared without `memcmp` | 2.05, 2.14, 1.63 |
+| mimalloc, smaller reads into reused buffers, and ended jobs kept out of the tree until the replay is over | 1.72, 1.96, 1.94 |
+
+The runs are noisy, and the last two rows overlap. Two more pairs on a shared machine gave 1.61 and 1.64 against 1.42 and
+1.20. The faster comparison left the tree at 30% of the profile, since the cost is cache misses, so it was not kept.
