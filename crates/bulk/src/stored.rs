@@ -22,6 +22,9 @@ use std::{
 /// How often everything at rest is read again, to find rot while other copies exist.
 pub const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
 /// Between two runs of a scrub, which holds it to about 50 MB/s.
+/// A blob this small costs the disk no more than a journal's commit, and a job waits for it too.
+/// Giving way would hold a busy mirror to some 30 of them a second.
+const UNPACED_PIECES: u32 = 8;
 const SCRUB_PAUSE: Duration = Duration::from_millis(20);
 
 /// All calls but [`Stored::new`] may block.
@@ -83,7 +86,8 @@ impl Stored {
         })?;
         if let Some(slots) = slots {
             slots.write(&new, Access::Cached)?;
-            sealrun_disk::in_background(|| slots.file.sync_data())?;
+            let sync = || slots.file.sync_data();
+            if count <= UNPACED_PIECES { sync() } else { sealrun_disk::in_background(sync) }?;
         }
         self.with_state(|state| {
             state.held.extend(new.iter().map(|&(index, _)| index..index + 1));
