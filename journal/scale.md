@@ -2,10 +2,28 @@
 
 The figures and commands are in [docs/scale.md](../docs/scale.md).
 
-**What was not run.** No group of machines could be had when the shards were ready. So relay
-capacity and ten times the customer are unmeasured, and `shard` and `echo` have only run on
-loopback. One machine cannot stand in for either: 12 nodes would share its cores with their load,
-and it ran out of process IDs at 3,500 workers.
+**What was not run.** No group of machines could be had, in several tries. So `shard` and `echo` have only
+run on loopback, where process IDs end the realistic flood short of 3,500 workers. Sharing a process
+would not help: a worker's threads, keepers and tasks are all but one of its IDs.
+
+**Capacity on one machine.** Twelve nodes against three alone gave 2.6 to 3.5 times. But three nodes
+lose a quarter of their rate when nine unrelated ones run beside them, so that ratio charges the relay
+for the machine's shared cores and cache. Four separate relays of three nodes are the control, and
+against those it is 3.2 to 4.2. The control was added after the first figure had missed, so both
+are reported. [Routing between nodes](relay-routing.md) has the changes, and steering.
+
+**What grew too fast.**
+
+| What | How it was found | Now |
+|---|---|---|
+| Each worker pings ten times a second: 350,000 at ten times the customer | 2,000 idle workers cost eight nodes 1.2 cores, and the machine 5 | A node names a gap that holds it to 5,000 a second. With 80,000 idle services, twelve nodes take 3.3 cores. The price is a slower flight from a frozen, crowded node. |
+| Each service that leaves a lost node caused a search of the trunk's whole queue, under the lock | By reading; the stall was not measured | One search a tick for all of them |
+| A mirror stored 26 results a second | In the realistic flood, nearly every job that was 5 s late had a result over 90 KB. Each one's sync gave way to journals, as a large transfer's does. | Results of 1 MiB or less do not give way. p99 fell from 5.4 and 5.9 s to 3.8, and the worst from 17 s to 8.6 (2f4b251). |
+| A shard's proxies need two open files for each connection | By counting | `--direct` |
+| The scripted task took 4.7 ms of CPU to start | `perf stat` | A static C program |
+
+Gossip, memory and set-up did not: 160,000 logins took 5 s, a node with 80,000 services and 13,000
+idle connections 55 MiB, and a shard needs 15 ms for each worker with its users.
 
 **Shards.** A user needs a grant from each worker, so a shard's users own only that shard's workers.
 It can then check its own record and counter, and the machines share nothing but the relay and a
@@ -15,17 +33,14 @@ The price is that no user's jobs span two machines.
 **The perfect broker.** When all jobs arrive at once, a job's wait depends mostly on its place in
 the queue, which a broker may choose. Comparing with the order of submission would measure that
 choice. So the perfect broker uses the order in the counter. Its tasks pay for their own starts,
-3 ms each here; leaving that out turns the best run's p99 from 4.85 s into 6.0 s.
+about 1.5 ms each; leaving that out adds under 0.2 s to the p99.
 
 **Taking turns hurts the realistic flood.** At 350 workers the worst added wait was 30.8 s, and 30 s
 is the longest that a worker waits for its turn. With the table out of reach, p99 fell from 25.8 s
 to 4.85 s. That is one run each, under different outside load. The likely cause is that a job under
 250 ms counts as short even if it only sleeps, so holding it back frees no core. At 1,170 workers
-p99 was 86.5 s. Taking turns was removed in 9ee0e17.
-
-**A worker panics if it cannot start a thread.** Tokio's `spawn_blocking` does that when its pool
-is empty and the kernel refuses one, here while discarding a job's folder or doing a transfer's disk
-work. It is a crash like any other, so running jobs end as interrupted. It is not fixed.
+p99 was 86.5 s. Taking turns was removed in 9ee0e17, and came back in 10c7c1f for jobs that keep a core
+busy. With it, p99 was 3.2 s at c1a094b.
 
 **Restart.** It takes about 7 µs for each job, because the whole journal is read twice, results
 included: once to find its end, and once to replay it. A profile at 20,000 jobs is flat:
