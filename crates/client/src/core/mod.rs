@@ -41,6 +41,9 @@ use std::{
 
 /// Moving to another node is quicker than this, so the whole relay was away.
 const OUTAGE: Duration = Duration::from_millis(500);
+/// Backlogs are sent at a random moment, over as long as they have waited but no longer than this.
+/// All at once, they would keep commits and people who are at their desks waiting for seconds.
+const LONGEST_SPREAD: Duration = Duration::from_secs(6);
 
 pub struct Core {
     identity: Arc<Identity>,
@@ -53,6 +56,8 @@ pub struct Core {
     active: BTreeSet<Address>,
     link_is_up: bool,
     lost_at: Option<Duration>,
+    /// When the user last asked for something. `None` from then until the time is next known.
+    asked_at: Option<Duration>,
     last_query: u64,
     commands: VecDeque<LinkCommand>,
     events: VecDeque<Event>,
@@ -108,6 +113,7 @@ impl Core {
             active: BTreeSet::new(),
             link_is_up: false,
             lost_at: None,
+            asked_at: None,
             last_query: 0,
             commands: VecDeque::new(),
             events: VecDeque::new(),
@@ -147,6 +153,7 @@ impl Core {
         let worker = entry.worker;
         self.activate(worker);
         if let (Some(peer), Some(entry)) = (self.peers.get_mut(&worker), self.book.job(job)) {
+            (peer.held_until, self.asked_at) = (None, None);
             peer.ask_about(job, entry);
         }
     }
@@ -154,9 +161,10 @@ impl Core {
     /// Repeats `ask` to a pinned worker until its [`Event::Answer`] or [`Core::abandon`].
     pub fn query(&mut self, worker: Address, ask: Ask) -> QueryId {
         self.last_query += 1;
+        self.asked_at = None;
         let id = QueryId(self.last_query, worker);
         if let Some(peer) = self.activate(worker) {
-            peer.absent = false;
+            (peer.absent, peer.held_until) = (false, None);
             peer.queries.insert(id, Query { ask, due_at: None, attempts: 0, first_number: None });
         }
         id
@@ -194,8 +202,16 @@ impl Core {
         match event {
             LinkEvent::Up => {
                 self.link_is_up = true;
-                if self.lost_at.take().is_some_and(|at| now.tick >= at + OUTAGE) {
-                    self.peers.values_mut().for_each(|peer| peer.pace.expect_rush());
+                let away = self.lost_at.take().map_or(Duration::ZERO, |at| now.tick - at);
+                if away >= OUTAGE {
+                    let waited = away.min(now.tick - self.asked_at.unwrap_or(now.tick));
+                    let spread_us = waited.min(LONGEST_SPREAD).as_micros() as u64;
+                    for peer in self.peers.values_mut() {
+                        peer.expect_rush(
+                            Duration::from_micros(self.rng.below(spread_us)),
+                            now.tick,
+                        );
+                    }
                 }
                 self.peers.values_mut().for_each(|peer| peer.reconnected(&self.book));
                 self.active.extend(self.peers.keys());
@@ -228,9 +244,11 @@ impl Core {
     }
 
     pub fn poll_command(&mut self, now: Now) -> Option<LinkCommand> {
+        self.asked_at.get_or_insert(now.tick);
         while self.link_is_up && self.commands.is_empty() {
             let worker = *self.active.first()?;
-            if self.send_to(worker, now).is_none() {
+            let held = self.peers.get(&worker).is_some_and(|peer| peer.held_until.is_some());
+            if held || self.send_to(worker, now).is_none() {
                 self.active.remove(&worker);
             }
         }

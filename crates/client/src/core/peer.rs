@@ -55,7 +55,9 @@ pub(super) struct Peer {
     last_number: u64,
     next_reply: u64,
     missed: BTreeSet<u64>,
-    pub pace: Pace,
+    pace: Pace,
+    /// Nothing is sent before this, unless the user asks for something new.
+    pub held_until: Option<Duration>,
     probe: bool,
     probe_at: Option<Duration>,
     retry_at: Option<Duration>,
@@ -118,6 +120,7 @@ impl Peer {
             next_reply: 0,
             missed: BTreeSet::new(),
             pace: Pace::default(),
+            held_until: None,
             probe: false,
             probe_at: None,
             retry_at: None,
@@ -195,6 +198,12 @@ impl Peer {
         self.absent = false;
     }
 
+    /// The relay is back after an outage. A backlog waits for `delay`.
+    pub fn expect_rush(&mut self, delay: Duration, now: Duration) {
+        self.pace.expect_rush();
+        self.held_until = (!self.jobs.is_empty() && !delay.is_zero()).then_some(now + delay);
+    }
+
     /// The worker has forgotten the session, and with it every subscription.
     pub fn restart(&mut self, book: &Book) {
         self.reconnected(book);
@@ -209,11 +218,16 @@ impl Peer {
 
     pub fn timeout(&self) -> Option<Duration> {
         let queries = self.queries.values().filter_map(|query| query.due_at);
-        [self.probe_at, self.retry_at, self.sweep_at].into_iter().flatten().chain(queries).min()
+        [self.probe_at, self.retry_at, self.sweep_at, self.held_until]
+            .into_iter()
+            .flatten()
+            .chain(queries)
+            .min()
     }
 
     pub fn handle_timeout(&mut self, now: Duration, book: &Book) {
         let has_passed = |at: &mut Duration| *at <= now;
+        self.held_until.take_if(has_passed);
         if self.probe_at.take_if(has_passed).is_some() && !self.is_idle() {
             self.probe = true;
             *(if self.flights.is_empty() { &mut self.polls } else { &mut self.probes }) += 1;

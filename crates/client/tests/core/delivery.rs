@@ -35,8 +35,8 @@ fn an_outage_delays_the_first_probe_and_a_move_to_another_node_does_not() {
     for (away_s, found_within_a_second) in [(0, true), (1, false)] {
         let mut pair = Pair::new(1);
         pair.core.handle_link(&LinkEvent::Down("lost".into()), pair.now);
-        let job = pair.submit_many(1)[0];
         pair.run(away_s);
+        let job = pair.submit_many(1)[0];
         pair.core.handle_link(&LinkEvent::Up, pair.now);
         let lost: Vec<_> = std::iter::from_fn(|| pair.core.poll_command(pair.now)).collect();
         assert_eq!(lost.len(), 1);
@@ -45,6 +45,32 @@ fn an_outage_delays_the_first_probe_and_a_move_to_another_node_does_not() {
         pair.run(3);
         assert_eq!(pair.view(job).state, JobState::Accepted);
     }
+}
+
+#[test]
+fn backlogs_come_back_spread_out_unless_their_user_asks_again() {
+    let after_outage = |seed| {
+        let mut pair = Pair::new(seed);
+        pair.core.handle_link(&LinkEvent::Down("lost".into()), pair.now);
+        let job = pair.submit_many(1)[0];
+        pair.run(1200);
+        pair.core.handle_link(&LinkEvent::Up, pair.now);
+        (pair, job)
+    };
+    let mut sent_by = [0; 6];
+    for seed in 0..60 {
+        let (mut pair, _) = after_outage(seed);
+        for sent in &mut sent_by {
+            pair.run(1);
+            *sent += pair.submits();
+        }
+    }
+    assert!(sent_by[0] < 20 && (20..40).contains(&sent_by[2]) && sent_by[5] == 60, "{sent_by:?}");
+
+    let (mut pair, job) = after_outage(1);
+    assert!(pair.core.poll_command(pair.now).is_none());
+    pair.core.refresh(job);
+    assert!(pair.core.poll_command(pair.now).is_some());
 }
 
 #[test]
