@@ -32,6 +32,9 @@ pub struct Options {
     /// Open-loop arrivals per second; 0 makes all jobs arrive at once, after an outage.
     #[arg(long, default_value_t = 0.0, value_parser = amount)]
     rate: f64,
+    /// How long a flood's outage goes on after the outboxes are full.
+    #[arg(long, default_value_t = 0)]
+    outage_s: u64,
     /// Relay nodes. Each runs a mirror.
     #[arg(long, default_value_t = 1, value_parser = positive)]
     nodes: usize,
@@ -79,7 +82,7 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
     let (start_us, before) = if rate > 0.0 {
         start_steady(&cluster, &mut crowd, plan, rate).await?
     } else {
-        start_flood(&mut cluster, &mut crowd, plan).await?
+        start_flood(&mut cluster, &mut crowd, plan, options.outage_s).await?
     };
     stage.say("the clock is running");
     let mut verdict = Verdict::default();
@@ -117,6 +120,7 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
         "retries": options.retries,
         "slots": slots,
         "rate": rate,
+        "outage_s": options.outage_s,
         "users": users,
         "nodes": nodes,
         "rtt_ms": rtt_ms,
@@ -148,12 +152,14 @@ async fn start_flood(
     cluster: &mut Cluster,
     crowd: &mut Crowd,
     plan: impl Iterator<Item = Job>,
+    outage_s: u64,
 ) -> Result<(u64, Cpu)> {
     for node in &mut cluster.nodes {
         node.daemon.kill().await?;
     }
     let before = cpu(cluster, crowd)?;
     crowd.submit(plan).await?;
+    sleep_ms(outage_s * 1000).await;
     let start_us = now_us();
     cluster.start_all()?;
     Ok((start_us, before))

@@ -9,13 +9,14 @@ use crate::{
 };
 use anyhow::{Result, ensure};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use serde_json::json;
+use serde_json::{Value, json};
 use std::{
     collections::HashMap,
+    mem,
     ops::Range,
     path::PathBuf,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Instant,
@@ -52,6 +53,10 @@ pub struct Options {
     /// Report the waits, but do not fail on them. For machines that are busy with other work.
     #[arg(long)]
     untimed: bool,
+    /// Also crash the hot worker, a third of the way through. Newcomers then wait for its restart, and their
+    /// waits are only reported.
+    #[arg(long)]
+    crash_hot: bool,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
@@ -61,6 +66,8 @@ pub struct Options {
 struct Stalls {
     /// With records waiting and no commit.
     longest_ms: AtomicU64,
+    /// When that was, and what the journal said.
+    longest: Mutex<Option<(u64, Value)>>,
     slowest_status_ms: AtomicU64,
 }
 
@@ -119,7 +126,7 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
     }
     let start_us = now_us();
     cluster.start_all()?;
-    let crashes = harass(&mut cluster, &mut crowd, &newcomers, jobs as u64, seed).await?;
+    let crashes = harass(&mut cluster, &mut crowd, &newcomers, options).await?;
     let report = crowd.settle(&mut cluster, PATIENCE).await?;
     drop(watchers);
 
@@ -135,6 +142,8 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
     let [submit, cancel] = newcomers_waits(&record, flood.end..crowd.jobs.len());
     if !options.untimed {
         verdict.require(stall_ms < STALL_LIMIT_MS, format!("a journal stalled for {stall_ms} ms"));
+    }
+    if !options.untimed && !options.crash_hot {
         verdict.require(submit.p99 <= ANSWER_LIMIT_MS, "newcomers waited too long for receipts");
         verdict.require(cancel.p99 <= ANSWER_LIMIT_MS, "newcomers waited too long to cancel");
     }
@@ -145,6 +154,10 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
     verdict
         .figure("end_ms", Waits::to_end(&record, |job| flood.contains(&job).then_some(start_us)));
     verdict.figure("longest_stall_ms", stall_ms);
+    if let Some((at_us, journal)) = stalls.longest.lock().expect("no watcher panics").take() {
+        let at_ms = at_us.saturating_sub(start_us) / 1000;
+        verdict.figure("longest_stall", json!({ "at_ms": at_ms, "journal": journal }));
+    }
     verdict.figure("slowest_status_ms", stalls.slowest_status_ms.load(Relaxed));
     verdict.figure(
         "newcomers",
@@ -159,10 +172,10 @@ async fn harass(
     cluster: &mut Cluster,
     crowd: &mut Crowd,
     newcomers: &[usize],
-    jobs: u64,
-    seed: u64,
+    options: &Options,
 ) -> Result<u64> {
-    let mut rng = SmallRng::seed_from_u64(seed);
+    let mut rng = SmallRng::seed_from_u64(options.seed);
+    let (jobs, mut crash_hot) = (options.jobs as u64, options.crash_hot);
     let (mut crashes, mut restarted) = (0, 0);
     let (mut fewest, mut changed) = (jobs, Instant::now());
     // Before the first result, the workers are still finding the relay: that is the outage.
@@ -189,6 +202,10 @@ async fn harass(
         let open = crowd.report().await?.open;
         if open < fewest {
             (fewest, changed) = (open, Instant::now());
+        }
+        if open < jobs * 2 / 3 && mem::take(&mut crash_hot) {
+            cluster.workers[HOT].daemon.restart().await?;
+            crashes += 1;
         }
         let nodes = cluster.nodes.len();
         if restarted < nodes && open * (nodes as u64 + 1) < jobs * (nodes - restarted) as u64 {
@@ -222,7 +239,10 @@ async fn watch(dir: PathBuf, stalls: Arc<Stalls>) {
             if armed && last > committed {
                 let waited =
                     asked.saturating_duration_since(*waiting_since.get_or_insert(Instant::now()));
-                stalls.longest_ms.fetch_max(waited.as_millis() as u64, Relaxed);
+                let waited_ms = waited.as_millis() as u64;
+                if stalls.longest_ms.fetch_max(waited_ms, Relaxed) < waited_ms {
+                    *stalls.longest.lock().expect("no watcher panics") = Some((now_us(), journal));
+                }
             }
         }
         sleep_ms(STALL_POLL_MS).await;
