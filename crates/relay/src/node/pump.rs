@@ -3,7 +3,7 @@
 use super::hub::Attached;
 use crate::{
     message::Message,
-    router::{DropReason, State},
+    router::{ConnectionId, DropReason, Router, State},
 };
 use sealrun_link::{FarEnd, Lane, frame::Frame, socket::Socket};
 use std::{
@@ -30,6 +30,15 @@ pub trait Port {
 
 /// Runs until the port or the router ends the connection.
 pub async fn pump(port: &mut impl Port, attached: Attached<'_>) -> io::Result<()> {
+    pump_until(port, &attached, |_, _| false).await
+}
+
+/// Also stops, with nothing lost, once `done` holds for the connection.
+pub async fn pump_until(
+    port: &mut impl Port,
+    attached: &Attached<'_>,
+    done: fn(&Router, ConnectionId) -> bool,
+) -> io::Result<()> {
     let lane = attached.with(|router, _| router.lane(attached.id));
     let turns = if lane == Some(Lane::Control) { CONTROL_TURNS } else { 1 };
     let mut state = None;
@@ -39,7 +48,7 @@ pub async fn pump(port: &mut impl Port, attached: Attached<'_>) -> io::Result<()
             State::Open
         });
         for _ in 0..turns {
-            let again = turn(port, &attached, state, cx)?;
+            let again = turn(port, attached, done, state, cx)?;
             if *state == State::Closed {
                 return Poll::Ready(Ok(()));
             } else if !again {
@@ -56,6 +65,7 @@ pub async fn pump(port: &mut impl Port, attached: Attached<'_>) -> io::Result<()
 fn turn(
     port: &mut impl Port,
     attached: &Attached<'_>,
+    done: fn(&Router, ConnectionId) -> bool,
     state: &mut State,
     cx: &mut Context<'_>,
 ) -> io::Result<bool> {
@@ -90,7 +100,7 @@ fn turn(
         {
             outgoing.push(message);
         }
-        router.state(id)
+        if done(router, id) { State::Closed } else { router.state(id) }
     });
     drained?;
 
