@@ -80,7 +80,8 @@ Run once on the final rules. None broke a promise.
 | A copy while a sole mirror is replaced, and comes back | 2,915,904 |
 | A copy while one of three is replaced | 31,181,866 |
 
-A search with a copy, a wipe and one of three replaced was stopped unfinished at 20 GB of memory. Two changes in a row were
+A search with a copy, a wipe and one of three replaced was stopped unfinished at 20 GB of memory. Depth first, which keeps only
+hashes, it took 1.2 GB after 37 minutes of CPU time. That run was cut off too, with no violation so far, so the case is still unproven. Two changes in a row were
 searched only with a sole mirror. The search for mirrors that comes before a new epoch is not modelled.
 
 ## Keeping it small

@@ -48,5 +48,7 @@ now waits ([terms-and-members.md](terms-and-members.md#two-old-disks)).
   A plot that does that catches it.
 - The model found that a retired mirror vouched for the first part of its refill. No seed had, since logs fitted in one message
   and rarely came back to a mirror. With large outputs and drains in turn, that mutant is caught too.
+- Since a start hears every mirror, two mutants survive: the refill without a change of members, and the retired mirror that
+  vouches early. No plot has been written yet that reaches them again.
 
 Random faults found the shallow bugs within minutes, and the deep ones only once a plot pointed at them.
