@@ -17,7 +17,7 @@ pub struct Args {
     command: Option<admin::Command>,
     #[command(flatten)]
     node: Option<Config>,
-    /// Threads for clients, and as many again for workers and other nodes [default: one for each core, up to 4]
+    /// Threads for connections [default: one for each core, up to 4]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
 }

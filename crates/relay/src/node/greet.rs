@@ -4,12 +4,12 @@ use super::{
     Shared,
     http::Path,
     hub::Attached,
-    pump::{Port, pump, pump_until},
+    pump::{Port, pump},
 };
 use crate::{
     handshake::{Greeter, Joiner, Progress, Verdict},
     message::{Member, Message},
-    router::{ConnectionId, Dial, Party, Refusal, Router},
+    router::{ConnectionId, Dial, Party, Refusal},
 };
 use sealrun_link::{RelayUrl, frame::Frame, socket::Socket};
 use sealrun_protocol::{Rng, route::Lane};
@@ -25,19 +25,13 @@ const FAREWELL: Duration = Duration::from_secs(1);
 const NOTABLE_FAILURE: u32 = 5;
 
 /// Serves an accepted connection.
-pub async fn welcome(shared: &Arc<Shared>, mut socket: Socket, from: SocketAddr, path: Path) {
+pub async fn welcome(shared: &Shared, mut socket: Socket, from: SocketAddr, path: Path) {
     socket.keep_at_most(MAX_LOGIN_BYTES);
     let login = Box::pin(timeout(LOGIN_TIMEOUT, admit(shared, &mut socket, path))).await;
     match login {
         Ok(Ok(Ok(id))) => {
             socket.keep_at_most(usize::MAX);
-            let attached = Attached { hub: &shared.hub, id };
-            let mut ended = pump_until(&mut socket, &attached, Router::finishes_work).await;
-            if ended.is_ok() {
-                let node = shared.clone();
-                let rest = async move { pump(&mut socket, Attached { hub: &node.hub, id }).await };
-                ended = Box::pin(shared.express.run(rest)).await;
-            }
+            let ended = pump(&mut socket, Attached { hub: &shared.hub, id }).await;
             tracing::debug!(%from, ?ended, "a connection has ended");
         }
         Ok(Ok(Err(refusal))) => {

@@ -2,7 +2,6 @@
 
 mod chores;
 mod config;
-mod express;
 mod greet;
 mod http;
 mod hub;
@@ -52,7 +51,6 @@ pub struct Node {
 
 struct Shared {
     hub: Hub,
-    express: express::Express,
     me: Member,
     config: Config,
     key: Option<ClusterKey>,
@@ -95,7 +93,6 @@ impl Node {
         let (dials, to_dial) = mpsc::unbounded_channel();
         let shared = Arc::new(Shared {
             hub: Hub::new(router, dials),
-            express: express::Express::start()?,
             me,
             key,
             local: config.is_local(address),
@@ -106,11 +103,9 @@ impl Node {
             stored: Mutex::default(),
         });
         let mut tasks = JoinSet::new();
-        let (host, node) = (mirror::host(shared.clone(), store.mirror_dir()), shared.clone());
-        tasks.spawn(async move { node.express.run(host).await });
+        tasks.spawn(mirror::host(shared.clone(), store.mirror_dir()));
         tasks.spawn(accept(shared.clone(), listener));
-        let (dialler, node) = (tick_and_dial(shared.clone(), to_dial), shared.clone());
-        tasks.spawn(async move { node.express.run(dialler).await });
+        tasks.spawn(tick_and_dial(shared.clone(), to_dial));
         let chores = chores::Chores::start(shared.clone(), store, folder)?;
         Ok(Self { shared, address, tasks, chores })
     }

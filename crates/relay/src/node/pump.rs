@@ -3,7 +3,7 @@
 use super::hub::Attached;
 use crate::{
     message::Message,
-    router::{ConnectionId, DropReason, Router, State},
+    router::{DropReason, State},
 };
 use sealrun_link::{FarEnd, Lane, frame::Frame, socket::Socket};
 use std::{
@@ -30,15 +30,6 @@ pub trait Port {
 
 /// Runs until the port or the router ends the connection.
 pub async fn pump(port: &mut impl Port, attached: Attached<'_>) -> io::Result<()> {
-    pump_until(port, &attached, |_, _| false).await
-}
-
-/// Also stops, with nothing lost, once `done` holds for the connection.
-pub async fn pump_until(
-    port: &mut impl Port,
-    attached: &Attached<'_>,
-    done: fn(&Router, ConnectionId) -> bool,
-) -> io::Result<()> {
     let lane = attached.with(|router, _| router.lane(attached.id));
     let turns = if lane == Some(Lane::Control) { CONTROL_TURNS } else { 1 };
     let mut state = None;
@@ -48,7 +39,7 @@ pub async fn pump_until(
             State::Open
         });
         for _ in 0..turns {
-            let again = turn(port, attached, done, state, cx)?;
+            let again = turn(port, &attached, state, cx)?;
             if *state == State::Closed {
                 return Poll::Ready(Ok(()));
             } else if !again {
@@ -65,7 +56,6 @@ pub async fn pump_until(
 fn turn(
     port: &mut impl Port,
     attached: &Attached<'_>,
-    done: fn(&Router, ConnectionId) -> bool,
     state: &mut State,
     cx: &mut Context<'_>,
 ) -> io::Result<bool> {
@@ -100,7 +90,7 @@ fn turn(
         {
             outgoing.push(message);
         }
-        if done(router, id) { State::Closed } else { router.state(id) }
+        router.state(id)
     });
     drained?;
 

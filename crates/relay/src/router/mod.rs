@@ -235,14 +235,6 @@ impl Router {
         self.connections.get(&id).map(|connection| connection.lane)
     }
 
-    /// Whether this is a trunk or a worker's connection, on the control lane.
-    pub fn finishes_work(&self, id: ConnectionId) -> bool {
-        self.connections.get(&id).is_some_and(|connection| match &connection.kind {
-            Kind::Party(guest) => guest.is_watchful(),
-            Kind::Inbound(_) | Kind::Outbound(_) => connection.lane == Lane::Control,
-        })
-    }
-
     pub fn state(&self, id: ConnectionId) -> State {
         match self.connections.contains_key(&id) {
             true if self.paused.contains(&id) => State::Paused,
