@@ -43,7 +43,7 @@ use std::{
 const OUTAGE: Duration = Duration::from_millis(500);
 /// Backlogs are sent at a random moment, over as long as they have waited but no longer than this.
 /// All at once, they would keep commits and people who are at their desks waiting for seconds.
-const LONGEST_SPREAD: Duration = Duration::from_secs(6);
+const LONGEST_SPREAD: Duration = Duration::from_secs(8);
 
 pub struct Core {
     identity: Arc<Identity>,

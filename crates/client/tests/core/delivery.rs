@@ -57,7 +57,7 @@ fn backlogs_come_back_spread_out_unless_their_user_asks_again() {
         pair.core.handle_link(&LinkEvent::Up, pair.now);
         (pair, job)
     };
-    let mut sent_by = [0; 6];
+    let mut sent_by = [0; 8];
     for seed in 0..60 {
         let (mut pair, _) = after_outage(seed);
         for sent in &mut sent_by {
@@ -65,7 +65,7 @@ fn backlogs_come_back_spread_out_unless_their_user_asks_again() {
             *sent += pair.submits();
         }
     }
-    assert!(sent_by[0] < 20 && (20..40).contains(&sent_by[2]) && sent_by[5] == 60, "{sent_by:?}");
+    assert!(sent_by[0] < 20 && (20..40).contains(&sent_by[3]) && sent_by[7] == 60, "{sent_by:?}");
 
     let (mut pair, job) = after_outage(1);
     assert!(pair.core.poll_command(pair.now).is_none());
