@@ -56,6 +56,29 @@ node, against 364. The p99 was 24.3 s against 22.7. Both runs came before worker
 **Nice -10 for the relay's threads**, as a diagnosis, took requests in about twice as fast and left the round trip to a mirror
 as it was.
 
+## Spreading the backlogs, for the outage test
+The spreading above was judged by the flood's p99 alone. The outage test has limits on time *during* the drain, and broke them
+only in its first 5 s: 170 to 290 threads were runnable, and every hop of a commit queued behind the requests. These are all its
+runs after workers [took turns](taking-turns.md). A short run has 1,000 jobs of history and an outage of 3 or 5 s.
+
+| Code | Run | Longest stall, s (limit 1) | Newcomers' receipts, p99, s (limit 2) |
+|---|---|---|---|
+| Turns only | full; short | 1.4; 3.6 | 2.3; about 7 |
+| With the changes above | short | 2.4 | 2.2 |
+| And trunks, workers and the mirror on threads of their own | short | 1.5 | 3.2 |
+| And backlogs spread over 6 s (2f8bee7) | short | 0.63 | 1.43 |
+| Spread over 6 s, one set of threads | full | 0.78 | 1.79 |
+
+Serving the queue better did not help enough, so we avoid the queue. A client sends each backlog at a random moment, over as long
+as it has waited (97ade5b). Whatever its user asks anew goes at once, which is why this is in the client and not in the redial.
+The flood's p99 was 17.2 s without and 17.0 s with a spread of 6 s, because the work is the same and cores are never idle. We then
+raised the cap to 8 s for margin (6bf86d9).
+
+**The price** is paid where the cores *would* be idle: after a long outage, a lone queued job waits 4 s more on average.
+
+The separate threads were removed (in the parent of 6bf86d9). A socket stays with the runtime that accepted it, so each hop cost
+one more wake-up: steady p99 was 13.9 ms with them and 12.1 ms without, and the nodes' CPU 7.7 against 5.7 ms a job.
+
 ## What clients still cost
 The aim was 0.15 ms a job. **It was missed.** About a third of their time is signing and saving before the relay returns,
 which the wait does not include. The rest is flat: the kernel has 27%, curve arithmetic and the allocator about 9% each, and

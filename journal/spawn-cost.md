@@ -29,6 +29,23 @@ pipe holds. A slot whose last task did so watches its pipes from the start.
 The gain was not seen every time. At load averages near 100, two more series gave 1,255 µs against the bare loop's 1,200,
 and 1,073 against 1,090.
 
+## Staying on one core
+
+Two of the variants above were rejected wrongly: the noise had hidden them. On an idle machine, a profile of the flood had
+interrupts between cores as the keepers' largest cost. A small C loop then compared ways to avoid them, for 0.7 s each.
+
+| Wall time a job, µs | 4 slots | 24 slots, 40 other threads | 32 slots |
+|---|---|---|---|
+| Free to move | 736 | 852 | 693 |
+| Keeper always on one core; the task freed before exec | 559 | 818 | 835 |
+| That, with `vfork` | 585 | 798 | 857 |
+| Keeper and task on one core, left when it is crowded | 550 | 720 | 727 |
+| **Keeper on one core, left when it is crowded; the task freed before exec** (724cab6) | **514** | **731** | 747 |
+
+A keeper that never moves loses when two land on one core. Leaving whenever a job took over 1.6 times its CPU time fixes
+most of that. The task always sees all its cores. In the flood, the busiest worker alone went from about 5,400 to 6,500 jobs a
+second. The same commit reads reports every 5 ms while the queue is deep, which halved the runner thread's share of the samples.
+
 ## 200 workers, Zipf 1
 
 Here the runner does not beat the bare loop. The figures include starting 800 keepers.
