@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -278,11 +278,11 @@ pub fn is_alive(pid: impl std::fmt::Display) -> bool {
     fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
 }
 
-/// Each lab has a loopback address of its own, where no other test can take its port.
+/// Each lab has a loopback address of its own, where no other test can take its port. It is not
+/// tried first, because a child that another test is just starting would inherit that listener.
 pub fn free_address() -> SocketAddr {
-    let [a, b, c] = sealrun_protocol::Rng::system().bytes();
-    let host = format!("127.{}.{b}.{}", a.max(1), c.clamp(1, 254));
-    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap()
+    let [a, b, c, port] = sealrun_protocol::Rng::system().bytes();
+    ([127, a.max(1), b, c.clamp(1, 254)], 9500 + u16::from(port)).into()
 }
 
 fn start_relay(scratch: &Scratch) -> (Process, String) {
