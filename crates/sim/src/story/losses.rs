@@ -124,33 +124,42 @@ impl Story {
     pub(super) fn move_and_roll_back(&mut self) -> Result<(), Violation> {
         self.world.report.count("loss: worker rolled back while its log moves");
         self.may_have_few_members = true;
-        self.world.large_outputs_percent = 100;
-        let burst = (0..5).map(|_| self.draft("quick")).collect();
-        self.world.submit(0, burst);
-        self.world.run_for(Duration::from_secs(1))?;
-        self.world.large_outputs_percent = 2;
+        self.lengthen_log()?;
         let homes = [(); 2].map(|()| self.world.dice.below(self.world.nodes.len()));
         for home in homes {
             self.back_up();
             self.drain_all_but(home);
-            for _ in 0..6 {
-                self.act();
-                self.world.run_for(Duration::from_secs(1))?;
-            }
+            self.work_for(6)?;
         }
         self.drain_all_but(homes[0]);
-        self.world.weather.lose = 20;
-        let used =
-            |story: &Self| story.world.nodes.iter().map(|node| node.disk.used_bytes()).sum::<u64>();
-        let (before, give_up_at) = (used(self), self.world.now + Duration::from_secs(6));
-        while used(self) < before + 50_000 && self.world.now < give_up_at {
-            self.world.run_for(Duration::from_millis(5))?;
-        }
+        self.begin_to_fill(1)?;
         let backup = self.world.dice.any(&self.worker_backups);
         self.world.install(self.only_copy(), backup.expect("every calm makes one").copy());
         self.world.run_for(Duration::from_secs(3))?;
         (0..self.world.nodes.len()).for_each(|node| self.world.set_draining(node, false));
         self.calm()
+    }
+
+    /// Makes the log too long for one message.
+    pub(super) fn lengthen_log(&mut self) -> Result<(), Violation> {
+        self.world.large_outputs_percent = 100;
+        let burst = (0..5).map(|_| self.draft("quick")).collect();
+        self.world.submit(0, burst);
+        self.world.run_for(Duration::from_secs(1))?;
+        self.world.large_outputs_percent = 2;
+        Ok(())
+    }
+
+    /// Runs until this many newcomers have a part of the log. Lost messages hold up the rest.
+    pub(super) fn begin_to_fill(&mut self, newcomers: u64) -> Result<(), Violation> {
+        self.world.weather.lose = 20;
+        let used =
+            |story: &Self| story.world.nodes.iter().map(|node| node.disk.used_bytes()).sum::<u64>();
+        let (before, give_up_at) = (used(self), self.world.now + Duration::from_secs(6));
+        while used(self) < before + 50_000 * newcomers && self.world.now < give_up_at {
+            self.world.run_for(Duration::from_millis(5))?;
+        }
+        Ok(())
     }
 
     /// Damage counts as a fault until it has been found, so a calm begins by looking for it.
@@ -186,7 +195,7 @@ impl Story {
         Some(Loss::Cloned { mirror_wiped_too: false })
     }
 
-    fn drain_all_but(&mut self, home: usize) {
+    pub(super) fn drain_all_but(&mut self, home: usize) {
         tracing::debug!("every node but {home} drains");
         (0..self.world.nodes.len()).for_each(|node| self.world.set_draining(node, node != home));
     }

@@ -5,6 +5,7 @@ mod faults;
 mod losses;
 #[cfg(test)]
 mod scripted;
+mod silence;
 mod users;
 
 use crate::{
@@ -79,6 +80,9 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
     }
     story.calm()?;
     story.audit()?;
+    if !hostile && !story.may_have_few_members && story.world.dice.percent(30) {
+        story.hide_the_latest_log()?;
+    }
     story.world.report.counts.insert("run: virtual hours", story.world.now.as_secs() / 3600);
     Ok(story.world.report)
 }

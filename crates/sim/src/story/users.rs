@@ -1,12 +1,16 @@
 //! What users and the worker's administrator do.
 
 use super::Story;
-use crate::world::{CLIENTS, COPIES, Who, blob_of};
+use crate::{
+    Violation,
+    world::{CLIENTS, COPIES, Who, blob_of},
+};
 use sealrun_client::core::Draft;
 use sealrun_protocol::{
     Address, BlobId, GrantId, Hash, Label, codec, job::Request, limits::MAX_LIFETIME_MS,
     message::Ask, signed::Signed,
 };
+use std::time::Duration;
 
 impl Story {
     pub(super) fn act(&mut self) {
@@ -57,6 +61,14 @@ impl Story {
                 self.world.submit(client, vec![draft]);
             }
         }
+    }
+
+    pub(super) fn work_for(&mut self, seconds: usize) -> Result<(), Violation> {
+        for _ in 0..seconds {
+            self.act();
+            self.world.run_for(Duration::from_secs(1))?;
+        }
+        Ok(())
     }
 
     pub(super) fn draft(&mut self, task: &str) -> Draft {
