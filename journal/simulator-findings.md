@@ -48,7 +48,9 @@ now waits ([terms-and-members.md](terms-and-members.md#two-old-disks)).
   A plot that does that catches it.
 - The model found that a retired mirror vouched for the first part of its refill. No seed had, since logs fitted in one message
   and rarely came back to a mirror. With large outputs and drains in turn, that mutant is caught too.
-- Since a start hears every mirror, two mutants survive: the refill without a change of members, and the retired mirror that
-  vouches early. No plot has been written yet that reaches them again.
+- Once a start heard every mirror, two mutants survived 15,000 to 20,000 seeds: the refill without a change of members, and
+  the retired mirror that vouches early. The likely reason is that a random cut lasts 6 s at most, and then the mirror with the
+  latest log corrects the old copy. Two plots now keep that mirror silent, and catch them at seeds 0 and 1 (5adc678). Running
+  their directed tests from `mutate.py` would have been less work, but would have left the simulator as blind as before.
 
 Random faults found the shallow bugs within minutes, and the deep ones only once a plot pointed at them.
