@@ -10,7 +10,51 @@ a fresh machine, so figures compare only within a table. CPU is in seconds for 1
 
 ## The later version against it
 
-The full flood, `--jobs 300000`. **This machine was noisy**: its cores waited 9 to 114 s in all for the host's in each run.
+All three tables are of the full flood, `--jobs 300000`. The host's noise is the time that the machine's cores waited for
+the host's, summed over the cores and over a run, its set-up included.
+
+### 6bf86d9 against `first-working`
+
+6bf86d9 has the present form of [taking turns](taking-turns.md), and mimalloc. **This machine was noisy.**
+
+| | `first-working` | 6bf86d9 |
+|---|---|---|
+| Result p50, s | 15.0 (14.0 to 21.2) | 13.2 (11.1 to 14.3) |
+| Result p99, s | 28.9 (28.4 to 36.4) | 26.6 (21.6 to 28.2) |
+| Acknowledgement p99, s | 19.0 (17.0 to 25.0) | 8.2 (7.4 to 9.4) |
+| Jobs/s | 10,176 (8,120 to 10,358) | 11,053 (10,445 to 13,544) |
+| CPU | 2.12 (2.08 to 2.84) | 2.14 (1.77 to 2.27) |
+| CPU of servers; workers and tasks; clients | 0.24; 1.53; 0.40 | 0.17; 1.65; 0.32 |
+| Result p99, s, by run | 28.4, 36.4, 28.9 | 26.6, 28.2, 21.6 |
+| Cores' wait for the host, s, by run | 26, 75, 44 | 60, 70, 29 |
+
+Acknowledgements come in under half the time. Every run of 6bf86d9 had a lower result p99 than every run of the baseline, but
+the medians differ by 2.3 s and the baseline's runs by 8.0 s, so this does not establish the size of a gain. Total CPU shows
+no difference. On both sides the p99 rose with the host's noise. Runs with a like wait, paired afterwards, give 28.4 against
+21.6 s (waits of 26 and 29 s) and 36.4 against 28.2 s (75 and 70 s).
+
+### 6bf86d9 against e5d5bcb and NATS
+
+e5d5bcb lies between the two versions above. It has no turn-taking, and its workers use glibc's allocator. NATS 2.15.1 ran
+just before each run of 6bf86d9, as `nats-peer --nodes 3 --jobs 300000`. This machine was quieter.
+
+| | e5d5bcb | 6bf86d9 | NATS |
+|---|---|---|---|
+| Result p50, s | 10.2 (10.1 to 12.0) | 9.6 (9.3 to 9.6) | 12.8 (12.4 to 15.5) |
+| Result p99, s | 22.7 (22.0 to 24.8) | 19.5 (19.0 to 19.5) | 28.6 (28.2 to 30.8) |
+| Acknowledgement p99, s | 12.5 (11.5 to 14.3) | 5.1 (5.0 to 5.8) | 17.7 (16.1 to 18.5) |
+| Jobs/s | 12,926 (11,810 to 13,323) | 15,057 (15,016 to 15,409) | 10,215 (9,513 to 10,373) |
+| CPU | 1.67 (1.63 to 1.87) | 1.65 (1.62 to 1.66) | 2.04 (2.00 to 2.05) |
+| CPU of servers; workers and tasks; clients | 0.14; 1.27; 0.28 | 0.15; 1.22; 0.28 | 0.75; 1.24; 0.05 |
+| Result p99, s, by run | 24.8, 22.0, 22.7 | 19.0, 19.5, 19.5 | 28.6, 30.8, 28.2 |
+| Cores' wait for the host, s, by run | 16, 8, 12 | 31, 28, 42, with NATS's | Not measured apart |
+
+The result p99 is 14% below e5d5bcb's: 3.2 s, against a range of 2.8 s among that version's runs. CPU is unchanged. Against
+NATS, the p99 is 0.68 and CPU 0.81, so **the goals of 0.5 and 0.7 were both missed** on this machine.
+
+### Earlier: f015ee8 against `first-working`
+
+**This machine was noisy** too.
 
 | | `first-working` | f015ee8 |
 |---|---|---|
@@ -25,8 +69,7 @@ The full flood, `--jobs 300000`. **This machine was noisy**: its cores waited 9 
 Acknowledgements clearly come sooner. The medians overstate the other gains, because the later version had the quieter runs.
 The two runs with a like wait (25 and 20 s) give a result p99 of 24.8 against 20.0 s, and CPU of 1.81 against 1.69.
 
-f015ee8 had turn-taking and mimalloc, which were both [removed later](the-flood.md). The final version was not run in turn
-with `first-working`.
+f015ee8 had an earlier form of turn-taking, and mimalloc. Both were [removed](the-flood.md) before e5d5bcb.
 
 ## What mirrors cost
 
