@@ -49,6 +49,9 @@ No worker with a deliberate fault was run against these rules.
 | `95cce76` | Separate, 250 jobs/s | 54,458 | 0 | 0 |
 | The same | Separate, 2,500 jobs/s | 522,869 | 0 | 0 |
 | `10e54d8` | One machine, two runs, with bad requests | 4,216 | 0 | 0 |
+| `6bf86d9` | One machine, three runs | 92,980 | 0 | 0 |
+| The same | Separate, 250 jobs/s | 56,576 | 0 | 0 |
+| The same | Separate, 2,500 jobs/s | 527,462 | 0 | 0 |
 
 A job with no receipt is reported again, as a mismatch, if its proof is taken later. Those reports are not counted here,
 and only the first ten of each run were printed. In the first run on separate machines the replacement relay node could not
@@ -64,6 +67,9 @@ be started, so that run ended on two nodes.
   to 30 s later. Either of the two could stall them in that time. At `95cce76`, all 24 went straight to three, in both runs.
 - **The manual** had no format for proofs, which was guessed from a sample. It also warned against restoring a mirror's
   disk, while promising that any one disk may be restored. The check restores one in every round, with no harm seen.
+- **No bad request ran,** of 28,773 on separate machines. Workers called the wrongly signed ones invalid, refused the
+  expired ones, and said nothing about calls that they could not decode. A stranger's own request, and one under a grant
+  that never existed, got *not now*, as the protocol says.
 - **`fetch --json`** gave `stdout: null` for a short text output when the result was a blob. No rule checks this.
 
 ## Its own mistakes
@@ -71,3 +77,6 @@ be started, so that run ended on two nodes.
 Its first run passed `jobs` two options that exclude each other. On separate machines, one verdict was first taken with a
 client's record missing, and called that client's jobs unasked for; another stopped at a job left in a home by the run
 before. Both were judged again from the same records, with nothing rerun.
+
+At `6bf86d9` the WebSocket library logged one internal error, "stream ended", in a recorder on separate machines. The
+recorder carried on, and every one of its jobs was settled.
