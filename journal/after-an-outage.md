@@ -68,13 +68,16 @@ runs after workers [took turns](taking-turns.md). A short run has 1,000 jobs of 
 | And trunks, workers and the mirror on threads of their own | short | 1.5 | 3.2 |
 | And backlogs spread over 6 s (2f8bee7) | short | 0.63 | 1.43 |
 | Spread over 6 s, one set of threads | full | 0.78 | 1.79 |
+| Spread over 8 s (6bf86d9) | full, with the real 20 minutes | 0.89 | 1.64 |
 
 Serving the queue better did not help enough, so we avoid the queue. A client sends each backlog at a random moment, over as long
 as it has waited (97ade5b). Whatever its user asks anew goes at once, which is why this is in the client and not in the redial.
 The flood's p99 was 17.2 s without and 17.0 s with a spread of 6 s, because the work is the same and cores are never idle. We then
 raised the cap to 8 s for margin (6bf86d9).
 
-**The price** is paid where the cores *would* be idle: after a long outage, a lone queued job waits 4 s more on average.
+**The price** is paid where the cores *would* be idle: after a long outage, a lone queued job waits 4 s more on average. The
+realistic flood at a tenth of the size went from an added p99 of 3.8 s (5.4, 5.9 and 3.2 s in runs just before) to 7.6 s, and now
+misses its 5 s. A better design would have the relay say how long to spread, from the number of logins that it sees. It was not built.
 
 The separate threads were removed (in the parent of 6bf86d9). A socket stays with the runtime that accepted it, so each hop cost
 one more wake-up: steady p99 was 13.9 ms with them and 12.1 ms without, and the nodes' CPU 7.7 against 5.7 ms a job.

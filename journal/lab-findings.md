@@ -76,3 +76,6 @@ minute or two without use.
 - One proxy for each node ran out of open files when most parties chose that node.
 - `flood` held back its newcomers and crashes until the hot worker's mirrors had caught up. That took 16 s, and hid the
   worst of the drain. They now begin with the first result.
+
+**One failed `replay` run.** On an overloaded machine, a node's memory once stepped from 93 to 153 MiB, and storms slowed jobs
+1.44 times. The cause was not confirmed. Both later runs passed, the last on an idle machine at 6bf86d9.

@@ -58,3 +58,8 @@ jobs need an index on disk, which [the log does without](log-without-snapshots.m
 
 **The allocator.** With mimalloc, a new worker's RSS was 15.3 MiB, and 18.1 after 100 jobs, against
 12.8 and 14.5 with the C library's.
+
+**Memory at 6bf86d9.** mimalloc came back for its speed. Asking it every 2 s to return free memory (41276fb) took the RSS
+after 20,000 jobs from 49 MiB to 26 to 29, against 68 with the C library. A new worker's RSS rose from 12.8 MiB to 14.5 in one
+build and 16.5 in the last, which misses the 15. A restart with a million jobs took 6.7 to 7.1 s and 141 MiB at 9ee0e17, and was not
+timed again.

@@ -44,7 +44,7 @@ interrupts between cores as the keepers' largest cost. A small C loop then compa
 
 A keeper that never moves loses when two land on one core. Leaving whenever a job took over 1.6 times its CPU time fixes
 most of that. The task always sees all its cores. In the flood, the busiest worker alone went from about 5,400 to 6,500 jobs a
-second. The same commit reads reports every 5 ms while the queue is deep, which halved the runner thread's share of the samples.
+second, in single runs on a drifting host; the flood's total CPU [did not fall](the-flood.md#where-it-stands-at-6bf86d9). The same commit reads reports every 5 ms while the queue is deep, which halved the runner thread's share of the samples.
 
 ## 200 workers, Zipf 1
 

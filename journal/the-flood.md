@@ -69,7 +69,9 @@ glibc's allocator was a tenth of the samples outside spawning. mimalloc (d9ea837
 the whole and under the noise. It took an idle worker from 12.8 to 15.3 MiB, so `sealrun` went back to glibc (5955fad). The
 lab's drivers, which each host 280 clients, keep it.
 
-## Why the goal is out of reach here
+It was [built a third time](taking-turns.md), and stayed.
+
+## Why the goal seemed out of reach at 9ee0e17
 
 | Part | CPU, ms a job |
 |---|---|
@@ -86,7 +88,28 @@ lab's drivers, which each host 280 clients, keep it.
 - Outside spawning the profile is flat. No function has over 3% of the samples; the largest groups are wake-ups, copying,
   BLAKE3 and curve arithmetic.
 
-The version that remains has a p99 of 21.7 s, 0.71 of NATS's. Its limit is again the busiest worker, which finishes alone.
+That version had a p99 of 21.7 s, 0.71 of NATS's. Its limit was again the busiest worker, which finished alone.
 
-Not tried: fewer polls from waiting clients, which we estimate at a third of all messages; sending the third mirror its
-entries lazily; whole-program optimisation.
+## Where it stands at 6bf86d9
+
+The busiest worker now starts at once and ends with the others. What is left is CPU: 300,000 jobs at about 1.5 ms inside the
+clock take 14 s of 32 cores, and a tenth of the machine is left idle on purpose.
+
+| Part | Share of samples |
+|---|---|
+| The task's own process; half is its C library probing the processor, which traps in a virtual machine | 36% |
+| Keepers: clone, the first half of exec, reaping, pipes | 16% |
+| Workers' own threads | 13% |
+| Clients | 10% |
+| Nodes and mirrors (this profile still had [separate threads](after-an-outage.md)) | 9% |
+| Idle | 10% |
+| Syncs, the runner's thread and the rest | 6% |
+
+**We overrated our CPU savings.** Single runs showed a job falling from 1.56 to 1.34 ms with cores kept, reports gathered and
+mimalloc. An hour later the same kind of build took 1.65, and a bare spawn loop had slowed from 659 to 826 µs: much of the gain
+had been the host. In turn with the older version on a second machine, CPU a job did not change (1.67 and 1.65 ms), and the p99
+fell by 14%, from 22.7 to 19.5 s. We did not profile that machine, and do not know why it packs the work less well.
+
+mimalloc is back in `sealrun` (c095a22). Whole-program optimisation with one codegen unit showed no gain in one run (17.3 s),
+and took over 11 minutes of CPU to build. Not tried: sending the third mirror its entries lazily, and preparing a slot's next
+process while the last one runs.
