@@ -6,6 +6,7 @@ mod depth;
 pub mod fake;
 mod files;
 mod real;
+mod syncs;
 
 pub use courtesy::in_background;
 pub use depth::in_slices;
@@ -13,6 +14,7 @@ pub use files::{
     create_private_dir, free_bytes, is_full, lock_dir, replace_file, sync_dir, sync_name,
 };
 pub use real::RealDisk;
+pub use syncs::SyncThreads;
 
 use std::{io, ops::Range};
 

@@ -1,6 +1,9 @@
-//! A folder on a real file system. A thread of its own does the syncs.
+//! A folder on a real file system. Another thread does the syncs.
 
-use crate::{Disk, SyncTicket, create_private_dir, replace_file, sync_dir};
+use crate::{
+    Disk, SyncThreads, SyncTicket, create_private_dir, replace_file, sync_dir,
+    syncs::{Changes, Syncs},
+};
 use std::{
     cell::Cell,
     collections::BTreeMap,
@@ -10,8 +13,7 @@ use std::{
     ops::Range,
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::{Arc, Condvar, Mutex, MutexGuard, mpsc},
-    thread,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -22,43 +24,34 @@ pub struct RealDisk {
     dir: PathBuf,
     open: BTreeMap<String, Arc<File>>,
     dirty: Changes,
-    requests: mpsc::Sender<Changes>,
-    progress: Arc<Progress>,
+    syncs: Syncs,
     tickets: SyncTicket,
     /// Free space is asked about for every job, which is too often for a system call.
     free: Cell<Option<(Instant, u64)>>,
-}
-
-#[derive(Default)]
-struct Changes {
-    files: Vec<Arc<File>>,
-    names: bool,
-    ticket: SyncTicket,
-}
-
-struct Progress {
-    synced: Mutex<Result<SyncTicket, String>>,
-    changed: Condvar,
 }
 
 impl RealDisk {
     /// `on_synced` is called from another thread whenever [`Disk::synced`] has news.
     ///
     /// What a killed process left unsynced is synced first, so nothing read here can vanish later.
-    pub fn open(dir: &Path, on_synced: impl Fn() + Send + 'static) -> io::Result<Self> {
+    pub fn open(dir: &Path, on_synced: impl Fn() + Send + Sync + 'static) -> io::Result<Self> {
+        Self::open_on(SyncThreads::start(NonZero::<usize>::MIN)?, dir, on_synced)
+    }
+
+    /// As [`Self::open`], on threads that other folders may use too.
+    pub fn open_on(
+        threads: SyncThreads,
+        dir: &Path,
+        on_synced: impl Fn() + Send + Sync + 'static,
+    ) -> io::Result<Self> {
         create_private_dir(dir)?;
         for entry in fs::read_dir(dir)? {
             File::open(entry?.path())?.sync_all()?;
         }
         sync_dir(dir)?;
-        let progress = Arc::new(Progress { synced: Mutex::new(Ok(0)), changed: Condvar::new() });
-        let (requests, queue) = mpsc::channel();
-        let (folder, shared) = (dir.to_owned(), progress.clone());
-        thread::Builder::new()
-            .name("sync".into())
-            .spawn(move || sync_all(&folder, &queue, &shared, on_synced))?;
+        let syncs = Syncs::new(dir.to_owned(), threads, on_synced);
         let (dir, open, dirty) = (dir.to_owned(), BTreeMap::new(), Changes::default());
-        Ok(Self { dir, open, dirty, requests, progress, tickets: 0, free: Cell::new(None) })
+        Ok(Self { dir, open, dirty, syncs, tickets: 0, free: Cell::new(None) })
     }
 
     fn file(&mut self, name: &str, create: bool) -> io::Result<Arc<File>> {
@@ -118,20 +111,17 @@ impl Disk for RealDisk {
 
     fn start_sync(&mut self) -> SyncTicket {
         self.tickets += 1;
-        // The thread ends only after a failure, which `synced` reports.
-        let _ = self.requests.send(Changes { ticket: self.tickets, ..mem::take(&mut self.dirty) });
+        self.syncs.start(Changes { ticket: self.tickets, ..mem::take(&mut self.dirty) });
         self.tickets
     }
 
     fn synced(&mut self) -> io::Result<SyncTicket> {
-        self.progress.lock().clone().map_err(io::Error::other)
+        self.syncs.synced()
     }
 
     fn sync_now(&mut self) -> io::Result<()> {
         let ticket = self.start_sync();
-        let behind = |synced: &mut Result<_, _>| synced.as_ref().is_ok_and(|&done| done < ticket);
-        drop(self.progress.changed.wait_while(self.progress.lock(), behind));
-        self.synced().map(drop)
+        self.syncs.wait_for(ticket)
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
@@ -147,51 +137,6 @@ impl Disk for RealDisk {
         let len = NonZero::new(bytes.end.saturating_sub(bytes.start));
         if let Some(file) = self.open.get(name).filter(|_| len.is_some()) {
             _ = rustix::fs::fadvise(file, bytes.start, len, rustix::fs::Advice::DontNeed);
-        }
-    }
-}
-
-impl Changes {
-    fn add(&mut self, file: Arc<File>) {
-        if !self.files.iter().any(|known| Arc::ptr_eq(known, &file)) {
-            self.files.push(file);
-        }
-    }
-
-    fn sync(&self, dir: &Path) -> io::Result<SyncTicket> {
-        for file in &self.files {
-            // After a failure Linux marks the pages clean, and a restart would read them as saved.
-            let evict =
-                |_: &_| _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
-            crate::courtesy::in_foreground(|| file.sync_data()).inspect_err(evict)?;
-        }
-        if self.names {
-            sync_dir(dir)?;
-        }
-        Ok(self.ticket)
-    }
-}
-
-impl Progress {
-    fn lock(&self) -> MutexGuard<'_, Result<SyncTicket, String>> {
-        self.synced.lock().expect("no holder panics")
-    }
-}
-
-fn sync_all(dir: &Path, queue: &mpsc::Receiver<Changes>, progress: &Progress, notify: impl Fn()) {
-    while let Ok(mut changes) = queue.recv() {
-        for later in queue.try_iter() {
-            later.files.into_iter().for_each(|file| changes.add(file));
-            changes.names |= later.names;
-            changes.ticket = later.ticket;
-        }
-        let result = changes.sync(dir);
-        let failed = result.is_err();
-        *progress.lock() = result.map_err(|e| format!("cannot sync {}: {e}", dir.display()));
-        progress.changed.notify_all();
-        notify();
-        if failed {
-            return;
         }
     }
 }
