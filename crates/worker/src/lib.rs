@@ -12,4 +12,4 @@ mod state;
 pub use config::{Config, ConfigError};
 pub use machine::Command;
 pub use setup::{InitOptions, address, check, init, release, unseal_recovery};
-pub use shell::{admin, recover, run};
+pub use shell::{Host, OnFinished, Slots, admin, recover, run, run_on};

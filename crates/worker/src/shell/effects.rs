@@ -3,35 +3,41 @@
 use super::Shell;
 use crate::{machine::Effect, setup};
 use anyhow::Result;
+use sealrun_bulk::on_thread;
 use sealrun_disk::{create_private_dir, replace_file};
 use sealrun_protocol::{JobId, limits::BATCH_BYTES};
 use sealrun_runner::Runner;
 use serde_json::json;
-use std::{fs, io, sync::mpsc, thread};
+use std::{fs, mem, time::Duration};
+use tokio::{sync::mpsc, task::JoinHandle, time::timeout};
 
-/// Deletes jobs' folders, since a large result takes long enough to hold up other jobs. Its thread
-/// starts with the worker: later on, the machine may have none to spare.
-pub(super) struct Sweeper(Option<(mpsc::Sender<JobId>, thread::JoinHandle<()>)>);
+const SWEEP_AT_ONCE: usize = 64;
+const LAST_SWEEP_WAIT: Duration = Duration::from_secs(5);
 
-impl Sweeper {
-    pub fn start(runner: Runner) -> io::Result<Self> {
-        // The queue holds one ID for each folder that is still on disk.
-        let (sender, jobs) = mpsc::channel();
-        let sweep = move || jobs.into_iter().for_each(|job| runner.discard(job));
-        Ok(Self(Some((sender, thread::Builder::new().name("sweeper".into()).spawn(sweep)?))))
-    }
-
-    fn discard(&self, job: JobId) {
-        self.0.iter().for_each(|(sender, _)| _ = sender.send(job));
-    }
+/// Deletes jobs' folders, since a large result takes long enough to hold up other jobs.
+pub(super) struct Sweeper {
+    /// It holds one ID for each folder that is still on disk.
+    queue: mpsc::UnboundedSender<JobId>,
+    task: JoinHandle<()>,
 }
 
-impl Drop for Sweeper {
-    fn drop(&mut self) {
-        if let Some((sender, thread)) = self.0.take() {
-            drop(sender);
-            let _ = thread.join();
-        }
+impl Sweeper {
+    pub fn start(runner: Runner) -> Self {
+        let (queue, mut waiting) = mpsc::unbounded_channel();
+        let task = tokio::spawn(async move {
+            let mut jobs = Vec::new();
+            while waiting.recv_many(&mut jobs, SWEEP_AT_ONCE).await > 0 {
+                let (jobs, runner) = (mem::take(&mut jobs), runner.clone());
+                on_thread(move || jobs.into_iter().for_each(|job| runner.discard(job))).await;
+            }
+        });
+        Self { queue, task }
+    }
+
+    /// What is not gone in time, perhaps because no thread can start, goes at the next start.
+    pub async fn finish(self) {
+        drop(self.queue);
+        let _ = timeout(LAST_SWEEP_WAIT, self.task).await;
     }
 }
 
@@ -47,17 +53,18 @@ impl Shell {
     }
 
     fn carry_out(&mut self, effect: Effect) -> Result<()> {
-        let Self { worker, runner, vault, .. } = self;
+        let Self { worker, slots, vault, .. } = self;
+        let runner = slots.files();
         match effect {
-            Effect::Launch(launch) => runner.launch(launch),
-            Effect::Cancel(job) => runner.cancel(job),
-            Effect::Recall => worker.handle_recalled(runner.recall())?,
+            Effect::Launch(launch) => slots.launch(launch),
+            Effect::Cancel(job) => slots.cancel(job),
+            Effect::Recall => worker.handle_recalled(slots.recall())?,
             Effect::Salvage(job) => worker.handle_salvaged(job, runner.salvage(job))?,
             Effect::ReadLog { session, job, stream, offset } => {
                 let bytes = runner.read_log(job, stream, offset, BATCH_BYTES);
                 worker.handle_log(session, (job, stream, offset), bytes);
             }
-            Effect::Discard(job) => self.sweeper.discard(job),
+            Effect::Discard(job) => _ = self.sweeper.queue.send(job),
             Effect::SetAside(job, folder) => {
                 let aside = self.dir.join("oversize");
                 let moved = create_private_dir(&aside)
@@ -78,7 +85,7 @@ impl Shell {
             Effect::Forget(blob) => vault.forget(blob),
             Effect::Sweep { blobs, jobs } => {
                 vault.sweep(blobs);
-                let leftovers = runner.leftovers().into_iter();
+                let leftovers = slots.leftovers().into_iter();
                 leftovers.filter(|job| !jobs.contains(job)).for_each(|job| runner.discard(job));
             }
             Effect::SetMirrors(members, former) => vault.set_mirrors(members, former),

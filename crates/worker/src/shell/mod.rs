@@ -2,11 +2,13 @@
 
 mod control;
 mod effects;
+mod host;
 mod neighbours;
 mod privacy;
 mod restore;
 
 pub use control::admin;
+pub use host::{Host, OnFinished, Slots};
 pub use restore::recover;
 
 use crate::{
@@ -15,12 +17,13 @@ use crate::{
     setup,
 };
 use anyhow::{Context as _, Result, bail};
+use host::OwnProcess;
 use neighbours::Neighbours;
 use sealrun_bulk::{Vault, VaultConfig, VaultEvent};
 use sealrun_disk::RealDisk;
 use sealrun_link::{Alarm, Lane, Link, LinkEvent};
 use sealrun_protocol::{Now, Rng};
-use sealrun_runner::{Finished, Runner};
+use sealrun_runner::Finished;
 use std::{
     collections::HashMap,
     future::poll_fn,
@@ -57,8 +60,8 @@ struct Shell {
     link: Link,
     /// The journal has a connection of its own, so that no flood of calls delays a commit.
     mirror_link: Link,
-    neighbours: Neighbours,
-    runner: Runner,
+    neighbours: Option<Neighbours>,
+    slots: Arc<dyn Slots>,
     sweeper: effects::Sweeper,
     vault: Vault,
     events: mpsc::UnboundedReceiver<Event>,
@@ -76,12 +79,16 @@ struct Shell {
 /// Runs the worker in `dir` until SIGTERM or SIGINT, which let running jobs finish. A second one
 /// kills them. SIGHUP reloads `worker.toml`.
 pub async fn run(dir: &Path) -> Result<()> {
-    let config = setup::check(dir)?;
-    let _lock = setup::lock(dir)?;
-    serve(dir, config).await
+    run_on(&OwnProcess, dir, setup::check(dir)?).await
 }
 
-async fn serve(dir: &Path, config: Config) -> Result<()> {
+/// As [`run`], for load tests whose workers share a process.
+pub async fn run_on(host: &impl Host, dir: &Path, config: Config) -> Result<()> {
+    let _lock = setup::lock(dir)?;
+    serve(host, dir, config).await
+}
+
+async fn serve<H: Host>(host: &H, dir: &Path, config: Config) -> Result<()> {
     let dir = dir.canonicalize()?;
     let identity = Arc::new(setup::identity(&dir)?);
     let (sender, events) = mpsc::unbounded_channel();
@@ -108,14 +115,16 @@ async fn serve(dir: &Path, config: Config) -> Result<()> {
         private: privacy::hidden(&dir, &config.hide),
         sandbox: config.sandbox,
     };
-    let runner = Runner::start(tasks, forward(&sender, Event::Finished))
+    let slots = host
+        .slots(tasks, Box::new(forward(&sender, Event::Finished)))
         .context("cannot prepare to run tasks")?;
-    let sweeper = effects::Sweeper::start(runner.clone()).context("cannot start a thread")?;
+    let sweeper = effects::Sweeper::start(slots.files().clone());
     let blobs =
         VaultConfig { dir: dir.join("blobs"), identity: identity.clone(), link: config.link() };
     let vault = Vault::start(blobs, forward(&sender, Event::Vault))?;
     let synced = forward(&sender, |()| Event::Synced);
-    let disk = RealDisk::open(&dir.join(setup::JOURNAL), move || synced(()))?;
+    let disk =
+        RealDisk::open_on(host.sync_threads()?, &dir.join(setup::JOURNAL), move || synced(()))?;
     let link = Link::connect(config.link(), identity.clone(), Some(Lane::Control), Lane::Control);
     let mirror_link = Link::connect_watchful(config.link(), identity.clone());
     tracing::info!(address = %identity.address(), "starting");
@@ -133,8 +142,8 @@ async fn serve(dir: &Path, config: Config) -> Result<()> {
         worker,
         link,
         mirror_link,
-        neighbours: Neighbours::default(),
-        runner,
+        neighbours: H::IS_OWN.then(Neighbours::default),
+        slots,
         sweeper,
         vault,
         events,
@@ -147,8 +156,9 @@ async fn serve(dir: &Path, config: Config) -> Result<()> {
         give_up_at: None,
     };
     let result = poll_fn(|cx| shell.poll(cx)).await;
-    shell.runner.kill_all();
+    shell.slots.kill_all();
     shell.link.close().await;
+    shell.sweeper.finish().await;
     result
 }
 
@@ -183,8 +193,10 @@ impl Shell {
             }
         }
         let now = Now::system();
-        let (waiting, slots) = (self.worker.busy_jobs(), self.started_with.slots);
-        self.worker.hold_busy_jobs(self.neighbours.must_wait(waiting, slots, now));
+        if let Some(neighbours) = &mut self.neighbours {
+            let (waiting, slots) = (self.worker.busy_jobs(), self.started_with.slots);
+            self.worker.hold_busy_jobs(neighbours.must_wait(waiting, slots, now));
+        }
         self.worker.advance(now)?;
         if self.carry_out_effects()? {
             cx.waker().wake_by_ref();
@@ -193,11 +205,9 @@ impl Shell {
         if self.is_done(now) {
             return Poll::Ready(Ok(()));
         }
+        let turn = self.neighbours.as_ref().and_then(Neighbours::check_at);
         if let Some(at) =
-            [self.worker.poll_timeout(), backlog, self.give_up_at, self.neighbours.check_at()]
-                .into_iter()
-                .flatten()
-                .min()
+            [self.worker.poll_timeout(), backlog, self.give_up_at, turn].into_iter().flatten().min()
         {
             self.alarm.set(cx, at);
         }

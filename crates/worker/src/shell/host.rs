@@ -1,0 +1,67 @@
+//! What a worker takes from its machine. A load test can have thousands share these.
+
+use sealrun_disk::SyncThreads;
+use sealrun_protocol::JobId;
+use sealrun_runner::{Config, Finished, Launch, Runner};
+use std::{io, num::NonZero, sync::Arc};
+
+pub type OnFinished = Box<dyn Fn(Finished) + Send + Sync>;
+
+pub trait Host: Sync {
+    /// Whether the worker is the only one in its process. Only such workers take turns.
+    const IS_OWN: bool;
+
+    fn slots(&self, config: Config, on_finished: OnFinished) -> io::Result<Arc<dyn Slots>>;
+    fn sync_threads(&self) -> io::Result<SyncThreads>;
+}
+
+/// Runs one worker's tasks. Each method does what [`Runner`]'s does.
+pub trait Slots: Send + Sync {
+    fn launch(&self, launch: Launch);
+    fn recall(&self) -> Vec<JobId>;
+    fn cancel(&self, job: JobId);
+    fn kill_all(&self);
+    fn leftovers(&self) -> Vec<JobId>;
+    /// Where its jobs' files are. Other workers' may be there too.
+    fn files(&self) -> &Runner;
+}
+
+pub(super) struct OwnProcess;
+
+impl Host for OwnProcess {
+    const IS_OWN: bool = true;
+
+    fn slots(&self, config: Config, on_finished: OnFinished) -> io::Result<Arc<dyn Slots>> {
+        Ok(Arc::new(Runner::start(config, on_finished)?))
+    }
+
+    fn sync_threads(&self) -> io::Result<SyncThreads> {
+        SyncThreads::start(NonZero::<usize>::MIN)
+    }
+}
+
+impl Slots for Runner {
+    fn launch(&self, launch: Launch) {
+        Runner::launch(self, launch);
+    }
+
+    fn recall(&self) -> Vec<JobId> {
+        Runner::recall(self)
+    }
+
+    fn cancel(&self, job: JobId) {
+        Runner::cancel(self, job);
+    }
+
+    fn kill_all(&self) {
+        Runner::kill_all(self);
+    }
+
+    fn leftovers(&self) -> Vec<JobId> {
+        Runner::leftovers(self)
+    }
+
+    fn files(&self) -> &Runner {
+        self
+    }
+}
