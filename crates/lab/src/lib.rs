@@ -10,6 +10,7 @@
 pub mod check;
 pub mod driver;
 pub mod harness;
+pub mod host;
 pub mod proxy;
 pub mod record;
 pub mod scenario;

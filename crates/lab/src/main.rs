@@ -5,6 +5,7 @@ use clap::{Parser, Subcommand};
 use sealrun_lab::{
     driver,
     harness::{self, Programs},
+    host,
     proxy::{self, Proxy},
     scenario::{self, Stage, Verdict},
     task::Script,
@@ -14,6 +15,7 @@ use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
 };
+use tracing_subscriber::filter::LevelFilter;
 
 /// A driver hosts hundreds of clients, whose small allocations fragment glibc's heap.
 #[global_allocator]
@@ -56,6 +58,8 @@ enum Command {
     #[command(hide = true)]
     Driver(driver::Settings),
     #[command(hide = true)]
+    Host(host::Settings),
+    #[command(hide = true)]
     Tied {
         parent: i32,
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
@@ -84,6 +88,7 @@ enum Scenario {
 }
 
 fn main() -> Result<ExitCode> {
+    sealrun_runner::helper_main();
     let Cli { command, place } = Cli::parse();
     match command {
         Command::Scenario(scenario) => return Runtime::new()?.block_on(perform(&scenario, &place)),
@@ -95,6 +100,12 @@ fn main() -> Result<ExitCode> {
             // A read of standard input cannot be cancelled, and would be waited for.
             runtime.shutdown_background();
             result?
+        }
+        Command::Host(settings) => {
+            let log = tracing_subscriber::fmt().with_max_level(LevelFilter::WARN).with_ansi(false);
+            log.with_writer(std::io::stderr).init();
+            let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+            runtime.block_on(host::run(&place.dir, settings))?
         }
         Command::Tied { parent, command } => harness::exec_tied(parent, &command)?,
     }

@@ -1,6 +1,6 @@
 /* What `sealrun-lab task` does, in a tenth of the CPU, which a flood of these would multiply.
  *
- * Usage: script COUNTER_FILE LABEL SLEEP_MS FILE_BYTES
+ * Usage: script COUNTER_FILE LABEL SLEEP_MS FILE_BYTES [STDOUT_BYTES]
  * The checker compares the output with that of task.rs.
  */
 #include <fcntl.h>
@@ -37,15 +37,16 @@ static int write_noise(const char *seed, uint64_t left, int fd) {
 int main(int argc, char **argv) {
     char text[4096];
 
-    if (argc != 5) return 2;
+    if (argc != 5 && argc != 6) return 2;
     uint64_t sleep_ms = strtoull(argv[3], NULL, 10), file_bytes = strtoull(argv[4], NULL, 10);
     int len = snprintf(text, sizeof text, "%.255s\n", argv[2]);
     int counter = open(argv[1], O_WRONLY | O_APPEND | O_CREAT, 0644);
     if (counter < 0 || write(counter, text, len) != len) return 1;
 
     struct timespec rest = {sleep_ms / 1000, sleep_ms % 1000 * 1000000};
-    while (nanosleep(&rest, &rest) != 0) {}
-    if (write_noise(argv[2], 4096, STDOUT_FILENO) != 0) return 1;
+    while (sleep_ms > 0 && nanosleep(&rest, &rest) != 0) {}
+    uint64_t stdout_bytes = argc == 6 ? strtoull(argv[5], NULL, 10) : 4096;
+    if (write_noise(argv[2], stdout_bytes, STDOUT_FILENO) != 0) return 1;
     if (file_bytes == 0) return 0;
 
     const char *folder = getenv("SEALRUN_OUT");

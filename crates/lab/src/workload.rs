@@ -19,6 +19,8 @@ pub struct Job {
     pub at_us: u64,
     /// `None` runs `bench/task.c`.
     pub script: Option<Script>,
+    /// Runs the script in place of `bench/task.c`, to print this much.
+    pub printed_bytes: Option<u64>,
     pub keyed: bool,
     pub ttl_s: Option<u64>,
     pub cancel_after_ms: Option<u64>,
@@ -53,7 +55,7 @@ impl Job {
     pub fn expect(&self) -> Expect {
         match self.file_bytes() {
             _ if self.doomed => Expect::NeverRuns,
-            0 => Expect::Output(task::BENCH_RESULT_BYTES),
+            0 => Expect::Output(self.printed_bytes.unwrap_or(task::BENCH_RESULT_BYTES)),
             bytes => Expect::Output(bytes),
         }
     }

@@ -229,9 +229,12 @@ fn worker_name(worker: usize) -> String {
 
 fn spec(job: &Job) -> Spec {
     let (worker, label) = (worker_name(job.worker), task::label(job.number));
-    let spec = match job.script {
-        None => Spec::new(&worker, "bench").param("padding", padding(job.number)),
-        Some(script) => Spec::new(&worker, "script")
+    let spec = match (job.script, job.printed_bytes) {
+        (None, None) => Spec::new(&worker, "bench").param("padding", padding(job.number)),
+        (None, Some(bytes)) => {
+            Spec::new(&worker, "print").param("padding", padding(job.number)).param("bytes", bytes)
+        }
+        (Some(script), _) => Spec::new(&worker, "script")
             .param("sleep_ms", script.sleep_ms)
             .param("file_bytes", script.file_bytes),
     };

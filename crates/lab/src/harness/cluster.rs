@@ -1,6 +1,9 @@
 //! Relay nodes, a proxy in front of each if faults are wanted, and workers, all on loopback.
 
-use super::{CpuSnapshot, Daemon, PATIENCE, Process, Programs, Worker, until};
+use super::{
+    CpuSnapshot, Daemon, Hosting, PATIENCE, Process, Programs, Worker, in_parallel, until,
+    worker::admin,
+};
 use crate::{
     proxy::{Faults, Stranger, Tally, Tape},
     task,
@@ -35,6 +38,8 @@ pub struct Shape {
     /// The URLs of further nodes, which somebody else runs.
     pub outside: Vec<String>,
     pub workers: usize,
+    /// With `None`, each worker has a process of its own.
+    pub hosting: Option<Hosting>,
     pub slots: usize,
     /// With `None`, there are no proxies.
     pub faults: Option<Faults>,
@@ -51,6 +56,7 @@ pub struct Cluster {
     pub dir: PathBuf,
     pub nodes: Vec<Node>,
     pub workers: Vec<Worker>,
+    hosts: Vec<Daemon>,
     proxies: Vec<Process>,
     shape: Shape,
     /// What clients and workers are given. Nodes that are added later are not among them.
@@ -70,6 +76,7 @@ impl Default for Shape {
             nodes: 3,
             outside: Vec::new(),
             workers: 4,
+            hosting: None,
             slots: 4,
             faults: None,
             proxies_per_node: 1,
@@ -89,6 +96,7 @@ impl Cluster {
             dir,
             nodes: Vec::new(),
             workers: Vec::new(),
+            hosts: Vec::new(),
             proxies: Vec::new(),
             shape,
             urls: Vec::new(),
@@ -107,11 +115,12 @@ impl Cluster {
         cluster.urls = cluster.nodes.iter().map(Node::url).collect();
         cluster.urls.extend(cluster.shape.outside.clone());
         let owner = Home::create(&cluster.owner_home(), cluster.relay_settings())?;
-        for index in 0..cluster.shape.workers {
-            let mut worker = cluster.make_worker(index, &owner)?;
-            worker.daemon.start()?;
-            cluster.workers.push(worker);
+        cluster.workers = in_parallel(cluster.shape.workers, |it| cluster.make_worker(it, &owner))?;
+        if let Some(hosting) = cluster.shape.hosting {
+            let guests = &cluster.workers[cluster.own_processes()..];
+            cluster.hosts = hosting.hosts(&cluster.programs, &cluster.dir.join("servers"), guests);
         }
+        cluster.start_all()?;
         cluster.until_serving().await?;
         Ok(cluster)
     }
@@ -144,6 +153,11 @@ impl Cluster {
         LinkConfig::new(&self.urls)
     }
 
+    /// How many workers, counting from the first, do not share a process.
+    pub fn own_processes(&self) -> usize {
+        self.shape.hosting.map_or(usize::MAX, |it| it.own_processes).min(self.workers.len())
+    }
+
     /// The file to which every task appends its job's number.
     pub fn counter(&self) -> PathBuf {
         self.dir.join("counter")
@@ -156,12 +170,14 @@ impl Cluster {
 
     /// Lets each `(user, address, worker)` run all that worker's tasks.
     pub async fn grant(&self, grants: impl Iterator<Item = (usize, Address, usize)>) -> Result<()> {
-        let allow = |(user, address, worker): (usize, Address, usize)| async move {
+        let allow = |(user, address, worker): (usize, Address, usize)| {
             let command =
                 Command::Allow { name: format!("user{user}"), address, tasks: Vec::new() };
-            self.workers[worker].admin(command).await.map(drop)
+            let dir = self.workers[worker].daemon.dir.clone();
+            tokio::spawn(async move { admin(&dir, command).await.map(drop) })
         };
-        stream::iter(grants).map(Ok).try_for_each_concurrent(GRANTS_AT_ONCE, allow).await
+        let granted = stream::iter(grants).map(allow).buffer_unordered(GRANTS_AT_ONCE);
+        granted.map(|joined| joined?).try_collect().await
     }
 
     /// Rebuilds a wiped worker with its owner's identity, as a user would.
@@ -172,7 +188,8 @@ impl Cluster {
 
     /// Waits until every running worker leads, with all its mirrors caught up.
     pub async fn until_serving(&mut self) -> Result<()> {
-        let running = self.workers.iter().filter(|worker| worker.daemon.process().is_some());
+        let (own, guests) = self.workers.split_at(self.own_processes());
+        let running = own.iter().filter(|worker| worker.daemon.process().is_some()).chain(guests);
         let mirrors = self.nodes.iter().filter(|node| node.daemon.process().is_some()).count();
         let mirrors = mirrors + self.shape.outside.len();
         let mirrored = async |worker: &Worker| worker.until_mirrored(mirrors.min(3)).await;
@@ -185,6 +202,11 @@ impl Cluster {
     /// Starts every node and worker that is down.
     pub fn start_all(&mut self) -> Result<()> {
         self.daemons().try_for_each(Daemon::start)
+    }
+
+    /// Freezes every node and worker that is up.
+    pub fn pause(&mut self) -> Result<()> {
+        self.daemons().filter_map(|daemon| daemon.process()).try_for_each(Process::pause)
     }
 
     /// Fails if a node or a worker has ended by itself.
@@ -251,14 +273,26 @@ impl Cluster {
         Ok(total)
     }
 
+    /// Follows [`Self::stop_proxies`].
+    pub fn restart_proxies(&mut self, faults: Faults) -> Result<()> {
+        self.shape.faults = Some(faults);
+        for index in 0..self.nodes.len() {
+            self.start_proxies(self.nodes[index].front, self.nodes[index].address)?;
+        }
+        Ok(())
+    }
+
     /// CPU seconds so far of the running nodes, and of the running workers with their tasks.
     pub fn cpu_seconds(&self, snapshot: &CpuSnapshot) -> [f64; 2] {
-        let seconds =
-            |daemon: &Daemon| daemon.process().map_or(0.0, |it| snapshot.tree_seconds(it.pid()));
+        let workers = self.workers.iter().map(|worker| &worker.daemon).chain(&self.hosts);
         [
-            self.nodes.iter().map(|node| seconds(&node.daemon)).sum(),
-            self.workers.iter().map(|worker| seconds(&worker.daemon)).sum(),
+            self.nodes.iter().map(|node| node.daemon.cpu_seconds(snapshot)).sum(),
+            workers.map(|daemon| daemon.cpu_seconds(snapshot)).sum(),
         ]
+    }
+
+    pub fn proxy_cpu_seconds(&self, snapshot: &CpuSnapshot) -> f64 {
+        self.proxies.iter().map(|proxy| snapshot.tree_seconds(proxy.pid())).sum()
     }
 
     /// The most memory that any node, and any worker, ever held.
@@ -285,8 +319,10 @@ impl Cluster {
     }
 
     fn daemons(&mut self) -> impl Iterator<Item = &mut Daemon> {
+        let own = self.own_processes();
         let nodes = self.nodes.iter_mut().map(|node| &mut node.daemon);
-        nodes.chain(self.workers.iter_mut().map(|worker| &mut worker.daemon))
+        let workers = self.workers[..own].iter_mut().map(|worker| &mut worker.daemon);
+        nodes.chain(workers).chain(&mut self.hosts)
     }
 
     fn daemon(&self, name: &str, arguments: Vec<std::ffi::OsString>) -> Daemon {
@@ -339,6 +375,12 @@ impl Cluster {
 command = [{bench}, {counter}, "{{label}}"]
 params.label = {{ type = "string" }}
 params.padding = {{ type = "string" }}
+
+[tasks.print]
+command = [{script}, {counter}, "{{label}}", "0", "0", "{{bytes}}"]
+params.label = {{ type = "string" }}
+params.padding = {{ type = "string" }}
+params.bytes = {{ type = "int", min = 0 }}
 
 [tasks.script]
 command = [{script}, {counter}, "{{label}}", "{{sleep_ms}}", "{{file_bytes}}"]

@@ -1,6 +1,6 @@
 //! The users, spread over driver processes, and the plan of their jobs.
 
-use super::{Cluster, CpuSnapshot, Process, Programs, sleep_ms};
+use super::{Cluster, CpuSnapshot, Process, Programs, in_parallel, sleep_ms};
 use crate::{
     check::{self, Findings},
     driver::{self, Order, Report},
@@ -171,9 +171,14 @@ impl Crowd {
         }
     }
 
+    /// Freezes every driver.
+    pub fn pause(&self) -> Result<()> {
+        self.drivers.iter().try_for_each(|driver| driver.process.pause())
+    }
+
     pub fn record(&self) -> Result<Vec<Entry>> {
-        let parts = (0..self.habits.drivers).map(|index| record::read(&self.record_path(index)));
-        Ok(parts.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
+        let parts = in_parallel(self.habits.drivers, |it| record::read(&self.record_path(it)))?;
+        Ok(parts.into_iter().flatten().collect())
     }
 
     pub fn check(&self, cluster: &Cluster, record: &[Entry]) -> Result<Findings> {

@@ -1,6 +1,6 @@
 //! A server process with a disk of its own, and the harm that can be done to both.
 
-use super::{Process, Programs};
+use super::{CpuSnapshot, Process, Programs};
 use anyhow::{Context, Result, bail, ensure};
 use std::{
     ffi::OsString,
@@ -122,6 +122,11 @@ impl Daemon {
     /// Over all its lives.
     pub fn peak_rss_bytes(&self) -> u64 {
         self.peak_rss_bytes.max(self.process().map_or(0, Process::peak_rss_bytes))
+    }
+
+    /// Of its present life, with all that it started.
+    pub fn cpu_seconds(&self, snapshot: &CpuSnapshot) -> f64 {
+        self.process().map_or(0.0, |process| snapshot.tree_seconds(process.pid()))
     }
 
     pub fn disk_bytes(&self) -> u64 {

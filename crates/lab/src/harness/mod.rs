@@ -4,6 +4,7 @@ mod clock;
 mod cluster;
 mod crowd;
 mod daemon;
+mod hosting;
 mod process;
 mod worker;
 
@@ -11,6 +12,7 @@ pub use clock::FakeClock;
 pub use cluster::{Cluster, Node, Shape, reserve_port};
 pub use crowd::{Crowd, Habits};
 pub use daemon::Daemon;
+pub use hosting::Hosting;
 pub use process::{CpuSnapshot, Process, Programs, exec_tied, raise_file_limit};
 pub use worker::{Worker, journal_status};
 
@@ -38,6 +40,17 @@ pub async fn until(what: &str, mut ask: impl AsyncFnMut() -> Result<bool>) -> Re
 /// Removes a folder in which processes that were just killed may still be writing.
 pub async fn remove(dir: &std::path::Path) -> Result<()> {
     until("a folder is removed", async || Ok(std::fs::remove_dir_all(dir).map(|()| true)?)).await
+}
+
+/// Makes items `0..count` on all cores. Blocks.
+fn in_parallel<T: Send>(count: usize, make: impl Fn(usize) -> Result<T> + Sync) -> Result<Vec<T>> {
+    let each = count.div_ceil(std::thread::available_parallelism()?.get()).max(1);
+    std::thread::scope(|scope| {
+        let make = &make;
+        let part = |first| scope.spawn(move || Vec::from_iter((first..count).take(each).map(make)));
+        let parts: Vec<_> = (0..count).step_by(each).map(part).collect();
+        parts.into_iter().flat_map(|part| part.join().expect("no part panics")).collect()
+    })
 }
 
 pub async fn sleep_ms(ms: u64) {

@@ -47,7 +47,7 @@ pub async fn journal_status(dir: &Path) -> Result<Value> {
     Ok(admin(dir, Command::Status).await?["journal"].take())
 }
 
-async fn admin(dir: &Path, command: Command) -> Result<Value> {
+pub(super) async fn admin(dir: &Path, command: Command) -> Result<Value> {
     let answer = tokio::time::timeout(PATIENCE, sealrun_worker::admin(dir, command));
     answer.await.context("a worker does not answer its owner")?
 }

@@ -10,7 +10,7 @@ const MEMORY_BYTES: usize = 32 << 10;
 const REORDER_MS: u64 = 20;
 
 /// Each share is a probability, from 0 to 1, that applies to every message in both directions.
-#[derive(clap::Args, Clone, Debug, Default, Deserialize, Serialize)]
+#[derive(clap::Args, Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 pub struct Faults {
     /// Share of messages that are lost.
     #[arg(long, default_value_t = 0.0, value_parser = share)]

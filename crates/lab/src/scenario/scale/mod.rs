@@ -10,6 +10,7 @@ mod histogram;
 pub mod merge;
 mod plan;
 pub mod shard;
+pub mod site;
 
 use super::{Stage, Verdict};
 use crate::harness::sleep_ms;
@@ -26,6 +27,8 @@ pub enum Scenario {
     Failover(failover::Options),
     /// Measures an idle worker's memory, and its restart with a long journal.
     Footprint(footprint::Options),
+    /// Runs a whole flood and its relay on this machine, with workers that share processes.
+    Site(site::Options),
     /// Runs one machine's share of a flood against a relay that is already running.
     Shard(shard::Options),
     /// Runs one machine's share of a load of bare messages on a relay that is already running.
@@ -50,6 +53,7 @@ impl Scenario {
         match self {
             Self::Failover(options) => failover::run(stage, options).await,
             Self::Footprint(options) => footprint::run(stage, options).await,
+            Self::Site(options) => site::run(stage, options).await,
             Self::Shard(options) => shard::run(stage, options).await,
             Self::Echo(options) => echo::run(stage, options).await,
             Self::Merge(options) => merge::run(options),

@@ -17,7 +17,7 @@ use serde_json::json;
 use std::{collections::BTreeMap, fs, net::SocketAddr, process::Command};
 
 /// As in the benchmark: each request and two retries.
-const COPIES: u32 = 3;
+pub(super) const COPIES: u32 = 3;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -99,11 +99,10 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
         "peaks",
         json!({ "worker_rss_mib": cluster.peak_rss_mib()[1], "spawn_us": spawn_us }),
     );
-    let counter = fs::read_to_string(cluster.counter())?;
-    let ideal = [spawn_us, 0].map(|spawn_us| {
-        ideal_ends_us(&crowd.jobs, counter.lines().flat_map(str::parse), slots, spawn_us)
-    });
-    verdict.figure("histograms", histograms(&crowd.jobs, &record, start_us, &ideal));
+    verdict.figure(
+        "histograms",
+        histograms(&cluster, &crowd.jobs, &record, start_us, slots, spawn_us)?,
+    );
     Ok(verdict)
 }
 
@@ -135,7 +134,7 @@ impl Gates {
 }
 
 /// What the scripted task takes beside its sleep, with no sealrun, before the flood.
-fn spawn_us(cluster: &Cluster) -> Result<u64> {
+pub(super) fn spawn_us(cluster: &Cluster) -> Result<u64> {
     let mut task = Command::new(cluster.script_task());
     task.args(["/dev/null", "0", "1", "0"]);
     let mut least = u64::MAX;
@@ -149,12 +148,17 @@ fn spawn_us(cluster: &Cluster) -> Result<u64> {
 
 /// `added_ms` is each job's wait for its result, less its own wait under a perfect broker.
 /// `added_with_spawn_ms` charges sealrun for the tasks' own starts too.
-fn histograms(
+pub(super) fn histograms(
+    cluster: &Cluster,
     jobs: &[Job],
     record: &[Entry],
     start_us: u64,
-    [ideal_us, sleeps_us]: &[Vec<u64>; 2],
-) -> BTreeMap<&'static str, Histogram> {
+    slots: usize,
+    spawn_us: u64,
+) -> Result<BTreeMap<&'static str, Histogram>> {
+    let counter = fs::read_to_string(cluster.counter())?;
+    let [ideal_us, sleeps_us] = [spawn_us, 0]
+        .map(|spawn_us| ideal_ends_us(jobs, counter.lines().flat_map(str::parse), slots, spawn_us));
     let mut all = BTreeMap::<_, Histogram>::new();
     let mut answered = vec![false; jobs.len()];
     for Entry { at_us, job, event } in record {
@@ -171,5 +175,5 @@ fn histograms(
             add("added_with_spawn_ms", wait_us.saturating_sub(sleeps_us[*job]));
         }
     }
-    all
+    Ok(all)
 }

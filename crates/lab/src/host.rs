@@ -1,0 +1,162 @@
+//! A host is a child process that runs many workers, each with the production shell, a folder and
+//! connections of its own. They share what would take process IDs: one runner, and sync threads.
+
+use anyhow::{Context, Result};
+use sealrun_disk::SyncThreads;
+use sealrun_protocol::JobId;
+use sealrun_runner::{End, Finished, Launch, Output, Runner};
+use sealrun_worker::{OnFinished, Slots};
+use std::{
+    collections::{HashMap, HashSet, VecDeque},
+    io,
+    num::NonZero,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
+    time::Duration,
+};
+use tokio::task::JoinSet;
+
+/// A worker's usual reserve is for a disk of its own. 35,000 of those would take 35 GB.
+const RESERVE_BYTES: u64 = 32 << 10;
+const SYNC_THREADS: NonZero<usize> = NonZero::new(16).unwrap();
+
+#[derive(clap::Args)]
+pub struct Settings {
+    /// Tasks that may run at once, over all its workers.
+    #[arg(long)]
+    slots: u32,
+    /// The workers' folders.
+    workers: Vec<PathBuf>,
+}
+
+struct Host {
+    runner: Runner,
+    /// Whose each job in the runner is.
+    owners: Arc<Mutex<HashMap<JobId, Arc<Share>>>>,
+    sync_threads: SyncThreads,
+}
+
+/// One worker's use of the runner, which never exceeds the worker's own slots.
+struct Share {
+    this: Weak<Self>,
+    runner: Runner,
+    owners: Arc<Mutex<HashMap<JobId, Arc<Share>>>>,
+    slots: usize,
+    jobs: Mutex<Jobs>,
+    on_finished: OnFinished,
+}
+
+#[derive(Default)]
+struct Jobs {
+    waiting: VecDeque<Launch>,
+    running: HashSet<JobId>,
+}
+
+/// Ends as soon as one of its workers does.
+pub async fn run(dir: &Path, Settings { slots, workers }: Settings) -> Result<()> {
+    let owners = Arc::<Mutex<HashMap<JobId, Arc<Share>>>>::default();
+    let private = Vec::from_iter(dir.parent().map(Path::to_owned));
+    let config = sealrun_runner::Config { dir: dir.into(), slots, private, sandbox: true };
+    let known = owners.clone();
+    let runner = Runner::start(config, move |finished| {
+        let owner = lock(&known).remove(&finished.job);
+        owner.expect("every launch has an owner").finish(finished);
+    })?;
+    let host = Arc::new(Host { runner, owners, sync_threads: SyncThreads::start(SYNC_THREADS)? });
+    let mut running = JoinSet::new();
+    for dir in workers {
+        let mut config = sealrun_worker::check(&dir)?;
+        config.journal.reserve_bytes = RESERVE_BYTES;
+        let host = host.clone();
+        running.spawn(async move {
+            let ended = sealrun_worker::run_on(&*host, &dir, config).await;
+            ended.with_context(|| dir.display().to_string())
+        });
+        // Opening a journal blocks, and must not keep those that are open from their connections.
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+    running.join_next().await.context("no workers")??
+}
+
+impl sealrun_worker::Host for Host {
+    const IS_OWN: bool = false;
+
+    fn slots(
+        &self,
+        config: sealrun_runner::Config,
+        on_finished: OnFinished,
+    ) -> io::Result<Arc<dyn Slots>> {
+        Ok(Arc::<Share>::new_cyclic(|this| Share {
+            this: this.clone(),
+            runner: self.runner.clone(),
+            owners: self.owners.clone(),
+            slots: config.slots as usize,
+            jobs: Mutex::default(),
+            on_finished,
+        }))
+    }
+
+    fn sync_threads(&self) -> io::Result<SyncThreads> {
+        Ok(self.sync_threads.clone())
+    }
+}
+
+impl Share {
+    fn finish(&self, finished: Finished) {
+        let mut jobs = lock(&self.jobs);
+        jobs.running.remove(&finished.job);
+        self.fill_slots(&mut jobs);
+        drop(jobs);
+        (self.on_finished)(finished);
+    }
+
+    fn fill_slots(&self, jobs: &mut Jobs) {
+        while jobs.running.len() < self.slots
+            && let Some(launch) = jobs.waiting.pop_front()
+        {
+            jobs.running.insert(launch.job);
+            lock(&self.owners).insert(launch.job, self.this.upgrade().expect("it is in use"));
+            self.runner.launch(launch);
+        }
+    }
+}
+
+impl Slots for Share {
+    fn launch(&self, launch: Launch) {
+        let mut jobs = lock(&self.jobs);
+        jobs.waiting.push_back(launch);
+        self.fill_slots(&mut jobs);
+    }
+
+    fn recall(&self) -> Vec<JobId> {
+        lock(&self.jobs).waiting.drain(..).map(|launch| launch.job).collect()
+    }
+
+    fn cancel(&self, job: JobId) {
+        let mut jobs = lock(&self.jobs);
+        let Some(index) = jobs.waiting.iter().position(|launch| launch.job == job) else {
+            return self.runner.cancel(job);
+        };
+        jobs.waiting.remove(index);
+        let (end, (ran_for, cpu_time)) = (End::Cancelled { started: false }, Default::default());
+        (self.on_finished)(Finished { job, end, ran_for, cpu_time, output: Output::default() });
+    }
+
+    /// A worker that ends takes its host with it.
+    fn kill_all(&self) {
+        self.runner.kill_all();
+    }
+
+    /// The runner's folder does not say whose they are, and a host is never restarted.
+    fn leftovers(&self) -> Vec<JobId> {
+        Vec::new()
+    }
+
+    fn files(&self) -> &Runner {
+        &self.runner
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
