@@ -82,9 +82,14 @@ the command line treats it alike.
 | One piece reserves room for a whole blob, and may evict other workers' delivered blobs. | Otherwise two uploads could each get half of the room. Undelivered blobs are never evicted. |
 | A small pull brings up to 4 MiB, and a rate counts only what is sent. Parties that do not read can fill a node's queues for a minute at a time. | It takes a token, memory stays under `--memory`, and senders retry. |
 | A replayed opening still costs a key exchange. | A list of old sessions would not help, since a fresh opening is as cheap to send. |
-| A key that was rotated away can read its own earlier jobs again if its name is revoked, for the 7 days that they are kept. | Grants are not ordered, so the worker cannot tell a name's last holder from an earlier one. |
 | A login does not name the relay, so a hostile relay can log in elsewhere as its user. | It gains a route there, and no key. |
 | `ws://` beyond loopback shows the token. | Private networks use it, and the relay serves it only with `--plaintext`. |
+
+### Mended later
+
+| Finding | Fix | Why this one |
+|---|---|---|
+| A key that was rotated away could read its own jobs again once its name was revoked. | A name's ended grants are numbered, and only the last holder reads on. A name that was revoked before the upgrade has no numbers, so its earlier keys read on until their jobs expire. | The journal's order cannot stand in for the number, since compaction carries an old grant past a newer one. Shutting out every holder would take a revoked user's own results away. |
 
 ### Dependencies
 

@@ -70,7 +70,8 @@ impl<D: Disk> Worker<D> {
         self.reserve(CHANGE_BYTES)?;
         self.end_grant(name)?;
         let id = GrantId(self.rng.bytes());
-        self.record(Record::Grant(Grant { id, name: name.into(), address, tasks, live: true }))?;
+        let grant = Grant { id, name: name.into(), address, tasks, live: true, ended: None };
+        self.record(Record::Grant(grant))?;
         if name == OWNER && self.state.owner.as_ref().is_none_or(|owner| owner.address != address) {
             self.record(Record::Owner(Owner { address, envelope: None }))?;
         }
@@ -152,7 +153,8 @@ impl<D: Disk> Worker<D> {
         let Some(grant) = self.state.grant_named(name).cloned() else { return Ok(()) };
         self.grants_narrowed = true;
         self.recall = true;
-        self.record(Record::Grant(Grant { live: false, ..grant }))
+        let ended = Some(self.state.next_ended(name));
+        self.record(Record::Grant(Grant { live: false, ended, ..grant }))
     }
 }
 

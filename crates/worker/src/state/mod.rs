@@ -31,6 +31,8 @@ pub struct State {
     by_name: BTreeMap<String, GrantId>,
     by_address: HashMap<Address, GrantId>,
     once_granted: HashSet<Address>,
+    /// For each name, the [`Grant::ended`] and the address of the grant that ended last.
+    last_ended: HashMap<String, (u64, Address)>,
 }
 
 #[derive(Clone, Copy)]
@@ -129,12 +131,22 @@ impl State {
     }
 
     /// A job is visible to whoever now has its user's name, so a replaced key reads nothing more.
-    /// While nobody has, it is visible to the address that sent it.
+    /// While nobody has, it is visible to the address that sent it, if that had the name last.
     pub fn job_of(&self, user: Address, job: &JobId) -> Option<Job> {
         let job = *self.jobs.get(job)?;
         let sender = self.grants.get(&job.grant)?;
         let holder = if sender.live { None } else { self.grant_named(&sender.name) };
-        (holder.unwrap_or(sender).address == user).then_some(job)
+        let was_last = || self.last_ended.get(&sender.name).is_none_or(|last| last.1 == user);
+        let is_visible = match holder {
+            Some(holder) => holder.address == user,
+            None => sender.address == user && (sender.live || was_last()),
+        };
+        is_visible.then_some(job)
+    }
+
+    /// The [`Grant::ended`] of the name's next grant to end.
+    pub fn next_ended(&self, name: &str) -> u64 {
+        self.last_ended.get(name).map_or(0, |last| last.0 + 1)
     }
 
     fn begin(&mut self, head: Head, phase: Phase, seq: u64) {
@@ -160,6 +172,9 @@ impl State {
         } else if self.by_name.get(&grant.name) == Some(&grant.id) {
             self.by_name.remove(&grant.name);
             self.by_address.remove(&grant.address);
+        }
+        if let Some(ended) = grant.ended.filter(|&ended| ended >= self.next_ended(&grant.name)) {
+            self.last_ended.insert(grant.name.clone(), (ended, grant.address));
         }
         self.once_granted.insert(grant.address);
         self.grants.insert(grant.id, grant.clone());

@@ -92,6 +92,10 @@ pub struct Grant {
     /// False once revoked or replaced. It is kept, so that its requests can be refused for good.
     #[n(4)]
     pub live: bool,
+    /// Orders the ended grants of a name, which compaction does not keep in order. `None` while it
+    /// is live, and for those that a version without this field ended.
+    #[n(5)]
+    pub ended: Option<u64>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

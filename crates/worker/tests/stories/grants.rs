@@ -114,6 +114,29 @@ fn a_revoked_key_hears_nothing_more_once_its_name_has_moved() {
 }
 
 #[test]
+fn revoking_a_name_gives_nothing_back_to_its_earlier_keys() {
+    let mut bench = Bench::new();
+    bench.allow("bob", 1);
+    let request = bench.request(1, "echo", |_| ());
+    let earlier = bench.submit(1, &request);
+    bench.allow("bob", 2);
+    bench.pass(3 * DAY);
+    let later = bench.start(2, "echo");
+    bench.command(Command::Revoke { name: "bob".into() }).unwrap().unwrap();
+    bench.pass(2 * DAY);
+    [earlier, later].into_iter().for_each(|job| bench.finish(job));
+    // On the way, compaction carries the first grant's record past the second's.
+    for _ in 0..4 {
+        assert_eq!(bench.ask(1, Ask::Watch(earlier, false)), [Tell::Missing(earlier)]);
+        let retry = bench.ask(1, Ask::Submit(request.clone()));
+        assert_eq!(retry, [Tell::NotNow(earlier, Wait::NoGrant)]);
+        assert_eq!(bench.outcome(2, later).state, State::Succeeded);
+        bench.pass(2 * DAY);
+        bench.restart();
+    }
+}
+
+#[test]
 fn a_new_key_learns_the_fate_of_the_old_ones_requests() {
     let mut bench = Bench::new();
     bench.allow("bob", 2);
