@@ -18,7 +18,7 @@ use rustix::{
     fs::{self, AtFlags, FileType, Mode, OFlags, RenameFlags},
     io::Errno,
 };
-use sealrun_protocol::{BlobId, Hash};
+use sealrun_protocol::{BlobId, Hash, Rng, limits::MAX_INLINE_BYTES};
 use std::{
     collections::BTreeSet,
     fs::{File, TryLockError},
@@ -29,6 +29,7 @@ use std::{
     time::Duration,
 };
 
+const EARLY_PREFIX: &str = ".sealrun-early-";
 /// Above this many members, one sync of the whole file system beats a sync for each.
 #[cfg(target_os = "linux")]
 const SEPARATE_SYNCS: usize = 256;
@@ -52,10 +53,21 @@ impl Staging {
 
     /// `content` names the archive, so that a later call finds the same partial files.
     pub fn open(dir: &Path, content: Hash, manifest: Arc<Manifest>) -> Result<Self, Error> {
+        Self::open_as(dir, stage_name(content), manifest)
+    }
+
+    /// For a blob that has yet to be signed.
+    pub fn open_early(dir: &Path, blob: BlobId, manifest: Arc<Manifest>) -> Result<Self, Error> {
+        Self::open_as(dir, early_name(blob), manifest)
+    }
+
+    fn open_as(dir: &Path, stage_name: String, manifest: Arc<Manifest>) -> Result<Self, Error> {
         std::fs::create_dir_all(dir).at(dir)?;
         let root = Folder::open(dir).at(dir)?;
-        let stage_name = stage_name(content);
         let stage = lock(&root, &stage_name).at(dir)?.ok_or_else(|| Error::Busy(dir.into()))?;
+        if manifest.len() > MAX_INLINE_BYTES as u64 {
+            sweep_early(&root, &stage_name);
+        }
         let mut staging = Self {
             resumed: false,
             manifest,
@@ -75,25 +87,19 @@ impl Staging {
         Ok(staging)
     }
 
-    /// Stands for the content of a blob that has yet to be signed.
-    pub fn early_name(blob: BlobId) -> Hash {
-        Hash::labelled("sealrun/1/early", &[&blob.0])
-    }
-
-    /// Takes over the partial files that a dead process left under another name, if there are any.
-    /// If there are some under this name too, the others are deleted.
-    pub fn inherit(dir: &Path, from: Hash, to: Hash) {
-        let (Ok(root), from) = (Folder::open(dir), stage_name(from)) else { return };
+    /// Takes over what a dead process fetched early, unless there are partial files already.
+    pub fn inherit(dir: &Path, blob: BlobId, content: Hash) {
+        let (Ok(root), from) = (Folder::open(dir), early_name(blob)) else { return };
         let Ok(stage) = root.folder(from.as_bytes()) else { return };
-        if stage.0.try_lock().is_ok() && rename_stage(&root, &from, to).is_err() {
-            let _ = stage.clear();
-            let _ = fs::unlinkat(&root.0, from, AtFlags::REMOVEDIR);
+        if stage.0.try_lock().is_ok() {
+            let _ = rename_stage(&root, &from, &stage_name(content));
         }
     }
 
     /// Fails if partial files have that name already.
     pub fn rename(&mut self, content: Hash) -> io::Result<()> {
-        rename_stage(&self.root, &self.stage_name, content).map(|name| self.stage_name = name)
+        let name = stage_name(content);
+        rename_stage(&self.root, &self.stage_name, &name).map(|()| self.stage_name = name)
     }
 
     /// Deletes the partial files.
@@ -250,11 +256,33 @@ pub(super) fn stage_name(content: Hash) -> String {
     format!(".sealrun-partial-{content:.32}")
 }
 
+pub(super) fn early_name(blob: BlobId) -> String {
+    format!("{EARLY_PREFIX}{blob}")
+}
+
+/// Deletes what dead processes fetched early. If their worker has packed the result again, no
+/// download will ever ask for it.
+fn sweep_early(root: &Folder, own: &str) {
+    let names = root.names().into_iter().flatten().map_while(Result::ok);
+    let is_early = |name: &String| {
+        name != own
+            && name.strip_prefix(EARLY_PREFIX).is_some_and(|id| id.parse::<BlobId>().is_ok())
+    };
+    for name in Vec::from_iter(names.filter_map(|it| String::from_utf8(it).ok()).filter(is_early)) {
+        // Locks may not reach a process on another machine. Finding its folder gone, it starts
+        // again, but it would not miss single files.
+        let doomed = early_name(BlobId(Rng::system().bytes()));
+        let Ok(stage) = root.folder(name.as_bytes()) else { continue };
+        if stage.0.try_lock().is_ok() && fs::renameat(&root.0, name, &root.0, &doomed).is_ok() {
+            let _ = stage.clear();
+            let _ = fs::unlinkat(&root.0, doomed, AtFlags::REMOVEDIR);
+        }
+    }
+}
+
 /// A plain rename would replace a folder that another process has locked and not yet written to.
-fn rename_stage(root: &Folder, from: &str, content: Hash) -> io::Result<String> {
-    let to = stage_name(content);
-    fs::renameat_with(&root.0, from, &root.0, &to, RenameFlags::NOREPLACE)?;
-    Ok(to)
+fn rename_stage(root: &Folder, from: &str, to: &str) -> io::Result<()> {
+    Ok(fs::renameat_with(&root.0, from, &root.0, to, RenameFlags::NOREPLACE)?)
 }
 
 fn is_saved(index: usize, member: &Entry) -> bool {

@@ -4,7 +4,7 @@ use super::{
     folder::Folder,
     manifest::{Entry, Kind, Manifest, STREAM_NAMES, find, free_name},
     source::Walk,
-    staging::{Staging, stage_name},
+    staging::{early_name, stage_name},
 };
 use crate::{Error, blob::Shape, direct, error::At};
 use rustix::fs::FileType;
@@ -23,7 +23,7 @@ pub fn verify(payload: &Payload, dir: &Path) -> Result<Vec<Entry>, Error> {
             let mut walk = Walk::default();
             walk.children(&root, b"").at(dir)?;
             // Another process may be fetching the same result into this folder.
-            let stages = [payload.content(), Staging::early_name(blob.id)].map(stage_name);
+            let stages = [stage_name(payload.content()), early_name(blob.id)];
             let mut found = walk.finish().0;
             found.retain(|entry| !stages.iter().any(|stage| entry.as_path().starts_with(stage)));
             verify_blob(blob, &root, readings(&found))

@@ -117,7 +117,7 @@ async fn start(
         None => manifest(fetch, opener).await.map(|(manifest, head)| (manifest, head.into()))?,
     };
     let written = pieces(0..Shape { len: head.len() as u64 }.pieces());
-    let (content, early) = (Payload::Blob(blob.clone()).content(), Staging::early_name(blob.id));
+    let (content, early) = (Payload::Blob(blob.clone()).content(), blob.id);
     let staging = loop {
         let (dir, manifest) = (dir.to_owned(), manifest.clone());
         let open = move || {

@@ -58,8 +58,7 @@ impl Early {
         let open = move || {
             let mut phase = this.phase.write().expect("no panic under this lock");
             let Phase::Starting = *phase else { return Ok(false) };
-            let staging =
-                Staging::open(&this.dir, Staging::early_name(this.opener.id()), manifest)?;
+            let staging = Staging::open_early(&this.dir, this.opener.id(), manifest)?;
             // What is there already can be checked only against signed hashes.
             let is_empty = !staging.resumed;
             *phase = Phase::Fetching(staging);

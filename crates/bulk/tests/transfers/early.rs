@@ -68,18 +68,32 @@ async fn a_preview_that_comes_to_nothing_leaves_nothing() {
     until(|| contents(&world).is_empty()).await;
 }
 
+/// Leaves what a process does that is killed when it has fetched all of a result early.
+async fn killed(world: &World) {
+    let (_, task) = start(world, world.preview.unwrap(), LEN).await;
+    let (stage, saved) = (contents(world).remove(0), world.path("saved"));
+    fs::copy(stage.join("2"), &saved).unwrap();
+    task.abort();
+    until(|| contents(world).is_empty()).await;
+    fs::create_dir(&stage).unwrap();
+    fs::rename(saved, stage.join("2")).unwrap();
+}
+
 #[tokio::test]
 async fn what_a_killed_process_fetched_early_is_resumed() {
     let mut world = World::new();
     let blob = world.mirrored(LEN).await;
-    let (_, task) = start(&world, world.preview.unwrap(), LEN).await;
-    let (stage, saved) = (contents(&world).remove(0), world.path("saved"));
-    fs::copy(stage.join("2"), &saved).unwrap();
-    task.abort();
-    until(|| contents(&world).is_empty()).await;
-    fs::create_dir(&stage).unwrap();
-    fs::rename(saved, stage.join("2")).unwrap();
+    killed(&world).await;
     let before = world.sent_by_mirrors();
     finish(&world, &world.courier(), &blob).await.unwrap();
     assert!(world.sent_by_mirrors() - before < LEN / 2);
+}
+
+#[tokio::test]
+async fn what_a_killed_process_fetched_of_an_earlier_packing_is_deleted() {
+    let mut world = World::new();
+    world.mirrored(LEN).await;
+    killed(&world).await;
+    let again = world.packed(LEN).await;
+    finish(&world, &world.courier(), &again).await.unwrap();
 }
