@@ -1,47 +1,53 @@
 //! Threads for blocking work.
 //!
-//! A worker's tasks can use up the machine's threads for a while. tokio's pool then panics if it
+//! Other programs can use up the machine's threads for a while. tokio's pool then panics if it
 //! happens to be empty. Here the work waits, and another try is made until a thread starts.
 
 use std::{
     collections::VecDeque,
     io,
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
-    sync::{Condvar, Mutex, MutexGuard},
+    process,
+    sync::{Condvar, Mutex, MutexGuard, OnceLock},
     thread,
     time::Duration,
 };
 use tokio::sync::{Semaphore, oneshot};
 
+/// As in tokio's pool. More work than this waits its turn.
+const MAX_THREADS: usize = 512;
 const KEEP_IDLE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Each thread that touches pieces keeps buffers, so their number is what bounds memory.
 static DISK_THREADS: Semaphore = Semaphore::const_new(16);
-static POOL: Pool =
-    Pool::new(|pool| thread::Builder::new().name("bulk".into()).spawn(|| pool.serve()).map(drop));
+static FIRST_POOL: OnceLock<Box<Pool>> = OnceLock::new();
 
 struct Pool {
     state: Mutex<State>,
     more: Condvar,
     start_thread: fn(&'static Pool) -> io::Result<()>,
+    process: u32,
+    /// A forked child, as in Python's process pools, has none of its parent's threads, and one of
+    /// them may have held the lock. So it leaves this pool alone, and puts its own here.
+    successor: OnceLock<Box<Pool>>,
 }
 
+#[derive(Default)]
 struct State {
     queue: VecDeque<Box<dyn FnOnce() + Send>>,
     /// Threads that will look at the queue before they do anything else.
     free: usize,
+    threads: usize,
     warned: bool,
-    /// The process whose threads and work these are.
-    process: u32,
 }
 
-/// Runs blocking work, whose amount the caller bounds. As with tokio's `spawn_blocking`, it begins
-/// at once and cannot be stopped. If no thread can start, it waits for one.
+/// Runs blocking work. As with tokio's `spawn_blocking`, it begins at once and runs to its end even
+/// if the future is dropped. If no thread can start, it waits for one. Call it inside tokio.
 pub fn on_thread<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> impl Future<Output = T> + Send + 'static {
-    POOL.run(work)
+    Pool::current().run(work)
 }
 
 /// Runs a short piece of disk work.
@@ -51,9 +57,24 @@ pub(crate) async fn on_disk<T: Send + 'static>(work: impl FnOnce() -> T + Send +
 }
 
 impl Pool {
-    const fn new(start_thread: fn(&'static Pool) -> io::Result<()>) -> Self {
-        let state = State { queue: VecDeque::new(), free: 0, warned: false, process: 0 };
-        Self { state: Mutex::new(state), more: Condvar::new(), start_thread }
+    fn new(start_thread: fn(&'static Pool) -> io::Result<()>) -> Box<Self> {
+        let (state, more, successor) = Default::default();
+        Box::new(Self { state, more, start_thread, process: process::id(), successor })
+    }
+
+    fn current() -> &'static Self {
+        let mut slot = &FIRST_POOL;
+        loop {
+            let pool = slot.get_or_init(|| Self::new(Self::start));
+            if pool.process == process::id() && pool.successor.get().is_none() {
+                return pool;
+            }
+            slot = &pool.successor;
+        }
+    }
+
+    fn start(&'static self) -> io::Result<()> {
+        thread::Builder::new().name("files".into()).spawn(|| self.serve()).map(drop)
     }
 
     fn run<T: Send + 'static>(
@@ -62,7 +83,7 @@ impl Pool {
     ) -> impl Future<Output = T> + Send + 'static {
         let (done, result) = oneshot::channel();
         let work = move || drop(done.send(catch_unwind(AssertUnwindSafe(work))));
-        self.lock().own().queue.push_back(Box::new(work));
+        self.lock().queue.push_back(Box::new(work));
         self.more.notify_one();
         if !self.staff() {
             tokio::spawn(async {
@@ -76,17 +97,17 @@ impl Pool {
         }
     }
 
-    /// Returns whether all that is queued now has a thread.
+    /// Returns false if a thread is needed and cannot start.
     fn staff(&'static self) -> bool {
         let mut state = self.lock();
-        while state.free < state.queue.len() {
+        while state.free < state.queue.len() && state.threads < MAX_THREADS {
             if let Err(error) = (self.start_thread)(self) {
                 if !std::mem::replace(&mut state.warned, true) {
                     tracing::warn!(%error, "cannot start a thread; files wait until one can start");
                 }
                 return false;
             }
-            (state.free, state.warned) = (state.free + 1, false);
+            (state.free, state.threads, state.warned) = (state.free + 1, state.threads + 1, false);
         }
         true
     }
@@ -97,7 +118,10 @@ impl Pool {
             let waited = self.more.wait_timeout_while(state, KEEP_IDLE, |it| it.queue.is_empty());
             state = waited.expect("no panic under this lock").0;
             state.free -= 1;
-            let Some(work) = state.queue.pop_front() else { return };
+            let Some(work) = state.queue.pop_front() else {
+                state.threads -= 1;
+                return;
+            };
             drop(state);
             work();
             state = self.lock();
@@ -107,18 +131,6 @@ impl Pool {
 
     fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no panic under this lock")
-    }
-}
-
-impl State {
-    /// A forked child, as in Python's process pools, has none of its parent's threads.
-    fn own(&mut self) -> &mut Self {
-        if std::mem::replace(&mut self.process, std::process::id()) != self.process {
-            // Dropping the parent's work could delete its files.
-            std::mem::forget(std::mem::take(&mut self.queue));
-            self.free = 0;
-        }
-        self
     }
 }
 
@@ -133,13 +145,13 @@ mod tests {
     #[tokio::test]
     async fn work_waits_until_threads_can_start() {
         static TRIES: AtomicU32 = AtomicU32::new(0);
-        static STARVED: Pool = Pool::new(|pool| match TRIES.fetch_add(1, Ordering::Relaxed) {
+        let starved = &*Box::leak(Pool::new(|pool| match TRIES.fetch_add(1, Ordering::Relaxed) {
             ..6 => Err(io::ErrorKind::WouldBlock.into()),
-            _ => thread::Builder::new().spawn(|| pool.serve()).map(drop),
-        });
+            _ => pool.start(),
+        }));
         // Neither ends unless each has a thread.
         let both = Arc::new(Barrier::new(2));
-        let [a, b] = [both.clone(), both].map(|both| STARVED.run(move || both.wait().is_leader()));
+        let [a, b] = [both.clone(), both].map(|both| starved.run(move || both.wait().is_leader()));
         assert_ne!(a.await, b.await);
     }
 

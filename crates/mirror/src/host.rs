@@ -2,7 +2,7 @@
 //! inputs, and `address` is for people to read.
 
 use crate::{Error, Mirror, Settings, Stats};
-use sealrun_bulk::{Shelf, ShelfConfig};
+use sealrun_bulk::{Shelf, ShelfConfig, on_thread};
 use sealrun_disk::{RealDisk, create_private_dir, lock_dir, replace_file, sync_dir};
 use sealrun_link::{Lane, Link, LinkConfig};
 use sealrun_protocol::{Address, Identity, Now, Rng};
@@ -68,8 +68,7 @@ struct StopOnDrop(Arc<Shared>);
 pub async fn run(config: Config, link: LinkConfig) -> Result<(), Error> {
     loop {
         let config = config.clone();
-        let host =
-            tokio::task::spawn_blocking(|| Host::open(config)).await.map_err(io::Error::from)??;
+        let host = on_thread(|| Host::open(config)).await?;
         tracing::info!(address = %host.identity().address(), "the mirror is open");
         let dial = |lane| Link::connect(link.clone(), host.identity(), Some(lane), lane);
         let (control, bulk) = (dial(Lane::Control), dial(Lane::Bulk));

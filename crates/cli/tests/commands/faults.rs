@@ -150,3 +150,15 @@ fn a_worker_that_can_start_no_more_threads_goes_on() {
     assert_eq!((lab.read("result/part").as_str(), lab.uses("a")), ("part\n", 1));
     assert!(!lab.worker.stderr().contains("panicked"));
 }
+
+#[test]
+fn a_client_that_can_start_no_thread_waits_for_one() {
+    let lab = Lab::start();
+    let no_room_for_a_stack = "export RUST_MIN_STACK=1073741824 && ulimit -S -v 1000000";
+    let mut run = lab.spawn_after(no_room_for_a_stack, "run lab use name=a");
+    eventually("it says so", || run.has_ended() || run.stderr().contains("cannot start a thread"));
+    assert!(!run.has_ended());
+    let ample = rustix::process::getrlimit(Resource::As);
+    rustix::process::prlimit(Some(run.pid()), Resource::As, ample).unwrap();
+    run.finish().exits(0).prints("used a");
+}

@@ -12,6 +12,7 @@ use rustix::process::{Pid, Signal};
 use serde_json::Value;
 use tempfile::TempDir;
 
+const SEALRUN: &str = env!("CARGO_BIN_EXE_sealrun");
 /// Only a hang takes this long.
 const LIMIT: Duration = Duration::from_secs(90);
 
@@ -76,10 +77,27 @@ impl Scratch {
     }
 
     pub fn spawn_with(&self, home: &str, line: &str, variables: &[(&str, &str)]) -> Process {
+        self.launch(Command::new(SEALRUN), home, line, variables)
+    }
+
+    /// Runs `setup` in a shell, which then becomes the command.
+    pub fn spawn_after(&self, setup: &str, line: &str) -> Process {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!(r#"{setup} && exec "$0" "$@""#), SEALRUN]);
+        self.launch(shell, "owner", line, &[])
+    }
+
+    fn launch(
+        &self,
+        mut program: Command,
+        home: &str,
+        line: &str,
+        variables: &[(&str, &str)],
+    ) -> Process {
         static COUNT: AtomicU32 = AtomicU32::new(0);
         let number = COUNT.fetch_add(1, Ordering::Relaxed);
         let logs = ["out", "err"].map(|end| self.path(&format!("log-{number}.{end}")));
-        let child = Command::new(env!("CARGO_BIN_EXE_sealrun"))
+        let child = program
             .args(shlex::split(line).unwrap())
             .current_dir(self.0.path())
             .env("SEALRUN_HOME", self.path(home))

@@ -263,7 +263,8 @@ impl Shared {
         let (worker, spool) = (entry.worker, self.home.spool(blob.id));
         if entry.receipt.is_some() || !entry.is_open() {
             state.uploads.remove(&job);
-            self.runtime.spawn_blocking(|| std::fs::remove_file(spool));
+            let _runtime = self.runtime.enter();
+            drop(sealrun_bulk::on_thread(|| std::fs::remove_file(spool)));
         } else if entry.hint == Some(Hint::NotNow(Wait::Inputs))
             && state.uploads.get(&job).is_none_or(|upload| upload.task.is_finished())
         {

@@ -22,7 +22,7 @@ use crate::{
     outbox::Outbox,
 };
 use driver::State;
-use sealrun_bulk::Courier;
+use sealrun_bulk::{Courier, on_thread};
 use sealrun_link::LinkSender;
 use sealrun_protocol::{Address, Rng};
 use std::{
@@ -70,7 +70,7 @@ impl Client {
 
     pub async fn open_with(home: Home, options: Options) -> Result<Self> {
         let dir = home.outbox_dir();
-        let store = Store::new(blocking(move || Outbox::open(&dir)).await?);
+        let store = Store::new(on_thread(move || Outbox::open(&dir)).await?);
         let (extra_copies, observer) = (options.copies.saturating_sub(1), options.observer.clone());
         let core = Core::new(home.identity(), Settings { extra_copies, observer }, Rng::system());
         let client = Self(Arc::new(Shared {
@@ -131,15 +131,5 @@ impl Default for Options {
     fn default() -> Self {
         let (patience, card_max_age) = (Duration::from_secs(10), Duration::from_secs(60));
         Self { copies: 1, patience, card_max_age, observer: None }
-    }
-}
-
-/// Runs to its end even if the caller is dropped.
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(value) => value,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and is about to drop the caller.
-        Err(_) => std::future::pending().await,
     }
 }

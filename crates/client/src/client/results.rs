@@ -1,13 +1,13 @@
 //! A job's output: its logs while it runs, and its result afterwards.
 
-use super::{Client, State, blocking, updates::Goal};
+use super::{Client, State, updates::Goal};
 use crate::{
     Error, Job, Progress, Result, Saved,
     core::{Fact, Record},
     job::MAX_TEXT_BYTES,
     listing,
 };
-use sealrun_bulk::{Sources, archive::Inline};
+use sealrun_bulk::{Sources, archive::Inline, on_thread};
 use sealrun_protocol::{
     JobId,
     job::Payload,
@@ -52,14 +52,14 @@ impl Client {
             Some(Payload::Blob(blob)) => blob,
             Some(Payload::Inline(bytes)) => {
                 let dir = dir.to_owned();
-                return Ok(blocking(move || Inline::read(&bytes)?.unpack(&dir)).await?);
+                return Ok(on_thread(move || Inline::read(&bytes)?.unpack(&dir)).await?);
             }
             None if job.outcome_digest.is_some() => return Ok(Saved::default()),
             None => return Err(Error::NoResult(job.job)),
         };
         let saved = self.0.courier.download(&blob, &self.sources(&job), dir, progress).await?;
         let (home, id, names) = (self.home().clone(), job.job, saved.listing.clone());
-        if let Err(error) = blocking(move || listing::save(&home, id, &names)).await {
+        if let Err(error) = on_thread(move || listing::save(&home, id, &names)).await {
             tracing::warn!(job = %id, %error, "cannot keep the result's listing for its proof");
         }
         let fetched = vec![Record::Job(job.job, Fact::Fetched)];

@@ -1,11 +1,12 @@
 //! Keeps the core's book and the outbox in step.
 
-use super::{Client, Shared, State, blocking};
+use super::{Client, Shared, State};
 use crate::{
     Error, Result,
     core::{Book, Record},
     outbox::{History, Locked, Outbox},
 };
+use sealrun_bulk::on_thread;
 use sealrun_protocol::{Hash, JobId, Now, limits::MAX_LIFETIME_MS};
 use std::{collections::HashSet, fs, mem, sync::MutexGuard, time::Duration};
 
@@ -37,7 +38,7 @@ impl Client {
         work: impl FnOnce(&mut Transaction) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (mut store, shared) = (self.0.store.clone().lock_owned().await, self.0.clone());
-        blocking(move || {
+        on_thread(move || {
             let mut transaction = Transaction::begin(&shared, &mut store, true)?.expect("waited");
             let value = work(&mut transaction);
             if let Err(error) = transaction.roll_if_due() {

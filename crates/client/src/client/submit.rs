@@ -1,12 +1,13 @@
 //! From what a user asks for to durable, signed requests.
 
-use super::{Client, blocking, store::Transaction};
+use super::{Client, store::Transaction};
 use crate::{
     Error, Home, Result,
     core::{Draft, Fact, Record, key_tag},
     error::At,
 };
 use futures_util::future::join_all;
+use sealrun_bulk::on_thread;
 use sealrun_protocol::{
     Address, BlobId, Hash, JobId, Now, Rng,
     job::{Params, Payload},
@@ -149,7 +150,7 @@ impl Client {
         let (mut inputs, mut spool) = (None, None);
         if !files.is_empty() {
             let home = self.home().clone();
-            let packed = blocking(move || pack(&home, &files)).await?;
+            let packed = on_thread(move || pack(&home, &files)).await?;
             (inputs, spool) = (Some(packed.0), Some(packed.1));
         }
         let lifetime_ms = ttl.map(|ttl| ttl.as_millis().try_into().unwrap_or(u64::MAX));

@@ -10,6 +10,7 @@ use crate::{
     router::TICK,
     store::Store,
 };
+use sealrun_bulk::on_thread;
 use sealrun_protocol::PublicKeys;
 use std::{
     collections::BTreeMap,
@@ -62,7 +63,7 @@ impl Chores {
 
     pub async fn finish(self) {
         drop(self.stop);
-        let _ = tokio::task::spawn_blocking(|| self.thread.join()).await;
+        let _ = on_thread(|| self.thread.join()).await;
     }
 }
 

@@ -2,9 +2,10 @@
 
 use super::{Shared, hub::Attached, lock, pump::pump};
 use crate::Error;
+use sealrun_bulk::on_thread;
 use sealrun_link::{Lane, Link};
 use sealrun_mirror::{Config, Host};
-use std::{io, path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc};
 
 /// Ends only if the mirror's disk fails. A damaged store is replaced, under a new identity.
 pub async fn host(shared: Arc<Shared>, dir: PathBuf) -> Error {
@@ -24,8 +25,7 @@ pub async fn host(shared: Arc<Shared>, dir: PathBuf) -> Error {
 }
 
 async fn serve(shared: &Shared, config: Config) -> Result<(), sealrun_mirror::Error> {
-    let opened = tokio::task::spawn_blocking(|| Host::open(config)).await;
-    let host = opened.map_err(io::Error::from)??;
+    let host = on_thread(|| Host::open(config)).await?;
     let keys = host.identity().public().clone();
     tracing::info!(address = %keys.address(), "the mirror is open");
     *lock(&shared.mirror) = Some(host.handle());
