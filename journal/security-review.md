@@ -78,7 +78,6 @@ the command line treats it alike.
 
 | Left | Why |
 |---|---|
-| A token's holder can store under made-up workers, outside its institute's quota, and can use up a mirror's places for workers for good. | A mirror does not learn which login a call came through. Forgetting a ballot would let it grant a term twice. |
 | One piece reserves room for a whole blob, and may evict other workers' delivered blobs. | Otherwise two uploads could each get half of the room. Undelivered blobs are never evicted. |
 | A small pull brings up to 4 MiB, and a rate counts only what is sent. Parties that do not read can fill a node's queues for a minute at a time. | It takes a token, memory stays under `--memory`, and senders retry. |
 | A replayed opening still costs a key exchange. | A list of old sessions would not help, since a fresh opening is as cheap to send. |
@@ -90,6 +89,7 @@ the command line treats it alike.
 | Finding | Fix | Why this one |
 |---|---|---|
 | A key that was rotated away could read its own jobs again once its name was revoked. | A name's ended grants are numbered, and only the last holder reads on. A name that was revoked before the upgrade has no numbers, so its earlier keys read on until their jobs expire. | The journal's order cannot stand in for the number, since compaction carries an old grant past a newer one. Shutting out every holder would take a revoked user's own results away. |
+| A token's holder could store under made-up workers, outside its institute's quota, and use up a mirror's places for good. | A key gets a place only while it is logged in as a worker, and takes one of that institute's 20,000. Blobs are charged as they are admitted, so many workers cannot outrun the audit. | The node already knows every worker's token from gossip. Telling the mirror which login each call came through would change the frames between nodes. Places are never freed, since a mirror that forgot a ballot could grant a term twice. |
 
 ### Dependencies
 

@@ -26,6 +26,6 @@ mod vault;
 pub use courier::{Courier, Progress, Sources};
 pub use error::Error;
 pub use pack::{Inputs, pack_inputs};
-pub use shelf::{Shelf, ShelfConfig};
+pub use shelf::{Gate, Shelf, ShelfConfig};
 pub use threads::on_thread;
 pub use vault::{Vault, VaultConfig, VaultEvent};

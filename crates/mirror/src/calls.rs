@@ -4,6 +4,7 @@ use crate::{
     Error,
     store::{Change, Placement, Record, Store, Worker},
 };
+use sealrun_bulk::Gate;
 use sealrun_disk::Disk;
 use sealrun_protocol::{
     Address, Hash,
@@ -12,8 +13,8 @@ use sealrun_protocol::{
 };
 use std::sync::LazyLock;
 
-/// These two stay in memory, and go into every checkpoint or reply. Anyone admitted can leave
-/// them under each of `max_workers` keys, outside every quota. A real envelope has about 1.2 KiB.
+/// These two stay in memory, and go into every checkpoint or reply. They count against no quota
+/// of bytes, and each of `max_workers` keys can leave them. A real envelope has about 1.2 KiB.
 const MAX_RECOVERY_BYTES: usize = 2 * 1024;
 const MAX_SUCCESSORS: usize = 64;
 
@@ -22,6 +23,7 @@ static STRANGER: LazyLock<Worker> = LazyLock::new(Worker::default);
 /// One authenticated call.
 pub struct Call<'a, D> {
     pub store: &'a mut Store<D>,
+    pub gate: &'a Gate,
     pub caller: Address,
     pub number: u64,
     /// How many bytes of entries the caller may add. `None` if it may change nothing at all.
@@ -114,7 +116,8 @@ impl<D: Disk> Call<'_, D> {
         if ballot.term < self.worker().ballot.term {
             return Ok(Answer::Stale);
         }
-        if self.room.is_none() {
+        let is_new = self.store.worker(&self.caller).is_none();
+        if self.room.is_none() || is_new && !self.gate.admits(self.caller, 0) {
             return Ok(Answer::Full);
         }
         if ballot != self.worker().ballot {

@@ -2,7 +2,7 @@
 //! inputs, and `address` is for people to read.
 
 use crate::{Error, Mirror, Settings, Stats};
-use sealrun_bulk::{Shelf, ShelfConfig, on_thread};
+use sealrun_bulk::{Gate, Shelf, ShelfConfig, on_thread};
 use sealrun_disk::{RealDisk, create_private_dir, lock_dir, replace_file, sync_dir};
 use sealrun_link::{Lane, Link, LinkConfig};
 use sealrun_protocol::{Address, Identity, Now, Rng};
@@ -121,6 +121,12 @@ impl Host {
 
     pub fn handle(&self) -> Handle {
         self.handle.clone()
+    }
+
+    /// Without one, anybody who can reach the mirror may take room on it.
+    pub fn set_gate(&mut self, gate: Gate) {
+        self.handle.shelf.set_gate(gate.clone());
+        self.mirror.set_gate(gate);
     }
 
     /// Answers on the links until the future is dropped. Both must serve this identity.

@@ -6,6 +6,7 @@ use crate::{
     store::{Change, Cleaner, Place, Record, Store},
 };
 use bytes::Bytes;
+use sealrun_bulk::Gate;
 use sealrun_disk::Disk;
 use sealrun_protocol::{
     Address, Envelope, Identity, Now, Rng,
@@ -43,6 +44,7 @@ pub struct Mirror<D> {
     publishing: bool,
     /// Hard limits of workers whom the host has put over their quota.
     over_quota: BTreeMap<Address, u64>,
+    gate: Gate,
     /// The disk's free space, and the log's written bytes when it was measured.
     free: (u64, u64),
     stats: Stats,
@@ -69,6 +71,7 @@ impl<D: Disk> Mirror<D> {
             commands: VecDeque::new(),
             publishing: false,
             over_quota: BTreeMap::new(),
+            gate: Gate::default(),
             free: (store.log.disk.free_bytes()?, store.log.written_bytes),
             stats: Stats::default(),
             opened: (now.tick, store.index.uptime_ms),
@@ -161,6 +164,11 @@ impl<D: Disk> Mirror<D> {
         self.over_quota = workers.into_iter().map(limit).collect();
     }
 
+    /// It decides only who gets a place. No worker loses one.
+    pub fn set_gate(&mut self, gate: Gate) {
+        self.gate = gate;
+    }
+
     /// The bytes kept for each worker.
     pub fn usage(&self) -> impl Iterator<Item = (Address, u64)> {
         self.store.index.workers.iter().map(|(&address, worker)| (address, worker.bytes))
@@ -212,7 +220,7 @@ impl<D: Disk> Mirror<D> {
             self.measure_disk()?;
         }
         let (room, short_of_space) = (self.room_for(&caller), self.is_short(&caller));
-        let mut context = Call { store: &mut self.store, caller, number, room };
+        let mut context = Call { store: &mut self.store, gate: &self.gate, caller, number, room };
         let Some((answer, cargo)) = context.serve(call, &delivery.cargo)? else {
             return self.reject();
         };

@@ -104,6 +104,9 @@ pub struct Terms {
     /// What its workers may keep on each mirror, such as 2TiB; 0 for no limit
     #[arg(long, value_name = "SIZE")]
     storage: Option<ByteSize>,
+    /// How many of its workers each mirror will ever take, 20000 at first
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    workers: Option<u64>,
 }
 
 pub fn run(command: Command) -> Result<(), Error> {
@@ -155,6 +158,7 @@ impl Terms {
         let limit = |size: ByteSize| Some(size.as_u64()).filter(|&bytes| bytes > 0);
         institute.rate = self.rate.map_or(institute.rate, limit);
         institute.storage = self.storage.map_or(institute.storage, limit);
+        institute.workers = self.workers.or(institute.workers);
         institute
     }
 }
@@ -217,16 +221,23 @@ fn status(report: &Report) -> Result<(), Error> {
 
 fn print_institutes(policy: &Policy) -> io::Result<()> {
     let size = |bytes: Option<u64>| bytes.map_or("unlimited".into(), |b| ByteSize(b).to_string());
-    policy.institutes().try_for_each(|Institute { name, tokens, rate, storage }| {
-        let (name, tokens) = (name.escape_debug(), tokens.len());
-        let (rate, storage) = (size(*rate), size(*storage));
-        writeln!(io::stdout(), "institute  {name}  tokens {tokens}  rate {rate}  storage {storage}")
+    policy.institutes().try_for_each(|it| {
+        let (name, tokens) = (it.name.escape_debug(), it.tokens.len());
+        let (rate, storage, workers) = (size(it.rate), size(it.storage), it.places());
+        let quotas = format!("rate {rate}  storage {storage}  workers {workers}");
+        writeln!(io::stdout(), "institute  {name}  tokens {tokens}  {quotas}")
     })
 }
 
 fn institutes_json(policy: &Policy) -> serde_json::Value {
-    let rows = policy.institutes().map(|Institute { name, tokens, rate, storage }| {
-        json!({"name": name, "tokens": tokens.len(), "rate": rate, "storage": storage})
+    let rows = policy.institutes().map(|it| {
+        json!({
+            "name": it.name,
+            "tokens": it.tokens.len(),
+            "rate": it.rate,
+            "storage": it.storage,
+            "workers": it.places(),
+        })
     });
     rows.collect()
 }

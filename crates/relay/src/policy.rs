@@ -7,6 +7,9 @@ use minicbor::{Decode, Encode};
 use sealrun_protocol::{Address, Hash};
 use std::collections::BTreeMap;
 
+/// A tenth of a mirror's places, so that no one token can take them all.
+const DEFAULT_PLACES: u64 = 20_000;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Policy(BTreeMap<Subject, Entry>);
 
@@ -54,6 +57,9 @@ pub struct Institute {
     /// Bytes that its workers may keep on each mirror.
     #[n(3)]
     pub storage: Option<u64>,
+    /// See [`Institute::places`].
+    #[n(4)]
+    pub workers: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -109,6 +115,13 @@ impl Policy {
             Some(Rule::Forget { mirror: gone, .. }) => mirror.is_none() || mirror == *gone,
             _ => false,
         }
+    }
+}
+
+impl Institute {
+    /// How many of its workers each mirror will ever take.
+    pub fn places(&self) -> u64 {
+        self.workers.unwrap_or(DEFAULT_PLACES)
     }
 }
 

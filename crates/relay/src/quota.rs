@@ -1,4 +1,8 @@
-//! Adds up what each institute's workers keep on this node's mirror.
+//! Charges all that this node's mirror keeps to some institute.
+//!
+//! A mirror knows a caller only by its key, and anyone can make keys. So a key gets room only once
+//! it has logged in as a worker with a token, which gives it one of that institute's places here.
+//! The mirror never forgets a ballot, so a place is not given back.
 
 use crate::{policy::Policy, router::Router};
 use sealrun_protocol::Address;
@@ -8,29 +12,102 @@ use std::collections::{BTreeMap, HashSet};
 pub type Accounts = BTreeMap<Address, String>;
 
 #[derive(Default)]
-pub struct Audit {
-    pub accounts: Accounts,
-    pub totals: BTreeMap<String, u64>,
+pub struct Quotas {
+    accounts: Accounts,
+    /// Changes whenever `accounts` does.
+    version: u64,
+    institutes: BTreeMap<String, Use>,
 }
 
-impl Audit {
-    /// Takes in the bytes that some workers keep.
-    pub fn add(&mut self, usage: &[(Address, u64)], router: &Router, earlier: &Accounts) {
-        for &(worker, bytes) in usage {
-            let remembered = earlier.get(&worker).map(String::as_str);
-            if let Some(institute) = router.institute_of(worker).or(remembered) {
-                *self.totals.entry(institute.into()).or_default() += bytes;
-                self.accounts.insert(worker, institute.into());
+#[derive(Clone, Copy, Default)]
+pub struct Use {
+    pub workers: u64,
+    /// As of the last audit, plus what has been admitted since.
+    pub bytes: u64,
+}
+
+impl Quotas {
+    pub fn new(accounts: Accounts) -> Self {
+        let mut quotas = Self::default();
+        accounts.into_iter().for_each(|(worker, name)| quotas.assign(worker, name));
+        quotas
+    }
+
+    /// Whether the worker may have a place and this many more bytes, which are then charged.
+    pub fn admit(&mut self, worker: Address, bytes: u64, router: &Router) -> bool {
+        self.note_login(worker, router);
+        let Some(name) = self.accounts.get(&worker) else { return router.is_open() };
+        let used = self.institutes.get_mut(name).expect("it has this worker");
+        let has_room = !used.is_over(name, router.policy());
+        if has_room {
+            used.bytes = used.bytes.saturating_add(bytes);
+        }
+        has_room
+    }
+
+    /// Moves a connected worker to the institute whose token it used, if that has a place for it.
+    pub fn note_login(&mut self, worker: Address, router: &Router) {
+        let is_news = |name: &&str| self.accounts.get(&worker).is_none_or(|old| old != name);
+        let Some(name) = router.institute_of(worker).filter(is_news) else { return };
+        let taken = self.institutes.get(name).map_or(0, |used| used.workers);
+        let Some(places) = router.policy().institute(name).map(|it| it.places()) else { return };
+        if taken < places {
+            self.assign(worker, name.into());
+            if taken + 1 == places {
+                tracing::warn!(institute = name, places, "an institute's last place is taken");
             }
         }
     }
 
-    /// Every worker of an institute that has reached its quota.
-    pub fn over_quota(&self, policy: &Policy) -> HashSet<Address> {
-        let is_over = |name: &String| {
-            let quota = policy.institute(name).and_then(|institute| institute.storage);
-            quota.is_some_and(|quota| self.totals[name] >= quota)
+    /// Takes in the bytes that each worker keeps. Returns the workers that have reached a quota,
+    /// and those that are charged to nobody although tokens are required.
+    pub fn audit(
+        &mut self,
+        usage: &[(Address, u64)],
+        policy: &Policy,
+        is_open: bool,
+    ) -> HashSet<Address> {
+        self.institutes.values_mut().for_each(|used| used.bytes = 0);
+        for (worker, bytes) in usage {
+            if let Some(name) = self.accounts.get(worker) {
+                self.institutes.get_mut(name).expect("it has this worker").bytes += bytes;
+            }
+        }
+        let is_over = |worker: &Address| match self.accounts.get(worker) {
+            Some(name) => self.institutes[name].is_over(name, policy),
+            None => !is_open,
         };
-        self.accounts.iter().filter(|(_, name)| is_over(name)).map(|(worker, _)| *worker).collect()
+        usage.iter().map(|&(worker, _)| worker).filter(is_over).collect()
+    }
+
+    /// Frees the places of all other workers. For a mirror that has just opened, perhaps empty.
+    pub fn keep_only(&mut self, workers: impl IntoIterator<Item = Address>) {
+        let kept = workers.into_iter().filter_map(|worker| self.accounts.remove_entry(&worker));
+        let kept = Self::new(kept.collect());
+        *self = Self { version: self.version + 1, ..kept };
+    }
+
+    /// The accounts and their version, unless that is `known`.
+    pub fn accounts_if_not(&self, known: u64) -> Option<(u64, Accounts)> {
+        (self.version != known).then(|| (self.version, self.accounts.clone()))
+    }
+
+    pub fn institutes(&self) -> &BTreeMap<String, Use> {
+        &self.institutes
+    }
+
+    fn assign(&mut self, worker: Address, name: String) {
+        self.institutes.entry(name.clone()).or_default().workers += 1;
+        if let Some(old) = self.accounts.insert(worker, name) {
+            self.institutes.get_mut(&old).expect("it had this worker").workers -= 1;
+        }
+        self.version += 1;
+    }
+}
+
+impl Use {
+    fn is_over(&self, name: &str, policy: &Policy) -> bool {
+        let quota = policy.institute(name).and_then(|institute| institute.storage);
+        quota.is_some_and(|quota| self.bytes >= quota)
     }
 }

@@ -3,7 +3,7 @@
 //! The files are the truth. The ledger's own file adds only their ages and whether they were
 //! delivered, so losing it can only make the shelf keep things for longer.
 
-use super::ShelfConfig;
+use super::{Gate, ShelfConfig};
 use crate::{
     blob::Pieces,
     slots::{SLOT_BYTES, Slots},
@@ -26,6 +26,7 @@ type Row = (Address, BlobId, u64, bool);
 pub struct Ledger {
     pub config: ShelfConfig,
     pub over_quota: HashSet<Address>,
+    pub gate: Gate,
     entries: BTreeMap<(Address, BlobId), Entry>,
 }
 
@@ -50,7 +51,8 @@ struct Entry {
 impl Ledger {
     pub fn open(config: ShelfConfig) -> io::Result<Self> {
         sealrun_disk::create_private_dir(&config.dir)?;
-        let mut ledger = Self { config, over_quota: HashSet::new(), entries: BTreeMap::new() };
+        let (over_quota, gate, entries) = Default::default();
+        let mut ledger = Self { config, over_quota, gate, entries };
         for folder in fs::read_dir(&ledger.config.dir)? {
             let folder = folder?;
             let Some(Ok(worker)) = folder.file_name().to_str().map(str::parse) else { continue };
@@ -101,8 +103,11 @@ impl Ledger {
         if needed == 0 {
             return admission;
         }
+        let is_over = self.over_quota.contains(&worker)
+            || !self.gate.admits(worker, if take { needed } else { 0 });
+        let victims = self.victims(worker, needed, is_over);
         // One delivered blob never displaces another, or two would do so in turn for ever.
-        match self.victims(worker, needed).filter(|victims| victims.is_empty() || !delivered) {
+        match victims.filter(|victims| victims.is_empty() || !delivered) {
             None => admission.full = true,
             Some(victims) if take => {
                 let evicted =
@@ -143,9 +148,14 @@ impl Ledger {
     }
 
     /// The delivered blobs that must go for `needed` more bytes, or `None` if all would not do.
-    fn victims(&self, worker: Address, needed: u64) -> Option<Vec<(Address, BlobId)>> {
+    fn victims(
+        &self,
+        worker: Address,
+        needed: u64,
+        is_over: bool,
+    ) -> Option<Vec<(Address, BlobId)>> {
         let own = self.entries.range((worker, BlobId([0; 16]))..=(worker, BlobId([0xff; 16])));
-        let mut over_quota = match self.over_quota.contains(&worker) {
+        let mut over_quota = match is_over {
             true => needed,
             false => {
                 let used: u64 = own.map(|(_, entry)| entry.promised).sum();

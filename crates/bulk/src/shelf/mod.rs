@@ -1,7 +1,10 @@
 //! The mirror's side: keeps sealed pieces for workers, and serves them to whoever knows their ID.
 
 mod clerk;
+mod gate;
 mod ledger;
+
+pub use gate::Gate;
 
 use crate::{
     stored::SCRUB_EVERY,
@@ -93,6 +96,11 @@ impl Shelf {
     /// These workers get room for a new blob only in place of their delivered ones.
     pub fn set_over_quota(&self, workers: HashSet<Address>) {
         self.ledger().over_quota = workers;
+    }
+
+    /// A worker that it turns away is treated as over its quota.
+    pub fn set_gate(&self, gate: Gate) {
+        self.ledger().gate = gate;
     }
 
     fn start_clerk(&self, link: LinkSender) -> (mpsc::Sender<Call>, Task) {

@@ -5,7 +5,7 @@ mod net;
 mod world;
 
 use sealrun_bulk::{
-    Error,
+    Error, Gate,
     VaultEvent::{Full, Kept, Lost, Mirrored, Unpacked},
     archive::{self, Inline},
     pack_inputs,
@@ -263,6 +263,17 @@ async fn a_full_shelf_drops_only_what_was_delivered() {
     world.vault.keep(JOB, second.clone());
     world.vault.sweep([first.id, second.id, third.id].into());
     assert_eq!(world.event().await, Mirrored(world.sources().mirrors));
+}
+
+#[tokio::test]
+async fn a_shelf_takes_nothing_that_its_gate_refuses() {
+    let mut world = World::new();
+    world.mirrors.iter().for_each(|mirror| mirror.shelf.set_gate(Gate::new(|_, _| false)));
+    world.packed(MIB).await;
+    assert_eq!(world.event().await, Full(true));
+    assert!(world.mirrors.iter().all(|mirror| mirror.shelf.usage().is_empty()));
+    world.mirrors.iter().for_each(|mirror| mirror.shelf.set_gate(Gate::default()));
+    assert!([world.event().await, world.event().await].contains(&Kept(JOB)));
 }
 
 #[tokio::test]

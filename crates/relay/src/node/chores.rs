@@ -3,13 +3,7 @@
 //! A failure here, such as a full disk, is logged and tried again. Routing goes on.
 
 use super::{Shared, lock};
-use crate::{
-    Error,
-    policy::Policy,
-    quota::{Accounts, Audit},
-    router::TICK,
-    store::Store,
-};
+use crate::{Error, policy::Policy, router::TICK, store::Store};
 use sealrun_bulk::on_thread;
 use sealrun_protocol::PublicKeys;
 use std::{
@@ -38,7 +32,7 @@ struct Keeper {
     policy_mark: Option<(u64, i64, i64)>,
     roster_version: Option<u64>,
     unsaved_keys: BTreeMap<usize, PublicKeys>,
-    accounts: Accounts,
+    accounts_version: u64,
 }
 
 impl Chores {
@@ -46,7 +40,7 @@ impl Chores {
     pub fn start(shared: Arc<Shared>, store: Store, folder: File) -> io::Result<Self> {
         let (stop, stopped) = mpsc::channel();
         let keeper = Keeper {
-            accounts: store.accounts(),
+            accounts_version: 0,
             shared,
             store,
             policy: Policy::default(),
@@ -78,7 +72,7 @@ impl Keeper {
                 self.sync_policy(),
                 self.save_roster(),
                 self.save_keys(),
-                if round % ROUNDS_PER_AUDIT == 0 { self.audit_storage() } else { Ok(()) },
+                if round % ROUNDS_PER_AUDIT == 0 || last { self.audit_storage() } else { Ok(()) },
             ];
             if let Some(error) = results.into_iter().find_map(Result::err)
                 && complained_at.is_none_or(|at| at.elapsed() >= COMPLAINT_INTERVAL)
@@ -134,17 +128,19 @@ impl Keeper {
         let Some(mirror) = mirror.filter(|_| self.policy.institutes().next().is_some()) else {
             return Ok(());
         };
-        let mut audit = Audit::default();
+        let (Shared { hub, quotas, .. }, usage) = (&*self.shared, mirror.usage());
         // In parts, so that routing never waits long for the lock.
-        for workers in mirror.usage().chunks(256) {
-            self.shared.hub.with(|router, _| audit.add(workers, router, &self.accounts));
+        for part in usage.chunks(256) {
+            let mut quotas = lock(quotas);
+            hub.with(|router, _| part.iter().for_each(|it| quotas.note_login(it.0, router)));
         }
-        mirror.set_over_quota(audit.over_quota(&self.policy));
-        *lock(&self.shared.stored) = audit.totals.into_iter().collect();
-        if audit.accounts != self.accounts {
-            self.store.save_accounts(&audit.accounts)?;
-            self.accounts = audit.accounts;
-        }
+        let is_open = hub.with(|router, _| router.is_open());
+        let over_quota = lock(quotas).audit(&usage, &self.policy, is_open);
+        mirror.set_over_quota(over_quota);
+        let changed = lock(quotas).accounts_if_not(self.accounts_version);
+        let Some((version, accounts)) = changed else { return Ok(()) };
+        self.store.save_accounts(&accounts)?;
+        self.accounts_version = version;
         Ok(())
     }
 }

@@ -67,10 +67,13 @@ fn register_router(shared: &Shared, registry: &mut Registry) {
 fn register_institutes(shared: &Shared, registry: &mut Registry) {
     let sent = counters("institute", shared.hub.with(|router, _| router.traffic()));
     registry.register("sent_bytes", "Sent to this node", sent);
-    let stored = Family::<Label, Gauge>::default();
-    for (name, bytes) in lock(&shared.stored).iter() {
-        stored.get_or_create(&[("institute", name.clone())]).set(*bytes as i64);
+    let [stored, workers] = [(); 2].map(|()| Family::<Label, Gauge>::default());
+    for (name, used) in lock(&shared.quotas).institutes() {
+        let label = [("institute", name.clone())];
+        stored.get_or_create(&label).set(used.bytes as i64);
+        workers.get_or_create(&label).set(used.workers as i64);
     }
+    registry.register("workers", "Places taken on this node's mirror", workers);
     registry.register("stored_bytes", "Kept on this node's mirror", stored);
 }
 

@@ -2,10 +2,13 @@
 
 use super::{Shared, hub::Attached, lock, pump::pump};
 use crate::Error;
-use sealrun_bulk::on_thread;
+use sealrun_bulk::{Gate, on_thread};
 use sealrun_link::{Lane, Link};
 use sealrun_mirror::{Config, Host};
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    path::PathBuf,
+    sync::{Arc, Weak},
+};
 
 /// Ends only if the mirror's disk fails. A damaged store is replaced, under a new identity.
 pub async fn host(shared: Arc<Shared>, dir: PathBuf) -> Error {
@@ -24,8 +27,11 @@ pub async fn host(shared: Arc<Shared>, dir: PathBuf) -> Error {
     }
 }
 
-async fn serve(shared: &Shared, config: Config) -> Result<(), sealrun_mirror::Error> {
-    let host = on_thread(|| Host::open(config)).await?;
+async fn serve(shared: &Arc<Shared>, config: Config) -> Result<(), sealrun_mirror::Error> {
+    let mut host = on_thread(|| Host::open(config)).await?;
+    let known = host.handle().usage().into_iter().map(|(worker, _)| worker);
+    lock(&shared.quotas).keep_only(known);
+    host.set_gate(gate(Arc::downgrade(shared)));
     let keys = host.identity().public().clone();
     tracing::info!(address = %keys.address(), "the mirror is open");
     *lock(&shared.mirror) = Some(host.handle());
@@ -46,4 +52,12 @@ async fn serve(shared: &Shared, config: Config) -> Result<(), sealrun_mirror::Er
         ended = host.serve(control, bulk) => ended,
         never = pumps => never,
     }
+}
+
+fn gate(shared: Weak<Shared>) -> Gate {
+    Gate::new(move |worker, bytes| {
+        let Some(shared) = shared.upgrade() else { return false };
+        let mut quotas = lock(&shared.quotas);
+        shared.hub.with(|router, _| quotas.admit(worker, bytes, router))
+    })
 }

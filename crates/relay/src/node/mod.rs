@@ -15,6 +15,7 @@ use crate::{
     Error,
     handshake::ClusterKey,
     message::Member,
+    quota::Quotas,
     router::{Counters, Dial, Gauges, Router, TICK},
     store::Store,
 };
@@ -60,8 +61,8 @@ struct Shared {
     dialling: LinkConfig,
     tls: Mutex<Option<TlsAcceptor>>,
     mirror: Mutex<Option<sealrun_mirror::Handle>>,
-    /// The bytes that each institute has on the mirror.
-    stored: Mutex<Vec<(String, u64)>>,
+    /// Locked before `hub`.
+    quotas: Mutex<Quotas>,
 }
 
 impl Node {
@@ -100,7 +101,7 @@ impl Node {
             config,
             tls: Mutex::new(tls),
             mirror: Mutex::default(),
-            stored: Mutex::default(),
+            quotas: Quotas::new(store.accounts()).into(),
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(mirror::host(shared.clone(), store.mirror_dir()));

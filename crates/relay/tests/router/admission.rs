@@ -12,7 +12,7 @@ fn set(net: &mut Net, node: usize, rule: Rule) {
 
 fn institute(name: &str, tokens: &[&str], rate: Option<u64>) -> Rule {
     let tokens = tokens.iter().map(|token| token_digest(token)).collect();
-    Rule::Institute(Institute { name: name.into(), tokens, rate, storage: None })
+    Rule::Institute(Institute { name: name.into(), tokens, rate, ..Institute::default() })
 }
 
 fn login(net: &mut Net, node: usize, token: Option<&str>) -> Result<End, Refusal> {
@@ -80,26 +80,57 @@ fn an_institute_is_held_to_its_rate_over_all_its_connections_and_others_are_not(
     assert!((2_000_000..2_150_000).contains(&bytes), "{bytes} bytes in 20 s and one burst");
 }
 
+fn limited(name: &str, storage: Option<u64>, workers: Option<u64>) -> Rule {
+    let tokens = vec![token_digest(name)];
+    Rule::Institute(Institute { name: name.into(), tokens, rate: None, storage, workers })
+}
+
+fn start_worker(net: &mut Net, node: usize, worker: u8, token: &str) {
+    let party = Party::new(address(worker), Some(Lane::Control), Lane::Control);
+    net.login(node, Party { token: Some(token.into()), ..party }).unwrap();
+}
+
 #[test]
 fn storage_is_charged_to_an_institute_for_workers_at_any_node_and_for_offline_ones() {
     let mut net = Net::new(2);
-    let (tokens, storage) = (vec![token_digest("ebi")], Some(100));
-    set(
-        &mut net,
-        0,
-        Rule::Institute(Institute { name: "ebi".into(), tokens, rate: None, storage }),
-    );
-    login(&mut net, 1, Some("ebi")).unwrap();
+    set(&mut net, 0, limited("ebi", Some(100), None));
+    start_worker(&mut net, 1, 1, "ebi");
     let earlier = Accounts::from([(address(2), "ebi".into()), (address(3), "embl".into())]);
-    for (bytes, over) in [(59, vec![]), (60, vec![address(1), address(2)])] {
-        let mut audit = Audit::default();
-        audit.add(
-            &[(address(1), bytes), (address(2), 40), (address(3), 999)],
-            net.router(0),
-            &earlier,
-        );
-        assert_eq!(audit.over_quota(net.router(0).policy()), over.into_iter().collect());
+    let mut quotas = Quotas::new(earlier);
+    quotas.note_login(address(1), net.router(0));
+    // Nobody pays for the fourth.
+    for (bytes, over) in [(59, vec![4]), (60, vec![1, 2, 4])] {
+        let usage = [(1, bytes), (2, 40), (3, 999), (4, 1)].map(|(n, bytes)| (address(n), bytes));
+        let found = quotas.audit(&usage, net.router(0).policy(), false);
+        assert_eq!(found, over.into_iter().map(address).collect());
     }
+}
+
+#[test]
+fn many_workers_cannot_outrun_a_quota_between_two_audits() {
+    let (mut net, mut quotas) = (Net::new(1), Quotas::default());
+    set(&mut net, 0, limited("ebi", Some(100), None));
+    let admitted = [1, 2, 3, 4].map(|worker| {
+        start_worker(&mut net, 0, worker, "ebi");
+        quotas.admit(address(worker), 60, net.router(0))
+    });
+    assert_eq!(admitted, [true, true, false, false]);
+}
+
+#[test]
+fn places_come_back_only_with_an_emptied_mirror() {
+    let (mut net, mut quotas) = (Net::new(1), Quotas::default());
+    set(&mut net, 0, limited("ebi", None, Some(1)));
+    set(&mut net, 0, limited("embl", None, Some(1)));
+    let mut admit = |quotas: &mut Quotas, worker, token| {
+        start_worker(&mut net, 0, worker, token);
+        quotas.admit(address(worker), 0, net.router(0))
+    };
+    assert!(admit(&mut quotas, 1, "ebi") && admit(&mut quotas, 2, "embl"));
+    // A worker cannot be passed to an institute that is full, to free its place.
+    assert!(admit(&mut quotas, 1, "embl") && !admit(&mut quotas, 3, "ebi"));
+    quotas.keep_only([address(2)]);
+    assert!(admit(&mut quotas, 3, "ebi") && !admit(&mut quotas, 4, "embl"));
 }
 
 proptest! {

@@ -22,7 +22,7 @@ fn secret(dir: &TempDir, text: &str) -> Option<PathBuf> {
 }
 
 /// As `token create` does, but with a token that the test knows.
-fn admit(dir: &TempDir, name: &str) {
+pub fn admit(dir: &TempDir, name: &str) {
     let tokens = vec![token_digest(name)];
     let rule = Rule::Institute(Institute { name: name.into(), tokens, ..Institute::default() });
     let set = |policy: &mut sealrun_relay::policy::Policy| {

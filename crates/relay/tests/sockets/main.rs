@@ -3,5 +3,6 @@
 mod cluster;
 mod faults;
 mod host;
+mod quotas;
 mod site;
 mod support;
