@@ -7,6 +7,8 @@ use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use sealrun_protocol::message::Stream;
 use serde::Serialize;
+use tracing::Level;
+use tracing_subscriber::{filter::Targets, prelude::*};
 
 use crate::text;
 
@@ -36,6 +38,15 @@ impl Format {
         note(message);
         if self == Self::Json { json(value) } else { Ok(()) }
     }
+}
+
+/// Passes on the client's warnings, such as that it is waiting for a thread.
+pub fn show_warnings() {
+    let sources = ["sealrun_client", "sealrun_bulk::threads"].map(|source| (source, Level::WARN));
+    let lines = tracing_subscriber::fmt::layer().without_time().with_target(false).with_ansi(false);
+    let lines = lines.with_writer(io::stderr).log_internal_errors(false);
+    // `worker restore` has started a log already.
+    let _ = tracing_subscriber::registry().with(lines).with(Targets::from_iter(sources)).try_init();
 }
 
 pub fn json(value: &impl Serialize) -> Result<()> {

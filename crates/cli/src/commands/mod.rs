@@ -23,6 +23,7 @@ const EXPIRY_WARNING: Duration = Duration::from_secs(3 * 24 * 3600);
 
 /// Runs a command as the user, and saves what it has learnt even if it fails.
 pub async fn with_client<T>(command: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
+    output::show_warnings();
     let client = Client::open(&Home::default_dir()?).await?;
     let result = command(&client).await;
     warn_of_expiry(&client);
