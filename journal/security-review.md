@@ -93,17 +93,20 @@ the command line treats it alike.
 
 ### Dependencies
 
-The advisory database could not be fetched, so a stored copy was searched, crate by crate. The newest entry seen was of
-27 October 2026. `cargo update` had nothing newer for the main workspace.
+The advisory databases could not be fetched, so stored copies were read. The four lock files name 385 crates, of which the
+program and the Python package use 202 on Linux. The names were compared by a model, not by `cargo audit`, with RustSec's
+list of every crate that has an entry, as it stood at RUSTSEC-2026-0600 (late November 2026). 43 of the 202 are on it:
 
 | Crates | Result |
 |---|---|
-| `aws-lc-rs`, `blake3`, `getrandom`, `hpke`, `landlock`, `libmimalloc-sys`, `minicbor`, `ml-kem`, `module-lattice`, `x-wing`, `x25519-dalek` | No entry. |
-| `anyhow`, `bytes`, `cmov`, `keccak`, `rand`, `rustix`, `shlex`, `tracing-subscriber` | Each has one, and the locked version is patched. |
+| `humantime` | **Applies, and is only a notice.** RUSTSEC-2026-0542 calls it unmaintained because it wraps `chrono`, but version 2.4.0 has no dependencies. It stays. |
+| `anyhow`, `bytes`, `cmov`, `ctutils`, `keccak`, `rand`, `rustix`, `shlex`, `slab`, `tracing-subscriber` | Each has one entry, and the locked version is patched. |
 | `aws-lc-sys`, `lru`, `pyo3`, `rustls`, `rustls-webpki`, `tokio` | The newest one to five were read, and the locked version is patched. Earlier ones were not opened. |
-| `aes-gcm`, `curve25519-dalek`, `ed25519-dalek`, `http`, `hyper`, `mimalloc`, `tokio-rustls`, `tungstenite` | Entries of 2024 or earlier only. They were not opened. |
+| `aes-gcm`, `anstream`, `base64`, `chacha20`, `curve25519-dalek`, `ed25519-dalek`, `enumflags2`, `futures-task`, `futures-util`, `hashbrown`, `http`, `hyper`, `lock_api`, `mimalloc`, `mio`, `once_cell`, `rand_core`, `sha2`, `smallvec`, `socket2`, `thread_local`, `tokio-rustls`, `tracing`, `tungstenite`, `untrusted`, `zeroize_derive` | Entries of 2024 or earlier only. They were not opened. |
 
-Drafts without a number were not read. The other shipped crates, about 150, were not looked up, nor were those that only the
-tests, the fuzzers and the NATS harness use. Two look-ups in the Python advisory database found nothing stored, so no Python
-requirement was checked. The lock files of `python` and `fuzz` have the main one's versions of every registry crate that they
-share. No dependency is unused. A second copy of the TOML parser was removed.
+Another 27 on the list serve only tests, the fuzzers, the NATS harness or other systems. Of their entries only `url`'s was
+read, and the locked version is patched. Drafts without a number were not read.
+
+The Python package has no dependencies. The tools of the checks could not be audited. `pip-audit` got no data from the package
+cache, even for a version with known flaws. The stored copy of PyPA's database had nothing later than 2023 for
+`cryptography` and `websockets`, and nothing for `cbor2`, `PyNaCl` and `pytest`, so it is too old to say anything.
