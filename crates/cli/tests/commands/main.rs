@@ -10,3 +10,4 @@ mod jobs;
 mod local;
 mod people;
 mod proxy;
+mod released;
