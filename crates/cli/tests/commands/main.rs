@@ -3,6 +3,7 @@
 mod admin;
 mod batch;
 mod clocks;
+mod crowds;
 mod disks;
 mod faults;
 mod harness;

@@ -14,7 +14,7 @@ use crate::{
 use sealrun_link::{RelayUrl, frame::Frame, socket::Socket};
 use sealrun_protocol::{Rng, route::Lane};
 use std::{future::poll_fn, io, net::SocketAddr, sync::Arc, time::Duration};
-use tokio::time::timeout;
+use tokio::{sync::SemaphorePermit, time::timeout};
 
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_LOGIN_BYTES: usize = 4 << 10;
@@ -29,7 +29,7 @@ pub async fn welcome(shared: &Shared, mut socket: Socket, from: SocketAddr, path
     socket.keep_at_most(MAX_LOGIN_BYTES);
     let login = Box::pin(timeout(LOGIN_TIMEOUT, admit(shared, &mut socket, path))).await;
     match login {
-        Ok(Ok(Ok(id))) => {
+        Ok(Ok(Ok((id, _place)))) => {
             socket.keep_at_most(usize::MAX);
             let ended = pump(&mut socket, Attached { hub: &shared.hub, id }).await;
             tracing::debug!(%from, ?ended, "a connection has ended");
@@ -64,14 +64,16 @@ pub async fn join(shared: Arc<Shared>, dial: Dial) {
     }
 }
 
-async fn admit(
-    shared: &Shared,
+/// A party holds its place in the node's room for as long as it stays.
+async fn admit<'a>(
+    shared: &'a Shared,
     socket: &mut Socket,
     path: Path,
-) -> io::Result<Result<ConnectionId, Refusal>> {
+) -> io::Result<Result<(ConnectionId, Option<SemaphorePermit<'a>>), Refusal>> {
     let key = if path == Path::Direct { shared.cluster_key() } else { shared.key.clone() };
     let leaving = shared.hub.with(|router, _| router.is_leaving());
     let greeter = Greeter::new(shared.me.clone(), key, leaving, &mut Rng::system());
+    let mut place = None;
     let (attempt, why) = loop {
         send(socket, greeter.challenge()).await?;
         let Some(message) = poll_fn(|cx| socket.poll_message(cx)).await? else { continue };
@@ -79,6 +81,10 @@ async fn admit(
             Verdict::Undecided => continue,
             Verdict::Refused { attempt, why } => (attempt, Err(why)),
             Verdict::Party(party) => {
+                place = shared.room.parties.try_acquire().ok();
+                if place.is_none() {
+                    break (party.attempt, Refusal::Full);
+                }
                 let party = Party { remote: path == Path::Remote, ..party };
                 (party.attempt, shared.hub.with(|router, now| router.attach_party(party, now)))
             }
@@ -88,7 +94,7 @@ async fn admit(
             ),
         };
         match attached {
-            Ok(id) => return Ok(Ok(id)),
+            Ok(id) => return Ok(Ok((id, place))),
             Err(why) => break (attempt, why),
         }
     };

@@ -120,5 +120,6 @@ fn refusal_name(refusal: Refusal) -> &'static str {
         Refusal::ClusterSecret => "cluster_secret",
         Refusal::SameSeat => "same_seat",
         Refusal::NoSeat => "no_seat",
+        Refusal::Full => "full",
     }
 }

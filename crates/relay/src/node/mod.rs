@@ -8,6 +8,7 @@ mod hub;
 mod metrics;
 mod mirror;
 mod pump;
+mod room;
 
 pub use config::Config;
 
@@ -20,7 +21,7 @@ use crate::{
     store::Store,
 };
 use hub::Hub;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use room::Room;
 use sealrun_link::LinkConfig;
 use sealrun_protocol::{Now, Rng};
 use std::{
@@ -52,6 +53,7 @@ pub struct Node {
 
 struct Shared {
     hub: Hub,
+    room: Room,
     me: Member,
     config: Config,
     key: Option<ClusterKey>,
@@ -89,11 +91,11 @@ impl Node {
         let me = router.member().clone();
         let listener = socket.listen(BACKLOG).map_err(unusable)?;
         tracing::info!(url = me.seat, %address, open = router.is_open(), "the relay is listening");
-        raise_file_limit();
 
         let (dials, to_dial) = mpsc::unbounded_channel();
         let shared = Arc::new(Shared {
             hub: Hub::new(router, dials),
+            room: Room::take(),
             me,
             key,
             local: config.is_local(address),
@@ -179,8 +181,9 @@ async fn bind(listen: &str) -> io::Result<TcpSocket> {
 async fn accept(shared: Arc<Shared>, listener: TcpListener) -> Error {
     let mut connections = JoinSet::new();
     loop {
+        let has_room = connections.len() < shared.room.connections;
         tokio::select! {
-            accepted = listener.accept() => match accepted {
+            accepted = listener.accept(), if has_room => match accepted {
                 Ok((tcp, from)) => drop(connections.spawn(http::serve(shared.clone(), tcp, from))),
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
                 Err(error) => {
@@ -207,13 +210,6 @@ async fn tick_and_dial(shared: Arc<Shared>, mut to_dial: mpsc::UnboundedReceiver
                 return Error::Io(panic.into());
             },
         }
-    }
-}
-
-fn raise_file_limit() {
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
     }
 }
 

@@ -63,6 +63,8 @@ pub enum Refusal {
     SameSeat,
     #[error("the cluster is full, or the node's URL is not valid")]
     NoSeat,
+    #[error("the node is full: its host must add nodes, or raise its limit on open files")]
+    Full,
 }
 
 /// One institute's traffic at this node.

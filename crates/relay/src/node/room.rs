@@ -1,0 +1,28 @@
+//! Shares out the limit on open files, so that a crowd of parties cannot take them all. The mirror
+//! would fail for want of one, and other nodes could not join.
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::sync::Semaphore;
+
+/// Linux's default ceiling, for a system that names none.
+const UNLIMITED: u64 = 1 << 20;
+
+pub struct Room {
+    /// What is left beyond these is for the node's own files and dials.
+    pub connections: usize,
+    /// Connections beyond these are for logins under way, other nodes and health checks.
+    pub parties: Semaphore,
+}
+
+impl Room {
+    /// Raises the soft limit to the hard one first.
+    pub fn take() -> Self {
+        let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+        if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+            tracing::warn!(%error, "cannot raise the limit on open files");
+        }
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(UNLIMITED) as usize;
+        let reserve = (files / 16).max(256).min(files / 4);
+        Self { connections: files - reserve, parties: Semaphore::new(files - 2 * reserve) }
+    }
+}
