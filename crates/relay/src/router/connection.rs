@@ -10,6 +10,9 @@ use std::{collections::VecDeque, time::Duration};
 const PARTY_SILENCE: Duration = IDLE_PING.saturating_mul(3);
 /// Nothing waits for this: a frozen node's services outrank it as soon as they log in elsewhere.
 const TRUNK_SILENCE: Duration = Duration::from_secs(5);
+/// A crowded node that is short of CPU takes seconds to get round to a trunk. Closing it would
+/// withdraw thousands of services, and the new dial would wait behind all the parties' dials.
+const TRUNK_SILENCE_PER_CONNECTION: Duration = Duration::from_millis(2);
 /// A connection that takes nothing for this long gives back its queue.
 const STUCK: Duration = Duration::from_secs(60);
 /// Shorter than the step between a party's probes.
@@ -143,11 +146,14 @@ impl Connection {
         (self.last_heard, self.last_progress) = (now.tick, now.tick);
     }
 
-    pub fn is_dead(&self, now: Now) -> bool {
+    /// `crowd` is how many connections this node has.
+    pub fn is_dead(&self, crowd: usize, now: Now) -> bool {
         let patience = match &self.kind {
             Kind::Party(guest) if guest.resident => return false,
             Kind::Party(_) => PARTY_SILENCE,
-            Kind::Inbound(_) | Kind::Outbound(_) => TRUNK_SILENCE,
+            Kind::Inbound(_) | Kind::Outbound(_) => {
+                (TRUNK_SILENCE_PER_CONNECTION * crowd as u32).clamp(TRUNK_SILENCE, PARTY_SILENCE)
+            }
         };
         now.tick > self.last_heard + patience
             || (self.queue.bytes() > 0 && now.tick > self.last_progress + STUCK)

@@ -266,7 +266,8 @@ impl Router {
     }
 
     fn sweep(&mut self, now: Now) {
-        let expired = self.connections.iter().filter(|(_, connection)| connection.is_dead(now));
+        let crowd = self.connections.len();
+        let expired = self.connections.iter().filter(|(_, it)| it.is_dead(crowd, now));
         for id in expired.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.counters.timed_out += 1;
             self.handle_closed(id, now);

@@ -120,6 +120,19 @@ fn a_frozen_node_is_listed_as_down_and_rejoins_when_it_thaws() {
 }
 
 #[test]
+fn a_crowded_node_waits_longer_for_a_silent_one() {
+    let mut net = Net::new(2);
+    net.serve(0, 1, Lane::Control);
+    let client = (0..5000).map(|_| net.client(1)).last().unwrap();
+    net.nodes[0].frozen = true;
+    for (seconds, is_absent) in [(9, false), (3, true)] {
+        net.run(seconds * SECOND);
+        net.send(client, Route::control(address(1)), "hello");
+        assert_eq!(net.events(client).contains(&LinkEvent::Absent(address(1))), is_absent);
+    }
+}
+
+#[test]
 fn gossip_converges_over_trunks_that_lose_and_repeat_messages() {
     for seed in 0..20 {
         let mut net = Net::empty(seed);
