@@ -63,7 +63,9 @@ async fn shards_share_a_relay_and_their_verdicts_merge() {
 #[tokio::test]
 async fn workers_that_share_a_process_outlive_a_node() {
     let sizes = "--jobs 200 --workers 7 --users 9 --own-processes 1 --workers-per-host 3";
-    for kind in ["--lose-node --result-bytes 100", "--realistic --rtt-ms 10 --drop 0.01"] {
+    for kind in
+        ["--lose-node --favour-nodes --result-bytes 100", "--realistic --rtt-ms 10 --drop 0.01"]
+    {
         let verdict = pass(folder().path(), &format!("site {sizes} {kind}")).await;
         assert_eq!([&verdict["runs"], &verdict["workers_with_own_process"]], [200, 1]);
     }

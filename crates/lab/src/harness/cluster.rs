@@ -138,7 +138,8 @@ impl Cluster {
             let mut arguments = vec!["relay".into(), format!("--listen={address}").into()];
             let peers = all.iter().filter(|&&peer| peer != address);
             arguments.extend(peers.map(|peer| format!("--peer=ws://{peer}").into()));
-            let mut daemon = self.daemon(&format!("node{index}"), arguments);
+            let dir = self.dir.join(format!("servers/node{index}"));
+            let mut daemon = Daemon::new(&self.relay_programs(), dir, arguments);
             daemon.start()?;
             let front = self.start_proxies(proxy_port, address)?;
             self.nodes.push(Node { daemon, address, front });
@@ -207,6 +208,10 @@ impl Cluster {
     /// Freezes every node and worker that is up.
     pub fn pause(&mut self) -> Result<()> {
         self.daemons().filter_map(|daemon| daemon.process()).try_for_each(Process::pause)
+    }
+
+    pub fn resume(&mut self) -> Result<()> {
+        self.daemons().filter_map(|daemon| daemon.process()).try_for_each(Process::resume)
     }
 
     /// Fails if a node or a worker has ended by itself.
@@ -325,8 +330,9 @@ impl Cluster {
         nodes.chain(workers).chain(&mut self.hosts)
     }
 
-    fn daemon(&self, name: &str, arguments: Vec<std::ffi::OsString>) -> Daemon {
-        Daemon::new(&self.programs, self.dir.join("servers").join(name), arguments)
+    /// Nodes and proxies keep the usual priority.
+    fn relay_programs(&self) -> Programs {
+        Programs { nice: false, ..self.programs.clone() }
     }
 
     /// Returns the address at which parties should dial the node.
@@ -335,7 +341,7 @@ impl Cluster {
         for _ in 0..self.shape.proxies_per_node {
             let index = self.proxies.len();
             let seed = self.shape.seed.wrapping_mul(1000).wrapping_add(index as u64);
-            let mut command = self.programs.tied(&self.programs.lab, &[]);
+            let mut command = self.relay_programs().tied(&self.programs.lab, &[]);
             command.args(["proxy", &format!("--listen={listen}"), &format!("--upstream={node}")]);
             command.arg(format!("--seed={seed}")).args(faults.flags());
             command.args((self.shape.proxies_per_node > 1).then_some("--shared-port"));
@@ -349,8 +355,8 @@ impl Cluster {
     }
 
     fn make_worker(&self, index: usize, owner: &Home) -> Result<Worker> {
-        let mut daemon =
-            self.daemon(&format!("worker{index}"), vec!["worker".into(), "run".into()]);
+        let dir = self.dir.join(format!("servers/worker{index}"));
+        let mut daemon = Daemon::new(&self.programs, dir, vec!["worker".into(), "run".into()]);
         daemon.env = self.shape.worker_env.clone();
         let options = InitOptions {
             relays: self.urls.clone(),

@@ -20,6 +20,8 @@ use tokio::process::{Child, Command};
 pub struct Programs {
     pub lab: PathBuf,
     pub sealrun: PathBuf,
+    /// Whether they run at a low priority.
+    pub nice: bool,
 }
 
 /// A running child. Dropping it kills it.
@@ -43,7 +45,7 @@ impl Programs {
         if !sealrun.exists() {
             bail!("{} is missing; build the whole workspace first", sealrun.display());
         }
-        Ok(Self { lab: lab.to_owned(), sealrun })
+        Ok(Self { lab: lab.to_owned(), sealrun, nice: false })
     }
 
     /// A command whose process the kernel kills when the spawning thread ends, even if the lab is
@@ -51,6 +53,7 @@ impl Programs {
     pub fn tied(&self, program: &Path, env: &[(String, String)]) -> Command {
         let mut command = Command::new(&self.lab);
         command.arg("tied").arg(std::process::id().to_string());
+        command.args(self.nice.then_some("nice"));
         if !env.is_empty() {
             // A preloaded library must not start twice in one process.
             command.arg("env").args(env.iter().map(|(name, value)| format!("{name}={value}")));

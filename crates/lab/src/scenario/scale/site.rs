@@ -5,7 +5,7 @@ use super::{
     shard::{COPIES, histograms, spawn_us},
 };
 use crate::{
-    harness::{Cluster, CpuSnapshot, Crowd, Habits, Hosting, PATIENCE, Shape, sleep_ms},
+    harness::{Cluster, CpuSnapshot, Crowd, Habits, Hosting, PATIENCE, Programs, Shape, sleep_ms},
     proxy::Faults,
     record::{State, now_us},
     scenario::{Stage, USERS_PER_PROXY, Verdict, positive, round},
@@ -18,6 +18,8 @@ use std::{fs, time::Duration};
 
 /// The node is lost when one job in this many has run. By then all parties are back and sending.
 const PEAK_AT_ONE_IN: usize = 10;
+/// Long enough for workers to find that the nodes have gone.
+const NOTICE_MS: u64 = 2000;
 const SAY_EVERY_US: u64 = 5_000_000;
 
 #[derive(clap::Args)]
@@ -32,6 +34,10 @@ pub struct Options {
     /// What each job prints, in place of 4 KiB, for a flood that the disk could not hold.
     #[arg(long, conflicts_with = "realistic")]
     result_bytes: Option<u64>,
+    /// Run workers and users under `nice`, so that they cannot take the cores that real nodes would
+    /// have to themselves.
+    #[arg(long)]
+    favour_nodes: bool,
     #[command(flatten)]
     hosting: Hosting,
     /// With any fault, parties reach the nodes through proxies, and the outage is the proxies'.
@@ -53,7 +59,8 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
         ..Shape::default()
     };
     let slots = shape.slots;
-    let mut cluster = Cluster::start(&stage.programs, &stage.dir, shape).await?;
+    let programs = Programs { nice: options.favour_nodes, ..stage.programs.clone() };
+    let mut cluster = Cluster::start(&programs, &stage.dir, shape).await?;
     stage.say("the workers are up");
     let spawn_us = spawn_us(&cluster)?;
     let drivers = std::thread::available_parallelism()?.get().max(8);
@@ -67,9 +74,15 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
         for node in &mut cluster.nodes {
             node.daemon.kill().await?;
         }
+        // The workers' redials would take half the machine while the outboxes fill.
+        cluster.pause()?;
     }
     let printed_bytes = options.result_bytes;
     crowd.submit(share.jobs.into_iter().map(|job| Job { printed_bytes, ..job })).await?;
+    if !proxied {
+        cluster.resume()?;
+        sleep_ms(NOTICE_MS).await;
+    }
     stage.say("the outboxes are full; the outage ends");
     let (before, start_us) = (cpu(&cluster, &crowd)?, now_us());
     if proxied {
