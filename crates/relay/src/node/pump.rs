@@ -30,23 +30,40 @@ pub trait Port {
 
 /// Runs until the port or the router ends the connection.
 pub async fn pump(port: &mut impl Port, attached: Attached<'_>) -> io::Result<()> {
-    let lane = attached.with(|router, _| router.lane(attached.id));
-    let turns = if lane == Some(Lane::Control) { CONTROL_TURNS } else { 1 };
-    let mut state = None;
-    poll_fn(|cx| {
-        let state = state.get_or_insert_with(|| {
-            attached.register(cx.waker());
-            State::Open
-        });
+    let id = attached.id;
+    let (lane, is_outbound) = attached.with(|router, _| (router.lane(id), router.is_outbound(id)));
+    let is_control = lane == Some(Lane::Control);
+    let turns = if is_control { CONTROL_TURNS } else { 1 };
+    attached.register(&poll_fn(|cx| Poll::Ready(cx.waker().clone())).await);
+    let mut state = State::Open;
+    loop {
+        let mut again = true;
         for _ in 0..turns {
-            let again = turn(port, &attached, state, cx)?;
-            if *state == State::Closed {
-                return Poll::Ready(Ok(()));
+            again = poll_fn(|cx| Poll::Ready(turn(port, &attached, &mut state, cx))).await?;
+            if state == State::Closed {
+                return Ok(());
             } else if !again {
-                return Poll::Pending;
+                break;
             }
         }
-        cx.waker().wake_by_ref();
+        until_woken(again).await;
+        // tokio runs a woken task next, so a trunk would make a system call for each parcel. This
+        // lets the other ready connections add theirs first, and costs no wait when there are none.
+        if is_control && is_outbound && !again {
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+async fn until_woken(at_once: bool) {
+    let mut has_waited = false;
+    poll_fn(|cx| {
+        if std::mem::replace(&mut has_waited, true) {
+            return Poll::Ready(());
+        }
+        if at_once {
+            cx.waker().wake_by_ref();
+        }
         Poll::Pending
     })
     .await

@@ -235,6 +235,11 @@ impl Router {
         self.connections.get(&id).map(|connection| connection.lane)
     }
 
+    /// Whether it is a trunk on which this node sends.
+    pub fn is_outbound(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_some_and(|it| matches!(it.kind, Kind::Outbound(_)))
+    }
+
     pub fn state(&self, id: ConnectionId) -> State {
         match self.connections.contains_key(&id) {
             true if self.paused.contains(&id) => State::Paused,
