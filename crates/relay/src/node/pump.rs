@@ -48,8 +48,8 @@ pub async fn pump(port: &mut impl Port, attached: Attached<'_>) -> io::Result<()
         }
         until_woken(again).await;
         // tokio runs a woken task next, so a trunk would make a system call for each parcel. This
-        // lets the other ready connections add theirs first, and costs no wait when there are none.
-        if is_control && is_outbound && !again {
+        // lets the other ready connections add theirs first.
+        if is_control && is_outbound && !again && attached.with(|router, _| router.is_busy()) {
             tokio::task::yield_now().await;
         }
     }

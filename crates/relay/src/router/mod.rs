@@ -45,6 +45,8 @@ pub const TICK: Duration = Duration::from_millis(100);
 const SWEEP: Duration = Duration::from_secs(1);
 /// The most that idle workers should cost a node, however many it has.
 const PINGS_PER_SECOND: usize = 5000;
+/// Forwarded in one tick. A system call for each of these would take a tenth of a core.
+const BUSY_PARCELS: u64 = 2000;
 
 /// Never 0, and never used twice by one router.
 pub type ConnectionId = u64;
@@ -109,6 +111,8 @@ pub struct Router {
 
     started: Duration,
     last_tick: Duration,
+    /// The count of forwarded parcels at the last two ticks.
+    forwarded: [u64; 2],
     next_sweep: Duration,
     outputs: VecDeque<Output>,
     counters: Counters,
@@ -145,6 +149,7 @@ impl Router {
             meters: BTreeMap::new(),
             started: now.tick,
             last_tick: now.tick,
+            forwarded: [0; 2],
             next_sweep: now.tick + SWEEP,
             outputs: VecDeque::new(),
             counters: Counters::default(),
@@ -201,6 +206,7 @@ impl Router {
             self.connections.values_mut().for_each(|connection| connection.excuse(now));
         }
         self.last_tick = now.tick;
+        self.forwarded = [self.forwarded[1], self.counters.forwarded_parcels];
         self.review_pauses(now);
         self.finish_recalls(now);
         self.beat(now);
@@ -238,6 +244,11 @@ impl Router {
     /// Whether it is a trunk on which this node sends.
     pub fn is_outbound(&self, id: ConnectionId) -> bool {
         self.connections.get(&id).is_some_and(|it| matches!(it.kind, Kind::Outbound(_)))
+    }
+
+    /// Whether trunks should save system calls, at the price of a short wait.
+    pub fn is_busy(&self) -> bool {
+        self.forwarded[1] - self.forwarded[0] >= BUSY_PARCELS
     }
 
     pub fn state(&self, id: ConnectionId) -> State {
