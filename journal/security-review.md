@@ -90,6 +90,7 @@ the command line treats it alike.
 |---|---|---|
 | A key that was rotated away could read its own jobs again once its name was revoked. | A name's ended grants are numbered, and only the last holder reads on. A name that was revoked before the upgrade has no numbers, so its earlier keys read on until their jobs expire. | The journal's order cannot stand in for the number, since compaction carries an old grant past a newer one. Shutting out every holder would take a revoked user's own results away. |
 | A token's holder could store under made-up workers, outside its institute's quota, and use up a mirror's places for good. | A key gets a place only while it is logged in as a worker, and takes one of that institute's 20,000. Blobs are charged as they are admitted, so many workers cannot outrun the audit. | The node already knows every worker's token from gossip. Telling the mirror which login each call came through would change the frames between nodes. Places are never freed, since a mirror that forgot a ballot could grant a term twice. |
+| With 50,000 jobs, `jobs --all` took 1.9 to 2.0 s and 281 MiB, and 2.2 to 2.6 s and 444 MiB with `--json`. Repeating the finished batch took 3.8 to 3.9 s. | History keeps its last file open and reads most records in one call. A listing builds 256 jobs at a time, and JSON is written without a tree. In turn with the old code: 1.0 to 1.1 s and 132 MiB; 1.1 to 1.7 s and 219 MiB; 2.4 to 2.7 s. | No function had 5% of the profile, but the kernel had 36%. Every other client command took under 25 ms on 10 jobs and on 50,000, except `repair` (0.2 s). A saved summary of each job would be quicker still, and one more format to keep. |
 
 ### Dependencies
 

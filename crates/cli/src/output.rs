@@ -50,7 +50,7 @@ pub fn show_warnings() {
 }
 
 pub fn json(value: &impl Serialize) -> Result<()> {
-    data(text::json(&serde_json::to_value(value)?))
+    data(text::json(value)?)
 }
 
 /// Prints a line of data. A reader that has seen enough, such as `head`, is no error.
@@ -107,7 +107,7 @@ impl TaskOutput {
     pub fn write_json(&mut self, stream: Stream, bytes: &[u8]) -> io::Result<()> {
         let name = if stream == Stream::Stdout { "stdout" } else { "stderr" };
         let piece = serde_json::json!({ "stream": name, "text": self.decode(stream, bytes)? });
-        writeln!(io::stdout(), "{}", text::json(&piece))
+        writeln!(io::stdout(), "{}", text::json(&piece)?)
     }
 
     fn decode(&mut self, stream: Stream, bytes: &[u8]) -> io::Result<String> {

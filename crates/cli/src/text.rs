@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::collections::HashSet;
 use std::time::{Duration, UNIX_EPOCH};
 
+use serde::Serialize;
 use serde_json::Value;
 
 /// Text that stays on one line and cannot steer a terminal.
@@ -17,13 +18,13 @@ pub fn block(text: &str) -> Cow<'_, str> {
 }
 
 /// JSON on one line. JSON escapes only the ASCII controls; this escapes the others too.
-pub fn json(value: &Value) -> String {
-    let text = value.to_string();
-    if !text.contains(steers) {
-        return text;
+pub fn json(value: &impl Serialize) -> serde_json::Result<String> {
+    let text = serde_json::to_string(value)?;
+    if is_plain(&text) {
+        return Ok(text);
     }
     let escaped = |c| if steers(c) { format!("\\u{:04x}", u32::from(c)) } else { c.into() };
-    text.chars().map(escaped).collect()
+    Ok(text.chars().map(escaped).collect())
 }
 
 /// A cell that a spreadsheet shows as text, and never runs as a formula.
@@ -123,8 +124,13 @@ fn steers(c: char) -> bool {
     c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
+/// Whether it is all printable ASCII. Having no early exit, this is vectorised.
+fn is_plain(text: &str) -> bool {
+    text.bytes().fold(true, |plain, byte| plain & matches!(byte, b' '..=b'~'))
+}
+
 fn escape(text: &str, unsafe_char: impl Fn(char) -> bool) -> Cow<'_, str> {
-    if !text.contains(&unsafe_char) {
+    if is_plain(text) || !text.contains(&unsafe_char) {
         return text.into();
     }
     let escaped = |c: char| if unsafe_char(c) { c.escape_default().to_string() } else { c.into() };
@@ -140,7 +146,7 @@ mod tests {
         let hostile = "a\x1b[2J\u{9b}\r\n\u{202e}é";
         assert_eq!(line(hostile), r"a\u{1b}[2J\u{9b}\r\n\u{202e}é");
         assert_eq!(block("a\x1b\n\tb"), "a\\u{1b}\n\tb");
-        let printed = json(&hostile.into());
+        let printed = json(&hostile).unwrap();
         assert!(!printed.contains(steers));
         assert_eq!(serde_json::from_str::<String>(&printed).unwrap(), hostile);
     }

@@ -13,7 +13,10 @@ use sealrun_protocol::{
     message::{Ask, Tell},
     signed::Signed,
 };
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::HashSet, time::Duration};
+
+/// A listing reads this many at a time, since their records take far more room than their views.
+const JOBS_PER_BOOK: usize = 256;
 
 impl Client {
     /// Sends and follows every open job in the outbox, and returns them, oldest first.
@@ -156,14 +159,15 @@ fn list(transaction: &mut Transaction, limit: usize) -> Result<Vec<Job>> {
     let mut jobs: Vec<_> = listed(state.core.book()).filter_map(|job| state.view(job)).collect();
     let workers = state.core.book().worker_records();
     drop(state);
-    let mut seen = BTreeSet::new();
+    let mut seen = HashSet::new();
     jobs.retain(|job| seen.insert(job.job));
     if limit > 0 {
-        let book = newest_of(transaction.history()?, workers, limit)?;
-        let older = listed(&book).filter_map(|job| Job::of(&book, job, Now::system().wall_ms));
-        jobs.splice(..0, older.filter(|job| seen.insert(job.job)));
+        let mut older = newest_of(transaction.history()?, &workers, limit)?;
+        older.retain(|job| seen.insert(job.job));
+        older.append(&mut jobs);
+        jobs = older;
     }
-    jobs.sort_by_key(|job| job.submitted_at.or(job.ended_at));
+    jobs.sort_by_cached_key(|job| job.submitted_at.or(job.ended_at));
     let mut left = jobs.len();
     jobs.retain(|job| {
         left -= 1;
@@ -172,27 +176,41 @@ fn list(transaction: &mut Transaction, limit: usize) -> Result<Vec<Job>> {
     Ok(jobs)
 }
 
-/// A book with at least the newest `limit` jobs of the history, in their order.
-fn newest_of(history: &History, workers: Vec<Record>, limit: usize) -> Result<Book> {
-    let (mut jobs, mut newest, mut wanted) = (Vec::new(), history.newest_jobs(), limit);
-    loop {
-        let before = jobs.len();
-        jobs.extend(newest.by_ref().take(wanted).collect::<Result<Vec<_>>>()?);
-        let mut book = Book::default();
-        workers.iter().cloned().for_each(|record| book.apply(record));
-        let records = |job: JobId| history.records(&(Hash(job.0)..=Hash(job.0)));
-        for &job in jobs.iter().rev() {
-            records(job)?.into_iter().for_each(|record| book.apply(record));
-            if let Some(first) = book.job(job).and_then(|entry| entry.alias()) {
-                records(first)?.into_iter().for_each(|record| book.apply(record));
-            }
+/// At least the newest `limit` jobs of the history, oldest first. One with aliases may be repeated.
+fn newest_of(history: &History, workers: &[Record], limit: usize) -> Result<Vec<Job>> {
+    let (mut views, mut found, mut newest) = (Vec::new(), HashSet::new(), history.newest_jobs());
+    // An alias and its job are listed as one, so it may take more than `limit` requests.
+    while found.len() < limit {
+        let part = newest.by_ref().take(JOBS_PER_BOOK.min(limit - found.len()));
+        let part = part.collect::<Result<Vec<_>>>()?;
+        if part.is_empty() {
+            break;
         }
-        // An alias and its job are listed as one, so it may take more.
-        if jobs.len() - before < wanted || listed(&book).count() >= limit {
-            return Ok(book);
-        }
-        wanted = jobs.len();
+        let (book, now_ms) = (book_of(history, workers, &part)?, Now::system().wall_ms);
+        let start = views.len();
+        views.extend(listed(&book).filter_map(|job| Job::of(&book, job, now_ms)));
+        views[start..].reverse();
+        found.extend(views[start..].iter().map(|view| view.job));
     }
+    // A job that was made elsewhere may have been in another book than its alias.
+    let is_alias = |view: &Job| view.request != view.job;
+    let aliased = HashSet::<_>::from_iter(views.iter().filter(|it| is_alias(it)).map(|it| it.job));
+    views.retain(|view| is_alias(view) || !aliased.contains(&view.job));
+    views.reverse();
+    Ok(views)
+}
+
+fn book_of(history: &History, workers: &[Record], newest_first: &[JobId]) -> Result<Book> {
+    let mut book = Book::default();
+    workers.iter().cloned().for_each(|record| book.apply(record));
+    let records = |job: JobId| history.records(&(Hash(job.0)..=Hash(job.0)));
+    for &job in newest_first.iter().rev() {
+        records(job)?.into_iter().for_each(|record| book.apply(record));
+        if let Some(first) = book.job(job).and_then(|entry| entry.alias()) {
+            records(first)?.into_iter().for_each(|record| book.apply(record));
+        }
+    }
+    Ok(book)
 }
 
 fn find_prefix(transaction: &mut Transaction, prefix: String) -> Result<JobId> {

@@ -50,7 +50,10 @@ fn worker() -> Identity {
 async fn finish(client: &Client, job: JobId) {
     let output = sealrun_bulk::archive::inline(&[b'x'; 60_000], b"");
     let (state, started, exit_code, note) = (State::Succeeded, Some(true), Some(0), String::new());
-    let verdict = Verdict::Ended(Outcome { state, started, exit_code, note, output });
+    say(client, job, Verdict::Ended(Outcome { state, started, exit_code, note, output })).await;
+}
+
+async fn say(client: &Client, job: JobId, verdict: Verdict) {
     let body = codec::encode(&Statement { job, time_ms: Now::system().wall_ms, verdict });
     let signed = Signed::batch(&worker(), Label::Statement, vec![body]).remove(0);
     let records = vec![Record::Job(job, Fact::Statement(signed))];
@@ -154,4 +157,24 @@ async fn a_short_listing_is_the_end_of_the_whole_one_across_rolls() {
         let listed = Vec::from_iter(jobs.iter().map(|job| job.job));
         assert_eq!(listed, ids[90 - limit.min(90)..], "limit {limit}");
     }
+}
+
+#[tokio::test]
+async fn a_long_listing_shows_a_job_and_its_far_off_alias_as_one() {
+    let home = Offline::new().await;
+    let (client, first) = (home.open().await, JobId([7; 32]));
+    let found = Record::Job(first, Fact::Found(worker().address(), None));
+    client.transact(|it| it.commit(vec![found])).await.unwrap();
+    finish(&client, first).await;
+    let specs = (0..300).map(|number| Spec::new("lab", "t").key(&number.to_string()));
+    let ids = client.submit_many(specs.collect()).await.unwrap();
+    say(&client, ids[299], Verdict::Alias(first)).await;
+    for &job in &ids[..299] {
+        say(&client, job, Verdict::Unknown("x".repeat(5000))).await;
+    }
+    client.close().await.unwrap();
+    assert!(home.dir.path().join("outbox/00000002").exists());
+    let listed = home.open().await.jobs(usize::MAX).await.unwrap();
+    assert_eq!(BTreeSet::from_iter(listed.iter().map(|job| job.request)), BTreeSet::from_iter(ids));
+    assert_eq!((listed.len(), listed.iter().filter(|job| job.job == first).count()), (300, 1));
 }

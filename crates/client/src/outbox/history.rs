@@ -11,6 +11,7 @@ use super::{
 use crate::{Result, core::Record, error::At};
 use sealrun_protocol::{Hash, JobId};
 use std::{
+    cell::Cell,
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     fs,
@@ -30,6 +31,8 @@ type Row = [u8; 16];
 pub struct History {
     dir: PathBuf,
     indexes: BTreeMap<u64, Vec<Row>>,
+    /// The segment that was read last, by its number. There can be too many to keep all open.
+    open: Cell<Option<(u64, Segment)>>,
 }
 
 impl History {
@@ -37,7 +40,7 @@ impl History {
     pub fn open(dir: &Path, active: u64) -> Result<Self> {
         let closed = numbers(dir)?.into_iter().filter(|&number| number < active);
         let indexes = closed.map(|number| Ok((number, index(&segment_path(dir, number))?)));
-        Ok(Self { dir: dir.into(), indexes: indexes.collect::<Result<_>>()? })
+        Ok(Self { dir: dir.into(), indexes: indexes.collect::<Result<_>>()?, open: None.into() })
     }
 
     /// The jobs with a record that has a tag in the range.
@@ -54,14 +57,9 @@ impl History {
         let (first, last) = (row(tags.start(), 0), row(tags.end(), u64::MAX));
         let mut records = Vec::new();
         for (number, rows) in &self.indexes {
-            let rows =
-                &rows[rows.partition_point(|r| *r < first)..rows.partition_point(|r| *r <= last)];
-            if rows.is_empty() {
-                continue;
-            }
-            let segment = Segment::open(segment_path(&self.dir, *number))?;
-            for row in rows {
-                records.push(segment.read(offset(row))?);
+            let rows = &rows[rows.partition_point(|row| *row < first)..];
+            for row in rows.iter().take_while(|row| **row <= last) {
+                records.push(self.read(*number, offset(row))?);
             }
         }
         records.retain(|record| record.tags().iter().any(|tag| tags.contains(tag)));
@@ -84,13 +82,20 @@ impl History {
             let offsets = firsts.into_iter().filter(is_new).map(offset);
             offsets.filter(move |&at| last.replace(at) != Some(at)).map(move |at| (number, at))
         });
-        firsts.filter_map(|(number, offset)| {
-            let segment = Segment::open(segment_path(&self.dir, number));
-            match segment.and_then(|segment| segment.read(offset)) {
-                Ok(Record::Job(job, _)) => Some(Ok(job)),
-                other => other.err().map(Err),
-            }
+        firsts.filter_map(|(number, offset)| match self.read(number, offset) {
+            Ok(Record::Job(job, _)) => Some(Ok(job)),
+            other => other.err().map(Err),
         })
+    }
+
+    fn read(&self, number: u64, offset: u64) -> Result<Record> {
+        let segment = match self.open.take() {
+            Some((open, segment)) if open == number => segment,
+            _ => Segment::open(segment_path(&self.dir, number))?,
+        };
+        let record = segment.read(offset);
+        self.open.set(Some((number, segment)));
+        record
     }
 }
 

@@ -21,6 +21,8 @@ pub const HEADER_BYTES: u64 = 21;
 const MAGIC: &[u8; 7] = b"sealbox";
 const VERSION: u8 = 1;
 const FRAME_BYTES: usize = 8;
+/// Enough to get most records with one read.
+const USUAL_RECORD_BYTES: usize = 1024;
 
 pub struct Segment {
     pub path: PathBuf,
@@ -97,8 +99,14 @@ impl Segment {
     }
 
     pub fn read(&self, offset: u64) -> Result<Record> {
-        let mut bytes = vec![0; FRAME_BYTES];
-        self.file.read_exact_at(&mut bytes, offset).map_err(|_| self.damaged(offset))?;
+        let mut bytes = vec![0; USUAL_RECORD_BYTES];
+        let read = self.file.read_at(&mut bytes, offset).unwrap_or(0);
+        if let Some(body) = unframe(&bytes[..read]) {
+            return self.decode(body);
+        }
+        self.file
+            .read_exact_at(&mut bytes[..FRAME_BYTES], offset)
+            .map_err(|_| self.damaged(offset))?;
         bytes.resize(FRAME_BYTES + body_len(&bytes).ok_or_else(|| self.damaged(offset))?, 0);
         self.file.read_exact_at(&mut bytes, offset).map_err(|_| self.damaged(offset))?;
         self.decode(unframe(&bytes).ok_or_else(|| self.damaged(offset))?)
