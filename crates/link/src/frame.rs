@@ -27,6 +27,9 @@ use sealrun_protocol::{
 
 /// Recipients of one parcel.
 pub const MAX_RECIPIENTS: usize = 64;
+/// The ID of a ping that names a backlog. Its pong is the go-ahead, so a node that does not know
+/// of backlogs holds none up.
+pub const BACKLOG_PING: u64 = u64::MAX;
 /// An encoded route with the framing of its head.
 const ROUTE_BYTES: usize = 48;
 const _: () = assert!(MAX_PARCEL_BYTES + MAX_RECIPIENTS * ROUTE_BYTES + 512 <= MAX_MESSAGE_BYTES);
@@ -60,6 +63,9 @@ pub enum Frame {
     Ping {
         #[n(0)]
         id: u64,
+        /// See [`BACKLOG_PING`].
+        #[n(1)]
+        backlog: Option<u32>,
     },
     /// With ID 0 it answers no ping, and only says that the node is alive.
     #[n(5)]
@@ -167,6 +173,7 @@ impl Frame {
             Self::Deliver { from, head, cargo } => {
                 LinkEvent::Delivery(Delivery { from, head, cargo })
             }
+            Self::Pong { id: BACKLOG_PING, .. } => LinkEvent::GoAhead,
             Self::Absent(address) => LinkEvent::Absent(address),
             Self::Keys(keys) => LinkEvent::Keys(keys),
             Self::Mirrors(mirrors) => LinkEvent::Mirrors(mirrors),
@@ -182,6 +189,7 @@ impl From<LinkCommand> for Frame {
             LinkCommand::ListMirrors => Self::ListMirrors,
             LinkCommand::Publish(keys) => Self::Publish(keys),
             LinkCommand::Lookup(address) => Self::Lookup(address),
+            LinkCommand::Backlog(size) => Self::Ping { id: BACKLOG_PING, backlog: Some(size) },
         }
     }
 }

@@ -128,12 +128,15 @@ impl Line {
             (Frame::Refused { attempt, reason }, _) if attempt == self.attempt => {
                 return Err(LineError::Refused(reason));
             }
-            (Frame::Pong { id, draining, ping_gap_ms }, _) => {
+            (pong @ Frame::Pong { id, draining, ping_gap_ms }, _) => {
                 let gap = Duration::from_millis(ping_gap_ms.unwrap_or(0).into());
                 self.watchful_ping = gap.clamp(WATCHFUL_PING, IDLE_PING);
                 self.draining = draining;
                 if let Some((_, sent)) = self.timed_ping.take_if(|(timed, _)| *timed == id) {
                     self.round_trip = (self.round_trip + (now.tick - sent)) / 2;
+                }
+                if self.is_open() {
+                    self.events.extend(pong.into_event());
                 }
             }
             (frame, _) => {
@@ -185,7 +188,7 @@ impl Line {
                 if first {
                     self.timed_ping = Some((id, now.tick));
                 }
-                Frame::Ping { id }
+                Frame::Ping { id, backlog: None }
             }
         });
         Ok(())

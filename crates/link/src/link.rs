@@ -130,7 +130,7 @@ impl LinkSender {
                 }
             },
             LinkCommand::Publish(keys) => keys.sealing.len(),
-            LinkCommand::ListMirrors | LinkCommand::Lookup(_) => 0,
+            LinkCommand::ListMirrors | LinkCommand::Lookup(_) | LinkCommand::Backlog(_) => 0,
         };
         self.0.commands.push(command, bytes, COMMAND_BYTES)
     }
@@ -173,7 +173,7 @@ impl FarEnd {
             LinkEvent::Keys(keys) => keys.sealing.len(),
             LinkEvent::Mirrors(mirrors) => mirrors.len() * 2048,
             LinkEvent::Down(reason) => reason.len(),
-            LinkEvent::Up | LinkEvent::Absent(_) => 0,
+            LinkEvent::Up | LinkEvent::Absent(_) | LinkEvent::GoAhead => 0,
         };
         self.0.events.push(event, bytes, 2 * EVENT_BYTES);
     }

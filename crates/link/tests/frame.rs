@@ -5,7 +5,7 @@ use sealrun_protocol::{
     Address, Hash, Identity, KeyProof, PublicKeys, Secret, Signature,
     codec::DecodeError,
     limits::{MAX_MESSAGE_BYTES, MAX_PARCEL_BYTES},
-    route::{Lane, MirrorInfo, Route},
+    route::{Lane, LinkCommand, MirrorInfo, Route},
 };
 
 fn bytes() -> impl Strategy<Value = Bytes> {
@@ -46,7 +46,7 @@ fn any_frame() -> impl Strategy<Value = Frame> {
         login(),
         any::<u64>().prop_map(|attempt| Frame::Welcome { attempt }),
         any::<(u64, String)>().prop_map(|(attempt, reason)| Frame::Refused { attempt, reason }),
-        any::<u64>().prop_map(|id| Frame::Ping { id }),
+        any::<(u64, Option<u32>)>().prop_map(|(id, backlog)| Frame::Ping { id, backlog }),
         any::<(u64, bool, Option<u32>)>().prop_map(|(id, draining, ping_gap_ms)| Frame::Pong {
             id,
             draining,
@@ -139,7 +139,8 @@ fn the_examples_in_the_manual_are_what_the_code_makes() {
         Frame::Challenge { nonce: [2; 32], draining: false },
         Frame::Login(Login::sign(&identity, [2; 32], 7, Lane::Control, None, None).into()),
         Frame::Welcome { attempt: 7 },
-        Frame::Ping { id: 1 },
+        Frame::Ping { id: 1, backlog: None },
+        LinkCommand::Backlog(20).into(),
         Frame::ListMirrors,
         Frame::Send {
             to: vec![(Route::bulk(Address([3; 32])), head.clone())],

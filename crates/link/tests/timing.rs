@@ -54,7 +54,7 @@ impl Bench {
             self.line.handle_frame(pong, at(self.ms))?;
         }
         self.line.handle_timeout(at(self.ms))?;
-        if let Some(Frame::Ping { id }) = self.line.poll_frame() {
+        if let Some(Frame::Ping { id, .. }) = self.line.poll_frame() {
             self.pings += 1;
             let pong = Frame::Pong { id, draining: false, ping_gap_ms: self.ping_gap_ms };
             self.pongs.extend(self.round_trip_ms.map(|delay| (self.ms + delay, pong)));

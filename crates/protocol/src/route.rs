@@ -58,6 +58,9 @@ pub enum LinkCommand {
     Publish(PublicKeys),
     /// Answered by [`LinkEvent::Keys`] if any node has them.
     Lookup(Address),
+    /// About this many requests have piled up during an outage. Answered by [`LinkEvent::GoAhead`]
+    /// when it is their turn. 0 says that they have begun to be answered, or no longer wait.
+    Backlog(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,6 +74,8 @@ pub enum LinkEvent {
     Keys(PublicKeys),
     /// Nobody serves this address just now.
     Absent(Address),
+    /// The backlog may be sent.
+    GoAhead,
 }
 
 /// A relay node's mirror.

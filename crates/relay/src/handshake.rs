@@ -125,7 +125,9 @@ impl Joiner {
     }
 
     pub fn message(&self) -> Message {
-        let Some(acceptor_nonce) = self.challenge else { return Frame::Ping { id: 1 }.into() };
+        let Some(acceptor_nonce) = self.challenge else {
+            return Frame::Ping { id: 1, backlog: None }.into();
+        };
         let greeting = Greeting {
             member: self.me.clone(),
             lane: self.lane,

@@ -11,6 +11,7 @@
 //! A request needs the worker's card. To get one, apply a [`Record::Worker`] and
 //! [`Core::query`] with [`Ask::Tasks`].
 
+mod backlog;
 mod book;
 mod entry;
 mod pace;
@@ -24,6 +25,7 @@ pub use entry::{Entry, Hint, Said};
 pub use plan::{Draft, Plan, PlanError};
 pub use record::{Fact, Record, key_tag};
 
+use backlog::Backlog;
 use peer::{Peer, Query};
 use sealrun_protocol::{
     Address, Envelope, Identity, JobId, Now, Rng, SessionId,
@@ -41,9 +43,6 @@ use std::{
 
 /// Moving to another node is quicker than this, so the whole relay was away.
 const OUTAGE: Duration = Duration::from_millis(500);
-/// Backlogs are sent at a random moment, over as long as they have waited but no longer than this.
-/// All at once, they would keep commits and people who are at their desks waiting for seconds.
-const LONGEST_SPREAD: Duration = Duration::from_secs(8);
 
 pub struct Core {
     identity: Arc<Identity>,
@@ -58,6 +57,7 @@ pub struct Core {
     lost_at: Option<Duration>,
     /// When the user last asked for something. `None` from then until the time is next known.
     asked_at: Option<Duration>,
+    backlog: Backlog,
     last_query: u64,
     commands: VecDeque<LinkCommand>,
     events: VecDeque<Event>,
@@ -114,6 +114,7 @@ impl Core {
             link_is_up: false,
             lost_at: None,
             asked_at: None,
+            backlog: Backlog::default(),
             last_query: 0,
             commands: VecDeque::new(),
             events: VecDeque::new(),
@@ -153,7 +154,8 @@ impl Core {
         let worker = entry.worker;
         self.activate(worker);
         if let (Some(peer), Some(entry)) = (self.peers.get_mut(&worker), self.book.job(job)) {
-            (peer.held_until, self.asked_at) = (None, None);
+            self.asked_at = None;
+            self.backlog.exempt(worker);
             peer.ask_about(job, entry);
         }
     }
@@ -162,9 +164,10 @@ impl Core {
     pub fn query(&mut self, worker: Address, ask: Ask) -> QueryId {
         self.last_query += 1;
         self.asked_at = None;
+        self.backlog.exempt(worker);
         let id = QueryId(self.last_query, worker);
         if let Some(peer) = self.activate(worker) {
-            (peer.absent, peer.held_until) = (false, None);
+            peer.absent = false;
             peer.queries.insert(id, Query { ask, due_at: None, attempts: 0, first_number: None });
         }
         id
@@ -205,14 +208,11 @@ impl Core {
                 let away = self.lost_at.take().map_or(Duration::ZERO, |at| now.tick - at);
                 if away >= OUTAGE {
                     let waited = away.min(now.tick - self.asked_at.unwrap_or(now.tick));
-                    let spread_us = waited.min(LONGEST_SPREAD).as_micros() as u64;
-                    for peer in self.peers.values_mut() {
-                        peer.expect_rush(
-                            Duration::from_micros(self.rng.below(spread_us)),
-                            now.tick,
-                        );
-                    }
+                    let parts = self.peers.iter().map(|(worker, peer)| (*worker, peer.backlog()));
+                    self.backlog.hold(parts, waited, now.tick, &mut self.rng);
+                    self.peers.values_mut().for_each(|peer| peer.pace.expect_rush());
                 }
+                self.backlog.reconnected();
                 self.peers.values_mut().for_each(|peer| peer.reconnected(&self.book));
                 self.active.extend(self.peers.keys());
             }
@@ -220,6 +220,7 @@ impl Core {
                 self.link_is_up = false;
                 self.lost_at.get_or_insert(now.tick);
             }
+            LinkEvent::GoAhead => self.active.extend(self.backlog.release()),
             LinkEvent::Absent(worker) => {
                 if let Some(peer) = self.peers.get_mut(worker) {
                     peer.absent = true;
@@ -235,6 +236,9 @@ impl Core {
     }
 
     pub fn handle_timeout(&mut self, now: Now) {
+        if self.backlog.is_overdue(now.tick) {
+            self.active.extend(self.backlog.release());
+        }
         for (worker, peer) in &mut self.peers {
             if peer.timeout().is_some_and(|at| at <= now.tick) {
                 peer.handle_timeout(now.tick, &self.book);
@@ -246,9 +250,10 @@ impl Core {
     pub fn poll_command(&mut self, now: Now) -> Option<LinkCommand> {
         self.asked_at.get_or_insert(now.tick);
         while self.link_is_up && self.commands.is_empty() {
-            let worker = *self.active.first()?;
-            let held = self.peers.get(&worker).is_some_and(|peer| peer.held_until.is_some());
-            if held || self.send_to(worker, now).is_none() {
+            let Some(&worker) = self.active.first() else {
+                return self.backlog.poll_command(now.tick, &mut self.rng);
+            };
+            if self.backlog.holds(worker) || self.send_to(worker, now).is_none() {
                 self.active.remove(&worker);
             }
         }
@@ -261,7 +266,8 @@ impl Core {
 
     /// An absolute [`Now::tick`]. Valid once [`Core::poll_command`] has returned `None`.
     pub fn poll_timeout(&self) -> Option<Duration> {
-        self.peers.values().filter(|_| self.link_is_up).filter_map(Peer::timeout).min()
+        let timeouts = self.peers.values().filter_map(Peer::timeout).chain(self.backlog.timeout());
+        timeouts.min().filter(|_| self.link_is_up)
     }
 
     fn is_tracked(&self, job: JobId) -> bool {
@@ -317,9 +323,14 @@ impl Core {
         let Some(session) = &mut peer.session else { return };
         match session.open::<Vec<Tell>>(reply, CargoDigest::NONE) {
             Ok(tells) => {
+                let before = peer.unanswered();
                 peer.heard(counter, &self.book);
                 self.active.insert(worker);
                 tells.into_iter().for_each(|tell| self.handle_tell(worker, tell, now));
+                // A receipt takes a commit, so it says more about the queues than a card does.
+                if self.peers.get(&worker).is_some_and(|peer| peer.unanswered() < before.max(1)) {
+                    self.backlog.answered(worker);
+                }
             }
             Err(SessionError::Restarted) => self.restart(id),
             Err(error) => tracing::trace!(%error, "dropped a reply"),

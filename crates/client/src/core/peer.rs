@@ -22,6 +22,8 @@ use std::{
 /// Requests that are sent and not answered.
 const MAX_WINDOW: usize = 1024;
 const MIN_WINDOW: usize = 4;
+/// Opening a session costs a worker about as much as taking in this many requests.
+const SESSION_REQUESTS: usize = 4;
 const MAX_UNACKNOWLEDGED_BYTES: usize = 8 * BATCH_BYTES;
 const MAX_FLIGHTS: usize = 256;
 /// Past this many lost replies, asking about every job again is cheaper.
@@ -55,9 +57,7 @@ pub(super) struct Peer {
     last_number: u64,
     next_reply: u64,
     missed: BTreeSet<u64>,
-    pace: Pace,
-    /// Nothing is sent before this, unless the user asks for something new.
-    pub held_until: Option<Duration>,
+    pub pace: Pace,
     probe: bool,
     probe_at: Option<Duration>,
     retry_at: Option<Duration>,
@@ -120,7 +120,6 @@ impl Peer {
             next_reply: 0,
             missed: BTreeSet::new(),
             pace: Pace::default(),
-            held_until: None,
             probe: false,
             probe_at: None,
             retry_at: None,
@@ -198,10 +197,16 @@ impl Peer {
         self.absent = false;
     }
 
-    /// The relay is back after an outage. A backlog waits for `delay`.
-    pub fn expect_rush(&mut self, delay: Duration, now: Duration) {
-        self.pace.expect_rush();
-        self.held_until = (!self.jobs.is_empty() && !delay.is_zero()).then_some(now + delay);
+    /// About how much work the first messages after an outage bring the worker, in requests.
+    pub fn backlog(&self) -> u32 {
+        match self.jobs.len() {
+            0 => 0,
+            jobs => (SESSION_REQUESTS + jobs.min(self.window)) as u32,
+        }
+    }
+
+    pub fn unanswered(&self) -> usize {
+        self.unanswered.len()
     }
 
     /// The worker has forgotten the session, and with it every subscription.
@@ -218,16 +223,11 @@ impl Peer {
 
     pub fn timeout(&self) -> Option<Duration> {
         let queries = self.queries.values().filter_map(|query| query.due_at);
-        [self.probe_at, self.retry_at, self.sweep_at, self.held_until]
-            .into_iter()
-            .flatten()
-            .chain(queries)
-            .min()
+        [self.probe_at, self.retry_at, self.sweep_at].into_iter().flatten().chain(queries).min()
     }
 
     pub fn handle_timeout(&mut self, now: Duration, book: &Book) {
         let has_passed = |at: &mut Duration| *at <= now;
-        self.held_until.take_if(has_passed);
         if self.probe_at.take_if(has_passed).is_some() && !self.is_idle() {
             self.probe = true;
             *(if self.flights.is_empty() { &mut self.polls } else { &mut self.probes }) += 1;

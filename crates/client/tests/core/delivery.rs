@@ -48,32 +48,6 @@ fn an_outage_delays_the_first_probe_and_a_move_to_another_node_does_not() {
 }
 
 #[test]
-fn backlogs_come_back_spread_out_unless_their_user_asks_again() {
-    let after_outage = |seed| {
-        let mut pair = Pair::new(seed);
-        pair.core.handle_link(&LinkEvent::Down("lost".into()), pair.now);
-        let job = pair.submit_many(1)[0];
-        pair.run(1200);
-        pair.core.handle_link(&LinkEvent::Up, pair.now);
-        (pair, job)
-    };
-    let mut sent_by = [0; 8];
-    for seed in 0..60 {
-        let (mut pair, _) = after_outage(seed);
-        for sent in &mut sent_by {
-            pair.run(1);
-            *sent += pair.submits();
-        }
-    }
-    assert!(sent_by[0] < 20 && (20..40).contains(&sent_by[3]) && sent_by[7] == 60, "{sent_by:?}");
-
-    let (mut pair, job) = after_outage(1);
-    assert!(pair.core.poll_command(pair.now).is_none());
-    pair.core.refresh(job);
-    assert!(pair.core.poll_command(pair.now).is_some());
-}
-
-#[test]
 fn a_gap_recovers_a_lost_outcome_at_once() {
     let mut pair = Pair::new(2);
     let jobs = pair.submit_many(2);

@@ -1,5 +1,6 @@
 //! The client's core against a scripted worker, in virtual time.
 
+mod backlog;
 mod delivery;
 mod intents;
 mod pair;

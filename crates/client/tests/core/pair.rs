@@ -23,6 +23,8 @@ pub struct Pair {
     pub saved: Vec<Record>,
     /// Every ask that has reached the worker.
     pub asks: Vec<Ask>,
+    /// Every size that has been named to the relay, which gives no answer.
+    pub backlogs: Vec<u32>,
     /// Each way.
     pub delay: Duration,
     pub loss_percent: u64,
@@ -54,6 +56,7 @@ impl Pair {
             user,
             saved: Vec::new(),
             asks: Vec::new(),
+            backlogs: Vec::new(),
             delay: Duration::from_millis(10),
             loss_percent: 0,
             busy: false,
@@ -133,8 +136,12 @@ impl Pair {
     pub fn run(&mut self, seconds: u64) {
         let end = self.now.tick + Duration::from_secs(seconds);
         while self.now.tick < end {
-            while let Some(LinkCommand::Send(parcel)) = self.core.poll_command(self.now) {
-                self.send(parcel.to[0].1.to_vec());
+            while let Some(command) = self.core.poll_command(self.now) {
+                match command {
+                    LinkCommand::Send(parcel) => self.send(parcel.to[0].1.to_vec()),
+                    LinkCommand::Backlog(requests) => self.backlogs.push(requests),
+                    other => panic!("the core sent {other:?}"),
+                }
             }
             let arrival = self.wire.front().map(|(at, _)| *at);
             let next = [arrival, self.core.poll_timeout(), Some(end)].into_iter().flatten().min();

@@ -115,7 +115,7 @@ impl Peers {
                 }
             }
             LinkEvent::Delivery(delivery) => return self.open(delivery),
-            LinkEvent::Mirrors(_) | LinkEvent::Keys(_) => {}
+            LinkEvent::Mirrors(_) | LinkEvent::Keys(_) | LinkEvent::GoAhead => {}
         }
         None
     }

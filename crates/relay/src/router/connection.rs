@@ -2,7 +2,10 @@
 
 use super::queue::{FairQueue, Packet};
 use crate::message::{Message, PeerFrame};
-use sealrun_link::{frame::Frame, line::IDLE_PING};
+use sealrun_link::{
+    frame::{BACKLOG_PING, Frame},
+    line::IDLE_PING,
+};
 use sealrun_protocol::{Address, Hash, Now, route::Lane};
 use std::{collections::VecDeque, time::Duration};
 
@@ -26,6 +29,7 @@ pub struct Connection {
     greeting: Option<Message>,
     pub greeting_due: bool,
     pub pong_due: Option<u64>,
+    pub go_ahead_due: bool,
     /// It has been woken, and has not yet taken all its messages.
     pub awake: bool,
     pub last_heard: Duration,
@@ -50,6 +54,7 @@ pub struct Guest {
     pub resident: bool,
     /// It has asked for the mirrors, so it is told when they change.
     pub follows_mirrors: bool,
+    pub has_named_backlog: bool,
     pub last_absent: Option<(Address, Duration)>,
     /// A recipient of its parcels is behind.
     pub blocked_until: Duration,
@@ -105,6 +110,7 @@ impl Connection {
             greeting,
             greeting_due: true,
             pong_due: None,
+            go_ahead_due: false,
             awake: false,
             last_heard: now.tick,
             last_progress: now.tick,
@@ -118,7 +124,10 @@ impl Connection {
         }
         match &mut self.kind {
             Kind::Party(_) => {
-                Some(Frame::Pong { id: self.pong_due.take()?, draining, ping_gap_ms }.into())
+                // Any pong shows that the node is alive, so the go-ahead may stand in for another.
+                let go_ahead = std::mem::take(&mut self.go_ahead_due).then_some(BACKLOG_PING);
+                let id = go_ahead.or(self.pong_due.take())?;
+                Some(Frame::Pong { id, draining, ping_gap_ms }.into())
             }
             Kind::Inbound(trunk) => {
                 let id = self.pong_due.take()?;

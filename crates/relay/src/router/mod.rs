@@ -6,8 +6,10 @@
 //! [`Router::poll_message`], or a new [`Router::state`].
 //!
 //! `forward` follows a parcel. `parties` admits clients, workers and mirrors; `cluster` keeps the
-//! trunks to other nodes; `gossip` tells them who is here; `keys` is the directory.
+//! trunks to other nodes; `gossip` tells them who is here; `keys` is the directory;
+//! `backlogs` paces clients after an outage.
 
+mod backlogs;
 mod cluster;
 mod connection;
 mod directory;
@@ -101,6 +103,7 @@ pub struct Router {
     /// In the queues of all connections.
     queued_bytes: usize,
     holds: hold::Holds,
+    backlogs: backlogs::Backlogs,
     /// Services that have moved, by the connection in whose long queue they may have parcels.
     recalls: BTreeMap<ConnectionId, BTreeSet<Route>>,
     services: services::Services,
@@ -142,6 +145,7 @@ impl Router {
             paused: BTreeSet::new(),
             queued_bytes: 0,
             holds: hold::Holds::new(settings.memory_bytes / 4),
+            backlogs: backlogs::Backlogs::default(),
             recalls: BTreeMap::new(),
             services: services::Services::default(),
             directory: directory::Directory::default(),
@@ -208,6 +212,7 @@ impl Router {
         self.last_tick = now.tick;
         self.forwarded = [self.forwarded[1], self.counters.forwarded_parcels];
         self.review_pauses(now);
+        self.review_backlogs(now);
         self.finish_recalls(now);
         self.beat(now);
         self.start_dials(now);

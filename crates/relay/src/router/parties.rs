@@ -151,9 +151,13 @@ impl Router {
 
     pub(super) fn handle_party_frame(&mut self, id: ConnectionId, frame: Frame, now: Now) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        if let Frame::Ping { id: ping } = frame {
-            connection.pong_due = Some(ping);
-            return self.wake(id);
+        match frame {
+            Frame::Ping { backlog: Some(size), .. } => return self.handle_backlog(id, size, now),
+            Frame::Ping { id: ping, backlog: None } => {
+                connection.pong_due = Some(ping);
+                return self.wake(id);
+            }
+            _ => {}
         }
         let lane = connection.lane;
         let Some(guest) = connection.guest() else { return };
@@ -183,6 +187,7 @@ impl Router {
     }
 
     pub(super) fn detach_party(&mut self, id: ConnectionId, guest: &Guest, now: Now) {
+        self.backlogs.remove(id, now);
         let Some(lane) = guest.serve else { return };
         let service = (guest.address, lane);
         self.move_service(service, now, |router| {
@@ -222,6 +227,7 @@ impl Router {
             institute: institute.clone(),
             resident,
             follows_mirrors: false,
+            has_named_backlog: false,
             last_absent: None,
             blocked_until: Duration::ZERO,
             throttled_until: Duration::ZERO,

@@ -97,7 +97,7 @@ fn a_node_with_many_workers_asks_them_to_ping_less() {
     for (workers, ping_gap_ms) in [(500, None), (1999, Some(500))] {
         (0..workers).for_each(|_| _ = net.serve(0, 1, Lane::Control));
         net.run(SECOND);
-        net.command(client, Frame::Ping { id: 7 });
+        net.command(client, Frame::Ping { id: 7, backlog: None });
         let pong = Frame::Pong { id: 7, draining: false, ping_gap_ms };
         assert_eq!(net.take(client), Some(pong.into()));
     }

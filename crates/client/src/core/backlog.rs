@@ -1,0 +1,90 @@
+//! What piled up during an outage waits for the relay's go-ahead, since everybody's comes at once.
+
+use sealrun_protocol::{Address, Rng, route::LinkCommand};
+use std::{collections::BTreeSet, time::Duration};
+
+/// The relay is not trusted to give a go-ahead. Jitter may halve it.
+const LONGEST_HOLD: Duration = Duration::from_secs(16);
+/// Whoever asked a moment ago is probably still watching, and is held for less.
+const HOLD_PER_WAIT: u32 = 8;
+/// In case the question or the go-ahead was lost. Jitter may halve it.
+const FIRST_REPEAT: Duration = Duration::from_millis(600);
+const LONGEST_REPEAT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    /// Workers to which nothing is sent.
+    held: BTreeSet<Address>,
+    held_until: Duration,
+    requests: u32,
+    ask_at: Duration,
+    asks: u32,
+    /// Workers that have been sent their part, and have yet to answer.
+    awaited: BTreeSet<Address>,
+    /// The node keeps a place for this backlog until it is told otherwise.
+    has_place: bool,
+}
+
+impl Backlog {
+    /// `parts` has each worker's share of it, in requests.
+    pub fn hold(
+        &mut self,
+        parts: impl Iterator<Item = (Address, u32)>,
+        waited: Duration,
+        now: Duration,
+        rng: &mut Rng,
+    ) {
+        let held_until = now + rng.jitter((waited * HOLD_PER_WAIT).min(LONGEST_HOLD));
+        *self = Self { held_until, ..Self::default() };
+        for (worker, requests) in parts.filter(|&(_, requests)| requests > 0 && held_until > now) {
+            self.held.insert(worker);
+            self.requests = self.requests.saturating_add(requests);
+        }
+    }
+
+    /// A new connection has no place in any line.
+    pub fn reconnected(&mut self) {
+        (self.ask_at, self.asks, self.has_place) = (Duration::ZERO, 0, false);
+        self.awaited.clear();
+    }
+
+    pub fn holds(&self, worker: Address) -> bool {
+        self.held.contains(&worker)
+    }
+
+    /// The user has asked something new of this worker, which must not wait.
+    pub fn exempt(&mut self, worker: Address) {
+        self.held.remove(&worker);
+    }
+
+    /// Returns the workers to send to.
+    pub fn release(&mut self) -> BTreeSet<Address> {
+        self.awaited.extend(&self.held);
+        std::mem::take(&mut self.held)
+    }
+
+    pub fn answered(&mut self, worker: Address) {
+        self.awaited.remove(&worker);
+    }
+
+    pub fn is_overdue(&self, now: Duration) -> bool {
+        now >= self.held_until
+    }
+
+    pub fn timeout(&self) -> Option<Duration> {
+        (!self.held.is_empty()).then(|| self.ask_at.min(self.held_until))
+    }
+
+    pub fn poll_command(&mut self, now: Duration, rng: &mut Rng) -> Option<LinkCommand> {
+        if self.held.is_empty() {
+            let is_done = self.awaited.is_empty() && std::mem::take(&mut self.has_place);
+            return is_done.then_some(LinkCommand::Backlog(0));
+        } else if now < self.ask_at {
+            return None;
+        }
+        self.asks += 1;
+        self.ask_at = now + rng.jitter((FIRST_REPEAT * self.asks).min(LONGEST_REPEAT));
+        self.has_place = true;
+        Some(LinkCommand::Backlog(self.requests))
+    }
+}

@@ -1,0 +1,63 @@
+//! What piled up during an outage waits for the relay's go-ahead, but not for long.
+
+use crate::pair::Pair;
+use sealrun_client::JobState;
+use sealrun_protocol::{JobId, route::LinkEvent};
+
+/// Ten jobs have waited for this long when the relay returns.
+fn after_outage(seed: u64, seconds: u64) -> (Pair, JobId) {
+    let mut pair = Pair::new(seed);
+    pair.core.handle_link(&LinkEvent::Down("lost".into()), pair.now);
+    let job = pair.submit_many(10)[0];
+    pair.run(seconds);
+    pair.core.handle_link(&LinkEvent::Up, pair.now);
+    (pair, job)
+}
+
+#[test]
+fn a_backlog_asks_until_it_may_go_and_gives_up_its_place_once_answered() {
+    let (mut pair, job) = after_outage(1, 1200);
+    pair.run(3);
+    assert_eq!(pair.submits(), 0);
+    assert!(pair.backlogs.len() >= 3 && pair.backlogs.iter().all(|&size| size == 14));
+
+    pair.backlogs.clear();
+    pair.delay *= 60;
+    pair.core.handle_link(&LinkEvent::GoAhead, pair.now);
+    pair.run(1);
+    assert_eq!((pair.submits(), pair.backlogs.len()), (10, 0));
+    pair.run(1);
+    assert_eq!(pair.view(job).state, JobState::Accepted);
+    assert_eq!(pair.backlogs, [0]);
+}
+
+#[test]
+fn a_relay_that_gives_no_go_ahead_only_delays_a_backlog() {
+    for (seed, (outage_s, limit_s)) in (0..20).zip([(1, 8), (1200, 16)].repeat(10)) {
+        let (mut pair, job) = after_outage(seed, outage_s);
+        pair.run(limit_s / 2);
+        assert_eq!(pair.submits(), 0);
+        pair.run(limit_s / 2 + 1);
+        assert_eq!(pair.view(job).state, JobState::Accepted);
+    }
+}
+
+#[test]
+fn what_the_user_asks_anew_does_not_wait() {
+    let (mut pair, job) = after_outage(1, 1200);
+    pair.run(1);
+    pair.core.refresh(job);
+    pair.run(1);
+    assert_eq!((pair.view(job).state, pair.backlogs.last()), (JobState::Accepted, Some(&0)));
+}
+
+#[test]
+fn a_backlog_that_moves_to_another_node_asks_there_at_once() {
+    let (mut pair, _) = after_outage(1, 1200);
+    pair.run(3);
+    pair.core.handle_link(&LinkEvent::Down("lost".into()), pair.now);
+    pair.core.handle_link(&LinkEvent::Up, pair.now);
+    assert!(pair.core.poll_command(pair.now).is_some());
+    pair.run(1);
+    assert_eq!(pair.submits(), 0);
+}

@@ -1,0 +1,80 @@
+//! After an outage, a window of backlogs is under way.
+
+use crate::net::*;
+use sealrun_protocol::route::{LinkCommand, LinkEvent};
+use sealrun_relay::router::TICK;
+
+fn name(net: &mut Net, client: End, requests: u32) {
+    net.command(client, LinkCommand::Backlog(requests).into());
+}
+
+/// So many clients log in, and each names a backlog of this size.
+fn line_up(net: &mut Net, count: usize, requests: u32) -> Vec<End> {
+    let clients: Vec<_> = (0..count).map(|_| net.client(0)).collect();
+    clients.iter().for_each(|&client| name(net, client, requests));
+    clients
+}
+
+/// Those that have had a go-ahead since the last call.
+fn released(net: &mut Net, clients: &[End]) -> Vec<End> {
+    let is_released = |client: &End| net.events(*client).contains(&LinkEvent::GoAhead);
+    clients.iter().copied().filter(is_released).collect()
+}
+
+#[test]
+fn prompt_answers_widen_the_window_and_late_ones_narrow_it() {
+    let mut net = Net::new(1);
+    let clients = line_up(&mut net, 400, 100);
+    let mut round = released(&mut net, &clients);
+    assert!(round == clients[..30]);
+    for expected in [45, 68] {
+        round.iter().for_each(|&client| name(&mut net, client, 0));
+        round = released(&mut net, &clients);
+        assert_eq!(round.len(), expected);
+    }
+    net.run(TICK * 3);
+    round.iter().for_each(|&client| name(&mut net, client, 0));
+    assert_eq!(released(&mut net, &clients).len(), 34);
+
+    net.run(SECOND - TICK);
+    assert_eq!(released(&mut net, &clients).len(), 0);
+    net.run(TICK);
+    assert_eq!(released(&mut net, &clients).len(), 30);
+}
+
+#[test]
+fn a_liar_gets_one_place_and_part_of_the_window() {
+    let mut net = Net::new(1);
+    let liar = line_up(&mut net, 1, u32::MAX)[0];
+    let clients = line_up(&mut net, 100, 100);
+    assert_eq!(released(&mut net, &clients).len(), 20);
+    for _ in 0..10 {
+        net.run(TICK);
+        name(&mut net, liar, u32::MAX);
+    }
+    assert_eq!(released(&mut net, &clients).len(), 30);
+    net.run(SECOND);
+    assert_eq!(released(&mut net, &clients).len(), 30);
+}
+
+#[test]
+fn a_repeat_recovers_a_lost_go_ahead_and_does_not_jump_the_line() {
+    let mut net = Net::new(1);
+    let clients = line_up(&mut net, 4, 1000);
+    assert!(released(&mut net, &clients) == clients[..3]);
+    [clients[0], clients[3]].into_iter().for_each(|client| name(&mut net, client, 1000));
+    assert!(released(&mut net, &clients) == clients[..1]);
+}
+
+#[test]
+fn those_who_leave_give_up_their_places() {
+    let mut net = Net::new(1);
+    let clients = line_up(&mut net, 7, 1000);
+    released(&mut net, &clients);
+    net.close(clients[3]);
+    name(&mut net, clients[4], 0);
+    net.run(TICK * 3);
+    net.close(clients[0]);
+    net.run(TICK);
+    assert!(released(&mut net, &clients) == clients[5..6]);
+}
