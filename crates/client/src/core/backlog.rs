@@ -3,8 +3,9 @@
 use sealrun_protocol::{Address, Rng, route::LinkCommand};
 use std::{collections::BTreeSet, time::Duration};
 
-/// The relay is not trusted to give a go-ahead. Jitter may halve it.
-const LONGEST_HOLD: Duration = Duration::from_secs(16);
+/// The relay is not trusted to give a go-ahead, but the line for millions of requests takes
+/// minutes. Jitter may halve it.
+const LONGEST_HOLD: Duration = Duration::from_secs(300);
 /// Whoever asked a moment ago is probably still watching, and is held for less.
 const HOLD_PER_WAIT: u32 = 8;
 /// In case the question or the go-ahead was lost. Jitter may halve it.
@@ -36,7 +37,7 @@ impl Backlog {
     ) {
         let held_until = now + rng.jitter((waited * HOLD_PER_WAIT).min(LONGEST_HOLD));
         *self = Self { held_until, ..Self::default() };
-        for (worker, requests) in parts.filter(|&(_, requests)| requests > 0 && held_until > now) {
+        for (worker, requests) in parts.filter(|_| held_until > now) {
             self.held.insert(worker);
             self.requests = self.requests.saturating_add(requests);
         }

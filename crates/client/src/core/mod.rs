@@ -208,7 +208,10 @@ impl Core {
                 let away = self.lost_at.take().map_or(Duration::ZERO, |at| now.tick - at);
                 if away >= OUTAGE {
                     let waited = away.min(now.tick - self.asked_at.unwrap_or(now.tick));
-                    let parts = self.peers.iter().map(|(worker, peer)| (*worker, peer.backlog()));
+                    let parts = self
+                        .peers
+                        .iter()
+                        .filter_map(|(to, it)| Some((*to, it.backlog(&self.book)?)));
                     self.backlog.hold(parts, waited, now.tick, &mut self.rng);
                     self.peers.values_mut().for_each(|peer| peer.pace.expect_rush());
                 }

@@ -198,11 +198,11 @@ impl Peer {
     }
 
     /// About how much work the first messages after an outage bring the worker, in requests.
-    pub fn backlog(&self) -> u32 {
-        match self.jobs.len() {
-            0 => 0,
-            jobs => (SESSION_REQUESTS + jobs.min(self.window)) as u32,
-        }
+    /// `None` if they should not wait their turn: a cancel that is late may be of no use.
+    pub fn backlog(&self, book: &Book) -> Option<u32> {
+        let cancels = self.jobs.keys().any(|job| book.job(*job).is_some_and(|entry| entry.cancel));
+        let requests = SESSION_REQUESTS + self.jobs.len().min(self.window);
+        (!cancels && !self.jobs.is_empty()).then_some(requests as u32)
     }
 
     pub fn unanswered(&self) -> usize {

@@ -1,8 +1,11 @@
 //! What piled up during an outage waits for the relay's go-ahead, but not for long.
 
 use crate::pair::Pair;
-use sealrun_client::JobState;
-use sealrun_protocol::{JobId, route::LinkEvent};
+use sealrun_client::{
+    JobState,
+    core::{Fact, Record},
+};
+use sealrun_protocol::{JobId, message::Ask, route::LinkEvent};
 
 /// Ten jobs have waited for this long when the relay returns.
 fn after_outage(seed: u64, seconds: u64) -> (Pair, JobId) {
@@ -33,7 +36,7 @@ fn a_backlog_asks_until_it_may_go_and_gives_up_its_place_once_answered() {
 
 #[test]
 fn a_relay_that_gives_no_go_ahead_only_delays_a_backlog() {
-    for (seed, (outage_s, limit_s)) in (0..20).zip([(1, 8), (1200, 16)].repeat(10)) {
+    for (seed, (outage_s, limit_s)) in (0..20).zip([(1, 8), (1200, 300)].repeat(10)) {
         let (mut pair, job) = after_outage(seed, outage_s);
         pair.run(limit_s / 2);
         assert_eq!(pair.submits(), 0);
@@ -60,4 +63,17 @@ fn a_backlog_that_moves_to_another_node_asks_there_at_once() {
     assert!(pair.core.poll_command(pair.now).is_some());
     pair.run(1);
     assert_eq!(pair.submits(), 0);
+}
+
+#[test]
+fn a_cancel_from_during_the_outage_does_not_wait() {
+    let mut pair = Pair::new(1);
+    let job = pair.submit_many(1)[0];
+    pair.run(1);
+    pair.core.handle_link(&LinkEvent::Down("lost".into()), pair.now);
+    pair.commit(vec![Record::Job(job, Fact::Cancel)]);
+    pair.run(1200);
+    pair.core.handle_link(&LinkEvent::Up, pair.now);
+    pair.run(1);
+    assert!(pair.asks.contains(&Ask::CancelId(job)));
 }

@@ -19,8 +19,13 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Backlogs {
-    /// Each one's size. Connections are numbered in the order of their logins.
-    waiting: BTreeMap<ConnectionId, u64>,
+    /// Each one's size, by its place.
+    waiting: BTreeMap<(u64, ConnectionId), u64>,
+    /// Each institute's next place. Its backlogs lie as far apart as they are large, so institutes
+    /// take turns, and one with many false backlogs mostly delays its own.
+    ends: BTreeMap<Option<String>, u64>,
+    /// The place of the last to be let go.
+    head: u64,
     /// Each one's size, and when it was let go.
     under_way: BTreeMap<ConnectionId, (u64, Duration)>,
     under_way_requests: u64,
@@ -29,9 +34,24 @@ pub struct Backlogs {
 }
 
 impl Backlogs {
-    /// It has been answered, has left, or has run out of time.
-    pub fn remove(&mut self, id: ConnectionId, now: Now) {
-        self.waiting.remove(&id);
+    /// Returns its place.
+    fn add(&mut self, id: ConnectionId, institute: Option<String>, requests: u64) -> u64 {
+        let end = self.ends.entry(institute).or_default();
+        let place = self.head.max(*end);
+        *end = place + requests;
+        self.waiting.insert((place, id), requests);
+        place
+    }
+
+    /// It has been answered, or has left.
+    pub fn remove(&mut self, id: ConnectionId, place: Option<u64>, now: Now) {
+        if let Some(place) = place {
+            self.waiting.remove(&(place, id));
+        }
+        self.finish(id, now);
+    }
+
+    fn finish(&mut self, id: ConnectionId, now: Now) {
         let Some((requests, since)) = self.under_way.remove(&id) else { return };
         self.under_way_requests -= requests;
         if now.tick >= since + PROMPT {
@@ -45,10 +65,10 @@ impl Backlogs {
     fn expire(&mut self, now: Now) {
         let late = self.under_way.iter().filter(|(_, (_, since))| now.tick >= *since + PATIENCE);
         for id in late.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.remove(id, now);
+            self.finish(id, now);
         }
         if self.under_way.is_empty() && self.waiting.is_empty() {
-            self.growth = 0;
+            *self = Self::default();
         }
     }
 
@@ -56,7 +76,8 @@ impl Backlogs {
         if self.under_way_requests >= LEAST_WINDOW + self.growth {
             return None;
         }
-        let (id, requests) = self.waiting.pop_first()?;
+        let ((place, id), requests) = self.waiting.pop_first()?;
+        self.head = place;
         self.under_way.insert(id, (requests, now.tick));
         self.under_way_requests += requests;
         Some(id)
@@ -66,15 +87,17 @@ impl Backlogs {
 impl Router {
     /// See [`sealrun_protocol::route::LinkCommand::Backlog`].
     pub(super) fn handle_backlog(&mut self, id: ConnectionId, requests: u32, now: Now) {
-        let Some(guest) = self.guest(id) else { return };
-        // A connection gets one place, so that it cannot keep the head of the line.
-        let has_named = std::mem::replace(&mut guest.has_named_backlog, true);
-        if requests == 0 {
-            self.backlogs.remove(id, now);
-        } else if !has_named {
-            self.backlogs.waiting.insert(id, requests.min(LARGEST_BACKLOG).into());
-        } else if !self.backlogs.waiting.contains_key(&id) {
-            self.tell_to_go_ahead(id);
+        let Some(guest) = self.connections.get_mut(&id).and_then(|it| it.guest()) else { return };
+        match guest.backlog_place {
+            place if requests == 0 => self.backlogs.remove(id, place, now),
+            None => {
+                let (institute, requests) =
+                    (guest.institute.clone(), requests.min(LARGEST_BACKLOG));
+                guest.backlog_place = Some(self.backlogs.add(id, institute, requests.into()));
+            }
+            Some(place) if self.backlogs.waiting.contains_key(&(place, id)) => {}
+            // Its go-ahead was lost. A connection gets only one place.
+            Some(_) => self.tell_to_go_ahead(id),
         }
         // The party takes silence after anything that it sends for a frozen node.
         self.reassure(id);

@@ -54,7 +54,7 @@ pub struct Guest {
     pub resident: bool,
     /// It has asked for the mirrors, so it is told when they change.
     pub follows_mirrors: bool,
-    pub has_named_backlog: bool,
+    pub backlog_place: Option<u64>,
     pub last_absent: Option<(Address, Duration)>,
     /// A recipient of its parcels is behind.
     pub blocked_until: Duration,

@@ -187,7 +187,7 @@ impl Router {
     }
 
     pub(super) fn detach_party(&mut self, id: ConnectionId, guest: &Guest, now: Now) {
-        self.backlogs.remove(id, now);
+        self.backlogs.remove(id, guest.backlog_place, now);
         let Some(lane) = guest.serve else { return };
         let service = (guest.address, lane);
         self.move_service(service, now, |router| {
@@ -227,7 +227,7 @@ impl Router {
             institute: institute.clone(),
             resident,
             follows_mirrors: false,
-            has_named_backlog: false,
+            backlog_place: None,
             last_absent: None,
             blocked_until: Duration::ZERO,
             throttled_until: Duration::ZERO,

@@ -3,19 +3,19 @@ use proptest::prelude::*;
 use sealrun_protocol::route::{Lane, Route};
 use sealrun_relay::{policy::*, quota::*, router::*};
 
-fn set(net: &mut Net, node: usize, rule: Rule) {
+pub fn set(net: &mut Net, node: usize, rule: Rule) {
     let (now, mut policy) = (net.now, net.router(node).policy().clone());
     policy.set(rule, 0);
     net.router(node).handle_rules(policy.entries(), now);
     net.settle();
 }
 
-fn institute(name: &str, tokens: &[&str], rate: Option<u64>) -> Rule {
+pub fn institute(name: &str, tokens: &[&str], rate: Option<u64>) -> Rule {
     let tokens = tokens.iter().map(|token| token_digest(token)).collect();
     Rule::Institute(Institute { name: name.into(), tokens, rate, ..Institute::default() })
 }
 
-fn login(net: &mut Net, node: usize, token: Option<&str>) -> Result<End, Refusal> {
+pub fn login(net: &mut Net, node: usize, token: Option<&str>) -> Result<End, Refusal> {
     let party = Party::new(address(1), Some(Lane::Control), Lane::Control);
     net.login(node, Party { token: token.map(Into::into), ..party })
 }

@@ -1,6 +1,9 @@
 //! After an outage, a window of backlogs is under way.
 
-use crate::net::*;
+use crate::{
+    admission::{institute, login, set},
+    net::*,
+};
 use sealrun_protocol::route::{LinkCommand, LinkEvent};
 use sealrun_relay::router::TICK;
 
@@ -77,4 +80,18 @@ fn those_who_leave_give_up_their_places() {
     net.close(clients[0]);
     net.run(TICK);
     assert!(released(&mut net, &clients) == clients[5..6]);
+}
+
+#[test]
+fn an_institute_with_a_long_line_takes_only_its_turns() {
+    let mut net = Net::new(1);
+    let [_, honest] = [("liars", 100), ("honest", 3)].map(|(token, count)| {
+        set(&mut net, 0, institute(token, &[token], None));
+        let clients: Vec<_> =
+            (0..count).map(|_| login(&mut net, 0, Some(token)).unwrap()).collect();
+        clients.iter().for_each(|&client| name(&mut net, client, 1000));
+        clients
+    });
+    net.run(SECOND * 2);
+    assert_eq!(released(&mut net, &honest), honest);
 }
