@@ -11,7 +11,9 @@ use sealrun_protocol::Address;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::commands::jobs::{self, Delivery, Patience, Reference, Request};
-use crate::commands::{admin, batch, daemons, doctor, identity, proof, with_client, workers};
+use crate::commands::{
+    admin, batch, daemons, doctor, identity, proof, with_client, with_relay, workers,
+};
 use crate::local;
 use crate::output::{self, Format};
 
@@ -217,10 +219,10 @@ impl Cli {
         let done = |()| ExitCode::SUCCESS;
         match self.command {
             Command::Run { request, delivery } => {
-                with_client(async |c| jobs::run(c, request, delivery, format).await).await
+                with_relay(async |c| jobs::run(c, request, delivery, format).await).await
             }
             Command::Submit { request, patience } => {
-                with_client(async |c| jobs::submit(c, request, patience, format).await).await
+                with_relay(async |c| jobs::submit(c, request, patience, format).await).await
             }
             Command::Batch(args) => with_client(async |c| batch::run(c, args).await).await,
             Command::Status(job) => with_client(async |c| jobs::status(c, job, format).await).await,

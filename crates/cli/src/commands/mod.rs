@@ -11,6 +11,7 @@ pub mod jobs;
 pub mod proof;
 pub mod workers;
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -23,8 +24,20 @@ const EXPIRY_WARNING: Duration = Duration::from_secs(3 * 24 * 3600);
 
 /// Runs a command as the user, and saves what it has learnt even if it fails.
 pub async fn with_client<T>(command: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
+    perform(Client::open, command).await
+}
+
+/// The same, and sooner, for a command that is sure to need the relay.
+pub async fn with_relay<T>(command: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
+    perform(Client::open_and_dial, command).await
+}
+
+async fn perform<T>(
+    open: impl AsyncFnOnce(&Path) -> sealrun_client::Result<Client>,
+    command: impl AsyncFnOnce(&Client) -> Result<T>,
+) -> Result<T> {
     output::show_warnings();
-    let client = Client::open(&Home::default_dir()?).await?;
+    let client = open(&Home::default_dir()?).await?;
     let result = command(&client).await;
     warn_of_expiry(&client);
     // Requests are saved before they are sent, so all that can be lost here is a cached answer.

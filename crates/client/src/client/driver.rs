@@ -167,18 +167,21 @@ impl Client {
     /// Dials if nothing has yet. The state must not be locked.
     pub(super) fn link(&self) -> &LinkSender {
         self.0.link.get_or_init(|| {
-            // A cancel that an earlier process could not deliver must not wait to be asked for.
-            let core = &mut self.state().core;
-            let cancelled = core.book().jobs().into_iter().filter(|(_, entry)| entry.cancel);
-            let cancelled: Vec<_> = cancelled.map(|(job, _)| job).collect();
-            cancelled.into_iter().for_each(|job| core.track(job));
-
+            self.resume_cancels();
             let (home, _inside) = (self.home(), self.0.runtime.enter());
             let link = Link::connect(home.relays().clone(), home.identity(), None, Lane::Control);
             let sender = link.sender();
             tokio::spawn(drive(Arc::downgrade(&self.0), link));
             sender
         })
+    }
+
+    /// A cancel that an earlier process could not deliver must not wait to be asked for.
+    pub(super) fn resume_cancels(&self) {
+        let core = &mut self.state().core;
+        let cancelled = core.book().jobs().into_iter().filter(|(_, entry)| entry.cancel);
+        let cancelled: Vec<_> = cancelled.map(|(job, _)| job).collect();
+        cancelled.into_iter().for_each(|job| core.track(job));
     }
 
     /// Has the driver send whatever the core now wants sent.

@@ -69,11 +69,27 @@ impl Client {
     }
 
     pub async fn open_with(home: Home, options: Options) -> Result<Self> {
+        let client = Self::unread(home, options).await?;
+        client.transact(|_| Ok(())).await?;
+        Ok(client)
+    }
+
+    /// Like [`Client::open`], but logs in to the relay while it reads the outbox.
+    pub async fn open_and_dial(dir: &Path) -> Result<Self> {
+        let client = Self::unread(Home::open(dir)?, Options::default()).await?;
+        client.link();
+        client.transact(|_| Ok(())).await?;
+        client.resume_cancels();
+        client.send();
+        Ok(client)
+    }
+
+    async fn unread(home: Home, options: Options) -> Result<Self> {
         let dir = home.outbox_dir();
         let store = Store::new(on_thread(move || Outbox::open(&dir)).await?);
         let (extra_copies, observer) = (options.copies.saturating_sub(1), options.observer.clone());
         let core = Core::new(home.identity(), Settings { extra_copies, observer }, Rng::system());
-        let client = Self(Arc::new(Shared {
+        Ok(Self(Arc::new(Shared {
             courier: Courier::new(home.identity(), home.relays().clone()),
             home,
             options,
@@ -82,9 +98,7 @@ impl Client {
             state: Mutex::new(State::new(core)),
             link: OnceLock::new(),
             link_news: Notify::new(),
-        }));
-        client.transact(|_| Ok(())).await?;
-        Ok(client)
+        })))
     }
 
     pub fn home(&self) -> &Home {

@@ -10,8 +10,8 @@ use sealrun_bulk::on_thread;
 use sealrun_protocol::{Hash, JobId, Now, limits::MAX_LIFETIME_MS};
 use std::{collections::HashSet, fs, mem, sync::MutexGuard, time::Duration};
 
-/// A segment is left alone below this size, which takes about a millisecond to read.
-const ROLL_BYTES: u64 = 1 << 20;
+/// A segment is left alone below this size. Every command reads the newest one whole.
+const ROLL_BYTES: u64 = 256 << 10;
 
 pub(super) struct Store {
     outbox: Outbox,
