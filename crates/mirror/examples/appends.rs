@@ -1,6 +1,6 @@
 //! Measures a mirror on a real disk, with no network.
 //!
-//! `cargo run --release -p sealrun-mirror --example load -- DIR WORKERS MIN_KIB MAX_KIB SECONDS`
+//! `cargo run --release -p sealrun-mirror --example appends -- DIR WORKERS MIN_KIB MAX_KIB SECONDS`
 //! Each worker keeps one append in flight; a lone worker pauses 2 ms between them.
 
 use bytes::Bytes;
