@@ -201,15 +201,15 @@ impl<D: Disk> Journal<D> {
     }
 
     /// The mirrors that should hold results.
-    pub fn mirrors(&self) -> Vec<PublicKeys> {
+    pub fn mirrors(&self) -> impl Iterator<Item = &PublicKeys> {
         let set = self.log.manifest().and_then(|manifest| manifest.quorums().last());
-        set.unwrap_or_default().iter().map(|member| member.keys.clone()).collect()
+        set.unwrap_or_default().iter().map(|member| &member.keys)
     }
 
     /// Mirrors that have left, and may still be the only ones to hold a result.
-    pub fn former_mirrors(&self) -> Vec<PublicKeys> {
+    pub fn former_mirrors(&self) -> impl Iterator<Item = &PublicKeys> {
         let former = self.log.manifest().into_iter().flat_map(|manifest| &manifest.former);
-        former.map(|member| member.keys.clone()).collect()
+        former.map(|member| &member.keys)
     }
 
     /// Reports that these mirrors each hold every result. Once that covers [`Self::mirrors`],

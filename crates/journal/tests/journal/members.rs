@@ -103,12 +103,12 @@ fn a_drained_mirror_keeps_its_data_until_results_are_copied_or_hours_pass() {
         world.nodes[leaver].draining = true;
         settle_on(&mut world, &Vec::from_iter((0..4).filter(|&node| node != leaver)));
         world.run_for(3600 * SECOND);
-        assert!(world.entries_on(leaver) > 0 && world.journal(0).former_mirrors().len() == 1);
+        assert!(world.entries_on(leaver) > 0 && world.journal(0).former_mirrors().count() == 1);
         if reported {
             report_results_copied(&mut world);
         }
         world.run_for(if reported { SECOND } else { 6 * 3600 * SECOND });
-        assert!(world.entries_on(leaver) == 0 && world.journal(0).former_mirrors().is_empty());
+        assert!(world.entries_on(leaver) == 0 && world.journal(0).former_mirrors().count() == 0);
     }
 }
 
@@ -213,7 +213,7 @@ fn own_mirrors_replace_the_relays_and_are_lost_only_on_the_owners_word() {
 
     world.wipe_node(own[0]);
     world.run_for(1000 * SECOND);
-    assert_eq!(world.journal(0).mirrors().len(), 3);
+    assert_eq!(world.journal(0).mirrors().count(), 3);
     world.journal(0).declare_dead(addresses[0]);
     settle_on(&mut world, &own[1..]);
 

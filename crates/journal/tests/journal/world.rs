@@ -143,9 +143,10 @@ impl World {
 
     /// The nodes whose present mirrors are this copy's members.
     pub fn members(&self, copy: usize) -> Vec<usize> {
-        let keys = self.copies[copy].journal.as_ref().map(Journal::mirrors).unwrap_or_default();
+        let journal = self.copies[copy].journal.iter();
+        let keys = Vec::from_iter(journal.flat_map(Journal::mirrors));
         (0..self.nodes.len())
-            .filter(|&n| keys.contains(self.nodes[n].mirror.identity().public()))
+            .filter(|&n| keys.contains(&self.nodes[n].mirror.identity().public()))
             .collect()
     }
 

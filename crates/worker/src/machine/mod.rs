@@ -331,11 +331,12 @@ impl<D: Disk> Worker<D> {
     }
 
     fn track_mirrors(&mut self) {
-        let mirrors = [self.journal.mirrors(), self.journal.former_mirrors()];
-        if mirrors != self.mirrors {
-            self.replies.mirrors = mirrors.iter().flatten().map(PublicKeys::address).collect();
-            self.mirrors = mirrors.clone();
-            let [members, former] = mirrors;
+        let (journal, [members, former]) = (&self.journal, &mut self.mirrors);
+        if journal.mirrors().ne(&*members) || journal.former_mirrors().ne(&*former) {
+            *members = journal.mirrors().cloned().collect();
+            *former = journal.former_mirrors().cloned().collect();
+            self.replies.mirrors = self.mirrors.iter().flatten().map(PublicKeys::address).collect();
+            let [members, former] = self.mirrors.clone();
             self.effects.push_back(Effect::SetMirrors(members, former));
         }
     }
