@@ -53,6 +53,8 @@ pub struct Slots {
     pub jobs: BTreeMap<JobId, Holder>,
     pub by_task: HashMap<String, u32>,
     pub launched: usize,
+    /// When `launched` last rose from zero.
+    pub in_use_since: Duration,
     pub packing: usize,
     pub watch_at: Option<Duration>,
     /// Orders jobs and numbers attempts.

@@ -15,7 +15,11 @@ use sealrun_protocol::{
     job::State,
     message::{Progress, Tell},
 };
-use std::mem;
+use std::{mem, time::Duration};
+
+/// How long empty slots wait for starts that were made ahead. Taking those back would only put the
+/// next ones behind another slow commit, but a crash meanwhile interrupts them all.
+const SLOW_COMMIT: Duration = Duration::from_secs(2);
 
 impl<D: Disk> Worker<D> {
     /// The runner has given back these launches unused.
@@ -103,6 +107,9 @@ impl<D: Disk> Worker<D> {
             && let Stage::Starting { launch, .. } = self.set_stage(job, Stage::Launched)
         {
             self.effects.push_back(Effect::Launch(*launch));
+            if self.slots.launched == 1 {
+                self.slots.in_use_since = self.now.tick;
+            }
             self.slots.watch_at.get_or_insert(self.now.tick + SHORT);
         }
     }
@@ -114,9 +121,7 @@ impl<D: Disk> Worker<D> {
         }
         let ahead = self.slots.jobs.values().any(|holder| holder.ahead);
         if ahead {
-            if !self.pace.is_flowing(self.now.tick) {
-                self.recall = true;
-            }
+            self.recall |= self.is_stuck();
             self.slots.watch_at = Some(self.now.tick + SHORT / 2);
             return;
         }
@@ -127,6 +132,16 @@ impl<D: Disk> Worker<D> {
                 self.replies.tell_watchers(*job, &Tell::Progress(*job, Progress::Running, None));
             }
         }
+    }
+
+    /// Whether starts that were made ahead have no slot in sight.
+    fn is_stuck(&self) -> bool {
+        let flowed_at = self.pace.flowed_at.unwrap_or_default();
+        let stuck_at = match self.slots.launched {
+            0 => flowed_at + SLOW_COMMIT,
+            _ => flowed_at.max(self.slots.in_use_since) + SHORT,
+        };
+        self.now.tick >= stuck_at
     }
 
     pub(super) fn start(&mut self, job: JobId, ahead: bool) -> Result {

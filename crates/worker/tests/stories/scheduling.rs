@@ -36,6 +36,31 @@ fn a_start_made_ahead_is_taken_back_behind_long_jobs() {
     assert_eq!(bench.runs(ahead), 1);
 }
 
+/// Ends the running jobs while nothing commits. Returns the four that were started meanwhile.
+fn start_ahead_of_a_slow_commit(bench: &mut Bench, took: Duration) -> Vec<JobId> {
+    let ahead = start_one_ahead(bench);
+    bench.finish(bench.running[0]);
+    bench.syncs = false;
+    let jobs = (0..4).map(|_| bench.start(OWNER, "echo")).collect();
+    bench.finish(bench.running[0]);
+    bench.finish(ahead);
+    bench.pass(took);
+    bench.syncs = true;
+    bench.pass(Duration::from_millis(200));
+    jobs
+}
+
+#[test]
+fn starts_made_ahead_outlast_a_slow_commit_but_not_an_outage() {
+    let mut bench = Bench::new();
+    let jobs = start_ahead_of_a_slow_commit(&mut bench, Duration::from_secs(1));
+    assert_eq!([&bench.running[..], &bench.waiting].concat(), jobs);
+
+    let mut bench = Bench::new();
+    start_ahead_of_a_slow_commit(&mut bench, Duration::from_secs(3));
+    assert_eq!((bench.running.len(), bench.waiting.len()), (2, 0));
+}
+
 #[test]
 fn a_task_that_needs_a_key_never_starts_ahead() {
     let mut bench = Bench::new();
