@@ -3,7 +3,7 @@
 use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use std::{fmt, str::FromStr};
+use std::{cmp::Ordering, fmt, str::FromStr};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("not a valid {0}: it may be mistyped or cut short")]
@@ -12,9 +12,25 @@ pub struct TextError(pub(crate) &'static str);
 macro_rules! name {
     ($(#[$doc:meta])* $name:ident, $len:literal) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+        #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Encode, Decode)]
         #[cbor(transparent)]
         pub struct $name(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; $len]);
+
+        /// The order of the bytes. The first word nearly always decides it, without a call to memcmp.
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> Ordering {
+                let word = |name: &Self| u64::from_be_bytes(name.0.as_chunks().0[0]);
+                word(self).cmp(&word(other)).then_with(|| self.0.cmp(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl fmt::Debug for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
