@@ -55,7 +55,9 @@ macro_rules! name {
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                f.pad(&hex::encode(self.0))
+                let mut text = [0; 2 * $len];
+                hex::encode_to_slice(self.0, &mut text).expect("two digits a byte");
+                f.pad(str::from_utf8(&text).expect("digits are ASCII"))
             }
         }
 

@@ -62,7 +62,10 @@ pub enum Report {
 }
 
 pub fn encode(message: &impl Encode<()>) -> io::Result<Vec<u8>> {
-    minicbor::to_vec(message).map_err(|error| io::Error::other(error.to_string()))
+    // Most messages fit, which saves growing the buffer a dozen times for each job.
+    let mut bytes = Vec::with_capacity(8 << 10);
+    minicbor::encode(message, &mut bytes).map_err(|error| io::Error::other(error.to_string()))?;
+    Ok(bytes)
 }
 
 pub fn decode<'b, T: Decode<'b, ()>>(bytes: &'b [u8]) -> io::Result<T> {

@@ -10,6 +10,7 @@ mod watch;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use crate::folders::{self, Folders};
@@ -45,6 +46,7 @@ struct Keeper<'a> {
     folders: Folders,
     /// The same folders by their full names, for tasks and for the worker.
     public: Folders,
+    slot: SlotNames,
     marker: File,
     children: Children,
     core: Core,
@@ -53,6 +55,14 @@ struct Keeper<'a> {
     /// Whether the slot's folder is not ready for a job, as happens while the disk is full.
     untidy: bool,
     sandbox: Option<Sandbox>,
+}
+
+/// The names that every job needs, worked out once.
+struct SlotNames {
+    out: PathBuf,
+    public_out: PathBuf,
+    public_inputs: String,
+    out_variable: String,
 }
 
 impl<'a> Keeper<'a> {
@@ -72,12 +82,19 @@ impl<'a> Keeper<'a> {
         let enter = |private| Sandbox::prepare(private, &public.slot(setup.slot));
         let sandbox = setup.private.as_deref().map(enter).transpose()?;
         let (claims, talkative, untidy) = (Claims::open(&claims)?, false, true);
+        let slot = SlotNames {
+            out: folders.slot_out(setup.slot),
+            public_out: public.slot_out(setup.slot),
+            public_inputs: public.slot_inputs(setup.slot).to_string_lossy().into(),
+            out_variable: format!("SEALRUN_OUT={}", public.slot_out(setup.slot).display()),
+        };
         Ok(Self {
             setup,
             worker,
             claims,
             folders,
             public,
+            slot,
             marker,
             children,
             core: Core::default(),
@@ -163,17 +180,14 @@ impl<'a> Keeper<'a> {
         if let Some(name) = launch.input_files.iter().find(is_missing) {
             return Err(io::Error::other(format!("{name:?} is not among the job's inputs")));
         }
-        let (inputs, out) = (self.public.slot_inputs(slot), self.public.slot_out(slot));
-        let inputs = inputs.to_string_lossy();
-        let fill = |text: &String| text.replace(INPUTS_TOKEN, &inputs);
-        let mut env: Vec<String> = launch.env.iter().map(fill).collect();
-        env.push(format!("SEALRUN_JOB_ID={}", launch.job));
-        env.push(format!("SEALRUN_OUT={}", out.display()));
+        let fill = |text: &String| text.replace(INPUTS_TOKEN, &self.slot.public_inputs);
+        let own = [format!("SEALRUN_JOB_ID={}", launch.job), self.slot.out_variable.clone()];
+        let env = launch.env.iter().map(fill).chain(own).collect();
         let (logs, outputs) = Logs::new(launch.job)?;
         let rules = self.sandbox.as_mut().map(Sandbox::rules).transpose()?;
         let args = launch.args.iter().map(fill).collect();
-        let cores = self.core.allowed();
-        Ok((Process::spawn(Command { args, env, dir: &out, outputs, rules, cores })?, logs))
+        let (dir, cores) = (&self.slot.public_out, self.core.allowed());
+        Ok((Process::spawn(Command { args, env, dir, outputs, rules, cores })?, logs))
     }
 
     fn explain(&self, launch: &Launch, cause: &str) -> String {

@@ -185,7 +185,7 @@ impl Watch<'_> {
             while self.read(index) && !self.is_over(0) {}
         }
         let (keeper, job) = (self.keeper, self.offer.launch.job);
-        let no_files = os::is_untouched(&keeper.folders.slot_out(keeper.setup.slot));
+        let no_files = os::is_untouched(&keeper.slot.out);
         let over = self.is_over(if no_files { 0 } else { self.file_bytes() });
         if over && !matches!(self.end, Some(End::Cancelled { .. } | End::TimedOut)) {
             self.end = Some(End::OutputLimit);
@@ -219,7 +219,7 @@ impl Watch<'_> {
     }
 
     fn file_bytes(&self) -> u64 {
-        folders::tree_bytes(&self.keeper.folders.slot_out(self.keeper.setup.slot))
+        folders::tree_bytes(&self.keeper.slot.out)
     }
 
     fn is_over(&self, file_bytes: u64) -> bool {
