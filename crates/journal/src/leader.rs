@@ -165,7 +165,8 @@ impl Leader {
         let manifest = log.manifest().cloned().unwrap_or_default();
         let followers: Vec<&Member> =
             manifest.active().filter(|m| self.may_feed(m, &manifest, mirrors)).collect();
-        self.feed.pump(&followers, (self.ballot, first_seq), log, &mut mirrors.peers)?;
+        let committed = self.committed(&manifest, log, mirrors);
+        self.feed.pump(&followers, (self.ballot, first_seq, committed), log, &mut mirrors.peers)?;
         if self.head.is_none_or(|head| head.seq != first_seq) {
             self.head = Some(log.position(first_seq)?);
         }

@@ -19,8 +19,11 @@ use std::{
 
 /// A single larger entry travels alone.
 const CARGO_BYTES: usize = 192 * 1024;
-/// What may be unacknowledged by one mirror: 50 MB/s at a round trip of 40 ms.
-const WINDOW_BYTES: usize = 2 << 20;
+/// What may be unacknowledged by one mirror. A busy worker writes 25 MB/s, and a busy relay's round
+/// trip can take 300 ms.
+const WINDOW_BYTES: usize = 8 << 20;
+/// For one that is sent committed entries. On a thin uplink, more would delay the new ones.
+const CATCH_UP_BYTES: usize = 2 << 20;
 const WINDOW_CALLS: usize = 100;
 /// After a timeout, this much is sent again at once. For more, the mirror is asked what it lacks.
 const BLIND_RESEND_BYTES: usize = 32 * 1024;
@@ -97,7 +100,7 @@ impl Feed {
     pub fn pump<D: Disk>(
         &mut self,
         to: &[&Member],
-        (ballot, first_seq): (Ballot, u64),
+        (ballot, first_seq, committed): (Ballot, u64, u64),
         log: &mut Log<D>,
         peers: &mut Peers,
     ) -> Result<()> {
@@ -121,8 +124,10 @@ impl Feed {
         }
         loop {
             let ready = |member: &&Member| {
-                let follower =
-                    self.0.get(&member.address).filter(|f| f.next <= end && f.has_window())?;
+                let follower = self
+                    .0
+                    .get(&member.address)
+                    .filter(|f| f.next <= end && f.has_window(committed))?;
                 let rested = peers.clock.reached(follower.rest_until);
                 (rested && !peers.is_silent(member.address)).then_some(follower.next)
             };
@@ -143,9 +148,10 @@ impl Feed {
 }
 
 impl Follower {
-    fn has_window(&self) -> bool {
+    fn has_window(&self, committed: u64) -> bool {
+        let bytes = if self.next > committed { WINDOW_BYTES } else { CATCH_UP_BYTES };
         let calls = if self.setbacks < FREE_SETBACKS { WINDOW_CALLS } else { 1 };
-        self.bytes < WINDOW_BYTES && self.flights.len() < calls
+        self.bytes < bytes && self.flights.len() < calls
     }
 
     fn rewind(&mut self, next: u64) {

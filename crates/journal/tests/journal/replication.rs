@@ -60,6 +60,13 @@ fn one_percent_loss_costs_little() {
 }
 
 #[test]
+fn a_burst_of_six_megabytes_commits_in_one_round_trip() {
+    let mut world = distant();
+    let last = (0..60).map(|_| world.write(0, &vec![0; 100_000])).last().unwrap();
+    assert!(world.reaches(3 * world.latency, |world| world.journal(0).committed() >= last));
+}
+
+#[test]
 fn a_mirror_far_behind_catches_up_a_window_at_a_time_from_the_trimmed_head() {
     let mut world = distant();
     world.nodes[0].up = false;
