@@ -12,7 +12,7 @@ use std::{collections::HashMap, time::Duration};
 pub const SHORT: Duration = Duration::from_millis(250);
 /// Short runs in a row before a task counts as short.
 const STREAK: u32 = 4;
-const MAX_AHEAD: usize = 512;
+const MAX_AHEAD: usize = 1024;
 /// The gap between commits while slots have work in hand. Syncs are the scarcest resource.
 const BUSY_GAP: Duration = Duration::from_millis(25);
 
