@@ -48,7 +48,7 @@ of the commits that it names. The [manual](../README.md#documentation) describes
 |---|---|
 | [The simulator](simulator-findings.md) | Faults in elections and changes of members, and one that remains. |
 | [The lab](lab-findings.md) | Faults under overload and loss, on real processes. |
-| [Measuring scale](scale.md) | Shards, the perfect broker, a control for capacity, and what grew too fast. |
+| [Measuring scale](scale.md) | Ten times the customer and its first collapse, shards, the perfect broker, and capacity. |
 | [The outside check](outside-check.md) | A checker written from the manual alone, and the missing receipts. |
 | [The security review](security-review.md) | What reading the code against the threat model fixed, and left. |
 

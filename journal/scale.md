@@ -2,15 +2,75 @@
 
 The figures and commands are in [docs/scale.md](../docs/scale.md).
 
-**What was not run.** No group of machines could be had, in several tries. So `shard` and `echo` have only
-run on loopback, where process IDs end the realistic flood short of 3,500 workers. Sharing a process
-would not help: a worker's threads, keepers and tasks are all but one of its IDs.
+## Ten times the customer
+
+**Problem.** Process IDs end a run short of 3,500 busy workers, and no group of machines could be had. We had written that
+sharing a process would not help, since threads, keepers and tasks are all but one of a worker's IDs. **That was wrong**: those can be
+shared too. A stand-in worker that only answers would have been smaller, but would test no journal, and no mirror with 8,750
+of them. So the real shell takes its slots and sync threads from a host (bafd631). 35,000 workers then need 1,600 threads and 8 GiB.
+
+All runs have 12 nodes, one of them killed after a tenth of the jobs. Each is one run.
+
+| Size | Code | Result | Drain | CPU a job | Memory |
+|---|---|---|---|---|---|
+| A twentieth | 563169d | passed | 9.3 s | 1.79 ms | 3 GiB |
+| A quarter | 563169d | passed | 51 s | 1.94 ms | 13 GiB |
+| Full | 61c523a | **collapsed**: 195,000 jobs had run after 104 s, and we stopped it | | | 47 GiB |
+| Full, results of 64 bytes in place of 512 | with the changes below | passed | 221 s | 2.22 ms | 37 GiB |
+
+The two small runs gave no warning. In the collapse:
+
+| Seen | Cause | Change |
+|---|---|---|
+| One node had 380 MB queued, and had dropped 86,000 parcels | Clients sent all 3 million requests within 8 s | [Backlogs wait for the node's go-ahead](after-an-outage.md). Its first limit of 16 s would have let them all go, and became minutes. |
+| That node saw 1 of its 11 peers as up. Trunks were closed for silence 49 times | A starved node took seconds to get round its connections | 2 ms of patience for each connection (23c7240) |
+| The nodes had 13% of the machine | They were 48 threads among some 170 runnable | `--favour-nodes`, in the lab only |
+| 39% of the machine was in `connect`, at 6,700 dials a second | Parties suspected their slow nodes and dialled others. Linux tries the 14,116 even ports first, and one address had more connections than that | None. It went when the nodes answered in time |
+
+The changes were made together, so **we do not know which were needed**. In particular, nodes that are short of CPU have not been
+tried again. In the run that passed, no trunk was closed for silence.
+
+Nodes that return first get more parties: we saw that in their uneven memory at a quarter of the size. By reading, a node at its
+limit on open files would stop when its mirror next opened one, so it now turns parties away first (61c523a). In the run that passed,
+one node did reach its share for connections: it had 18,794 files open, of 20,000.
+
+Left as they are: 35,000 idle workers' pings kept 14 cores busy, counting both ends, and during an outage their redials take the whole
+machine. Real workers pay most of that on their own machines. Threads of their own for trunks had already
+[cost too much](after-an-outage.md) under the steady load.
+
+## The realistic flood at full size
+
+It passes the checker, and misses the target by far: 64 s added at p99. It needs 8.3 ms of CPU a job, twice what we had estimated from
+a tenth of the size. About 24 of the 32 cores were busy during the first minute. The rest is probably the one disk, since a download of a
+small file took 7.6 s at the median, but that was not proved. We found no fault of the product's to fix in it. A first run is void,
+because we deleted its folder by mistake.
+
+## Gathering parcels for a trunk
+
+**Problem.** Twelve nodes carried under 3.2 times what three did. The profile was flat, with nothing over 7%. But tokio runs
+a woken task next, so a trunk can write each parcel as it comes, and eleven trunks have fewer chances to batch than two.
+A trunk now yields once before it writes. Thousands of messages a second, in two rounds:
+
+| Load | Yields | 3 nodes | 12 nodes | Ratio |
+|---|---|---|---|---|
+| 1 in flight | 0 | 99, 184 | 352, 505 | 3.54, 2.74 |
+| | 1 | 104, 205 | 394, 618 | 3.79, 3.01 |
+| | 3 | 120 | 390 | 3.24 |
+| 16 in flight | 0 | 614, 886 | 1,764, 2,379 | 2.88, 2.69 |
+| | 1 | 707, 866 | 2,312, 2,686 | 3.27, 3.10 |
+| | 3 | 746 | 2,039 | 2.73 |
+
+Twelve nodes gained 12 to 31%. But yielding always (ef94cdc) lost in one pair of runs of each benchmark: steady p99 was 11.2 ms against 10.4, and the
+flood's 16.5 s against 13.7. The workers' CPU time rose by 7 and 17% in those runs too, so much of that may be the machine's drift. To be safe, a node now
+gathers only while it forwards 20,000 parcels a second (3c5dde0). That form was not compared again on the two benchmarks.
+
+## Earlier work
 
 **Capacity on one machine.** Twelve nodes against three alone gave 2.6 to 3.5 times. But three nodes
 lose a quarter of their rate when nine unrelated ones run beside them, so that ratio charges the relay
 for the machine's shared cores and cache. Four separate relays of three nodes are the control, and
 against those it is 3.2 to 4.2. The control was added after the first figure had missed, so both
-are reported. [Routing between nodes](relay-routing.md) has the changes, and steering.
+were reported. [Routing between nodes](relay-routing.md) has the changes, and steering.
 
 **What grew too fast.**
 
