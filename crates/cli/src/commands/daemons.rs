@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use sealrun_mirror::{Config, Host};
 use tracing::level_filters::LevelFilter;
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::{filter::Targets, fmt, prelude::*};
 
 use super::identity::{self, Relays};
 use crate::output::Format;
@@ -43,14 +43,14 @@ pub async fn mirror(args: Mirror, format: Format) -> Result<()> {
 
 /// Logs to standard error, at the level in `SEALRUN_LOG`.
 pub fn start_log(format: Format) {
-    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
-    let log = tracing_subscriber::fmt()
-        .with_env_filter(filter.with_env_var("SEALRUN_LOG").from_env_lossy())
-        .with_writer(io::stderr)
-        // Reporting a failed write would panic, and a full log disk must not stop a worker.
-        .log_internal_errors(false);
-    match format {
-        Format::Json => log.json().flatten_event(true).init(),
-        Format::Text => log.with_ansi(io::stderr().is_terminal()).init(),
-    }
+    let wanted = std::env::var("SEALRUN_LOG").ok().filter(|text| !text.is_empty());
+    let levels = wanted.and_then(|text| text.parse().ok());
+    let levels = levels.unwrap_or(Targets::new().with_default(LevelFilter::INFO));
+    // Reporting a failed write would panic, and a full log disk must not stop a worker.
+    let lines = fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    let lines = match format {
+        Format::Json => lines.json().flatten_event(true).boxed(),
+        Format::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
+    };
+    tracing_subscriber::registry().with(lines).with(levels).init();
 }
