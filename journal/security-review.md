@@ -95,8 +95,8 @@ the command line treats it alike.
 ### Dependencies
 
 The advisory databases could not be fetched, so stored copies were read. The four lock files name 385 crates, of which the
-program and the Python package use 202 on Linux. The names were compared by a model, not by `cargo audit`, with RustSec's
-list of every crate that has an entry, as it stood at RUSTSEC-2026-0600 (late November 2026). 43 of the 202 are on it:
+program and the Python package use 199 on Linux. The names were compared by a model, not by `cargo audit`, with RustSec's
+list of every crate that has an entry, as it stood at RUSTSEC-2026-0600 (late November 2026). 43 of the 199 are on it:
 
 | Crates | Result |
 |---|---|
