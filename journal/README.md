@@ -20,7 +20,7 @@ of the commits that it names. The [manual](../README.md#documentation) describes
 | [Sessions and batched signatures](sessions-and-batched-signatures.md) | One key exchange for a session, and one signature for a batch. |
 | [Routing between nodes](relay-routing.md) | What is gossiped, and forwarding against steering. |
 | [Frozen nodes](frozen-nodes.md) | How a party leaves a frozen node without leaving a busy one. |
-| [After an outage](after-an-outage.md) | Who comes back first, why the first commit was late, and what clients cost. |
+| [After an outage](after-an-outage.md) | Who comes back first, how backlogs are paced, and what clients cost. |
 | [WebSocket buffers](websocket-buffers.md) | Why sealrun does its own buffering. |
 | [Large results](large-results.md) | Pieces, windows, the page cache, and small jobs beside downloads. |
 
@@ -30,6 +30,7 @@ of the commits that it names. The [manual](../README.md#documentation) describes
 |---|---|
 | [The outbox](client-outbox.md) | A durable list of jobs that processes share and that opens quickly. |
 | [Finding out what was lost](client-loss-detection.md) | Retries that do not add to a slow worker's load. |
+| [A small, quick program](small-and-quick.md) | Where a short command's time and an idle worker's memory go. |
 | [Sample sheets](sample-sheets.md) | What identifies a row that has no key. |
 
 ## Running tasks

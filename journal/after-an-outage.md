@@ -76,11 +76,56 @@ The flood's p99 was 17.2 s without and 17.0 s with a spread of 6 s, because the 
 raised the cap to 8 s for margin (6bf86d9).
 
 **The price** is paid where the cores *would* be idle: after a long outage, a lone queued job waits 4 s more on average. The
-realistic flood at a tenth of the size went from an added p99 of 3.8 s (5.4, 5.9 and 3.2 s in runs just before) to 7.6 s, and now
-misses its 5 s. A better design would have the relay say how long to spread, from the number of logins that it sees. It was not built.
+realistic flood at a tenth of the size went from an added p99 of 3.8 s (5.4, 5.9 and 3.2 s in runs just before) to 7.6 s, and
+missed its 5 s. So the spread gave way to [a go-ahead](#a-go-ahead-from-the-relay).
 
 The separate threads were removed (in the parent of 6bf86d9). A socket stays with the runtime that accepted it, so each hop cost
 one more wake-up: steady p99 was 13.9 ms with them and 12.1 ms without, and the nodes' CPU 7.7 against 5.7 ms a job.
+
+## A go-ahead from the relay
+A client cannot know how many others wait, or how fast they are being served. A node could name a spread from its count of logins,
+but that needs a guess at the workers' speed, and was not built. Instead [each node keeps a window](../docs/relay.md#backlogs) of
+backlogs under way, and clients say when theirs are answered. It rides on `Ping` and `Pong`, so an old node gives the go-ahead at once.
+
+One run each, not in turn. The outage test had 1,000 jobs of history. Only the last form was committed.
+
+| A backlog keeps its place | Realistic flood at a tenth, added p99, s (goal 5) | Longest stall, s (limit 1) | Newcomers' receipts, p99, s (limit 2) |
+|---|---|---|---|
+| No places: the spread (6bf86d9, full history) | 7.6 | 0.89 | 1.64 |
+| Until it is answered, a worker is absent, or 0.3 s have passed | 4.22 | 0.89 | 1.28 |
+| Until it is answered, or 1 s has passed (kept) | 3.66 | 0.43 | 0.97 |
+
+**The first form was not a window when it mattered.** For 2 s, while 9,000 clients logged in, almost nothing was answered in 0.3 s. Places
+expired, and the nodes went on releasing some 25,000 requests a second into the queue. Workers that were not back yet made it worse: a hint that
+one was absent counted as a prompt answer, and each node released 6,000 to 8,000 requests in its first 0.1 s.
+
+**How long a client waits without a go-ahead** was wrong twice.
+
+| Limit | What happened |
+|---|---|
+| As long as the backlog has waited, up to 16 s | The benchmark's outage lasts a second or two, so this would pace little of it. It ran only after a 10 s outage, in the first form: p99 17.2 s. |
+| Eight times that, up to 16 s | The benchmark's p99 was 13.7 s, against 15.2 s for the spread just before, in the first form. A node took 92 MiB, against 257. But three million jobs take minutes to drain, and [had collapsed the relay](scale.md) when all were sent within 8 s. |
+| Eight times, up to 5 minutes (kept) | A client with many connections could now keep everybody waiting for minutes, so institutes take turns. A cancel does not wait at all. |
+
+A wrong guess: in the benchmark, too, nothing was answered promptly from 0.4 to 1.3 s, and we looked for a timer. Receipts were in fact
+arriving at 10,000 to 30,000 a second, and a profile had nine tenths of the cores busy.
+
+### The kept design against the spread
+In turn with e8c15ad. The new side also has the other changes up to c5590c4, and [one codegen unit](small-and-quick.md) unless noted.
+
+| Benchmark | Result p99, s: new, old | Receipt p99, s | CPU, ms a job | A node's memory, MiB |
+|---|---|---|---|---|
+| As it is | **20.4**, 15.2 | 7.7, 6.1 | 1.83, 1.39 | 84, 227 |
+| Again | 13.6, 15.1 | 4.1, 5.0 | 1.30, 1.39 | 97, 260 |
+| Straight after, with the usual codegen units | 16.5 | 4.7 | 1.51 | 92 |
+| `--outage-s 10` | 15.0, 15.1 | 5.1, 8.6 | 1.52, 1.57 | 88, 66 |
+
+These show neither a gain nor a loss in the wait for results. It followed the CPU time of a job. In the 20.4 s run that was a quarter to a third
+higher for nodes, workers and clients alike, so we suspect the host, but did not prove it.
+
+The outage test passed again on this build, with a stall of 0.84 s, newcomers' receipts at 1.06 s and their cancels at 1.52 s.
+**So the stall's margin is not reliably wider.** Its worst moment has moved from the first seconds to the middle of the drain (8 and 14 s in),
+where the test kills nodes. We did not trace it there.
 
 ## What clients still cost
 The aim was 0.15 ms a job. **It was missed.** About a third of their time is signing and saving before the relay returns,

@@ -9,7 +9,7 @@ send, shared by processes, and loud about damage. It must also open in a few mil
 - **A file for each job, or SQLite.** Not built. The first costs a create and a directory sync for each job. The second
   can lose commits in silence when its log is damaged, and holds three descriptors.
 - **One log, read whole at start.** Simplest. It is the present code with `ROLL_BYTES` set to `u64::MAX`.
-- **A log in segments.** When the newest is over 1 MiB and less than half of it is live, a new one starts with a copy of
+- **A log in segments.** When the newest is over 1 MiB ([later 256 KiB](small-and-quick.md)) and less than half of it is live, a new one starts with a copy of
   the workers and open jobs. Old segments are read only through a sorted index of IDs, keys and intents. Results are never
   copied, and a roll never happens while statements are being saved.
 

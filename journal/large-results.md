@@ -117,6 +117,22 @@ Medians on B, in ms: 100 KB 15 → 18, 5 MB 73 → 73, 100 MB 481 → 496, 200 f
 last is outside the noise. On A, 200 files went from 144 to 75, and 100 MB from 685 to 1,194 for a reason that was not
 found. The bytes saved, half of a result of up to 4 MiB, should count on a slow link; that was not timed.
 
+## Slow small downloads in the realistic flood
+
+Results of about 100 KB sometimes took 1 to 2 s, and we suspected the window's timers under loss. In one run at a tenth of the size we timed
+each job with a file from its outcome to the checked file. Most of these files are inline, and use no network then.
+
+| The outcome came, s after the outage | Jobs | Tenth percentile, s | Median | p99 |
+|---|---|---|---|---|
+| 0 to 2 | 440 | 0.01 | 0.07 | 1.09 |
+| 2 to 3 | 540 | 0.29 | 0.80 | 2.11 |
+| 3 to 5 | 974 | 0.21 | 0.86 | 2.31 |
+| 5 to 8 | 422 | 0.01 | 0.01 | 2.06 |
+| Later | 626 | 0.00 | 0.01 | 0.40 |
+
+At the peak even the inline ones were slow, and later, under the same loss, the slowest took 0.74 s. So it is the one machine's disk or cores,
+which all parties share; we did not tell which. The window was left alone.
+
 ## Bugs, and how they were found
 
 | Symptom | Cause | Fix |
