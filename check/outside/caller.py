@@ -29,6 +29,7 @@ class Caller:
         self.keys: dict[bytes, bytes] = {}
         self.statements: dict[bytes, list[wire.Statement]] = defaultdict(list)
         self.answers: dict[bytes, str] = {}
+        self.tells: list[list[Any]] = []
         self._cards: dict[int, Card] = {}
         self._numbers = itertools.count(1)
         self.own, self.strangers = self.session(user), self.session(self.stranger)
@@ -81,6 +82,7 @@ class Caller:
             return []
 
     def _hear(self, tell: list[Any]) -> None:
+        self.tells.append(tell)
         if tell[0] == CARD:
             self._cards[tell[1]] = Card(*tell[2][:3])
         elif tell[0] == STATEMENT:

@@ -43,6 +43,7 @@ def check(site: Site, events: Iterable[Json], starts: set[Start], never_crashed:
             *rules.ends_once(history),
             *rules.truthful(history),
             *rules.never_runs(history),
+            *rules.backlog_goes(history),
             *rules.exit_codes(history),
             *rules.right_result(history),
             *rules.signed(history, site.users[intent.user], site.workers[intent.worker]),
@@ -51,6 +52,7 @@ def check(site: Site, events: Iterable[Json], starts: set[Start], never_crashed:
             found.add(("4 interrupted", "interrupted on a worker that never crashed"))
         report.violations += [(rule, f"{tag} on {intent.worker}: {text}") for rule, text in sorted(found)]
         _count(history, report.tally)
+    report.violations += rules.none_ahead(histories.values())
     report.tally["starts counted"] = len(starts)
     if not starts or not report.tally["proofs verified"]:
         report.violations.append(("the check itself", "no job ran, or none was proven"))
@@ -100,6 +102,12 @@ def _gather(events: Iterable[Json], report: Report) -> dict[str, rules.History]:
                 report.violations.append(
                     ("18 revoked", f"{event['worker']} has {event['user']}'s grant again")
                 )
+            case "read":
+                report.tally[f"attempts to read a job: {event['reader']}"] += 1
+                if event["allowed"] and not event["told"]:
+                    report.violations.append(("the check itself", f"{event['reader']} was told nothing"))
+                elif event["told"] and not event["allowed"]:
+                    report.violations.append(("22 private", f"{event['reader']} was told {event['told']}"))
             case "fault":
                 report.tally[f"faults: {event['name']}"] += 1
             case "violation":

@@ -11,15 +11,18 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
-from . import checker, counter, record
+from . import checker, counter, privacy, record
 from .daemon import Daemon, until
 from .load import Load
+from .record import Kind
+from .rules import SLOTS
 from .site import OWNER, CommandFailed, Site, sealrun
-from .stories import MARK, Stories
+from .stories import MARK, Stories, new_tag
 
 MESSAGE_FAULTS = ["--drop=0.01", "--reorder=0.02", "--replay=0.02", "--corrupt=0.002", "--splice=0.002"]
 MESSAGE_FAULTS += ["--truncate=0.002", "--hold=0.002", "--hold-ms=2000"]
-USERS, REVOKED_USER = ["u0", "u1"], "u2"
+USERS, REVOKED_USER, REPLACED_USER = ["u0", "u1"], "u2", "u3"
+SWEEP_ROWS = 400
 
 
 def run(folder: Path, rate: int, rounds: int) -> checker.Report:
@@ -28,8 +31,10 @@ def run(folder: Path, rate: int, rounds: int) -> checker.Report:
         load = world.load
         with ThreadPoolExecutor() as pool:
             faults = pool.submit(world.suffer, rounds)
+            prying = pool.submit(privacy.pry, load, REPLACED_USER, "w2", folder / "w2")
             load.offer(rate, singles=3, largest_result=6 << 20, going=lambda: not faults.done())
             faults.result()
+            prying.result()
         load.wait = 60
         load.settle(threads=24)
         world.inspect()
@@ -52,7 +57,7 @@ class World:
             seed = f"--seed={random.getrandbits(32)}"
             self._others.append(self._start(f"proxy{n}", "sealrun-lab", "proxy", *proxy, seed))
         link = [f"--relay=ws://{front}" for front in fronts]
-        self.site = Site.prepare(folder / "site", link, 3, 3, count, "slots = 8")
+        self.site = Site.prepare(folder / "site", link, 4, 3, count, f"slots = {SLOTS}")
         self.workers = []
         for name in self.site.workers:
             shutil.copytree(self.site.folder / "workers" / name, folder / name)
@@ -89,6 +94,7 @@ class World:
             self._outage("kill every relay node", *self.relays)
             self._lose_disk("wipe a relay node", first, first.wipe)
             self._outage("kill a worker", old)
+            self._strike_sweeps(lost)
             self._await_mirrors()
             try_again()
 
@@ -109,6 +115,28 @@ class World:
             time.sleep(random.random())
             for daemon in daemons:
                 daemon.start()
+
+    def _strike_sweeps(self, worker: Daemon) -> None:
+        """Kills a worker amid short `require_key` jobs, and the relay for long enough to pace a backlog."""
+        patient, guarded = self.load.client(USERS[0]), new_tag()
+        patient.wait = 60
+        until("a user to add the workers", lambda: all(map(patient.add, self.site.workers)))
+        sweep = partial(Stories(patient, patient, self.load.sheets, 0).sweep, rows=SWEEP_ROWS)
+        with ThreadPoolExecutor() as pool, (self.folder / "starts").open() as starts:
+            sweeps = [pool.submit(sweep, guarded, Kind.GUARDED, worker.folder.name, "needs-key")]
+            seen = ""
+            while seen.count(guarded) < SWEEP_ROWS // 8 and not sweeps[0].done():
+                time.sleep(0.002)
+                seen += starts.read()
+            self.load.record.add("fault", name="kill a worker and every relay node, under sweeps")
+            for daemon in [worker, *self.relays]:
+                daemon.kill()
+            sweeps.append(pool.submit(sweep, new_tag(), Kind.BACKLOG, "w2", "effect"))
+            time.sleep(1)
+            for daemon in [worker, *self.relays]:
+                daemon.start()
+        for future in sweeps:
+            future.result()
 
     def _lose_disk(self, name: str, daemon: Daemon, lose: Callable[[], None]) -> None:
         self._await_mirrors()

@@ -60,7 +60,7 @@ class Probes:
         """One of each forgery. The control has no key, so only its job ID stops a replay from running."""
         forms: Forms = [(Kind.FORGED, name, form) for name, form in FORGERIES.items()]
         forms.append((Kind.CONTROL, None, VALID))
-        if capture := self._persist(user, worker, lambda c: self._make(c, user, worker, c.card(), forms)):
+        if capture := self.persist(user, worker, lambda c: self._make(c, user, worker, c.card(), forms)):
             self._send(capture)
 
     def replay_one(self) -> None:
@@ -83,7 +83,7 @@ class Probes:
                 self._note(caller, capture, final)
             self.record.add("replayed", tags=[probe.tag for probe in capture.probes])
 
-        self._persist(capture.user, capture.worker, step)
+        self.persist(capture.user, capture.worker, step)
 
     def use_old_grant(self, user: str, worker: str) -> None:
         """Keeps a user's card. Once the worker shows that the grant has gone, goes on using it."""
@@ -103,7 +103,7 @@ class Probes:
                 card, kind = replace(card, grant=self.granted[worker].grant), Kind.REVOKED
             return self._make(caller, user, worker, card, [(kind, None, VALID)])
 
-        if capture := self._persist(user, worker, step):
+        if capture := self.persist(user, worker, step):
             self._send(capture)
 
     def _make(self, caller: Caller, user: str, worker: str, card: Card, forms: Forms) -> Capture:
@@ -135,7 +135,7 @@ class Probes:
                 self.record.add("answered", answers=answers)
             self._note(caller, capture, final=False)
 
-        self._persist(capture.user, capture.worker, step)
+        self.persist(capture.user, capture.worker, step)
         self.captures.append(capture)
         self.replay(capture)
 
@@ -149,7 +149,7 @@ class Probes:
             for seen in caller.sightings(bytes.fromhex(probe.job)):
                 self.record.saw(probe.tag, seen, final=final)
 
-    def _persist(self, user: str, worker: str, step: Callable[[Caller], T]) -> T | None:
+    def persist(self, user: str, worker: str, step: Callable[[Caller], T]) -> T | None:
         """Repeats a step on new connections until it gets through, or the time is up."""
         identity = Identity.read(self.site.folder / "users" / user / "identity")
         deadline = time.monotonic() + self.wait

@@ -23,6 +23,8 @@ class Kind(StrEnum):
 
     SHEET = "sheet"
     KEYLESS = "keyless"
+    GUARDED = "guarded"
+    BACKLOG = "backlog"
     SLOW = "slow"
     PYTHON = "python"
     RACED = "raced"
@@ -35,6 +37,7 @@ class Kind(StrEnum):
     CONFLICTING = "conflicting"
     INVALID = "invalid"
     BEFORE_REVOCATION = "before-revocation"
+    PRIVATE = "private"
     REVOKED = "revoked"
     FORGED = "forged"
     CONTROL = "control"

@@ -1,6 +1,7 @@
 """The promises, as rules about one intent. The numbers are those of promises.md."""
 
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from . import proof, wire
@@ -11,6 +12,7 @@ Findings = Iterator[tuple[str, str]]
 
 EXIT_CODES = {"succeeded": 0, "failed": 10, "cancelled": 11, "interrupted": 12, "refused": 13}
 EXIT_CODES |= {"unknown": 15, "conflict": 16} | dict.fromkeys(OPEN, 14)
+SLOTS = 8  # Of the workers that get guarded sheets.
 NO_ROOM_EXIT = 4  # The task could not write its file.
 ENDINGS = {
     Kind.FAILING: {"failed", "interrupted"},
@@ -105,6 +107,11 @@ def never_runs(h: History) -> Findings:
         yield "17 replayed", f"started {len(h.starts)} times in {h.replays} replays"
 
 
+def backlog_goes(h: History) -> Findings:
+    if h.intent.kind == Kind.BACKLOG and all(job.get("final") for job in h.ended):
+        yield "20 backlog", "the command that waited through the outage never saw it end"
+
+
 def exit_codes(h: History) -> Findings:
     for job in h.seen:
         # 1 is any other error, such as a result that could not be saved.
@@ -131,6 +138,8 @@ def right_result(h: History) -> Findings:
     for files in h.files:
         if files["stdout"] != head + (f"{files['sha256']}  -\n" if large else ""):
             yield "12 right result", f"saved {files}, but the task printed {head!r}"
+        if files["litter"]:
+            yield "19 early pieces", "a finished download left what a killed one had fetched early"
     if large and not any(files["final"] for files in h.files):
         yield "6 never lost", "its result could not be fetched after the faults"
 
@@ -161,3 +170,15 @@ def signed(h: History, user: str, worker: str) -> Findings:
             yield "12 right result", "the saved folder is not the signed archive"
         if files["final"] and not any(document["job"] == files["job"] for document in h.proofs):
             yield "13 proofs", "no proof was given"
+
+
+def none_ahead(histories: Iterable[History]) -> Findings:
+    """A guarded sheet meets one crash, which may catch one job in each slot between commit and spawn."""
+    wasted = Counter(
+        h.intent.sheet
+        for h in histories
+        if h.intent.kind == Kind.GUARDED and not h.starts and any(j["state"] == "interrupted" for j in h.seen)
+    )
+    for sheet, count in wasted.items():
+        if count > SLOTS:
+            yield "21 never ahead", f"one crash interrupted {count} jobs of {sheet} that had not started"

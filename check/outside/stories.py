@@ -53,16 +53,16 @@ class Stories:
         intents = [
             Intent(t, kind, user, random.choice(workers), t if keyed else None, sheet=name) for t in tags
         ]
-        lines = (
-            {"worker": i.worker, "task": i.task, "key": i.key, "params": {"tag": i.tag}} for i in intents
-        )
-        path = self.sheets / name
-        path.write_text("".join(json.dumps(line) + "\n" for line in lines))
-        for intent in intents:
-            self.desk.record.intend(intent)
+        path = self._write(name, intents)
         if random.random() < 0.3:
             self.desk.batch(path, intents, kill_after=_soon())
         (self.laptop if keyed and random.random() < 0.2 else self.desk).batch(path, intents)
+
+    def sweep(self, name: str, kind: Kind, worker: str, task: str, rows: int) -> None:
+        """A keyed sheet for one worker, sent by one command."""
+        tags = [f"{name}-{row}" for row in range(rows)]
+        intents = [Intent(tag, kind, self.desk.user, worker, tag, task, sheet=name) for tag in tags]
+        self.desk.batch(self._write(name, intents), intents)
 
     def slow(self) -> None:
         intent = self._intend(Kind.SLOW, seconds="2")
@@ -145,6 +145,16 @@ class Stories:
         intent = replace(self._intent(Kind.REVOKED), worker=worker)
         self.desk.record.intend(intent)
         self.desk.send("run", intent)
+
+    def _write(self, name: str, intents: list[Intent]) -> Path:
+        lines = (
+            {"worker": i.worker, "task": i.task, "key": i.key, "params": {"tag": i.tag}} for i in intents
+        )
+        path = self.sheets / name
+        path.write_text("".join(json.dumps(line) + "\n" for line in lines))
+        for intent in intents:
+            self.desk.record.intend(intent)
+        return path
 
     def _intend(self, kind: Kind, **params: str) -> Intent:
         intent = replace(self._intent(kind), params=params)

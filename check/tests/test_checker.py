@@ -12,6 +12,7 @@ from outside import archive, checker, counter, wire
 from outside.counter import Start
 from outside.forgery import FORGERIES
 from outside.record import Intent, Json, Kind
+from outside.rules import SLOTS
 from outside.site import Site
 
 SITE = Site(Path(), [], {"u": USER.text}, {"w": WORKER.text})
@@ -84,6 +85,7 @@ def honest() -> Run:
             "fingerprint": archive.fingerprint(RESULT),
             "stdout": STDOUT,
             "sha256": "",
+            "litter": False,
         },
         {"args": ["run"], "code": 0, "hung": False},
         {Start(JOB.hex(), "tag", "42")},
@@ -98,6 +100,13 @@ def unauthorised(run: Run, kind: str, ran: bool) -> None:
         run.retry.update(receipt_digest=None)
     else:
         run.starts.clear()
+
+
+def waste(run: Run, jobs: int) -> None:
+    """Adds jobs of one guarded sheet that were interrupted before they started."""
+    for tag in map(str, range(jobs)):
+        run.more.append({"event": "intent", **asdict(Intent(tag, Kind.GUARDED, "u", "w", tag, sheet="s"))})
+        run.more.append({"event": "saw", "tag": tag, **run.retry, "state": "interrupted"})
 
 
 LIES: dict[str, tuple[int, Callable[[Run], object]]] = {
@@ -144,6 +153,16 @@ LIES: dict[str, tuple[int, Callable[[Run], object]]] = {
     "a grant came back": (
         18,
         lambda run: run.more.append({"event": "regranted", "user": "u", "worker": "w"}),
+    ),
+    "early pieces were left": (19, lambda run: run.files.update(litter=True)),
+    "a backlog was never sent": (
+        20,
+        lambda run: [run.intent.update(kind="backlog"), run.first.update(state="pending")],
+    ),
+    "guarded jobs started ahead": (21, lambda run: waste(run, SLOTS + 1)),
+    "another key read a job": (
+        22,
+        lambda run: run.more.append({"event": "read", "reader": "x", "allowed": False, "told": [2]}),
     ),
 }
 

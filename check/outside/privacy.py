@@ -1,0 +1,57 @@
+"""Asks a worker about one job as its user, as others, and as a key that has been replaced."""
+
+import json
+from functools import partial
+from pathlib import Path
+
+from . import wire
+from .caller import STATEMENT, SUBMIT, Caller
+from .daemon import until
+from .load import Load
+from .record import ENDED, Intent, Kind
+from .site import sealrun
+from .stories import new_tag
+
+WATCH, PROGRESS, FIND, REQUEST, LOG = 3, 4, 6, 7, 9
+ATTEMPTS = 3  # The proxies lose messages, and a lost one looks like a refusal.
+
+
+def pry(load: Load, user: str, worker: str, place: Path) -> None:
+    """`user` has no other work, and ends up replaced and revoked on the worker that runs in `place`."""
+    client, tag = load.client(user), new_tag()
+    intent = Intent(tag, Kind.PRIVATE, user, worker, tag)
+    load.record.intend(intent)
+    until("a job to read", lambda: (client.send("run", intent) or {}).get("state") in ENDED)
+    client.final = True  # Its key is about to be shut out, so this is its last retry.
+    until("its last retry", lambda: (client.send("run", intent) or {}).get("state") in ENDED)
+    proof = json.loads(sealrun("proof", f"{worker}/{tag}", "--json", home=client.home))
+    job, request = bytes.fromhex(proof["job"]), wire.decode(bytes.fromhex(proof["request"]))
+    asks = [[WATCH, job, False], [FIND, tag], [REQUEST, job], [LOG, job, 0, 0], [SUBMIT, request]]
+
+    def read(reader: str, name: str, allowed: bool = False) -> None:
+        step = partial(_told, asks)
+        told: set[int] = set()
+        for _ in range(ATTEMPTS):
+            until("a card", lambda: load.probes.persist(name, worker, partial(step, told)) is not None)
+        load.record.add("read", reader=reader, allowed=allowed, told=sorted(told))
+
+    read("its user", user, allowed=True)
+    read("another user", load.users[0])
+    sealrun("init", *load.site.link, home=load.site.folder / "users" / "stranger")
+    read("a stranger", "stranger")
+    successor = sealrun("init", *load.site.link, home=load.homes / tag)
+    sealrun("worker", "allow", "--dir", place, user, successor)
+    read("a replaced key", user)
+    sealrun("worker", "revoke", "--dir", place, user)
+    read("a replaced key, after a revocation", user)
+
+
+def _told(asks: list[list[object]], told: set[int], caller: Caller) -> set[int]:
+    """Adds the kinds of tell that gave something of the job away."""
+    caller.ask(caller.own, asks)
+    caller.card()
+    for kind, *rest in caller.tells:
+        found = (kind == FIND and any(rest[1:])) or (kind == LOG and any(rest[3:]))
+        if found or kind in (STATEMENT, PROGRESS, REQUEST):
+            told.add(kind)
+    return told
