@@ -18,6 +18,8 @@ class Proven:
 
 def verify(proof: dict[str, str], user_address: str, worker_address: str) -> Proven:
     """Checks a finished or refused job's proof against addresses that were learned elsewhere."""
+    if not (proof["request"] and proof["user_key"]):
+        raise wire.Rejected("no request, although the worker still has it")
     user = wire.read_party(bytes.fromhex(proof["user_key"]))
     worker = wire.read_party(bytes.fromhex(proof["worker_key"]))
     if (user.text, worker.text) != (user_address, worker_address):

@@ -130,6 +130,7 @@ LIES: dict[str, tuple[int, Callable[[Run], object]]] = {
     "a forged outcome": (13, lambda run: run.proof.update(outcome=statement(SUCCESS, signer="user"))),
     "a spliced receipt": (13, lambda run: run.proof.update(receipt=statement([0], job=bytes(32)))),
     "a proof with no receipt": (13, lambda run: run.proof.update(receipt=None)),
+    "a proof with no request": (13, lambda run: run.proof.update(request=None, user_key=None)),
     "another worker's proof": (13, lambda run: run.proof.update(worker_key=run.proof["user_key"])),
     "a request for other work": (13, lambda run: run.intent.update(params={"seconds": "2"})),
     "a wrong exit code": (14, lambda run: run.first.update(code=12)),
