@@ -80,3 +80,11 @@ before. Both were judged again from the same records, with nothing rerun.
 
 At `6bf86d9` the WebSocket library logged one internal error, "stream ended", in a recorder on separate machines. The
 recorder carried on, and every one of its jobs was settled.
+
+**It damaged a client's outbox.** In a rehearsal on loopback at `5d565ee`, with TLS, 4,180 rows without keys got no final
+answer, because their home reported damage at byte 0 of a segment. The segment's first 24 bytes had become a TLS alert. The
+Python package had that file open in the recorder's process, and the recorder's WebSocket library closes a socket while
+its second thread is still inside OpenSSL, which then writes the alert to whatever has taken the descriptor. With none of
+sealrun's client loaded, and each `write` delayed by 5 ms under strace, the alert reached an unrelated file 8 times in 1,550
+connections. The recorder now drives the protocol from one thread, and that test gives 0 in 3,144. No rule was changed.
+The client did as the manual says: it stopped, named the file and offset, and ran nothing twice.

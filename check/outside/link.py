@@ -1,17 +1,22 @@
 """A connection to one of the site's relay nodes, as docs/relay.md describes it."""
 
 import random
+import socket
 import ssl
 import time
 import zlib
+from collections import deque
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import cache
 from typing import Any
 
 import cbor2
 from blake3 import blake3
-from websockets.sync.client import ClientConnection, connect
+from websockets.client import ClientProtocol
+from websockets.frames import Frame, Opcode
+from websockets.protocol import State
+from websockets.uri import WebSocketURI, parse_uri
 
 from . import wire
 from .session import Identity
@@ -21,9 +26,56 @@ CHALLENGE, LOGIN, WELCOME, SEND, DELIVER, LOOKUP, KEYS = 0, 1, 2, 6, 7, 10, 11
 PATIENCE_SECONDS = 3
 
 
+class WebSocket:
+    """Used by one thread only.
+
+    The library's own client reads on a second thread, and may close the socket under it. OpenSSL then writes
+    its alert to whichever file has taken that descriptor, such as the outbox of the Python package.
+    """
+
+    def __init__(self, stream: socket.socket, uri: WebSocketURI) -> None:
+        self._stream, self._protocol = stream, ClientProtocol(uri)
+        self._frames: deque[Frame] = deque()
+        self._protocol.send_request(self._protocol.connect())
+        self._flush()
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while self._protocol.state is not State.OPEN:
+            self._read(deadline)
+
+    def send(self, data: bytes) -> None:
+        self._protocol.send_binary(data)
+        self._flush()
+
+    def receive(self, deadline: float) -> bytes:
+        message = b""
+        while True:
+            while not self._frames:
+                self._read(deadline)
+            part = self._frames.popleft()
+            if part.opcode in (Opcode.BINARY, Opcode.CONT):
+                message += part.data
+                if part.fin:
+                    return message
+
+    def _read(self, deadline: float) -> None:
+        self._stream.settimeout(max(0.001, deadline - time.monotonic()))
+        if not (data := self._stream.recv(1 << 16)):
+            raise ConnectionResetError
+        self._protocol.receive_data(data)
+        if error := self._protocol.handshake_exc or self._protocol.parser_exc:
+            raise ConnectionError from error
+        self._frames += (event for event in self._protocol.events_received() if isinstance(event, Frame))
+        self._flush()
+
+    def _flush(self) -> None:
+        self._stream.settimeout(PATIENCE_SECONDS)
+        for data in self._protocol.data_to_send():
+            self._stream.sendall(data)
+
+
 class Link:
-    def __init__(self, socket: ClientConnection, identity: Identity) -> None:
-        self._socket = socket
+    def __init__(self, connection: WebSocket, identity: Identity) -> None:
+        self._socket = connection
         attempt = random.getrandbits(64)
         for head in self.heads():
             if head[0] == CHALLENGE:
@@ -46,7 +98,7 @@ class Link:
         """The undamaged frames that come, until it raises `TimeoutError`. None on this lane has cargo."""
         deadline = time.monotonic() + PATIENCE_SECONDS
         while True:
-            data = self._socket.recv(max(0, deadline - time.monotonic()), decode=False)
+            data = self._socket.receive(deadline)
             if len(data) > 5 and data[0] == 1 and data[-4:] == _checksum(data[:-4]):
                 yield cbor2.loads(data[1:-4])
 
@@ -55,12 +107,14 @@ class Link:
 def dial(options: list[str], identity: Identity) -> Iterator[Link]:
     """Logs in at a random node of those in `options`, which are the relay options of `sealrun init`."""
     pairs = [option.split("=", 1) for option in options]
-    url = random.choice([value for name, value in pairs if name == "--relay"])
-    tls = _trusting(dict(pairs).get("--ca")) if url.startswith("wss:") else None
-    with connect(
-        url, ssl=tls, compression=None, proxy=None, open_timeout=PATIENCE_SECONDS, close_timeout=0.1
-    ) as socket:
-        yield Link(socket, identity)
+    uri = parse_uri(random.choice([value for name, value in pairs if name == "--relay"]))
+    with ExitStack() as stack:
+        stream = stack.enter_context(socket.create_connection((uri.host, uri.port), PATIENCE_SECONDS))
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        if uri.secure:
+            tls = _trusting(dict(pairs).get("--ca"))
+            stream = stack.enter_context(tls.wrap_socket(stream, server_hostname=uri.host))
+        yield Link(WebSocket(stream, uri), identity)
 
 
 def parcel(worker: bytes, envelope: bytes, version: int = 1) -> bytes:
