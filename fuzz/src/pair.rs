@@ -95,7 +95,8 @@ impl Pair {
             busy = true;
             if matches!(command, LinkCommand::ListMirrors) {
                 let keys = Some(mirror.identity().public().clone());
-                let seat = MirrorInfo { seat: "a".into(), keys, up: true, draining: false };
+                let seat =
+                    MirrorInfo { seat: "a".into(), keys, up: true, draining: false, here: None };
                 journal.handle_link(&LinkEvent::Mirrors(vec![seat]), *now)?;
             }
             for event in deliveries(command, &WORKER) {
