@@ -95,8 +95,7 @@ impl Pair {
             busy = true;
             if matches!(command, LinkCommand::ListMirrors) {
                 let keys = Some(mirror.identity().public().clone());
-                let seat =
-                    MirrorInfo { seat: "a".into(), keys, up: true, draining: false, here: None };
+                let seat = MirrorInfo { seat: "a".into(), keys, up: true, draining: false };
                 journal.handle_link(&LinkEvent::Mirrors(vec![seat]), *now)?;
             }
             for event in deliveries(command, &WORKER) {

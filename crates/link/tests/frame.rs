@@ -38,9 +38,8 @@ fn login() -> impl Strategy<Value = Frame> {
 }
 
 fn any_frame() -> impl Strategy<Value = Frame> {
-    let mirror = (any::<(String, bool, bool)>(), option::of(keys())).prop_map(
-        |((seat, up, draining), keys)| MirrorInfo { seat, keys, up, draining, here: None },
-    );
+    let mirror = (any::<(String, bool, bool)>(), option::of(keys()))
+        .prop_map(|((seat, up, draining), keys)| MirrorInfo { seat, keys, up, draining });
     prop_oneof![
         any::<([u8; 32], bool)>()
             .prop_map(|(nonce, draining)| Frame::Challenge { nonce, draining }),

@@ -92,9 +92,6 @@ pub struct MirrorInfo {
     /// Workers should move off it.
     #[n(3)]
     pub draining: bool,
-    /// Set for the mirror of the node that made the list.
-    #[n(4)]
-    pub here: Option<bool>,
 }
 
 impl Route {

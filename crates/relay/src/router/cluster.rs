@@ -93,14 +93,12 @@ impl Router {
             keys: seat.mirror.clone(),
             up: self.is_up(seat, now),
             draining: seat.draining,
-            here: None,
         });
         let own = MirrorInfo {
             seat: self.me.seat.clone(),
             keys: self.mirror.clone(),
             up: self.mirror.is_some(),
             draining: self.draining,
-            here: Some(true),
         };
         let mut mirrors: Vec<_> = others.chain([own]).collect();
         mirrors.sort_by(|a, b| a.seat.cmp(&b.seat));

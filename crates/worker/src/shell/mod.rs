@@ -1,7 +1,6 @@
 //! The worker as a process: one loop that feeds the state machine and carries out its effects.
 
 mod control;
-mod direct;
 mod effects;
 mod host;
 mod neighbours;
@@ -18,7 +17,6 @@ use crate::{
     setup,
 };
 use anyhow::{Context as _, Result, bail};
-use direct::Direct;
 use host::OwnProcess;
 use neighbours::Neighbours;
 use sealrun_bulk::{Vault, VaultConfig, VaultEvent};
@@ -62,7 +60,6 @@ struct Shell {
     link: Link,
     /// The journal has a connection of its own, so that no flood of calls delays a commit.
     mirror_link: Link,
-    direct: Direct,
     neighbours: Option<Neighbours>,
     slots: Arc<dyn Slots>,
     sweeper: effects::Sweeper,
@@ -130,7 +127,6 @@ async fn serve<H: Host>(host: &H, dir: &Path, config: Config) -> Result<()> {
         RealDisk::open_on(host.sync_threads()?, &dir.join(setup::JOURNAL), move || synced(()))?;
     let link = Link::connect(config.link(), identity.clone(), Some(Lane::Control), Lane::Control);
     let mirror_link = Link::connect_watchful(config.link(), identity.clone());
-    let direct = Direct::connect(&config.link(), &identity);
     tracing::info!(address = %identity.address(), "starting");
 
     let owner = setup::first_owner(&dir)?;
@@ -146,7 +142,6 @@ async fn serve<H: Host>(host: &H, dir: &Path, config: Config) -> Result<()> {
         worker,
         link,
         mirror_link,
-        direct,
         neighbours: H::IS_OWN.then(Neighbours::default),
         slots,
         sweeper,
@@ -184,9 +179,6 @@ impl Shell {
         }
         while let Poll::Ready(event) = self.mirror_link.poll_recv(cx) {
             self.worker.handle_link(event, began)?;
-        }
-        while let Poll::Ready(reply) = self.direct.poll_reply(cx) {
-            self.worker.handle_link(LinkEvent::Delivery(reply), began)?;
         }
         while let Poll::Ready(event) = self.link.poll_recv(cx) {
             let now = Now::system();
@@ -226,9 +218,7 @@ impl Shell {
     fn send(&mut self) -> Result<bool> {
         let link = self.link.sender();
         while let Some(command) = self.worker.poll_command() {
-            if let Some(rest) = self.direct.send(command) {
-                self.mirror_link.send(rest);
-            }
+            self.mirror_link.send(command);
         }
         while link.queued_bytes() < LINK_BACKLOG_BYTES {
             let Some(reply) = self.worker.poll_reply()? else { return Ok(false) };
@@ -289,7 +279,6 @@ impl Shell {
                 tracing::info!("connected to the relay");
                 self.offline = None;
                 self.mirror_link.retry_now();
-                self.direct.retry_now();
             }
             LinkEvent::Down(why) if self.offline.as_ref() != Some(why) => {
                 tracing::warn!("no connection to the relay: {why}");

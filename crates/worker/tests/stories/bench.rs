@@ -317,13 +317,8 @@ impl Bench {
         let parcel = match command {
             LinkCommand::Send(parcel) => parcel,
             LinkCommand::ListMirrors => {
-                let seat = MirrorInfo {
-                    seat: "a".into(),
-                    keys: Some(keys),
-                    up: true,
-                    draining: false,
-                    here: None,
-                };
+                let seat =
+                    MirrorInfo { seat: "a".into(), keys: Some(keys), up: true, draining: false };
                 return self.worker.handle_link(LinkEvent::Mirrors(vec![seat]), self.now).unwrap();
             }
             _ => return,
