@@ -25,6 +25,9 @@ const WINDOW_BYTES: usize = 8 << 20;
 /// For one that is sent committed entries. On a thin uplink, more would delay the new ones.
 const CATCH_UP_BYTES: usize = 2 << 20;
 const WINDOW_CALLS: usize = 100;
+/// Replies never come together, so a mirror may go this far past its window to share another's
+/// cargo. Otherwise each would get a copy of its own just when the uplink is full.
+const SHARING_PERCENT: usize = 125;
 /// After a timeout, this much is sent again at once. For more, the mirror is asked what it lacks.
 const BLIND_RESEND_BYTES: usize = 32 * 1024;
 /// Setbacks in a row after which a mirror is sent entries ever less often.
@@ -123,18 +126,18 @@ impl Feed {
             follower.next = follower.next.max(first_seq);
         }
         loop {
-            let ready = |member: &&Member| {
+            let ready = |member: &Member, percent| {
                 let follower = self
                     .0
                     .get(&member.address)
-                    .filter(|f| f.next <= end && f.has_window(committed))?;
+                    .filter(|f| f.next <= end && f.has_window(committed, percent))?;
                 let rested = peers.clock.reached(follower.rest_until);
                 (rested && !peers.is_silent(member.address)).then_some(follower.next)
             };
             // The furthest ahead go first, because a commit waits for them.
-            let Some(first) = to.iter().filter_map(ready).max() else { return Ok(()) };
+            let Some(first) = to.iter().filter_map(|m| ready(m, 100)).max() else { return Ok(()) };
             let group: Vec<&Member> =
-                to.iter().copied().filter(|m| ready(m) == Some(first)).collect();
+                to.iter().copied().filter(|m| ready(m, SHARING_PERCENT) == Some(first)).collect();
             let (cargo, last) = log.cargo(first, CARGO_BYTES)?;
             let (bytes, restart) = (cargo.len(), first == first_seq);
             let call = peers.send(&group, &ToMirror::Append { ballot, restart }, cargo.into());
@@ -148,10 +151,10 @@ impl Feed {
 }
 
 impl Follower {
-    fn has_window(&self, committed: u64) -> bool {
+    fn has_window(&self, committed: u64, percent: usize) -> bool {
         let bytes = if self.next > committed { WINDOW_BYTES } else { CATCH_UP_BYTES };
         let calls = if self.setbacks < FREE_SETBACKS { WINDOW_CALLS } else { 1 };
-        self.bytes < bytes && self.flights.len() < calls
+        self.bytes < bytes * percent / 100 && self.flights.len() < calls * percent / 100
     }
 
     fn rewind(&mut self, next: u64) {

@@ -67,6 +67,14 @@ fn a_burst_of_six_megabytes_commits_in_one_round_trip() {
 }
 
 #[test]
+fn mirrors_share_cargo_while_their_windows_are_full() {
+    let mut world = distant();
+    let last = (0..300).map(|_| world.write(0, &vec![0; 100_000])).last().unwrap();
+    assert!(world.reaches(SECOND, |world| world.journal(0).committed() >= last));
+    assert!(world.uplink_bytes < 300 * 101_000, "{}", world.uplink_bytes);
+}
+
+#[test]
 fn a_mirror_far_behind_catches_up_a_window_at_a_time_from_the_trimmed_head() {
     let mut world = distant();
     world.nodes[0].up = false;
