@@ -12,7 +12,7 @@ use crate::state::record::Record;
 use sealrun_bulk::{VaultEvent, archive};
 use sealrun_disk::Disk;
 use sealrun_protocol::{
-    JobId, Now,
+    JobId, Now, codec,
     job::{Outcome, Payload, State, Verdict},
     message::{Progress, Tell},
 };
@@ -157,6 +157,7 @@ impl<D: Disk> Worker<D> {
         let notes = [outcome.note.clone()].into_iter().filter(|note| !note.is_empty()).chain(note);
         let note = clip(notes.collect::<Vec<_>>().join("; "));
         let blob = payload.blob().cloned();
+        self.pace.note_result(codec::encoded_len(&payload));
         let outcome = Outcome { note, output: Some(payload), ..**outcome };
         let Some(blob) = blob else { return self.end(job, outcome) };
         self.record(Record::Exited(job, outcome.clone()))?;

@@ -13,6 +13,8 @@ pub const SHORT: Duration = Duration::from_millis(250);
 /// Short runs in a row before a task counts as short.
 const STREAK: u32 = 4;
 const MAX_AHEAD: usize = 1024;
+/// What their results may add to the journal. On a thin uplink, new receipts wait behind it.
+const MAX_AHEAD_BYTES: usize = 5 << 20;
 /// The gap between commits while slots have work in hand. Syncs are the scarcest resource.
 const BUSY_GAP: Duration = Duration::from_millis(25);
 
@@ -22,6 +24,7 @@ pub struct Pace {
     /// Moving averages.
     run_time: Duration,
     commit_time: Duration,
+    result_bytes: Option<usize>,
     pub longest_commit: Duration,
     /// When a short job last ended.
     pub flowed_at: Option<Duration>,
@@ -51,6 +54,11 @@ impl Pace {
         }
     }
 
+    /// A result takes this much of the journal.
+    pub fn note_result(&mut self, bytes: usize) {
+        self.result_bytes = Some(self.result_bytes.map_or(bytes, |old| (old * 15 + bytes) / 16));
+    }
+
     pub fn note_commit(&mut self, took: Duration) {
         self.commit_time = average(self.commit_time, took.min(SHORT), 8);
         self.longest_commit = self.longest_commit.max(took);
@@ -73,7 +81,8 @@ impl Pace {
     pub fn lookahead(&self, slots: usize) -> usize {
         let horizon = 2 * (self.commit_time + BUSY_GAP);
         let rounds = horizon.div_duration_f64(self.run_time.max(Duration::from_micros(100)));
-        ((rounds * slots as f64) as usize).min(MAX_AHEAD)
+        let that_fit = MAX_AHEAD_BYTES / self.result_bytes.unwrap_or(0).max(1);
+        ((rounds * slots as f64) as usize).min(MAX_AHEAD).min(that_fit)
     }
 }
 

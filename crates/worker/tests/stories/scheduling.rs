@@ -62,6 +62,22 @@ fn starts_made_ahead_outlast_a_slow_commit_but_not_an_outage() {
 }
 
 #[test]
+fn fewer_jobs_start_ahead_when_their_results_are_large() {
+    let ahead_with = |bytes| {
+        let mut bench = Bench::new();
+        let requests: Vec<_> = (0..110).map(|_| bench.request(OWNER, "echo", |_| ())).collect();
+        bench.ask_all(OWNER, requests.into_iter().map(Ask::Submit).collect());
+        for _ in 0..4 {
+            let output = Output::Memory { stdout: vec![0; bytes], stderr: Vec::new() };
+            bench.finish_with(bench.running[0], End::Exited(0), output);
+        }
+        bench.waiting.len()
+    };
+    assert!(ahead_with(4096) >= 100);
+    assert_eq!(ahead_with(64 << 10), 79);
+}
+
+#[test]
 fn a_task_that_needs_a_key_never_starts_ahead() {
     let mut bench = Bench::new();
     bench.settings = bench.settings.replace("max_keys = 3", "");
