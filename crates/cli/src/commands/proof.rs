@@ -44,6 +44,9 @@ pub fn verify(args: Verify, format: Format) -> Result<()> {
     let files =
         if args.dir.is_some() { "and the files match" } else { "but no files were checked" };
     output::note(format_args!("the signatures are good, {files}"));
+    if proof.request.is_none() {
+        output::note("it holds no request, so it does not show what was asked");
+    }
     if args.worker.is_none() {
         output::note("anyone can make a worker: compare this one's address with the lab's own");
     }

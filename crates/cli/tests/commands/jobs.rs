@@ -153,6 +153,23 @@ fn large_inputs_and_results_arrive_whole_and_verify_offline() {
 }
 
 #[test]
+fn a_proof_taken_on_another_machine_has_its_request_or_fails() {
+    let mut lab = Lab::start();
+    lab.laptop("other");
+    lab.run("run lab use name=a --key K").exits(0);
+    lab.run_as("other", "fetch lab/K --out got").exits(0);
+    lab.relay.kill();
+    assert_eq!(lab.run_as("other", "proof lab/K").exits(1).says("no answer").stdout, "");
+    lab.start_relay();
+    let mut proof = lab.run_as("other", "proof lab/K").exits(0).json();
+    lab.write("whole", proof.to_string());
+    lab.run("verify whole").exits(0).prints("use name=a");
+    proof["request"].take();
+    lab.write("partial", proof.to_string());
+    lab.run("verify partial").exits(0).says("holds no request");
+}
+
+#[test]
 fn long_and_binary_output_is_printed_whole_but_left_out_of_json() {
     let lab = Lab::start();
     let long = "run lab script 'text=seq 200000' --key long";

@@ -92,7 +92,8 @@ impl Client {
         listed(book).filter(is_expiring).filter_map(|job| state.view(job)).collect()
     }
 
-    /// The signed request, receipt and outcome. Asks the worker for any that are not here.
+    /// The signed request, receipt and outcome. Asks the worker for any that are not here, and
+    /// fails if it should have the request but does not answer.
     pub async fn proof(&self, id: JobId) -> Result<Proof> {
         let job = match self.status(id).await {
             Err(Error::Contradiction(_)) => self.job(id).await?,
@@ -101,6 +102,11 @@ impl Client {
         let (worker, is_kept) = (job.worker_address, job.outcome_digest.is_some() && !job.expired);
         if is_kept && job.receipt_digest.is_none() {
             self.briefly(worker, self.query(worker, Ask::Watch(job.job, false))).await;
+        }
+        // A proof is kept unread, and cannot be made whole once the worker has dropped the job.
+        let lacks_request = job.user.is_none() && job.receipt_digest.is_some();
+        if lacks_request && !job.expired && !job.contradiction {
+            self.patiently(worker, self.query(worker, Ask::Request(job.job))).await?;
         }
         let user = self.home().identity().proof();
         let proof = self.with_jobs(vec![id], move |state| Proof::of(state.core.book(), id, user));
