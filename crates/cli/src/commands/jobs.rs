@@ -228,7 +228,7 @@ async fn finish(
     let mut saved = None;
     if let Some(dir) = to.out.as_ref().filter(|_| collect::has_result(&job)) {
         saved = Some(collect::save(client, &job, dir, stop).await?);
-        job = client.job(id).await?;
+        job.expires_at = client.job(id).await?.expires_at;
     }
     match format {
         Format::Json => output::json(&job)?,

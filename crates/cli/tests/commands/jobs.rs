@@ -185,6 +185,14 @@ fn long_and_binary_output_is_printed_whole_but_left_out_of_json() {
 }
 
 #[test]
+fn saving_a_large_result_leaves_its_text_and_file_names_in_the_json() {
+    let lab = Lab::start();
+    let job = lab.run("run lab script 'text=echo short; seq 200000 > big' --json --out got").json();
+    assert_eq!([&job["stdout"], &job["files"]], [&json!("short\n"), &json!(["big"])]);
+    assert_eq!(job["expires_at"], json!(null));
+}
+
+#[test]
 fn odd_file_names_make_the_round_trip() {
     use std::os::unix::ffi::OsStrExt;
     let lab = Lab::start();
