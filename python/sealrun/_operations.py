@@ -194,7 +194,11 @@ def fetch(self: BaseClient, job: Reference, folder: Folder) -> One[list[Path]]:
 
 
 def proof(self: BaseClient, job: Reference) -> One[dict[str, Any]]:
-    """The signed request, receipt and outcome, ready for `json.dump` and `sealrun.verify`."""
+    """The signed request, receipt and outcome, ready for `json.dump` and `sealrun.verify`.
+
+    Its "outcome" is None unless the job is known to be over. Raises `Unreachable` if the job was
+    sent from elsewhere, and the worker does not answer with the request.
+    """
     return One(self._native.proof(_reference(job)), dict)
 
 

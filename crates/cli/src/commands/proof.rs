@@ -23,7 +23,9 @@ pub struct Verify {
 }
 
 pub async fn print(client: &Client, job: Reference) -> Result<()> {
-    output::json(&client.proof(client.resolve(&job.job).await?).await?)
+    let proof = client.proof(client.resolve(&job.job).await?).await?;
+    note_gaps(&proof);
+    output::json(&proof)
 }
 
 pub fn verify(args: Verify, format: Format) -> Result<()> {
@@ -44,11 +46,18 @@ pub fn verify(args: Verify, format: Format) -> Result<()> {
     let files =
         if args.dir.is_some() { "and the files match" } else { "but no files were checked" };
     output::note(format_args!("the signatures are good, {files}"));
-    if proof.request.is_none() {
-        output::note("it holds no request, so it does not show what was asked");
-    }
+    note_gaps(&proof);
     if args.worker.is_none() {
         output::note("anyone can make a worker: compare this one's address with the lab's own");
     }
     Ok(())
+}
+
+fn note_gaps(proof: &Proof) {
+    if proof.request.is_none() {
+        output::note("the proof holds no request, so it does not show what was asked");
+    }
+    if proof.outcome.is_none() {
+        output::note("the proof holds no outcome; take it again after `sealrun wait JOB`");
+    }
 }

@@ -9,6 +9,7 @@ mod faults;
 mod harness;
 mod jobs;
 mod local;
+mod offline;
 mod people;
 mod proxy;
 mod released;

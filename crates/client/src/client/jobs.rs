@@ -57,21 +57,10 @@ impl Client {
 
     /// Asks the worker about a job. If it does not answer soon, gives what is saved.
     pub async fn status(&self, id: JobId) -> Result<Job> {
-        let mut job = self.job(id).await?;
-        if !job.state.is_over() {
-            self.briefly(job.worker_address, self.reach(id, Goal::Reply)).await.transpose()?;
-            job = self.job(id).await?;
+        let mut job = self.catch_up(id).await?;
+        if self.briefly(job.worker_address, self.describe_result(&mut job)).await.is_none() {
+            tracing::warn!("no answer, so the result's text and file names are left out");
         }
-        // A job that was found by its key comes without its request.
-        if job.user.is_none() && job.outcome_digest.is_some() && !job.expired {
-            let request = self.query(job.worker_address, Ask::Request(job.job));
-            self.briefly(job.worker_address, request).await;
-            job = self.job(id).await?;
-        }
-        if job.contradiction {
-            return Err(Error::Contradiction(job.job));
-        }
-        self.briefly(job.worker_address, self.describe_result(&mut job)).await;
         Ok(job)
     }
 
@@ -95,7 +84,7 @@ impl Client {
     /// The signed request, receipt and outcome. Asks the worker for any that are not here, and
     /// fails if it should have the request but does not answer.
     pub async fn proof(&self, id: JobId) -> Result<Proof> {
-        let job = match self.status(id).await {
+        let job = match self.catch_up(id).await {
             Err(Error::Contradiction(_)) => self.job(id).await?,
             job => job?,
         };
@@ -129,23 +118,42 @@ impl Client {
         }
     }
 
+    /// Asks for what is not saved yet, and goes without it if the worker does not answer soon.
+    async fn catch_up(&self, id: JobId) -> Result<Job> {
+        let mut job = self.job(id).await?;
+        if !job.state.is_over() {
+            self.briefly(job.worker_address, self.reach(id, Goal::Reply)).await.transpose()?;
+            job = self.job(id).await?;
+        }
+        // A job that was found by its key comes without its request.
+        if job.user.is_none() && job.outcome_digest.is_some() && !job.expired {
+            let request = self.query(job.worker_address, Ask::Request(job.job));
+            self.briefly(job.worker_address, request).await;
+            job = self.job(id).await?;
+        }
+        if job.contradiction { Err(Error::Contradiction(job.job)) } else { Ok(job) }
+    }
+
     async fn find_key(&self, worker: Address, key: &str) -> Result<Option<JobId>> {
         let tag = key_tag(worker, key);
-        let (holder, newest) = self
+        let (holder, contender, newest) = self
             .transact(move |transaction| {
                 transaction.recall_tagged(tag)?;
                 let state = transaction.state();
-                let newest = state.core.book().tagged(tag).next().map(|(job, _)| job);
-                Ok((state.core.book().key_holder(tag), newest))
+                let (book, id) = (state.core.book(), |(job, _)| job);
+                let contender = book.tagged(tag).find(|(_, entry)| !entry.is_turned_away());
+                Ok((book.key_holder(tag), contender.map(id), book.tagged(tag).next().map(id)))
             })
             .await?;
         let find = self.query(worker, Ask::Find(key.into()));
-        let answer = match (holder, newest) {
+        let answer = match (holder, contender) {
             (Some(job), _) => return Ok(Some(job)),
             (None, Some(_)) => self.briefly(worker, find).await,
+            // A refusal says "never started", but leaves the key free for another machine's job.
             (None, None) => Some(self.patiently(worker, find).await?),
         };
-        Ok(if let Some(Tell::Found(_, Some(job))) = answer { Some(job) } else { newest })
+        let found = if let Some(Tell::Found(_, job)) = answer { job } else { None };
+        Ok(found.or(contender).or(newest))
     }
 }
 
