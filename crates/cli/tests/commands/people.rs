@@ -52,6 +52,7 @@ fn a_new_key_keeps_spent_job_keys_and_results() {
     for home in ["ada", "laptop"] {
         lab.run_as(home, "run lab use name=a --key K").exits(0).prints("used a");
     }
+    lab.run_as("stolen", "status lab/K").exits(1).says("cannot look up keys");
     assert_ne!(lab.run_as("stolen", "run lab use name=b --wait 10s").code, Some(0));
     assert_eq!([lab.uses("a"), lab.uses("b")], [1, 0]);
     assert_eq!(lab.run_as("ada", "repair --json").exits(0).json()["lost_bytes"], 0);

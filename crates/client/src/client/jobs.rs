@@ -153,7 +153,13 @@ impl Client {
             (None, None) => Some(self.patiently(worker, find).await?),
         };
         let found = if let Some(Tell::Found(_, job)) = answer { job } else { None };
-        Ok(found.or(contender).or(newest))
+        let job = found.or(contender);
+        // The worker tells an identity with no grant that every key is unused.
+        if job.is_none() && self.grant(worker).is_none() {
+            let why = "this identity has no grant there, so it cannot look up keys";
+            return Err(Error::Denied(self.state().core.book().name_of(worker), why.into()));
+        }
+        Ok(job.or(newest))
     }
 }
 
