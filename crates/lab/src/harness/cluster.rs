@@ -1,36 +1,26 @@
 //! Relay nodes, a proxy in front of each if faults are wanted, and workers, all on loopback.
 
+mod proxies;
+mod workers;
+
 use super::{
-    CpuSnapshot, Daemon, Hosting, PATIENCE, Process, Programs, Worker, in_parallel, until,
-    worker::admin,
+    CpuSnapshot, Daemon, Hosting, Node, PATIENCE, Process, Programs, Worker, in_parallel,
+    reserve_port, until,
 };
-use crate::{
-    proxy::{Faults, Stranger, Tally, Tape},
-    task,
-};
+use crate::{proxy::Faults, task};
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sealrun_client::Home;
 use sealrun_link::LinkConfig;
-use sealrun_protocol::Address;
-use sealrun_worker::{Command, InitOptions};
-use serde_json::{Value, json};
+use serde_json::json;
 use std::{
     fs,
-    net::{SocketAddr, TcpListener},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    process::Stdio,
 };
-use tokio::{io::AsyncReadExt, task::JoinSet};
 
-/// Under the range from which the kernel picks outgoing ports, so that no dial takes the port of
-/// a node that is down.
-const PORTS: std::ops::Range<u16> = 10_000..32_000;
-const GRANTS_AT_ONCE: usize = 256;
 /// Asking thousands of workers how they are would slow the start that is being waited for.
 const WATCHED_AT_ONCE: usize = 64;
-const REPLAYS_PER_SECOND: f64 = 20_000.0;
 
 #[derive(Clone)]
 pub struct Shape {
@@ -61,13 +51,6 @@ pub struct Cluster {
     shape: Shape,
     /// What clients and workers are given. Nodes that are added later are not among them.
     urls: Vec<String>,
-}
-
-pub struct Node {
-    pub daemon: Daemon,
-    pub address: SocketAddr,
-    /// Where its proxies listen, or its own address if it has none.
-    front: SocketAddr,
 }
 
 impl Default for Shape {
@@ -169,24 +152,6 @@ impl Cluster {
         self.dir.join("script")
     }
 
-    /// Lets each `(user, address, worker)` run all that worker's tasks.
-    pub async fn grant(&self, grants: impl Iterator<Item = (usize, Address, usize)>) -> Result<()> {
-        let allow = |(user, address, worker): (usize, Address, usize)| {
-            let command =
-                Command::Allow { name: format!("user{user}"), address, tasks: Vec::new() };
-            let dir = self.workers[worker].daemon.dir.clone();
-            tokio::spawn(async move { admin(&dir, command).await.map(drop) })
-        };
-        let granted = stream::iter(grants).map(allow).buffer_unordered(GRANTS_AT_ONCE);
-        granted.map(|joined| joined?).try_collect().await
-    }
-
-    /// Rebuilds a wiped worker with its owner's identity, as a user would.
-    pub async fn recover(&self, worker: usize) -> Result<()> {
-        let Worker { daemon, address } = &self.workers[worker];
-        self.command(&["worker", "recover", &address.to_string()], &daemon.dir).await
-    }
-
     /// Waits until every running worker leads, with all its mirrors caught up.
     pub async fn until_serving(&mut self) -> Result<()> {
         let (own, guests) = self.workers.split_at(self.own_processes());
@@ -219,35 +184,6 @@ impl Cluster {
         self.daemons().try_for_each(Daemon::check_alive)
     }
 
-    /// All that the proxies have captured so far.
-    pub fn tape(&self) -> Result<Tape> {
-        Tape::read(&self.tape_path())
-    }
-
-    /// Connects past the proxies, so that replays are not captured again.
-    pub async fn stranger(&self) -> Result<Stranger> {
-        Stranger::connect(self.nodes.iter().map(|node| format!("ws://{}", node.address)).collect())
-            .await
-    }
-
-    /// Plays the whole tape once.
-    pub async fn replay(&self) -> Result<Value> {
-        let tape = self.tape()?;
-        let answered = self.stranger().await?.play(tape.0.iter(), REPLAYS_PER_SECOND).await?;
-        Ok(json!({ "messages": tape.0.len(), "answers": answered }))
-    }
-
-    /// Plays the growing tape again and again, until the returned set is dropped.
-    pub async fn replay_in_a_loop(&self) -> Result<JoinSet<Result<()>>> {
-        let (stranger, path, mut task) = (self.stranger().await?, self.tape_path(), JoinSet::new());
-        task.spawn(async move {
-            loop {
-                stranger.play(Tape::read(&path)?.0.iter(), REPLAYS_PER_SECOND / 4.0).await?;
-            }
-        });
-        Ok(task)
-    }
-
     /// Tells a node that it is leaving for good, and waits until no worker relies on it.
     pub async fn drain(&self, index: usize) -> Result<()> {
         let node = &self.nodes[index];
@@ -265,28 +201,6 @@ impl Cluster {
         Ok(())
     }
 
-    /// Stops the proxies and adds up what they did.
-    pub async fn stop_proxies(&mut self) -> Result<Tally> {
-        let mut total = Tally::default();
-        for mut proxy in self.proxies.drain(..) {
-            let (mut stdout, mut text) =
-                (proxy.child.stdout.take().context("no pipe")?, String::new());
-            proxy.terminate().await?;
-            stdout.read_to_string(&mut text).await?;
-            total += serde_json::from_str(&text).context("a proxy left no tally")?;
-        }
-        Ok(total)
-    }
-
-    /// Follows [`Self::stop_proxies`].
-    pub fn restart_proxies(&mut self, faults: Faults) -> Result<()> {
-        self.shape.faults = Some(faults);
-        for index in 0..self.nodes.len() {
-            self.start_proxies(self.nodes[index].front, self.nodes[index].address)?;
-        }
-        Ok(())
-    }
-
     /// CPU seconds so far of the running nodes, and of the running workers with their tasks.
     pub fn cpu_seconds(&self, snapshot: &CpuSnapshot) -> [f64; 2] {
         let workers = self.workers.iter().map(|worker| &worker.daemon).chain(&self.hosts);
@@ -294,10 +208,6 @@ impl Cluster {
             self.nodes.iter().map(|node| node.daemon.cpu_seconds(snapshot)).sum(),
             workers.map(|daemon| daemon.cpu_seconds(snapshot)).sum(),
         ]
-    }
-
-    pub fn proxy_cpu_seconds(&self, snapshot: &CpuSnapshot) -> f64 {
-        self.proxies.iter().map(|proxy| snapshot.tree_seconds(proxy.pid())).sum()
     }
 
     /// The most memory that any node, and any worker, ever held.
@@ -335,69 +245,6 @@ impl Cluster {
         Programs { nice: false, ..self.programs.clone() }
     }
 
-    /// Returns the address at which parties should dial the node.
-    fn start_proxies(&mut self, listen: SocketAddr, node: SocketAddr) -> Result<SocketAddr> {
-        let Some(faults) = &self.shape.faults else { return Ok(node) };
-        for _ in 0..self.shape.proxies_per_node {
-            let index = self.proxies.len();
-            let seed = self.shape.seed.wrapping_mul(1000).wrapping_add(index as u64);
-            let mut command = self.relay_programs().tied(&self.programs.lab, &[]);
-            command.args(["proxy", &format!("--listen={listen}"), &format!("--upstream={node}")]);
-            command.arg(format!("--seed={seed}")).args(faults.flags());
-            command.args((self.shape.proxies_per_node > 1).then_some("--shared-port"));
-            if self.shape.tape {
-                command.arg("--tape").arg(self.tape_path());
-            }
-            let log = self.dir.join(format!("servers/proxy{index}.log"));
-            self.proxies.push(Process::spawn(command.stdout(Stdio::piped()), &log)?);
-        }
-        Ok(listen)
-    }
-
-    fn make_worker(&self, index: usize, owner: &Home) -> Result<Worker> {
-        let dir = self.dir.join(format!("servers/worker{index}"));
-        let mut daemon = Daemon::new(&self.programs, dir, vec!["worker".into(), "run".into()]);
-        daemon.env = self.shape.worker_env.clone();
-        let options = InitOptions {
-            relays: self.urls.clone(),
-            owner: owner.address(),
-            owner_keys: Some(owner.identity().public().clone()),
-            token: None,
-            ca: None,
-        };
-        let address = sealrun_worker::init(&daemon.dir, options)?;
-        let path = daemon.dir.join("worker.toml");
-        let settings = fs::read_to_string(&path)?;
-        fs::write(path, format!("slots = {}\n{settings}{}", self.shape.slots, self.tasks()))?;
-        Ok(Worker { daemon, address })
-    }
-
-    fn tasks(&self) -> String {
-        let [bench, script, counter] =
-            [self.bench_task(), self.script_task(), self.counter()].map(|path| json!(path));
-        format!(
-            r#"
-[tasks.bench]
-command = [{bench}, {counter}, "{{label}}"]
-params.label = {{ type = "string" }}
-params.padding = {{ type = "string" }}
-
-[tasks.print]
-command = [{script}, {counter}, "{{label}}", "0", "0", "{{bytes}}"]
-params.label = {{ type = "string" }}
-params.padding = {{ type = "string" }}
-params.bytes = {{ type = "int", min = 0 }}
-
-[tasks.script]
-command = [{script}, {counter}, "{{label}}", "{{sleep_ms}}", "{{file_bytes}}"]
-params.label = {{ type = "string" }}
-params.sleep_ms = {{ type = "int", min = 0 }}
-params.file_bytes = {{ type = "int", min = 0 }}
-max_output = "16GiB"
-"#
-        )
-    }
-
     fn bench_task(&self) -> PathBuf {
         self.dir.join("task")
     }
@@ -405,30 +252,4 @@ max_output = "16GiB"
     fn owner_home(&self) -> PathBuf {
         self.dir.join("owner")
     }
-
-    fn tape_path(&self) -> PathBuf {
-        self.dir.join("tape")
-    }
-}
-
-impl Node {
-    /// Its proxy's, if it has one.
-    pub fn url(&self) -> String {
-        format!("ws://{}", self.front)
-    }
-
-    pub async fn until_listening(&mut self) -> Result<()> {
-        let answers = async || {
-            Ok(self.daemon.check_alive().is_err()
-                || tokio::net::TcpStream::connect(self.address).await.is_ok())
-        };
-        until("a relay node listens", answers).await?;
-        self.daemon.check_alive()
-    }
-}
-
-/// A loopback port that no outgoing connection will take.
-pub fn reserve_port() -> Result<TcpListener> {
-    let bind = |_| TcpListener::bind(("127.0.0.1", rand::random_range(PORTS))).ok();
-    (0..1000).find_map(bind).context("no free port")
 }

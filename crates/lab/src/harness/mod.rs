@@ -5,14 +5,16 @@ mod cluster;
 mod crowd;
 mod daemon;
 mod hosting;
+mod node;
 mod process;
 mod worker;
 
 pub use clock::FakeClock;
-pub use cluster::{Cluster, Node, Shape, reserve_port};
+pub use cluster::{Cluster, Shape};
 pub use crowd::{Crowd, Habits};
 pub use daemon::Daemon;
 pub use hosting::Hosting;
+pub use node::{Node, reserve_port};
 pub use process::{CpuSnapshot, Process, Programs, exec_tied, raise_file_limit};
 pub use worker::{Worker, journal_status};
 

@@ -1,0 +1,38 @@
+//! One relay node, and the ports on which nodes listen.
+
+use super::{Daemon, until};
+use anyhow::{Context, Result};
+use std::net::{SocketAddr, TcpListener};
+
+/// Under the range from which the kernel picks outgoing ports, so that no dial takes the port of
+/// a node that is down.
+const PORTS: std::ops::Range<u16> = 10_000..32_000;
+
+pub struct Node {
+    pub daemon: Daemon,
+    pub address: SocketAddr,
+    /// Where its proxies listen, or its own address if it has none.
+    pub(super) front: SocketAddr,
+}
+
+impl Node {
+    /// Its proxy's, if it has one.
+    pub fn url(&self) -> String {
+        format!("ws://{}", self.front)
+    }
+
+    pub async fn until_listening(&mut self) -> Result<()> {
+        let answers = async || {
+            Ok(self.daemon.check_alive().is_err()
+                || tokio::net::TcpStream::connect(self.address).await.is_ok())
+        };
+        until("a relay node listens", answers).await?;
+        self.daemon.check_alive()
+    }
+}
+
+/// A loopback port that no outgoing connection will take.
+pub fn reserve_port() -> Result<TcpListener> {
+    let bind = |_| TcpListener::bind(("127.0.0.1", rand::random_range(PORTS))).ok();
+    (0..1000).find_map(bind).context("no free port")
+}
