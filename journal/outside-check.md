@@ -88,3 +88,9 @@ its second thread is still inside OpenSSL, which then writes the alert to whatev
 sealrun's client loaded, and each `write` delayed by 5 ms under strace, the alert reached an unrelated file 8 times in 1,550
 connections. The recorder now drives the protocol from one thread, and that test gives 0 in 3,144. No rule was changed.
 The client did as the manual says: it stopped, named the file and offset, and ran nothing twice.
+
+**Rule 12 asked for too much.** It took any job with an exit code to have its whole output. At `5d565ee` a worker was wiped
+0.13 s after it had started a task that made 3.7 MB. The exit had been committed and the result had not reached the mirrors, so the
+job was signed as interrupted, with exit code 0, no output and a note that said why. No design could have kept that copy,
+though the manual did not list the case. The rule now excuses a wholly empty large result of an interrupted job on a worker
+that lost its disk, and the report counts them.

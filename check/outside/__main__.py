@@ -36,7 +36,7 @@ def main() -> int:
         case "judge":
             starts = counter.read(record.lines(args.starts))
             report = checker.check(
-                Site.load(args.site), record.events(args.record), starts, args.never_crashed
+                Site.load(args.site), record.events(args.record), starts, args.never_crashed, args.lost_disk
             )
             print(report)
             return bool(report.violations)
@@ -110,6 +110,7 @@ def _parser() -> argparse.ArgumentParser:
     sub = command("judge", "Check records against the counter's log", "site", "starts")
     sub.add_argument("--record", type=Path, nargs="+", required=True)
     sub.add_argument("--never-crashed", nargs="*", default=[], metavar="WORKER")
+    sub.add_argument("--lost-disk", nargs="*", default=[], metavar="WORKER", help="those wiped or restored")
     return parser
 
 

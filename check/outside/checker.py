@@ -28,7 +28,13 @@ class Report:
         return "\n".join([*out, f"FAIL: {dict(shown)}" if shown else "PASS"])
 
 
-def check(site: Site, events: Iterable[Json], starts: set[Start], never_crashed: Collection[str]) -> Report:
+def check(
+    site: Site,
+    events: Iterable[Json],
+    starts: set[Start],
+    never_crashed: Collection[str],
+    lost_disk: Collection[str] = (),
+) -> Report:
     report = Report()
     histories = _gather(events, report)
     for start in starts:
@@ -45,7 +51,7 @@ def check(site: Site, events: Iterable[Json], starts: set[Start], never_crashed:
             *rules.never_runs(history),
             *rules.backlog_goes(history),
             *rules.exit_codes(history),
-            *rules.right_result(history),
+            *rules.right_result(history, intent.worker in lost_disk),
             *rules.signed(history, site.users[intent.user], site.workers[intent.worker]),
         }
         if intent.worker in never_crashed and any(job["state"] == "interrupted" for job in history.seen):
@@ -132,6 +138,7 @@ def _count(history: rules.History, tally: Counter[str]) -> None:
         tally[f"replays answered: {history.intent.kind}"] += history.replays
     if history.intent.kind == Kind.LARGE_RESULT:
         tally["large results fetched under load"] += sum(not files["final"] for files in history.files)
+        tally["large results lost before they were stored"] += rules.lost_unstored(history)
     over = [job for job in history.seen if job["state"] not in OPEN]
     tally["jobs"] += 1
     tally[f"jobs: {history.intent.kind}, {over[0]['state'] if over else 'open'}"] += 1

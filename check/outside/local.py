@@ -39,7 +39,9 @@ def run(folder: Path, rate: int, rounds: int) -> checker.Report:
         load.settle(threads=24)
         world.inspect()
     starts = counter.read(record.lines(folder / "starts"))
-    return checker.check(world.site, record.events([load.folder]), starts, never_crashed=["w2"])
+    return checker.check(
+        world.site, record.events([load.folder]), starts, never_crashed=["w2"], lost_disk=["w0", "w1"]
+    )
 
 
 class World:

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
-from . import proof, wire
+from . import archive, proof, wire
 from .counter import Start
 from .record import ENDED, OPEN, Intent, Json, Kind
 
@@ -121,7 +121,17 @@ def exit_codes(h: History) -> Findings:
                 yield "14 exit codes", f"{job['verb']} exited {job['code']} for {job['state']}"
 
 
-def right_result(h: History) -> Findings:
+def lost_unstored(h: History) -> bool:
+    """Whether a large result's task exited, but the job is signed as interrupted and has no output at all."""
+    return (
+        h.intent.kind == Kind.LARGE_RESULT
+        and bool(h.ended)
+        and all(job["state"] == "interrupted" and job["exit_code"] == 0 for job in h.ended)
+        and all(files["fingerprint"] == archive.signed_fingerprint(None) for files in h.files)
+    )
+
+
+def right_result(h: History, lost_disk: bool) -> Findings:
     """A result is the output of the one start that was counted, with its input and its file."""
     for digest in h.left:
         if any(files["sha256"] != digest for files in h.files):
@@ -135,8 +145,10 @@ def right_result(h: History) -> Findings:
     for job in finished:
         if not large and job["stdout"] != head:
             yield "12 right result", f"printed {job['stdout']!r}, not {head!r}"
+    # Until the mirrors have it, a result's only copy is on the worker's disk.
+    excused = lost_disk and lost_unstored(h)
     for files in h.files:
-        if files["stdout"] != head + (f"{files['sha256']}  -\n" if large else ""):
+        if not excused and files["stdout"] != head + (f"{files['sha256']}  -\n" if large else ""):
             yield "12 right result", f"saved {files}, but the task printed {head!r}"
         if files["litter"]:
             yield "19 early pieces", "a finished download left what a killed one had fetched early"

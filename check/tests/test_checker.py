@@ -48,7 +48,7 @@ class Run:
     starts: set[Start]
     more: list[Json] = field(default_factory=list)
 
-    def broken_promises(self) -> set[int]:
+    def broken_promises(self, lost_disk: bool = False) -> set[int]:
         events = [
             {"event": "intent", **self.intent},
             {"event": "saw", "tag": "tag", **self.first},
@@ -58,7 +58,7 @@ class Run:
             {"event": "command", **self.command},
             *self.more,
         ]
-        found = checker.check(SITE, events, self.starts, never_crashed=["w"]).violations
+        found = checker.check(SITE, events, self.starts, ["w"], ["w"] if lost_disk else []).violations
         return {int(promise.split()[0]) for promise, _ in found if promise[0].isdigit()}
 
 
@@ -178,6 +178,22 @@ def test_a_lie_is_caught(name: str) -> None:
     run = honest()
     tell(run)
     assert promise in run.broken_promises()
+
+
+@pytest.mark.parametrize("lost_disk", [False, True])
+@pytest.mark.parametrize("state", ["interrupted", "succeeded"])
+@pytest.mark.parametrize("stdout", ["", STDOUT])
+def test_only_an_interrupted_job_on_a_lost_disk_may_lack_its_output(
+    lost_disk: bool, state: str, stdout: str
+) -> None:
+    run = honest()
+    run.intent.update(kind="large-result")
+    for job in (run.first, run.retry):
+        job.update(state=state, stdout=stdout)
+    run.files.update(stdout=stdout, fingerprint=archive.fingerprint(archive.build(stdout.encode(), b"", {})))
+    output = [0, archive.build(stdout.encode(), b"", {})]
+    run.proof.update(outcome=statement([1, [wire.STATES.index(state), True, 0, "", output]]))
+    assert (12 not in run.broken_promises(lost_disk)) == (lost_disk and state == "interrupted" and not stdout)
 
 
 def test_an_empty_run_fails() -> None:
