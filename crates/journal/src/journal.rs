@@ -67,8 +67,10 @@ impl<D: Disk> Journal<D> {
         };
         let worker = identity.address();
         let peers = Peers::new(identity, settings.heartbeat, rng);
+        let mut mirrors = Mirrors::new(peers, worker, settings.own_mirrors, log.dead());
+        mirrors.own_may_be_old = settings.own_may_be_old;
         let mut journal = Self {
-            mirrors: Mirrors::new(peers, worker, settings.own_mirrors, log.dead()),
+            mirrors,
             first_seq: log.first_seq(),
             log,
             role,

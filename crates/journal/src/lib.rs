@@ -28,6 +28,8 @@ use std::time::Duration;
 pub struct Settings {
     /// Mirrors that the lab runs itself, to use in place of the relay's.
     pub own_mirrors: Vec<Address>,
+    /// The log may hold a later list, so members stay until [`Journal::set_own_mirrors`] is called.
+    pub own_may_be_old: bool,
     /// The worker is being rebuilt, so an empty disk must wait until its log is found.
     pub recovering: bool,
     /// Disk space set aside for the outcomes of jobs that are already accepted.
@@ -42,6 +44,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             own_mirrors: Vec::new(),
+            own_may_be_old: false,
             recovering: false,
             reserve_bytes: 1 << 20,
             segment_bytes: 8 << 20,

@@ -25,13 +25,22 @@ pub(crate) struct Mirrors {
     pub dead: BTreeSet<Address>,
     /// Those that hold every result, as last reported.
     pub filled: Vec<Address>,
+    /// See [`crate::Settings::own_may_be_old`].
+    pub own_may_be_old: bool,
     own: Vec<Address>,
 }
 
 impl Mirrors {
     pub fn new(peers: Peers, worker: Address, own: Vec<Address>, dead: &[Address]) -> Self {
         let (directory, dead) = (Directory::new(worker), dead.iter().copied().collect());
-        let mut mirrors = Self { peers, directory, dead, filled: Vec::new(), own: Vec::new() };
+        let mut mirrors = Self {
+            peers,
+            directory,
+            dead,
+            filled: Vec::new(),
+            own_may_be_old: false,
+            own: Vec::new(),
+        };
         mirrors.set_own(own);
         mirrors
     }
@@ -44,7 +53,7 @@ impl Mirrors {
             own.truncate(MAX_OWN);
         }
         own.iter().for_each(|&address| self.directory.want(address));
-        self.own = own;
+        (self.own, self.own_may_be_old) = (own, false);
     }
 
     /// Whether the lab has named mirrors to use in place of the relay's.

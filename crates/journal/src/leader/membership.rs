@@ -90,6 +90,10 @@ impl Leader {
         mirrors: &mut Mirrors,
     ) -> Option<Manifest> {
         let members = &manifest.members;
+        // An old list could drop a sound member. Only a set that cannot commit must not wait.
+        if mirrors.own_may_be_old && has_majority(members, |m| !self.is_lost(m, mirrors)) {
+            return None;
+        }
         let better = placement::improve(members, mirrors, self.ballot.term);
         let fit = |m: &Member| {
             mirrors.peers.is_answering(m.address)

@@ -188,6 +188,22 @@ fn a_newcomer_that_dies_while_it_is_filled_delays_no_commit() {
 }
 
 #[test]
+fn an_old_list_of_own_mirrors_drops_no_member_before_the_log_is_read() {
+    let mut world = World::new(1, 3);
+    let own = [0, 1, 2].map(|node| world.address(node));
+    world.settings.own_mirrors = own.to_vec();
+    world.lead(0);
+    world.commit(0, b"newer settings");
+    world.restore(0, &FakeDisk::new());
+    (world.settings.own_mirrors, world.settings.own_may_be_old) = (own[..1].to_vec(), true);
+    world.lead(0);
+    world.run_for(10 * SECOND);
+    assert_eq!(world.members(0), [0, 1, 2]);
+    world.journal(0).set_own_mirrors(own[..2].to_vec());
+    settle_on(&mut world, &[0, 1]);
+}
+
+#[test]
 fn own_mirrors_replace_the_relays_and_are_lost_only_on_the_owners_word() {
     let mut world = World::running(3);
     let backup = world.copies[0].disk.copy();

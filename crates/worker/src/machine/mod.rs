@@ -163,7 +163,8 @@ impl<D: Disk> Worker<D> {
         now: Now,
     ) -> Result<Self> {
         let (own_mirrors, recovering) = (config.mirrors.clone(), config.text.is_empty());
-        let settings = Settings { own_mirrors, recovering, ..config.journal.clone() };
+        let settings =
+            Settings { own_mirrors, own_may_be_old: true, recovering, ..config.journal.clone() };
         Ok(Self {
             journal: Journal::open(disk, identity.clone(), settings, rng.fork(), now)?,
             replies: replies::Replies::new(identity.clone()),

@@ -36,6 +36,7 @@ impl<D: Disk> Worker<D> {
         self.track_mirrors();
         self.establish_owner()?;
         self.reconcile_settings()?;
+        self.journal.set_own_mirrors(self.config.mirrors.clone());
 
         let open = self.state.jobs.iter().filter(|(_, job)| !job.phase.is_final());
         let mut open: Vec<_> = open.map(|(_, job)| job.first_seq).collect();
@@ -93,7 +94,9 @@ impl<D: Disk> Worker<D> {
                 return Ok(());
             }
             Phase::Exited => return self.resume_exited(job, known),
-            Phase::Started { ahead: false } => (Some(true), "the worker stopped while it ran"),
+            Phase::Started { ahead: false } => {
+                (Some(true), "the worker stopped while it ran, or before its result was saved")
+            }
             Phase::Started { ahead: true } => {
                 (None, "the worker stopped as it was about to run, or ran")
             }
