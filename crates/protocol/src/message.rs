@@ -37,7 +37,7 @@ pub enum Ask {
     /// Counters of replies that never came. Their statements are sent again.
     #[n(8)]
     Missed(#[n(0)] Vec<u64>),
-    /// Reads a running job's log from an offset.
+    /// Reads a running job's log from an offset. For one that has ended, it is a watch.
     #[n(9)]
     Log(#[n(0)] JobId, #[n(1)] Stream, #[n(2)] u64),
     /// The job's large result is safe at the client, so a mirror short of space may drop it.

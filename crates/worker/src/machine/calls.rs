@@ -134,6 +134,10 @@ impl<D: Disk> Worker<D> {
             Ask::CancelId(job) => self.cancel_known(caller, job)?,
             Ask::Request(job) if self.state.jobs[&job].phase == Phase::Settled => {}
             Ask::Request(job) => self.replies.send_request(session, job),
+            // Its log is in its outcome now, and an empty answer would pass for all of it.
+            Ask::Log(job, ..) if self.state.jobs[&job].phase == Phase::Ended => {
+                self.watch(session, job, true);
+            }
             Ask::Log(job, stream, offset) => {
                 self.effects.push_back(Effect::ReadLog { session, job, stream, offset });
             }

@@ -25,6 +25,16 @@ fn nothing_is_told_or_launched_before_its_commit() {
 }
 
 #[test]
+fn asking_for_a_finished_jobs_log_brings_its_outcome() {
+    let mut bench = Bench::new();
+    let job = bench.start(OWNER, "echo");
+    bench.finish(job);
+    let outcome = Tell::Statement(bench.statements(job).pop().unwrap().1);
+    let told = bench.ask(OWNER, Ask::Log(job, sealrun_protocol::message::Stream::Stdout, 0));
+    assert!(told.contains(&outcome) && !told.iter().any(|tell| matches!(tell, Tell::Log(..))));
+}
+
+#[test]
 fn retries_get_the_same_bytes_and_write_nothing() {
     let mut bench = Bench::new();
     let request = bench.request(OWNER, "echo", |_| ());
