@@ -92,5 +92,6 @@ The client did as the manual says: it stopped, named the file and offset, and ra
 **Rule 12 asked for too much.** It took any job with an exit code to have its whole output. At `5d565ee` a worker was wiped
 0.13 s after it had started a task that made 3.7 MB. The exit had been committed and the result had not reached the mirrors, so the
 job was signed as interrupted, with exit code 0, no output and a note that said why. No design could have kept that copy,
-though the manual did not list the case. The rule now excuses a wholly empty large result of an interrupted job on a worker
-that lost its disk, and the report counts them.
+though the manual did not list the case. That run failed. The rule was first changed to excuse such a job on any worker that had lost a disk, which
+a second model found too weak: a plain crash of that worker would have passed. It now needs a recorded loss of that worker's disk
+within 10 s of the counted start, and before the outcome was signed or seen. The report counts these jobs.

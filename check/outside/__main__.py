@@ -1,6 +1,7 @@
 """`local` runs everything here. The other commands are its parts, for separate machines."""
 
 import argparse
+import itertools
 import shutil
 import signal
 import sys
@@ -35,9 +36,8 @@ def main() -> int:
             _load(args).settle(args.threads)
         case "judge":
             starts = counter.read(record.lines(args.starts))
-            report = checker.check(
-                Site.load(args.site), record.events(args.record), starts, args.never_crashed, args.lost_disk
-            )
+            events = itertools.chain(record.events(args.record), args.lost_disk)
+            report = checker.check(Site.load(args.site), events, starts, args.never_crashed)
             print(report)
             return bool(report.violations)
     return 0
@@ -64,6 +64,11 @@ def _load(args: argparse.Namespace) -> Load:
     return Load(
         Site.load(args.site), args.user, args.homes, args.record, args.wait, getattr(args, "outcast", None)
     )
+
+
+def _loss(text: str) -> record.Json:
+    worker, at = text.split("@")
+    return {"event": "lost disk", "of": worker, "at": float(at)}
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -110,7 +115,14 @@ def _parser() -> argparse.ArgumentParser:
     sub = command("judge", "Check records against the counter's log", "site", "starts")
     sub.add_argument("--record", type=Path, nargs="+", required=True)
     sub.add_argument("--never-crashed", nargs="*", default=[], metavar="WORKER")
-    sub.add_argument("--lost-disk", nargs="*", default=[], metavar="WORKER", help="those wiped or restored")
+    sub.add_argument(
+        "--lost-disk",
+        nargs="*",
+        default=[],
+        type=_loss,
+        metavar="WORKER@TIME",
+        help="each wipe or restore, with the Unix time when the worker went down",
+    )
     return parser
 
 

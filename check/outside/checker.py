@@ -1,6 +1,6 @@
 """Joins the record with the counter, and judges every intent."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 
@@ -28,15 +28,10 @@ class Report:
         return "\n".join([*out, f"FAIL: {dict(shown)}" if shown else "PASS"])
 
 
-def check(
-    site: Site,
-    events: Iterable[Json],
-    starts: set[Start],
-    never_crashed: Collection[str],
-    lost_disk: Collection[str] = (),
-) -> Report:
+def check(site: Site, events: Iterable[Json], starts: set[Start], never_crashed: Collection[str]) -> Report:
     report = Report()
-    histories = _gather(events, report)
+    losses: dict[str, list[float]] = defaultdict(list)
+    histories = _gather(events, report, losses)
     for start in starts:
         if start.tag in histories:
             histories[start.tag].starts.append(start)
@@ -44,6 +39,9 @@ def check(
             report.violations.append(("9 forbidden work", f"nobody asked for {start}"))
     for tag, history in histories.items():
         intent = history.intent
+        parties = site.users[intent.user], site.workers[intent.worker]
+        unstored = rules.lost_unstored(history, losses[intent.worker], *parties)
+        report.tally["large results lost with a disk before they were stored"] += unstored
         found = {
             *rules.at_most_once(history),
             *rules.ends_once(history),
@@ -51,8 +49,8 @@ def check(
             *rules.never_runs(history),
             *rules.backlog_goes(history),
             *rules.exit_codes(history),
-            *rules.right_result(history, intent.worker in lost_disk),
-            *rules.signed(history, site.users[intent.user], site.workers[intent.worker]),
+            *rules.right_result(history, excused=unstored),
+            *rules.signed(history, *parties),
         }
         if intent.worker in never_crashed and any(job["state"] == "interrupted" for job in history.seen):
             found.add(("4 interrupted", "interrupted on a worker that never crashed"))
@@ -78,7 +76,9 @@ def _gaps(histories: Collection[rules.History]) -> Iterator[str]:
             yield f"no {kind} request ran and was replayed"
 
 
-def _gather(events: Iterable[Json], report: Report) -> dict[str, rules.History]:
+def _gather(
+    events: Iterable[Json], report: Report, losses: dict[str, list[float]]
+) -> dict[str, rules.History]:
     histories: dict[str, rules.History] = {}
     for event in events:
         match event.pop("event"):
@@ -114,6 +114,8 @@ def _gather(events: Iterable[Json], report: Report) -> dict[str, rules.History]:
                     report.violations.append(("the check itself", f"{event['reader']} was told nothing"))
                 elif event["told"] and not event["allowed"]:
                     report.violations.append(("22 private", f"{event['reader']} was told {event['told']}"))
+            case "lost disk":
+                losses[event["of"]].append(event["at"])
             case "fault":
                 report.tally[f"faults: {event['name']}"] += 1
             case "violation":
@@ -138,7 +140,6 @@ def _count(history: rules.History, tally: Counter[str]) -> None:
         tally[f"replays answered: {history.intent.kind}"] += history.replays
     if history.intent.kind == Kind.LARGE_RESULT:
         tally["large results fetched under load"] += sum(not files["final"] for files in history.files)
-        tally["large results lost before they were stored"] += rules.lost_unstored(history)
     over = [job for job in history.seen if job["state"] not in OPEN]
     tally["jobs"] += 1
     tally[f"jobs: {history.intent.kind}, {over[0]['state'] if over else 'open'}"] += 1

@@ -3,7 +3,7 @@
 import socket
 import time
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 
@@ -12,6 +12,7 @@ class Start:
     job: str
     tag: str
     nonce: str
+    at: float = field(default=0, compare=False)
 
 
 def serve(host: str, port: int, log: Path) -> None:
@@ -27,4 +28,4 @@ def serve(host: str, port: int, log: Path) -> None:
 
 def read(lines: Iterable[str]) -> set[Start]:
     """The starts in a log. A resent datagram has the same nonce, and counts once."""
-    return {Start(*line.split()[1:]) for line in lines}
+    return {Start(job, tag, nonce, float(at)) for at, job, tag, nonce in map(str.split, lines)}

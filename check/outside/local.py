@@ -39,9 +39,7 @@ def run(folder: Path, rate: int, rounds: int) -> checker.Report:
         load.settle(threads=24)
         world.inspect()
     starts = counter.read(record.lines(folder / "starts"))
-    return checker.check(
-        world.site, record.events([load.folder]), starts, never_crashed=["w2"], lost_disk=["w0", "w1"]
-    )
+    return checker.check(world.site, record.events([load.folder]), starts, never_crashed=["w2"])
 
 
 class World:
@@ -143,6 +141,8 @@ class World:
     def _lose_disk(self, name: str, daemon: Daemon, lose: Callable[[], None]) -> None:
         self._await_mirrors()
         with self._fault(name):
+            daemon.kill()
+            self.load.record.add("lost disk", of=daemon.folder.name)
             lose()
             daemon.start()
 

@@ -14,6 +14,7 @@ class Proven:
     receipt_digest: str | None
     outcome_digest: str | None
     output: list[str]
+    signed_at: float
 
 
 def verify(proof: dict[str, str], user_address: str, worker_address: str) -> Proven:
@@ -38,12 +39,18 @@ def verify(proof: dict[str, str], user_address: str, worker_address: str) -> Pro
 
     outcome = statement("outcome")
     if outcome.verdict[0] == wire.REFUSED and not proof.get("receipt"):
-        return Proven(request, "refused", False, None, None, None, [])
+        return Proven(request, "refused", False, None, None, None, [], outcome.time_ms / 1000)
     receipt = statement("receipt")
     if (receipt.verdict[0], outcome.verdict[0]) != (wire.ACCEPTED, wire.ENDED):
         raise wire.Rejected("not a receipt and an outcome")
     state, started, exit_code, _, output = wire.outcome_fields(outcome)
     digests = receipt.digest.hex(), outcome.digest.hex()
     return Proven(
-        request, wire.STATES[state], started, exit_code, *digests, archive.signed_fingerprint(output)
+        request,
+        wire.STATES[state],
+        started,
+        exit_code,
+        *digests,
+        archive.signed_fingerprint(output),
+        outcome.time_ms / 1000,
     )

@@ -13,6 +13,7 @@ Findings = Iterator[tuple[str, str]]
 EXIT_CODES = {"succeeded": 0, "failed": 10, "cancelled": 11, "interrupted": 12, "refused": 13}
 EXIT_CODES |= {"unknown": 15, "conflict": 16} | dict.fromkeys(OPEN, 14)
 SLOTS = 8  # Of the workers that get guarded sheets.
+UNSTORED_SECONDS = 10  # The longest from a start to a loss of its disk that may take the result.
 NO_ROOM_EXIT = 4  # The task could not write its file.
 ENDINGS = {
     Kind.FAILING: {"failed", "interrupted"},
@@ -121,17 +122,31 @@ def exit_codes(h: History) -> Findings:
                 yield "14 exit codes", f"{job['verb']} exited {job['code']} for {job['state']}"
 
 
-def lost_unstored(h: History) -> bool:
-    """Whether a large result's task exited, but the job is signed as interrupted and has no output at all."""
-    return (
+def lost_unstored(h: History, losses: Iterable[float], user: str, worker: str) -> bool:
+    """Whether a large result went with its worker's disk, after the task's exit and before any outcome.
+
+    Until the mirrors have it, that is its only copy. `losses` are the times when this worker lost its disk.
+    """
+    if not (
         h.intent.kind == Kind.LARGE_RESULT
-        and bool(h.ended)
-        and all(job["state"] == "interrupted" and job["exit_code"] == 0 for job in h.ended)
+        and len(h.starts) == 1
+        and {(job["state"], job["exit_code"]) for job in h.ended} == {("interrupted", 0)}
         and all(files["fingerprint"] == archive.signed_fingerprint(None) for files in h.files)
+    ):
+        return False
+    try:
+        signings = [proof.verify(document, user, worker).signed_at for document in h.proofs]
+    except wire.Rejected:
+        return False
+    began = h.starts[0].at
+    # A sighting from before the start was timed by a clock that is set back.
+    sightings = [job["at"] for job in h.ended if job["at"] >= began]
+    return bool(signings) and any(
+        began <= loss <= began + UNSTORED_SECONDS and loss < min(signings + sightings) for loss in losses
     )
 
 
-def right_result(h: History, lost_disk: bool) -> Findings:
+def right_result(h: History, excused: bool) -> Findings:
     """A result is the output of the one start that was counted, with its input and its file."""
     for digest in h.left:
         if any(files["sha256"] != digest for files in h.files):
@@ -145,8 +160,6 @@ def right_result(h: History, lost_disk: bool) -> Findings:
     for job in finished:
         if not large and job["stdout"] != head:
             yield "12 right result", f"printed {job['stdout']!r}, not {head!r}"
-    # Until the mirrors have it, a result's only copy is on the worker's disk.
-    excused = lost_disk and lost_unstored(h)
     for files in h.files:
         if not excused and files["stdout"] != head + (f"{files['sha256']}  -\n" if large else ""):
             yield "12 right result", f"saved {files}, but the task printed {head!r}"

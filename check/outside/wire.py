@@ -59,6 +59,7 @@ class Request:
 @dataclass(frozen=True)
 class Statement:
     job: bytes
+    time_ms: int
     verdict: list[Any]
     digest: bytes
 
@@ -77,8 +78,8 @@ def read_request(message: bytes, user: Party, worker: bytes) -> Request:
 
 def read_statement(message: bytes, worker: Party) -> Statement:
     _, body = _open(message, STATEMENT, worker)
-    job, _, verdict = _fields(decode(body), 3, 3)
-    return Statement(job, verdict, blake3(encode(decode(message))).digest())
+    job, time_ms, verdict = _fields(decode(body), 3, 3)
+    return Statement(job, time_ms, verdict, blake3(encode(decode(message))).digest())
 
 
 def read_party(message: bytes) -> Party:

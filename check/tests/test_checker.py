@@ -29,8 +29,8 @@ def sign(signer: str, label: str, body: bytes) -> str:
     return wire.encode([body, [], signed.signature]).hex()
 
 
-def statement(verdict: list[object], signer: str = "worker", job: bytes = JOB) -> str:
-    return sign(signer, wire.STATEMENT, wire.encode([job, 1, verdict]))
+def statement(verdict: list[object], signer: str = "worker", job: bytes = JOB, at: int = 1) -> str:
+    return sign(signer, wire.STATEMENT, wire.encode([job, at * 1000, verdict]))
 
 
 SUCCESS: list[object] = [1, [0, True, 0, "", [0, RESULT]]]
@@ -48,7 +48,7 @@ class Run:
     starts: set[Start]
     more: list[Json] = field(default_factory=list)
 
-    def broken_promises(self, lost_disk: bool = False) -> set[int]:
+    def broken_promises(self) -> set[int]:
         events = [
             {"event": "intent", **self.intent},
             {"event": "saw", "tag": "tag", **self.first},
@@ -58,7 +58,7 @@ class Run:
             {"event": "command", **self.command},
             *self.more,
         ]
-        found = checker.check(SITE, events, self.starts, ["w"], ["w"] if lost_disk else []).violations
+        found = checker.check(SITE, events, self.starts, never_crashed=["w"]).violations
         return {int(promise.split()[0]) for promise, _ in found if promise[0].isdigit()}
 
 
@@ -102,6 +102,26 @@ def unauthorised(run: Run, kind: str, ran: bool) -> None:
         run.starts.clear()
 
 
+def emptied(
+    run: Run,
+    lost: tuple[str, int] | None = ("w", 101),
+    signed: int = 102,
+    seen: int = 103,
+    state: str = "interrupted",
+    stdout: str = "",
+) -> None:
+    """A large result's task starts at 100 s and exits, but its outcome lacks the file."""
+    run.intent.update(kind="large-result")
+    run.starts = {Start(JOB.hex(), "tag", "42", 100)}
+    run.first.update(state=state, stdout=stdout, at=seen)
+    run.retry.update(state=state, stdout=stdout, at=200)
+    output = archive.build(stdout.encode(), b"", {})
+    run.files.update(stdout=stdout, fingerprint=archive.fingerprint(output))
+    run.proof.update(outcome=statement([1, [wire.STATES.index(state), True, 0, "", [0, output]]], at=signed))
+    if lost:
+        run.more.append({"event": "lost disk", "of": lost[0], "at": lost[1]})
+
+
 def waste(run: Run, jobs: int) -> None:
     """Adds jobs of one guarded sheet that were interrupted before they started."""
     for tag in map(str, range(jobs)):
@@ -127,6 +147,14 @@ LIES: dict[str, tuple[int, Callable[[Run], object]]] = {
     "another job's output": (12, lambda run: run.first.update(stdout="other 1\n")),
     "another input": (12, lambda run: run.intent.update(input_sha256="00")),
     "a corrupt download": (12, lambda run: run.files.update(fingerprint=archive.fingerprint(RESULT + b"!"))),
+    "output lost in a plain crash": (12, lambda run: emptied(run, lost=None)),
+    "output lost with another worker's disk": (12, lambda run: emptied(run, lost=("x", 101))),
+    "output lost in a crash after a wipe": (12, lambda run: emptied(run, lost=("w", 99))),
+    "output lost in a crash before a wipe": (12, lambda run: emptied(run, lost=("w", 102), signed=101)),
+    "output seen to be lost before a wipe": (12, lambda run: emptied(run, seen=100)),
+    "output left unstored for long": (12, lambda run: emptied(run, lost=("w", 111), signed=112, seen=113)),
+    "output lost, yet succeeded": (12, lambda run: emptied(run, state="succeeded")),
+    "output lost in part": (12, lambda run: emptied(run, stdout=STDOUT)),
     "a forged outcome": (13, lambda run: run.proof.update(outcome=statement(SUCCESS, signer="user"))),
     "a spliced receipt": (13, lambda run: run.proof.update(receipt=statement([0], job=bytes(32)))),
     "a proof with no receipt": (13, lambda run: run.proof.update(receipt=None)),
@@ -180,20 +208,10 @@ def test_a_lie_is_caught(name: str) -> None:
     assert promise in run.broken_promises()
 
 
-@pytest.mark.parametrize("lost_disk", [False, True])
-@pytest.mark.parametrize("state", ["interrupted", "succeeded"])
-@pytest.mark.parametrize("stdout", ["", STDOUT])
-def test_only_an_interrupted_job_on_a_lost_disk_may_lack_its_output(
-    lost_disk: bool, state: str, stdout: str
-) -> None:
+def test_a_result_may_go_with_its_only_disk() -> None:
     run = honest()
-    run.intent.update(kind="large-result")
-    for job in (run.first, run.retry):
-        job.update(state=state, stdout=stdout)
-    run.files.update(stdout=stdout, fingerprint=archive.fingerprint(archive.build(stdout.encode(), b"", {})))
-    output = [0, archive.build(stdout.encode(), b"", {})]
-    run.proof.update(outcome=statement([1, [wire.STATES.index(state), True, 0, "", output]]))
-    assert (12 not in run.broken_promises(lost_disk)) == (lost_disk and state == "interrupted" and not stdout)
+    emptied(run)
+    assert 12 not in run.broken_promises()
 
 
 def test_an_empty_run_fails() -> None:
