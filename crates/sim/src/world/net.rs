@@ -199,7 +199,10 @@ impl World {
         } else {
             self.dice.millis(20, 300)
         };
-        self.schedule(who, pause, Input::CheckLink);
+        // News of the link may have ended the process, and a dead one must not dial.
+        if self[who].process != 0 {
+            self.schedule(who, pause, Input::CheckLink);
+        }
     }
 
     fn dial(&mut self, who: Who) {
