@@ -10,6 +10,7 @@ of the commits that it names. The [manual](../README.md#documentation) describes
 | [A log without snapshots](log-without-snapshots.md) | Why the journal is its own append-only log, bounded by trimming. |
 | [Compaction by carrying](compaction-by-carrying.md) | How keys, grants and unfinished jobs outlive a trim. |
 | [Terms and members](terms-and-members.md) | How a restored or cloned disk is caught, while mirrors come, go and lie. |
+| [Mirror writes on a thin uplink](thin-uplinks.md) | Who makes the three copies, and what a slow line showed. |
 | [Failed rules](failed-rules.md) | Simpler rules that run a job twice, and the model that shows it. |
 | [The mirror's store](mirror-store.md) | Why all of a mirror's workers share one log. |
 

@@ -16,11 +16,12 @@ All are in the journal. None came from the client, the router or the worker's jo
 | 8 | A mirror retired long ago, then made a member again and rolled back or half refilled, still named a successor that had since been wiped. A start waited for it | A stall with honest mirrors; seeds 31,133 and 51,919 of the first long run | A mirror says in which term it was retired, and a log of a later term ignores its successors |
 | 9 | A sole member was rolled back after the log had left it, so nothing ever corrected it. A week later an old copy of the worker won its vote and asked nobody else | A job ran twice; 1 in 100,000 | A start with one member first asks every listed mirror, for up to 1 s |
 | 10 | A mirror went back to an older term's entry with the same number as the leader's last. The leader compared lengths, and sent nothing | A start that never committed; 1 in 100,000 | A mirror without the leader's term is sent that term's record again |
+| 11 | A copy from an old backup won its term, and acted on its old list of own mirrors before it had read the journal's later one. It dropped a sound member. `worker recover` with one `--mirror` of three did the same | A needless new epoch when a second mirror was wiped; seed 16,161 at a78f890, after unrelated changes had shifted the seeds | Members stay until the settings have been read, unless a majority is lost (485c598) |
 
 Faults 1 to 4 and 9 share a cause: concluding that no later log exists. That is the one step that does not rest on two majorities
 meeting, so every shortcut in it was unsafe in some history.
 
-After the last fix, seeds 0 to 99,999 were run again from the start, and all passed (54f7755).
+After the fix for 10, seeds 0 to 99,999 were run again from the start, and all passed (54f7755).
 
 ## A gap that was first left open
 A folder from before the first start, restored after a one-mirror cluster had grown to three nodes and while that one mirror
@@ -42,6 +43,8 @@ now waits ([terms-and-members.md](terms-and-members.md#two-old-disks)).
 - It expected a client to follow an alias that came, unasked for by any wait, after *unknown*.
 - It expected a start to get past a hostile mirror that names long-dead successors. The worker rightly waits and says for whom,
   and the owner now declares them dead.
+- A process that ended on hearing of its link went on dialling. Its ghost took the route from the copy that was kept, and seed
+  33,012 stalled at c6c581a. Only a running process now checks its link (3d5b478).
 
 ## Where it was blind
 - *Term not kept on disk* survived 4,000 seeds of independent liars. It needs all mirrors to go back to one past together, twice.

@@ -32,7 +32,9 @@ that attempt's commit launches.
 | `chaos`, 20,000 jobs | 192 | 237 | 164 |
 | `flood`, with turn-taking that left cores idle | 190 | 1,022 | 875 |
 | `flood`, with turn-taking that did not | 85 | 73 | 59 |
-| `flood`, without turn-taking, as it is now | 59 | 1,423 | 1,401 |
+| `flood`, without turn-taking | 59 | 1,423 | 1,401 |
+| `flood` at a78f890, with turn-taking and 1,024 ahead | 42 | 0 | 0 |
+| The same, with the hot worker crashed too | 38 | 734 | 568 |
 
-That is 0.7 to 24 jobs a crash on average. The bound is 512, for a crash of a worker in the middle of a sweep. These jobs
+That is up to 24 jobs a crash on average. The bound was 512 and is [now 1,024](the-flood.md#the-busiest-worker-did-not-start-at-once), for a crash of a worker in the middle of a sweep. These jobs
 say `started: null`, since the worker cannot tell.

@@ -92,7 +92,7 @@ That version had a p99 of 21.7 s, 0.71 of NATS's. Its limit was again the busies
 
 ## Where it stands at 6bf86d9
 
-The busiest worker now starts at once and ends with the others. What is left is CPU: 300,000 jobs at about 1.5 ms inside the
+The busiest worker now ends with the others (we also wrote that it starts at once, which [was wrong](#the-busiest-worker-did-not-start-at-once)). What is left is CPU: 300,000 jobs at about 1.5 ms inside the
 clock take 14 s of 32 cores, and a tenth of the machine is left idle on purpose.
 
 | Part | Share of samples |
@@ -113,3 +113,57 @@ fell by 14%, from 22.7 to 19.5 s. We did not profile that machine, and do not kn
 mimalloc is back in `sealrun` (c095a22). Whole-program optimisation with one codegen unit showed no gain in one run (17.3 s),
 and took over 11 minutes of CPU to build. Not tried: sending the third mirror its entries lazily, and preparing a slot's next
 process while the last one runs.
+
+## The busiest worker did not start at once
+
+A trace of e8c15ad showed that it ran **no job for its first 4 s**, and for 10 to 12 s if less of the machine was left idle.
+Its starts were in the log behind 16 MB of its own acceptances, and with a 2 MiB window and starved relay threads a commit took
+1 to 2 s. But starts made ahead were taken back after 250 ms without a finished job. So it took them back before they had
+committed, and made new ones at the end of the queue. That fault had also spoiled our earlier trials of priorities.
+
+Single runs on a drifting host; the p99 follows the CPU time, so read the two together.
+
+| Step | p99, s | CPU, ms a job |
+|---|---|---|
+| e8c15ad | 17.2, 17.2, 17.8 | 1.62, 1.57, 1.68 |
+| [Paced backlogs](after-an-outage.md), and starts that outlast a slow commit (0ddbf81) | 15.2 | 1.51 |
+| 1,024 ahead (acf598d); 6% idle | 14.8 | 1.42 |
+| A window of 8 MiB (ea685a0) | 14.4, 14.3 | 1.42, 1.42 |
+| Fewer allocations in keepers (3b06cd6) | 13.3 | 1.29 |
+| That, with 1 ms time slices for the longest sweep | 13.6 | 1.31 |
+| That, with the other sweeps as `SCHED_BATCH` | 14.2 | 1.37 |
+| Short slices, and a scheduling group for each of its keepers (`setsid`) | 13.5 | 1.34 |
+
+Before the fix, `SCHED_IDLE` for the other sweeps gave 20.9 s, and a group for every keeper 22.8 s. On the second machine the groups cut a
+keeper's wait for a core from 220 to 50 µs, and the p99 from 19.4 to 18.3 s on a noisy host. They were not kept: the kernel
+ignores them under systemd's CPU controller (sched(7), autogroup), so they would have helped little but the benchmark.
+
+With the start mended, we tried again to leave less idle. The busiest worker then slows down and finishes alone.
+
+| Idle, aimed at | 10% | 6% | 3% |
+|---|---|---|---|
+| p99, s, in turn on a fast host | 8.55, 8.74 | 9.09, 8.48 | 9.76, 8.97 |
+| The busiest worker's p50, s | 5.1, 5.2 | 5.6, 5.0 | 6.5, 6.2 |
+
+## Why the rest is out of reach
+
+| Part, at 302eb01 | Share of samples |
+|---|---|
+| The task's own process | 44% |
+| Keepers, with the first half of each exec | 15% |
+| Idle | 10% |
+| Workers' own threads | 10% |
+| Clients | 8% |
+| Nodes and mirrors | 7% |
+| Syncs, the runner's thread and the rest | 6% |
+
+- **Spawning is 59%, and NATS pays it too.** Everything that seals, signs, routes and syncs is under a third, and no function
+  of it has 1% of the samples. Halving all of it would take a sixth off the wait.
+- **The idle tenth cannot be spent.** The busiest worker has 51,000 jobs and four slots, and needs the whole drain at the speed
+  that it reaches on a machine nine tenths full.
+- **The ratio is the host's as much as ours.** NATS's servers wait for syncs and we wait for spawns, so the dearer a spawn, the
+  closer the two come. That fits the second machine, which spawns slowly and where we reach only 0.7.
+
+[Mirror writes sent by the worker](thin-uplinks.md) were the last design to be tried, and made no difference. Preparing a slot's next
+process while the last one runs might speed the busiest worker by 6 to 15%, by the profile, and so free some of the idle tenth. It was
+not built: it would put a half-started task beside every running one, for about 3% of the wait.
