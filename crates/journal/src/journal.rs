@@ -235,6 +235,12 @@ impl<D: Disk> Journal<D> {
         self.wake();
     }
 
+    /// The log's settings have been read, so the lab's own mirrors are now the latest list.
+    pub fn confirm_own_mirrors(&mut self) {
+        self.mirrors.own_may_be_old = false;
+        self.wake();
+    }
+
     /// Looks at all the state and does what is due. Every input ends here.
     fn advance(&mut self, now: Now) -> Result<()> {
         self.mirrors.peers.clock.set(now.tick);

@@ -28,7 +28,7 @@ use std::time::Duration;
 pub struct Settings {
     /// Mirrors that the lab runs itself, to use in place of the relay's.
     pub own_mirrors: Vec<Address>,
-    /// The log may hold a later list, so members stay until [`Journal::set_own_mirrors`] is called.
+    /// The log may hold a later list, so members stay until [`Journal::confirm_own_mirrors`].
     pub own_may_be_old: bool,
     /// The worker is being rebuilt, so an empty disk must wait until its log is found.
     pub recovering: bool,

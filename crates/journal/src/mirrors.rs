@@ -53,7 +53,7 @@ impl Mirrors {
             own.truncate(MAX_OWN);
         }
         own.iter().for_each(|&address| self.directory.want(address));
-        (self.own, self.own_may_be_old) = (own, false);
+        self.own = own;
     }
 
     /// Whether the lab has named mirrors to use in place of the relay's.

@@ -197,9 +197,10 @@ fn an_old_list_of_own_mirrors_drops_no_member_before_the_log_is_read() {
     world.restore(0, &FakeDisk::new());
     (world.settings.own_mirrors, world.settings.own_may_be_old) = (own[..1].to_vec(), true);
     world.lead(0);
+    world.journal(0).set_own_mirrors(own[..2].to_vec());
     world.run_for(10 * SECOND);
     assert_eq!(world.members(0), [0, 1, 2]);
-    world.journal(0).set_own_mirrors(own[..2].to_vec());
+    world.journal(0).confirm_own_mirrors();
     settle_on(&mut world, &[0, 1]);
 }
 

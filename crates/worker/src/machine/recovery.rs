@@ -36,7 +36,7 @@ impl<D: Disk> Worker<D> {
         self.track_mirrors();
         self.establish_owner()?;
         self.reconcile_settings()?;
-        self.journal.set_own_mirrors(self.config.mirrors.clone());
+        self.journal.confirm_own_mirrors();
 
         let open = self.state.jobs.iter().filter(|(_, job)| !job.phase.is_final());
         let mut open: Vec<_> = open.map(|(_, job)| job.first_seq).collect();
