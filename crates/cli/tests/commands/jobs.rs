@@ -114,6 +114,18 @@ fn logs_follow_a_running_job() {
 }
 
 #[test]
+fn logs_of_an_unsent_repeat_are_the_first_jobs() {
+    let mut lab = Lab::start();
+    lab.laptop("other");
+    lab.hold("a");
+    lab.relay.kill();
+    let repeat = lab.run_as("other", "submit lab hold name=a --key a --wait 1s --json").exits(14);
+    let repeat = repeat.json()["request"].as_str().unwrap().to_string();
+    lab.start_relay();
+    assert_eq!(lab.run_as("other", &format!("logs {repeat}")).exits(0).stdout, "begun\n");
+}
+
+#[test]
 fn a_cancelled_job_keeps_its_partial_files() {
     let lab = Lab::start();
     lab.hold("a");

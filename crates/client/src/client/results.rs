@@ -2,7 +2,7 @@
 
 use super::{Client, State, updates::Goal};
 use crate::{
-    Error, Job, Progress, Result, Saved,
+    Error, Job, JobState, Progress, Result, Saved,
     core::{Fact, Record},
     job::MAX_TEXT_BYTES,
     listing,
@@ -83,6 +83,10 @@ impl Client {
             return tail.pass_all(&bytes);
         }
         let mut job = self.job(id).await?;
+        // The request may turn out to repeat another job, whose log is then the one to read.
+        if job.state == JobState::Pending && !follow {
+            job = self.patiently(job.worker_address, self.reach(id, Goal::Reply)).await??;
+        }
         if !job.state.is_over() {
             job = tokio::select! {
                 biased;
