@@ -40,7 +40,7 @@ of the commits that it names. The [manual](../README.md#documentation) describes
 |---|---|
 | [Keepers and the sandbox](keepers-and-the-sandbox.md) | Ending every descendant, and hiding the worker's folder, without root. |
 | [Committing starts ahead](starting-ahead.md) | Keeping slots busy between commits, and what a crash then costs. |
-| [Draining the flood](the-flood.md) | What was tried for the headline number, and why its goal was missed. |
+| [Draining the flood](the-flood.md) | What was tried for the headline number, and why its goal is met on only one machine. |
 | [Taking turns](taking-turns.md) | How sweeps share one machine, and why it steers by idle time. |
 | [What a spawn costs](spawn-cost.md) | Where a short job's processor time goes. |
 

@@ -10,8 +10,39 @@ a fresh machine, so figures compare only within a table. CPU is in seconds for 1
 
 ## The later version against it
 
-All three tables are of the full flood, `--jobs 300000`. The host's noise is the time that the machine's cores waited for
+The tables are of the full flood, `--jobs 300000`. The host's noise is the time that the machine's cores waited for
 the host's, summed over the cores and over a run, its set-up included.
+
+### 6cd7d98 against `first-working` and NATS
+
+NATS 2.15.1 ran just before each run of 6cd7d98.
+
+| | `first-working` | 6cd7d98 | NATS |
+|---|---|---|---|
+| Result p99, s, by run | 34.2, 26.9, 24.5 | 19.2, 18.6, 17.6 | 25.7, 28.3, 26.6 |
+| Result p50, s | 14.8 (12.1 to 16.7) | 9.4 (9.0 to 9.6) | 11.7 (11.3 to 12.7) |
+| Acknowledgement p99, s | 17.4 (15.1 to 21.5) | 5.5 (4.3 to 5.8) | 18.2 (16.8 to 18.6) |
+| CPU | 1.98 (1.80 to 2.64) | 1.65 (1.58 to 1.70) | 1.90 (1.88 to 1.96) |
+| Cores' wait for the host, s, by run | 42, 31, 11 | 17, 34, 3, with NATS's | Not measured apart |
+
+The median p99 is 31% lower, and the slowest run beats the baseline's quickest by 5.2 s. The baseline had the noisier runs. Against
+NATS the p99 is 0.70 and CPU 0.87.
+
+### a78f890 against e8c15ad and NATS
+
+This is the work on [backlogs](after-an-outage.md) and on [the busiest worker's start](the-flood.md#the-busiest-worker-did-not-start-at-once).
+
+| By run | e8c15ad | a78f890 | NATS |
+|---|---|---|---|
+| Result p99, s | 21.6, 26.9, 22.4 | 21.3, 21.6, 19.9 | 30.8, 41.0, 26.5 |
+| CPU | 1.84, 2.16, 1.81 | 1.82, 1.82, 1.74 | 2.09, 2.99, 1.90 |
+| Cores' wait for the host, s | 12, 61, 37 | 42, 189, 20, with NATS's | Not measured apart |
+
+The medians differ by 5% and the ranges touch, so **the gain on this kind of machine is small and not established**. An earlier
+series, with acf598d, gave 18.4, 19.0 and 19.2 s against 22.6, 20.3 and 21.1; that build skipped the final check of results.
+
+On the first machine, two rounds in turn gave 9.04 and 9.04 s for e8c15ad, 8.32 and 8.22 for 1acd762, and 17.7 and 15.6 for NATS:
+ratios of 0.47 and 0.53. An hour later the host was a third slower, and gave [the manual's figures](../docs/performance.md).
 
 ### 6bf86d9 against `first-working`
 

@@ -82,6 +82,8 @@ Every full run, as small jobs' time beside the downloads over their quiet time. 
 | The limit (5749380, run at df6f622) | B | 1.85, 2.42, 1.92 | 1.22, 1.81, 1.38 | 693, 505, 668 | pass, **fail**, pass |
 | And gaps for a crowd (c8d2b7f, kept) | A | 1.01 | 0.93 | 398 | pass |
 | The same, from its record | A | 0.99 | 1.17 | about 310 | none: stopped at 130 s, while it hashed the files |
+| 6bf86d9 | A later guest | 1.08 | 1.10 | 347 | pass |
+| 6cd7d98 | A faster guest | 1.43 | 1.21 | 1,174 | pass |
 
 The limit cured the tail and not the median, since the disk was still never idle. Hence the gaps, which halve the rate of
 ten downloads. They have not run on B, where the median was worse. They could have come from the mirrors, by charging cached

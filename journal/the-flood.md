@@ -1,6 +1,6 @@
 # Draining the flood
 
-The goal was a p99 wait of half that of NATS. **It was missed.** The current figures are in
+The goal was a p99 wait of half that of NATS. **It is met narrowly on one machine, and missed on another.** The current figures are in
 [performance](../docs/performance.md). All runs here are 300,000 jobs on 200 workers and 3 nodes, on 32 virtual cores.
 
 Measuring was the hard part. One machine was shared with builds and tests. Fresh machines differed threefold: on hosts

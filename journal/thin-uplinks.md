@@ -47,5 +47,6 @@ of them at 50 Mbit/s took 66.4 s at e8c15ad, 33.5 s with it, and 33.4 s with bot
 
 - 5 MiB is still 20 s of a 2 Mbit/s line. With 200 results of 20 KB there, the newcomer waited 32.7 s. Starting small and
   doubling would cure that, but the flood's busiest worker would pay for several slow commits at its start. It was not built.
-- Large results cross the line 1.04 to 1.05 times at 20 Mbit/s, and a newcomer waits under 0.1 s. At 1 Mbit/s they crossed it
-  3.07 times. A piece then takes 2 s, so it is probably given up for lost while still on its way; we did not trace it.
+- Large results cross the line 1.04 to 1.05 times at 20 Mbit/s, and a newcomer waits under 0.1 s. At 3 Mbit/s they crossed it
+  1.57 times, and at 1 and 0.3 Mbit/s 2.9 to 3.3 times. A piece then takes a second or more, so its mirrors are probably
+  called silent and filled one by one; we did not trace it.
