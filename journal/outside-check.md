@@ -52,6 +52,22 @@ No worker with a deliberate fault was run against these rules.
 | `6bf86d9` | One machine, three runs | 92,980 | 0 | 0 |
 | The same | Separate, 250 jobs/s | 56,576 | 0 | 0 |
 | The same | Separate, 2,500 jobs/s | 527,462 | 0 | 0 |
+| `5d565ee` | Rehearsal, whose record was lost | Unknown | Unknown | **At least 1, cause unknown** |
+| The same | One machine, 50 jobs/s | 7,107 | 0 | **1 proof with no request** |
+| The same | One machine, 500 jobs/s | 42,276 | 0 | **1 such proof; 1 result lost with a disk** |
+| The same | One machine, four runs | 321,831 | 0 | 0 |
+| The same | Rehearsal, 2,500 jobs/s | 210,757 | 0 | **1 such proof; 4,180 rows in an outbox that the recorder damaged** |
+| The same | Rehearsal, killing children before parents on purpose | 211,604 | 0 | **1 command that the fault killed** |
+| The same | Rehearsal, four runs | 234,859 | 0 | 0 |
+| `7ab6d31` | One machine, five runs | 333,273 | 0 | 0, with 3 results excused |
+| The same | Rehearsal, three runs | 337,090 | 0 | 0 |
+| `6cd7d98` | One machine, three runs | 82,827 | 0 | 0 |
+| The same | Separate, 250 jobs/s | 56,263 | 0 | 0, with 1 result excused |
+| The same | Separate, 2,500 jobs/s | 523,918 | 0 | 0 |
+
+A rehearsal is the procedure for separate machines, on loopback with TLS, for 63 to 147 s. It has 15 of the 20 faults: kills
+stand for power cuts and pauses for partitions, and no clock or disk speed is changed. Results are excused by
+[the change to rule 12](#its-own-mistakes); the first two were judged by its weaker form.
 
 A job with no receipt is reported again, as a mismatch, if its proof is taken later. Those reports are not counted here,
 and only the first ten of each run were printed. In the first run on separate machines the replacement relay node could not
@@ -71,6 +87,23 @@ be started, so that run ended on two nodes.
   expired ones, and said nothing about calls that they could not decode. A stranger's own request, and one under a grant
   that never existed, got *not now*, as the protocol says.
 - **`fetch --json`** gave `stdout: null` for a short text output when the result was a blob. No rule checks this.
+- **A proof could lack its request.** In a home that had not sent the job, `proof` with no relay in reach printed
+  `"request": null` and exited 0 with no warning, and `verify` accepted that. The worker still had the request. It struck 3 of
+  18,893 proofs at `5d565ee`. The rule was kept, and since `a78f890` the command fails instead.
+- **The manual left out two ways to lose something between a task's exit and its outcome.** A large result goes with the
+  worker's disk if the mirrors do not yet have it. And a plain crash while 500 MB was being packed gave `interrupted` with no
+  exit code, in three tries of three, although `status` had said that the task had exited. Both are now listed as exceptions.
+
+## The violation that was lost
+
+A rehearsal at `5d565ee` reported a violation, and the machine went down before anyone had read its record. What it was cannot
+be known. Twelve more runs of that commit, with 1,028,434 jobs, gave four kinds of failure, and it may have been any of them or
+none: the proof with no request (though that crashed the checker of the time), the result lost with a disk, the outbox that the
+recorder damaged, and a command killed before its recorder. In none did a job start twice or an outcome change.
+
+The rules that were new in that commit reported nothing, and only rule 19 applies in a rehearsal. Since random kills seldom
+test it, 133 commands were killed just after their early folder appeared. Of those, 129 jobs succeeded and were saved again, and none
+left the folder behind; the other 4 were interrupted.
 
 ## Its own mistakes
 
@@ -86,7 +119,8 @@ answer, because their home reported damage at byte 0 of a segment. The segment's
 Python package had that file open in the recorder's process, and the recorder's WebSocket library closes a socket while
 its second thread is still inside OpenSSL, which then writes the alert to whatever has taken the descriptor. With none of
 sealrun's client loaded, and each `write` delayed by 5 ms under strace, the alert reached an unrelated file 8 times in 1,550
-connections. The recorder now drives the protocol from one thread, and that test gives 0 in 3,144. No rule was changed.
+connections. The recorder now drives the protocol from one thread, and that test gives 0 in 3,144. With the package as the only
+TLS client, it gave 0 in 954. No rule was changed.
 The client did as the manual says: it stopped, named the file and offset, and ran nothing twice.
 
 **Rule 12 asked for too much.** It took any job with an exit code to have its whole output. At `5d565ee` a worker was wiped
