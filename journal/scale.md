@@ -123,3 +123,22 @@ jobs need an index on disk, which [the log does without](log-without-snapshots.m
 after 20,000 jobs from 49 MiB to 26 to 29, against 68 with the C library. A new worker's RSS rose from 12.8 MiB to 14.5 in one
 build and 16.5 in the last, which misses the 15. A restart with a million jobs took 6.7 to 7.1 s and 141 MiB at 9ee0e17, and was not
 timed again.
+
+## Runs on the final code
+
+The large runs were repeated at 6cd7d98, and all came out slower. They were not in turn with the earlier ones, so **we cannot rule
+out a regression**. The host is the likelier cause: the proxies' code had not changed, and their CPU time rose as much as the whole's.
+Nor had the relay's source changed between the two series of capacity runs.
+
+| | Earlier | 6cd7d98 |
+|---|---|---|
+| Ten times the customer: drain; CPU a job | 221 s; 2.22 ms | 287 s; 2.95 ms |
+| The realistic flood: added p50 and p99 | 38 s, 64 s | 59 s, 96 s |
+| Its CPU: in all; in the proxies | 2,480 s; 660 s | 3,196 s; 858 s |
+| Single messages a second, 3 and 12 nodes | 166,000; 570,000 | 76,000; 340,000 |
+| Their ratios | 3.79, 3.56, 2.86 | 3.33, 4.94, 4.35 |
+| Batched messages a second | 902,000; 2,823,000 | 554,000; 1,647,000 |
+| Their ratios | 3.31, 2.92, 3.06 | 2.89, 3.99, 3.27 |
+
+A ratio above 4 can only be noise, so the earlier capacity figures (c5590c4) are the better guide. The realistic flood with all
+3,500 workers and a tenth of the jobs added 6.0 s at p99 at that commit, and was not repeated.
