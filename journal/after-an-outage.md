@@ -127,6 +127,21 @@ The outage test passed again on this build, with a stall of 0.84 s, newcomers' r
 **So the stall's margin is not reliably wider.** Its worst moment has moved from the first seconds to the middle of the drain (8 and 14 s in),
 where the test kills nodes. We did not trace it there.
 
+## The stall's margin depends on the host
+
+| Code | Run | Outcome p99, s | Longest stall, s | Newcomers' receipts, p99, s | Verdict |
+|---|---|---|---|---|---|
+| a78f890 | `--crash-hot` | 12.0 | 0.40 | 0.88 | pass |
+| a78f890 | `--outage-s 1200` | 13.5 | 0.41 | 0.65 | pass |
+| 6cd7d98 | No flags | not noted | 0.64 | 0.97 | pass |
+| 6cd7d98 | `--crash-hot`, during the next run's outage | 34.3 | **1.11** | 2.78, not judged | **fail** |
+| 6cd7d98 | `--outage-s 1200` | 25.8 | 0.73 | 1.26 | pass |
+
+We ran the last two together to save time, guessing that an outage is idle. It is not: its parties' redials kept 27% of the cores busy.
+In the stall, one entry had reached one mirror, and the other two were called answering. We did not trace it. **It is not fixed, and the
+test was not run again.** The later runs were two hours after the first, when the host was [slower for everything](scale.md#runs-on-the-final-code);
+the two commits were not run in turn.
+
 ## What clients still cost
 The aim was 0.15 ms a job. **It was missed.** About a third of their time is signing and saving before the relay returns,
 which the wait does not include. The rest is flat: the kernel has 27%, curve arithmetic and the allocator about 9% each, and

@@ -129,3 +129,15 @@ job was signed as interrupted, with exit code 0, no output and a note that said 
 though the manual did not list the case. That run failed. The rule was first changed to excuse such a job on any worker that had lost a disk, which
 a second model found too weak: a plain crash of that worker would have passed. It now needs a recorded loss of that worker's disk
 within 10 s of the counted start, and before the outcome was signed or seen. The report counts these jobs.
+
+## Silence that passed for an answer
+
+The proof with no request was one case of a class: the client asks briefly, hears nothing, and prints what it has saved. Reading every such
+place found more. We had guessed that saved facts are always safe to show, since they are signed. They are true, but may not be all.
+
+| Case | Choice |
+|---|---|
+| An old refusal stood for its key, which another machine had since run | Fail unless the worker answers (4a48e75). A warning would still have printed "never will". |
+| A proof with no outcome; a large result with no listing | Say so, and go on (4a48e75). The rest of the answer is right. |
+| An empty log overtook the outcome | The worker answers for an ended job with its statements (ba800bb). Sending both would still race when they travel apart. The price, by reading: with most mirrors away, `logs` of a job that has just ended fails after 10 s. |
+| The log of a request that turned out to be a repeat | Wait for the worker's word on the request first (6cd7d98). |
