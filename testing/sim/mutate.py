@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Shows that the simulator's checks can fail.
 
-Applies each mutant of mutants.toml to a scratch copy of the source under target/, and prints the
+Applies each mutant of mutants/*.toml to a scratch copy of the source under target/, and prints the
 first seed at which a promise breaks. A stall does not count. Exits with 1 if a mutant survives.
 """
 
@@ -16,7 +16,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 SCRATCH = ROOT / "target" / "mutants"
-BROKEN_PROMISE = re.compile(r"^seed (\d+): (P\d: .*)$", re.MULTILINE)
+BROKEN_PROMISE = re.compile(r"^seed (\d+): ((?:P\d|custody|truth|access|progress): .*)$", re.MULTILINE)
 LARGEST_BATCH = 2000
 
 
@@ -34,7 +34,7 @@ def apply(edits: list[list[str]]) -> None:
     for file, old, new in edits:
         text = (SCRATCH / file).read_text()
         if text.count(old) != 1:
-            sys.exit(f"{file} no longer has exactly one {old!r}; update mutants.toml")
+            sys.exit(f"{file} no longer has exactly one {old!r}; update its mutant")
         (SCRATCH / file).write_text(text.replace(old, new))
 
 
@@ -57,7 +57,8 @@ def hunt(seeds: int, threads: int) -> tuple[int, str] | None:
 
 
 def main() -> int:
-    mutants = tomllib.loads((HERE / "mutants.toml").read_text())
+    files = sorted((HERE / "mutants").glob("*.toml"))
+    mutants = tomllib.loads("".join(file.read_text() for file in files))
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="mutants to try; all by default")
     parser.add_argument("--seeds", type=int, default=20_000, help="most seeds for each mutant")
