@@ -17,7 +17,8 @@ use std::{
 const IDENTITY: &str = "identity";
 const NEXT_IDENTITY: &str = "identity.next";
 const RELAYS: &str = "relays.json";
-const RELAYS_VERSION: u32 = 1;
+/// Stands for the whole home. Every release reads it first, and stops at a later one.
+const VERSION: u32 = 3;
 /// A lock is usually held for milliseconds. However near its deadline, a call waits this long for
 /// one, so that commands with no time to spare can still share a home.
 pub(crate) const LEAST_LOCK_WAIT: Duration = Duration::from_secs(3);
@@ -39,6 +40,24 @@ struct RelaysFile {
     link: LinkConfig,
 }
 
+impl RelaysFile {
+    fn read(dir: &Path) -> Result<Self> {
+        let path = dir.join(RELAYS);
+        let file: Self =
+            serde_json::from_slice(&fs::read(&path).at(&path)?).map_err(|e| bad(&path, e))?;
+        if file.version > VERSION {
+            return Err(bad(&path, format!("version {} needs a newer sealrun", file.version)));
+        }
+        Ok(file)
+    }
+
+    fn write(dir: &Path, link: LinkConfig) -> Result<()> {
+        let (path, file) = (dir.join(RELAYS), Self { version: VERSION, link });
+        let text = serde_json::to_string_pretty(&file).map_err(|error| bad(&path, error))?;
+        replace_file(&path, (text + "\n").as_bytes()).at(&path)
+    }
+}
+
 impl Home {
     /// `$SEALRUN_HOME`, or else `~/.sealrun`.
     pub fn default_dir() -> Result<PathBuf> {
@@ -54,9 +73,7 @@ impl Home {
         relays.ca = relays.ca.map(|ca| fs::canonicalize(&ca).at(&ca)).transpose()?;
         create_private_dir(dir).at(dir)?;
         let _lock = lock(dir)?;
-        let (path, file) = (dir.join(RELAYS), RelaysFile { version: RELAYS_VERSION, link: relays });
-        let text = serde_json::to_string_pretty(&file).map_err(|error| bad(&path, error))?;
-        replace_file(&path, (text + "\n").as_bytes()).at(&path)?;
+        RelaysFile::write(dir, relays)?;
         create_identity(&dir.join(IDENTITY))?;
         Self::open(dir)
     }
@@ -64,11 +81,11 @@ impl Home {
     pub fn open(dir: &Path) -> Result<Self> {
         let identity = read_identity(&dir.join(IDENTITY))?;
         let identity = Arc::new(identity.ok_or_else(|| Error::NoHome(dir.into()))?);
-        let path = dir.join(RELAYS);
-        let file: RelaysFile =
-            serde_json::from_slice(&fs::read(&path).at(&path)?).map_err(|e| bad(&path, e))?;
-        if file.version != RELAYS_VERSION {
-            return Err(bad(&path, format!("version {} needs a newer sealrun", file.version)));
+        let file = RelaysFile::read(dir)?;
+        if file.version < VERSION {
+            // Keeps earlier releases out, before anything is saved that they would misread.
+            let _lock = lock(dir)?;
+            RelaysFile::write(dir, RelaysFile::read(dir)?.link)?;
         }
         let dir = path::absolute(dir).at(dir)?;
         let same = dir.clone();
