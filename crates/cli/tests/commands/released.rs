@@ -3,6 +3,8 @@
 //!
 //! A worker drops nothing before it has run for 7 days, so they last whatever the date.
 
+mod people;
+
 use std::fs;
 use std::io::{self, Write};
 use std::net::SocketAddr;
@@ -15,8 +17,9 @@ use serde_json::Value;
 use crate::harness::{Process, Scratch, eventually, free_address};
 
 const SAVED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released");
-const LATEST: &str = "8d14afa";
-const RELEASES: [&str; 2] = ["e8c15ad", LATEST];
+const V0_1: &str = "8d14afa";
+const V0_2: &str = "4b546fb";
+const RELEASES: [&str; 3] = ["e8c15ad", V0_1, V0_2];
 /// The node's name. It listens elsewhere now.
 const SAVED_URL: &str = "ws://127.0.0.1:9499";
 
@@ -53,38 +56,43 @@ fn a_released_mirror_rebuilds_its_worker() {
 
 #[test]
 fn released_proofs_vouch_for_what_is_fetched_today() {
-    let (old, listen) = unpack(LATEST);
-    let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
-    for key in ["small", "failed", "large"] {
-        old.run(&format!("fetch lab/{key} --out {key}"));
-        old.run(&format!("verify proofs/{key} {key} --worker {}", old.read("address"))).exits(0);
-    }
-    old.write("large/large", vec![0; 100_000]);
-    old.run("verify proofs/large large").exits(1);
+    for release in [V0_1, V0_2] {
+        let (old, listen) = unpack(release);
+        let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
+        for key in ["small", "failed", "large"] {
+            old.run(&format!("fetch lab/{key} --out {key}"));
+            old.run(&format!("verify proofs/{key} {key} --worker {}", old.read("address")))
+                .exits(0);
+        }
+        old.write("large/large", vec![0; 100_000]);
+        old.run("verify proofs/large large").exits(1);
 
-    old.run("wait lab/running --out running").exits(12);
-    assert_eq!(old.read("running/part"), "half\n");
+        old.run("wait lab/running --out running").exits(12);
+        assert_eq!(old.read("running/part"), "half\n");
+    }
 }
 
 #[test]
 fn a_request_that_a_release_left_unsent_is_sent_once() {
-    let (old, listen) = unpack(LATEST);
-    let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
-    let unsent = saved(&old, "unsent.json");
-    let until = humantime::parse_rfc3339(unsent["may_start_until"].as_str().unwrap()).unwrap();
-    let is_valid = SystemTime::now() < until;
+    for release in [V0_1, V0_2] {
+        let (old, listen) = unpack(release);
+        let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
+        let unsent = saved(&old, "unsent.json");
+        let until = humantime::parse_rfc3339(unsent["may_start_until"].as_str().unwrap()).unwrap();
+        let is_valid = SystemTime::now() < until;
 
-    let job = old.run("wait lab/unsent --json").json();
-    assert_eq!(job["job"], unsent["job"]);
-    assert_eq!(job["state"], if is_valid { "succeeded" } else { "refused" });
-    old.run("run lab script 'text=echo late' --key unsent").exits(0).prints("late");
-    assert_eq!(old.read("runs"), "queued\nunsent\n");
+        let job = old.run("wait lab/unsent --json").json();
+        assert_eq!(job["job"], unsent["job"]);
+        assert_eq!(job["state"], if is_valid { "succeeded" } else { "refused" });
+        old.run("run lab script 'text=echo late' --key unsent").exits(0).prints("late");
+        assert_eq!(old.read("runs"), "queued\nunsent\n");
+    }
 }
 
 /// Each release reads these two files before the logs beside them, and stops at a later version.
 #[test]
 fn folders_keep_a_release_out_from_the_first_start() {
-    let (old, listen) = unpack(LATEST);
+    let (old, listen) = unpack(V0_1);
     let files = ["lab/journal/marks", "relay/mirror/journals/checkpoint"];
     let versions = || files.map(|file| fs::read(old.path(file)).unwrap()[0]);
     assert_eq!(versions(), [1, 1]);
@@ -103,7 +111,7 @@ fn folders_keep_a_release_out_from_the_first_start() {
 
 #[test]
 fn stop_says_what_to_do_about_a_released_worker_that_is_still_running() {
-    let (old, _) = unpack(LATEST);
+    let (old, _) = unpack(V0_1);
     let folder = fs::File::open(old.path("lab")).unwrap();
     folder.lock().unwrap();
     let socket = UnixListener::bind(old.path("lab/admin.sock")).unwrap();
@@ -120,8 +128,10 @@ fn unpack(release: &str) -> (Scratch, SocketAddr) {
     let unpacked = Command::new("tar").args(["-xmzf", &saved]).current_dir(old.path("")).status();
     assert!(unpacked.unwrap().success());
     let listen = free_address();
-    for file in ["lab/worker.toml", "owner/relays.json"] {
-        redirect(&old, file, listen);
+    for folder in fs::read_dir(old.path("")).unwrap() {
+        let folder = folder.unwrap().file_name().into_string().unwrap();
+        let files = ["worker.toml", "relays.json"].map(|file| format!("{folder}/{file}"));
+        files.iter().filter(|it| old.path(it).exists()).for_each(|it| redirect(&old, it, listen));
     }
     (old, listen)
 }
@@ -148,14 +158,19 @@ fn start_worker(old: &Scratch) -> Process {
     old.spawn("worker run --dir lab")
 }
 
-/// Asks from a home with no history, so that every answer is the worker's.
-fn expect_the_same_jobs(old: &Scratch) {
+/// Makes the home `laptop`, which has this person's identity and no history.
+fn second_laptop(old: &Scratch, of: &str) {
     fs::create_dir(old.path("laptop")).unwrap();
     for file in ["identity", "relays.json"] {
-        old.copy(&format!("owner/{file}"), &format!("laptop/{file}"));
+        old.copy(&format!("{of}/{file}"), &format!("laptop/{file}"));
     }
+    old.run_as("laptop", &format!("add lab {}", old.read("address"))).exits(0);
+}
+
+/// Asks from a home with no history, so that every answer is the worker's.
+fn expect_the_same_jobs(old: &Scratch) {
+    second_laptop(old, "owner");
     let ask = |line: &str| old.run_as("laptop", line);
-    ask(&format!("add lab {}", old.read("address"))).exits(0);
     for job in saved(old, "jobs.json").as_array().unwrap() {
         let key = job["key"].as_str().unwrap();
         let now = ask(&format!("wait lab/{key} --json")).json();
