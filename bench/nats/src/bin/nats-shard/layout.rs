@@ -33,6 +33,9 @@ pub struct Shape {
     /// The size of a piece of a result, or of an object.
     #[arg(long, default_value = "512")]
     chunk_kib: NonZeroUsize,
+    /// How long a result waits for others of the same user, to share their message.
+    #[arg(long, default_value_t = 250)]
+    pub linger_ms: u64,
     /// Have the worker send the user a copy once the result is stored. Otherwise the stream does.
     #[arg(long)]
     pub worker_replies: bool,

@@ -2,6 +2,7 @@
 //!
 //! `sealrun-lab peer-shard` runs this. It writes the plan, keeps the gates and judges the record.
 
+mod batches;
 mod layout;
 mod plan;
 mod user;

@@ -1,6 +1,6 @@
 //! What the lab asks of this machine, and the messages that carry it.
 
-use anyhow::{Context as _, Result};
+use anyhow::{Result, ensure};
 use async_nats::{
     Client, ConnectOptions,
     jetstream::{Context, context::ContextBuilder},
@@ -103,17 +103,19 @@ impl Site {
 }
 
 impl Piece {
-    pub fn encode(&self) -> Bytes {
-        let mut message = Vec::with_capacity(16 + self.bytes.len());
-        message.put_u64(self.job as u64);
-        message.put_u64(self.offset as u64);
+    pub fn encode_into(&self, message: &mut Vec<u8>) {
+        for number in [self.job, self.offset, self.bytes.len()] {
+            message.put_u32(number as u32);
+        }
         message.put_slice(&self.bytes);
-        message.into()
     }
 
-    pub fn decode(mut bytes: Bytes) -> Result<Self> {
-        let mut number = || bytes.try_get_u64().context("a result is cut short");
-        Ok(Self { job: number()? as usize, offset: number()? as usize, bytes })
+    /// Takes the first piece off a message.
+    pub fn decode_from(message: &mut Bytes) -> Result<Self> {
+        let mut number = || message.try_get_u32().map(|it| it as usize);
+        let (job, offset, len) = (number()?, number()?, number()?);
+        ensure!(len <= message.len(), "a result is cut short");
+        Ok(Self { job, offset, bytes: message.split_to(len) })
     }
 }
 

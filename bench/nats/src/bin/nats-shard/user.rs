@@ -84,8 +84,12 @@ async fn collect(
     let mut open: HashMap<_, _> =
         jobs.iter().map(|job| (job.number, (*job, Arrived::default()))).collect();
     let mut downloads = JoinSet::new();
+    let mut message = Bytes::new();
     while !open.is_empty() {
-        let piece = Piece::decode(inbox.next().await.context("the connection closed")?.payload)?;
+        if message.is_empty() {
+            message = inbox.next().await.context("the connection closed")?.payload;
+        }
+        let piece = Piece::decode_from(&mut message)?;
         // A piece comes twice if the worker had to send it again.
         let Some((job, arrived)) = open.get_mut(&piece.job) else { continue };
         let len = piece.bytes.len();

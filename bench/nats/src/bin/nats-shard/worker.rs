@@ -1,6 +1,7 @@
 //! One worker process: receive, claim, run, store.
 
 use crate::{
+    batches::Batches,
     layout::Shape,
     plan::{Job, Piece, Site, persist},
 };
@@ -17,7 +18,7 @@ use async_nats::{
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use rustix::process::{Signal, set_parent_process_death_signal};
-use std::{fs, process::Stdio};
+use std::{fs, process::Stdio, time::Duration};
 use tokio::{
     process::Command,
     sync::{Mutex, Semaphore},
@@ -32,6 +33,7 @@ struct Worker<'a> {
     slots: Semaphore,
     /// The sequence number of this worker's last claim.
     claimed: Mutex<u64>,
+    batches: Batches,
 }
 
 pub async fn run(shape: &Shape, site: &Site, number: usize) -> Result<()> {
@@ -54,8 +56,8 @@ pub async fn run(shape: &Shape, site: &Site, number: usize) -> Result<()> {
         .await?;
     println!();
 
-    let (slots, claimed) = (Semaphore::new(site.slots), Mutex::new(0));
-    let worker = &Worker { shape, site, number, client, jetstream, slots, claimed };
+    let (slots, claimed, batches) = (Semaphore::new(site.slots), Mutex::new(0), Batches::default());
+    let worker = &Worker { shape, site, number, client, jetstream, slots, claimed, batches };
     let each = |jobs: Vec<Job>| stream::iter(jobs).map(anyhow::Ok);
     requests
         .map(|message| anyhow::Ok(each(serde_json::from_slice(&message.payload)?)))
@@ -136,19 +138,21 @@ impl Worker<'_> {
     async fn store(&self, job: &Job, result: Bytes) -> Result<()> {
         let stream = self.shape.result_stream(self.site, self.number, job.number);
         let (user, size) = (self.site.global(job.user), self.shape.chunk_bytes());
-        let result = &result;
-        let stored = (0..result.len()).step_by(size).map(async |offset| {
-            let bytes = result.slice(offset..result.len().min(offset + size));
-            let piece = Piece { job: job.number, offset, bytes }.encode();
+        let send = async |message: Bytes| {
             let subject = format!("result.{stream}.{user}");
             persist(|| async {
-                Ok(self.jetstream.publish(subject.clone(), piece.clone()).await?.await?)
+                Ok(self.jetstream.publish(subject.clone(), message.clone()).await?.await?)
             })
             .await?;
             if self.shape.worker_replies {
-                self.client.publish(format!("inbox.{user}"), piece).await?;
+                self.client.publish(format!("inbox.{user}"), message).await?;
             }
             Ok(())
+        };
+        let limits = (Duration::from_millis(self.shape.linger_ms), size);
+        let stored = (0..result.len()).step_by(size).map(|offset| {
+            let bytes = result.slice(offset..result.len().min(offset + size));
+            self.batches.add(user, Piece { job: job.number, offset, bytes }, limits, &send)
         });
         try_join_all(stored).await.map(drop)
     }
