@@ -36,6 +36,10 @@ pub struct Options {
     /// shard that ends early does not relieve the relay.
     #[arg(long, default_value_t = 0)]
     stay_s: u64,
+    /// Stop this many seconds after the start, for a quick look at the relay under the flood's
+    /// peak. The verdict is then a failure, and the waits leave out the jobs that are still open.
+    #[arg(long)]
+    stop_s: Option<u64>,
     /// Use no proxies, for more connections than one process can carry. There is then no outage:
     /// the workers stay connected, and the users sign, save and send their jobs from the start on.
     #[arg(long, conflicts_with = "Faults")]
@@ -87,7 +91,11 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
     let drain = async {
         crowd.submit(fresh.into_iter().chain(newcomers)).await?;
         stage.say("all jobs are submitted");
-        crowd.settle(&mut cluster, PATIENCE).await
+        let Some(stop_s) = options.stop_s else {
+            return crowd.settle(&mut cluster, PATIENCE).await;
+        };
+        attendance.second(stop_s).await;
+        crowd.report().await
     };
     let (report, machine) = watch::during(start_us, None, drain).await?;
     let after = cpu_ms(&cluster, &crowd)?;
