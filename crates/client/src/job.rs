@@ -132,7 +132,7 @@ impl Job {
         // An alias has the same content, and its request is always at hand.
         let asked = book.job(request)?;
         let body = entry.request.as_ref().map(|(body, _)| body);
-        let content = body.or(asked.request.as_ref().map(|r| &r.0)).filter(|r| !r.task.is_empty());
+        let content = body.or(asked.request.as_ref().map(|r| &r.0)).filter(|r| r.task().is_some());
         let pinned = book.worker(entry.worker).filter(|pinned| pinned.card.is_some());
         let mut view = Self {
             job,
@@ -144,7 +144,7 @@ impl Job {
             worker: book.name_of(entry.worker),
             worker_address: entry.worker,
             user: body.map(|body| body.user),
-            task: content.map(|body| body.task.clone()),
+            task: content.and_then(|body| body.task()).map(Into::into),
             params: content.map(|body| body.params.clone()).unwrap_or_default(),
             cancel_requested: entry.cancel,
             deleted: entry.deleted,

@@ -1,5 +1,7 @@
 //! What is signed about a job: the user's request, and the worker's statements.
 
+pub use crate::action::Action;
+
 use crate::{
     Address, BlobId, Epoch, GrantId, Hash, JobId, Label, Reader, Secret, codec,
     limits::{MAX_NAME_BYTES, MAX_REQUEST_BYTES},
@@ -26,9 +28,8 @@ pub struct Request {
     pub deadline_ms: u64,
     #[cbor(n(5), with = "minicbor::bytes")]
     pub nonce: [u8; 16],
-    /// Empty in a request that exists only to cancel whatever job has, or would have, its key.
     #[n(6)]
-    pub task: String,
+    pub action: Action,
     #[n(7)]
     pub params: Params,
     #[n(8)]
@@ -42,6 +43,10 @@ pub struct Request {
     /// Who else may read the job. `None` leaves that to the task.
     #[n(11)]
     pub readers: Option<Vec<Reader>>,
+    /// The parameters that are meant as files. The others are meant as text. `None` does not say,
+    /// as in the requests of 0.2.0 and before.
+    #[n(12)]
+    pub files: Option<Vec<String>>,
 }
 
 /// A request whose signature, signer, addressee and size have been checked.
@@ -258,7 +263,8 @@ impl Request {
     ) -> Result<VerifiedRequest, VerifyError> {
         let job = JobId(user.verify(Label::Request, signed)?.0);
         let request: Self = codec::decode(&signed.body)?;
-        let longest_name = request.task.len().max(request.key.as_ref().map_or(0, String::len));
+        let longest_name =
+            request.task().map_or(0, str::len).max(request.key.as_ref().map_or(0, String::len));
         if signed.body.len() > MAX_REQUEST_BYTES || longest_name > MAX_NAME_BYTES {
             Err(VerifyError::TooLarge)
         } else if request.user != user.key().address() {
@@ -270,6 +276,23 @@ impl Request {
         }
     }
 
+    /// `None` for a cancel by key.
+    pub fn task(&self) -> Option<&str> {
+        self.action.task()
+    }
+
+    /// What to tell a user whose request repeats a job with these readers, if it names others.
+    pub fn reader_change(&self, fixed: &[Reader]) -> Option<String> {
+        let named = self.readers.as_deref()?;
+        let covers = |all: &[Reader], some: &[Reader]| some.iter().all(|it| all.contains(it));
+        if covers(named, fixed) && covers(fixed, named) {
+            return None;
+        }
+        let names = Vec::from_iter(fixed.iter().map(Reader::to_string)).join(", ");
+        let names = if names.is_empty() { "nobody else" } else { &names };
+        Some(format!("its readers cannot be changed, and are: {names}"))
+    }
+
     /// Equal for two requests that ask for the same work.
     pub fn content(&self) -> Hash {
         self.content_with(&self.params, self.input_contents()[0])
@@ -277,7 +300,7 @@ impl Request {
 
     /// The content that it would have with these parameters and this digest of its inputs.
     pub fn content_with(&self, params: &Params, inputs: Option<Hash>) -> Hash {
-        Hash::labelled("sealrun/1/content", &[&codec::encode(&(&self.task, params, inputs))])
+        Hash::labelled("sealrun/1/content", &[&codec::encode(&(&self.action, params, inputs))])
     }
 
     /// The digest of its input files without their metadata, and with their execute bits.

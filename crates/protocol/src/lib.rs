@@ -4,6 +4,7 @@
 //! [`message`]s between a client and a worker, or [`mirror`] messages; and those carry the
 //! [`signed`] requests and statements of [`job`].
 
+mod action;
 pub mod attachment;
 pub mod blob;
 pub mod cipher;

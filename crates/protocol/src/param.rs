@@ -23,6 +23,10 @@ pub enum ValueError {
     NotAChoice(String),
     #[error("must name a file or folder among the job's inputs")]
     NotAnInput,
+    #[error("takes a file, but was sent as text; repeat the command")]
+    SentAsText,
+    #[error("takes text, but was sent as a file; repeat the command")]
+    SentAsFile,
     #[error("must not contain a zero byte")]
     ZeroByte,
     #[error("is not usable as defined: {0}")]

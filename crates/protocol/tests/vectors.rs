@@ -2,7 +2,7 @@
 
 use sealrun_protocol::{
     Envelope, Epoch, GrantId, Identity, Label, Rng, Secret, codec,
-    job::{Outcome, Reason, Request, State, Statement, Verdict},
+    job::{Action, Outcome, Reason, Request, State, Statement, Verdict},
     keys::KeyError,
     message::{ClientMessage, WorkerMessage},
     session::{DataDigest, Initiator, Responder, SessionError},
@@ -83,12 +83,13 @@ fn make() -> Value {
         grant: GrantId([5; 16]),
         deadline_ms: 1_800_000_000_000,
         nonce: [6; 16],
-        task: "sequence".into(),
+        action: Action::Run("sequence".into()),
         params: [("cycles".into(), "150".into())].into(),
         key: Some("FC8812".into()),
         inputs: None,
         plain_inputs: None,
         readers: None,
+        files: None,
     };
     let sign = |by, label, body| codec::encode(&Signed::batch(by, label, vec![body])[0]);
     let request = |by, request: &Request| sign(by, Label::Request, codec::encode(request));

@@ -8,7 +8,7 @@ use sealrun_client::{
 use sealrun_fuzz::Edit;
 use sealrun_protocol::{
     Identity, Label, Secret, codec,
-    job::{Request, Statement, Verdict},
+    job::{Action, Request, Statement, Verdict},
     signed::Signed,
 };
 use std::{fs, net::TcpListener, path::Path, sync::LazyLock};
@@ -51,12 +51,13 @@ fn segment() -> Vec<u8> {
         grant: Default::default(),
         deadline_ms: 1_800_000_000_000,
         nonce: Default::default(),
-        task: "sequence".into(),
+        action: Action::Run("sequence".into()),
         params: [("cycles".into(), "151".into())].into(),
         key: Some("FC8812".into()),
         inputs: None,
         plain_inputs: None,
         readers: None,
+        files: None,
     };
     let signed = Signed::batch(&user, Label::Request, vec![codec::encode(&request)]).remove(0);
     let job = Request::id(&signed);

@@ -170,8 +170,8 @@ impl Checker {
         (job.spawns, job.open_at) = (job.spawns + 1, now);
         let (user, was_unknown) = (job.request.user, job.unknown);
         let first = job.key().map(|key| *self.keys.entry((user, key.into())).or_insert(id));
-        let consumes = job.request.task == REAGENT;
-        let left_in = (job.request.task == GUARDED).then(|| self.in_instrument.replace(id));
+        let consumes = job.request.task() == Some(REAGENT);
+        let left_in = (job.request.task() == Some(GUARDED)).then(|| self.in_instrument.replace(id));
         let knows = |by: &Informed| process == by.process || process >= by.from_process;
         if first.is_some_and(|first| first != id) {
             self.fail(Promise::P1, format!("job {id:?} ran with the key of {first:?}"));
@@ -350,7 +350,7 @@ impl Job {
     }
 
     fn may_share_key(&self) -> bool {
-        matches!(self.request.task.as_str(), REAGENT | "")
+        matches!(self.request.task(), Some(REAGENT) | None)
     }
 
     fn blob(&self) -> Option<BlobId> {

@@ -82,7 +82,7 @@ pub fn take_spare(
         entry.request.as_ref().is_some_and(|(earlier, _)| {
             (earlier.worker, &earlier.key) == (draft.worker, &draft.key)
                 && (tag.is_some()
-                    || (&earlier.task, &earlier.params) == (&draft.task, &draft.params))
+                    || (&earlier.action, &earlier.params) == (&draft.action, &draft.params))
         })
     };
     let known = tag.map_or_else(|| book.jobs(), |tag| book.tagged(tag).collect());

@@ -14,7 +14,7 @@ use futures_util::{StreamExt, future::join_all, stream};
 use sealrun_archive::Inputs;
 use sealrun_protocol::{
     Address, Hash, JobId, Now,
-    job::Params,
+    job::{Action, Params},
     limits::{MAX_INLINE_BYTES, MAX_SIGNED_BATCH},
 };
 use sealrun_storage::on_thread;
@@ -251,10 +251,6 @@ impl Client {
     /// A draft without its inputs, and the path that each file parameter was given.
     fn outline(&self, worker: Address, spec: Spec) -> Result<(Draft, BTreeMap<String, PathBuf>)> {
         let Spec { task, mut params, dir, key, readers, ttl, again, intent, .. } = spec;
-        // An empty task would mean a cancel.
-        if task.is_empty() {
-            return Err(crate::PlanError::Name.into());
-        }
         let mut files = BTreeMap::new();
         for name in self.file_params(worker, &task) {
             // An empty value leaves a parameter out.
@@ -268,15 +264,14 @@ impl Client {
         let lifetime_ms = ttl.map(|ttl| ttl.as_millis().try_into().unwrap_or(u64::MAX));
         let intent = intent.map(Hash);
         let draft = Draft {
-            worker,
-            task,
             params,
+            files: files.keys().cloned().collect(),
             key,
             readers,
             lifetime_ms,
             again,
             intent,
-            ..Draft::default()
+            ..Draft::new(worker, Action::Run(task))
         };
         Ok((draft, files))
     }
@@ -368,7 +363,7 @@ fn cancel_key(transaction: &mut Transaction, worker: Address, key: String) -> Re
     }
     // A pending request from here may yet lose the key to another, so name the key itself.
     let lifetime_ms = Some(CANCEL_LIFETIME_MS);
-    let draft = Draft { worker, key: Some(key), lifetime_ms, ..Draft::default() };
+    let draft = Draft { key: Some(key), lifetime_ms, ..Draft::new(worker, Action::CancelKey) };
     save(transaction, vec![draft]).map(|jobs| jobs[0]).map_err(without_index)
 }
 

@@ -110,7 +110,7 @@ impl Entry {
 
     /// The task that was asked for. A cancel by key has none.
     pub fn task(&self) -> Option<&str> {
-        self.request.as_ref().map(|(request, _)| &*request.task).filter(|task| !task.is_empty())
+        self.request.as_ref()?.0.task()
     }
 
     /// Whether the worker has signed that this request never started.

@@ -6,19 +6,20 @@ use super::{
 };
 use sealrun_protocol::{
     Address, Hash, JobId, Label, Now, Reader, codec,
-    job::{Params, Payload, Request, Verdict},
+    job::{Action, Params, Payload, Request, Verdict},
     limits::{DEFAULT_LIFETIME_MS, MAX_LIFETIME_MS, MAX_NAME_BYTES, MAX_REQUEST_BYTES},
     signed::Signed,
 };
 use std::collections::BTreeMap;
 
 /// A job that is not signed yet.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Draft {
     pub worker: Address,
-    /// Empty, with a key, to cancel whatever job has or would have that key.
-    pub task: String,
+    pub action: Action,
     pub params: Params,
+    /// The parameters that are files.
+    pub files: Vec<String>,
     pub key: Option<String>,
     pub inputs: Option<Payload>,
     /// See [`Request::plain_inputs`].
@@ -88,6 +89,24 @@ impl PlanError {
 }
 
 impl Draft {
+    pub fn new(worker: Address, action: Action) -> Self {
+        let (params, files, key, inputs, plain_inputs, readers, lifetime_ms, again, intent) =
+            Default::default();
+        Self {
+            worker,
+            action,
+            params,
+            files,
+            key,
+            inputs,
+            plain_inputs,
+            readers,
+            lifetime_ms,
+            again,
+            intent,
+        }
+    }
+
     /// Earlier jobs with these tags must be in the book before the draft is planned.
     pub fn tags(&self) -> impl Iterator<Item = Hash> {
         self.key.iter().flat_map(|key| key_tags(self.worker, key)).chain(self.intent)
@@ -141,7 +160,7 @@ impl Core {
             planned.insert(name.unwrap_or(work), job);
             jobs.push(job);
             bodies.push(body);
-            fresh.push((job, intent.filter(|_| !keyed), request.task.is_empty()));
+            fresh.push((job, intent.filter(|_| !keyed), request.action == Action::CancelKey));
         }
         self.started_ms.get_or_insert(now.wall_ms);
         let mut records = Vec::new();
@@ -182,8 +201,8 @@ impl Core {
         request: &Request,
         seen: &mut Consumers,
     ) -> Result<(), PlanError> {
-        let (book, task) = (&self.book, &request.task);
-        let Some(key) = &request.key else { return Ok(()) };
+        let book = &self.book;
+        let (Some(key), Action::Run(task)) = (&request.key, &request.action) else { return Ok(()) };
         let is_marked = || book.workers().any(|(_, pinned)| pinned.requires_key(task));
         if !*seen.tasks.entry(task.clone()).or_insert_with(is_marked) {
             return Ok(());
@@ -214,9 +233,9 @@ impl Core {
     }
 
     fn undated(&mut self, draft: Draft) -> Result<Request, PlanError> {
-        let Draft { worker, task, params, key, inputs, plain_inputs, readers, .. } = draft;
-        let name = key.as_ref().unwrap_or(&task);
-        if name.is_empty() || name.len().max(task.len()) > MAX_NAME_BYTES {
+        let Draft { worker, action, params, files, key, inputs, plain_inputs, readers, .. } = draft;
+        let mut names = action.task().into_iter().chain(key.as_deref()).peekable();
+        if names.peek().is_none() || names.any(|name| !(1..=MAX_NAME_BYTES).contains(&name.len())) {
             return Err(PlanError::Name);
         }
         let (user, nonce) = (self.identity.address(), self.rng.bytes());
@@ -228,8 +247,9 @@ impl Core {
             grant,
             deadline_ms,
             nonce,
-            task,
+            action,
             params,
+            files: Some(files),
             key,
             inputs,
             plain_inputs,

@@ -4,7 +4,7 @@ use sealrun_client::core::{Core, Draft, Event, Observer, Record};
 use sealrun_client::{Job, PlanError};
 use sealrun_protocol::{
     Envelope, Epoch, GrantId, Identity, JobId, Label, Now, Rng, SessionId, attachment, codec,
-    job::{Outcome, Request, State, Statement, Verdict},
+    job::{Action, Outcome, Request, State, Statement, Verdict},
     message::{Card, ClientMessage, TaskInfo, Wait, WorkerMessage},
     route::{Delivery, LinkCommand, LinkEvent, Route},
     session::{DataDigest, Responder},
@@ -83,7 +83,7 @@ impl Pair {
 
     pub fn draft(&self, number: usize) -> Draft {
         let params = [("n".into(), number.to_string())].into();
-        Draft { worker: self.worker.address(), task: "t".into(), params, ..Draft::default() }
+        Draft { params, ..Draft::new(self.worker.address(), Action::Run("t".into())) }
     }
 
     pub fn submit(&mut self, drafts: Vec<Draft>) -> Result<Vec<JobId>, PlanError> {

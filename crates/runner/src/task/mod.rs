@@ -169,6 +169,21 @@ impl Task {
         Ok(values.into_iter().map(|(name, value)| (name.to_owned(), value)).collect())
     }
 
+    /// Whether each value is what its sender meant it to be, where `files` names those that are
+    /// files. A sender may have known an earlier definition.
+    pub fn check_kinds(&self, params: &Params, files: Option<&[String]>) -> Result<(), ParamError> {
+        let Some(files) = files else { return Ok(()) };
+        for (name, _) in params.iter().filter(|(_, value)| !value.is_empty()) {
+            let error = match (self.params.get(name).map(Param::is_file), files.contains(name)) {
+                (Some(true), false) => ValueError::SentAsText,
+                (Some(false), true) => ValueError::SentAsFile,
+                _ => continue,
+            };
+            return Err(ParamError::Invalid(name.clone(), error));
+        }
+        Ok(())
+    }
+
     /// Passes exactly when [`Self::launch`] does.
     pub fn check(&self, params: &Params) -> Result<(), ParamError> {
         self.launch(JobId::default(), params).map(drop)

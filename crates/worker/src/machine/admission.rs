@@ -4,8 +4,8 @@
 //! job that ran is never called refused, and a late retry still gets its result.
 
 use super::{
-    Mode, Result, Worker, action::Action, ending::unstarted, lookup::Spent, scheduler::Active,
-    sessions::Caller, space::Upload,
+    Mode, Result, Worker, ending::unstarted, lookup::Spent, scheduler::Active, sessions::Caller,
+    space::Upload,
 };
 use crate::state::{
     Phase,
@@ -14,7 +14,7 @@ use crate::state::{
 };
 use sealrun_protocol::{
     BlobId, Hash, JobId, codec,
-    job::{Payload, Reason, Request, State, Verdict, VerifiedRequest},
+    job::{Action, Payload, Reason, Request, State, Verdict, VerifiedRequest},
     job_key,
     limits::{CHUNK_BYTES, MAX_LIFETIME_MS, MAX_PAYLOAD_BYTES},
     message::{Wait, WorkerMessage},
@@ -112,7 +112,7 @@ impl<D: Disk> Worker<D> {
     ) -> Result {
         let job = request.job();
         let cancel =
-            cancel || Action::of(&request) == Action::CancelKey || self.is_cancelled_by_fleet(job);
+            cancel || request.action == Action::CancelKey || self.is_cancelled_by_fleet(job);
         let grant = self.state.grants.get(&request.grant).filter(|g| g.address == request.user);
         let grant = grant.cloned();
         let spent = match &grant {
@@ -153,8 +153,7 @@ impl<D: Disk> Worker<D> {
             (Decision::Accept { task }, _) => {
                 let keyed = grant.as_ref().zip(request.key.as_ref());
                 let key = keyed.map(|(grant, key)| KeyId::new(&grant.name, key));
-                let scope =
-                    keyed.map(|(grant, _)| self.scope_for(grant, Action::of(&request).task()));
+                let scope = keyed.map(|(grant, _)| self.scope_for(grant, request.task()));
                 let readers = self.readers_for(&request).filter(|_| !cancel);
                 let (signed, request) = request.into_parts();
                 let upload = self.uploads.take(job);
@@ -203,7 +202,7 @@ impl<D: Disk> Worker<D> {
 
     fn spent_for(&mut self, job: JobId, request: &Request, grant: &Grant) -> Result<Option<Spent>> {
         let Some(key) = &request.key else { return Ok(None) };
-        self.spent(grant, key, Action::of(request).task(), Some(job))
+        self.spent(grant, key, request.task(), Some(job))
     }
 
     /// The answer to a request that the journal may once have had, and can no longer record.
@@ -285,7 +284,7 @@ impl<D: Disk> Worker<D> {
         if let Some(Err(why)) = request.key.as_deref().map(job_key::check) {
             return Err((Reason::BadKey, why.to_string()));
         }
-        let Action::Run(name) = Action::of(request) else { return Ok(Hash::default()) };
+        let Action::Run(name) = &request.action else { return Ok(Hash::default()) };
         // Even a cancel, which would otherwise spend that task's key for those who may run it.
         if !grant.allows(name) {
             return Err((Reason::NotAllowed, format!("this user may not run the task {name:?}")));
@@ -298,7 +297,8 @@ impl<D: Disk> Worker<D> {
         if task.require_key && request.key.is_none() {
             return Err((Reason::KeyRequired, format!("the task {name:?} needs a key")));
         }
-        task.check(&request.params)
+        task.check_kinds(&request.params, request.files.as_deref())
+            .and_then(|()| task.check(&request.params))
             .map_err(|error| (Reason::BadParameters, clip(error.to_string())))?;
         self.check_readers(request).map_err(|why| (Reason::BadParameters, clip(why)))?;
         if let Some(blob) = request.inputs.as_ref().and_then(Payload::blob)

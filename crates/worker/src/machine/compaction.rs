@@ -9,7 +9,7 @@
 
 mod claims;
 
-use super::{Effect, Result, Worker, action::Action, commits::Step, lookup::Work};
+use super::{Effect, Result, Worker, commits::Step, lookup::Work};
 use crate::state::{
     Job, Phase, Subject, UNWRITTEN,
     ledger::KeyHome,
@@ -132,7 +132,7 @@ impl<D: Disk> Worker<D> {
             let summary =
                 self.outcome(job, known)?.summary(self.last_statement(job, known)?.digest());
             let work = Work::of(&accepted, &self.config.tasks)?;
-            let ([content, canonical], task) = (work.digests(), work.action().map(Action::encode));
+            let ([content, canonical], task) = (work.digests(), work.action().cloned());
             let (scope, canonical) = (accepted.scope, canonical.filter(|_| canonical != content));
             let refolded = accepted.refolded();
             let spent = SpentKey { key, job, content, summary, scope, task, canonical, refolded };

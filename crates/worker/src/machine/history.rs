@@ -1,6 +1,6 @@
 //! Lists a user's jobs, a page at a time, from the journal's newest entry back.
 
-use super::{Result, Worker, action::Action, sessions::Caller};
+use super::{Result, Worker, sessions::Caller};
 use crate::state::{
     Job, Phase,
     record::{Accepted, Claim, Record},
@@ -123,7 +123,7 @@ impl<D: Disk> Worker<D> {
         Ok(Row {
             job,
             user: request.user,
-            task: Action::of(&request).task().map(Into::into),
+            task: request.task().map(Into::into),
             params: request.params,
             key: request.key,
             accepted_ms: codec::decode::<Statement>(&accepted.receipt.body)?.time_ms,

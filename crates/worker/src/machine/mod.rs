@@ -19,7 +19,6 @@
 //! `packing` and `replies`, in that order, and waits in `recording` before each step that the world
 //! can see.
 
-mod action;
 mod admin;
 mod admission;
 mod adoption;

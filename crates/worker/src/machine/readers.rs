@@ -114,7 +114,7 @@ impl<D: Disk> Worker<D> {
 
     /// Those that the request names, or else its task. `None` for nobody.
     pub(super) fn readers_for(&self, request: &Request) -> Option<Vec<Reader>> {
-        let of_task = || Some(&self.config.tasks.get(&request.task)?.readers);
+        let of_task = || Some(&self.config.tasks.get(request.task()?)?.readers);
         request.readers.as_ref().or_else(of_task).filter(|readers| !readers.is_empty()).cloned()
     }
 

@@ -98,8 +98,9 @@ impl<D: Disk> Worker<D> {
             let request: Request = codec::decode(&self.accepted(job, known)?.request.body)?;
             if let Verdict::Ended(Outcome { output: Some(Payload::Blob(blob)), .. }) =
                 self.last_verdict(job, known)?.verdict
+                && let Some(task) = request.task()
             {
-                self.space.note_result(&request.task, blob.len);
+                self.space.note_result(task, blob.len);
             }
         }
         Ok(())

@@ -132,7 +132,7 @@ impl<D: Disk> Worker<D> {
             "job": job,
             "user": self.state.grants.get(&known.grant).map(|grant| &grant.name),
             "address": request.user,
-            "task": request.task,
+            "task": request.task(),
             "params": request.params,
             "key": request.key,
             "accepted_at": timestamp(receipt.time_ms),

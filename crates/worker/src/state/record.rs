@@ -4,7 +4,7 @@ use super::{filings::Note, ledger::KeyId, pauses::Pauses};
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, BlobId, GrantId, Hash, JobId, Reader, Secret, codec,
-    job::{KeyScope, Outcome, Request, Summary},
+    job::{Action, KeyScope, Outcome, Request, Summary},
     signed::Signed,
 };
 use sealrun_runner::SupervisorId;
@@ -187,7 +187,7 @@ pub struct SpentKey {
     #[n(4)]
     pub scope: Option<KeyScope>,
     #[n(5)]
-    pub task: Option<String>,
+    pub task: Option<Action>,
     /// The content with its parameters canonically spelled, where that differs.
     #[n(6)]
     pub canonical: Option<Hash>,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use sealrun_mirror::Mirror;
 use sealrun_protocol::{
     Envelope, Identity, JobId, Label, Now, Rng, attachment, codec,
-    job::{Outcome, Request, State, Statement, Verdict},
+    job::{Action, Outcome, Request, State, Statement, Verdict},
     mailbox::{Letter, MailboxKey, Message, Name, Search},
     message::{Card, ClientMessage, WorkerMessage},
     route::{Delivery, LinkCommand, LinkEvent, MirrorInfo, Route},
@@ -164,12 +164,13 @@ impl Bench {
             grant: card.grant.unwrap_or_default(),
             deadline_ms: card.time_ms + 3_600_000,
             nonce: self.rng.bytes(),
-            task: task.into(),
+            action: if task.is_empty() { Action::CancelKey } else { Action::Run(task.into()) },
             params: Default::default(),
             key: None,
             inputs: None,
             plain_inputs: None,
             readers: None,
+            files: None,
         };
         change(&mut request);
         Signed::batch(&self.users[user], Label::Request, vec![codec::encode(&request)]).remove(0)

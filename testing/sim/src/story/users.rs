@@ -7,8 +7,11 @@ use crate::{
 };
 use sealrun_client::core::Draft;
 use sealrun_protocol::{
-    Address, BlobId, GrantId, Hash, Label, codec, job::Request, limits::MAX_LIFETIME_MS,
-    message::ClientMessage, signed::Signed,
+    Address, BlobId, GrantId, Hash, Label, codec,
+    job::{Action, Request},
+    limits::MAX_LIFETIME_MS,
+    message::ClientMessage,
+    signed::Signed,
 };
 use std::time::Duration;
 
@@ -75,18 +78,21 @@ impl Story {
     pub(super) fn draft(&mut self, task: &str) -> Draft {
         self.drafts += 1;
         let params = [("n".into(), self.drafts.to_string())].into();
-        Draft { worker: self.world.worker.address(), task: task.into(), params, ..Draft::default() }
+        Draft { params, ..Draft::new(self.world.worker.address(), Action::Run(task.into())) }
     }
 
     fn any_draft(&mut self) -> Draft {
         let tasks = [
             "quick", "quick", "slow", "slow", "single", "guarded", "guarded", "reagent", "reagent",
-            "reagent", "", "absent",
+            "reagent", "cancel", "absent",
         ];
         let task = self.world.dice.pick(&tasks);
         let (mut draft, key) = (self.draft(task), self.key());
         let dice = &mut self.world.dice;
-        if dice.percent(if matches!(task, "reagent" | "") { 95 } else { 10 }) {
+        if task == "cancel" {
+            draft.action = Action::CancelKey;
+        }
+        if dice.percent(if matches!(task, "reagent" | "cancel") { 95 } else { 10 }) {
             // Mostly the same content as others with this key, and sometimes a conflict.
             draft.params.insert("n".into(), dice.pick(&["1", "1", "1", "2"]).into());
             (draft.key, draft.again) = (Some(key), dice.percent(50));

@@ -221,7 +221,7 @@ impl World {
             && runner.running.len() < runner.slots
             && let Some(job) = runner.waiting.pop_front().map(|permit| permit.job())
         {
-            let task = self.checker.request(job).map(|request| request.task.as_str());
+            let task = self.checker.request(job).and_then(|request| request.task());
             // Its story is about time, and requires it to succeed whatever the dice say.
             let is_sure = task == Some("marathon");
             let time = match task {

@@ -30,7 +30,7 @@ impl<D: Disk> Worker<D> {
                 "bytes": bytes,
                 "since": timestamp(time_ms),
                 "user": self.state.grants.get(&known.grant).map(|grant| &grant.name),
-                "task": request.task,
+                "task": request.task(),
                 "key": request.key,
             }));
         }

@@ -1,12 +1,12 @@
 //! Whether two requests with one key ask for the same work, and if not, what differs.
 
 use crate::{
-    machine::{Result, action::Action, admission::clip},
+    machine::{Result, admission::clip},
     state::record::{Accepted, SpentKey},
 };
 use sealrun_protocol::{
     Hash, codec,
-    job::{Params, Request},
+    job::{Action, Params, Request},
 };
 use sealrun_runner::Tasks;
 use std::collections::BTreeSet;
@@ -15,7 +15,7 @@ const SHOWN_CHARS: usize = 64;
 
 /// What a job that spent a key asked for.
 pub enum Work {
-    /// With its parameters in their canonical spelling.
+    /// With its parameters in their canonical spelling. Its readers are those that it was given.
     Whole(Box<Request>, Params),
     /// The job has been dropped.
     Digests(Box<SpentKey>),
@@ -23,19 +23,23 @@ pub enum Work {
 
 impl Work {
     pub fn of(accepted: &Accepted, tasks: &Tasks) -> Result<Self> {
-        let request: Request = codec::decode(&accepted.request.body)?;
+        let readers = Some(accepted.readers.clone().unwrap_or_default());
+        let request = Request { readers, ..codec::decode(&accepted.request.body)? };
         let [given, filled] = canonical(&request, tasks);
         // Under another definition, today's defaults may not be the ones that it ran with.
-        let is_same = tasks.get(&request.task).is_some_and(|task| task.digest() == accepted.task);
+        let is_same = request
+            .task()
+            .and_then(|name| tasks.get(name))
+            .is_some_and(|task| task.digest() == accepted.task);
         Ok(Self::Whole(request.into(), if is_same { filled } else { given }))
     }
 
     /// An older entry of the ledger does not say.
-    pub fn action(&self) -> Option<Action<'_>> {
+    pub fn action(&self) -> Option<&Action> {
         match self {
-            Self::Whole(request, _) => Some(Action::of(request)),
-            Self::Digests(spent) if spent.content.is_none() => Some(Action::CancelKey),
-            Self::Digests(spent) => spent.task.as_deref().map(Action::decode),
+            Self::Whole(request, _) => Some(&request.action),
+            Self::Digests(spent) if spent.content.is_none() => Some(&Action::CancelKey),
+            Self::Digests(spent) => spent.task.as_ref(),
         }
     }
 
@@ -44,7 +48,7 @@ impl Work {
     }
 
     pub fn is_cancel(&self) -> bool {
-        self.action() == Some(Action::CancelKey)
+        self.action() == Some(&Action::CancelKey)
     }
 
     /// Its content as typed, and as canonically spelled.
@@ -61,9 +65,7 @@ impl Work {
 
     /// `None` for the same work. A cancel by key matches anything.
     pub fn difference(&self, request: &Request, tasks: &Tasks) -> Option<String> {
-        if self.is_cancel() || Action::of(request) == Action::CancelKey {
-            return None;
-        }
+        let asked = request.task().filter(|_| !self.is_cancel())?;
         let ([given, filled], inputs) = (canonical(request, tasks), request.input_contents());
         let digests = self.digests();
         let is_same = |params| {
@@ -72,11 +74,12 @@ impl Work {
                 .any(|&inputs| digests.contains(&Some(request.content_with(params, inputs))))
         };
         if [&request.params, &given, &filled].into_iter().any(is_same) {
-            return None;
+            let Self::Whole(first, _) = self else { return None };
+            return request.reader_change(first.readers.as_deref()?).map(clip);
         }
         Some(match (self, self.task()) {
-            (_, Some(task)) if task != request.task => {
-                format!("the task was {task:?}, and is now {:?}", request.task)
+            (_, Some(task)) if task != asked => {
+                format!("the task was {task:?}, and is now {asked:?}")
             }
             (Self::Whole(first, before), _) => {
                 // What was typed alike is no difference, even where only one side could be spelled out.
@@ -104,7 +107,7 @@ impl Work {
 
 /// The parameters in one spelling: those that were given, and those with the defaults added.
 fn canonical(request: &Request, tasks: &Tasks) -> [Params; 2] {
-    let filled = tasks.get(&request.task).and_then(|task| task.canonical(&request.params).ok());
+    let filled = request.task().and_then(|name| tasks.get(name)?.canonical(&request.params).ok());
     let filled = filled.unwrap_or_else(|| request.params.clone());
     let mut given = filled.clone();
     given.retain(|name, _| request.params.contains_key(name));

@@ -13,6 +13,7 @@ pub struct Active {
     pub(super) place: Place,
     pub(super) stage: Stage,
     params: Params,
+    files: Option<Vec<String>>,
     key: Option<String>,
     /// The digest of its task's definition when it was accepted, and at its start if that differs.
     accepted_under: Hash,
@@ -54,10 +55,13 @@ impl Active {
         definition: Hash,
         upload: Option<BlobId>,
     ) -> Self {
+        // A cancel by key ends in the entry that accepts it, so it is never queued.
+        let task = request.task().unwrap_or_default().into();
         Self {
-            place: Place { user, task: request.task, order: 0, request_bytes },
+            place: Place { user, task, order: 0, request_bytes },
             stage: Stage::Queued,
             params: request.params,
+            files: request.files,
             key: request.key,
             accepted_under: definition,
             started_under: None,
@@ -127,7 +131,8 @@ impl Active {
         if task.require_key && self.key.is_none() {
             return Err(format!("the task {name:?} now needs a key"));
         }
-        let launch = task.launch(job, &self.params);
+        let kinds = task.check_kinds(&self.params, self.files.as_deref());
+        let launch = kinds.and_then(|()| task.launch(job, &self.params));
         let mut launch = launch.map_err(|why| format!("the task {name:?} has changed: {why}"))?;
         launch.has_inputs |= self.inputs.is_some();
         (launch.user, launch.key) = (self.place.user.clone(), self.key.clone());

@@ -195,7 +195,7 @@ impl Uploads {
             let (blob, whole) = (&upload.blob, sealed(upload.blob.len));
             let with_it = next_start.max(Room::on_disk(whole));
             let rest = Room { disk: whole.saturating_sub(*received), mirrors: whole };
-            let own = rest + for_result(&upload.request.task);
+            let own = rest + upload.request.task().map(&for_result).unwrap_or_default();
             // Mirrors promise a blob all its room at its first piece, so this one may have had it.
             let mut needed = own + with_it;
             if *running && !jobs_lack_mirrors {
