@@ -1,5 +1,7 @@
 //! A disk in memory that fails on demand, for tests and the simulator.
 
+mod folder;
+
 use crate::{Disk, SyncTicket};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -31,6 +33,7 @@ struct State {
     sync_failed: bool,
     operations_left: Option<u64>,
     capacity: Option<u64>,
+    tree: folder::Tree,
 }
 
 enum Change {
@@ -97,6 +100,7 @@ impl FakeDisk {
             }
         }
         state.visible = state.durable.clone();
+        state.tree.power_loss(seed);
         state.reopen();
     }
 
@@ -152,20 +156,18 @@ impl FakeDisk {
 
     /// Another disk with the files as a reader sees them now: a backup, or a clone.
     pub fn copy(&self) -> Self {
-        let files = self.state().visible.clone();
-        Self(Arc::new(Mutex::new(State {
-            durable: files.clone(),
-            visible: files,
-            ..State::default()
-        })))
+        let copy = Self::new();
+        copy.restore(self);
+        copy
     }
 
     /// Rolls back to a [`FakeDisk::copy`]. Restoring a new disk wipes this one.
     pub fn restore(&self, backup: &Self) {
         let files = backup.state().visible.clone();
+        let tree = backup.state().tree.synced();
         let capacity = self.state().capacity;
         *self.state() =
-            State { durable: files.clone(), visible: files, capacity, ..State::default() };
+            State { durable: files.clone(), visible: files, capacity, tree, ..State::default() };
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -263,7 +265,7 @@ impl State {
     }
 
     fn used(&self) -> u64 {
-        self.visible.values().map(|bytes| bytes.len() as u64).sum()
+        self.visible.values().map(|bytes| bytes.len() as u64).sum::<u64>() + self.tree.used_bytes
     }
 
     fn free(&self) -> u64 {

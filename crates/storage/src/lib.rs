@@ -1,13 +1,15 @@
 //! What sealrun's parties need of a disk.
 //!
-//! [`Disk`] is one folder of files, behind an interface that a simulator can fake. [`frames`] scans
-//! a log, [`checksum`] guards a small file, and [`os`] holds what each system does its own way.
+//! [`Disk`] is one folder of files, behind an interface that a simulator can fake. [`folder`] is
+//! the same for large files. [`frames`] scans a log, [`checksum`] guards a small file, and [`os`]
+//! holds what each system does its own way.
 
 pub mod checksum;
 pub mod direct;
 #[cfg(any(test, feature = "fake"))]
 pub mod fake;
 mod files;
+pub mod folder;
 pub mod frames;
 pub mod os;
 mod per_process;

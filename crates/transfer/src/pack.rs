@@ -98,11 +98,11 @@ pub fn each_chunk(
 pub fn seal_into(len: u64, read: &impl ReadAt, spool: &Path) -> Result<Blob, Error> {
     let key = Secret(Rng::system().bytes());
     let open = || PieceFile::create(spool, id_of(&key));
-    open().and_then(|it| it.file.set_len(0)).at(spool)?;
+    open().and_then(|it| it.file.resize(0)).at(spool)?;
     let blob = seal(len, read, key, |pieces| {
         open().and_then(|it| it.write(pieces, Access::Direct)).at(spool)
     })?;
-    open().and_then(|it| sealrun_storage::os::sync_all(&it.file)).at(spool)?;
+    open().and_then(|it| it.file.sync()).at(spool)?;
     sealrun_storage::sync_name(spool).at(spool)?;
     Ok(blob)
 }

@@ -6,9 +6,13 @@
 use crate::pieces::{Piece, runs_of};
 use bytes::Bytes;
 use sealrun_protocol::{BlobId, blob::TAG_BYTES, limits::PIECE_BYTES};
-use sealrun_storage::FileExt;
-use sealrun_storage::direct::{self, BLOCK_BYTES, Scratch};
+use sealrun_storage::{
+    direct::{BLOCK_BYTES, Scratch},
+    folder::OpenFile,
+};
 use std::{fs::File, io, ops::Range, path::Path};
+
+pub use sealrun_storage::folder::Access;
 
 const VERSION: u8 = 1;
 /// The version, then the piece's length and checksum as big-endian 32-bit numbers.
@@ -18,28 +22,31 @@ pub const SLOT_BYTES: usize = (HEADER_BYTES + MAX_SEALED_BYTES).next_multiple_of
 
 /// For one thread at a time.
 pub struct PieceFile {
-    pub file: File,
+    pub file: Box<dyn OpenFile>,
     id: BlobId,
 }
 
-/// How a call reaches the disk.
-#[derive(Clone, Copy)]
-pub enum Access {
-    /// For pieces that are about to be read again. The caller must sync writes at once.
-    Cached,
-    /// For a read that must see the disk itself, or a write that is not synced soon.
-    Direct,
-}
-
 impl PieceFile {
+    pub fn new(file: Box<dyn OpenFile>, id: BlobId) -> Self {
+        Self { file, id }
+    }
+
     pub fn open(path: &Path, id: BlobId) -> io::Result<Self> {
-        Ok(Self { file: File::open(path)?, id })
+        Ok(Self::new(Box::new(File::open(path)?), id))
     }
 
     pub fn create(path: &Path, id: BlobId) -> io::Result<Self> {
         let mut options = sealrun_storage::os::private_options();
         options.read(true).write(true).create(true).truncate(false);
-        Ok(Self { file: options.open(path)?, id })
+        Ok(Self::new(Box::new(options.open(path)?), id))
+    }
+
+    /// Lengthens the file, with a hole, until it reaches into the last of so many slots.
+    pub fn reach(&self, count: u32) -> io::Result<()> {
+        match count > 1 && Self::count(self.file.size()?) < count {
+            true => self.file.resize(offset(count - 1) + 1),
+            false => Ok(()),
+        }
     }
 
     /// How many slots a file of this length reaches into.
@@ -61,24 +68,16 @@ impl PieceFile {
                 slot[end..].fill(0);
                 unused = SLOT_BYTES - end.next_multiple_of(BLOCK_BYTES);
             }
-            let (bytes, offset) = (&bytes[..bytes.len() - unused], offset(run[0].0));
-            match access {
-                Access::Cached => self.file.write_all_at(bytes, offset)?,
-                Access::Direct => direct::write_at(&self.file, bytes, offset)?,
-            }
+            self.file.write(offset(run[0].0), &bytes[..bytes.len() - unused], access)?;
         }
         Ok(())
     }
 
     /// The pieces of one run that are there and intact.
     pub fn read(&self, run: Range<u32>, access: Access) -> io::Result<Vec<Piece>> {
-        let len = self.file.metadata()?.len();
-        let left = len.saturating_sub(offset(run.start));
+        let left = self.file.size()?.saturating_sub(offset(run.start));
         let mut bytes = Scratch::new(left.min((run.len() * SLOT_BYTES) as u64) as usize);
-        match access {
-            Access::Cached => self.file.read_exact_at(&mut bytes, offset(run.start)),
-            Access::Direct => direct::read_at(&self.file, &mut bytes, offset(run.start)),
-        }?;
+        self.file.read(offset(run.start), &mut bytes, access)?;
         let slots = run.zip(bytes.chunks(SLOT_BYTES));
         Ok(slots.filter_map(|(index, slot)| Some((index, self.parse(index, slot)?))).collect())
     }

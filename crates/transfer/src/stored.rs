@@ -13,10 +13,12 @@ use sealrun_protocol::{
     BlobId,
     blob::{PIECES_PER_CHUNK, runs},
 };
-use sealrun_storage::on_disk;
+use sealrun_storage::{
+    folder::{Folder, Listed, OpenFile, RealFolder, unless_missing},
+    on_disk,
+};
 use std::{
-    fs,
-    io::{self, ErrorKind},
+    io,
     ops::Range,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard},
@@ -29,9 +31,9 @@ const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
 /// Between two runs of a scrub, which holds it to about 50 MB/s.
 const SCRUB_PAUSE: Duration = Duration::from_millis(20);
 
-/// All calls but [`Stored::new`] may block.
+/// All calls but those that make one may block.
 pub struct Stored {
-    dir: PathBuf,
+    folder: Arc<dyn Folder>,
     id: BlobId,
     /// Another process owns the file.
     is_borrowed: bool,
@@ -52,7 +54,7 @@ struct State {
 /// Pieces that are in a blob's file, and do not count until they are synced.
 #[must_use]
 pub struct Unsynced {
-    file: Option<fs::File>,
+    file: Option<Box<dyn OpenFile>>,
     count: u32,
     indexes: Pieces,
 }
@@ -65,17 +67,15 @@ enum Place {
     Removed,
 }
 
-/// The blobs in a folder, each with the length of its file.
+/// The blobs in a folder, each with the bytes that its file holds.
 pub fn list(dir: &Path) -> io::Result<Vec<(BlobId, u64)>> {
-    let mut blobs = Vec::new();
-    for entry in fs::read_dir(dir)? {
-        let entry = entry?;
-        let name = entry.file_name();
-        if let Some(Ok(id)) = name.to_str().map(|name| name.trim_end_matches(".part").parse()) {
-            blobs.push((id, entry.metadata().map_or(0, |metadata| metadata.len())));
-        }
-    }
-    Ok(blobs)
+    let blobs = list_in(&*RealFolder::at(dir))?;
+    Ok(blobs.into_iter().map(|(id, file)| (id, file.allocated.min(file.len))).collect())
+}
+
+pub fn list_in(folder: &dyn Folder) -> io::Result<Vec<(BlobId, Listed)>> {
+    let parse = |file: Listed| Some((file.name.trim_end_matches(".part").parse().ok()?, file));
+    Ok(folder.list()?.into_iter().filter_map(parse).collect())
 }
 
 /// Never ends. Damage that it finds is discarded, and so is repaired like any missing piece.
@@ -90,11 +90,7 @@ pub async fn scrub_daily(list: impl Fn() -> Vec<Arc<Stored>>) {
 
 /// Whether a client supplied the blob.
 pub fn is_upload(dir: &Path, id: BlobId) -> bool {
-    upload_marker(dir, id).exists()
-}
-
-fn upload_marker(dir: &Path, id: BlobId) -> PathBuf {
-    dir.join(format!("{id}.upload"))
+    dir.join(format!("{id}.upload")).exists()
 }
 
 impl Stored {
@@ -103,13 +99,22 @@ impl Stored {
         id: BlobId,
         on_change: impl Fn(&Pieces) + Send + Sync + 'static,
     ) -> Arc<Self> {
+        Self::in_folder(RealFolder::at(dir), id, on_change)
+    }
+
+    pub fn in_folder(
+        folder: Arc<dyn Folder>,
+        id: BlobId,
+        on_change: impl Fn(&Pieces) + Send + Sync + 'static,
+    ) -> Arc<Self> {
         let (state, on_change) = (Mutex::new(None), Box::new(on_change));
-        Arc::new(Self { dir, id, is_borrowed: false, state, on_change })
+        Arc::new(Self { folder, id, is_borrowed: false, state, on_change })
     }
 
     /// For reading a blob that another process owns. Damage that it finds is left on the disk.
     pub fn borrowed(dir: PathBuf, id: BlobId) -> Self {
-        Self { dir, id, is_borrowed: true, state: Mutex::new(None), on_change: Box::new(|_| {}) }
+        let (folder, state) = (RealFolder::at(dir), Mutex::new(None));
+        Self { folder, id, is_borrowed: true, state, on_change: Box::new(|_| {}) }
     }
 
     pub fn try_held(&self) -> io::Result<Pieces> {
@@ -118,16 +123,15 @@ impl Stored {
 
     /// Reads the file again, and so finds pieces that a failed read made it give up.
     pub fn rescan(&self, count: u32) -> io::Result<Pieces> {
-        let piece_file =
-            self.with_state(|state| match PieceFile::open(&self.path(state.place), self.id) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {
-                    state.held.clear();
-                    Ok(None)
-                }
-                piece_file => piece_file.map(Some),
-            })?;
+        let piece_file = self.with_state(|state| {
+            let piece_file = self.open(state.place)?;
+            if piece_file.is_none() {
+                state.held.clear();
+            }
+            Ok(piece_file)
+        })?;
         let Some(piece_file) = piece_file else { return Ok(Pieces::new()) };
-        piece_file.file.sync_data()?;
+        piece_file.file.sync()?;
         let mut found = Pieces::new();
         for run in runs(0..count) {
             found.extend(piece_file.read(run, Access::Direct)?.iter().map(|it| it.0..it.0 + 1));
@@ -150,7 +154,7 @@ impl Stored {
         let mut new = pieces.to_vec();
         let piece_file = self.with_state(|state| {
             new.retain(|(index, _)| *index < count && !state.held.contains(index));
-            if new.is_empty() { Ok(None) } else { self.open_to_write(state).map(Some) }
+            if new.is_empty() { Ok(None) } else { self.open_to_write(state, count).map(Some) }
         })?;
         piece_file.iter().try_for_each(|piece_file| piece_file.write(&new, Access::Cached))?;
         let indexes = new.iter().map(|&(index, _)| index..index + 1).collect();
@@ -158,11 +162,11 @@ impl Stored {
     }
 
     pub fn sync(&self, Unsynced { file, count, indexes }: Unsynced) -> io::Result<Pieces> {
-        file.iter().try_for_each(|file| file.sync_data())?;
+        file.iter().try_for_each(|file| file.sync())?;
         self.with_state(|state| {
             // After the file's own sync, a journalling file system has no commit left to make.
             if state.is_new && !(indexes.is_empty() && state.held.is_empty()) {
-                sealrun_storage::sync_dir(&self.dir)?;
+                self.folder.sync_names()?;
                 state.is_new = false;
             }
             state.held.extend(indexes);
@@ -176,38 +180,32 @@ impl Stored {
 
     /// Remembers, in an empty file, that the client has it. Losing that only costs mirrors space.
     pub fn mark_delivered(&self) {
-        self.mark(self.marker());
+        self.mark(".delivered");
     }
 
     /// Remembers likewise that a client supplies it, so that a restart keeps what has come.
     pub fn mark_upload(&self) {
-        self.mark(upload_marker(&self.dir, self.id));
+        self.mark(".upload");
     }
 
-    fn mark(&self, marker: PathBuf) {
+    fn mark(&self, suffix: &str) {
         let state = self.lock();
         if state.as_ref().is_none_or(|state| state.place != Place::Removed) {
-            let _ = fs::write(marker, "");
+            let _ = self.folder.create(&self.name(suffix));
         }
     }
 
     pub fn is_delivered(&self) -> bool {
-        self.marker().exists()
+        self.folder.open(&self.name(".delivered")).is_ok()
     }
 
     /// For good: later writes fail.
     pub fn remove(&self) {
         let mut state = self.lock();
         *state = Some(State { held: Pieces::new(), place: Place::Removed, is_new: false });
-        let markers = [self.marker(), upload_marker(&self.dir, self.id), self.origin()];
-        for path in
-            markers.into_iter().chain([Place::Partial, Place::Whole].map(|it| self.path(it)))
-        {
-            match fs::remove_file(path) {
-                Err(error) if error.kind() != ErrorKind::NotFound => {
-                    tracing::warn!(blob = %self.id, %error, "cannot delete a blob");
-                }
-                _ => {}
+        for suffix in [".delivered", ".upload", &format!(".{ORIGIN}"), ".part", ""] {
+            if let Err(error) = unless_missing(self.folder.remove(&self.name(suffix))) {
+                tracing::warn!(blob = %self.id, %error, "cannot delete a blob");
             }
         }
     }
@@ -238,14 +236,11 @@ impl Stored {
         let mut expected = Vec::new();
         let piece_file = self.with_state(|state| {
             expected.extend(run.clone().filter(|index| state.held.contains(index)));
-            match PieceFile::open(&self.path(state.place), self.id) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {
-                    let gone = !std::mem::take(&mut state.held).is_empty();
-                    state.place = if gone { Place::Nowhere } else { state.place };
-                    Ok(None)
-                }
-                piece_file => piece_file.map(Some),
+            let piece_file = self.open(state.place)?;
+            if piece_file.is_none() && !std::mem::take(&mut state.held).is_empty() {
+                state.place = Place::Nowhere;
             }
+            Ok(piece_file)
         })?;
         // A bad sector counts as damage.
         let mut found =
@@ -258,18 +253,27 @@ impl Stored {
         Ok(found)
     }
 
-    fn open_to_write(&self, state: &mut State) -> io::Result<PieceFile> {
+    fn open(&self, place: Place) -> io::Result<Option<PieceFile>> {
+        let file = unless_missing(self.folder.open(&self.name_at(place)))?;
+        Ok(file.map(|file| PieceFile::new(file, self.id)))
+    }
+
+    /// A new file is as long as the whole blob, which tells a later start how much room it needs.
+    fn open_to_write(&self, state: &mut State, count: u32) -> io::Result<PieceFile> {
         match state.place {
             Place::Removed => return Err(io::Error::other("the blob was deleted")),
             // It was cut short.
             Place::Whole => self.rename(state, Place::Partial)?,
-            Place::Partial if self.path(Place::Partial).exists() => {}
+            Place::Partial if self.open(Place::Partial)?.is_some() => {}
             Place::Partial | Place::Nowhere => {
-                sealrun_storage::create_private_dir(&self.dir)?;
                 *state = State { held: Pieces::new(), place: Place::Partial, is_new: true };
             }
         }
-        PieceFile::create(&self.path(Place::Partial), self.id)
+        let piece_file = PieceFile::new(self.folder.create(&self.name_at(state.place))?, self.id);
+        if state.held.is_empty() {
+            piece_file.reach(count)?;
+        }
+        Ok(piece_file)
     }
 
     fn with_state<T>(&self, act: impl FnOnce(&mut State) -> io::Result<T>) -> io::Result<T> {
@@ -287,17 +291,14 @@ impl Stored {
 
     fn load(&self) -> io::Result<State> {
         for place in [Place::Whole, Place::Partial] {
-            let piece_file = match PieceFile::open(&self.path(place), self.id) {
-                Err(error) if error.kind() == ErrorKind::NotFound => continue,
-                piece_file => piece_file?,
-            };
-            let all = 0..PieceFile::count(piece_file.file.metadata()?.len());
+            let Some(piece_file) = self.open(place)? else { continue };
+            let all = 0..PieceFile::count(piece_file.file.size()?);
             if place == Place::Whole {
                 return Ok(State { held: pieces(all), place, is_new: false });
             }
             // The last process may have died before a sync, or seen one fail, so the cache is not asked.
-            piece_file.file.sync_data()?;
-            sealrun_storage::sync_dir(&self.dir)?;
+            piece_file.file.sync()?;
+            self.folder.sync_names()?;
             let mut held = Pieces::new();
             for run in runs(all) {
                 let found = piece_file.read(run, Access::Direct).unwrap_or_default();
@@ -309,23 +310,22 @@ impl Stored {
     }
 
     fn rename(&self, state: &mut State, to: Place) -> io::Result<()> {
-        fs::rename(self.path(state.place), self.path(to))?;
+        self.folder.rename(&self.name_at(state.place), &self.name_at(to))?;
         state.place = to;
         Ok(())
     }
 
     /// A file that says whose output the blob is being made from.
     pub fn origin(&self) -> PathBuf {
-        self.dir.join(format!("{}.{ORIGIN}", self.id))
+        self.folder.path().join(self.name(&format!(".{ORIGIN}")))
     }
 
-    fn marker(&self) -> PathBuf {
-        self.dir.join(format!("{}.delivered", self.id))
+    fn name_at(&self, place: Place) -> String {
+        self.name(if place == Place::Whole { "" } else { ".part" })
     }
 
-    fn path(&self, place: Place) -> PathBuf {
-        let suffix = if place == Place::Whole { "" } else { ".part" };
-        self.dir.join(format!("{}{suffix}", self.id))
+    fn name(&self, suffix: &str) -> String {
+        format!("{}{suffix}", self.id)
     }
 
     fn lock(&self) -> MutexGuard<'_, Option<State>> {
@@ -338,7 +338,7 @@ impl Unsynced {
     /// It also empties the file's cache, which a large blob's readers would miss.
     pub fn start_writing(&self) {
         if let Some(file) = self.file.as_ref().filter(|_| self.count <= PIECES_PER_CHUNK) {
-            sealrun_storage::os::evict(file, 0..0);
+            file.evict();
         }
     }
 }
