@@ -5,6 +5,7 @@ mod commands;
 mod failure;
 #[cfg(target_os = "linux")]
 mod local;
+mod log;
 #[cfg(target_os = "linux")]
 mod memory;
 mod os;
@@ -27,7 +28,7 @@ fn main() -> ExitCode {
         runtime.shutdown_background();
         result
     });
-    result.unwrap_or_else(|error| {
+    let code = result.unwrap_or_else(|error| {
         output::error(&error);
         if wants_json() {
             let _ = output::json(&failure::report(&error));
@@ -36,7 +37,9 @@ fn main() -> ExitCode {
             Some(Error::KeyHeld { .. }) => JobState::Conflict.exit_code().into(),
             _ => ExitCode::FAILURE,
         }
-    })
+    });
+    log::finish();
+    code
 }
 
 /// Also prints the help and the version.

@@ -12,7 +12,7 @@ use serde::Serialize;
 use tracing::Level;
 use tracing_subscriber::{filter::Targets, prelude::*};
 
-use crate::text;
+use crate::{log::Log, text};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Format {
@@ -74,7 +74,7 @@ pub fn deliver(line: impl Display) -> Result<bool> {
 
 pub fn note(message: impl Display) {
     // There is nowhere left to report a failure.
-    let _ = io::stderr().write_all(format!("{}\n", text::block(&message.to_string())).as_bytes());
+    let _ = Log.write_all(format!("{}\n", text::block(&message.to_string())).as_bytes());
 }
 
 pub fn error(error: &anyhow::Error) {

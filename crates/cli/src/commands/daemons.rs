@@ -10,6 +10,7 @@ use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{filter::Targets, fmt, prelude::*};
 
 use super::identity::{self, Relays};
+use crate::log::{self, Log};
 use crate::output::Format;
 use crate::stop::Stop;
 
@@ -23,12 +24,12 @@ pub struct Mirror {
 }
 
 pub async fn relay(args: sealrun_relay::Args, format: Format) -> Result<()> {
-    start_log(format);
+    start_log(format)?;
     Ok(sealrun_relay::run(args).await?)
 }
 
 pub async fn mirror(args: Mirror, format: Format) -> Result<()> {
-    start_log(format);
+    start_log(format)?;
     let config = Config::new(args.dir);
     let opened = Host::open(config.clone());
     let address = opened
@@ -42,15 +43,16 @@ pub async fn mirror(args: Mirror, format: Format) -> Result<()> {
 }
 
 /// Logs to standard error, at the level in `SEALRUN_LOG`.
-pub fn start_log(format: Format) {
+pub fn start_log(format: Format) -> Result<()> {
+    log::start().context("cannot start a thread for the log")?;
     let wanted = std::env::var("SEALRUN_LOG").ok().filter(|text| !text.is_empty());
     let levels = wanted.and_then(|text| text.parse().ok());
     let levels = levels.unwrap_or(Targets::new().with_default(LevelFilter::INFO));
-    // Reporting a failed write would panic, and a full log disk must not stop a worker.
-    let lines = fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    let lines = fmt::layer().with_writer(|| Log).log_internal_errors(false);
     let lines = match format {
         Format::Json => lines.json().flatten_event(true).boxed(),
         Format::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
     };
     tracing_subscriber::registry().with(lines).with(levels).init();
+    Ok(())
 }

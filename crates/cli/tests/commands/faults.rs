@@ -4,6 +4,7 @@ use rustix::process::{Resource, Rlimit, Signal};
 
 use crate::harness::{Lab, eventually, is_alive};
 
+mod log;
 mod restarts;
 
 impl Lab {

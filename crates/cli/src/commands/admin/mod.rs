@@ -35,7 +35,7 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
             identity::print(init(&at.dir, relays, owner)?, format)
         }
         Command::Run(at) => {
-            daemons::start_log(format);
+            daemons::start_log(format)?;
             tokio::spawn(crate::memory::give_back());
             sealrun_worker::run(&at.dir).await
         }
@@ -212,7 +212,7 @@ pub fn init(dir: &Path, Relays { relays, token, ca }: Relays, owner: Address) ->
 }
 
 async fn recover(dir: &Path, worker: String, mirrors: Vec<Address>, format: Format) -> Result<()> {
-    daemons::start_log(format);
+    daemons::start_log(format)?;
     let address = super::with_client(async |client| {
         client.discover_workers().await?;
         let known = client.workers().into_iter().find(|known| known.name == worker);
