@@ -14,6 +14,8 @@ use unicode_normalization::UnicodeNormalization;
 
 /// Unicode counts it as a symbol, but it prints as a space.
 const BRAILLE_BLANK: char = '\u{2800}';
+/// Each number doubles the lookups of a key.
+const RESPELT_NUMBERS: usize = 3;
 
 /// Letter case is folded only for `require_key` tasks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,6 +79,45 @@ pub fn fold(key: &str, case: Case) -> String {
         folded.make_ascii_uppercase();
     }
     tidy(&folded).nfd().collect()
+}
+
+/// The key as typed, then each way of writing its last three whole numbers with or without `.0`.
+///
+/// A data frame turns `40117` into `40117.0` when its column has a blank cell, so these are one
+/// key. They do not share a [`fold`], and must each be looked up.
+pub fn numberings(key: &str) -> Vec<String> {
+    let mut forms = vec![key.to_owned()];
+    // From the back, so that each form is still as typed up to the next number.
+    for (end, has_point) in whole_numbers(key).into_iter().rev().take(RESPELT_NUMBERS) {
+        for index in 0..forms.len() {
+            let (before, after) = forms[index].split_at(end);
+            let (point, after) = if has_point { ("", &after[2..]) } else { (".0", after) };
+            forms.push([before, point, after].concat());
+        }
+    }
+    forms
+}
+
+/// Where the digits of each end, and whether `.0` follows. `1.10` and `1.0.2` hold none.
+fn whole_numbers(key: &str) -> Vec<(usize, bool)> {
+    let (mut found, mut start) = (Vec::new(), 0);
+    for run in key.as_bytes().chunk_by(|a, b| is_numeric(a) == is_numeric(b)) {
+        let margin = run.iter().take_while(|&&byte| byte == b'.').count();
+        let len = run.iter().rposition(u8::is_ascii_digit).map_or(margin, |last| last + 1);
+        let digits = run[margin..].iter().take_while(|byte| byte.is_ascii_digit()).count();
+        match &run[margin + digits..len] {
+            rest @ (b"" | b".0") if digits > 0 => {
+                found.push((start + margin + digits, !rest.is_empty()))
+            }
+            _ => {}
+        }
+        start += run.len();
+    }
+    found
+}
+
+fn is_numeric(byte: &u8) -> bool {
+    byte.is_ascii_digit() || *byte == b'.'
 }
 
 /// The key as typed, then the likeliest other ways in which it was typed before. A ledger entry
@@ -228,6 +269,27 @@ mod tests {
             (&"k".repeat(257), BadKey::TooLong),
         ] {
             assert_eq!(check(key), Err(why));
+        }
+    }
+
+    #[test]
+    fn a_whole_number_is_the_same_with_a_decimal_point() {
+        assert_eq!(numberings("40117"), ["40117", "40117.0"]);
+        assert_eq!(numberings("é40117.0.csv"), ["é40117.0.csv", "é40117.csv"]);
+        assert_eq!(numberings("r7-0.0"), ["r7-0.0", "r7-0", "r7.0-0.0", "r7.0-0"]);
+        for key in ["1.10", "1.1", "1.00", "1.01", "1.0.2", "10.0.0.0", "a.b", ".", ""] {
+            assert_eq!(numberings(key), [key]);
+        }
+    }
+
+    #[test]
+    fn every_numbering_of_a_key_leads_to_all_the_others() {
+        let mut rng = crate::Rng::seeded(1);
+        for _ in 0..5000 {
+            let pick = |_| ["0", "1", ".", ".0", "-", "é"][rng.below(6) as usize];
+            let key = String::from_iter((0..10).map(pick));
+            let all = |key: &str| std::collections::BTreeSet::from_iter(numberings(key));
+            assert!(all(&key).iter().all(|form| all(form) == all(&key)), "{key}");
         }
     }
 

@@ -4,7 +4,7 @@ use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Hash, JobId,
     job::KeyScope,
-    job_key::{Case, fold, spellings},
+    job_key::{Case, fold, numberings, spellings},
 };
 use std::{
     cmp::Ordering,
@@ -78,9 +78,13 @@ impl Ledger {
         }
     }
 
-    /// Every user's entries for a key, in any case. An older one that was typed just so is first.
-    /// `older` says whether to guess at the case of older ones too.
+    /// Every user's entries for a key, in any case and numbering. One that was typed just so is
+    /// first. `older` says whether to guess at the case of older ones too.
     pub fn matches(&self, key: &str, older: Case) -> Vec<Match> {
+        numberings(key).iter().flat_map(|key| self.matches_as_numbered(key, older)).collect()
+    }
+
+    fn matches_as_numbered(&self, key: &str, older: Case) -> Vec<Match> {
         let id = KeyId::folded(key);
         let mut current = self.family(id);
         current.iter_mut().for_each(|it| it.same_case = it.id.0[SPELLING] == id.0[SPELLING]);

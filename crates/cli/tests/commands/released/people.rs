@@ -46,6 +46,16 @@ fn a_replaced_identity_stays_out_and_its_heir_keeps_its_jobs_and_limits() {
 }
 
 #[test]
+fn a_number_that_was_spent_in_one_spelling_is_spent_in_both() {
+    let (old, listen) = unpack(V0_2);
+    let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
+    for key in ["40117", "40117.0", "40118", "40118.0"] {
+        old.run(&format!("run lab reagent --key {key}")).exits(16).says("ada");
+    }
+    old.run("run lab reagent --key 40117.1").exits(0);
+}
+
+#[test]
 fn a_fleet_keeps_its_administrators_its_groups_and_its_revocation() {
     let (old, listen) = unpack(V0_2);
     let _relay = start_relay(&old, listen);

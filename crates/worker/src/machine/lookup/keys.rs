@@ -48,15 +48,18 @@ impl<D: Disk> Worker<D> {
         Ok(Some(if is_sole { KeyScope::Worker } else { KeyScope::User }))
     }
 
-    /// Why a queued job must not start: its task has gained `require_key`, and another job has
-    /// the key already.
+    /// Why a queued job must not start: another job has its key already, which the task's
+    /// definition or the worker's version then allowed.
     pub(in crate::machine) fn key_clash(&mut self, job: JobId) -> Result<Option<String>> {
         if !self.requires_key(self.scheduler[&job].task()) {
             return Ok(None);
         }
+        let has_promise = self.state.jobs[&job].key_scope == Some(KeyScope::Worker);
         for other in self.shared_uses_of(job)?.into_iter().filter(|other| other.job != job) {
+            // Version 0.2 could promise two numberings of one key. The first to start has it.
+            let is_equal = has_promise && self.scheduler.get(&other.job).is_some();
             let was_promised =
-                other.entry.scope == Some(KeyScope::Worker) || other.work.is_cancel();
+                !is_equal && other.entry.scope == Some(KeyScope::Worker) || other.work.is_cancel();
             if was_promised || self.may_have_run(&other)? {
                 let name = self.state.name(other.entry.id.name());
                 return Ok(Some(format!("its key is spent, by another job of the user {name:?}")));

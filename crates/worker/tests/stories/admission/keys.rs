@@ -54,6 +54,21 @@ fn held_by(name: &str) -> Verdict {
 }
 
 #[test]
+fn a_whole_number_is_one_key_with_or_without_a_decimal_point() {
+    let mut bench = lab();
+    for (first, second) in [("40117", "40117.0"), ("run7-9.0", "run7-9")] {
+        let (job, _) = send(&mut bench, BOB, "sequence", first);
+        assert_eq!(send(&mut bench, BOB, "sequence", second).1, Verdict::Alias(job));
+        expire(&mut bench, BOB, job);
+        assert_eq!(send(&mut bench, BOB, "sequence", second).1, Verdict::Alias(job));
+        assert_eq!(send(&mut bench, OWNER, "sequence", second).1, held_by("bob"));
+    }
+    for key in ["1.10", "1.1", "1", "10"] {
+        assert_eq!(send(&mut bench, BOB, "sequence", key).1, Verdict::Accepted, "{key}");
+    }
+}
+
+#[test]
 fn a_reagents_key_is_spent_for_everyone_in_every_spelling() {
     let mut bench = lab();
     let (job, _) = send(&mut bench, BOB, "sequence", "FC1");
