@@ -146,6 +146,23 @@ pub struct Outcome {
     /// Only beside a blob.
     #[n(7)]
     pub excerpt: Option<Box<Excerpt>>,
+    /// Why the worker keeps output that this does not hold, for its owner.
+    #[n(8)]
+    pub kept: Option<Kept>,
+    /// The most bytes of logs and files that this may hold, if the task left more.
+    #[n(9)]
+    pub limit: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Kept {
+    /// Part of it passed a limit, or cannot go into an archive.
+    #[n(0)]
+    LeftOut,
+    /// The job was cancelled while its output could not be stored.
+    #[n(1)]
+    GivenUp,
 }
 
 /// Vouches for a blob's listing and short streams, so that they can be shown without the chunks
@@ -236,7 +253,19 @@ impl Outcome {
     /// With no exit code, note or output.
     pub fn new(state: State, started: Option<bool>) -> Self {
         let (exit_code, note, output, definition, key_scope, excerpt) = Default::default();
-        Self { state, started, exit_code, note, output, definition, key_scope, excerpt }
+        let (kept, limit) = (None, None);
+        Self {
+            state,
+            started,
+            exit_code,
+            note,
+            output,
+            definition,
+            key_scope,
+            excerpt,
+            kept,
+            limit,
+        }
     }
 
     pub fn summary(&self, outcome_digest: Hash) -> Summary {

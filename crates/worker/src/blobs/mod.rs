@@ -135,6 +135,10 @@ impl BlobStore {
         self.blobs.lock().entry(id).or_insert_with(announce).clone()
     }
 
+    pub(crate) fn find(&self, id: BlobId) -> Option<Arc<Stored>> {
+        self.blobs.get(id)
+    }
+
     pub(crate) fn dir(&self) -> &Path {
         &self.operations.dir
     }

@@ -10,6 +10,7 @@ use sealrun_protocol::{
     codec,
     job::{Blob, Excerpt, Part, Payload},
     limits::{CHUNK_BYTES, PIECE_BYTES},
+    message::Stream,
 };
 use sealrun_transfer::{
     pack,
@@ -201,6 +202,25 @@ impl JobOutput {
         let stored = self.store.stored(blob.id, Shape::of(blob)?.pieces());
         let held = stored.try_held().at(self.store.dir())?;
         self.listed(blob, &stored, &held)?.map_or(Ok(()), |source| source.prune())
+    }
+
+    /// Up to `max` bytes of a log, from the blob alone. `None` unless the disk has all of them.
+    pub fn read_log(&self, blob: &Blob, stream: Stream, offset: u64, max: u64) -> Option<Vec<u8>> {
+        let (opener, stored) = (Opener::new(blob).ok()?, self.store.find(blob.id)?);
+        let source = self.listed(blob, &stored, &stored.try_held().ok()?).ok()??;
+        let span = source.manifest.streams()[stream as usize].clone();
+        let start = span.start.saturating_add(offset).min(span.end);
+        let (end, piece) = (span.end.min(start + max), PIECE_BYTES as u64);
+        let mut bytes = Vec::new();
+        for run in runs((start / piece) as u32..end.div_ceil(piece) as u32) {
+            let take = |plain: &[u8], at: u64| {
+                let index = |offset: u64| plain.len().min(offset.saturating_sub(at) as usize);
+                bytes.extend_from_slice(&plain[index(start)..index(end)]);
+                Ok(())
+            };
+            self.read(&opener, &stored, run, take).ok()?;
+        }
+        Some(bytes)
     }
 
     /// Durably moves the folder aside. It never replaces what is there.

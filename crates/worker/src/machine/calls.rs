@@ -1,7 +1,7 @@
 //! Opens a client's call and hands each thing that it asks to the part that decides it.
 
 use super::{
-    Command, Effect, Result, Worker,
+    Command, Result, Worker,
     commits::Step,
     sessions::{Call, Caller, Stored},
 };
@@ -179,7 +179,7 @@ impl<D: Disk> Worker<D> {
                 self.watch(session, job, true);
             }
             ClientMessage::Log(job, stream, offset) => {
-                self.effects.push_back(Effect::ReadLog { session, job, stream, offset });
+                self.read_log(session, (job, stream, offset))
             }
             ClientMessage::Delivered(job) => self.collected(caller, job)?,
             ClientMessage::Delete(job) => self.delete(caller, job)?,

@@ -26,12 +26,13 @@ pub enum Effect {
     Recall,
     /// Answer: [`Worker::handle_salvaged`].
     Salvage(JobId),
-    /// Answer: [`Worker::handle_log`].
+    /// Answer: [`Worker::handle_log`]. With a `blob`, it is read from that and not from the folder.
     ReadLog {
         session: SessionId,
         job: JobId,
         stream: Stream,
         offset: u64,
+        blob: Option<Blob>,
     },
     /// Answer: [`Worker::handle_tried`]. `folder` is the runner's, if it has one.
     Pack {

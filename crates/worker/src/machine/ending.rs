@@ -5,7 +5,7 @@ use super::{
     admission::{Inputs, clip},
     adoption::unvouched,
     commits::Step,
-    packing::remark,
+    packing::{OVERSIZE, remark},
     scheduler::{Active, Stage},
 };
 use crate::{
@@ -20,8 +20,6 @@ use sealrun_runner::{End, Finished};
 use sealrun_storage::Disk;
 use std::mem;
 
-/// A restart looks for these words in stored outcomes, so they must never change.
-pub const OVERSIZE: &str = "its output passed the task's max_output";
 pub const REVOKED: &str = "its user's grant was revoked before it started";
 
 impl<D: Disk> Worker<D> {
@@ -39,7 +37,7 @@ impl<D: Disk> Worker<D> {
         let mut outcome = outcome_of(end, active.cancelled);
         outcome.definition = (outcome.started != Some(false)).then(|| active.definition());
         if oversize {
-            // First in the note, where packing looks for it.
+            outcome.limit = self.config.tasks.get(active.task()).map(|task| task.max_output());
             let note = mem::replace(&mut outcome.note, OVERSIZE.into());
             remark(&mut outcome, [note], true);
         }
@@ -136,7 +134,7 @@ impl<D: Disk> Worker<D> {
         if let Some(Payload::Inline(bytes)) =
             outcome.output.as_ref().filter(|_| outcome.exit_code == Some(0))
         {
-            self.space.note_result(active.task(), bytes.len() as u64);
+            self.space.note_result(active.task(), bytes.len() as u64, true);
         }
         self.record_outcome(job, outcome, active.upload)?;
         if active.has_files {

@@ -53,6 +53,7 @@ pub use packing::{DiskOp, Disposable, OutputDisk, Sealed, Stored, Tried};
 pub use pauses::PauseStatus;
 pub use report::{Activity, Status};
 pub use scheduler::{StartPermit, Unspent};
+pub use space::{Promise, Room};
 
 use crate::{Config, state::State, state::clock::READING_INTERVAL_MS};
 use sealrun_journal::{Journal, Phase, Settings};

@@ -55,6 +55,8 @@ impl<D: Disk> Worker<D> {
             let accepted = self.entry(seq)?.iter().filter_map(Record::statement);
             order.extend(accepted.filter(|(.., last)| !last).map(|(job, ..)| (job, seq)));
         }
+        self.state.blobs.retain(|job, _| self.state.jobs.contains_key(job));
+        self.recall_result_sizes()?;
         let (mut blobs, mut adoptees) = (HashSet::new(), Vec::new());
         for (job, seq) in order {
             if let Some(&known) = self.state.jobs.get(&job)
@@ -64,7 +66,6 @@ impl<D: Disk> Worker<D> {
                 adoptees.extend(self.recover_job(job, known)?);
             }
         }
-        self.state.blobs.retain(|job, _| self.state.jobs.contains_key(job));
         for job in self.state.blobs.keys().copied().collect::<Vec<_>>() {
             if let Verdict::Ended(Outcome { output: Some(Payload::Blob(blob)), .. }) =
                 self.last_verdict(job, self.state.jobs[&job])?.verdict
@@ -72,7 +73,6 @@ impl<D: Disk> Worker<D> {
                 self.effects.push_back(Effect::Keep(Purpose::Result(job), blob));
             }
         }
-        self.recall_result_sizes()?;
         for effect in &self.effects {
             if let Effect::Keep(_, blob) = effect {
                 blobs.insert(blob.id);
@@ -96,11 +96,11 @@ impl<D: Disk> Worker<D> {
         jobs.sort_unstable_by_key(|(_, known)| known.last_seq);
         for &(job, known) in &jobs[jobs.len().saturating_sub(RECALLED_RESULTS)..] {
             let request: Request = codec::decode(&self.accepted(job, known)?.request.body)?;
-            if let Verdict::Ended(Outcome { output: Some(Payload::Blob(blob)), .. }) =
+            if let Verdict::Ended(Outcome { output: Some(Payload::Blob(blob)), state, .. }) =
                 self.last_verdict(job, known)?.verdict
                 && let Some(task) = request.task()
             {
-                self.space.note_result(task, blob.len);
+                self.space.note_result(task, blob.len, state == State::Succeeded);
             }
         }
         Ok(())
@@ -113,6 +113,9 @@ impl<D: Disk> Worker<D> {
         let inputs = request.inputs.as_ref().and_then(Payload::blob).cloned();
         let upload = inputs.as_ref().map(|blob| blob.id);
         self.enqueue(job, request, accepted.task, accepted.request.body.len(), upload);
+        // Unless its start says what it was promised.
+        let need = self.space.need(self.scheduler[&job].task(), &self.config.tasks);
+        self.scheduler.job_mut(job).promise = need.ample;
         let keep_inputs = inputs.map(|blob| Effect::Keep(Purpose::Inputs(job), blob));
         let note = match known.phase {
             Phase::Accepted if same_epoch => {
@@ -123,15 +126,18 @@ impl<D: Disk> Worker<D> {
             Phase::Started { .. } => "the worker stopped as it was about to run, or while it ran",
             _ => "the worker's mirrors were lost, so it cannot tell whether the job ran",
         };
-        let (changed, supervisor) = match known.phase {
+        let (changed, supervisor, promise) = match known.phase {
             Phase::Started { .. } => self.find(known.last_seq, |record| match *record {
-                Record::Started { job: id, definition, supervisor, .. } if id == job => {
-                    Some((definition, supervisor))
+                Record::Started { job: id, definition, supervisor, promise, .. } if id == job => {
+                    Some((definition, supervisor, promise))
                 }
                 _ => None,
             })?,
-            _ => (None, None),
+            _ => (None, None, None),
         };
+        if let Some(promise) = promise {
+            self.scheduler.job_mut(job).promise = promise;
+        }
         let (note, definition) = (note.into(), changed.or(Some(accepted.task)));
         let outcome = Outcome { note, definition, ..Outcome::new(State::Interrupted, None) };
         if supervisor.and(self.supervision.id()).is_none() {

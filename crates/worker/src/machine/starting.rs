@@ -119,7 +119,9 @@ impl<D: Disk> Worker<D> {
             Err(why) => return self.end(job, unstarted(State::Failed, &why)),
         };
         let definition = self.scheduler.job_mut(job).start_under(Some(definition));
-        self.record(Record::Started { job, ahead, definition, supervisor: self.supervision.id() })?;
+        let promise = Some(self.scheduler[&job].promise).filter(|it| *it != Default::default());
+        let supervisor = self.supervision.id();
+        self.record(Record::Started { job, ahead, definition, supervisor, promise })?;
         self.set_stage(job, Stage::Starting(PendingStart::new(launch)));
         self.scheduler.set_ahead(job, ahead);
         Ok(())
@@ -195,7 +197,7 @@ impl<D: Disk> Worker<D> {
         } else if let Stage::Exited(outcome) = &stage
             && let Some(blob) = outcome.output.as_ref().and_then(Payload::blob)
         {
-            self.space.note_result(active.task(), blob.len);
+            self.space.note_result(active.task(), blob.len, outcome.state == State::Succeeded);
             self.name_readers(job, blob.id);
         }
         self.scheduler.set_stage(job, stage)

@@ -57,7 +57,7 @@ impl<D: Disk> Worker<D> {
         }
         let left = self.room_left();
         let mut left = self.space.left_for_uploads(left);
-        let for_result = |task: &str| self.space.for_result(task, &self.config.tasks).room;
+        let for_result = |task: &str| self.space.need(task, &self.config.tasks).least.room;
         // Accepted inputs cannot give way, so each of their jobs must be sure of its result's room.
         let mut next_start =
             self.scheduler.queued_tasks().map(for_result).fold(Room::default(), Room::max);

@@ -3,7 +3,7 @@
 use super::{
     Worker, pauses,
     scheduler::{Active, Stage},
-    space::{DISK, Promise, Room, sealed},
+    space::{DISK, Need, Promise, Room, sealed},
 };
 use sealrun_protocol::{JobId, job::Payload};
 use sealrun_storage::Disk;
@@ -22,14 +22,13 @@ impl<D: Disk> Worker<D> {
     /// What a job is owed in a stage.
     pub(super) fn promise(&self, job: JobId, stage: &Stage) -> Promise {
         let active = &self.scheduler[&job];
-        let result = || self.space.for_result(active.task(), &self.config.tasks);
+        let result = active.promise;
         // Sealing gives the source's blocks back as it goes.
         let storing = |mirrors| Promise { room: Room { disk: mirrors / 16, mirrors }, caution: 0 };
         match stage {
             Stage::Queued => Promise::default(),
-            Stage::Staging => Promise { room: result().room + unpacked(active), ..result() },
-            Stage::Starting(_) => result(),
-            Stage::Launched => self.space.promise_to(&job),
+            Stage::Staging => Promise { room: result.room + unpacked(active), ..result },
+            Stage::Starting(_) | Stage::Launched => result,
             Stage::Packing(_) => storing(self.space.promise_to(&job).room.mirrors),
             Stage::Exited(outcome) => storing(sealed(blob_len(outcome.output.as_ref()))),
         }
@@ -52,11 +51,18 @@ impl<D: Disk> Worker<D> {
         {
             return Err("room on the worker's mirrors for an earlier result".into());
         }
-        let needed = self.promise(job, &Stage::Staging).room;
-        if needed == Room::default() {
-            return Ok(());
+        let Need { ample, least } = self.space.need(name, &self.config.tasks);
+        let inputs = unpacked(&self.scheduler[&job]);
+        let mut promise = ample;
+        if ample.room + inputs != Room::default() {
+            let left = left.get_or_insert_with(|| self.room_left());
+            if !(*left + self.space.promised()).holds(ample.room + inputs) {
+                promise = least;
+            }
+            left.take(promise.room + inputs)?;
         }
-        left.get_or_insert_with(|| self.room_left()).take(needed)
+        self.scheduler.job_mut(job).promise = promise;
+        Ok(())
     }
 
     /// Nothing announces that room has come back.

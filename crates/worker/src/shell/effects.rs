@@ -31,7 +31,10 @@ impl Shell {
                 let found = runner.try_salvage(job).map(|output| (output, runner.has_started(job)));
                 worker.handle_salvaged(job, found)?;
             }
-            Effect::ReadLog { session, job, stream, offset } => {
+            Effect::ReadLog { session, job, stream, offset, blob: Some(blob) } => {
+                outputs.read_log(session, (job, stream, offset), blob);
+            }
+            Effect::ReadLog { session, job, stream, offset, blob: None } => {
                 let bytes = runner.read_log(job, stream, offset, BATCH_BYTES);
                 worker.handle_log(session, (job, stream, offset), bytes);
             }

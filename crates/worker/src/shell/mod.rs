@@ -27,7 +27,7 @@ use anyhow::{Context as _, Result, bail};
 use neighbours::Neighbours;
 use sealrun_journal::Settings;
 use sealrun_link::{Alarm, Link, LinkConfig, LinkEvent};
-use sealrun_protocol::{JobId, Now, Rng};
+use sealrun_protocol::{JobId, Now, Rng, SessionId, message::Stream};
 use sealrun_runner::{Finished, Runner};
 use sealrun_storage::RealDisk;
 use std::{
@@ -61,6 +61,7 @@ enum Event {
     Finished(Finished),
     Delayed(JobId, Option<String>),
     Tried(JobId, Box<Tried>),
+    Log(SessionId, (JobId, Stream, u64), Vec<u8>),
     Blob(BlobEvent),
     Command(Command, oneshot::Sender<Answer>),
     Stop,
@@ -291,6 +292,7 @@ impl Shell {
             Event::Finished(finished) => self.worker.handle_finished(finished, now)?,
             Event::Delayed(job, why) => self.worker.handle_delayed(job, why),
             Event::Tried(job, tried) => self.worker.handle_tried(job, *tried, now)?,
+            Event::Log(to, at, bytes) => self.worker.handle_log(to, at, bytes),
             Event::Blob(event) => self.worker.handle_blob_event(event, now)?,
             Event::Command(command, asker) => {
                 if let Command::Reload { force } = command

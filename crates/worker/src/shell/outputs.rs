@@ -9,11 +9,13 @@ use crate::{
 use anyhow::Context;
 use sealrun_archive::{Error, Inline};
 use sealrun_protocol::{
-    BlobId, Hash, JobId, Secret,
+    BlobId, Hash, JobId, Secret, SessionId,
     job::{Blob, Payload},
+    limits::BATCH_BYTES,
+    message::Stream,
 };
 use sealrun_runner::{Output, Runner};
-use sealrun_storage::on_thread;
+use sealrun_storage::{on_disk, on_thread};
 use std::{
     collections::{HashMap, HashSet},
     io, mem,
@@ -93,6 +95,15 @@ impl Outputs {
             let work = move || drop(events.send(Event::Tried(job, op.perform(&*output).into())));
             on_thread(work).await;
         });
+    }
+
+    /// Says nothing if the blob lacks that part so far.
+    pub fn read_log(&self, to: SessionId, at: (JobId, Stream, u64), blob: Blob) {
+        let (output, events) = (self.folders.output(at.0, None), self.events.clone());
+        tokio::spawn(on_disk(move || {
+            let bytes = output.read_log(&blob, at.1, at.2, BATCH_BYTES as u64)?;
+            events.send(Event::Log(to, at, bytes)).ok()
+        }));
     }
 
     pub fn discard(&mut self, proof: Disposable) {

@@ -42,6 +42,9 @@ pub enum Record {
         /// Who may spawn it. An older record names none.
         #[n(3)]
         supervisor: Option<SupervisorId>,
+        /// The room that its result is owed, if any. An older record does not say.
+        #[n(4)]
+        promise: Option<crate::machine::Promise>,
     },
     /// Takes back a start, on the word of its supervisor that it is unused and can never be used.
     #[n(8)]

@@ -1,6 +1,6 @@
 //! The folders that an earlier run left.
 
-use super::{Disposable, KEPT, Packer};
+use super::{Disposable, Packer, notes::upgraded, state::Packing};
 use crate::{
     machine::{Effect, Result, Worker, commits::Step},
     state::Phase,
@@ -27,7 +27,7 @@ impl<D: Disk> Worker<D> {
                     self.last_verdict(job, known)?.verdict,
                     Verdict::Ended(outcome) if outcome.output.is_some()
                         && outcome.state != State::Interrupted
-                        && !outcome.note.ends_with(KEPT)
+                        && upgraded(outcome.clone(), None).kept.is_none()
                 ),
                 _ => false,
             };
@@ -41,7 +41,7 @@ impl<D: Disk> Worker<D> {
 
     /// What an earlier run left of a job, and whether it shows that the task started.
     pub fn handle_salvaged(&mut self, job: JobId, found: io::Result<(Output, bool)>) -> Result {
-        self.packer(job).to_salvage = found.is_err();
+        self.packer(job).state = Packing::Salvaging { failed: found.is_err() };
         let (output, has_started) = match found {
             Ok(found) => found,
             Err(error) => {
@@ -56,15 +56,21 @@ impl<D: Disk> Worker<D> {
         // The folder of a job that exited may have been set aside already.
         let has_exited = self.state.jobs[&job].phase == Phase::Exited;
         match output {
-            Output::Folder(folder) => self.pack(job, Some(folder)),
-            Output::Memory { .. } if has_exited => self.pack(job, None),
-            output => self.collect(job, output),
+            Output::Memory { .. } if has_exited => self.pack(job),
+            output => self.collect(job, output)?,
         }
+        Ok(())
     }
 
     /// Takes up a job that an earlier run left packing or exited.
     pub(in crate::machine) fn salvage(&mut self, job: JobId) {
-        self.packers.insert(job, Packer { exit_recorded: true, ..Packer::default() });
+        let active = self.scheduler.job_mut(job);
+        let max_output = self.config.tasks.get(active.task()).map(|task| task.max_output());
+        let outcome = active.outcome_mut().expect("it is packing or exited");
+        *outcome = upgraded(outcome.clone(), max_output);
+        let new = Packer::new(Packing::Salvaging { failed: false }, self.now.tick);
+        let may_have_holes = outcome.output.is_some();
+        self.packers.insert(job, Packer { exit_recorded: true, may_have_holes, ..new });
         self.effects.push_back(Effect::Salvage(job));
     }
 }

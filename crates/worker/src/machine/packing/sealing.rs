@@ -39,6 +39,15 @@ impl Sealing {
         self.under_way.remove(&chunk);
     }
 
+    pub fn handle_changed(&mut self, chunk: u32) {
+        self.under_way.remove(&chunk);
+        self.abandoned = true;
+    }
+
+    pub fn under_way(&self) -> usize {
+        self.under_way.len() + usize::from(self.releasing)
+    }
+
     pub fn handle_released(&mut self, end: u32) {
         (self.released, self.releasing) = (end, false);
     }

@@ -109,7 +109,13 @@ mod tests {
                     scope: None,
                     readers: None,
                 }),
-                2 => Record::Started { job, ahead: false, definition: None, supervisor: None },
+                2 => Record::Started {
+                    job,
+                    ahead: false,
+                    definition: None,
+                    supervisor: None,
+                    promise: None,
+                },
                 3 => Record::Settled(head, request),
                 _ => Record::Ended(job, request, None),
             };

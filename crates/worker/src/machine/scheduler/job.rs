@@ -1,6 +1,7 @@
 //! A job that has a receipt and no outcome yet.
 
 use super::{permit::PendingStart, queue::Place};
+use crate::machine::Promise;
 use sealrun_protocol::{
     BlobId, Hash, JobId,
     job::{Outcome, Params, Payload, Request},
@@ -21,6 +22,8 @@ pub struct Active {
     pub inputs: Option<Box<Payload>>,
     /// An uploaded blob, which goes when the job ends.
     pub upload: Option<BlobId>,
+    /// The room for its result, from when it is chosen to start.
+    pub promise: Promise,
     /// The runner has a folder for it.
     pub has_files: bool,
     /// While an earlier process's supervisor has it: its outcome, should that one leave no exit.
@@ -67,6 +70,7 @@ impl Active {
             started_under: None,
             inputs: request.inputs.map(Box::new),
             upload,
+            promise: Promise::default(),
             has_files: false,
             adopted: None,
             cancelled: None,

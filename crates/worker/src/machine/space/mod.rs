@@ -3,38 +3,29 @@
 //! Room is promised before it is used. The results of started jobs come first, then the next jobs
 //! to start, and uploads get what is left.
 
+mod estimate;
 mod room;
 mod uploads;
 
-pub use room::{DISK, MIRRORS, Room, sealed};
+pub use estimate::Need;
+pub use room::{DISK, MIRRORS, Promise, Room, sealed};
 pub use uploads::{Upload, Uploads};
 
 use super::entry_for;
-use sealrun_protocol::{JobId, limits::MAX_INLINE_BYTES};
+use estimate::{Recent, Share};
+use sealrun_protocol::JobId;
 use sealrun_runner::Tasks;
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 
-const RECENT_RESULTS: usize = 16;
-/// What a task that consumes something must find free: before its first result, and at least.
-const FIRST_RUN: Share = Share { one_in: 4, most: 1 << 30 };
-const ANY_RUN: Share = Share { one_in: 16, most: 64 << 20 };
 /// Never promised, so that the journal and small results go on.
 const MARGIN: Share = Share { one_in: 32, most: 64 << 20 };
-
-/// What one job is owed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Promise {
-    pub room: Room,
-    /// More of the disk, for a result whose size nobody knows. Only uploads must leave it free.
-    pub caution: u64,
-}
 
 #[derive(Default)]
 pub struct Space {
     disk_size: u64,
     /// What the journal keeps for itself.
     journal_reserve: u64,
-    recent: HashMap<String, VecDeque<u64>>,
+    recent: HashMap<String, Recent>,
     promises: BTreeMap<JobId, Promise>,
     /// Their sum.
     promised: Promise,
@@ -42,12 +33,6 @@ pub struct Space {
     shortages: BTreeMap<String, String>,
     /// A result is waiting for room on the mirrors.
     mirrors_full: bool,
-}
-
-/// A part of the disk's size.
-struct Share {
-    one_in: u64,
-    most: u64,
 }
 
 impl Space {
@@ -60,33 +45,18 @@ impl Space {
         sealed(len) + self.journal_reserve
     }
 
-    pub fn note_result(&mut self, task: &str, bytes: u64) {
-        let recent = entry_for(&mut self.recent, task);
-        recent.truncate(RECENT_RESULTS - 1);
-        recent.push_front(bytes);
+    pub fn note_result(&mut self, task: &str, bytes: u64, succeeded: bool) {
+        entry_for(&mut self.recent, task).note(bytes, succeeded);
     }
 
     pub fn knows(&self, task: &str) -> bool {
         self.recent.contains_key(task)
     }
 
-    /// What a job of this task must be promised before it starts.
-    pub fn for_result(&self, name: &str, tasks: &Tasks) -> Promise {
-        let Some(task) = tasks.get(name) else { return Promise::default() };
-        if let Some(reserve) = task.reserve() {
-            return Promise { room: Room::both(reserve), caution: 0 };
-        }
-        let share = |share: Share| share.of(self.disk_size).min(task.max_output());
-        let (mut room, least, most) = match self.recent.get(name).and_then(|it| it.iter().max()) {
-            Some(&largest) if largest <= MAX_INLINE_BYTES as u64 => (Room::default(), ANY_RUN, 0),
-            Some(&largest) => (Room::both(sealed(largest.min(task.max_output()))), ANY_RUN, 0),
-            None if task.require_key => (Room::default(), FIRST_RUN, task.max_output()),
-            None => (Room::default(), FIRST_RUN, share(FIRST_RUN)),
-        };
-        if task.require_key {
-            room.disk = room.disk.max(share(least));
-        }
-        Promise { room, caution: most.saturating_sub(room.disk) }
+    /// What a job of this task needs for its result.
+    pub fn need(&self, name: &str, tasks: &Tasks) -> Need {
+        let need = |task| Need::of(task, self.recent.get(name), self.disk_size);
+        tasks.get(name).map(need).unwrap_or_default()
     }
 
     pub fn promise_to(&self, job: &JobId) -> Promise {
@@ -144,11 +114,5 @@ impl Space {
     /// `place` is [`DISK`] or [`MIRRORS`].
     pub fn is_short_on(&self, place: &str) -> bool {
         self.shortages.values().any(|reason| reason.contains(place))
-    }
-}
-
-impl Share {
-    fn of(&self, disk_size: u64) -> u64 {
-        (disk_size / self.one_in).min(self.most)
     }
 }

@@ -1,16 +1,29 @@
 //! An amount of space.
 
 use bytesize::ByteSize;
+use minicbor::{Decode, Encode};
 use std::ops::{Add, Sub};
 
 pub const DISK: &str = "the worker's disk";
 pub const MIRRORS: &str = "the worker's mirrors";
 
 /// Bytes on the worker's disk, and on a majority of its mirrors.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Room {
+    #[n(0)]
     pub disk: u64,
+    #[n(1)]
     pub mirrors: u64,
+}
+
+/// What one job is owed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Promise {
+    #[n(0)]
+    pub room: Room,
+    /// More of the disk, for a result whose size nobody knows. Only uploads must leave it free.
+    #[n(1)]
+    pub caution: u64,
 }
 
 /// What an archive takes once sealed, or as files: each is rounded up to whole blocks.
@@ -29,6 +42,10 @@ impl Room {
 
     pub fn max(self, other: Self) -> Self {
         Self { disk: self.disk.max(other.disk), mirrors: self.mirrors.max(other.mirrors) }
+    }
+
+    pub fn holds(self, needed: Self) -> bool {
+        self.max(needed) == self
     }
 
     /// Takes `needed` out of this, or says what is lacking.

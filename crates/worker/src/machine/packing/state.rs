@@ -1,0 +1,70 @@
+//! Where a job's output is on its way to a stored result.
+
+use super::{DiskOp, sealing::Sealing};
+use crate::blobs::Survey;
+use std::{path::PathBuf, time::Duration};
+
+/// A job that is packing or exited. Its outcome so far is in its stage.
+pub struct Packer {
+    pub(super) state: Packing,
+    pub(super) folder: Option<PathBuf>,
+    pub(super) began: Duration,
+    /// Disk operations to try again.
+    pub(super) failed: Vec<DiskOp>,
+    pub(super) exit_recorded: bool,
+    /// Its files may have given blocks back, so only its blob can say what they held.
+    pub(super) may_have_holes: bool,
+    /// Sealing in one pass has failed, perhaps for lack of room.
+    pub(super) needs_releases: bool,
+    /// How often its output has changed under a blob.
+    pub(super) changes: u32,
+    /// Its user cancelled it during a fault.
+    pub(super) given_up: bool,
+}
+
+/// Each state awaits the answer that it names.
+pub(super) enum Packing {
+    /// The runner's word on what an earlier run left.
+    Salvaging {
+        failed: bool,
+    },
+    Surveying,
+    /// The hashes of what was surveyed, or its blob if that is sealed in one pass.
+    Reading(Survey),
+    /// The commit of its blob, and then which chunks the disk lacks.
+    Opening,
+    Sealing(Sealing),
+    /// The blob store's word on its blob.
+    Mirroring,
+    /// Its folder, with all that the abandoned blob holds written back.
+    Restoring,
+    /// Its folder, moved to where the worker's owner finds it.
+    SettingAside,
+}
+
+impl Packer {
+    pub(super) fn new(state: Packing, began: Duration) -> Self {
+        Self {
+            state,
+            began,
+            folder: None,
+            failed: Vec::new(),
+            exit_recorded: false,
+            may_have_holes: false,
+            needs_releases: false,
+            changes: 0,
+            given_up: false,
+        }
+    }
+
+    pub(super) fn sealing(&mut self) -> Option<&mut Sealing> {
+        match &mut self.state {
+            Packing::Sealing(sealing) => Some(sealing),
+            _ => None,
+        }
+    }
+
+    pub(super) fn is_mirroring(&self) -> bool {
+        matches!(self.state, Packing::Mirroring)
+    }
+}
