@@ -43,7 +43,7 @@ impl Unsent {
         while !self.0.is_empty()
             && let Ok((entry, after)) = Entry::parse(rest)
         {
-            let base = data.len() - rest.len() + Entry::ATTACHMENTS_AT;
+            let base = data.len() - rest.len() + Entry::HEADER_BYTES + 4;
             while let Some((seq, recipient)) = self.0.pop_front_if(|(seq, _)| *seq <= entry.seq) {
                 let Recipient { route, bytes } = recipient;
                 if let (true, Route::Back { node, connection }) = (seq == entry.seq, route) {

@@ -3,10 +3,12 @@
 //! The session's initiator is the worker whose log is meant. Every call gets one reply, sent only
 //! once all that it reports is synced.
 
+mod entry;
+
+pub use entry::{Clear, Digest, Entry, Release, Tombstone};
+
 use crate::{
     Address, Hash,
-    cipher::OVERHEAD_BYTES,
-    codec::DecodeError,
     denylist::{self, Denylist},
 };
 use minicbor::{Decode, Encode};
@@ -22,23 +24,6 @@ pub struct Position {
     /// [`Entry::link`] of that entry.
     #[n(2)]
     pub link: Hash,
-}
-
-/// One group commit. In a datagram, entries follow each other with nothing between them.
-///
-/// ```text
-/// version u8 | sealed length u32 | term u64 | seq u64 | previous link [32] | sealed bytes
-/// ```
-/// Numbers are big-endian. The header is the associated data of the sealed bytes. In version 2, the
-/// sealed bytes begin with a length (u32) and that many bytes of attachments, which are associated
-/// data too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Entry<'a> {
-    pub term: u64,
-    pub seq: u64,
-    pub previous: Hash,
-    /// The whole entry, header included.
-    pub bytes: &'a [u8],
 }
 
 /// A term, and the random number of the one worker process that may hold it.
@@ -170,91 +155,4 @@ pub enum Answer {
     Full,
     #[n(5)]
     Recovery(#[cbor(n(0), with = "minicbor::bytes")] Option<Vec<u8>>),
-}
-
-impl<'a> Entry<'a> {
-    pub const HEADER_BYTES: usize = 53;
-    /// Where an entry's attachments begin, if it has any.
-    pub const ATTACHMENTS_AT: usize = Self::HEADER_BYTES + 4;
-    const PLAIN: u8 = 1;
-    const WITH_ATTACHMENTS: u8 = 2;
-
-    /// All that comes before a ciphertext of this length.
-    pub fn header(term: u64, seq: u64, previous: Hash, sealed_len: usize) -> Vec<u8> {
-        Self::header_with(term, seq, previous, &[], sealed_len)
-    }
-
-    pub fn header_with(
-        term: u64,
-        seq: u64,
-        previous: Hash,
-        attachments: &[u8],
-        ciphertext_len: usize,
-    ) -> Vec<u8> {
-        let (version, attached_len) = match attachments.len() {
-            0 => (Self::PLAIN, 0),
-            len => (Self::WITH_ATTACHMENTS, 4 + len),
-        };
-        let len = attached_len + ciphertext_len;
-        let mut bytes = Vec::with_capacity(Self::HEADER_BYTES + len);
-        bytes.push(version);
-        for field in
-            [&(len as u32).to_be_bytes()[..], &term.to_be_bytes(), &seq.to_be_bytes(), &previous.0]
-        {
-            bytes.extend_from_slice(field);
-        }
-        if !attachments.is_empty() {
-            bytes.extend_from_slice(&(attachments.len() as u32).to_be_bytes());
-            bytes.extend_from_slice(attachments);
-        }
-        bytes
-    }
-
-    /// The associated data, the attachments within that, and the ciphertext.
-    pub fn parts(&self) -> Option<[&'a [u8]; 3]> {
-        let attachments = match self.bytes[0] {
-            Self::PLAIN => Self::HEADER_BYTES..Self::HEADER_BYTES,
-            _ => {
-                let len = u32::from_be_bytes(*self.bytes[Self::HEADER_BYTES..].first_chunk()?);
-                Self::ATTACHMENTS_AT..Self::ATTACHMENTS_AT.checked_add(len as usize)?
-            }
-        };
-        let (associated, ciphertext) = self.bytes.split_at_checked(attachments.end)?;
-        Some([associated, &associated[attachments], ciphertext])
-    }
-
-    pub fn attachments(&self) -> &'a [u8] {
-        self.parts().map_or(&[], |[_, attachments, _]| attachments)
-    }
-
-    /// Returns the first entry, and the bytes after it. Only its worker can tell if it is genuine.
-    pub fn parse(bytes: &'a [u8]) -> Result<(Self, &'a [u8]), DecodeError> {
-        let split = || {
-            let (&[version], rest) = bytes.split_first_chunk()?;
-            let (len, rest) = rest.split_first_chunk()?;
-            let (term, rest) = rest.split_first_chunk()?;
-            let (seq, rest) = rest.split_first_chunk()?;
-            let previous = Hash(*rest.first_chunk()?);
-            let len = u32::from_be_bytes(*len) as usize;
-            let (bytes, rest) = bytes.split_at_checked(Self::HEADER_BYTES.checked_add(len)?)?;
-            let (term, seq) = (u64::from_be_bytes(*term), u64::from_be_bytes(*seq));
-            (len >= OVERHEAD_BYTES).then_some((version, Self { term, seq, previous, bytes }, rest))
-        };
-        match split() {
-            Some((Self::PLAIN | Self::WITH_ATTACHMENTS, entry, rest)) => Ok((entry, rest)),
-            Some((version, ..)) => Err(DecodeError::Version(version)),
-            None => Err(DecodeError::Malformed("truncated journal entry".into())),
-        }
-    }
-
-    /// Hashes the header, the tag and the nonce. The tag stands for the ciphertext, since nobody
-    /// but the worker can make another that fits it.
-    pub fn link(&self) -> Hash {
-        let trailer = &self.bytes[self.bytes.len() - OVERHEAD_BYTES..];
-        Hash::labelled("sealrun/1/entry", &[&self.bytes[..Self::HEADER_BYTES], trailer])
-    }
-
-    pub fn position(&self) -> Position {
-        Position { term: self.term, seq: self.seq, link: self.link() }
-    }
 }

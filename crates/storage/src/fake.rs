@@ -6,6 +6,7 @@ use crate::{Disk, SyncTicket};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io,
+    ops::Range,
     sync::{Arc, Mutex, MutexGuard},
 };
 
@@ -33,12 +34,15 @@ struct State {
     sync_failed: bool,
     operations_left: Option<u64>,
     capacity: Option<u64>,
+    /// The sectors of each visible file that take no room.
+    holes: BTreeMap<String, BTreeSet<usize>>,
     tree: folder::Tree,
 }
 
 enum Change {
     Write(usize, Vec<u8>),
     Truncate(usize),
+    Punch(Range<usize>),
     Remove,
 }
 
@@ -94,12 +98,21 @@ impl FakeDisk {
                 Change::Write(offset, bytes) if keep && dice.below(2) == 0 => {
                     tear(state.durable.entry(name).or_default(), offset, &bytes, &mut dice);
                 }
+                Change::Punch(bytes) if keep && dice.below(2) == 0 => {
+                    let part = bytes.start + dice.below(bytes.len())..bytes.end;
+                    Change::Punch(part).apply(&name, &mut state.durable);
+                }
                 _ if keep => change.apply(&name, &mut state.durable),
                 Change::Remove => drop(orphaned.insert(name)),
                 _ => {}
             }
         }
         state.visible = state.durable.clone();
+        let State { holes, visible, .. } = state;
+        for (name, holes) in holes {
+            let sector = |at| visible.get(name)?.get(at * SECTOR_BYTES..)?.get(..SECTOR_BYTES);
+            holes.retain(|&at| sector(at).is_some_and(|bytes| bytes == [0; SECTOR_BYTES]));
+        }
         state.tree.power_loss(seed);
         state.reopen();
     }
@@ -165,9 +178,10 @@ impl FakeDisk {
     pub fn restore(&self, backup: &Self) {
         let files = backup.state().visible.clone();
         let tree = backup.state().tree.synced();
-        let capacity = self.state().capacity;
+        let holes = backup.state().holes.clone();
+        let (durable, capacity) = (files.clone(), self.state().capacity);
         *self.state() =
-            State { durable: files.clone(), visible: files, capacity, tree, ..State::default() };
+            State { durable, visible: files, capacity, holes, tree, ..State::default() };
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -205,6 +219,14 @@ impl Disk for FakeDisk {
         state.begin_operation()?;
         state.change(name, Change::Truncate(len as usize));
         Ok(())
+    }
+
+    fn punch(&mut self, name: &str, bytes: Range<u64>) -> io::Result<bool> {
+        let mut state = self.state();
+        state.begin_operation()?;
+        let end = state.file(name)?.len().min(bytes.end as usize);
+        state.change(name, Change::Punch(end.min(bytes.start as usize)..end));
+        Ok(true)
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
@@ -265,7 +287,9 @@ impl State {
     }
 
     fn used(&self) -> u64 {
-        self.visible.values().map(|bytes| bytes.len() as u64).sum::<u64>() + self.tree.used_bytes
+        let holes: usize = self.holes.values().map(BTreeSet::len).sum();
+        let lengths: usize = self.visible.values().map(Vec::len).sum();
+        (lengths - holes * SECTOR_BYTES) as u64 + self.tree.used_bytes
     }
 
     fn free(&self) -> u64 {
@@ -280,6 +304,19 @@ impl State {
     }
 
     fn change(&mut self, name: &str, change: Change) {
+        let sector = |offset: usize| offset / SECTOR_BYTES;
+        match (&change, self.holes.get_mut(name)) {
+            (Change::Punch(bytes), _) => {
+                let spanned = bytes.start.div_ceil(SECTOR_BYTES)..sector(bytes.end);
+                self.holes.entry(name.into()).or_default().extend(spanned);
+            }
+            (Change::Write(offset, bytes), Some(holes)) => {
+                let touched = sector(*offset)..(offset + bytes.len()).div_ceil(SECTOR_BYTES);
+                holes.extract_if(touched, |_| true).for_each(drop);
+            }
+            (Change::Truncate(len), Some(holes)) => drop(holes.split_off(&sector(*len))),
+            _ => drop(self.holes.remove(name)),
+        }
         change.apply(name, &mut self.visible);
         self.unsynced.push_back((self.started + 1, name.into(), change));
     }
@@ -317,6 +354,11 @@ impl Change {
                 write(files.entry(name.into()).or_default(), *offset, bytes)
             }
             Self::Truncate(len) => files.entry(name.into()).or_default().resize(*len, 0),
+            Self::Punch(bytes) => {
+                let Some(file) = files.get_mut(name) else { return };
+                let end = file.len().min(bytes.end);
+                file[end.min(bytes.start)..end].fill(0);
+            }
             Self::Remove => drop(files.remove(name)),
         }
     }
@@ -387,6 +429,17 @@ mod tests {
             seen.insert([bytes[0], bytes[1023], bytes[2047]]);
         }
         assert!([[0, 0, 0], [1, 1, 1], [1, 0, 0], [0, 0, 1]].iter().all(|s| seen.contains(s)));
+        Ok(())
+    }
+
+    #[test]
+    fn a_hole_frees_the_sectors_that_it_spans_unless_it_is_lost() -> io::Result<()> {
+        let mut disk = FakeDisk::new();
+        disk.replace("a", &[1; 2048])?;
+        disk.punch("a", 500..1600)?;
+        assert_eq!((disk.used_bytes(), disk.read("a")?[499..501].to_vec()), (1024, vec![1, 0]));
+        disk.power_loss(0);
+        assert_eq!((disk.used_bytes(), disk.read("a")?), (2048, vec![1; 2048]));
         Ok(())
     }
 

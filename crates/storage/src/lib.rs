@@ -54,6 +54,10 @@ pub trait Disk {
 
     fn truncate(&mut self, name: &str, len: u64) -> io::Result<()>;
 
+    /// Makes these bytes zeros, and frees the blocks that they span. The file keeps its length.
+    /// False means that the file system cannot, and that nothing has changed.
+    fn punch(&mut self, name: &str, bytes: Range<u64>) -> io::Result<bool>;
+
     fn remove(&mut self, name: &str) -> io::Result<()>;
 
     /// Replaces a small file as a whole. It is durable on return.

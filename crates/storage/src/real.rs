@@ -96,6 +96,12 @@ impl Disk for RealDisk {
         self.file_to_change(name)?.set_len(len)
     }
 
+    fn punch(&mut self, name: &str, bytes: Range<u64>) -> io::Result<bool> {
+        let file = self.file(name, false)?;
+        self.dirty.add(file.clone());
+        Ok(bytes.is_empty() || os::punch(&file, bytes)?)
+    }
+
     fn remove(&mut self, name: &str) -> io::Result<()> {
         self.open.remove(name);
         self.dirty.names = true;

@@ -101,7 +101,9 @@ fn folders_keep_a_release_out_from_the_first_start() {
     eventually("the worker starts", || worker.stderr().contains("starting"));
     drop(worker);
     drop(start_relay(&old, listen));
-    assert_eq!(versions(), [2, 2]);
+    assert_eq!(versions(), [3, 3]);
+    old.run("jobs").exits(0);
+    assert_eq!(saved(&old, "owner/relays.json")["version"], 3);
 
     // A release empties this folder before it reads the version.
     let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));

@@ -94,12 +94,12 @@ impl Sealer {
 
     /// Returns `None` unless this worker made the entry. Any attachments follow the body.
     pub fn open<'b>(&self, entry: &Entry, scratch: &'b mut Vec<u8>) -> Option<(Kind, &'b [u8])> {
-        let [associated, attachments, sealed] = entry.parts()?;
+        let (associated, clear, sealed) = entry.parts()?;
         scratch.clear();
         scratch.extend_from_slice(sealed);
         let len = self.0.open(associated, scratch).ok()?.len();
         scratch.truncate(len);
-        scratch.extend_from_slice(attachments);
+        scratch.extend_from_slice(clear.attachments);
         let (&kind, body) = scratch.split_first()?;
         Some((Kind::from_byte(kind)?, body))
     }

@@ -114,6 +114,24 @@ pub fn device(file: &File) -> io::Result<u64> {
     Ok(file.metadata()?.dev())
 }
 
+/// Frees these bytes of a file. False if its file system cannot, or lacks the room to note it.
+pub fn punch(file: &File, bytes: Range<u64>) -> io::Result<bool> {
+    cfg_select! {
+        target_os = "linux" => {
+            use rustix::fs::{FallocateFlags as Flags, fallocate};
+            let hole = Flags::PUNCH_HOLE | Flags::KEEP_SIZE;
+            match fallocate(file, hole, bytes.start, bytes.end - bytes.start) {
+                Err(Errno::OPNOTSUPP | Errno::NOSYS) => Ok(false),
+                punched => crate::fitted(punched.map_err(Into::into)),
+            }
+        }
+        _ => {
+            let _ = (file, bytes);
+            Ok(false)
+        }
+    }
+}
+
 /// A hint to write these bytes out and drop them from the cache. An empty range means all the rest.
 pub fn evict(file: &File, bytes: Range<u64>) {
     let len = std::num::NonZero::new(bytes.end.saturating_sub(bytes.start));

@@ -143,6 +143,11 @@ pub fn device(_: &File) -> io::Result<u64> {
     Ok(0)
 }
 
+/// Only workers and mirrors make holes, and they do not run here.
+pub fn punch(_: &File, _: Range<u64>) -> io::Result<bool> {
+    Ok(false)
+}
+
 /// Windows has no such hint.
 pub fn evict(_: &File, _: Range<u64>) {}
 

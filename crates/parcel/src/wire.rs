@@ -1,0 +1,85 @@
+//! How an entry and its results lie in a datagram.
+//!
+//! ```text
+//! entry | a u32 for each result that the entry names | the parts, in that order
+//! ```
+//! The number is the length of the result's bytes, or else stands for one of the other [`Part`]s.
+
+use sealrun_protocol::mirror::{Entry, Tombstone};
+use std::ops::Range;
+
+const RELEASED: u32 = 0;
+const KEPT: u32 = u32::MAX;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Parcel<'a> {
+    pub entry: Entry<'a>,
+    /// One for each of the entry's digests.
+    pub parts: Vec<Part<'a>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part<'a> {
+    /// Never empty.
+    Bytes(&'a [u8]),
+    /// The worker has given the result up.
+    Released(Tombstone),
+    /// The receiver has it already, with this earlier entry.
+    Kept(u64),
+}
+
+impl<'a> Parcel<'a> {
+    /// The most that a result takes besides its bytes, on the wire or on a disk.
+    pub const PART_OVERHEAD_BYTES: usize = 64;
+
+    /// Returns the first parcel, and the bytes after it.
+    pub fn parse(bytes: &'a [u8]) -> Option<(Self, &'a [u8])> {
+        let (entry, rest) = Entry::parse(bytes).ok()?;
+        let (forms, mut rest) = rest.split_at_checked(4 * entry.digests().len())?;
+        let parts = forms.as_chunks().0.iter().map(|&form| {
+            let mut take = |len| rest.split_off(..len);
+            Some(match u32::from_be_bytes(form) {
+                RELEASED => Part::Released(take(size_of::<Tombstone>())?.try_into().ok()?),
+                KEPT => Part::Kept(u64::from_be_bytes(take(8)?.try_into().ok()?)),
+                len => Part::Bytes(take(len as usize)?),
+            })
+        });
+        Some((Self { entry, parts: parts.collect::<Option<_>>()? }, rest))
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.reserve(self.wire_len());
+        out.extend_from_slice(self.entry.bytes);
+        out.extend(self.parts.iter().flat_map(|part| match part {
+            Part::Bytes(bytes) => (bytes.len() as u32).to_be_bytes(),
+            Part::Released(_) => RELEASED.to_be_bytes(),
+            Part::Kept(_) => KEPT.to_be_bytes(),
+        }));
+        for part in &self.parts {
+            match part {
+                Part::Bytes(bytes) => out.extend_from_slice(bytes),
+                Part::Released(tombstone) => out.extend_from_slice(tombstone),
+                Part::Kept(from) => out.extend_from_slice(&from.to_be_bytes()),
+            }
+        }
+    }
+
+    pub fn wire_len(&self) -> usize {
+        self.offset_of(self.parts.len())
+    }
+
+    /// Where these parts lie in the parcel.
+    pub fn place_of(&self, parts: Range<usize>) -> Range<usize> {
+        self.offset_of(parts.start)..self.offset_of(parts.end)
+    }
+
+    fn offset_of(&self, index: usize) -> usize {
+        let len = |part: &Part| match part {
+            Part::Bytes(bytes) => bytes.len(),
+            Part::Released(tombstone) => tombstone.len(),
+            Part::Kept(_) => 8,
+        };
+        let before: usize = self.parts.iter().take(index).map(len).sum();
+        self.entry.bytes.len() + 4 * self.parts.len() + before
+    }
+}
