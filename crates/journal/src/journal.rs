@@ -15,6 +15,7 @@ use crate::{
 use sealrun_protocol::{
     Address, Epoch, Hash, Identity, Now, PublicKeys, Rng,
     limits::MAX_ENTRY_PAYLOAD_BYTES,
+    policy::Rules,
     quorum,
     route::{LinkCommand, LinkEvent},
 };
@@ -267,6 +268,21 @@ impl<D: Disk> Journal<D> {
     /// The mirrors that have not stored the denylist. `None` while some are still expected to.
     pub fn mirrors_without_denylist(&self) -> Option<&[Address]> {
         self.denylist.unconfirmed()
+    }
+
+    /// Those of the newest policy, committed or not.
+    pub fn rules(&self) -> Option<&Rules> {
+        self.log.manifest()?.rules.as_ref()
+    }
+
+    /// Appends a policy with these rules, and returns its entry, unless nothing has changed. `deleted`
+    /// is the last entry that deleted a result or forgot a key.
+    pub fn set_rules(&mut self, rules: Rules, deleted: u64) -> Result<Option<u64>> {
+        let next = (self.writing_term()?, self.last_seq() + 1);
+        let last_deletion = self.rules().map(|old| old.last_deletion);
+        let last_deletion = last_deletion.filter(|&(_, seq)| seq > deleted).unwrap_or(next);
+        self.amend(|manifest| manifest.rules = Some(Rules { last_deletion, ..rules }.fitted()))?;
+        Ok((self.last_seq() == next.1).then_some(next.1))
     }
 
     /// The mirrors that should hold results.

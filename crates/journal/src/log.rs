@@ -18,6 +18,7 @@ use reserve::Reserve;
 use scan::Scan;
 use sealrun_protocol::{
     Address, Identity, Rng, codec,
+    mailbox::Slip,
     mirror::{Entry, Position},
 };
 use sealrun_storage::{Disk, SyncTicket};
@@ -30,6 +31,7 @@ const MAX_DEAD: usize = 256;
 
 pub(crate) struct Log<D> {
     disk: D,
+    identity: Arc<Identity>,
     sealer: Sealer,
     rng: Rng,
     reserve: Reserve,
@@ -58,7 +60,7 @@ pub(crate) struct Log<D> {
 impl<D: Disk> Log<D> {
     pub fn open(
         mut disk: D,
-        identity: &Identity,
+        identity: &Arc<Identity>,
         settings: &Settings,
         rng: Rng,
     ) -> Result<(Self, Option<Repair>)> {
@@ -78,6 +80,7 @@ impl<D: Disk> Log<D> {
         let mut log = Self {
             reserve: Reserve::open(&mut disk, settings.reserve_bytes)?,
             disk,
+            identity: identity.clone(),
             sealer,
             rng,
             marks,
@@ -210,7 +213,9 @@ impl<D: Disk> Log<D> {
     pub fn append_manifest(&mut self, term: u64, manifest: Manifest) -> u64 {
         // A quiet worker would otherwise never fill a segment, and so never free one.
         self.roll |= self.manifest().is_some_and(|last| last.first_seq != manifest.first_seq);
-        let seq = self.seal(term, Kind::Manifest, [&codec::encode(&manifest), &[]]);
+        let policy = manifest.policy((term, self.last().seq + 1));
+        let slips = Slip::attach(policy.map(|policy| policy.slip(&self.identity)).as_slice());
+        let seq = self.seal(term, Kind::Manifest, [&codec::encode(&manifest), &slips]);
         self.chain.manifest = Some((seq, Arc::new(manifest)));
         seq
     }

@@ -1,7 +1,10 @@
 //! The journal's own entries. Each is complete, so only the last one in a log matters.
 
 use minicbor::{Decode, Encode};
-use sealrun_protocol::{Address, Epoch, Hash, PublicKeys};
+use sealrun_protocol::{
+    Address, Epoch, Hash, PublicKeys,
+    policy::{Policy, Rules, Seat, Version},
+};
 
 /// Older ones are forgotten, and left to drop their copies for age.
 const MAX_FORMER: usize = 8;
@@ -22,6 +25,9 @@ pub(crate) struct Manifest {
     pub former: Vec<Member>,
     #[n(5)]
     pub recovery: Option<Recovery>,
+    /// `None` until the worker has read its log for the first time.
+    #[n(6)]
+    pub rules: Option<Rules>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -61,6 +67,14 @@ impl Manifest {
     pub fn quorums(&self) -> impl Iterator<Item = &[Member]> {
         let joint = self.change.iter().filter(|change| change.joint);
         [&self.members[..]].into_iter().chain(joint.map(|change| &change.target[..]))
+    }
+
+    /// What the mirrors may see of it, if it is the entry with this term and number.
+    pub fn policy(&self, version: Version) -> Option<Policy> {
+        let seats =
+            |set: &[Member]| set.iter().map(|it| Seat(it.address, it.node.clone())).collect();
+        let members = self.quorums().map(seats).collect();
+        Some(Policy { version, members, rules: self.rules.clone()? })
     }
 
     /// The members, and those that a change would add.

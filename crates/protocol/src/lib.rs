@@ -22,6 +22,7 @@ pub mod mailbox;
 pub mod message;
 pub mod mirror;
 pub mod param;
+pub mod policy;
 pub mod quorum;
 mod reader;
 mod rng;

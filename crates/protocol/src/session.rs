@@ -43,6 +43,8 @@ pub enum Envelope {
     Attachments,
     #[n(10)]
     Denylist(#[n(0)] crate::denylist::Message),
+    #[n(11)]
+    Policy(#[n(0)] Box<crate::policy::Message>),
     #[n(5)]
     Mailbox(#[n(0)] crate::mailbox::Message),
     /// The data is a [`Query`](crate::fleet::Query) to a mirror. Its answer repeats the number.

@@ -127,7 +127,7 @@ impl<D: Disk> Log<D> {
                 return Ok(Adopted::Rejected);
             }
             if kind == Kind::Manifest {
-                chain.manifest = Some((entry.seq, Arc::new(codec::decode(body)?)));
+                chain.manifest = Some((entry.seq, Arc::new(codec::decode_prefix(body)?.0)));
             }
             let new_segment = self.segment_for(chain.segments.back().map(|last| last.len()));
             chain.push(Frame { kind, synced: 0, entry }, new_segment);

@@ -82,7 +82,7 @@ impl Scan {
         let Ok((entry, _)) = Entry::parse(&run.manifest) else { return Ok(()) };
         let mut scratch = Vec::new();
         let (_, body) = sealer.open(&entry, &mut scratch).ok_or(Error::WrongKey)?;
-        run.chain.manifest = Some((entry.seq, Arc::new(codec::decode(body)?)));
+        run.chain.manifest = Some((entry.seq, Arc::new(codec::decode_prefix(body)?.0)));
         if run.chain.is_complete() && run.chain.last > self.best.last {
             self.best = run.chain;
         }

@@ -1,0 +1,280 @@
+//! Who may read a worker's results, and who may rebuild it.
+//!
+//! The policy is a [`Slip`] in the journal, so it is committed, copied and ordered like any record.
+//! Before a mirror serves anybody but the worker, it asks the other members for a newer one.
+//!
+//! ```text
+//! mirror                       another mirror
+//!   Question               ->
+//!                          <-  Word, with any newer policy as its data
+//! ```
+
+use crate::{
+    Address, BlobId, Hash, Identity, KeyProof, Label, Signature, codec,
+    mailbox::{ByteTag, Deposit, Slip},
+};
+use minicbor::{Decode, Encode, bytes::ByteArray};
+use std::collections::BTreeMap;
+
+/// An entry holds the rules twice, beside the members' keys.
+const MAX_RULES_BYTES: usize = 88 << 10;
+
+/// The term and the sequence number of an entry. A later one replaces an earlier.
+pub type Version = (u64, u64);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Policy {
+    /// Of the entry that holds it.
+    #[n(0)]
+    pub version: Version,
+    /// The members. While they change there are two sets, and a majority of each is needed.
+    #[n(1)]
+    pub members: Vec<Vec<Seat>>,
+    #[n(2)]
+    pub rules: Rules,
+}
+
+/// A member, and its node unless the lab runs it.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Seat(#[n(0)] pub Address, #[n(1)] pub Option<String>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Rules {
+    #[n(0)]
+    pub readers: Readers,
+    #[n(1)]
+    pub backups: Vec<Backup>,
+    /// The first policy after the last entry that deleted a result or forgot a key. A mirror that
+    /// lacks it serves nothing.
+    #[n(2)]
+    pub last_deletion: Version,
+    /// Who has rebuilt the worker, and at which worker time. The latest few.
+    #[n(3)]
+    pub recoveries: Vec<(Address, u64)>,
+}
+
+/// The identities with a live grant, and the audiences that each is in. An audience stands for a
+/// user's name or a group. A blob names audiences, so its own list never has to change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Readers(#[n(0)] BTreeMap<ByteArray<16>, Vec<ByteArray<8>>>);
+
+/// What one identity may read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Clearance {
+    reader: Address,
+    audiences: Vec<ByteArray<8>>,
+}
+
+/// The worker's keys, sealed to somebody who may rebuild it.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Backup {
+    #[n(0)]
+    pub holder: Address,
+    /// The holder has it as an administrator of this fleet, whose roster must still agree.
+    #[n(1)]
+    pub fleet: Option<Address>,
+    #[cbor(n(2), with = "minicbor::bytes")]
+    pub envelope: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct SignedPolicy {
+    #[cbor(n(0), with = "minicbor::bytes")]
+    body: Vec<u8>,
+    #[n(1)]
+    worker: KeyProof,
+    #[n(2)]
+    signature: Signature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Message {
+    #[n(0)]
+    Question(#[n(0)] Question),
+    #[n(1)]
+    Word(#[n(0)] Word, #[n(1)] KeyProof, #[n(2)] Signature),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Question {
+    /// The word goes to this address, and nowhere else.
+    #[n(0)]
+    pub mirror: Address,
+    /// Random for each read, so that no earlier word can answer it.
+    #[n(1)]
+    pub nonce: [u64; 2],
+    #[n(2)]
+    pub worker: Address,
+    /// Of the asker's policy.
+    #[n(3)]
+    pub version: Version,
+    #[n(4)]
+    pub claim: Option<Claim>,
+}
+
+/// Why somebody should get a backup, where a policy alone cannot say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Claim {
+    #[n(0)]
+    Administrator {
+        #[n(0)]
+        holder: Address,
+        #[n(1)]
+        fleet: Address,
+    },
+    /// Of a worker whose log is older than policies.
+    #[n(1)]
+    Owner(#[n(0)] Address),
+}
+
+/// A mirror's signed answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Word {
+    #[n(0)]
+    pub question: Question,
+    /// It knows of no policy after this one.
+    #[n(1)]
+    pub newest: Version,
+    /// It has dropped the log, or was restored, and so may have forgotten a policy.
+    #[n(2)]
+    pub is_lost: bool,
+    /// It knows the claim to be false.
+    #[n(3)]
+    pub objects: bool,
+}
+
+impl Policy {
+    /// Where a log's newest policy is filed. Every other tag is a hash.
+    pub fn tag() -> ByteTag {
+        [0; 16].into()
+    }
+
+    pub fn seats(&self) -> impl Iterator<Item = &Seat> {
+        self.members.iter().flatten()
+    }
+
+    pub fn names(&self, mirror: Address) -> bool {
+        self.seats().any(|seat| seat.0 == mirror)
+    }
+
+    pub fn slip(&self, worker: &Identity) -> Slip {
+        let body = codec::encode(self);
+        let signature = worker.sign(Label::Policy, &Hash::of(&body).0);
+        let signed = SignedPolicy { body, worker: worker.proof(), signature };
+        notice(Self::tag(), codec::encode(&signed))
+    }
+
+    /// Opens an encoded [`SignedPolicy`], if that worker made it.
+    pub fn verify(bytes: &[u8], worker: Address) -> Option<Self> {
+        let SignedPolicy { body, worker: key, signature } = codec::decode(bytes).ok()?;
+        (key.address() == worker).then_some(())?;
+        key.verify(Label::Policy, &Hash::of(&body).0, &signature).ok()?;
+        codec::decode(&body).ok()
+    }
+}
+
+impl Rules {
+    pub fn backup_of(&self, holder: Address) -> Option<&Backup> {
+        self.backups.iter().find(|backup| backup.holder == holder)
+    }
+
+    /// Leaves out the readers for whom an entry has no room. Only the worker itself serves those.
+    pub fn fitted(mut self) -> Self {
+        let mut excess = codec::encoded_len(&self).saturating_sub(MAX_RULES_BYTES);
+        while excess > 0
+            && let Some((reader, audiences)) = self.readers.0.pop_last()
+        {
+            excess = excess.saturating_sub(reader.len() + 8 * audiences.len());
+        }
+        self
+    }
+}
+
+impl Readers {
+    pub fn insert(&mut self, reader: Address, audience: Address) {
+        self.0.entry(prefix(&reader.0)).or_default().push(prefix(&audience.0));
+    }
+
+    /// `None` for an identity that may read nothing.
+    pub fn clearance(&self, reader: Address) -> Option<Clearance> {
+        Some(Clearance { reader, audiences: self.0.get(&prefix(&reader.0))?.clone() })
+    }
+}
+
+impl Clearance {
+    /// Whether it may read a blob with this list. One that 0.2.0 stored names identities.
+    pub fn covers(&self, audiences: &[Address]) -> bool {
+        audiences.iter().any(|it| *it == self.reader || self.audiences.contains(&prefix(&it.0)))
+    }
+}
+
+impl Word {
+    pub fn sign(self, mirror: &Identity) -> Message {
+        Message::Word(self, mirror.proof(), mirror.sign(Label::Word, &codec::encode(&self)))
+    }
+
+    pub fn is_signed(&self, mirror: &KeyProof, signature: &Signature) -> bool {
+        mirror.verify(Label::Word, &codec::encode(self), signature).is_ok()
+    }
+}
+
+/// Marks a blob as deleted. A mirror whose log has the mark never serves it, even if it has a copy.
+pub fn tombstone(blob: BlobId) -> Slip {
+    notice(tombstone_tag(blob), Vec::new())
+}
+
+pub fn tombstone_tag(blob: BlobId) -> ByteTag {
+    prefix(&Hash::labelled("sealrun/1/tombstone", &[&blob.0]).0)
+}
+
+/// A slip for the mirrors themselves. Its reader is nobody's address.
+fn notice(tag: ByteTag, letter: Vec<u8>) -> Slip {
+    Slip(vec![tag], Some(Deposit { reader: Address::default(), needs: 0, letter, attached: None }))
+}
+
+fn prefix<const N: usize>(bytes: &[u8]) -> ByteArray<N> {
+    std::array::from_fn(|index| bytes[index]).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Rng;
+
+    #[test]
+    fn only_its_worker_can_make_a_policy() {
+        let mut rng = Rng::seeded(1);
+        let [worker, other] = [(); 2].map(|()| Identity::generate(&mut rng));
+        let policy = Policy { version: (3, 9), ..Policy::default() };
+        let mut bytes = policy.slip(&worker).1.unwrap().letter;
+        assert_eq!(Policy::verify(&bytes, worker.address()), Some(policy));
+        assert_eq!(Policy::verify(&bytes, other.address()), None);
+        let term = bytes.windows(2).position(|it| it == [3, 9]).unwrap();
+        bytes[term] += 1;
+        assert_eq!(Policy::verify(&bytes, worker.address()), None);
+    }
+
+    #[test]
+    fn a_reader_is_cleared_for_their_own_audiences() {
+        let [ada, bob, name, group, other] = [1, 2, 3, 4, 5].map(|byte| Address([byte; 32]));
+        let mut readers = Readers::default();
+        [name, group].into_iter().for_each(|audience| readers.insert(ada, audience));
+        let clearance = readers.clearance(ada).unwrap();
+        let covered = [name, group, ada, other, bob].map(|it| clearance.covers(&[other, it]));
+        assert_eq!(covered, [true, true, true, false, false]);
+        assert_eq!(readers.clearance(bob), None);
+    }
+
+    #[test]
+    fn rules_fit_in_an_entry_with_every_backup_that_a_fleet_can_have() {
+        let mut rng = Rng::seeded(1);
+        let backup = Backup { holder: Address([1; 32]), fleet: None, envelope: vec![0; 1260] };
+        let mut rules = Rules { backups: vec![backup; 65], ..Rules::default() };
+        (0..9000).for_each(|_| rules.readers.insert(Address(rng.bytes()), Address(rng.bytes())));
+        let fitted = rules.fitted();
+        assert!(codec::encoded_len(&fitted) <= MAX_RULES_BYTES && fitted.backups.len() == 65);
+    }
+}
