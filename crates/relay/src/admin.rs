@@ -3,7 +3,7 @@
 
 use crate::{
     Error,
-    policy::{Institute, Policy, Rule, token_digest},
+    policy::{Institute, Policy, Quota, Rule, token_digest},
     store::Store,
 };
 use bytesize::ByteSize;
@@ -17,7 +17,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-/// So that fifty institutes fit in one message between nodes.
+/// More are most likely a script's mistake, and each is a way in.
 const MAX_TOKENS: usize = 32;
 const LONGEST_OVERLAP: Duration = Duration::from_secs(366 * 24 * 3600);
 
@@ -126,37 +126,48 @@ pub fn run(command: Command) -> Result<(), Error> {
     match command {
         Command::Token(TokenCommand::Create(terms)) => create_token(&terms),
         Command::Token(TokenCommand::Rotate { folder, institute, overlap }) => {
-            issue_token(&folder.open()?, |policy| {
-                let mut institute = find(policy, &institute)?;
-                let overlap_ms = overlap.as_millis() as u64;
-                institute.expire_tokens(Now::system().wall_ms + overlap_ms);
-                Ok(institute)
+            issue_token(&folder.open()?, &institute, |policy, wall_ms| {
+                let expires_ms = wall_ms + overlap.as_millis() as u64;
+                let institute = find(policy, &institute)?.name;
+                policy.set(Rule::End { institute, expires_ms }, wall_ms);
+                Ok(())
             })
         }
-        Command::Token(TokenCommand::Quota(terms)) => set_rule(&terms.folder.open()?, |policy| {
-            Ok(Rule::Institute(terms.apply(find(policy, &terms.institute)?)))
-        }),
+        Command::Token(TokenCommand::Quota(terms)) => {
+            change(&terms.folder.open()?, |policy, wall_ms| {
+                find(policy, &terms.institute).map(|_| terms.apply(policy, wall_ms))
+            })
+        }
         Command::Token(TokenCommand::Revoke { folder, institute, old }) => {
-            set_rule(&folder.open()?, |policy| {
-                let mut institute = find(policy, &institute)?;
-                institute.tokens = institute.tokens.pop().filter(|_| old).into_iter().collect();
-                institute.expiries.clear();
-                Ok(Rule::Institute(institute))
+            change(&folder.open()?, |policy, wall_ms| {
+                find(policy, &institute)?;
+                match old {
+                    true => policy.revoke_old_tokens(&institute),
+                    false => policy.set(Rule::End { institute, expires_ms: 0 }, wall_ms),
+                }
+                Ok(())
             })
         }
         Command::Token(TokenCommand::List(report)) => list_tokens(&report),
         Command::Block { folder, address } => {
-            set_rule(&folder.open()?, |_| Ok(Rule::Key { address, blocked: true }))
+            set_rule(&folder.open()?, Rule::Key { address, blocked: true })
         }
         Command::Unblock { folder, address } => {
-            set_rule(&folder.open()?, |_| Ok(Rule::Key { address, blocked: false }))
+            let store = folder.open()?;
+            if !store.policy()?.is_blocked(address) {
+                writeln!(
+                    io::stderr(),
+                    "this node knows of no block of that key, so it lifts none"
+                )?;
+            }
+            set_rule(&store, Rule::Key { address, blocked: false })
         }
         Command::Drain { folder, undo } => folder.open()?.set_draining(!undo),
         Command::Forget { folder, url } => {
             let (store, url) = (folder.open()?, url.to_string());
             let known = store.membership().peers.into_iter().find(|known| known.url == url);
             let mirror = known.map(|known| known.mirror.address());
-            set_rule(&store, |_| Ok(Rule::Forget { url, mirror }))
+            set_rule(&store, Rule::Forget { url, mirror })
         }
         Command::Status(report) => status(&report),
         Command::Usage(report) => usage(&report),
@@ -177,12 +188,16 @@ impl Folder {
 }
 
 impl Terms {
-    fn apply(&self, mut institute: Institute) -> Institute {
-        let limit = |size: ByteSize| Some(size.as_u64()).filter(|&bytes| bytes > 0);
-        institute.rate = self.rate.map_or(institute.rate, limit);
-        institute.storage = self.storage.map_or(institute.storage, limit);
-        institute.workers = self.workers.or(institute.workers);
-        institute
+    fn apply(&self, policy: &mut Policy, wall_ms: u64) {
+        let [rate, storage] = [self.rate, self.storage].map(|size| Some(size?.as_u64()));
+        for (quota, limit) in
+            [(Quota::Rate, rate), (Quota::Storage, storage), (Quota::Workers, self.workers)]
+        {
+            if let Some(limit) = limit {
+                let limit = Some(limit).filter(|&limit| limit > 0);
+                policy.set(Rule::Quota(self.institute.clone(), quota, limit), wall_ms);
+            }
+        }
     }
 }
 
@@ -192,26 +207,28 @@ fn create_token(terms: &Terms) -> Result<(), Error> {
     if store.has_no_secret() && !store.membership().peers.is_empty() {
         return Err(Error::SecretNeeded);
     }
-    issue_token(&store, |policy| {
-        let name = terms.institute.clone();
-        Ok(terms.apply(find(policy, &name).unwrap_or(Institute { name, ..Default::default() })))
+    issue_token(&store, &terms.institute, |policy, wall_ms| {
+        terms.apply(policy, wall_ms);
+        Ok(())
     })
 }
 
-/// Adds a token to the institute that `prepare` returns, and prints it.
+/// Gives the institute a new token after `prepare`, and prints it.
 fn issue_token(
     store: &Store,
-    prepare: impl FnOnce(&Policy) -> Result<Institute, Error>,
+    name: &str,
+    prepare: impl FnOnce(&mut Policy, u64) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let token = format!("srt_{}", hex::encode(Rng::system().bytes::<24>()));
-    set_rule(store, |policy| {
-        let mut institute = prepare(policy)?;
-        institute.drop_expired_tokens(Now::system().wall_ms);
+    change(store, |policy, wall_ms| {
+        prepare(policy, wall_ms)?;
+        let mut institute = find(policy, name).unwrap_or_default();
+        institute.drop_expired_tokens(wall_ms);
         if institute.tokens.len() >= MAX_TOKENS {
             return Err(Error::TooManyTokens(institute.name));
         }
-        institute.tokens.push(token_digest(&token));
-        Ok(Rule::Institute(institute))
+        policy.set(Rule::Token(name.into(), token_digest(&token)), wall_ms);
+        Ok(())
     })?;
     Ok(writeln!(io::stdout(), "{token}")?)
 }
@@ -311,12 +328,18 @@ fn find(policy: &Policy, name: &str) -> Result<Institute, Error> {
     policy.institute(name).cloned().ok_or_else(|| Error::NoInstitute(name.into()))
 }
 
-fn set_rule(store: &Store, rule: impl FnOnce(&Policy) -> Result<Rule, Error>) -> Result<(), Error> {
-    let change = |policy: &mut Policy| {
-        policy.set(rule(policy)?, Now::system().wall_ms);
+fn set_rule(store: &Store, rule: Rule) -> Result<(), Error> {
+    change(store, |policy, wall_ms| {
+        policy.set(rule, wall_ms);
         Ok(())
-    };
-    store.change_policy(change).map(drop)
+    })
+}
+
+fn change(
+    store: &Store,
+    edit: impl FnOnce(&mut Policy, u64) -> Result<(), Error>,
+) -> Result<(), Error> {
+    store.change_policy(|policy| edit(policy, Now::system().wall_ms)).map(drop)
 }
 
 fn overlap(text: &str) -> Result<Duration, &'static str> {

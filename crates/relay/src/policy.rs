@@ -1,17 +1,22 @@
 //! The host's rules: who is admitted, who is blocked, and which nodes are gone for good.
 //!
 //! A rule can be set on any node. Nodes pass on what is new to them, and for each subject the
-//! latest rule wins, so they agree without a leader. No rule has any power over a job.
+//! latest rule wins, so they agree without a leader. Each token, each end of tokens and each quota
+//! is a subject of its own, so no edit overwrites a revocation. No rule has any power over a job.
 
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{Address, Hash};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A tenth of a mirror's places, so that no one token can take them all.
 const DEFAULT_PLACES: u64 = 20_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Policy(BTreeMap<Subject, Entry>);
+pub struct Policy {
+    entries: BTreeMap<Subject, Entry>,
+    /// What the entries add up to.
+    institutes: BTreeMap<String, Institute>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct Entry {
@@ -25,6 +30,7 @@ pub struct Entry {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[cbor(flat)]
 pub enum Rule {
+    /// A whole institute, as releases before 0.3.0 stored it. The other rules apply on top.
     #[n(0)]
     Institute(#[n(0)] Institute),
     #[n(1)]
@@ -42,6 +48,32 @@ pub enum Rule {
         #[n(1)]
         mirror: Option<Address>,
     },
+    /// An institute, and its token's digest. The entry's stamp orders it among the others.
+    #[n(3)]
+    Token(#[n(0)] String, #[n(1)] Hash),
+    /// Ends the tokens that are stamped before this entry, those on an absent node too.
+    #[n(4)]
+    End {
+        #[n(0)]
+        institute: String,
+        /// 0 for a revocation, which no clock can undo.
+        #[n(1)]
+        expires_ms: u64,
+    },
+    /// An institute, and one of its limits. `None` for the default.
+    #[n(5)]
+    Quota(#[n(0)] String, #[n(1)] Quota, #[n(2)] Option<u64>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Quota {
+    #[n(0)]
+    Rate,
+    #[n(1)]
+    Storage,
+    #[n(2)]
+    Workers,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -68,14 +100,33 @@ pub struct Institute {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
     Institute(String),
+    Quota(String, Quota),
+    Token(Hash),
+    /// Of two that expire together, the later ends all that the earlier does.
+    End(String, u64),
     Key(Address),
     Node(String),
 }
 
 impl Policy {
+    /// An unblocking lifts only the block that this node knows of, whatever its clock says.
     pub fn set(&mut self, rule: Rule, wall_ms: u64) {
-        let after = self.0.get(&rule.subject()).map_or(0, |old| old.stamp.saturating_add(1));
-        self.0.insert(rule.subject(), Entry { stamp: wall_ms.max(after), rule });
+        let after = match &rule {
+            Rule::Token(name, _) | Rule::End { institute: name, .. } => self.newest_stamp(name),
+            _ => self.entries.get(&rule.subject()).map(|old| old.stamp),
+        };
+        let after = after.map_or(0, |stamp| stamp.saturating_add(1));
+        let is_unblocking = matches!(rule, Rule::Key { blocked: false, .. });
+        self.merge([Entry { stamp: if is_unblocking { after } else { wall_ms.max(after) }, rule }]);
+    }
+
+    /// Revokes all of an institute's tokens but the newest.
+    pub fn revoke_old_tokens(&mut self, name: &str) {
+        let newest = self.institute(name).and_then(|it| it.tokens.last());
+        if let Some((stamp, _)) = self.issued(name).into_iter().find(|it| Some(&it.1) == newest) {
+            let rule = Rule::End { institute: name.into(), expires_ms: 0 };
+            self.merge([Entry { stamp, rule }]);
+        }
     }
 
     /// Returns the entries that were news.
@@ -83,25 +134,30 @@ impl Policy {
         let mut news = Vec::new();
         for entry in entries {
             let subject = entry.rule.subject();
-            if self.0.get(&subject).is_none_or(|old| *old < entry) {
-                self.0.insert(subject, entry.clone());
+            if self.entries.get(&subject).is_none_or(|old| *old < entry) {
+                self.entries.insert(subject, entry.clone());
                 news.push(entry);
             }
+        }
+        for name in BTreeSet::from_iter(news.iter().filter_map(|entry| entry.rule.institute())) {
+            self.institutes.insert(name.into(), self.add_up(name));
         }
         news
     }
 
+    /// Tokens come last, so that a node which gets these in parts never has one without its end.
     pub fn entries(&self) -> Vec<Entry> {
-        self.0.values().cloned().collect()
+        let mut entries = Vec::from_iter(self.entries.values().cloned());
+        entries.sort_by_key(|entry| matches!(entry.rule, Rule::Token(..) | Rule::Institute(_)));
+        entries
     }
 
     pub fn institutes(&self) -> impl Iterator<Item = &Institute> {
-        // They sort before every other subject.
-        self.0.values().map_while(|entry| entry.rule.as_institute())
+        self.institutes.values()
     }
 
     pub fn institute(&self, name: &str) -> Option<&Institute> {
-        self.0.get(&Subject::Institute(name.into()))?.rule.as_institute()
+        self.institutes.get(name)
     }
 
     pub fn holder(&self, token: &Hash) -> Option<&Institute> {
@@ -109,13 +165,13 @@ impl Policy {
     }
 
     pub fn is_blocked(&self, address: Address) -> bool {
-        let entry = self.0.get(&Subject::Key(address));
+        let entry = self.entries.get(&Subject::Key(address));
         entry.is_some_and(|entry| matches!(entry.rule, Rule::Key { blocked: true, .. }))
     }
 
     /// The latest first. Some may have been taken again since.
     pub fn forgotten_nodes(&self) -> impl Iterator<Item = &str> {
-        let rules = self.0.range(Subject::Node(String::new())..);
+        let rules = self.entries.range(Subject::Node(String::new())..);
         let peers = rules.filter_map(|(_, entry)| match &entry.rule {
             Rule::Forget { url, .. } => Some((entry.stamp, url.as_str())),
             _ => None,
@@ -126,22 +182,63 @@ impl Policy {
     }
 
     pub fn is_forgotten(&self, url: &str, mirror: Option<Address>) -> bool {
-        match self.0.get(&Subject::Node(url.into())).map(|entry| &entry.rule) {
+        match self.entries.get(&Subject::Node(url.into())).map(|entry| &entry.rule) {
             Some(Rule::Forget { mirror: gone, .. }) => mirror.is_none() || mirror == *gone,
             _ => false,
         }
     }
+
+    fn about<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Entry> {
+        self.entries.values().filter(move |entry| entry.rule.institute() == Some(name))
+    }
+
+    fn newest_stamp(&self, name: &str) -> Option<u64> {
+        self.about(name).map(|entry| entry.stamp).max()
+    }
+
+    /// Every token with its stamp, oldest first. One from before 0.3.0 has its place for a stamp.
+    fn issued(&self, name: &str) -> Vec<(u64, Hash)> {
+        let mut tokens = Vec::new();
+        for Entry { stamp, rule } in self.about(name) {
+            match rule {
+                Rule::Institute(old) => tokens.extend((0..).zip(old.tokens.iter().copied())),
+                Rule::Token(_, token) => tokens.push((*stamp, *token)),
+                _ => {}
+            }
+        }
+        tokens.sort_unstable();
+        tokens
+    }
+
+    fn add_up(&self, name: &str) -> Institute {
+        let (mut sum, issued) =
+            (Institute { name: name.into(), ..Institute::default() }, self.issued(name));
+        for Entry { stamp, rule } in self.about(name) {
+            match rule {
+                Rule::Institute(old) => sum.clone_from(old),
+                Rule::Quota(_, Quota::Rate, limit) => sum.rate = *limit,
+                Rule::Quota(_, Quota::Storage, limit) => sum.storage = *limit,
+                Rule::Quota(_, Quota::Workers, limit) => sum.workers = *limit,
+                Rule::End { expires_ms, .. } => {
+                    // Of the tokens that share its stamp it spares one, which `--old` relies on.
+                    let spared = issued.iter().rfind(|(issued, _)| issued == stamp);
+                    for (_, token) in
+                        issued.iter().filter(|it| it.0 <= *stamp && Some(*it) != spared)
+                    {
+                        let expiry = sum.expiries.entry(*token).or_insert(*expires_ms);
+                        *expiry = *expires_ms.min(expiry);
+                    }
+                }
+                _ => {}
+            }
+        }
+        sum.tokens = issued.into_iter().map(|(_, token)| token).collect();
+        sum.drop_expired_tokens(0);
+        sum
+    }
 }
 
 impl Institute {
-    /// Has all its tokens expire by `wall_ms`. None is given more time than it had.
-    pub fn expire_tokens(&mut self, wall_ms: u64) {
-        for token in &self.tokens {
-            let expiry = self.expiries.entry(*token).or_insert(wall_ms);
-            *expiry = wall_ms.min(*expiry);
-        }
-    }
-
     pub fn drop_expired_tokens(&mut self, wall_ms: u64) {
         for (expired, _) in self.expiries.extract_if(.., |_, expiry| *expiry <= wall_ms) {
             self.tokens.retain(|token| *token != expired);
@@ -165,13 +262,19 @@ impl Rule {
             Self::Institute(institute) => Subject::Institute(institute.name.clone()),
             Self::Key { address, .. } => Subject::Key(*address),
             Self::Forget { url, .. } => Subject::Node(url.clone()),
+            Self::Token(_, token) => Subject::Token(*token),
+            Self::End { institute, expires_ms } => Subject::End(institute.clone(), *expires_ms),
+            Self::Quota(name, quota, _) => Subject::Quota(name.clone(), *quota),
         }
     }
 
-    pub fn as_institute(&self) -> Option<&Institute> {
+    fn institute(&self) -> Option<&str> {
         match self {
-            Self::Institute(institute) => Some(institute),
-            _ => None,
+            Self::Institute(Institute { name, .. })
+            | Self::Token(name, _)
+            | Self::End { institute: name, .. }
+            | Self::Quota(name, ..) => Some(name),
+            Self::Key { .. } | Self::Forget { .. } => None,
         }
     }
 }

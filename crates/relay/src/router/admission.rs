@@ -188,10 +188,11 @@ impl Admission {
     /// Returns the entries that were news.
     pub fn merge(&mut self, entries: Vec<Entry>) -> Vec<Entry> {
         let news = self.policy.merge(entries);
-        for institute in news.iter().filter_map(|entry| entry.rule.as_institute()) {
-            let meter = self.meter(&institute.name);
+        let rates = self.policy.institutes().filter(|_| !news.is_empty());
+        for (name, rate) in Vec::from_iter(rates.map(|it| (it.name.clone(), it.rate))) {
+            let meter = self.meter(&name);
             let meter = &mut self.meters[meter];
-            if std::mem::replace(&mut meter.rate, institute.rate) != institute.rate {
+            if std::mem::replace(&mut meter.rate, rate) != rate {
                 meter.paid_at = Duration::ZERO;
             }
         }

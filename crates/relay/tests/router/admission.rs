@@ -52,10 +52,8 @@ fn a_node_that_needs_tokens_admits_nobody_until_it_has_learned_some() {
 /// Adds `new` to ebi's tokens, and has the others expire in this many seconds. Returns when that is.
 fn rotate(net: &mut Net, new: &str, seconds: u64) -> u64 {
     let expiry = net.now.wall_ms + 1000 * seconds;
-    let mut ebi = net.router(0).policy().institute("ebi").unwrap().clone();
-    ebi.expire_tokens(expiry);
-    ebi.tokens.push(token_digest(new));
-    set(net, 0, Rule::Institute(ebi));
+    set(net, 0, Rule::End { institute: "ebi".into(), expires_ms: expiry });
+    set(net, 0, Rule::Token("ebi".into(), token_digest(new)));
     expiry
 }
 
@@ -222,4 +220,53 @@ proptest! {
         prop_assert!(forwards.merge(backwards.entries()).is_empty());
         prop_assert_eq!(forwards, backwards);
     }
+}
+
+fn tokens(policy: &Policy) -> Vec<sealrun_protocol::Hash> {
+    policy.institute("ebi").unwrap().tokens.clone()
+}
+
+#[test]
+fn no_edit_on_a_node_that_was_away_brings_a_revoked_token_back() {
+    let [old, unseen, new] = ["old", "unseen", "new"].map(token_digest);
+    // The first is how 0.2.0 stored a token.
+    for first in [institute("ebi", &["old"], None), Rule::Token("ebi".into(), old)] {
+        let mut here = Policy::default();
+        here.set(first, 10);
+        let mut away = here.clone();
+        away.set(Rule::Token("ebi".into(), unseen), 20);
+        here.set(Rule::End { institute: "ebi".into(), expires_ms: 0 }, 30);
+        away.set(Rule::Quota("ebi".into(), Quota::Storage, Some(7)), 40);
+        away.set(Rule::End { institute: "ebi".into(), expires_ms: 999 }, 50);
+        away.set(Rule::Token("ebi".into(), new), 50);
+        here.merge(away.entries());
+        away.merge(here.entries());
+        assert_eq!(here, away);
+        assert_eq!((tokens(&here), here.institute("ebi").unwrap().storage), (vec![new], Some(7)));
+    }
+}
+
+#[test]
+fn revoking_old_tokens_keeps_only_the_newest_though_the_clock_went_back() {
+    let mut policy = Policy::default();
+    policy.set(institute("ebi", &["a", "b"], None), 100);
+    policy.revoke_old_tokens("ebi");
+    assert_eq!(tokens(&policy), [token_digest("b")]);
+    policy.set(Rule::Token("ebi".into(), token_digest("c")), 90);
+    policy.set(Rule::Token("ebi".into(), token_digest("d")), 80);
+    policy.revoke_old_tokens("ebi");
+    assert_eq!(tokens(&policy), [token_digest("d")]);
+}
+
+#[test]
+fn an_unblocking_lifts_no_block_that_its_node_had_not_seen() {
+    let key = |blocked| Rule::Key { address: address(1), blocked };
+    let mut here = Policy::default();
+    here.set(key(true), 10);
+    let mut away = here.clone();
+    here.set(key(false), 20);
+    here.set(key(true), 30);
+    away.set(key(false), 40);
+    here.merge(away.entries());
+    assert!(here.is_blocked(address(1)));
 }
