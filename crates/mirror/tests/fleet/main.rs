@@ -6,7 +6,8 @@ use net::{HOUR_MS, Net, claim, terms};
 use sealrun_protocol::{
     Identity, codec,
     fleet::{
-        Action, EditError, Fact, Kind, Put, Registers, Replica, SealedRoster, Succession, Terms,
+        Action, EditError, Fact, Grant, Kind, Put, Registers, Replica, SealedRoster, Succession,
+        Terms,
     },
     mirror::{Ballot, MirrorCall, ToMirror},
     route::{Delivery, Route},
@@ -339,4 +340,42 @@ fn removing_an_administrator_keeps_the_revocation_that_they_had_just_stored() {
         net.read(&mut worker);
         assert_eq!(worker.people(), ["bob"], "seed {seed}");
     }
+}
+
+#[test]
+fn a_new_identity_gets_no_more_than_the_old_one_had() {
+    let (mut net, mut ada) = Net::new(1);
+    let ticket = net.invite(&mut ada, "bob");
+    net.join(&ticket);
+    let tasks = vec!["align".to_owned()];
+    let grant = Grant { to: "bob".into(), worker: None, tasks: tasks.clone(), expires_ms: None };
+    net.edit(&mut ada, |edit| edit.allow(grant));
+    for (is_revoked, expires_ms) in [(false, None), (true, None), (false, Some(9)), (true, Some(9))]
+    {
+        if is_revoked {
+            net.edit(&mut ada, |edit| edit.revoke("bob"));
+        }
+        let terms = Terms { replace: true, expires_ms, ..terms() };
+        net.edit(&mut ada, |edit| edit.invite("bob", &terms));
+        let may_run = |at| ada.replica.roster().tasks("bob", "seq", at);
+        assert_eq!((may_run(8), may_run(9).is_some()), (Some(tasks.clone()), expires_ms.is_none()));
+    }
+}
+
+#[test]
+fn an_administrators_unused_tickets_end_with_their_office_even_one_made_meanwhile() {
+    let (mut net, mut ada) = Net::new(1);
+    let mut bob = net.add_admin(&mut ada, "bob");
+    let [used, spare] = ["cy", "dee"].map(|name| net.invite(&mut ada, name));
+    net.join(&used);
+    let kept = net.invite(&mut bob, "eve");
+    net.begin(&mut bob, |edit| edit.revoke("ada"));
+    let late = net.edit(&mut ada, |edit| edit.enrol("seq", HOUR_MS));
+    net.settle(&mut [&mut bob]);
+    for ticket in [&spare, &kept, &late] {
+        net.join(ticket);
+    }
+    net.read(&mut bob);
+    assert_eq!(bob.people(), ["bob", "cy", "eve"]);
+    assert_eq!(bob.replica.roster().present(Kind::Worker).count(), 0);
 }

@@ -31,7 +31,7 @@ pub struct Edit {
 #[derive(Clone, Debug, Default)]
 pub struct Terms {
     pub groups: Vec<String>,
-    /// When the grant of a person with no groups ends.
+    /// When the grants of a person with no groups end.
     pub expires_ms: Option<u64>,
     /// How long the invitation can be used.
     pub ttl_ms: u64,
@@ -61,6 +61,11 @@ pub enum EditError {
          another worker. Rebuild that one with `sealrun worker recover`, or choose another name"
     )]
     WorkerExists(String),
+    #[error(
+        "{0}'s access comes from groups, which do not expire for one member; leave out --for, or \
+         see `sealrun fleet allow`"
+    )]
+    ExpiryInGroups(String),
     #[error("{0} has not used their invitation yet")]
     NotJoined(String),
     #[error("that would remove you as an administrator; have another administrator do it")]
@@ -80,6 +85,10 @@ impl Edit {
         self.signer.address()
     }
 
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
     pub fn check_name(name: &str) -> Result {
         let is_plain = name.chars().all(|c| c.is_alphanumeric() || "-_.".contains(c));
         // A name that looks like an address could pass for another party.
@@ -95,8 +104,8 @@ impl Edit {
         self.admit(Kind::Worker, name, ttl_ms, None)
     }
 
-    /// Ends the name's present identity or unused invitation. With no groups and no expiry, its
-    /// access stays as it is, and a new person may run everything.
+    /// Ends the name's present identity or unused invitation. With no groups, a new person may run
+    /// everything, and any other what they could before, even if they have been revoked since.
     pub fn invite(&mut self, name: &str, terms: &Terms) -> Result<Ticket> {
         let Terms { groups, expires_ms, ttl_ms, replace } = terms;
         if self.is_group(name) {
@@ -108,14 +117,23 @@ impl Edit {
             return Err(EditError::PersonExists(name.into()));
         }
         self.remove(|fact| matches!(fact, Fact::Revoked(revoked) if revoked == name));
-        let is_new = self.live(Kind::Person, name).is_err();
+        let is_new = replaces.is_none() && self.live(Kind::Person, name).is_err();
         let ticket = self.admit(Kind::Person, name, *ttl_ms, replaces)?;
-        if is_new || !groups.is_empty() || expires_ms.is_some() {
+        if is_new || !groups.is_empty() {
             self.remove_access(name);
             groups.iter().try_for_each(|group| self.add_to_group(group, name))?;
             if groups.is_empty() {
                 let (to, expires_ms) = (name.into(), *expires_ms);
                 self.allow(Grant { to, worker: None, tasks: Vec::new(), expires_ms })?;
+            }
+        } else if expires_ms.is_some() {
+            if !self.roster.groups_of(name).is_empty() {
+                return Err(EditError::ExpiryInGroups(name.into()));
+            }
+            let own = Vec::from_iter(self.roster.grants().filter(|it| it.to == name).cloned());
+            self.remove_access(name);
+            for grant in own {
+                self.add(Fact::Grant(Grant { expires_ms: *expires_ms, ..grant }))?;
             }
         }
         Ok(ticket)
@@ -136,7 +154,6 @@ impl Edit {
             names.push(who.into());
         }
         for name in names {
-            self.remove_access(&name);
             if self.named(Kind::Person, &name).any(|(_, person)| person.is_live()) {
                 self.insert(Fact::Revoked(name.clone()));
                 self.end(Kind::Person, &name)?;
@@ -208,7 +225,7 @@ impl Edit {
     /// The person stays in the fleet.
     pub fn dismiss(&mut self, person: &str) -> Result {
         let addresses = self.live(Kind::Person, person)?.addresses().to_vec();
-        self.dismiss_keys(&addresses);
+        self.end_office(&addresses);
         self.check_signer()
     }
 
@@ -241,7 +258,8 @@ impl Edit {
         let seed = Secret(self.rng.bytes());
         let keys = vec![Identity::from_seed(seed).address()];
         let expires_ms = self.time_ms.saturating_add(ttl_ms);
-        let party = Party { kind, name: name.into(), keys, expires_ms, ended_ms: None, replaces };
+        let (name, issuer) = (name.into(), Some(self.signer()));
+        let party = Party { kind, name, keys, expires_ms, ended_ms: None, replaces, issuer };
         let party = self.add(Fact::Party(party))?;
         let admins = self.roster.admins().map(|admin| Admin { appointment: None, ..*admin });
         let membership = Membership {
@@ -262,7 +280,7 @@ impl Edit {
             keys.extend(party.keys.iter().filter(|&&key| key != signer));
         }
         // Even one that another entry names too, which `apply_revocations` spares.
-        self.dismiss_keys(&keys);
+        self.end_office(&keys);
         self.roster.apply_revocations();
         self.check_signer()
     }
@@ -288,6 +306,14 @@ impl Edit {
         let (id, fact) = Admin::appoint(fleet, address, &self.signer).into_fact(fleet);
         self.roster.insert(id, fact);
         Ok(())
+    }
+
+    /// A ticket with no recorded issuer may be theirs. The others go as the edit is sealed.
+    fn end_office(&mut self, addresses: &[Address]) {
+        if addresses.iter().any(|&address| self.roster.is_admin(address)) {
+            self.roster.withdraw_tickets(self.time_ms, |issuer| issuer.is_none());
+        }
+        self.dismiss_keys(addresses);
     }
 
     fn dismiss_keys(&mut self, addresses: &[Address]) {

@@ -1,7 +1,7 @@
 //! One party's copy of a roster, and the rounds of queries to the mirrors that keep it up to date.
 
 use super::{
-    Edit, Fact, Kind, Membership, Party, Put, Query, Registers, Roster, SealedRoster, Succession,
+    Edit, Fact, Membership, Party, Put, Query, Registers, Roster, SealedRoster, Succession,
     sealed::{Admin, reader_key},
     ticket::admins_only,
 };
@@ -253,6 +253,8 @@ impl Replica {
             (Some(Write::Roster { draft, signer }), Some(secret)) => {
                 let mut roster = draft.clone();
                 roster.merge(self.roster.clone());
+                // After the merge, for a ticket that was made while its issuer was being removed.
+                roster.withdraw_orphaned_tickets(now.wall_ms);
                 roster.set_version(self.latest.saturating_add(1));
                 let (keys, context) = ((fleet, secret), (now.wall_ms, &mut self.rng));
                 Some(Put::Roster(SealedRoster::new(&roster, keys, known.clone(), signer, context)))
@@ -394,12 +396,5 @@ impl Replica {
                 }
             }
         }
-    }
-}
-
-impl Party {
-    pub(super) fn without_ticket(name: String, address: Address) -> Self {
-        let keys = vec![Address::default(), address];
-        Self { kind: Kind::Person, name, keys, expires_ms: 0, ended_ms: None, replaces: None }
     }
 }

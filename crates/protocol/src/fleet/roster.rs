@@ -64,6 +64,9 @@ pub struct Party {
     /// The same person's first entry, if this one replaces a lost identity.
     #[n(5)]
     pub replaces: Option<FactId>,
+    /// The administrator who made the ticket. Releases before 0.3.0 did not record it.
+    #[n(6)]
+    pub issuer: Option<Address>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -179,6 +182,19 @@ impl Roster {
         live.filter_map(|(_, party)| Some((party, party.address()?)))
     }
 
+    /// The tickets and invitations that have been neither used nor withdrawn.
+    pub fn unused_tickets(&self) -> impl Iterator<Item = (FactId, &Party)> {
+        let parties = self.parties(Kind::Person).chain(self.parties(Kind::Worker));
+        parties.filter(|(_, party)| party.is_unused())
+    }
+
+    /// Whether this name is, or was, a person's, and has no identity or invitation now. Its grants
+    /// and groups stay, as the limits of the identity that may replace it.
+    pub fn is_revoked(&self, name: &str) -> bool {
+        let entries = self.parties(Kind::Person).filter(|(_, person)| person.name == name);
+        entries.map(|(_, person)| person.is_live()).max() == Some(false)
+    }
+
     /// Those that have been removed too.
     pub fn admins(&self) -> impl Iterator<Item = &Admin> {
         self.0.values().filter_map(|fact| if let Fact::Admin(it) = fact { Some(it) } else { None })
@@ -257,6 +273,21 @@ impl Roster {
         parties.flat_map(|(_, party)| party.keys.iter().take(count(party))).copied().collect()
     }
 
+    /// Withdraws the unused tickets of everybody who has lost office. One who has only changed keys
+    /// keeps theirs. Only a writer may do this: a reader may not know yet that a ticket was used.
+    pub(super) fn withdraw_orphaned_tickets(&mut self, time_ms: u64) {
+        let people = self.present(Kind::Person).map(|(person, _)| person.addresses());
+        let people = people.filter(|keys| keys.iter().any(|&key| self.is_admin(key)));
+        let admins = self.admins().filter(|admin| !admin.removed).map(|admin| admin.address);
+        let in_office: HashSet<_> = people.flatten().copied().chain(admins).collect();
+        self.withdraw_tickets(time_ms, |issuer| issuer.is_some_and(|it| !in_office.contains(&it)));
+    }
+
+    pub(super) fn withdraw_tickets(&mut self, time_ms: u64, of: impl Fn(Option<Address>) -> bool) {
+        let unused = self.parties_mut().filter(|party| party.is_unused() && of(party.issuer));
+        unused.for_each(|party| party.ended_ms = Some(time_ms));
+    }
+
     pub(super) fn apply_revocations(&mut self) {
         let revoked = self.0.values().filter_map(|fact| match fact {
             Fact::Revoked(name) => Some(name.clone()),
@@ -311,6 +342,16 @@ impl Fact {
 }
 
 impl Party {
+    pub(super) fn without_ticket(name: String, address: Address) -> Self {
+        let (keys, (ended_ms, replaces, issuer)) =
+            (vec![Address::default(), address], Default::default());
+        Self { kind: Kind::Person, name, keys, expires_ms: 0, ended_ms, replaces, issuer }
+    }
+
+    fn is_unused(&self) -> bool {
+        self.is_live() && self.address().is_none()
+    }
+
     pub fn is_live(&self) -> bool {
         self.ended_ms.is_none()
     }

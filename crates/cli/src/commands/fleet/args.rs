@@ -51,20 +51,20 @@ pub enum Command {
     Invite {
         /// What the workers will call them. Results and job keys belong to this name
         person: String,
-        /// Only what this group may run. May be repeated [default: all tasks on all workers]
+        /// Only what this group may run. May be repeated [default: what they could run before; for a new person, everything]
         #[arg(long = "group", value_name = "GROUP")]
         groups: Vec<String>,
         /// Let their access end this long from now
         #[arg(long = "for", value_name = "TIME", value_parser = parse_duration, conflicts_with = "groups")]
         lasts: Option<Duration>,
-        /// Take a name that is or was in use from its identity, with its results and job keys
+        /// Take a name that is or was in use from its identity, with its results, job keys and limits
         #[arg(long)]
         replace: bool,
         /// How long it can be accepted
         #[arg(long, value_name = "TIME", default_value = "3d", value_parser = parse_duration)]
         ttl: Duration,
     },
-    /// Take away a person's access on every worker, and their office if they are an administrator
+    /// Take away a person's access on every worker, and an administrator's office and unused invitations
     Revoke {
         /// Their name, or the address of any user of the workers
         person: String,

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use sealrun_client::{Client, Fleet};
-use sealrun_protocol::fleet::{Action, Edit, EditError, Grant, Kind, Party, Terms, Ticket};
+use sealrun_protocol::fleet::{Action, Edit, EditError, Grant, Kind, Party, Roster, Terms, Ticket};
 use sealrun_protocol::{Address, Now};
 use serde_json::{Value, json};
 
@@ -32,6 +32,8 @@ struct Admin<'a> {
     client: &'a Client,
     fleet: Fleet,
     format: Format,
+    /// The names on the tickets and invitations that this command withdrew with their issuer.
+    withdrawn: Vec<String>,
 }
 
 pub async fn run(client: &Client, args: Args, format: Format) -> Result<ExitCode> {
@@ -40,10 +42,11 @@ pub async fn run(client: &Client, args: Args, format: Format) -> Result<ExitCode
         let next = "`sealrun fleet enrol NAME` adds a worker, and `sealrun fleet invite` a person";
         let made = json!({ "fleet": name, "address": fleet.address() });
         format.confirm(&made, format_args!("made the fleet {name}; {next}"))?;
+        warn_if_sole_admin(fleet.roster());
         return Ok(ExitCode::SUCCESS);
     }
     let fleet = Fleet::open(client.home(), args.fleet.as_deref())?;
-    Admin { client, fleet, format }.run(args.command).await
+    Admin { client, fleet, format, withdrawn: Vec::new() }.run(args.command).await
 }
 
 impl Admin<'_> {
@@ -53,13 +56,16 @@ impl Admin<'_> {
         match command {
             Command::Init { .. } => unreachable!("it needs no fleet"),
             Command::Enrol { name, ttl } => {
-                let ticket = self.fleet.edit(|edit| edit.enrol(&name, ms(ttl))).await?;
+                let ticket = self.edit(|edit| edit.enrol(&name, ms(ttl))).await?;
                 self.print_ticket(ticket, ttl, ("ticket", "worker init --dir DIR --fleet"))
             }
             Command::Invite { person, groups, lasts, replace, ttl } => {
                 let terms = Terms { groups, expires_ms: expiry(lasts), ttl_ms: ms(ttl), replace };
-                let ticket = self.fleet.edit(|edit| edit.invite(&person, &terms)).await?;
+                let ticket = self.edit(|edit| edit.invite(&person, &terms)).await?;
                 terms.groups.iter().for_each(|group| self.warn_if_idle(group));
+                if self.fleet.roster().groups_of(&person).is_empty() {
+                    self.warn_if_idle(&person);
+                }
                 if replace {
                     self.confirm(&self.all_workers(), Patience { wait: None }).await?;
                 }
@@ -103,7 +109,7 @@ impl Admin<'_> {
                 self.change(|edit| edit.dismiss(&person), patience, &done).await
             }
             Command::Remove { worker, patience } => {
-                self.fleet.edit(|edit| edit.remove_worker(&worker)).await?;
+                self.edit(|edit| edit.remove_worker(&worker)).await?;
                 let named =
                     self.fleet.roster().parties(Kind::Worker).filter(|it| it.1.name == worker);
                 let named = named.filter_map(|(_, it)| Some((it.name.clone(), it.address()?)));
@@ -140,13 +146,41 @@ impl Admin<'_> {
         }
     }
 
+    /// Makes an edit, and says what it did to others if it ended somebody's office.
+    async fn edit<T>(
+        &mut self,
+        change: impl FnOnce(&mut Edit) -> Result<T, EditError>,
+    ) -> Result<T> {
+        let noting = |edit: &mut Edit| Ok((edit.roster().clone(), change(edit)?));
+        let (before, value) = self.fleet.edit(noting).await?;
+        let after = self.fleet.roster();
+        if before.admins().any(|admin| !admin.removed && !after.is_admin(admin.address)) {
+            let parties = after.parties(Kind::Person).chain(after.parties(Kind::Worker));
+            let ended = parties.filter(|(id, party)| {
+                let was = before.party(*id);
+                !party.is_live() && was.is_none_or(|it| it.is_live() && it.address().is_none())
+            });
+            self.withdrawn = ended.map(|(_, party)| party.name.clone()).collect();
+            self.withdrawn.sort();
+            if !self.withdrawn.is_empty() {
+                output::note(text::line(&format!(
+                    "withdrew that administrator's unused invitations and tickets, for: {}. \
+                     Invite or enrol those again that are still wanted",
+                    self.withdrawn.join(", ")
+                )));
+            }
+            warn_if_sole_admin(after);
+        }
+        Ok(value)
+    }
+
     async fn change(
         &mut self,
         change: impl FnOnce(&mut Edit) -> Result<(), EditError>,
         patience: Patience,
         done: &str,
     ) -> Result<ExitCode> {
-        self.fleet.edit(change).await?;
+        self.edit(change).await?;
         let code = self.report(&self.all_workers(), patience, done).await?;
         // The relay can hide that a ticket has been used, and so a worker that lacks the change.
         let unused = Vec::from_iter(self.unused_tickets().iter().map(|worker| &*worker.name));
@@ -166,7 +200,7 @@ impl Admin<'_> {
         patience: Patience,
         done: &str,
     ) -> Result<ExitCode> {
-        self.fleet.edit(|edit| edit.order(worker.1, action)).await?;
+        self.edit(|edit| edit.order(worker.1, action)).await?;
         self.report(&[worker], patience, done).await
     }
 
@@ -181,9 +215,12 @@ impl Admin<'_> {
         if self.format == Format::Json {
             let version = self.fleet.roster().version();
             let unused = Vec::from_iter(self.unused_tickets().iter().map(|worker| &worker.name));
-            output::json(
-                &json!({ "roster_version": version, "unconfirmed": unconfirmed, "unused_tickets": unused }),
-            )?;
+            output::json(&json!({
+                "roster_version": version,
+                "unconfirmed": unconfirmed,
+                "unused_tickets": unused,
+                "withdrawn": self.withdrawn,
+            }))?;
         }
         Ok(exit_code(&unconfirmed, patience))
     }
@@ -217,8 +254,8 @@ impl Admin<'_> {
     }
 
     fn unused_tickets(&self) -> Vec<&Party> {
-        let workers = self.fleet.roster().parties(Kind::Worker).map(|(_, worker)| worker);
-        workers.filter(|worker| worker.open_key().is_some()).collect()
+        let unused = self.fleet.roster().unused_tickets().map(|(_, party)| party);
+        unused.filter(|party| party.kind == Kind::Worker).collect()
     }
 
     async fn find(&mut self, worker: &str) -> Result<Address> {
@@ -274,6 +311,15 @@ impl Admin<'_> {
         {
             output::note(format_args!("{name} is a group with no members yet"));
         }
+    }
+}
+
+fn warn_if_sole_admin(roster: &Roster) {
+    if roster.admins().filter(|admin| !admin.removed).count() == 1 {
+        output::note(
+            "this fleet has one administrator, so nobody could revoke or replace that key if it \
+             were lost. Appoint a second administrator with `sealrun fleet admin PERSON`",
+        );
     }
 }
 

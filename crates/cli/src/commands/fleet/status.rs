@@ -8,7 +8,7 @@ use sealrun_protocol::Now;
 use sealrun_protocol::fleet::{Grant, Kind, Party};
 use serde_json::{Value, json};
 
-use super::{Admin, args::Patience, exit_code};
+use super::{Admin, args::Patience, exit_code, warn_if_sole_admin};
 use crate::text;
 
 impl Admin<'_> {
@@ -32,6 +32,7 @@ impl Admin<'_> {
         };
         let rows = Vec::from_iter(workers.iter().zip(statuses).map(row));
         let roster = self.fleet.roster();
+        warn_if_sole_admin(roster);
         let unused = self.unused_tickets();
         let all = json!({
             "fleet": self.fleet.name(),
@@ -62,7 +63,7 @@ impl Admin<'_> {
         let admins = roster.admins().filter(|admin| !admin.removed).map(|admin| admin.address);
         let unnamed = admins.filter(|&key| roster.present(Kind::Person).all(|it| it.1 != key));
         people.extend(unnamed.map(|key| json!({ "state": "administrator", "address": key })));
-        let mut grants = Vec::from_iter(roster.grants());
+        let mut grants = Vec::from_iter(roster.grants().filter(|it| !roster.is_revoked(&it.to)));
         grants.sort_by_key(|grant| (&grant.to, &grant.worker));
         let grant = |Grant { to, worker, tasks, expires_ms }: &Grant| {
             let expires = expires_ms.map(text::time);
