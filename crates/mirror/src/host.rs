@@ -121,10 +121,8 @@ impl Host {
         // Blobs must stop short of the room that journals need.
         config.min_free_bytes =
             config.min_free_bytes.max(settings.min_free_bytes.saturating_mul(4));
-        let mut blobs = BlobServer::open(config, mirror.identity().clone())?;
-        blobs.denylists = mirror.denylists().clone();
-        let asked = blobs.clone();
-        mirror.set_blob_room(move |worker| Some(asked.room(worker)));
+        let blobs = BlobServer::open(config, mirror.identity().clone())?;
+        mirror.set_blobs((*blobs).clone());
         Ok(Self { mirror, dir, origin, handle: Handle { shared, blobs }, lock })
     }
 
@@ -162,7 +160,7 @@ impl Host {
         })?;
         tokio::select! {
             result = result => result.map_err(|_| io::Error::other("the mirror's thread panicked"))?,
-            () = blobs.run(bulk) => Err(io::Error::other("the mirror's blob store stopped").into()),
+            error = blobs.run(bulk) => Err(error.into()),
             never = renewing => match never {},
         }
     }

@@ -32,8 +32,6 @@ pub struct Settings {
     /// Appends are refused when the disk has less than this free, and workers are told to accept
     /// no new work at twice this.
     pub min_free_bytes: u64,
-    /// A worker's log is dropped once this mirror has run so long without hearing from it.
-    pub retention: Duration,
     pub max_workers: usize,
     /// The size at which a file of the store is closed. At most 128 MiB.
     pub segment_bytes: u64,
@@ -41,7 +39,7 @@ pub struct Settings {
     pub checkpoint_bytes: u64,
     /// Space is zeroed this far ahead of a slow trickle of appends, which makes their syncs faster.
     pub preallocate_bytes: u64,
-    /// How often to look for old workers and for space to reclaim.
+    /// How often to look for space to reclaim.
     pub maintenance_interval: Duration,
     /// The rest between two checks of every stored entry.
     pub scrub_interval: Duration,
@@ -86,7 +84,6 @@ impl Default for Settings {
         Self {
             quota_bytes: 16 * 1024 * MIB,
             min_free_bytes: 64 * MIB,
-            retention: 90 * DAY,
             max_workers: 200_000,
             segment_bytes: 64 * MIB,
             checkpoint_bytes: 512 * MIB,

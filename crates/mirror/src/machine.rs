@@ -5,7 +5,7 @@ mod maintenance;
 
 use crate::{
     Denylists, Error, Settings, Stats,
-    blobs::Gate,
+    blobs::{Blobs, Gate},
     denylists::Gossip,
     space::Space,
     store::{Cleaner, Place, Store},
@@ -43,7 +43,7 @@ pub struct Mirror<D> {
     /// The relay has not yet shown that its directory has this mirror's keys.
     publishing: bool,
     gate: Gate,
-    blob_room: Box<dyn Fn(Address) -> Option<u64> + Send>,
+    blobs: Option<Blobs>,
     restore: Option<u64>,
     stats: Stats,
     /// The tick and the store's uptime at opening.
@@ -71,7 +71,7 @@ impl<D: Disk> Mirror<D> {
             commands: VecDeque::new(),
             publishing: false,
             gate: Gate::default(),
-            blob_room: Box::new(|_| None),
+            blobs: None,
             restore: None,
             space: Space::new(settings.clone(), &store)?,
             stats: Stats::default(),
@@ -186,9 +186,10 @@ impl<D: Disk> Mirror<D> {
         self.gate = gate;
     }
 
-    /// Each reply tells its worker how much room this says there is for results and inputs.
-    pub fn set_blob_room(&mut self, room: impl Fn(Address) -> Option<u64> + Send + 'static) {
-        self.blob_room = Box::new(room);
+    /// The same mirror's results and inputs. Each reply tells its worker how much room they have.
+    pub fn set_blobs(&mut self, blobs: Blobs) {
+        blobs.set_denylists(self.gossip.lists.clone());
+        self.blobs = Some(blobs);
     }
 
     /// Names the latest restore of the store, by a random number that lasts until the next one.

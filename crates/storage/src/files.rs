@@ -2,10 +2,22 @@
 
 use crate::os::{self, sync_dir};
 use std::{
+    fmt,
     fs::{File, TryLockError},
     io::{self, Write},
     path::Path,
 };
+
+#[derive(Debug)]
+struct FailedSync(io::Error);
+
+impl fmt::Display for FailedSync {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl std::error::Error for FailedSync {}
 
 /// Creates a folder and its parents, for this account alone.
 pub fn create_private_dir(dir: &Path) -> io::Result<()> {
@@ -45,6 +57,16 @@ pub fn lock_dir(dir: &Path) -> io::Result<Option<File>> {
 /// Whether a write failed for lack of room, and so may succeed later.
 pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// Whether the system failed to make something durable. It may then show bytes that it has lost.
+pub fn is_failed_sync(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|inner| inner.is::<FailedSync>())
+}
+
+/// Marks an error for [`is_failed_sync`]. It keeps its kind and its text.
+pub(crate) fn failed_sync(error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), FailedSync(error))
 }
 
 /// Turns a write's lack of room into `false`, and leaves any other error.

@@ -18,7 +18,9 @@ mod real;
 mod syncs;
 mod threads;
 
-pub use files::{create_private_dir, fitted, is_full, lock_dir, replace_file, sync_name};
+pub use files::{
+    create_private_dir, fitted, is_failed_sync, is_full, lock_dir, replace_file, sync_name,
+};
 #[cfg(unix)]
 pub use os::sync_file_system;
 pub use os::{FileExt, capacity, free_bytes, sync_dir};

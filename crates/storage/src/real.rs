@@ -44,7 +44,7 @@ impl RealDisk {
     ) -> io::Result<Self> {
         create_private_dir(dir)?;
         for entry in fs::read_dir(dir)? {
-            File::open(entry?.path())?.sync_all()?;
+            os::sync_all(&File::open(entry?.path())?)?;
         }
         sync_dir(dir)?;
         let syncs = Arc::new(Syncer::new(dir.to_owned(), executor, on_synced));

@@ -1,7 +1,7 @@
 //! Syncs a folder in the background. It has one sync under way at most, and the next one covers all
 //! that was asked for meanwhile.
 
-use crate::{SyncTicket, sync_dir};
+use crate::{SyncTicket, files::failed_sync, is_failed_sync, sync_dir};
 use std::{
     fs::File,
     io,
@@ -26,7 +26,7 @@ struct Progress {
     wanted: Option<Changes>,
     /// A sync is scheduled or under way, or a sync has failed and none may follow.
     is_busy: bool,
-    synced: Result<SyncTicket, String>,
+    synced: io::Result<SyncTicket>,
 }
 
 #[derive(Default)]
@@ -68,7 +68,10 @@ impl Syncer {
     }
 
     pub fn synced(&self) -> io::Result<SyncTicket> {
-        lock(&self.progress).synced.clone().map_err(io::Error::other)
+        lock(&self.progress).synced.as_ref().copied().map_err(|error| {
+            let told = io::Error::other(format!("cannot sync {}: {error}", self.dir.display()));
+            if is_failed_sync(error) { failed_sync(told) } else { told }
+        })
     }
 
     pub fn wait_for(&self, ticket: SyncTicket) -> io::Result<()> {
@@ -88,7 +91,7 @@ impl Syncer {
         let mut progress = lock(&self.progress);
         let again = result.is_ok() && progress.wanted.is_some();
         progress.is_busy = again || result.is_err();
-        progress.synced = result.map_err(|e| format!("cannot sync {}: {e}", self.dir.display()));
+        progress.synced = result;
         drop(progress);
         self.changed.notify_all();
         (self.on_synced)();
@@ -101,7 +104,7 @@ impl Syncer {
         for file in &changes.files {
             // After a failure Linux marks the pages clean, and a restart would read them as saved.
             let evict = |_: &_| crate::os::evict(file, 0..0);
-            file.sync_data().inspect_err(evict)?;
+            crate::os::sync_data(file).inspect_err(evict)?;
         }
         if changes.names {
             sync_dir(&self.dir)?;

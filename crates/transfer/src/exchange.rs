@@ -1,11 +1,11 @@
 //! Shares one link among a party's transfers.
 
 use super::{
+    answer::Pulls,
+    download::Shared,
     server::{Lookup, Server},
-    wire::{Message, Spans, Ticket},
+    wire::{Message, Ticket},
 };
-use bytes::Bytes;
-use lru::LruCache;
 use sealrun_link::{Link, LinkSender};
 use sealrun_protocol::{
     BlobId, Envelope, Identity, Rng, codec,
@@ -14,27 +14,24 @@ use sealrun_protocol::{
 use sealrun_storage::on_thread;
 use std::{
     collections::HashMap,
-    num::NonZero,
-    sync::{Arc, LazyLock, Mutex, MutexGuard, atomic::AtomicUsize},
-    time::Duration,
+    sync::{Arc, LazyLock, Mutex, MutexGuard},
 };
 use tokio::{
     runtime,
     sync::{mpsc, oneshot},
 };
 
+pub use crate::download::Arrival;
+
 /// A transfer that falls this far behind loses messages, rather than hold up the others.
 const QUEUED_ARRIVALS: usize = 512;
-const REMEMBERED_SOURCES: NonZero<usize> = NonZero::new(256).unwrap();
 
 /// The link opens when it is first used, and closes when the last clone is dropped.
 #[derive(Clone)]
 pub struct Exchange {
     pub identity: Arc<Identity>,
-    /// How many transfers have pieces under way, and so share the memory for them.
-    pub busy: Arc<AtomicUsize>,
     mailboxes: Mailboxes,
-    heard: Arc<Mutex<LruCache<Route, Duration>>>,
+    downloads: Arc<Mutex<Shared>>,
     running: Arc<LazyLock<Running, Box<dyn FnOnce() -> Running + Send>>>,
 }
 
@@ -45,17 +42,6 @@ struct Running {
 
 /// Makes a party's link when it is first needed.
 pub type Connect = Box<dyn FnOnce() -> Link + Send>;
-
-/// What the exchange passes to a transfer.
-#[derive(Clone)]
-pub enum Arrival {
-    Piece(Ticket, u32, Bytes),
-    Has(Ticket, Spans),
-    Offer(Route),
-    Taken,
-    Up,
-    Absent(Route),
-}
 
 /// What the exchange passes to its owner.
 pub enum Other {
@@ -99,9 +85,9 @@ impl Exchange {
         let mailboxes = Mailboxes::default();
         let addressees = mailboxes.clone();
         let start = move || Running::start(connect, |link| route(link, lookup, addressees, other));
-        let heard = Arc::new(LruCache::sparse(REMEMBERED_SOURCES).into());
+        let downloads = Arc::new(Shared::new(Rng::system()).into());
         let running = Arc::new(LazyLock::new(Box::new(start) as Box<_>));
-        Self { identity, busy: Arc::default(), mailboxes, heard, running }
+        Self { identity, mailboxes, downloads, running }
     }
 
     /// The first call must be inside tokio.
@@ -121,9 +107,8 @@ impl Exchange {
         self.mailboxes.lock().tell(Some(blob), Arrival::Offer(from));
     }
 
-    /// When each source last answered any transfer.
-    pub fn heard(&self) -> MutexGuard<'_, LruCache<Route, Duration>> {
-        self.heard.lock().expect("no panic under this lock")
+    pub fn downloads(&self) -> MutexGuard<'_, Shared> {
+        self.downloads.lock().expect("no panic under this lock")
     }
 }
 
@@ -182,7 +167,7 @@ impl Addressees {
 }
 
 async fn route(link: Link, lookup: Lookup, mailboxes: Mailboxes, other: impl Fn(Other)) {
-    let mut server = Server::start(link.sender(), lookup);
+    let (server, mut pulls) = (Server::start(link.sender()), Pulls::default());
     loop {
         let delivery = match link.recv().await {
             LinkEvent::Delivery(delivery) => delivery,
@@ -209,7 +194,11 @@ async fn route(link: Link, lookup: Lookup, mailboxes: Mailboxes, other: impl Fn(
         };
         let (from, data) = (delivery.from, delivery.data);
         match message {
-            Ok(Message::Pull(pull)) => server.handle(from, pull),
+            Ok(Message::Pull(pull)) => {
+                let Some(read) = pulls.admit(from, pull) else { continue };
+                let blob = read.asker.and_then(|it| lookup(read.pull.worker, read.pull.blob, it));
+                server.send(read.answer(blob));
+            }
             Ok(Message::Piece(ticket, index)) => {
                 mailboxes.lock().answer(ticket, Arrival::Piece(ticket, index, data));
             }

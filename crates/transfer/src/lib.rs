@@ -8,10 +8,12 @@
 //!      \                                 -- pulled for repair -->    /
 //!       `------- inputs are offered, and the worker pulls them -----'
 //! ```
-//! [`window`] and [`puller`] decide, with no I/O. `fetch` and [`server`] are the two ends of a
-//! pull, and an [`exchange`] lets any number of them share a link. All that takes a blob's key is
-//! behind the feature `keys`, which a mirror does without.
+//! [`download`] and [`answer`] are the two ends of a pull, with no I/O. `fetch` and [`server`] run
+//! them, and an [`exchange`] lets any number share a link. All that takes a blob's key is behind
+//! the feature `keys`, which a mirror does without.
 
+pub mod answer;
+pub mod download;
 pub mod exchange;
 #[cfg(feature = "keys")]
 pub mod fetch;

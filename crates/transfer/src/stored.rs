@@ -78,6 +78,10 @@ pub fn list_in(folder: &dyn Folder) -> io::Result<Vec<(BlobId, Listed)>> {
     Ok(folder.list()?.into_iter().filter_map(parse).collect())
 }
 
+pub fn is_partial(file: &Listed) -> bool {
+    file.name.ends_with(".part")
+}
+
 /// Never ends. Damage that it finds is discarded, and so is repaired like any missing piece.
 pub async fn scrub_daily(list: impl Fn() -> Vec<Arc<Stored>>) {
     loop {

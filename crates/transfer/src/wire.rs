@@ -97,6 +97,9 @@ pub struct Order {
     /// The lists that the items name. Many blobs share one.
     #[n(3)]
     pub readers: Vec<Vec<Address>>,
+    /// Asks which of the worker's blobs the mirror has, from this ID on.
+    #[n(4)]
+    pub list: Option<BlobId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -119,7 +122,7 @@ pub struct Item {
 pub enum Retention {
     #[n(0)]
     Keep,
-    /// The client has it, so a mirror that is short of space may drop it.
+    /// A mirror takes it for [`Retention::Keep`].
     #[n(1)]
     Delivered,
     #[n(2)]
@@ -133,6 +136,9 @@ pub struct Report {
     pub stamp: u64,
     #[n(1)]
     pub holdings: Vec<Holding>,
+    /// An order's `list`, and the IDs in order. Fewer than [`MAX_ORDER_ITEMS`] means the end.
+    #[n(2)]
+    pub listed: Option<(BlobId, Vec<BlobId>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

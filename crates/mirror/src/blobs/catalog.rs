@@ -1,50 +1,43 @@
-//! Which blobs a mirror has, whose they are, who may read them, and what may be dropped.
+//! Which blobs a mirror has, whose they are, and how much room is left.
 //!
-//! The files are the truth. The catalog's own file adds only their ages and whether they were
-//! delivered, so losing it can only make the mirror keep things for longer.
+//! The files are all the state there is. A partial one is as long as its whole blob, so the room
+//! that was promised to it survives a restart.
 
-use super::{BlobServerConfig, Gate, readers};
-use sealrun_protocol::{Address, BlobId, Hash, codec};
-use sealrun_storage::checksum;
+use super::{Gate, Limits, readers};
+use sealrun_protocol::{Address, BlobId};
+use sealrun_storage::folder::Folder;
 use sealrun_transfer::{
     piece_file::{PieceFile, SLOT_BYTES},
     pieces::Pieces,
     stored::{self, Stored},
-    wire::{Item, Readers, Retention},
+    wire::{Item, Readers},
 };
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
-    fs, io,
-    path::PathBuf,
+    collections::{BTreeMap, HashSet},
+    io,
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
-const FILE: &str = "ages";
+/// Where release 0.2.0 kept the ages by which it dropped blobs.
+const AGES: &str = "ages";
 /// How long a measurement of the disk's free space is used for.
 const MEASURE_EVERY: Duration = Duration::from_millis(100);
 
-/// A worker, a blob, its idle seconds and whether it was delivered.
-type Row = (Address, BlobId, u64, bool);
 type Key = (Address, BlobId);
 
 pub struct Catalog {
-    pub config: BlobServerConfig,
     pub over_quota: HashSet<Address>,
     pub gate: Gate,
+    folder: Arc<dyn Folder>,
+    limits: Limits,
     entries: BTreeMap<Key, Entry>,
-    by_worker: HashMap<Address, Totals>,
-    totals: Totals,
+    /// The bytes promised to each worker, written or not.
+    usage: BTreeMap<Address, u64>,
+    /// Promised, and not yet on the disk.
+    unwritten: u64,
     /// The disk's free space less the reserve, and when that was measured.
-    free: Option<(u64, Instant)>,
-}
-
-/// The caller removes what was evicted, outside the catalog's lock.
-#[derive(Default)]
-pub struct Admission {
-    pub held: Option<Held>,
-    pub full: bool,
-    pub evicted: Vec<Held>,
+    free: Option<(u64, Duration)>,
 }
 
 /// A blob's files.
@@ -52,117 +45,92 @@ pub struct Admission {
 pub struct Held {
     pub stored: Arc<Stored>,
     pub readers: Option<Readers>,
-    pub dir: PathBuf,
+    pub folder: Arc<dyn Folder>,
     pub blob: BlobId,
 }
 
 struct Entry {
-    stored: Arc<Stored>,
-    readers: Option<Readers>,
+    held: Held,
     /// Room for the whole blob is promised at its first piece, so that two cannot each get half.
     promised: u64,
     written: u64,
-    delivered: bool,
-    /// Running time since the worker last mentioned it. The wall clock plays no part.
-    idle: Duration,
-}
-
-/// Bytes, summed over entries.
-#[derive(Clone, Copy, Default, PartialEq)]
-struct Totals {
-    promised: i64,
-    /// Promised to workers that are still sending.
-    owed: i64,
-    delivered: i64,
 }
 
 impl Catalog {
-    pub fn open(config: BlobServerConfig) -> io::Result<Self> {
-        sealrun_storage::create_private_dir(&config.dir)?;
-        let (over_quota, gate, entries, by_worker, totals, free) = Default::default();
-        let mut catalog = Self { config, over_quota, gate, entries, by_worker, totals, free };
-        for folder in fs::read_dir(&catalog.config.dir)? {
-            let folder = folder?;
-            let Some(Ok(worker)) = folder.file_name().to_str().map(str::parse) else { continue };
-            let readers = readers::list(&folder.path())?;
-            for (blob, len) in stored::list(&folder.path())? {
+    pub fn open(folder: Arc<dyn Folder>, limits: Limits) -> io::Result<Self> {
+        let _ = folder.remove(AGES);
+        let workers = folder.list()?.into_iter().filter_map(|found| found.name.parse().ok());
+        let (over_quota, gate, entries, usage, unwritten, free) = Default::default();
+        let mut catalog =
+            Self { over_quota, gate, folder, limits, entries, usage, unwritten, free };
+        for worker in workers {
+            let folder = catalog.folder_of(worker);
+            let mut readers = readers::list(&*folder)?;
+            for (blob, file) in stored::list_in(&*folder)? {
+                let promised = bytes(PieceFile::count(file.len));
+                let written = if stored::is_partial(&file) { file.allocated } else { promised };
                 catalog.insert((worker, blob));
                 catalog.change((worker, blob), |entry| {
-                    entry.promised = bytes(PieceFile::count(len));
-                    (entry.written, entry.readers) = (entry.promised, readers.get(&blob).cloned());
+                    (entry.promised, entry.written) = (promised, written);
+                    entry.held.readers = readers.remove(&blob);
                 });
             }
-        }
-        for (worker, blob, idle, delivered) in catalog.saved_rows().unwrap_or_default() {
-            catalog.change((worker, blob), |entry| {
-                (entry.idle, entry.delivered) = (Duration::from_secs(idle), delivered);
-            });
+            // A crash left these without their blobs.
+            readers.iter().for_each(|(&blob, stray)| readers::remove(&*folder, blob, stray));
         }
         Ok(catalog)
     }
 
-    /// A blob is for its worker, and for the users whom that worker last named.
-    pub fn get(&self, worker: Address, blob: BlobId, asker: Address) -> Option<Arc<Stored>> {
-        let entry = self.entries.get(&(worker, blob))?;
-        let is_reader = entry.readers.as_ref().is_some_and(|it| it.list().contains(&asker));
-        (asker == worker || is_reader).then(|| entry.stored.clone())
+    pub fn get(&self, worker: Address, blob: BlobId) -> Option<Held> {
+        Some(self.entries.get(&(worker, blob))?.held.clone())
     }
 
     pub fn all(&self) -> Vec<Arc<Stored>> {
-        self.entries.values().map(|entry| entry.stored.clone()).collect()
+        self.entries.values().map(|entry| entry.held.stored.clone()).collect()
+    }
+
+    /// A worker's blobs in order, from this one on.
+    pub fn list(&self, worker: Address, from: BlobId) -> impl Iterator<Item = BlobId> {
+        let keys = self.entries.range((worker, from)..).map(|(key, _)| key);
+        keys.map_while(move |&(owner, blob)| (owner == worker).then_some(blob))
     }
 
     pub fn usage(&self) -> Vec<(Address, u64)> {
-        self.by_worker.iter().map(|(&worker, totals)| (worker, totals.promised as u64)).collect()
+        self.usage.iter().map(|(&worker, &bytes)| (worker, bytes)).collect()
     }
 
-    /// How many more bytes this worker could store now, if delivered blobs gave way.
-    pub fn room(&mut self, worker: Address) -> u64 {
-        let own = self.by_worker.get(&worker).copied().unwrap_or_default();
-        let unused = match self.over_quota.contains(&worker) {
-            true => 0,
-            false => self.config.quota_bytes.saturating_sub(own.promised as u64),
-        };
-        (unused + own.delivered as u64).min(self.spare_bytes() + self.totals.delivered as u64)
+    /// How many more bytes this worker could store now.
+    pub fn room(&mut self, worker: Address, now: Duration) -> u64 {
+        let used = self.usage.get(&worker).copied().unwrap_or(0);
+        let quota = if self.over_quota.contains(&worker) { 0 } else { self.limits.quota_bytes };
+        quota.saturating_sub(used).min(self.spare_bytes(now))
     }
 
-    pub fn remove(&mut self, worker: Address, blob: BlobId) -> Option<Held> {
-        let (key, held) = ((worker, blob), self.held((worker, blob))?);
-        self.change(key, |entry| (entry.promised, entry.written) = (0, 0));
-        self.entries.remove(&key);
-        self.free = None;
-        Some(held)
-    }
-
-    /// Notes whether the blob was delivered, and says whether it fits. With `take`, makes room for it.
-    pub fn admit(&mut self, worker: Address, item: Item, take: bool) -> Admission {
-        let (key, delivered) = ((worker, item.blob), item.retention == Retention::Delivered);
-        let (mut needed, mut admission) = (bytes(item.count), Admission::default());
-        self.change(key, |entry| {
-            // A worker that has lost its disk no longer knows, but the client still has it.
-            (entry.idle, entry.delivered) = (Duration::ZERO, entry.delivered || delivered);
-            needed = needed.saturating_sub(entry.promised);
+    /// Free space, less the reserve and what is promised to workers that are still sending.
+    pub fn spare_bytes(&mut self, now: Duration) -> u64 {
+        self.free.take_if(|(_, at)| now > *at + MEASURE_EVERY);
+        let (free, _) = *self.free.get_or_insert_with(|| {
+            let disk = self.folder.capacity().unwrap_or_default();
+            (disk.free.saturating_sub(self.limits.min_free_bytes.min(disk.size / 20)), now)
         });
-        if needed > 0 {
-            let is_over = self.over_quota.contains(&worker)
-                || !self.gate.admits(worker, if take { needed } else { 0 });
-            let victims = self.victims(worker, needed, is_over);
-            // One delivered blob never displaces another, or two would do so in turn for ever.
-            match victims.filter(|victims| victims.is_empty() || !delivered) {
-                None => admission.full = true,
-                Some(victims) if take => {
-                    let evicted =
-                        victims.into_iter().filter_map(|(owner, blob)| self.remove(owner, blob));
-                    admission.evicted = evicted.collect();
-                    self.insert(key);
-                    self.change(key, |entry| {
-                        (entry.promised, entry.delivered) = (bytes(item.count), delivered);
-                    });
-                }
-                Some(_) => {}
-            }
+        free.saturating_sub(self.unwritten)
+    }
+
+    /// Whether the whole blob fits. If it does, `take` promises it the room.
+    pub fn admit(&mut self, worker: Address, item: Item, take: bool, now: Duration) -> bool {
+        let key = (worker, item.blob);
+        let promised = self.entries.get(&key).map_or(0, |entry| entry.promised);
+        let needed = bytes(item.count).saturating_sub(promised);
+        if needed == 0 {
+            return true;
         }
-        Admission { held: self.held(key), ..admission }
+        let fits = needed <= self.room(worker, now)
+            && self.gate.admits(worker, if take { needed } else { 0 });
+        if fits && take {
+            self.insert(key);
+            self.change(key, |entry| entry.promised = bytes(item.count));
+        }
+        fits
     }
 
     pub fn written(&mut self, worker: Address, blob: BlobId, held: &Pieces) {
@@ -175,124 +143,53 @@ impl Catalog {
     }
 
     pub fn set_readers(&mut self, worker: Address, blob: BlobId, readers: Readers) {
-        self.change((worker, blob), |entry| entry.readers = Some(readers));
+        self.change((worker, blob), |entry| entry.held.readers = Some(readers));
     }
 
-    /// Adds running time. Returns what has expired, and a call that saves the ages.
-    pub fn age(&mut self, by: Duration) -> (Vec<Held>, impl FnOnce() + use<>) {
-        let mut expired = Vec::new();
-        for key in self.entries.keys().copied().collect::<Vec<_>>() {
-            self.change(key, |entry| entry.idle += by);
-            if self.entries[&key].idle > self.config.retention + by {
-                expired.extend(self.remove(key.0, key.1));
-            }
-        }
-        let row = |(&(worker, blob), e): (_, &Entry)| (worker, blob, e.idle.as_secs(), e.delivered);
-        let rows = codec::encode(&self.entries.iter().map(row).collect::<Vec<Row>>());
-        let path = self.config.dir.join(FILE);
-        let save = move || {
-            let bytes = checksum::append(rows, |rows| Hash::of(rows).0);
-            if let Err(error) = fs::write(path, bytes) {
-                tracing::warn!(%error, "cannot save the ages of blobs");
-            }
-        };
-        (expired, save)
+    /// Call it once the blob's files are gone, so that nothing is promised their room too soon.
+    pub fn remove(&mut self, worker: Address, blob: BlobId) {
+        self.change((worker, blob), |entry| (entry.promised, entry.written) = (0, 0));
+        self.entries.remove(&(worker, blob));
+        self.free = None;
     }
 
-    /// The delivered blobs that must go for `needed` more bytes, or `None` if all would not do.
-    fn victims(&mut self, worker: Address, needed: u64, is_over: bool) -> Option<Vec<Key>> {
-        let used = self.by_worker.get(&worker).map_or(0, |totals| totals.promised as u64);
-        let mut over_quota =
-            if is_over { needed } else { (used + needed).saturating_sub(self.config.quota_bytes) };
-        let mut over_disk = needed.saturating_sub(self.spare_bytes());
-        let mut victims = Vec::new();
-        if over_quota == 0 && over_disk == 0 {
-            return Some(victims);
-        }
-        let mut candidates: Vec<_> = self.entries.iter().filter(|(_, e)| e.delivered).collect();
-        candidates
-            .sort_by_key(|&(key, entry)| (key.0 != worker, std::cmp::Reverse(entry.promised)));
-        for (&key, entry) in candidates {
-            let is_own = key.0 == worker;
-            if over_disk > 0 || (is_own && over_quota > 0) {
-                over_quota = over_quota.saturating_sub(if is_own { entry.promised } else { 0 });
-                over_disk = over_disk.saturating_sub(entry.written);
-                victims.push(key);
-            }
-        }
-        (over_quota == 0 && over_disk == 0).then_some(victims)
-    }
-
-    /// Free space, less the reserve and what is promised to workers that are still sending.
-    fn spare_bytes(&mut self) -> u64 {
-        self.free.take_if(|(_, at)| at.elapsed() > MEASURE_EVERY);
-        let (free, _) = *self.free.get_or_insert_with(|| {
-            let disk = sealrun_storage::capacity(&self.config.dir).unwrap_or_default();
-            (
-                disk.free.saturating_sub(self.config.min_free_bytes.min(disk.size / 20)),
-                Instant::now(),
-            )
-        });
-        free.saturating_sub(self.totals.owed as u64)
+    pub fn folder_of(&self, worker: Address) -> Arc<dyn Folder> {
+        self.folder.child(&worker.to_string())
     }
 
     fn insert(&mut self, (worker, blob): Key) {
-        self.entries.entry((worker, blob)).or_insert_with(|| Entry {
-            stored: Stored::new(self.config.dir.join(worker.to_string()), blob, |_| {}),
-            readers: None,
-            promised: 0,
-            written: 0,
-            delivered: false,
-            idle: Duration::ZERO,
+        let folder = self.folder_of(worker);
+        self.entries.entry((worker, blob)).or_insert_with(|| {
+            let stored = Stored::in_folder(folder.clone(), blob, |_| {});
+            Entry { held: Held { stored, readers: None, folder, blob }, promised: 0, written: 0 }
         });
     }
 
     /// The one place where an entry changes, which keeps the totals in step.
     fn change(&mut self, key: Key, change: impl FnOnce(&mut Entry)) {
         let Some(entry) = self.entries.get_mut(&key) else { return };
-        let before = entry.totals();
+        let (promised, unwritten) = (entry.promised, entry.unwritten());
         change(entry);
-        let own = self.by_worker.entry(key.0).or_default();
-        for totals in [&mut *own, &mut self.totals] {
-            totals.replace(before, entry.totals());
+        self.unwritten = self.unwritten + entry.unwritten() - unwritten;
+        let used = self.usage.entry(key.0).or_default();
+        *used = *used + entry.promised - promised;
+        if *used == 0 {
+            self.usage.remove(&key.0);
         }
-        if *own == Totals::default() {
-            self.by_worker.remove(&key.0);
-        }
-    }
-
-    fn held(&self, (worker, blob): Key) -> Option<Held> {
-        let Entry { stored, readers, .. } = self.entries.get(&(worker, blob))?;
-        let dir = self.config.dir.join(worker.to_string());
-        Some(Held { stored: stored.clone(), readers: readers.clone(), dir, blob })
-    }
-
-    fn saved_rows(&self) -> Option<Vec<Row>> {
-        let bytes = fs::read(self.config.dir.join(FILE)).ok()?;
-        codec::decode(checksum::verify(&bytes, |rows| Hash::of(rows).0)?).ok()
     }
 }
 
 impl Held {
+    /// It needs no room. It is durable once the folder has been synced.
     pub fn remove(&self) {
         self.stored.remove();
-        readers::remove(self);
+        self.readers.iter().for_each(|it| readers::remove(&*self.folder, self.blob, it));
     }
 }
 
 impl Entry {
-    fn totals(&self) -> Totals {
-        let promised = self.promised as i64;
-        let owed = if self.idle.is_zero() { (promised - self.written as i64).max(0) } else { 0 };
-        Totals { promised, owed, delivered: if self.delivered { promised } else { 0 } }
-    }
-}
-
-impl Totals {
-    fn replace(&mut self, old: Self, new: Self) {
-        self.promised += new.promised - old.promised;
-        self.owed += new.owed - old.owed;
-        self.delivered += new.delivered - old.delivered;
+    fn unwritten(&self) -> u64 {
+        self.promised.saturating_sub(self.written)
     }
 }
 

@@ -1,104 +1,85 @@
 //! Keeps sealed pieces for workers, and serves them to their readers.
+//!
+//! [`Blobs`] and [`Writer`] decide, with no I/O but their [`Folder`]. [`BlobServer`] runs them on
+//! threads and a link. A blob goes only at its worker's order, or when the host reclaims it.
 
+mod access;
 mod catalog;
 mod gate;
 mod readers;
+mod server;
 mod writer;
 
 pub use gate::Gate;
+pub use server::{BlobServer, BlobServerConfig};
+pub use writer::{Call, Writer, Written};
 
-use catalog::{Catalog, Held};
-use sealrun_link::{Link, LinkSender};
-use sealrun_protocol::{Address, Envelope, Identity, codec, route::LinkEvent};
-use sealrun_storage::on_disk;
-use sealrun_transfer::{
-    Task,
-    piece_file::MAX_SEALED_BYTES,
-    server::{Lookup, ReadPieces, Server},
-    stored::scrub_daily,
-    wire::Message,
-};
+use crate::Denylists;
+use access::Downloads;
+use catalog::Catalog;
+use sealrun_protocol::{Address, BlobId, Envelope, Identity, codec, route::Delivery};
+use sealrun_storage::folder::Folder;
+use sealrun_transfer::{answer::Answer, wire::Message};
 use std::{
     collections::HashSet,
     io,
-    path::PathBuf,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
-use tokio::{
-    sync::mpsc,
-    time::{Instant, sleep, timeout_at},
-};
-use writer::{Call, Writer};
 
-/// Workers that are written for at once. One session keeps to one writer, and so stays in order.
-const WRITERS: usize = 12;
-/// Beyond this many calls for one writer, 8 MiB of pieces, the server stops reading its link.
-const QUEUED_CALLS: usize = 64;
-const BATCH_CALLS: usize = QUEUED_CALLS / 2;
-/// A whole piece is seldom a blob's last, so it waits this long for more to share its sync.
-const LINGER: Duration = Duration::from_millis(5);
-const EXPIRE_EVERY: Duration = Duration::from_secs(600);
-
-#[derive(Clone, Debug)]
-pub struct BlobServerConfig {
-    pub dir: PathBuf,
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
     /// For each worker.
     pub quota_bytes: u64,
     /// Left free for journals, or a twentieth of the disk if that is less.
     pub min_free_bytes: u64,
-    /// How much of this mirror's running time a blob outlasts its worker's last word about it.
-    pub retention: Duration,
 }
 
+/// One mirror's blobs. Clones share them, so that many threads can write and read at once.
+///
+/// Give it each datagram of the bulk lane, pass any [`Call`] to its session's [`Writer`], and
+/// then drain [`Blobs::poll_answer`].
 #[derive(Clone)]
-pub struct BlobServer {
+pub struct Blobs {
     identity: Arc<Identity>,
     catalog: Arc<Mutex<Catalog>>,
-    pub(crate) denylists: crate::Denylists,
+    /// Locked before the catalog.
+    downloads: Arc<Mutex<Downloads>>,
 }
 
-impl BlobServerConfig {
-    pub fn new(dir: PathBuf) -> Self {
-        let retention = Duration::from_secs(30 * 24 * 3600);
-        Self { dir, quota_bytes: 256 << 30, min_free_bytes: 1 << 30, retention }
+impl Default for Limits {
+    fn default() -> Self {
+        Self { quota_bytes: 256 << 30, min_free_bytes: 1 << 30 }
     }
 }
 
-impl BlobServer {
-    pub fn open(config: BlobServerConfig, identity: Arc<Identity>) -> io::Result<Self> {
-        let catalog = Arc::new(Mutex::new(Catalog::open(config)?));
-        Ok(Self { identity, catalog, denylists: Default::default() })
+impl Blobs {
+    pub fn open(
+        folder: Arc<dyn Folder>,
+        limits: Limits,
+        identity: Arc<Identity>,
+    ) -> io::Result<Self> {
+        let catalog = Arc::new(Mutex::new(Catalog::open(folder, limits)?));
+        Ok(Self { identity, catalog, downloads: Arc::default() })
     }
 
-    /// Answers for ever on `link`, which must serve the mirror's address on the bulk lane.
-    pub async fn run(&self, link: Link) {
-        let this = self.clone();
-        let lookup: Lookup = Arc::new(move |worker, blob, asker| {
-            let stored = this.catalog().get(worker, blob, asker)?;
-            (!this.denylists.denies(worker, asker)).then_some(stored as Arc<dyn ReadPieces>)
-        });
-        let mut server = Server::start(link.sender(), lookup);
-        let writers: Vec<_> = (0..WRITERS).map(|_| self.start_writer(link.sender())).collect();
-        let this = self.clone();
-        let scrub = scrub_daily(move || this.catalog().all());
-        let _background = [Task::spawn(self.clone().expire()), Task::spawn(scrub)];
-        loop {
-            let LinkEvent::Delivery(delivery) = link.recv().await else { continue };
-            let (from, data) = (delivery.from, delivery.data);
-            match Envelope::decode(&delivery.head) {
-                Ok(Envelope::Call(sealed, opening)) => {
-                    let (writer, _) = &writers[sealed.session.0[0] as usize % WRITERS];
-                    let _ = writer.send(Call { from, sealed, opening, data }).await;
+    /// It never blocks.
+    pub fn handle_delivery(&self, Delivery { from, head, data }: Delivery) -> Option<Call> {
+        match Envelope::decode(&head).ok()? {
+            Envelope::Call(sealed, opening) => return Some(Call { from, sealed, opening, data }),
+            Envelope::Bulk(bytes) => {
+                if let Ok(Message::Pull(pull)) = codec::decode(&bytes) {
+                    lock(&self.downloads).handle_pull(from, pull, &self.catalog);
                 }
-                Ok(Envelope::Bulk(bytes)) if self.denylists.is_caught_up() => {
-                    if let Ok(Message::Pull(pull)) = codec::decode(&bytes) {
-                        server.handle(from, pull);
-                    }
-                }
-                _ => {}
             }
+            _ => {}
         }
+        None
+    }
+
+    /// The answers of one transfer must be sent in order.
+    pub fn poll_answer(&self) -> Option<Answer> {
+        lock(&self.downloads).poll_answer()
     }
 
     /// Bytes held or promised, for each worker.
@@ -107,11 +88,11 @@ impl BlobServer {
     }
 
     /// How many more bytes this worker could store now.
-    pub fn room(&self, worker: Address) -> u64 {
-        self.catalog().room(worker)
+    pub fn room(&self, worker: Address, now: Duration) -> u64 {
+        self.catalog().room(worker, now)
     }
 
-    /// These workers get room for a new blob only in place of their delivered ones.
+    /// These workers get no room for a new blob.
     pub fn set_over_quota(&self, workers: HashSet<Address>) {
         self.catalog().over_quota = workers;
     }
@@ -121,44 +102,25 @@ impl BlobServer {
         self.catalog().gate = gate;
     }
 
-    fn start_writer(&self, link: LinkSender) -> (mpsc::Sender<Call>, Task) {
-        let (sender, mut queue) = mpsc::channel(QUEUED_CALLS);
-        let mut writer = Writer::new(self.clone(), link);
-        let work = async move {
-            let mut calls = Vec::<Call>::new();
-            while queue.recv_many(&mut calls, BATCH_CALLS).await > 0 {
-                let deadline = Instant::now() + LINGER;
-                while let room @ 1.. = BATCH_CALLS - calls.len()
-                    && calls.last().is_some_and(|call| call.data.len() == MAX_SEALED_BYTES)
-                    && let Ok(1..) = timeout_at(deadline, queue.recv_many(&mut calls, room)).await
-                {
-                }
-                let batch = std::mem::take(&mut calls);
-                writer = on_disk(move || {
-                    writer.handle(batch);
-                    writer
-                })
-                .await;
-            }
-        };
-        (sender, Task::spawn(work))
+    pub(crate) fn set_denylists(&self, denylists: Denylists) {
+        lock(&self.downloads).denylists = denylists;
     }
 
-    async fn expire(self) {
-        let period = EXPIRE_EVERY.min(self.catalog().config.retention / 4);
-        loop {
-            sleep(period).await;
-            let this = self.clone();
-            on_disk(move || {
-                let (expired, save) = this.catalog().age(period);
-                expired.iter().for_each(Held::remove);
-                save();
-            })
-            .await;
-        }
+    /// It blocks. Returns whether the blob was here.
+    fn remove(&self, worker: Address, blob: BlobId) -> bool {
+        let held = self.catalog().get(worker, blob);
+        held.iter().for_each(|held| {
+            held.remove();
+            self.catalog().remove(worker, blob);
+        });
+        held.is_some()
     }
 
     fn catalog(&self) -> MutexGuard<'_, Catalog> {
-        self.catalog.lock().expect("no panic under this lock")
+        lock(&self.catalog)
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no panic under this lock")
 }

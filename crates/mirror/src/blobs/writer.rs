@@ -1,22 +1,22 @@
 //! Carries out workers' orders. All that is waiting is written before any of it is synced, and
 //! each worker gets one report.
 
-use super::{BlobServer, catalog::Held, readers};
+use super::{Blobs, catalog::Held, readers};
 use bytes::Bytes;
-use sealrun_link::LinkSender;
 use sealrun_protocol::{
     Address, BlobId, Envelope, Rng, SessionId,
     blob::MAX_PIECES,
-    route::{Datagram, LinkCommand, Route},
+    route::{Datagram, Route},
     session::{DataDigest, Opening, Responder, Sealed, SessionError},
 };
+use sealrun_storage::is_failed_sync;
 use sealrun_transfer::{
     piece_file::MAX_SEALED_BYTES,
     pieces::{Piece, Pieces, covers},
     stored::{Stored, Unsynced},
     wire::{Holding, Item, MAX_ORDER_ITEMS, MAX_SPANS, Order, Readers, Report, Retention, Spans},
 };
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 const SESSIONS: usize = 4096;
 
@@ -27,11 +27,20 @@ pub struct Call {
     pub data: Bytes,
 }
 
+/// Its calls block. They fail only if a sync does, and the mirror must then stop.
 pub struct Writer {
-    server: BlobServer,
-    link: LinkSender,
+    blobs: Blobs,
     sessions: Responder<()>,
     rng: Rng,
+}
+
+/// A batch of calls that waits for [`Writer::sync`].
+#[must_use]
+#[derive(Default)]
+pub struct Written {
+    sessions: BTreeMap<SessionId, Work>,
+    /// For callers whose session is unknown.
+    refusals: Vec<Datagram>,
 }
 
 /// One session's orders in a batch.
@@ -39,7 +48,9 @@ struct Work {
     from: Route,
     worker: Address,
     stamp: u64,
-    blobs: BTreeMap<BlobId, Change>,
+    list: Option<BlobId>,
+    changes: BTreeMap<BlobId, Change>,
+    begun: Vec<Begun>,
 }
 
 /// What those orders ask for one blob.
@@ -53,59 +64,87 @@ struct Change {
 /// What is left to do for one blob.
 enum Begun {
     Done(Holding),
+    Dropped(Item),
     Written(Item, Arc<Stored>, Unsynced),
 }
 
 impl Writer {
-    pub fn new(server: BlobServer, link: LinkSender) -> Self {
-        let sessions = Responder::new(server.identity.clone(), SESSIONS);
-        Self { server, link, sessions, rng: Rng::system() }
+    pub fn new(blobs: Blobs, rng: Rng) -> Self {
+        Self { sessions: Responder::new(blobs.identity.clone(), SESSIONS), blobs, rng }
     }
 
-    /// Blocks.
-    pub fn handle(&mut self, calls: Vec<Call>) {
-        let mut batch = BTreeMap::new();
+    pub fn write(&mut self, calls: Vec<Call>, now: Duration) -> io::Result<Written> {
+        let mut batch = Written::default();
         calls.into_iter().for_each(|call| self.read(call, &mut batch));
-        let begin = |work: &mut Work| {
-            let blobs = std::mem::take(&mut work.blobs).into_values();
-            Vec::from_iter(blobs.filter_map(|change| self.begin(work.worker, change)))
-        };
-        let begun: Vec<_> = batch.values_mut().map(begin).collect();
-        let written = begun.iter().flatten().filter_map(|begun| match begun {
+        for Work { worker, changes, begun, .. } in batch.sessions.values_mut() {
+            // Room that a batch frees serves the rest of it.
+            let is_drop = |change: &Change| change.item.retention == Retention::Drop;
+            let (drops, rest): (Vec<_>, _) =
+                std::mem::take(changes).into_values().partition(is_drop);
+            for change in drops.into_iter().chain(rest) {
+                begun.extend(unless_sync_failed(*worker, self.begin(*worker, change, now))?);
+            }
+        }
+        let begun = batch.sessions.values().flat_map(|work| &work.begun);
+        let written = begun.filter_map(|begun| match begun {
             Begun::Written(_, _, unsynced) => Some(unsynced),
-            Begun::Done(_) => None,
+            Begun::Done(_) | Begun::Dropped(_) => None,
         });
         // The first is about to be synced anyway.
         written.skip(1).for_each(Unsynced::start_writing);
-        for ((id, Work { from, worker, stamp, .. }), begun) in batch.into_iter().zip(begun) {
-            let (mut holdings, mut spans) = (Vec::new(), 0);
-            for begun in begun {
-                let Some(holding) = self.finish(worker, begun) else { continue };
-                // Each report must fit in a message.
-                if holdings.len() == MAX_ORDER_ITEMS || spans + holding.pieces.0.len() > MAX_SPANS {
-                    self.reply(id, from, Report { stamp, holdings: std::mem::take(&mut holdings) });
-                    spans = 0;
-                }
-                spans += holding.pieces.0.len();
-                holdings.push(holding);
-            }
-            self.reply(id, from, Report { stamp, holdings });
-        }
+        Ok(batch)
     }
 
-    fn read(&mut self, call: Call, batch: &mut BTreeMap<SessionId, Work>) {
+    /// Each worker's report is passed to `send` as soon as what it says is durable.
+    pub fn sync(&mut self, batch: Written, mut send: impl FnMut(Datagram)) -> io::Result<()> {
+        batch.refusals.into_iter().for_each(&mut send);
+        for (id, Work { from, worker, stamp, list: list_from, begun, .. }) in batch.sessions {
+            if begun.iter().any(|begun| matches!(begun, Begun::Dropped(_))) {
+                let folder = self.blobs.catalog().folder_of(worker);
+                unless_sync_failed(worker, folder.sync_names())?;
+            }
+            let list =
+                |from| self.blobs.catalog().list(worker, from).take(MAX_ORDER_ITEMS).collect();
+            let listed = list_from.map(|from| (from, list(from)));
+            let (mut reports, mut spans) = (Vec::new(), 0);
+            let mut report = Report { stamp, holdings: Vec::new(), listed };
+            for begun in begun {
+                let finished = unless_sync_failed(worker, self.finish(worker, begun))?;
+                let Some(holding) = finished else { continue };
+                // Each report must fit in a message.
+                spans += holding.pieces.0.len();
+                if report.holdings.len() == MAX_ORDER_ITEMS || spans > MAX_SPANS {
+                    let next = Report { stamp, holdings: Vec::new(), listed: None };
+                    reports.push(std::mem::replace(&mut report, next));
+                    spans = holding.pieces.0.len();
+                }
+                report.holdings.push(holding);
+            }
+            let Some(session) = self.sessions.get_mut(&id) else { continue };
+            for report in reports.into_iter().chain([report]) {
+                send(Datagram::new(from, session.seal(&report, DataDigest::NONE, &mut self.rng)));
+            }
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, call: Call, batch: &mut Written) {
         let Call { from, sealed, opening, data } = call;
         let (id, digest) = (sealed.session, DataDigest::of(&data));
         let (worker, order) =
             match self.sessions.open::<Order>((sealed, opening), digest, &mut self.rng, |_| ()) {
                 Ok((session, order)) => (session.address(), order),
                 Err(SessionError::NoSession) => {
-                    return self.send(from, Envelope::NoSession(id).encode());
+                    return batch
+                        .refusals
+                        .push(Datagram::new(from, Envelope::NoSession(id).encode()));
                 }
                 Err(error) => return tracing::debug!(%error, "dropped an order"),
             };
-        let work =
-            batch.entry(id).or_insert(Work { from, worker, stamp: 0, blobs: BTreeMap::new() });
+        let (stamp, list, changes, begun) = Default::default();
+        let new = Work { from, worker, stamp, list, changes, begun };
+        let work = batch.sessions.entry(id).or_insert(new);
+        work.list = order.list.or(work.list);
         (work.from, work.stamp) = (from, work.stamp.max(order.stamp));
         let mut piece = order.piece.filter(|_| data.len() <= MAX_SEALED_BYTES).zip(Some(data));
         let lists =
@@ -113,7 +152,7 @@ impl Writer {
         let lists = BTreeMap::from_iter(lists.map(|readers| (readers.digest(), readers)));
         for item in order.items.into_iter().take(MAX_ORDER_ITEMS) {
             let new = Change { item, readers: None, pieces: Vec::new() };
-            let change = work.blobs.entry(item.blob).or_insert(new);
+            let change = work.changes.entry(item.blob).or_insert(new);
             let named = item.readers.and_then(|digest| lists.get(&digest)).cloned();
             change.readers = named.or(change.readers.take());
             change.item = Item { readers: change.readers.as_ref().map(Readers::digest), ..item };
@@ -121,68 +160,51 @@ impl Writer {
         }
     }
 
-    /// `None` if the disk cannot say what it holds, which must not be reported as nothing.
-    fn begin(&self, worker: Address, change: Change) -> Option<Begun> {
+    fn begin(&self, worker: Address, change: Change, now: Duration) -> io::Result<Begun> {
         let Change { item, readers, mut pieces } = change;
-        let holding = |held: &Pieces, full| Some(Begun::Done(holding(item, held, full)));
-        if item.retention == Retention::Drop || item.count > MAX_PIECES {
-            let removed = self.server.catalog().remove(worker, item.blob);
-            removed.inspect(Held::remove);
-            return holding(&Pieces::new(), item.retention != Retention::Drop);
+        let done = |held: &Pieces, full| Ok(Begun::Done(holding(item, held, full)));
+        if item.retention == Retention::Drop {
+            return match self.blobs.remove(worker, item.blob) {
+                true => Ok(Begun::Dropped(item)),
+                false => done(&Pieces::new(), false),
+            };
         }
-        let admission = self.server.catalog().admit(worker, item, !pieces.is_empty());
-        admission.evicted.iter().for_each(Held::remove);
-        let Some(held) = admission.held else { return holding(&Pieces::new(), admission.full) };
-        if let Some(readers) = readers.filter(|new| held.readers.as_ref() != Some(new))
-            && let Err(error) = self.change_readers(worker, &held, readers)
-        {
-            tracing::warn!(%worker, %error, "cannot note who may read a blob");
-            return None;
+        let mut catalog = self.blobs.catalog();
+        let fits = item.count <= MAX_PIECES && catalog.admit(worker, item, !pieces.is_empty(), now);
+        let held = catalog.get(worker, item.blob);
+        drop(catalog);
+        let Some(held) = held else { return done(&Pieces::new(), !fits) };
+        if let Some(readers) = readers.filter(|new| held.readers.as_ref() != Some(new)) {
+            self.change_readers(worker, &held, readers)?;
         }
         let stored = held.stored;
-        if admission.full || pieces.is_empty() {
-            return holding(&stored.try_held().ok()?, admission.full);
+        if !fits || pieces.is_empty() {
+            return done(&stored.try_held()?, !fits);
         }
         pieces.sort_by_key(|piece| piece.0);
-        match stored.begin_write(item.count, &pieces) {
-            Ok(unsynced) => Some(Begun::Written(item, stored, unsynced)),
-            Err(error) => not_stored(worker, item, &stored, &error).map(Begun::Done),
+        match unless_sync_failed(worker, stored.begin_write(item.count, &pieces))? {
+            Some(unsynced) => Ok(Begun::Written(item, stored, unsynced)),
+            None => done(&stored.try_held()?, true),
         }
     }
 
-    fn finish(&self, worker: Address, begun: Begun) -> Option<Holding> {
+    fn finish(&self, worker: Address, begun: Begun) -> io::Result<Holding> {
         match begun {
-            Begun::Done(holding) => Some(holding),
-            Begun::Written(item, stored, unsynced) => match stored.sync(unsynced) {
-                Ok(held) => {
-                    self.server.catalog().written(worker, item.blob, &held);
-                    Some(holding(item, &held, false))
-                }
-                Err(error) => not_stored(worker, item, &stored, &error),
-            },
+            Begun::Done(holding) => Ok(holding),
+            Begun::Dropped(item) => Ok(holding(item, &Pieces::new(), false)),
+            Begun::Written(item, stored, unsynced) => {
+                let held = stored.sync(unsynced)?;
+                self.blobs.catalog().written(worker, item.blob, &held);
+                Ok(holding(item, &held, false))
+            }
         }
     }
 
     fn change_readers(&self, worker: Address, held: &Held, new: Readers) -> io::Result<()> {
         readers::replace(held, &new)?;
-        self.server.catalog().set_readers(worker, held.blob, new);
+        self.blobs.catalog().set_readers(worker, held.blob, new);
         // A new blob's first write syncs the folder anyway.
-        if held.stored.try_held()?.is_empty() {
-            Ok(())
-        } else {
-            sealrun_storage::sync_dir(&held.dir)
-        }
-    }
-
-    fn reply(&mut self, id: SessionId, to: Route, report: Report) {
-        if let Some(session) = self.sessions.get_mut(&id) {
-            let head = session.seal(&report, DataDigest::NONE, &mut self.rng);
-            self.send(to, head);
-        }
-    }
-
-    fn send(&self, to: Route, head: Bytes) {
-        self.link.send(LinkCommand::Send(Datagram::new(to, head)));
+        if held.stored.try_held()?.is_empty() { Ok(()) } else { held.folder.sync_names() }
     }
 }
 
@@ -191,7 +213,14 @@ fn holding(item: Item, held: &Pieces, full: bool) -> Holding {
     Holding { blob: item.blob, pieces: Spans::of(held), full, readers: item.readers }
 }
 
-fn not_stored(worker: Address, item: Item, stored: &Stored, error: &io::Error) -> Option<Holding> {
-    tracing::warn!(%worker, %error, "cannot store pieces");
-    Some(holding(item, &stored.try_held().ok()?, true))
+/// Any other failure may pass. A blob that it concerns is left out of the report, and so is asked
+/// about again: a disk that cannot say what it holds must not be reported as holding nothing.
+fn unless_sync_failed<T>(worker: Address, result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if !is_failed_sync(&error) => {
+            tracing::warn!(%worker, %error, "cannot store a blob");
+            Ok(None)
+        }
+        other => other.map(Some),
+    }
 }

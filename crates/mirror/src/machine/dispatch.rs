@@ -84,7 +84,8 @@ impl<D: Disk> Mirror<D> {
             return self.reject();
         };
         let is_full = answer == Answer::Full;
-        let state = context.state(short_of_space || is_full, (self.blob_room)(caller));
+        let blob_room = self.blobs.as_ref().map(|blobs| blobs.room(caller, now.tick));
+        let state = context.state(short_of_space || is_full, blob_room);
         let reply = MirrorReply { call: number, state: MirrorState { wall_ms, ..state }, answer };
         self.stats.calls += 1;
         self.stats.full_replies += u64::from(is_full);

@@ -74,20 +74,15 @@ fn space_comes_back_although_another_worker_pins_every_segment() {
 }
 
 #[test]
-fn a_worker_long_gone_keeps_its_term_and_a_jump_of_the_clock_drops_nothing() {
-    let mut rig =
-        Rig::new(Settings { retention: 48 * HOUR, maintenance_interval: HOUR, ..small() });
+fn a_log_is_kept_however_long_its_worker_is_gone() {
+    let mut rig = Rig::new(Settings { maintenance_interval: 12 * HOUR, ..small() });
     let chain = Chain::default().grown(4, 2, 50);
-    for who in 0..2 {
-        rig.call(who, append(4, false), &chain.data(1, 2));
-    }
+    rig.call(0, append(4, false), &chain.data(1, 2));
     rig.now.wall_ms += 1 << 40;
-    rig.pass(30 * HOUR).unwrap();
-    rig.disk.kill(0);
-    rig.reopen().unwrap();
-    assert_eq!(rig.state(1).last, chain.at(2));
-    rig.pass(30 * HOUR).unwrap();
-    let gone = rig.state(0);
-    assert_eq!((gone.ballot, gone.last.seq, gone.successors), (ballot(4), 0, Some(Vec::new())));
-    assert_eq!(rig.state(1).last, chain.at(2));
+    for _ in 0..2 {
+        rig.pass(200 * 24 * HOUR).unwrap();
+        rig.disk.kill(0);
+        rig.reopen().unwrap();
+    }
+    assert_eq!((rig.state(0).ballot, rig.state(0).last), (ballot(4), chain.at(2)));
 }

@@ -6,6 +6,7 @@ use super::{Dice, FakeDisk, State};
 use crate::{
     Capacity, Disk,
     direct::BLOCK_BYTES,
+    files::failed_sync,
     folder::{Access, Folder, Listed, OpenFile},
 };
 use std::{
@@ -293,7 +294,7 @@ impl OpenFile for FakeFile {
         let fails = std::mem::take(&mut self.0.state().tree.fail_next_sync);
         self.change(|file, _| {
             file.lose(|| !fails);
-            if fails { Err(io::Error::other("the sync failed")) } else { Ok(()) }
+            if fails { Err(failed_sync(io::Error::other("the sync failed"))) } else { Ok(()) }
         })
     }
 }

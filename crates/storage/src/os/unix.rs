@@ -1,6 +1,6 @@
 //! Linux and macOS.
 
-use crate::Capacity;
+use crate::{Capacity, files::failed_sync};
 use rustix::io::Errno;
 use std::{
     fs::{self, DirBuilder, File, OpenOptions, TryLockError},
@@ -63,7 +63,7 @@ fn sync_share(file: &File, error: io::Error) -> io::Result<()> {
         Some(Errno::NOTSUP | Errno::NOTTY | Errno::INVAL) if cfg!(target_os = "macos") => {
             Ok(rustix::fs::fsync(file)?)
         }
-        _ => Err(error),
+        _ => Err(failed_sync(error)),
     }
 }
 

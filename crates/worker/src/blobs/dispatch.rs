@@ -57,7 +57,8 @@ async fn prepare(step: Step, blobs: SharedBlobs) -> Vec<Prepared> {
                 let list =
                     readers.iter().map(Readers::list).filter(|it| it.len() == 1 || position == 0);
                 let readers = list.map(<[_]>::to_vec).collect();
-                let order = Order { stamp, items: vec![item], piece: Some(index), readers };
+                let order =
+                    Order { stamp, items: vec![item], piece: Some(index), readers, list: None };
                 let orders = to.iter().map(|&mirror| (mirror, order.clone())).collect();
                 let push = client.map(|client| (client, Message::Push(item.blob, index).head()));
                 Prepared { orders, push, digest: DataDigest::of(&data), data }

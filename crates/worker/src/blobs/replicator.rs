@@ -431,7 +431,13 @@ impl Mirror {
                 });
             }
         }
-        Order { stamp: stamp(now), items, piece: None, readers: lists.into_values().collect() }
+        Order {
+            stamp: stamp(now),
+            items,
+            piece: None,
+            readers: lists.into_values().collect(),
+            list: None,
+        }
     }
 
     fn set_unsent(&mut self, rank: Rank, unsent: Pieces) {

@@ -11,7 +11,7 @@ use sealrun_archive::{self as archive, Error, Inline};
 use sealrun_mirror::blobs::Gate;
 use sealrun_protocol::job::{Blob, Part, Payload};
 use sealrun_worker::blobs::BlobEvent::{Full, Kept, Lost, Mirrored, Unpacked};
-use std::{fs, os::unix::fs::symlink, time::Duration};
+use std::{fs, os::unix::fs::symlink};
 use world::{INPUTS, JOB, MIB, RESULT, World, noise, rot, until, within};
 
 #[tokio::test]
@@ -261,14 +261,15 @@ async fn a_download_of_what_every_source_lacks_fails() {
 }
 
 #[tokio::test]
-async fn a_full_mirror_drops_only_what_was_delivered() {
+async fn a_full_mirror_drops_only_what_its_worker_gives_up() {
     let mut world = World::with_servers(|config| config.quota_bytes = 10 * MIB as u64);
     let (first, second) = (world.mirrored(4 * MIB).await, world.mirrored(4 * MIB).await);
+    world.store.delivered(first.id);
     let third = world.packed(4 * MIB).await;
     world.download(&third, 4 * MIB).await;
     assert_eq!(world.event().await, Full(true));
     assert!(world.events.is_empty(), "it waits");
-    world.store.delivered(second.id);
+    world.store.forget(second.id);
     let events = [world.event().await, world.event().await];
     assert!(events.contains(&Kept(RESULT)) && events.contains(&Full(false)), "{events:?}");
     until(|| (0..3).all(|mirror| world.copy(Some(mirror), &third).exists())).await;
@@ -277,13 +278,6 @@ async fn a_full_mirror_drops_only_what_was_delivered() {
         assert!(!world.copy(Some(mirror), &second).exists());
         assert!(world.mirrors[mirror].server.usage()[0].1 <= 10 * MIB as u64);
     }
-
-    // After a restart the worker still knows that the mirrors need not have it.
-    until(|| world.copy(None, &second).with_extension("delivered").exists()).await;
-    world.restart_store();
-    world.store.keep(RESULT, second.clone());
-    world.store.sweep([first.id, second.id, third.id].into());
-    assert_eq!(world.event().await, Mirrored(world.sources().mirrors));
 }
 
 #[tokio::test]
@@ -320,17 +314,6 @@ async fn a_mirror_that_was_rolled_back_is_refilled_unasked() {
     fs::remove_file(world.copy(Some(0), &blob)).unwrap();
     world.restart_mirror(0, false);
     until(|| world.copy(Some(0), &blob).exists()).await;
-}
-
-#[tokio::test]
-async fn a_vanished_worker_s_blobs_expire() {
-    let mut world = World::new();
-    let blob = world.mirrored(MIB).await;
-    world.restart_store();
-    world.configure = |config| config.retention = Duration::from_millis(100);
-    world.restart_mirror(0, false);
-    until(|| !world.copy(Some(0), &blob).exists()).await;
-    assert!(world.mirrors[0].server.usage().is_empty() && world.copy(Some(1), &blob).exists());
 }
 
 fn spool(world: &World, len: usize) -> Blob {

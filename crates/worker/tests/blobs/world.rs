@@ -47,7 +47,7 @@ pub struct World {
 pub struct Mirror {
     pub identity: Arc<Identity>,
     pub server: BlobServer,
-    task: JoinHandle<()>,
+    task: JoinHandle<std::io::Error>,
 }
 
 pub fn noise(len: usize) -> Vec<u8> {

@@ -62,7 +62,10 @@ fn send(
                     };
                     if rng.below(100) >= loss_percent {
                         let at = busy_until[n] + Duration::from_millis(40);
-                        reports.insert((at, n), Report { stamp, holdings: vec![holding] });
+                        reports.insert(
+                            (at, n),
+                            Report { stamp, holdings: vec![holding], listed: None },
+                        );
                     }
                 }
             }

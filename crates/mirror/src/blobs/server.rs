@@ -1,0 +1,123 @@
+//! Runs a mirror's [`Blobs`] on a real folder, threads and a link.
+
+use super::{Blobs, Call, Limits, Writer};
+use sealrun_link::{Link, LinkSender};
+use sealrun_protocol::{
+    Identity, Rng,
+    route::{LinkCommand, LinkEvent},
+};
+use sealrun_storage::{create_private_dir, folder::RealFolder, on_disk};
+use sealrun_transfer::{
+    Task, now, piece_file::MAX_SEALED_BYTES, server::Server, stored::scrub_daily,
+};
+use std::{io, ops::Deref, path::PathBuf, sync::Arc, time::Duration};
+use tokio::{
+    sync::{Notify, mpsc},
+    task::JoinSet,
+    time::{Instant, timeout_at},
+};
+
+/// Workers that are written for at once. One session keeps to one writer, and so stays in order.
+const WRITERS: usize = 12;
+/// Beyond this many calls for one writer, 8 MiB of pieces, the server stops reading its link.
+const QUEUED_CALLS: usize = 64;
+const BATCH_CALLS: usize = QUEUED_CALLS / 2;
+/// A whole piece is seldom a blob's last, so it waits this long for more to share its sync.
+const LINGER: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Debug)]
+pub struct BlobServerConfig {
+    pub dir: PathBuf,
+    /// As in [`Limits`].
+    pub quota_bytes: u64,
+    pub min_free_bytes: u64,
+}
+
+#[derive(Clone)]
+pub struct BlobServer {
+    blobs: Blobs,
+    answers: Arc<Notify>,
+}
+
+impl BlobServerConfig {
+    pub fn new(dir: PathBuf) -> Self {
+        let Limits { quota_bytes, min_free_bytes } = Limits::default();
+        Self { dir, quota_bytes, min_free_bytes }
+    }
+}
+
+impl BlobServer {
+    pub fn open(config: BlobServerConfig, identity: Arc<Identity>) -> io::Result<Self> {
+        let BlobServerConfig { dir, quota_bytes, min_free_bytes } = config;
+        create_private_dir(&dir)?;
+        let limits = Limits { quota_bytes, min_free_bytes };
+        let blobs = Blobs::open(RealFolder::at(dir), limits, identity)?;
+        Ok(Self { blobs, answers: Arc::default() })
+    }
+
+    /// Answers on `link`, which must serve the mirror's address on the bulk lane, until a sync fails.
+    pub async fn run(&self, link: Link) -> io::Error {
+        let (server, mut writing) = (Server::start(link.sender()), JoinSet::new());
+        let start_writer = |_| {
+            let (sender, queue) = mpsc::channel(QUEUED_CALLS);
+            writing.spawn(write(
+                Writer::new(self.blobs.clone(), Rng::system()),
+                queue,
+                link.sender(),
+            ));
+            sender
+        };
+        let writers: Vec<_> = (0..WRITERS).map(start_writer).collect();
+        let blobs = self.blobs.clone();
+        let _scrub = Task::spawn(scrub_daily(move || blobs.catalog().all()));
+        loop {
+            tokio::select! {
+                event = link.recv() => {
+                    if let LinkEvent::Delivery(delivery) = event
+                        && let Some(call) = self.blobs.handle_delivery(delivery)
+                    {
+                        let _ = writers[call.sealed.session.0[0] as usize % WRITERS].send(call).await;
+                    }
+                }
+                () = self.answers.notified() => {}
+                Some(ended) = writing.join_next() => return ended.unwrap_or_else(io::Error::from),
+            }
+            std::iter::from_fn(|| self.blobs.poll_answer()).for_each(|answer| server.send(answer));
+        }
+    }
+
+    /// For any thread that has given [`Blobs::poll_answer`] something to return.
+    pub fn wake(&self) {
+        self.answers.notify_one();
+    }
+}
+
+impl Deref for BlobServer {
+    type Target = Blobs;
+
+    fn deref(&self) -> &Blobs {
+        &self.blobs
+    }
+}
+
+async fn write(mut writer: Writer, mut queue: mpsc::Receiver<Call>, link: LinkSender) -> io::Error {
+    let mut calls = Vec::<Call>::new();
+    while queue.recv_many(&mut calls, BATCH_CALLS).await > 0 {
+        let deadline = Instant::now() + LINGER;
+        while let room @ 1.. = BATCH_CALLS - calls.len()
+            && calls.last().is_some_and(|call| call.data.len() == MAX_SEALED_BYTES)
+            && let Ok(1..) = timeout_at(deadline, queue.recv_many(&mut calls, room)).await
+        {}
+        let (batch, link) = (std::mem::take(&mut calls), link.clone());
+        let handled = on_disk(move || {
+            let written = writer.write(batch, now())?;
+            writer.sync(written, |reply| _ = link.send(LinkCommand::Send(reply)))?;
+            Ok(writer)
+        });
+        match handled.await {
+            Ok(idle) => writer = idle,
+            Err(error) => return error,
+        }
+    }
+    io::Error::other("the mirror's blob store stopped")
+}
