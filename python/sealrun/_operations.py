@@ -246,7 +246,7 @@ def worker(self: BaseClient, worker: str) -> One[Worker]:
 
 
 def workers(self: BaseClient) -> One[list[Worker]]:
-    """The named workers, as saved."""
+    """Asks each named worker for its tasks. If one does not answer, gives the saved ones."""
     return One(self._native.workers(), lambda found: [parse_worker(each) for each in found])
 
 
@@ -259,7 +259,7 @@ def _ended(client: BaseClient, check: bool) -> Callable[[Any], Job]:
 
 
 def _handed_over(client: BaseClient, job: Job) -> Job:
-    """A job whose fields hold its whole result has been collected."""
+    """If the job's fields hold a small result whole, the home keeps that, and it is collected."""
     if job.key and job.listed and not job.files and None not in (job.stdout, job.stderr):
         client._native.collected(job.job)
     return _described(job)

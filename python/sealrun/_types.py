@@ -79,6 +79,7 @@ class Job:
     reason: str | None
     conflicts_with: str | None
     held_by: str | None
+    other_worker: str | None
     queue_place: int | None
     waiting: str | None
     cancel_requested: bool
@@ -102,11 +103,12 @@ class Job:
     def never_will(self) -> bool:
         """Whether it never started, and no user can start its key on that worker.
 
+        It is false if this home also gave the key to `other_worker`, where it may have started.
         Only this makes it safe to go to another worker.
         """
         is_for_all = self.key is None or self.key_scope == "worker"
         has_outcome = self.outcome_digest is not None and not self.contradiction
-        return has_outcome and self.started is False and is_for_all
+        return has_outcome and self.started is False and is_for_all and not self.other_worker
 
     def check(self) -> Job:
         """Returns the job if it succeeded, and otherwise raises the exception for its state."""

@@ -60,7 +60,7 @@ impl Client {
     }
 
     fn workers(&self) -> PyResult<Call> {
-        self.call(|client| async move { Ok(client.workers()) })
+        self.call(|client| async move { Ok(client.refresh_workers().await) })
     }
 
     fn worker(&self, worker: String) -> PyResult<Call> {

@@ -179,6 +179,11 @@ impl Staging {
         }
         let written = files.chain(links).map(|at| self.create(at, members[at].kind.is_file()));
         self.root.sync_files(members.len(), written).at(&self.dir)?;
+        // Whoever put a file in its place may not have synced it, or its name.
+        let saved = (0..members.len()).filter(|&at| self.placement.is_saved(at));
+        for at in saved.clone().filter(|&at| self.in_place[at] && members[at].kind.is_file()) {
+            self.root.sync_found(self.placement.path(at)).at(self.path(at))?;
+        }
         self.save_listing().at(&self.dir)?;
         // Links come last, so that a file system that has none still gets the files.
         new.sort_by_key(|&member| members[member].kind == Kind::Link);
@@ -190,7 +195,7 @@ impl Staging {
                 result => result.at(self.path(member))?,
             }
         }
-        let parents = BTreeSet::from_iter(new.iter().map(|&at| split(self.placement.path(at)).0));
+        let parents = BTreeSet::from_iter(saved.map(|at| split(self.placement.path(at)).0));
         self.root.sync_folders(members.len(), parents.iter().copied()).at(&self.dir)?;
         self.clear()?;
         let [stdout, stderr] = [0, 1].map(|at| (members[at].len > 0).then(|| self.path(at)));

@@ -141,7 +141,11 @@ impl Error {
     pub fn job(&self) -> Option<JobId> {
         match self {
             Self::Spec { source, .. } => source.job(),
-            Self::Plan(PlanError::AlreadyOpen(job) | PlanError::Elsewhere { job, .. })
+            Self::Plan(
+                PlanError::AlreadyOpen(job)
+                | PlanError::Elsewhere { job, .. }
+                | PlanError::Readers { job, .. },
+            )
             | Self::NotOver(job)
             | Self::Unsent(job)
             | Self::PendingJob(job)

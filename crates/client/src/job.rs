@@ -59,6 +59,8 @@ pub struct Job {
     pub conflicts_with: Option<JobId>,
     /// The other user who has spent the key for the whole worker.
     pub held_by: Option<String>,
+    /// For a key that never starts here: another worker that this home gave it to, where it may have.
+    pub other_worker: Option<String>,
     /// Roughly how many jobs will start before it.
     pub queue_place: Option<u64>,
     /// What holds it up, if that is known. A hint only.
@@ -166,11 +168,17 @@ impl Job {
     }
 
     /// Whether the task never started, and nobody can start it there: a job with no key, or one
-    /// whose key is spent for every user. Only then is it safe to go to another worker.
+    /// whose key is spent for every user, and that has no [`Job::other_worker`]. Only then is it safe
+    /// to go to another worker.
     pub fn never_will(&self) -> bool {
         let is_for_all = self.key.is_none() || self.key_scope == Some(KeyScope::Worker);
         let has_outcome = self.outcome_digest.is_some() && !self.contradiction;
-        has_outcome && self.started == Some(false) && is_for_all
+        has_outcome && self.started == Some(false) && is_for_all && self.other_worker.is_none()
+    }
+
+    /// Whether it would tell its user to take what its key names to another worker.
+    pub(crate) fn frees_key(&self) -> bool {
+        self.key.is_some() && self.never_will()
     }
 
     /// Whether the job has a result that holds no files.

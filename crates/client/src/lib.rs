@@ -21,6 +21,7 @@ mod client;
 pub mod core;
 mod error;
 mod fleet;
+mod folders;
 mod home;
 mod job;
 mod listing;

@@ -160,6 +160,14 @@ impl Folder {
         }
     }
 
+    /// Syncs a file that was there already, unless its file system takes no writes.
+    pub fn sync_found(&self, path: &[u8]) -> io::Result<()> {
+        sealrun_storage::os::sync_all(&self.read(path)?).or_else(|error| match error.kind() {
+            io::ErrorKind::ReadOnlyFilesystem | io::ErrorKind::InvalidInput => Ok(()),
+            _ => Err(error),
+        })
+    }
+
     /// Makes the names in these folders durable. `None` is this one.
     pub fn sync_folders<'a>(
         &self,

@@ -114,6 +114,14 @@ impl Folder {
         files.try_for_each(|file| file?.sync_all())
     }
 
+    /// Only a handle that may write can flush, so a read-only file is left as it is.
+    pub fn sync_found(&self, path: &[u8]) -> io::Result<()> {
+        match File::options().write(true).open(self.resolve_file(path)?) {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+            file => file?.sync_all(),
+        }
+    }
+
     pub fn sync_folders<'a>(
         &self,
         _members: usize,

@@ -1,5 +1,6 @@
 //! Saves or prints the result of a job that has ended.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, ErrorKind};
 use std::path::Path;
@@ -10,13 +11,14 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use indicatif::ProgressBar;
 use sealrun_client::{Client, Error, Job, JobState, Progress, Renamed, Saved};
+use sealrun_protocol::limits::MAX_INLINE_BYTES;
 use sealrun_protocol::message::Stream;
 use serde::Serialize;
 use tokio::time::{Instant, timeout_at};
 
 use crate::output::{self, TaskOutput};
 use crate::stop::Stop;
-use crate::{failure, text};
+use crate::{failure, os, text};
 
 /// Past the end of `--wait`, a download goes on unless it stands still for this long.
 const STALL: Duration = Duration::from_secs(10);
@@ -86,11 +88,13 @@ pub async fn save(
 
 /// Prints the task's standard output and error, from `saved` if they are there.
 ///
-/// If that is the whole result, and the reader took all of it, it has been collected.
+/// If that is the whole result, and the reader took all of it, it has been handed over.
 pub async fn print(client: &Client, job: &Job, saved: Option<&Saved>, stop: &Stop) -> Result<()> {
     let last_progress = LastProgress::default();
     let (mut output, mut is_cut_short) = (TaskOutput::default(), false);
+    let mut used = HashSet::new();
     let mut sink = |stream, bytes: &[u8]| {
+        used.extend((!bytes.is_empty()).then_some(stream));
         let written = output.write(stream, bytes);
         last_progress.note();
         match written {
@@ -110,8 +114,8 @@ pub async fn print(client: &Client, job: &Job, saved: Option<&Saved>, stop: &Sto
         }
         _ => while_moving(client.logs(job.request, false, sink), &last_progress, stop).await,
     };
-    if printed.is_ok() && !is_cut_short && job.is_only_output() {
-        client.collected(job.job);
+    if printed.is_ok() && !is_cut_short && job.is_only_output() && saved.is_none() {
+        hand_over(client, job, used);
     }
     let retry = || format!("`sealrun logs {:.12}` tries again", job.job);
     printed.map_err(|error| undelivered(job, error, "its output is not all printed", retry()))
@@ -127,12 +131,24 @@ fn undelivered(job: &Job, error: anyhow::Error, problem: &str, retry: String) ->
     ))
 }
 
-/// Prints a job as JSON. If that holds its whole result, it has been collected.
+/// Prints a job as JSON. If that holds its whole result, it has been handed over.
 pub fn print_json(client: &Client, job: &Job, line: &impl Serialize) -> Result<()> {
     if output::deliver(text::json(line)?)? && job.is_whole() {
-        client.collected(job.job);
+        hand_over(client, job, [Stream::Stdout]);
     }
     Ok(())
+}
+
+/// A job's whole result has been written to these streams. The home keeps a small one. A large one
+/// is collected only if they lead to files.
+fn hand_over(client: &Client, job: &Job, streams: impl IntoIterator<Item = Stream>) {
+    if job.result_bytes <= Some(MAX_INLINE_BYTES as u64) {
+        client.collected(job.job);
+    } else if let Some(files) = streams.into_iter().map(os::file_behind).collect::<Option<Vec<_>>>()
+        && let Err(error) = client.collected_in(job.job, &files)
+    {
+        output::note(format_args!("warning: the result may not be on the disk yet: {error}"));
+    }
 }
 
 /// Empty fields must not pass for an empty result.

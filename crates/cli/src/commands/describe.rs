@@ -20,8 +20,13 @@ pub fn headline(job: &Job) -> String {
 }
 
 /// Whether the reagent may have been used. "Never will" is the permission to use it elsewhere.
-pub fn started(job: &Job) -> &'static str {
-    match (job.started, job.state) {
+pub fn started(job: &Job) -> String {
+    if let Some(other) = &job.other_worker {
+        return format!(
+            "not on this worker, but its key was also given to {other}, where it may have"
+        );
+    }
+    let answer = match (job.started, job.state) {
         (Some(true), _) => "yes",
         (_, JobState::Conflict) => "this request did not, but the job that has its key may have",
         _ if job.never_will() => "no, and it never will",
@@ -34,7 +39,8 @@ pub fn started(job: &Job) -> &'static str {
         }
         (_, state) if state.is_over() => "maybe: the worker cannot tell",
         _ => "maybe: it may have started already, or start later",
-    }
+    };
+    answer.into()
 }
 
 /// What to do about a job that has not succeeded.
@@ -74,6 +80,9 @@ pub fn next_step(job: &Job) -> Option<String> {
             }
         },
         JobState::Unknown => "only the lab can tell you whether it ran".into(),
+        _ if let Some((other, key)) = job.other_worker.as_ref().zip(job.key.as_ref()) => {
+            format!("`sealrun status {}` shows that job", text::word(&format!("{other}/{key}")))
+        }
         _ if job.never_will() && job.key.is_some() => {
             "its key stays spent on this worker, and the work may go to another".into()
         }
@@ -151,7 +160,7 @@ fn facts(job: &Job) -> impl Iterator<Item = [String; 2]> {
         ("task", job.task.clone().map(|task| task + &params.collect::<String>())),
         ("key", job.key.clone()),
         ("state", Some(job.state.to_string())),
-        ("started", Some(started(job).into())),
+        ("started", Some(started(job))),
         ("exit code", job.exit_code.map(|code| code.to_string())),
         ("note", job.note.clone().filter(|note| !note.is_empty())),
         ("ahead in queue", job.queue_place.map(|ahead| ahead.to_string())),

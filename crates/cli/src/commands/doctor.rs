@@ -50,7 +50,7 @@ async fn examine_user(dir: &Path) -> Vec<Finding> {
     let mut findings =
         vec![finding("identity", Ok(home.address().to_string())), finding("folder", folder(dir))];
     let (relays, known) =
-        tokio::join!(relays(home.relays().clone(), home.identity()), workers::refresh(&client));
+        tokio::join!(relays(home.relays().clone(), home.identity()), client.refresh_workers());
     findings.extend(relays);
     for known in &known {
         let check = format!("worker {}", known.name);

@@ -299,6 +299,7 @@ async fn finish(
     }
     collect::warn_if_unlisted(&job);
     match format {
+        Format::Json if saved.is_some() => output::json(&job)?,
         Format::Json => collect::print_json(client, &job, &job)?,
         Format::Text if collect::has_result(&job) => {
             collect::print(client, &job, saved.as_ref(), stop).await?;

@@ -28,6 +28,8 @@ use crate::{failure, output, text};
 const EXPIRY_WARNING: Duration = Duration::from_secs(3 * 24 * 3600);
 /// However short `--wait` is, a worker gets this long for an answer that the command depends on.
 const LEAST_PATIENCE: Duration = Duration::from_secs(3);
+/// Every command fetches a fresh card, and the rows of a sheet share it for this long.
+const CARD_MAX_AGE: Duration = Duration::from_secs(60);
 /// A command that has done its work waits no longer than this for a locked home.
 const CLOSING_LIMIT: Duration = Duration::from_secs(10);
 
@@ -60,7 +62,7 @@ async fn perform<T>(
     output::show_warnings();
     let usual = Options::default();
     let patience = time_limit.map_or(usual.patience, |it| it.clamp(LEAST_PATIENCE, usual.patience));
-    let options = Options { time_limit, patience, ..usual };
+    let options = Options { time_limit, patience, card_max_age: CARD_MAX_AGE, ..usual };
     let client = open(Home::open(&Home::default_dir()?)?, options).await?;
     let result = match command(&client).await {
         Err(error) => match failure::cause(&error).and_then(Error::job) {

@@ -1,7 +1,6 @@
 //! The user's view of workers: `add`, `remove`, `workers`, `tasks`.
 
 use anyhow::Result;
-use futures_util::future::join_all;
 use sealrun_client::{Client, Worker};
 use sealrun_protocol::Address;
 use sealrun_protocol::message::{ParamInfo, TaskInfo};
@@ -28,7 +27,7 @@ pub async fn remove(client: &Client, name: &str, format: Format) -> Result<()> {
 
 pub async fn list(client: &Client, format: Format) -> Result<()> {
     client.discover_workers().await?;
-    let workers = refresh(client).await;
+    let workers = client.refresh_workers().await;
     if workers.is_empty() {
         output::note("no workers yet: use `sealrun join INVITATION` or `sealrun add NAME ADDRESS`");
     }
@@ -72,10 +71,6 @@ pub async fn tasks(client: &Client, name: &str, format: Format) -> Result<()> {
 }
 
 /// Asks all the workers at once. One that does not answer is shown as it was last seen.
-pub async fn refresh(client: &Client) -> Vec<Worker> {
-    join_all(client.workers().into_iter().map(|saved| client.refresh_worker(saved))).await
-}
-
 pub fn last_seen(worker: &Worker) -> String {
     match worker.last_seen {
         _ if worker.online => "now".into(),

@@ -23,6 +23,8 @@ pub struct Known {
 #[derive(Default)]
 pub struct Checked {
     pub jobs: Vec<Job>,
+    /// How many of those rows repeat the key of an earlier one, and so share its job.
+    pub repeats: usize,
     pub has_files: bool,
     /// Columns that gave nothing to a job.
     pub skipped: BTreeSet<String>,
@@ -63,9 +65,9 @@ pub fn check(
             Err((column, why)) => checker.problems.push(Problem::in_cell(row.number, column, why)),
         }
     }
-    let Checker { checked, mut problems, .. } = checker;
+    let Checker { mut checked, mut problems, .. } = checker;
     if problems.is_empty() {
-        problems = clashing_keys(&checked.jobs, &places);
+        (problems, checked.repeats) = repeated_keys(&checked.jobs, &places);
     }
     if problems.is_empty() { Ok(checked) } else { Err(problems) }
 }
@@ -190,7 +192,8 @@ fn check_value(param: &ParamInfo, value: &str, dir: &Path) -> Result<(), String>
 }
 
 /// The worker would run the first of two such rows before it refused the second.
-fn clashing_keys(jobs: &[Job], places: &[(Address, &TaskInfo)]) -> Vec<Problem> {
+/// Returns the rows that give a key to other work, and how many repeat a key at all.
+fn repeated_keys(jobs: &[Job], places: &[(Address, &TaskInfo)]) -> (Vec<Problem>, usize) {
     let mut firsts = HashMap::new();
     let clashes = jobs.iter().zip(places).filter_map(|(job, &(worker, task))| {
         let key = job.key.as_ref()?;
@@ -201,7 +204,7 @@ fn clashing_keys(jobs: &[Job], places: &[(Address, &TaskInfo)]) -> Vec<Problem> 
             Problem::in_cell(job.row, "key", message)
         })
     });
-    clashes.collect()
+    (clashes.collect(), jobs.iter().filter(|job| job.key.is_some()).count() - firsts.len())
 }
 
 fn is_optional(param: &ParamInfo) -> bool {

@@ -3,12 +3,12 @@
 use super::{Client, Shared, read_ahead::ReadAhead, submit::Submission};
 use crate::{
     Job, JobState, Upload,
-    core::{Core, Entry, Event, Fact, Hint, QueryId, Record},
+    core::{Core, Entry, Event, Fact, Handed, Hint, InputUse, QueryId, Record},
 };
 use sealrun_link::{Alarm, Lane, Link, LinkEvent, LinkSender};
 use sealrun_protocol::{
     Address, JobId, Now,
-    job::{Blob, Payload, Reason, Verdict},
+    job::Blob,
     message::{ClientMessage, Wait, WorkerMessage},
 };
 use std::{
@@ -37,15 +37,17 @@ pub(super) struct State {
     pub core: Core,
     /// Applied, but not yet in the outbox.
     pub unsaved: Vec<Record>,
-    /// Jobs that were collected after they had left the book.
-    pub collected: Vec<JobId>,
+    /// Whether any such record could not be written, so that the outbox may lack an outcome.
+    pub has_lost_news: bool,
+    /// Results that the user has been given, and that wait for a turn at the outbox.
+    pub handed: Vec<(JobId, Handed)>,
     pub has_collected: bool,
     /// Each belongs to a caller who is waiting for the outbox.
     pub submissions: VecDeque<Submission>,
     pub watchers: HashMap<JobId, Vec<UnboundedSender<JobId>>>,
     /// Workers whose keys are being looked up. No others are taken from the relay.
     pub wanted_keys: HashSet<Address>,
-    /// One refresh of a worker's card at a time, and when the last one failed.
+    /// One refresh of a worker's card at a time, which the calls that began by this time may share.
     pub refreshes: HashMap<Address, Arc<tokio::sync::Mutex<Option<Duration>>>>,
     /// Why the link is down, unless it is up or on its first dial.
     pub down: Option<String>,
@@ -75,7 +77,8 @@ impl State {
         Self {
             core,
             unsaved: Vec::new(),
-            collected: Vec::new(),
+            has_lost_news: false,
+            handed: Vec::new(),
             has_collected: false,
             submissions: VecDeque::new(),
             watchers: HashMap::new(),
@@ -169,8 +172,7 @@ impl State {
     }
 
     fn inputs(&self, job: JobId) -> Option<&Blob> {
-        let (request, _) = self.core.book().job(job)?.request.as_ref()?;
-        request.inputs.as_ref().and_then(Payload::blob)
+        Some(self.core.book().job(job)?.inputs()?.0)
     }
 
     fn handle_link(&mut self, event: LinkEvent, now: Now) {
@@ -297,19 +299,17 @@ impl Shared {
 
     /// Uploads while the worker waits for the inputs, and deletes them once it has no use for them.
     fn update_upload(self: &Arc<Self>, state: &mut State, job: JobId) {
-        let (Some(entry), Some(blob)) = (state.core.book().job(job), state.inputs(job)) else {
-            return;
-        };
+        let Some(entry) = state.core.book().job(job) else { return };
+        let Some((blob, fate)) = entry.inputs() else { return };
         let (worker, spool) = (entry.worker, self.home.spool(blob.id));
         let is_wanted = match entry.hint {
             Some(Hint::NotNow(Wait::Inputs)) => true,
             None => state.core.is_sent(job) && !entry.cancel && state.uploads.len() < EARLY_OFFERS,
             Some(_) => false,
         };
-        if entry.receipt.is_some() || !entry.is_open() {
+        if fate != InputUse::Needed {
             state.uploads.remove(&job);
-            // A repeated command goes on from what was uploaded before the request expired.
-            if !matches!(entry.verdict(), Some(Verdict::Refused(Reason::Expired, _))) {
+            if fate == InputUse::Done {
                 let _runtime = self.runtime.enter();
                 drop(sealrun_storage::on_thread(|| std::fs::remove_file(spool)));
             }

@@ -2,6 +2,7 @@
 
 use super::Client;
 use crate::{Job, JobState, Result, Time, core::Book};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use sealrun_protocol::{
     Address, JobId,
     history::{Filter, Query, Row},
@@ -21,7 +22,7 @@ impl Client {
         if let Some(after_entry) = self.read_pages(worker, all, limit, &mut jobs).await? {
             self.read_pages(worker, Query { after_entry, ..all }, limit, &mut jobs).await?;
         }
-        Ok(jobs.into_values().collect())
+        stream::iter(jobs.into_values()).then(|job| self.look_elsewhere(job)).try_collect().await
     }
 
     /// If that takes several pages, returns the entry past which a job may have moved meanwhile.

@@ -60,7 +60,14 @@ impl Client {
     /// What is saved about a job. Asks nobody.
     pub async fn job(&self, id: JobId) -> Result<Job> {
         let job = self.with_jobs(vec![id], move |state| state.view(id)).await?;
-        job.ok_or_else(|| Error::NoSuchJob(id.to_string()))
+        self.look_elsewhere(job.ok_or_else(|| Error::NoSuchJob(id.to_string()))?).await
+    }
+
+    pub(super) async fn look_elsewhere(&self, mut job: Job) -> Result<Job> {
+        if !job.frees_key() {
+            return Ok(job);
+        }
+        self.transact(move |transaction| transaction.look_elsewhere(&mut job).map(|()| job)).await
     }
 
     /// What is saved about the newest `limit` jobs and all open ones, oldest first. Asks nobody.
@@ -256,6 +263,7 @@ fn list(transaction: &mut Transaction, limit: usize) -> Result<Vec<Job>> {
         left -= 1;
         left < limit || !job.state.is_over()
     });
+    jobs.iter_mut().try_for_each(|job| transaction.look_elsewhere(job))?;
     Ok(jobs)
 }
 

@@ -26,6 +26,7 @@ pub use workers::Worker;
 use crate::{
     Error, Home, Observer, Result,
     core::Core,
+    folders::SyncedNames,
     outbox::{Contention, Outbox},
     transfers::Transfers,
 };
@@ -51,7 +52,8 @@ pub struct Client(Arc<Shared>, /** See [`Client::within`]. */ Option<Instant>);
 pub struct Options {
     /// How long to wait for an answer that a call cannot do without.
     pub patience: Duration,
-    /// A worker's card is refreshed before signing, if it can be, once it is older than this.
+    /// For a client that does one thing in several calls: how long a card that it has fetched serves
+    /// further submissions. By default each one fetches its own, if the worker can be reached.
     pub card_max_age: Duration,
     /// As for [`Client::within`], from the opening on.
     pub time_limit: Option<Duration>,
@@ -70,6 +72,7 @@ struct Shared {
     /// Notified when the relay says anything about itself or a worker, and when a report is heard.
     link_news: Notify,
     transfers: Transfers,
+    synced_names: Arc<SyncedNames>,
 }
 
 impl Client {
@@ -114,6 +117,7 @@ impl Client {
                 state: Mutex::new(State::new(core)),
                 link: OnceLock::new(),
                 link_news: Notify::new(),
+                synced_names: Arc::default(),
             }),
             deadline,
         ))
@@ -132,7 +136,7 @@ impl Client {
     pub async fn close(&self) -> Result<()> {
         let client = self.within(Some(self.0.options.patience));
         let closed = async {
-            client.finish_reports().await?;
+            client.finish_reports().await;
             client
                 .transact(|transaction| {
                     transaction.prepare_next_start();
@@ -180,7 +184,7 @@ impl Drop for Shared {
 
 impl Default for Options {
     fn default() -> Self {
-        let (patience, card_max_age) = (Duration::from_secs(10), Duration::from_secs(60));
+        let (patience, card_max_age) = (Duration::from_secs(10), Duration::ZERO);
         Self { patience, card_max_age, time_limit: None, observer: None }
     }
 }

@@ -2,11 +2,12 @@
 
 use super::{Client, updates::Goal};
 use crate::{
-    Error, Job, Progress, Result, Saved, job::MAX_TEXT_BYTES, listing, transfers::Sources,
+    Error, Job, Progress, Result, Saved, error::At, job::MAX_TEXT_BYTES, listing,
+    transfers::Sources,
 };
 use sealrun_archive::Inline;
 use sealrun_protocol::{
-    JobId, Now,
+    JobId,
     job::{Blob, Payload, Verdict},
     message::{ClientMessage, WorkerMessage},
 };
@@ -19,7 +20,7 @@ const MAX_LISTING_WAITS: usize = 6;
 impl Client {
     /// Saves a finished job's files and output in `dir`, verified. Calling it again resumes.
     ///
-    /// The result then counts as [collected](Client::collected).
+    /// The result then counts as collected.
     pub async fn fetch(
         &self,
         id: JobId,
@@ -36,7 +37,11 @@ impl Client {
             None if job.outcome_digest.is_some() => Saved::default(),
             None => return Err(Error::NoResult(job.job)),
         };
-        self.collected(job.job);
+        if job.result_bytes.is_some() {
+            let (dir, names) = (dir.to_owned(), self.0.synced_names.clone());
+            on_thread(move || names.sync(&dir).at(&dir)).await?;
+        }
+        self.saved(job.job);
         Ok(saved)
     }
 
@@ -131,9 +136,6 @@ impl Client {
 
     pub(super) fn sources(&self, job: &Job) -> Sources {
         let worker = job.worker_address;
-        let mut state = self.state();
-        state.core.doubt_unless_heard(worker, Now::system());
-        state.take_events();
-        Sources { worker, mirrors: state.core.book().mirrors_of(worker) }
+        Sources { worker, mirrors: self.state().core.book().mirrors_of(worker) }
     }
 }

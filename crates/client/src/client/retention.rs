@@ -1,13 +1,18 @@
 //! For how long a worker keeps a result: collecting it, giving it up, and asking if it is there.
 
-use super::{Client, State, jobs::listed};
-use crate::{Error, Job, Result, core::Book};
+use super::{Client, State, jobs::listed, store::Transaction};
+use crate::{
+    Error, Job, Result,
+    core::{Book, Entry, Handed},
+    error::At,
+};
 use futures_util::future::join_all;
 use sealrun_protocol::{
     Address, JobId, Now,
     message::{ClientMessage, WorkerMessage},
 };
-use std::{ops::RangeInclusive, time::Duration};
+use sealrun_storage::os;
+use std::{fs::File, mem, ops::RangeInclusive, path::PathBuf, time::Duration};
 use tokio::time::timeout;
 
 /// A worker that spoke this recently has a session, so a report reaches it in one message.
@@ -20,21 +25,68 @@ const LEAVE: Duration = Duration::from_millis(5);
 const MAX_UNREPORTED_BYTES: usize = 64 << 10;
 
 impl Client {
-    /// Says that the user has been handed the whole result of the job with this [`Job::job`], so
-    /// that the worker need not keep it past its retention. [`Client::fetch`] does this itself.
+    /// Says that the user has been given the whole result of the job with this [`Job::job`], as
+    /// text. A small result is then collected, and this home keeps it for good. A large one is not.
     ///
     /// The worker is told in the background, or by [`Client::close`], or else by a later client.
     pub fn collected(&self, job: JobId) {
+        self.hand_over(job, Handed::Shown);
+    }
+
+    /// Like [`Client::collected`], for a result of any size that the caller has written, whole, to
+    /// these regular files. This syncs them, and the folders above them.
+    pub fn collected_in(&self, job: JobId, files: &[(File, PathBuf)]) -> Result<()> {
+        for (file, path) in files {
+            os::sync_all(file).and_then(|()| self.0.synced_names.sync(path)).at(path)?;
+        }
+        self.saved(job);
+        Ok(())
+    }
+
+    pub(super) fn saved(&self, job: JobId) {
+        self.hand_over(job, Handed::Saved);
+    }
+
+    fn hand_over(&self, job: JobId, how: Handed) {
         let mut state = self.state();
         state.has_collected = true;
-        state.core.collect(job);
-        match state.core.book().job(job).map(|entry| entry.is_unreported()) {
-            Some(false) => return,
-            Some(true) => {}
-            None => state.collected.push(job),
+        let is_done = |entry: &Entry| {
+            !entry.is_unreported() && state.core.plan_collection(job, how).is_none()
+        };
+        if state.core.book().job(job).is_some_and(is_done) {
+            return;
         }
-        drop(state);
-        self.send();
+        state.handed.push((job, how));
+        // Those that come during one turn at the outbox share the next, and its sync.
+        if state.handed.len() == 1 {
+            let client = self.within(None);
+            self.0.runtime.spawn(async move { client.collect_handed().await });
+        }
+    }
+
+    /// After a failure, the worker only keeps the results for longer.
+    async fn collect_handed(&self) {
+        let collect = |transaction: &mut Transaction| {
+            let (handed, mut records) = (mem::take(&mut transaction.state().handed), Vec::new());
+            for &(job, how) in &handed {
+                transaction.recall(job)?;
+                let state = transaction.state();
+                let Some(record) = state.core.plan_collection(job, how) else { continue };
+                if state.has_lost_news {
+                    records.extend(state.core.book().records_of(job));
+                }
+                records.push(record);
+            }
+            transaction.commit(records)?;
+            let mut state = transaction.state();
+            handed.into_iter().for_each(|(job, _)| state.core.report(job));
+            Ok(state.core.unreported().next().is_some())
+        };
+        match self.transact(collect).await {
+            Ok(true) => self.send(),
+            Ok(false) | Err(Error::Locked(_)) => {}
+            Err(error) => tracing::warn!(%error, "the result does not count as collected"),
+        }
     }
 
     /// Gives up an ended job's result, at the worker and its mirrors. Its key stays spent.
@@ -106,9 +158,10 @@ impl Client {
     }
 
     /// Waits a little for workers to hear what was collected.
-    pub(super) async fn finish_reports(&self) -> Result<()> {
-        if !self.state().collected.is_empty() {
-            self.transact(|_| Ok(())).await?;
+    pub(super) async fn finish_reports(&self) {
+        // This also waits for a turn that is under way.
+        if self.state().has_collected {
+            self.collect_handed().await;
         }
         let workers: Vec<_> = self.state().core.unreported().collect();
         let owes_much = owes_much(self.state().core.book());
@@ -122,7 +175,6 @@ impl Client {
             let _ = timeout(limit, self.briefly(worker, heard)).await;
         };
         join_all(workers.into_iter().map(finish)).await;
-        Ok(())
     }
 }
 

@@ -3,14 +3,14 @@
 use super::store::Transaction;
 use crate::{
     Home, Result,
-    core::{Draft, Entry, key_tag},
+    core::{Book, Draft, Entry, InputUse, key_tag},
     error::At,
     transfers::packing,
 };
 use sealrun_archive::Inputs;
 use sealrun_protocol::{
     BlobId, JobId, Rng,
-    job::{Blob, Payload, Reason, Verdict},
+    job::{Blob, Payload},
     limits::{MAX_INLINE_BYTES, MAX_LIFETIME_MS},
 };
 use sealrun_storage::os;
@@ -107,12 +107,8 @@ fn spares<'a>(
 ) -> impl Iterator<Item = Spare> {
     let mut unused = BTreeMap::new();
     for (_, entry) in jobs {
-        let Some(blob) = entry.request.as_ref().and_then(|(it, _)| it.inputs.as_ref()?.blob())
-        else {
-            continue;
-        };
-        let is_expired = matches!(entry.verdict(), Some(Verdict::Refused(Reason::Expired, _)));
-        unused.entry(blob.id).or_insert(Some(blob)).take_if(|_| !is_expired);
+        let Some((blob, fate)) = entry.inputs() else { continue };
+        unused.entry(blob.id).or_insert(Some(blob)).take_if(|_| fate != InputUse::Spare);
     }
     let take = |blob: &Blob| Some(Spare(blob.clone(), Spool::take(home.spool(blob.id))?));
     unused.into_values().flatten().filter_map(take)
@@ -159,11 +155,14 @@ fn sweep_scratch(dir: &Path) {
 }
 
 /// Deletes inputs that were left by a crash, once no request can still want them.
-pub fn sweep(home: &Home) {
+pub fn sweep(home: &Home, book: &Book) {
+    let inputs = book.jobs().into_iter().filter_map(|(_, entry)| entry.inputs());
+    let needed = inputs.filter(|(_, fate)| *fate == InputUse::Needed);
+    let needed = BTreeSet::from_iter(needed.map(|(blob, _)| home.spool(blob.id)));
     let too_old = Duration::from_millis(2 * MAX_LIFETIME_MS);
     for file in fs::read_dir(home.spool_dir()).into_iter().flatten().flatten() {
         let age = file.metadata().and_then(|facts| facts.modified()).map(|at| at.elapsed());
-        if matches!(age, Ok(Ok(age)) if age > too_old) {
+        if matches!(age, Ok(Ok(age)) if age > too_old) && !needed.contains(&file.path()) {
             let _ = fs::remove_file(file.path());
         }
     }

@@ -81,9 +81,6 @@ impl Client {
     /// Returns once the request is durable, with or without a relay. It is sent in the background.
     /// After [`Error::Locked`], no request that could start was sent.
     pub async fn submit(&self, spec: Spec) -> Result<JobId> {
-        if let Some(job) = self.submit_ahead(&spec).await.map_err(without_index)? {
-            return Ok(job);
-        }
         self.submit_many(vec![spec]).await.map(|jobs| jobs[0]).map_err(without_index)
     }
 
@@ -99,45 +96,6 @@ impl Client {
             spools.extend(spool);
         }
         self.save_drafts(drafts, spools).await
-    }
-
-    /// Signs under a card that another process saved a moment ago, and asks for a fresh one in the
-    /// same message. `None` if there is no such card, or the submission must be planned anew.
-    async fn submit_ahead(&self, spec: &Spec) -> Result<Option<JobId>> {
-        let worker = self.find_worker(&spec.worker).await?;
-        let Ok(mut failed_at) = self.refresh_turn(worker).try_lock_owned() else { return Ok(None) };
-        let (max_age, now) = (self.0.options.card_max_age, Now::system());
-        let terms = self.state().core.saved_terms(worker, &spec.task, max_age, now);
-        let Some(terms) = terms.filter(|_| failed_at.is_none()) else { return Ok(None) };
-        let (draft, spool) = self.draft(worker, spec.clone()).await?;
-        let job = self.save_drafts(vec![draft], Vec::from_iter(spool)).await?[0];
-        *failed_at = (!self.refresh_card(worker, &[]).await?).then(|| Now::system().tick);
-        let is_out_of_reach = failed_at.is_some();
-        drop(failed_at);
-        // Its mirrors may have the job that this key has already led to.
-        if let Some(key) = spec.key.as_ref().filter(|_| is_out_of_reach) {
-            self.learn_keys(worker, &[key]).await;
-            let holder = self.state().core.book().key_holder(key_tag(worker, key));
-            return Ok(holder.is_none_or(|holder| holder == job).then_some(job));
-        }
-        if self.state().core.still_hold(worker, &terms) {
-            return Ok(Some(job));
-        }
-        let kept = async {
-            self.briefly(worker, self.accepted(job)).await.transpose()?;
-            self.transact(move |transaction| {
-                transaction.recall(job)?;
-                let replacement = transaction.state().core.replacement(job);
-                let Some(record) = replacement else { return Ok(Some(job)) };
-                transaction.commit(vec![record]).map(|()| None)
-            })
-            .await
-        };
-        match kept.await {
-            // The request is saved and sent, and this error would say that it was not.
-            Err(Error::Locked(_)) => Ok(Some(job)),
-            kept => kept,
-        }
     }
 
     async fn save_drafts(&self, drafts: Vec<Draft>, spools: Vec<Spool>) -> Result<Vec<JobId>> {

@@ -24,9 +24,9 @@ pub struct Updates {
     /// A job gets a few notices in its life, and one each time that it is asked about.
     changed: UnboundedReceiver<JobId>,
     finished: Vec<JobId>,
-    /// Jobs that have ended, and wait for the text and the file names of a large result.
+    /// Jobs that have ended, and wait for the listing of a large result, or a look at the history.
     unlisted: HashSet<JobId>,
-    listings: JoinSet<Job>,
+    listings: JoinSet<(JobId, Result<Job>)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -127,10 +127,10 @@ impl Updates {
                 biased;
                 Some(job) = self.listings.join_next() => {
                     // It is cancelled only when the runtime stops.
-                    let job = job.map_err(|error| error.try_into_panic().map(resume_unwind)).ok()?;
-                    self.client.expect_fetch(&job);
-                    self.finish(job.request);
-                    return Some(Ok(job));
+                    let (id, job) = job.map_err(|error| error.try_into_panic().map(resume_unwind)).ok()?;
+                    job.iter().for_each(|job| self.client.expect_fetch(job));
+                    self.finish(id);
+                    return Some(job);
                 }
                 id = self.changed.recv(), if self.unlisted.len() < LISTINGS_AT_ONCE => id?,
                 () = self.client.0.link_news.notified(), if watches_link => {
@@ -172,7 +172,9 @@ impl Updates {
         drop(state);
         if !is_done && !job.contradiction {
             return Some(Ok(job));
-        } else if is_large && self.goal == Goal::Described && !job.contradiction {
+        } else if job.frees_key()
+            || (is_large && self.goal == Goal::Described && !job.contradiction)
+        {
             self.list(job);
             return None;
         }
@@ -186,7 +188,7 @@ impl Updates {
         let client = self.client.clone();
         let listing = async move {
             client.describe_result(&mut job).await;
-            job
+            (job.request, client.look_elsewhere(job).await)
         };
         self.listings.spawn_on(listing, &self.client.0.runtime);
     }

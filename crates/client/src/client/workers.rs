@@ -5,22 +5,18 @@ use crate::{
     Error, Result, Time,
     core::{Core, Record},
 };
+use futures_util::future::join_all;
 use sealrun_link::LinkCommand;
 use sealrun_protocol::{
     Address, GrantId, Now,
     message::{ClientMessage, TaskInfo, WorkerMessage},
 };
 use serde::Serialize;
-use std::{pin::pin, sync::Arc, time::Duration};
-use tokio::{
-    sync::Mutex,
-    time::{sleep, timeout},
-};
+use std::{pin::pin, time::Duration};
+use tokio::time::{sleep, timeout};
 
 /// How long to wait for a worker when what is saved will do.
 const BRIEF_PATIENCE: Duration = Duration::from_secs(3);
-/// After a refresh has failed, submissions use the saved card for this long without trying again.
-const REFRESH_PAUSE: Duration = Duration::from_secs(5);
 const LOOKUP_RETRY: Duration = Duration::from_millis(250);
 
 /// A pinned worker, as of its last answer.
@@ -72,10 +68,15 @@ impl Client {
         .await
     }
 
-    /// The named workers, as saved.
+    /// The named workers, as saved. None is asked, so none is [online](Worker::online).
     pub fn workers(&self) -> Vec<Worker> {
         let names = self.state().core.book().names().clone();
         names.into_iter().map(|(name, to)| Worker { name, ..self.describe(to, false) }).collect()
+    }
+
+    /// Asks all the named workers for their cards and tasks. Falls back on saved ones.
+    pub async fn refresh_workers(&self) -> Vec<Worker> {
+        join_all(self.workers().into_iter().map(|saved| self.refresh_worker(saved))).await
     }
 
     /// Asks a worker, given by name or address, for its card and tasks. Falls back on saved ones.
@@ -162,14 +163,16 @@ impl Client {
 
     /// Makes the card and tasks fit for signing, if the worker can be reached.
     pub(super) async fn freshen(&self, worker: Address, tasks: &[&str]) -> Result<()> {
-        let turn = self.refresh_turn(worker);
-        let mut failed_at = turn.lock().await;
+        let called_at = Now::system().tick;
+        let turn = self.state().refreshes.entry(worker).or_default().clone();
+        let mut serves_until = turn.lock().await;
         let now = Now::system();
         let age = self.state().core.card_age(worker, now);
-        let is_fresh =
-            age.is_some_and(|age| age < self.0.options.card_max_age) && self.knows(worker, tasks);
-        if !is_fresh && failed_at.is_none_or(|at| now.tick > at + REFRESH_PAUSE) {
-            *failed_at = (!self.refresh_card(worker, tasks).await?).then(|| Now::system().tick);
+        let is_recent = age.is_some_and(|age| age < self.0.options.card_max_age);
+        if !(is_recent && self.knows(worker, tasks) || *serves_until > Some(called_at)) {
+            // An answer is as old as its question, but silence lasts until the wait is over.
+            let has_answered = self.refresh_card(worker, tasks).await?;
+            *serves_until = Some(if has_answered { now } else { Now::system() }.tick);
         }
         Ok(())
     }
@@ -185,11 +188,6 @@ impl Client {
         };
         self.send();
         self.on_link_news(|it| (it.down.is_some() || is_over(&it.core)).then_some(())).await;
-    }
-
-    /// Holds when the last refresh of the worker's card failed.
-    pub(super) fn refresh_turn(&self, worker: Address) -> Arc<Mutex<Option<Duration>>> {
-        self.state().refreshes.entry(worker).or_default().clone()
     }
 
     pub(super) async fn patiently<T>(
@@ -234,7 +232,7 @@ impl Client {
     }
 
     /// Returns whether the worker answered. It is an error only if no card is saved either.
-    pub(super) async fn refresh_card(&self, worker: Address, tasks: &[&str]) -> Result<bool> {
+    async fn refresh_card(&self, worker: Address, tasks: &[&str]) -> Result<bool> {
         if self.state().core.book().worker(worker).is_none_or(|pinned| pinned.card.is_none()) {
             return self.ask(worker, ClientMessage::Tasks).await.map(|_| true);
         }

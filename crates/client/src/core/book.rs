@@ -6,7 +6,7 @@ use super::{
 };
 use sealrun_protocol::{
     Address, Hash, JobId, PublicKeys, codec,
-    job::{Request, Statement, Verdict},
+    job::{KeyScope, Request, Statement, Verdict},
     job_key::{Case, fold},
     limits::RETENTION_MS,
     message::{Card, TaskInfo},
@@ -34,22 +34,14 @@ pub struct Pinned {
     pub tasks: Vec<TaskInfo>,
     /// See [`Record::Listed`]. A newer card ends it.
     listed: Vec<Address>,
-    /// For which user, and when, the worker last gave both the card and the tasks.
-    pub checked: Option<(Address, u64)>,
 }
 
 impl Book {
     pub fn apply(&mut self, record: Record) {
         match record {
             Record::Worker(keys) => {
-                let pinned = Pinned {
-                    keys,
-                    card: None,
-                    seen_ms: 0,
-                    tasks: Vec::new(),
-                    listed: Vec::new(),
-                    checked: None,
-                };
+                let pinned =
+                    Pinned { keys, card: None, seen_ms: 0, tasks: Vec::new(), listed: Vec::new() };
                 self.workers.entry(pinned.keys.address()).or_insert(pinned);
             }
             Record::Name(name, Some(address)) => drop(self.names.insert(name, address)),
@@ -65,16 +57,7 @@ impl Book {
                     pinned.tasks = tasks;
                 }
             }
-            Record::Checked(address, user, wall_ms) => {
-                if let Some(pinned) = self.workers.get_mut(&address) {
-                    pinned.checked = Some((user, wall_ms));
-                }
-            }
-            Record::Doubted(address) => {
-                if let Some(pinned) = self.workers.get_mut(&address) {
-                    pinned.checked = None;
-                }
-            }
+            Record::Checked(..) | Record::Doubted(_) => {}
             Record::Listed(address, mirrors) => {
                 if let Some(pinned) = self.workers.get_mut(&address) {
                     pinned.listed = mirrors;
@@ -164,6 +147,32 @@ impl Book {
         self.tagged(tag).find(|(_, entry)| has_spent(entry)).map(|(job, _)| job)
     }
 
+    /// Whether the task may have started. For a request that lost its key, it is the job that has
+    /// the key that counts.
+    pub fn may_have_run(&self, job: JobId) -> bool {
+        let holder = match self.job(job).and_then(|entry| entry.verdict()) {
+            Some(Verdict::Alias(first) | Verdict::Conflict(first, _)) => *first,
+            _ => job,
+        };
+        self.job(holder).is_none_or(|entry| !entry.never_started())
+    }
+
+    /// A job at another worker that may have consumed what this key names. The jobs with the key's
+    /// tags must be in the book.
+    pub fn consumer_elsewhere(&self, worker: Address, key: &str) -> Option<&Entry> {
+        let consumes = |entry: &Entry| match (entry.key_scope(), entry.task()) {
+            (Some(KeyScope::Worker), _) => true,
+            (_, Some(task)) => [entry.worker, worker].iter().any(|at| self.requires_key(*at, task)),
+            // A cancel consumes nothing, but may have found the key spent.
+            (_, None) if entry.request.is_some() => {
+                matches!(entry.verdict(), Some(Verdict::Held(_)))
+            }
+            (scope, None) => scope.is_none(),
+        };
+        let mut others = self.tagged(likeness_tag(key)).filter(|(_, it)| it.worker != worker);
+        others.find(|(job, it)| consumes(it) && self.may_have_run(*job)).map(|(_, entry)| entry)
+    }
+
     /// Records that rebuild one job.
     pub fn records_of(&self, job: JobId) -> impl Iterator<Item = Record> + use<> {
         let facts = self.job(job).map(Entry::facts).unwrap_or_default();
@@ -210,7 +219,7 @@ impl Book {
     /// It keeps a keyed one until it is collected.
     pub fn unfetched_until(&self, entry: &Entry) -> Option<u64> {
         let is_gone = entry.deleted || entry.dropped.is_some();
-        entry.blob().filter(|_| entry.key.is_none() && !entry.collected && !is_gone)?;
+        entry.blob().filter(|_| entry.key.is_none() && !entry.saved && !entry.shown && !is_gone)?;
         Some(self.signed_ms(entry, entry.last_word.as_ref()?).saturating_add(RETENTION_MS))
     }
 
@@ -270,7 +279,8 @@ impl Book {
                 first.into_iter().chain([job]).for_each(|job| self.set(job, |e| e.cancel = true));
             }
             Fact::Running => self.set(job, |entry| entry.running = true),
-            Fact::Collected => self.set(job, |entry| entry.collected = true),
+            Fact::Shown => self.set(job, |entry| entry.shown = true),
+            Fact::Saved => self.set(job, |entry| entry.saved = true),
             Fact::Reported => self.set(job, |entry| entry.reported = true),
             Fact::Deleted => self.set(job, |entry| entry.deleted = true),
             Fact::Replaced => self.set(job, |entry| entry.replaced = true),
@@ -305,7 +315,11 @@ impl Book {
 
 impl Pinned {
     pub fn requires_key(&self, task: &str) -> bool {
-        self.tasks.iter().any(|info| info.require_key && info.name == task)
+        self.task(task).is_some_and(|info| info.require_key)
+    }
+
+    pub fn task(&self, name: &str) -> Option<&TaskInfo> {
+        self.tasks.iter().find(|info| info.name == name)
     }
 
     /// How far the worker's clock is ahead of this machine's.

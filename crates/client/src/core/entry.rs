@@ -3,7 +3,7 @@
 use super::Fact;
 use sealrun_protocol::{
     Address, Hash, JobId, codec,
-    job::{Blob, Payload, Request, Statement, Verdict},
+    job::{Blob, KeyScope, Payload, Request, Statement, Verdict},
     message::{Preview, Wait},
     signed::Signed,
 };
@@ -25,7 +25,8 @@ pub struct Entry {
     pub contradiction: Option<Signed>,
     pub cancel: bool,
     pub running: bool,
-    pub collected: bool,
+    pub shown: bool,
+    pub saved: bool,
     pub reported: bool,
     pub deleted: bool,
     pub replaced: bool,
@@ -124,11 +125,13 @@ impl Entry {
         }
     }
 
-    /// Whether the worker has yet to hear that the result was collected. That matters for a keyed
-    /// one, which it keeps until then, and for a large one, which takes room on the mirrors.
-    pub fn is_unreported(&self) -> bool {
-        let is_kept = !self.deleted && self.dropped.is_none();
-        self.collected && !self.reported && is_kept && (self.key.is_some() || self.blob().is_some())
+    /// For whom its outcome says that its key is spent.
+    pub fn key_scope(&self) -> Option<KeyScope> {
+        match self.verdict()? {
+            Verdict::Ended(outcome) => outcome.key_scope,
+            Verdict::Expired(summary) => summary.key_scope,
+            _ => None,
+        }
     }
 
     /// Whether the request was turned away without taking its key.
@@ -178,7 +181,8 @@ impl Entry {
         let flags = [
             (self.cancel, Fact::Cancel),
             (self.running, Fact::Running),
-            (self.collected, Fact::Collected),
+            (self.shown, Fact::Shown),
+            (self.saved, Fact::Saved),
             (self.reported, Fact::Reported),
             (self.deleted, Fact::Deleted),
             (self.replaced, Fact::Replaced),

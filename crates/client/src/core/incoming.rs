@@ -14,10 +14,6 @@ use std::time::Duration;
 const CARD_SAVE_INTERVAL_MS: u64 = 60_000;
 /// A card that took longer would date requests so early that they might be expired on arrival.
 const MAX_CARD_DELAY: Duration = Duration::from_secs(60);
-/// A list of tasks follows its card by less than this.
-const CARD_WITH_TASKS: Duration = Duration::from_secs(1);
-/// A shorter round trip to the worker is not worth the risk of a saved card.
-const NEAR: Duration = Duration::from_millis(20);
 
 impl Core {
     pub(super) fn handle_message(&mut self, worker: Address, message: WorkerMessage, now: Now) {
@@ -39,15 +35,10 @@ impl Core {
         self.answer_queries(worker, is_asked, || message.clone());
         match message {
             WorkerMessage::Card(number, card) => self.handle_card(worker, number, card, now),
-            WorkerMessage::Tasks(tasks) => {
-                if self.book.worker(worker).is_some_and(|pinned| pinned.tasks != tasks) {
-                    self.save(Record::Tasks(worker, tasks));
-                }
-                if self.card_age(worker, now).is_some_and(|age| age < CARD_WITH_TASKS)
-                    && self.may_lend_card(worker)
-                {
-                    self.save(Record::Checked(worker, self.identity.address(), now.wall_ms));
-                }
+            WorkerMessage::Tasks(tasks)
+                if self.book.worker(worker).is_some_and(|pinned| pinned.tasks != tasks) =>
+            {
+                self.save(Record::Tasks(worker, tasks));
             }
             WorkerMessage::NotNow(job, why) => self.postpone(worker, job, Hint::NotNow(why), now),
             WorkerMessage::Invalid(job, why) => self.postpone(worker, job, Hint::Invalid(why), now),
@@ -192,7 +183,6 @@ impl Core {
         peer.card = Some((now.tick, newest.max(number)));
         // It is true only for the moment, so it is not saved.
         peer.waiting = card.waiting.take();
-        peer.is_near = trip.map_or(peer.is_near, |trip| trip < NEAR);
         if card.wants_keys && !std::mem::replace(&mut peer.introduced, true) {
             peer.extras.push(ClientMessage::Introduce(self.identity.public().clone()));
         }
@@ -205,9 +195,6 @@ impl Core {
         } else {
             peer.card_saved_ms = Some(now.wall_ms);
             self.save(record);
-        }
-        if !self.may_lend_card(worker) {
-            self.doubt(worker);
         }
     }
 

@@ -3,7 +3,7 @@
 //! A search asks one mirror after another for all that is still wanted. What it finds is checked like
 //! the worker's own word. Finding nothing proves nothing, and changes nothing.
 
-use super::{Book, Core, Entry, Fact, Record, peer::Peer};
+use super::{Book, Core, Fact, Record, peer::Peer};
 use sealrun_link::timing::backoff;
 use sealrun_protocol::{
     Address, Envelope, JobId, Now,
@@ -97,11 +97,7 @@ impl Core {
         now: Now,
     ) -> Option<impl Fn(&Self) -> bool + use<>> {
         let mailbox = &mut self.peers.get_mut(&worker).filter(|peer| peer.absent)?.mailbox;
-        // A request that was just signed under a saved card has learnt nothing of its key.
-        let is_new = |it: &Entry| {
-            it.receipt.is_none() && self.started_ms.is_some_and(|ms| it.made_ms >= Some(ms))
-        };
-        keys.retain(|key| self.book.keyed(worker, key).all(|(_, entry)| is_new(entry)));
+        keys.retain(|key| self.book.keyed(worker, key).next().is_none());
         keys.first()?;
         let last_round = mailbox.rounds_ended + 1 + u64::from(mailbox.round.is_some());
         mailbox.keys.append(&mut keys);

@@ -4,7 +4,8 @@
 //! 1. [`Core::apply`] every saved [`Record`], in order.
 //! 2. To submit: [`Core::plan`], make the plan's records durable, apply them, [`Core::track`] its
 //!    jobs. To cancel: the same with a [`Fact::Cancel`]. After a restart: track the open jobs.
-//!    To ask about a job without sending it: [`Core::observe`].
+//!    To ask about a job without sending it: [`Core::observe`]. Once the user has its result:
+//!    [`Core::plan_collection`], commit that record likewise, and [`Core::report`].
 //! 3. Pass on [`Core::handle_link`] and [`Core::handle_timeout`].
 //! 4. After any of these, drain [`Core::poll_command`] and [`Core::poll_event`], and wake at
 //!    [`Core::poll_timeout`].
@@ -15,6 +16,7 @@
 mod attachments;
 mod backlog;
 mod book;
+mod custody;
 mod entry;
 mod incoming;
 mod mailbox;
@@ -23,13 +25,12 @@ mod path;
 mod peer;
 mod plan;
 mod record;
-mod saved_card;
 
 pub use book::{Book, Pinned};
+pub use custody::{Handed, InputUse, survivors};
 pub use entry::{Entry, Hint, Said};
 pub use plan::{Draft, Plan, PlanError};
 pub use record::{Fact, Record, key_tag, key_tags, work_tag};
-pub use saved_card::Terms;
 
 use backlog::Backlog;
 use peer::{Peer, Query};
@@ -37,7 +38,7 @@ use sealrun_protocol::{
     Address, Envelope, Identity, JobId, Now, Rng, SessionId,
     job::Statement,
     mailbox::MailboxKey,
-    message::{Card, ClientMessage, WorkerMessage},
+    message::{ClientMessage, WorkerMessage},
     route::{Datagram, LinkCommand, LinkEvent, Route},
     session::{DataDigest, Initiator, SessionError},
     signed::{Signed, Verifier},
@@ -176,14 +177,18 @@ impl Core {
         self.ask_about(job, false);
     }
 
-    /// Notes that the user has the job's whole result, and tells the worker until it has heard.
-    pub fn collect(&mut self, job: JobId) {
-        let Some(entry) = self.book.job(job) else { return };
-        if !entry.collected && (entry.key.is_some() || entry.blob().is_some()) {
-            self.save(Record::Job(job, Fact::Collected));
-        }
+    /// Tells the worker, until it has heard, that the job's result is collected, if it is.
+    pub fn report(&mut self, job: JobId) {
         self.act();
-        self.report(job);
+        let worker = self.book.job(job).filter(|it| it.is_unreported()).map(|it| it.worker);
+        if let Some(peer) = worker.and_then(|worker| self.activate(worker)) {
+            peer.report(job);
+        }
+    }
+
+    /// The jobs whose workers are being told so.
+    pub fn reports(&self) -> impl Iterator<Item = JobId> {
+        self.peers.values().flat_map(Peer::reports)
     }
 
     /// The workers that have yet to hear of a collected result, and when each last said anything.
@@ -268,15 +273,12 @@ impl Core {
             LinkEvent::Down(_) => {
                 self.link_is_up = false;
                 self.lost_at.get_or_insert(now.tick);
-                self.doubt_if(|_, _| true);
             }
             LinkEvent::GoAhead => self.active.extend(self.backlog.release()),
             LinkEvent::Absent(worker) => {
                 if let Some(peer) = self.peers.get_mut(worker) {
                     peer.absent = true;
                 }
-                let is_mirror = |card: &Card| card.mirrors.contains(worker);
-                self.doubt_if(|to, it| to == *worker || it.card.as_ref().is_some_and(is_mirror));
                 self.search_without(*worker, now);
             }
             LinkEvent::Delivery(delivery) => match Envelope::decode(&delivery.head) {
@@ -340,13 +342,6 @@ impl Core {
         for job in Vec::from_iter(owed.map(|(job, _)| job)) {
             self.follow(job, true);
             self.report(job);
-        }
-    }
-
-    fn report(&mut self, job: JobId) {
-        let worker = self.book.job(job).filter(|it| it.is_unreported()).map(|it| it.worker);
-        if let Some(peer) = worker.and_then(|worker| self.activate(worker)) {
-            peer.report(job);
         }
     }
 
@@ -435,7 +430,6 @@ impl Core {
             Err(SessionError::Restarted) => {
                 self.sessions.remove(&id);
                 peer.restart(&self.book);
-                self.doubt(worker);
                 self.activate(worker);
             }
             Err(error) => tracing::trace!(%error, "dropped a reply"),

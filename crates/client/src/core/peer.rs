@@ -42,8 +42,6 @@ pub(super) struct Peer {
     /// The wall clock when a card was last saved.
     pub card_saved_ms: Option<u64>,
     pub absent: bool,
-    /// Its newest card came so quickly that signing without one would save nothing.
-    pub is_near: bool,
     /// What its newest card said that its jobs are waiting for.
     pub waiting: Option<String>,
     pub introduced: bool,
@@ -126,7 +124,6 @@ impl Peer {
             card: None,
             card_saved_ms: None,
             absent: false,
-            is_near: false,
             waiting: None,
             introduced: false,
             queries: BTreeMap::new(),
@@ -181,6 +178,10 @@ impl Peer {
         if self.unreported.insert(job) {
             self.reports_due.insert(job);
         }
+    }
+
+    pub fn reports(&self) -> impl Iterator<Item = JobId> {
+        self.unreported.iter().copied()
     }
 
     pub fn is_reporting(&self) -> bool {

@@ -6,7 +6,7 @@ use super::{
 };
 use sealrun_protocol::{
     Address, Hash, JobId, Label, Now, Reader, codec,
-    job::{Action, Params, Payload, Request, Verdict},
+    job::{Action, Params, Payload, Request},
     limits::{DEFAULT_LIFETIME_MS, MAX_LIFETIME_MS, MAX_NAME_BYTES, MAX_REQUEST_BYTES},
     signed::Signed,
 };
@@ -64,6 +64,8 @@ pub enum PlanError {
          (--again) if a run on both workers is meant"
     )]
     TwoWorkers(String),
+    #[error("this repeats job {job:.12}, which may have started; {why}")]
+    Readers { job: JobId, why: String },
     #[error("a request's lifetime must be between 1 ms and 7 days")]
     Lifetime,
     #[error("a key or a task's name must have between 1 and {MAX_NAME_BYTES} bytes")]
@@ -81,6 +83,7 @@ impl PlanError {
             Self::AlreadyOpen(_) => "already_open",
             Self::Repeated => "repeated_job",
             Self::Elsewhere { .. } | Self::TwoWorkers(_) => "other_worker",
+            Self::Readers { .. } => "readers_fixed",
             Self::Lifetime => "bad_ttl",
             Self::Name => "bad_name",
             Self::TooLarge => "too_large",
@@ -138,6 +141,7 @@ impl Core {
                 let known = || self.named(name, keyed && again).or_else(|| self.respelt(&request));
                 planned.get(&name).copied().or_else(known)
             }) {
+                self.check_readers(&request, job).map_err(fail)?;
                 jobs.push(job);
                 continue;
             }
@@ -195,6 +199,17 @@ impl Core {
         .map(|(job, _)| job)
     }
 
+    /// A repeat must not pass for a change of who may read the job.
+    fn check_readers(&self, repeat: &Request, job: JobId) -> Result<(), PlanError> {
+        let request_of = |job| Some(&self.book.job(job)?.request.as_ref()?.0);
+        let Some(own) = request_of(job) else { return Ok(()) };
+        let first = self.book.answering(job).and_then(|(first, _)| request_of(first));
+        let named = own.readers.as_ref().or(first.and_then(|first| first.readers.as_ref()));
+        let of_task = || Some(&self.book.worker(own.worker)?.task(own.task()?)?.readers);
+        let fixed = named.or_else(of_task).map_or(&[][..], Vec::as_slice);
+        repeat.reader_change(fixed).map_or(Ok(()), |why| Err(PlanError::Readers { job, why }))
+    }
+
     /// A key of a `require_key` task names a thing, which two workers must not both consume.
     fn check_other_workers(
         &self,
@@ -213,7 +228,7 @@ impl Core {
         };
         let tag = likeness_tag(key);
         for (job, entry) in book.tagged(tag) {
-            if is_rival(entry.worker) && entry.task() == Some(task) && self.may_have_run(job) {
+            if is_rival(entry.worker) && entry.task() == Some(task) && book.may_have_run(job) {
                 return Err(PlanError::Elsewhere { worker: book.name_of(entry.worker), job });
             }
         }
@@ -221,15 +236,6 @@ impl Core {
             other if is_rival(other) => Err(PlanError::TwoWorkers(book.name_of(other))),
             _ => Ok(()),
         }
-    }
-
-    /// For a request that lost its key, it is the job that has the key that counts.
-    fn may_have_run(&self, job: JobId) -> bool {
-        let holder = match self.book.job(job).and_then(|entry| entry.verdict()) {
-            Some(Verdict::Alias(first) | Verdict::Conflict(first, _)) => *first,
-            _ => job,
-        };
-        self.book.job(holder).is_none_or(|entry| !entry.never_started())
     }
 
     fn undated(&mut self, draft: Draft) -> Result<Request, PlanError> {

@@ -25,13 +25,13 @@ pub enum Record {
     Tasks(#[n(0)] Address, #[n(1)] Vec<TaskInfo>),
     #[n(4)]
     Job(#[n(0)] JobId, #[n(1)] Fact),
-    /// The worker's saved card and tasks were true for this user then, on this machine's clock.
+    /// Only 0.2.0 wrote it, and it means nothing.
     #[n(5)]
     Checked(#[n(0)] Address, #[n(1)] Address, #[n(2)] u64),
     /// Mirrors of the relay, to try while the worker's card is missing or names none that answers.
     #[n(6)]
     Listed(#[n(0)] Address, #[n(1)] Vec<Address>),
-    /// Takes back [`Record::Checked`]: the worker may have begun a new epoch since.
+    /// Only 0.2.0 wrote it, and it means nothing.
     #[n(7)]
     Doubted(#[n(0)] Address),
 }
@@ -63,24 +63,31 @@ pub enum Fact {
     Cancel,
     #[n(5)]
     Running,
-    /// The whole result has been handed to the user.
+    /// The user has been given the whole result, but no file of theirs is known to hold it.
     #[n(6)]
-    Collected,
+    Shown,
     /// The worker has heard that it was.
     #[n(7)]
     Reported,
     /// The worker has said that the result was given up.
     #[n(8)]
     Deleted,
-    /// It was signed under an outdated card and refused, so a new request stands for it.
+    /// It was refused, and 0.2.0 made a new request that stands for it.
     #[n(9)]
     Replaced,
+    /// The whole result is in the user's own files, which are synced.
+    #[n(10)]
+    Saved,
 }
 
 impl Record {
-    /// Whether nobody could supply it again, so that it must be synced before it is acted on.
+    /// Whether it must be synced, with all before it, before it is acted on. Nobody could supply
+    /// it again, or it lets a worker drop a result that only the outbox has.
     pub fn is_vital(&self) -> bool {
-        matches!(self, Self::Name(..) | Self::Job(_, Fact::Request { .. } | Fact::Cancel))
+        matches!(
+            self,
+            Self::Name(..) | Self::Job(_, Fact::Request { .. } | Fact::Cancel | Fact::Shown)
+        )
     }
 
     pub fn job(&self) -> Option<JobId> {

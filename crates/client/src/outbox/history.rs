@@ -8,7 +8,11 @@ use super::{
     segment::{HEADER_BYTES, Segment},
     segment_path,
 };
-use crate::{Result, core::Record, error::At};
+use crate::{
+    Result,
+    core::{Record, survivors},
+    error::At,
+};
 use sealrun_protocol::{Hash, JobId};
 use sealrun_storage::checksum::{self, crc32_le};
 use std::{
@@ -21,7 +25,7 @@ use std::{
     time::Duration,
 };
 
-/// A segment is deleted only once it is both this old and beyond this much newer history.
+/// A segment is pruned only once it is both this old and beyond this much newer history.
 const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 const KEPT_BYTES: u64 = 256 << 20;
 const INDEX_VERSION: u8 = 2;
@@ -29,7 +33,7 @@ const INDEX_VERSION: u8 = 2;
 const ROWS_PER_SEARCH: usize = 16;
 
 /// Both halves are big-endian, so that rows sort as bytes.
-type Row = [u8; 16];
+pub type Row = [u8; 16];
 
 /// A segment's number, and a record's offset in it.
 type Place = (u64, u64);
@@ -142,18 +146,22 @@ impl History {
     }
 }
 
-/// Indexes the newest closed segment, and deletes those that are past keeping and not `needed`.
-pub fn tidy(dir: &Path, active: u64, needed: &BTreeSet<u64>) -> Result<()> {
+/// Drops what is old, except for the `needed` segments and the results that only this home has.
+/// Nobody else may be reading the history.
+pub fn prune(dir: &Path, needed: &BTreeSet<u64>) -> Result<()> {
     let mut newer_bytes = 0;
-    for number in numbers(dir)?.into_iter().rev().filter(|&number| number < active) {
+    for number in numbers(dir)?.into_iter().rev() {
         let path = segment_path(dir, number);
         let facts = fs::metadata(&path).at(&path)?;
         let age = facts.modified().ok().and_then(|time| time.elapsed().ok()).unwrap_or_default();
-        if newer_bytes == 0 {
-            index(&path)?;
-        } else if newer_bytes > KEPT_BYTES && age > KEPT_FOR && !needed.contains(&number) {
+        if newer_bytes > KEPT_BYTES && age > KEPT_FOR && !needed.contains(&number) {
+            let kept = survivors(read_all(&path)?.into_iter().map(|(_, record)| record));
             forget_index(&path);
-            fs::remove_file(&path).at(&path)?;
+            sealrun_storage::sync_dir(dir).at(dir)?;
+            match kept.is_empty() {
+                true => fs::remove_file(&path).at(&path)?,
+                false => Segment::create(&path, &kept)?,
+            }
         }
         newer_bytes += facts.len();
     }
@@ -164,7 +172,7 @@ pub fn forget_index(segment: &Path) {
     let _ = fs::remove_file(segment.with_extension("index"));
 }
 
-fn index(segment: &Path) -> Result<Vec<Row>> {
+pub fn index(segment: &Path) -> Result<Vec<Row>> {
     let path = segment.with_extension("index");
     if let Ok(bytes) = fs::read(&path)
         && let Some([INDEX_VERSION, rows @ ..]) = checksum::verify(&bytes, crc32_le)

@@ -171,8 +171,10 @@ impl Locked<'_> {
             segment.sync()?;
             parked::save(dir, parked)?;
         }
+        // Once there is a successor, this lock keeps nobody out.
+        let pruned = history::prune(dir, &parked.iter().map(|row| row.segment).collect());
         Segment::create(&segment_path(dir, number + 1), carried)?;
-        history::tidy(dir, number + 1, &parked.iter().map(|row| row.segment).collect())
+        history::index(&segment.path).and(pruned)
     }
 
     pub fn parked(&mut self) -> Result<Arc<[Parked]>> {

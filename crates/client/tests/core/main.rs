@@ -5,5 +5,4 @@ mod delivery;
 mod intents;
 mod pair;
 mod questions;
-mod saved_card;
 mod statements;

@@ -1,7 +1,10 @@
 //! What a question may send, and what the worker is told of collected results.
 
 use crate::pair::{Pair, ended};
-use sealrun_client::{JobState, core::Draft};
+use sealrun_client::{
+    JobState,
+    core::{Draft, Handed},
+};
 use sealrun_protocol::{
     JobId,
     job::{KeyScope, Outcome, Reason, State, Verdict},
@@ -48,7 +51,9 @@ fn a_collected_result_is_reported_until_the_worker_has_heard() {
 
         // The first process ends before anything gets through, and the second only asks.
         pair.loss_percent = 100;
-        jobs[1..].iter().for_each(|job| pair.core.collect(*job));
+        let plans = jobs[1..].iter().map(|job| pair.core.plan_collection(*job, Handed::Shown));
+        pair.commit(plans.map(Option::unwrap).collect());
+        jobs[1..].iter().for_each(|job| pair.core.report(*job));
         pair.run(5);
         pair.restart_client();
         pair.loss_percent = 30;

@@ -59,7 +59,7 @@ pub struct Batch {
 }
 
 pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
-    let Checked { jobs, has_files, .. } = checked_sheet(client, &args).await?;
+    let Checked { jobs, repeats, has_files, .. } = checked_sheet(client, &args).await?;
     // Rows with large inputs are sent later, so all that can stop one must be found now.
     let mut upload_bytes = vec![0; jobs.len()];
     if has_files || args.check {
@@ -73,7 +73,10 @@ pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
                 &json!({ "row": row, "worker": worker, "task": task, "key": key, "params": params }),
             )?;
         }
-        output::note(format_args!("{} jobs, and no problems. Nothing was sent", jobs.len()));
+        let count = jobs.len() - repeats;
+        let noun = if count == 1 { "job" } else { "jobs" };
+        output::note(format_args!("{count} {noun}, and no problems. Nothing was sent"));
+        report::sharing(repeats).into_iter().for_each(output::note);
         return Ok(ExitCode::SUCCESS);
     }
     if args.out.is_some() {

@@ -37,7 +37,10 @@ pub struct Report<'a> {
     out: Option<&'a Path>,
     /// Keys that two workers, or a disk that ignores case, would give the same folder.
     shared_names: HashSet<String>,
+    /// Each job counts once, however many rows it has.
     states: BTreeMap<String, usize>,
+    counted: HashSet<JobId>,
+    repeats: usize,
     worst: u8,
     open: bool,
     expired: bool,
@@ -59,6 +62,8 @@ impl<'a> Report<'a> {
             out,
             shared_names: names.filter(|name| !seen.insert(name.clone())).collect(),
             states: BTreeMap::new(),
+            counted: HashSet::new(),
+            repeats: 0,
             worst: 0,
             open: false,
             expired: false,
@@ -124,6 +129,7 @@ impl<'a> Report<'a> {
     pub fn summary(&self, resume: &str) -> String {
         let counts: Vec<_> = self.states.iter().map(|(state, n)| format!("{n} {state}")).collect();
         let mut lines = vec![counts.join(", ")];
+        lines.extend(sharing(self.repeats));
         if self.expired {
             lines.push(format!(
                 "rows that expired never started; {resume} sends them again, and goes on from what \
@@ -200,7 +206,7 @@ impl<'a> Report<'a> {
         self.expired |= job.reason == Some(Reason::Expired);
         self.worst = self.worst.max(job.state.exit_code());
         rows.into_iter().try_for_each(|index| {
-            self.count(index, &mut line);
+            self.count(index, Some(job.job), &mut line);
             match self.out {
                 // The folder is what was asked for, so only saving it collects the result.
                 Some(_) => output::json(&line),
@@ -221,7 +227,7 @@ impl<'a> Report<'a> {
             None => self.open = true,
         }
         self.unsent.remove(&index);
-        self.count(index, &mut line);
+        self.count(index, None, &mut line);
         output::json(&line)
     }
 
@@ -231,8 +237,12 @@ impl<'a> Report<'a> {
         self.failed = true;
     }
 
-    fn count(&mut self, index: usize, line: &mut Value) {
-        *self.states.entry(line["state"].as_str().unwrap_or_default().into()).or_default() += 1;
+    fn count(&mut self, index: usize, job: Option<JobId>, line: &mut Value) {
+        if job.is_none_or(|job| self.counted.insert(job)) {
+            *self.states.entry(line["state"].as_str().unwrap_or_default().into()).or_default() += 1;
+        } else {
+            self.repeats += 1;
+        }
         line["row"] = self.rows[index].row.into();
     }
 
@@ -248,4 +258,14 @@ impl<'a> Report<'a> {
         let name = job.key.as_ref().filter(usable).cloned();
         Some(out.join(name.unwrap_or_else(|| job.job.to_string())))
     }
+}
+
+/// Such rows may have been meant as jobs of their own.
+pub fn sharing(repeats: usize) -> Option<String> {
+    let rows = match repeats {
+        0 => return None,
+        1 => "1 more row has the key of an earlier one, and shares".into(),
+        many => format!("{many} more rows have the key of an earlier one, and share"),
+    };
+    Some(format!("{rows} its job"))
 }

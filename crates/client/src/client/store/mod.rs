@@ -7,8 +7,8 @@ pub(super) use deadline::{Decision, unless_locked_out};
 
 use super::{Client, Shared, State};
 use crate::{
-    Error, Result,
-    core::{Book, Draft, Entry, Record},
+    Error, Job, Result,
+    core::{Book, Draft, Entry, Record, key_tags},
     outbox::{History, Locked, Outbox, Parked},
 };
 use sealrun_protocol::{Hash, JobId};
@@ -98,7 +98,8 @@ impl Shared {
         let Ok(mut store) = self.store.try_lock() else { return false };
         Transaction::begin(self, &mut store, false).map(|begun| begun.is_some()).unwrap_or_else(
             |error| {
-                self.state().unsaved.clear();
+                let mut state = self.state();
+                (state.unsaved, state.has_lost_news) = (Vec::new(), true);
                 tracing::warn!(%error, "cannot save what workers said; they can be asked again");
                 true
             },
@@ -137,6 +138,16 @@ impl<'a> Transaction<'a> {
         let jobs = self.history()?.find(&(tag..=tag))?;
         jobs.iter().try_for_each(|job| self.recall(*job))?;
         self.recalled.extend((!jobs.is_empty()).then_some(tag));
+        Ok(())
+    }
+
+    /// Withdraws "it never will" from a job whose key this home has also given to another worker.
+    pub fn look_elsewhere(&mut self, job: &mut Job) -> Result<()> {
+        let Some(key) = job.key.as_ref().filter(|_| job.frees_key()) else { return Ok(()) };
+        key_tags(job.worker_address, key).into_iter().try_for_each(|it| self.recall_tagged(it))?;
+        let state = self.state();
+        let other = state.core.book().consumer_elsewhere(job.worker_address, key);
+        job.other_worker = other.map(|entry| state.core.book().name_of(entry.worker));
         Ok(())
     }
 
@@ -180,15 +191,11 @@ impl<'a> Transaction<'a> {
         let mut begun =
             Self { shared, outbox, next_count_bytes, recalled: HashSet::new(), is_last: false };
         if let Err(error) = begun.append(&unsaved) {
+            begun.state().has_lost_news = true;
             tracing::warn!(%error, "cannot save what workers said; they can be asked again");
         }
         if begun.outbox.moved {
             begun.leave_old_segment()?;
-        }
-        let collected = mem::take(&mut begun.state().collected);
-        for job in collected {
-            begun.recall(job)?;
-            begun.state().core.collect(job);
         }
         Ok(Some(begun))
     }

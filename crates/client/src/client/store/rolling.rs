@@ -4,7 +4,7 @@ use super::{Transaction, is_whole};
 use crate::{
     Result,
     client::spool,
-    core::{Book, Entry},
+    core::{Book, Entry, InputUse},
     outbox::Parked,
 };
 use sealrun_protocol::{JobId, Now};
@@ -56,8 +56,8 @@ impl Transaction<'_> {
         }
         let mut records = book.worker_records();
         records.extend(carried.into_iter().flat_map(|job| book.records_of(job)));
+        spool::sweep(&self.shared.home, book);
         drop(state);
-        spool::sweep(&self.shared.home);
         self.outbox.roll(&records, &parked)
     }
 }
@@ -65,10 +65,7 @@ impl Transaction<'_> {
 /// Whether a process must know of the job without being asked about it: it owes the worker a cancel
 /// or a report, or has inputs in the spool.
 fn needs_next_start(book: &Book, job: JobId) -> bool {
-    let is_uploading = |entry: &Entry| {
-        let inputs = entry.request.as_ref().and_then(|(it, _)| it.inputs.as_ref()?.blob());
-        inputs.is_some() && entry.receipt.is_none()
-    };
+    let is_uploading = |entry: &Entry| matches!(entry.inputs(), Some((_, InputUse::Needed)));
     let owes = |entry: &Entry| (entry.cancel && entry.is_open()) || entry.is_unreported();
     book.answering(job).is_some_and(|(_, entry)| owes(entry) || is_uploading(entry))
 }

@@ -1,0 +1,83 @@
+//! When a result counts as collected, and what the client may drop.
+//!
+//! A worker may drop a keyed result once it is collected, so that takes a copy that outlasts a
+//! power cut, and that the client never removes.
+
+use super::{Book, Core, Entry, Fact, Record};
+use sealrun_protocol::{
+    JobId,
+    job::{Blob, Payload, Reason, Verdict},
+};
+
+/// How the user was given a job's whole result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Handed {
+    /// On a terminal, through a pipe, or in a program's memory.
+    Shown,
+    /// In regular files, which are synced with their folders.
+    Saved,
+}
+
+/// What a request's sealed inputs are still good for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InputUse {
+    /// The worker may yet accept the request.
+    Needed,
+    /// It expired, and a repeated command goes on from what was uploaded.
+    Spare,
+    Done,
+}
+
+impl Core {
+    /// The record that makes the job's result collected, unless it is already, or cannot be.
+    pub fn plan_collection(&self, job: JobId, how: Handed) -> Option<Record> {
+        let entry = self.book.job(job).filter(|entry| entry.is_awaited() && !entry.saved)?;
+        let fact = match how {
+            Handed::Saved => Fact::Saved,
+            Handed::Shown if entry.blob().is_none() && !entry.shown => Fact::Shown,
+            Handed::Shown => return None,
+        };
+        Some(Record::Job(job, fact))
+    }
+}
+
+impl Entry {
+    /// Whether the worker has yet to hear that the result was collected.
+    pub fn is_unreported(&self) -> bool {
+        let is_collected = self.saved || (self.shown && self.blob().is_none());
+        let is_kept = !self.deleted && self.dropped.is_none();
+        is_collected && !self.reported && is_kept && self.is_awaited()
+    }
+
+    /// The large inputs of a request that was made here.
+    pub fn inputs(&self) -> Option<(&Blob, InputUse)> {
+        let blob = self.request.as_ref()?.0.inputs.as_ref()?.blob()?;
+        let fate = match self.verdict() {
+            Some(Verdict::Refused(Reason::Expired, _)) => InputUse::Spare,
+            _ if self.is_open() && self.receipt.is_none() => InputUse::Needed,
+            _ => InputUse::Done,
+        };
+        Some((blob, fate))
+    }
+
+    /// Whether it has an outcome whose collection matters: a keyed one is kept until then, and the
+    /// user is warned before a large one expires.
+    fn is_awaited(&self) -> bool {
+        let has_ended = matches!(self.verdict(), Some(Verdict::Ended(_)));
+        has_ended && (self.key.is_some() || self.blob().is_some())
+    }
+
+    /// Whether the outbox may hold the only copy of its result.
+    fn is_only_copy(&self) -> bool {
+        let is_inline = matches!(self.result(), Some(Payload::Inline(_)));
+        self.shown && !self.saved && !self.deleted && is_inline
+    }
+}
+
+/// What must stay of a part of the history that is too old to keep.
+pub fn survivors(records: impl IntoIterator<Item = Record>) -> Vec<Record> {
+    let mut book = Book::default();
+    records.into_iter().for_each(|record| book.apply(record));
+    let kept = book.jobs().into_iter().filter(|(_, entry)| entry.is_only_copy());
+    kept.flat_map(|(job, _)| book.records_of(job)).collect()
+}
