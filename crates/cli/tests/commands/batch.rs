@@ -91,7 +91,12 @@ fn json_lines_report_every_row_and_the_worst_state() {
     let bad =
         r#"{"worker": "lab", "task": "use", "params": {"name": "b", "code": 2}, "key": "../B"}"#;
     lab.write("s.jsonl", [good, bad, good].join("\n"));
-    let rows = lab.run("batch s.jsonl --out got").exits(10).says("1 failed, 2 succeeded").rows();
+    lab.run("batch s.jsonl --check").exits(0).says("2 jobs").says("1 more row");
+    let rows = lab
+        .run("batch s.jsonl --out got")
+        .exits(10)
+        .says("1 failed, 1 succeeded\n1 more row")
+        .rows();
     assert_eq!((&rows[0]["job"], lab.uses("a")), (&rows[2]["job"], 1));
     assert_eq!(lab.read("got/A/stdout"), "used a\n");
     assert_eq!(lab.read(&format!("got/{}/stdout", rows[1]["job"].as_str().unwrap())), "used b\n");
@@ -175,7 +180,7 @@ fn large_inputs_go_a_window_at_a_time() {
     let rows = batch.finish().exits(14).says("11 pending, 20 unsent").rows();
     assert_eq!((&rows[30]["job"], &rows[30]["key"]), (&Value::Null, &"K0".into()));
     lab.start_worker();
-    let rows = lab.run("batch s.csv --out got").exits(0).says("31 succeeded").rows();
+    let rows = lab.run("batch s.csv --out got").exits(0).says("30 succeeded\n1 more row").rows();
     assert_eq!(rows[0]["job"], rows[30]["job"]);
     assert_eq!(lab.read("got/K29/copy").len(), 200_000);
 }

@@ -235,6 +235,70 @@ fn never_will_is_said_only_of_a_key_that_nobody_can_spend() {
 }
 
 #[test]
+fn never_will_is_not_said_of_a_key_that_another_worker_was_given() {
+    let lab = lab_with_reagent();
+    let owner = lab.run("address").line();
+    let two = lab.run(&format!("worker init --dir two --relay {} --owner {owner}", lab.url)).line();
+    lab.write("two/worker.toml", lab.read("two/worker.toml") + &reagent(&lab));
+    let _two = lab.spawn("worker run --dir two");
+    lab.run(&format!("add two {two}")).exits(0);
+    lab.run("run lab reagent name=a --key FC-7").exits(0);
+    lab.run("run two reagent name=a --key FC-7.0").exits(1).says("given to worker lab");
+    for command in ["cancel two/fc-7", "status two/fc-7", "wait two/fc-7"] {
+        let ran = lab.run(command).exits(11);
+        let said = ran.stdout + &ran.stderr;
+        assert!(said.contains("also given to lab") && !said.contains("never will"), "{said}");
+    }
+    for list in ["jobs --json", "jobs --worker two --json"] {
+        let jobs = lab.run(list).exits(0).json();
+        assert_eq!(jobs.as_array().unwrap().last().unwrap()["other_worker"], "lab");
+    }
+    // An analysis that is named for a reagent does not consume it, and nor does a cancel.
+    lab.run("run lab use name=b --key FC8").exits(0);
+    lab.run("cancel lab/FC9").exits(11);
+    for key in ["FC8", "FC9"] {
+        lab.run(&format!("cancel two/{key}")).exits(11).says("no, and it never will");
+    }
+}
+
+#[test]
+fn a_repeat_cannot_pass_for_a_change_of_readers() {
+    let lab = Lab::start();
+    lab.laptop("laptop");
+    let invitation = lab.run("worker invite --dir lab bob").line();
+    lab.run_as("bob", &format!("join {invitation}")).exits(0);
+    let run = |home, rest| lab.run_as(home, &format!("run lab use name=a --json --key {rest}"));
+    run("owner", "K").exits(0);
+    run("owner", "S --reader bob").exits(0);
+    for rest in ["K --reader bob", "S --private"] {
+        assert_eq!(run("owner", rest).exits(1).json()["error"]["code"], "readers_fixed");
+        run("laptop", rest).exits(16).says("its readers cannot be changed");
+    }
+    for rest in ["K", "K --private", "S", "S --reader bob"] {
+        run("owner", rest).exits(0);
+        run("laptop", rest).exits(0);
+    }
+    assert_eq!(lab.uses("a"), 2);
+}
+
+#[test]
+fn a_parameter_that_has_changed_its_kind_spends_no_key() {
+    let mut lab = lab_with_reagent();
+    lab.write("a", "");
+    let command = "run lab reagent name=a --json";
+    let (text, file) = ("\"string\" }\nrequire", "\"file\" }\nrequire");
+    for (key, old, new, why) in [("K1", text, file, "as text"), ("K2", file, text, "as a file")] {
+        lab.worker.kill();
+        lab.run(&format!("{command} --key {key} --wait 0s")).exits(14);
+        lab.write("lab/worker.toml", lab.read("lab/worker.toml").replace(old, new));
+        lab.start_worker();
+        lab.run(&format!("wait lab/{key}")).exits(13).says(why);
+        let repeat = lab.run(&format!("{command} --key {key}")).json();
+        assert_eq!(repeat["started"], true, "{repeat}");
+    }
+}
+
+#[test]
 fn a_deleted_result_is_gone_for_every_machine_and_its_key_stays_spent() {
     let lab = Lab::start();
     lab.laptop("laptop");
@@ -302,6 +366,10 @@ fn a_result_is_collected_only_once_its_user_has_all_of_it() {
     }
     for part in ["lab/file", "lab/file --json", "lab/large", "lab/long --json"] {
         lab.run(&format!("wait {part}")).exits(0);
+    }
+    // A large result that goes anywhere but to a file with a name is not saved.
+    for sink in ["exec >/dev/null", "exec >gone && rm gone", "mkfifo p; (cat p >copy &); exec >p"] {
+        lab.spawn_after(sink, "wait lab/long").finish().exits(0);
     }
     lab.write("taken/file", "mine");
     lab.run("fetch lab/file --out taken").exits(1);

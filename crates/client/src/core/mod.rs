@@ -30,7 +30,7 @@ pub use book::{Book, Pinned};
 pub use custody::{Handed, InputUse, survivors};
 pub use entry::{Entry, Hint, Said};
 pub use plan::{Draft, Plan, PlanError};
-pub use record::{Fact, Record, key_tag, key_tags, work_tag};
+pub use record::{Fact, Record, key_form, key_tag, key_tags, work_tag};
 
 use backlog::Backlog;
 use peer::{Peer, Query};

@@ -4,7 +4,7 @@ use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, Hash, JobId, PublicKeys, codec,
     job::Request,
-    job_key::{Case, fold},
+    job_key::{Case, fold, numberings},
     message::{Card, TaskInfo},
     signed::Signed,
 };
@@ -117,9 +117,14 @@ pub fn key_tag(worker: Address, key: &str) -> Hash {
     Hash::labelled("sealrun/1/client/key", &[&worker.0, key.as_bytes()])
 }
 
+/// Equal for two spellings that a worker takes for one key.
+pub fn key_form(key: &str, case: Case) -> String {
+    fold(numberings(key).iter().min_by_key(|form| form.len()).map_or(key, String::as_str), case)
+}
+
 /// Shared by every job, at any worker, whose key a person might take for this one.
 pub(super) fn likeness_tag(key: &str) -> Hash {
-    Hash::labelled("sealrun/1/client/likeness", &[fold(key, Case::Folded).as_bytes()])
+    Hash::labelled("sealrun/1/client/likeness", &[key_form(key, Case::Folded).as_bytes()])
 }
 
 /// Jobs with these tags must be in the book before anything is decided about the key.

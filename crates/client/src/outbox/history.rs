@@ -28,7 +28,7 @@ use std::{
 /// A segment is pruned only once it is both this old and beyond this much newer history.
 const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 const KEPT_BYTES: u64 = 256 << 20;
-const INDEX_VERSION: u8 = 2;
+const INDEX_VERSION: u8 = 3;
 /// Merging this many rows costs about as much as one search of an index.
 const ROWS_PER_SEARCH: usize = 16;
 
