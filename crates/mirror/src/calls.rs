@@ -5,6 +5,7 @@ use crate::{
     blobs::Gate,
     store::{Change, Placement, Record, Store, Worker},
 };
+use sealrun_parcel::Parcel;
 use sealrun_protocol::{
     Address, Hash,
     limits::{MAX_DATAGRAM_BYTES, MAX_ENTRY_PAYLOAD_BYTES},
@@ -60,7 +61,7 @@ impl<D: Disk> Call<'_, D> {
             ToMirror::Vote(ballot) if ballot.term <= self.worker().ballot.term => Answer::Done,
             ToMirror::Vote(ballot) => self.under(ballot, |_| Ok(Answer::Done))?,
             ToMirror::Append { ballot, restart } => match parse_chain(data, ballot) {
-                Some(entries) => self.under(ballot, |call| call.append(&entries, restart))?,
+                Some(parcels) => self.under(ballot, |call| call.append(&parcels, restart))?,
                 None => return Ok(None),
             },
             ToMirror::Trim(ballot, first) => self.under(ballot, |call| {
@@ -148,7 +149,8 @@ impl<D: Disk> Call<'_, D> {
         act(self)
     }
 
-    fn append(&mut self, entries: &[Entry], restart: bool) -> Result<Answer, Error> {
+    fn append(&mut self, parcels: &[Parcel], restart: bool) -> Result<Answer, Error> {
+        let entries = &Vec::from_iter(parcels.iter().map(|parcel| parcel.entry));
         let (Some(first), Some(last)) = (entries.first(), entries.last()) else {
             return Ok(Answer::Done);
         };
@@ -170,17 +172,19 @@ impl<D: Disk> Call<'_, D> {
                 return Ok(Answer::Gap);
             }
         };
-        let new = &entries[known..];
-        let freed = if placement == Placement::First { self.worker().bytes } else { 0 };
-        let bytes: u64 = new.iter().map(|entry| entry.bytes.len() as u64).sum();
+        let new = &parcels[known..];
+        let freed = if placement == Placement::First { self.worker().used_bytes() } else { 0 };
+        let bytes: u64 = new.iter().map(|parcel| parcel.wire_len() as u64).sum();
         if Some(bytes.saturating_sub(freed)) > self.room {
             return Ok(Answer::Full);
         }
         if placement == Placement::First {
             self.change(Change::Call(self.number))?;
         }
-        for &entry in new {
-            self.store.add(&Record::Entry(self.caller, placement, entry))?;
+        for parcel in new {
+            if !self.store.add_parcel(self.caller, placement, parcel)? {
+                return Ok(Answer::Gap);
+            }
             placement = Placement::Next;
         }
         if let Some(worker) = self.store.index.workers.get_mut(&self.caller) {
@@ -220,13 +224,15 @@ impl<D: Disk> Call<'_, D> {
     }
 
     fn read(&mut self, from: u64) -> Result<Vec<u8>, Error> {
-        let (mut data, mut bytes) = (Vec::new(), Vec::new());
+        let mut data = Vec::new();
         for seq in from..=u64::MAX {
             let Some(at) = self.worker().locate(seq) else { break };
-            if !data.is_empty() && data.len() + at.bytes() as usize > MAX_ENTRY_PAYLOAD_BYTES {
+            let before = data.len();
+            self.store.send(at, &mut data)?;
+            if before > 0 && data.len() > MAX_ENTRY_PAYLOAD_BYTES {
+                data.truncate(before);
                 break;
             }
-            data.extend_from_slice(self.store.read(at, &mut bytes)?.bytes);
         }
         Ok(data)
     }
@@ -251,20 +257,24 @@ impl<D: Disk> Call<'_, D> {
 }
 
 /// `None` unless the data is a run of entries, each linked to the one before.
-fn parse_chain(mut data: &[u8], ballot: Ballot) -> Option<Vec<Entry<'_>>> {
+fn parse_chain(mut data: &[u8], ballot: Ballot) -> Option<Vec<Parcel<'_>>> {
     if data.len() > MAX_DATAGRAM_BYTES {
         return None;
     }
-    let mut entries: Vec<Entry> = Vec::new();
+    let mut parcels: Vec<Parcel> = Vec::new();
     while !data.is_empty() {
-        let (entry, rest) = Entry::parse(data).ok()?;
-        let follows =
-            |before: &Entry| entry.seq - 1 == before.seq && entry.previous == before.link();
-        if entry.seq == 0 || entry.term > ballot.term || !entries.last().is_none_or(follows) {
+        let (parcel @ Parcel { entry, .. }, rest) = Parcel::parse(data)?;
+        let follows = |Parcel { entry: before, .. }: &Parcel| {
+            entry.seq - 1 == before.seq && entry.previous == before.link()
+        };
+        let is_sound = entry.seq > 0
+            && entry.term <= ballot.term
+            && entry.releases().count() <= Parcel::MAX_RELEASES;
+        if !is_sound || !parcels.last().is_none_or(follows) {
             return None;
         }
-        entries.push(entry);
+        parcels.push(parcel);
         data = rest;
     }
-    Some(entries)
+    Some(parcels)
 }

@@ -91,9 +91,11 @@ impl Reader {
         if store.worker(&worker).and_then(|it| it.locate(deposit.needs)).is_none() {
             return Ok(None);
         }
-        Ok(deposit.data(match deposit.attached {
-            Some((seq, _)) => self.read(store, worker, seq)?,
-            None => &[],
-        }))
+        let Some(place) = deposit.attached else { return Ok(Some(deposit.letter.clone().into())) };
+        let at = store.worker(&worker).and_then(|it| it.locate(place.0));
+        self.read_bytes += at.map_or(0, |at| at.bytes());
+        Ok(store
+            .result(&worker, place)?
+            .map(|result| [&deposit.letter, &result[..]].concat().into()))
     }
 }

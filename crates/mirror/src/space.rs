@@ -78,5 +78,5 @@ impl Space {
 }
 
 fn bytes_of<D: Disk>(store: &Store<D>, address: &Address) -> u64 {
-    store.worker(address).map_or(0, |worker| worker.bytes)
+    store.worker(address).map_or(0, |worker| worker.used_bytes())
 }

@@ -32,6 +32,9 @@ impl<'a> Parcel<'a> {
     /// The most that a result takes besides its bytes, on the wire or on a disk.
     pub const PART_OVERHEAD_BYTES: usize = 64;
 
+    /// In one entry. Each costs a mirror a read.
+    pub const MAX_RELEASES: usize = 64;
+
     /// Returns the first parcel, and the bytes after it.
     pub fn parse(bytes: &'a [u8]) -> Option<(Self, &'a [u8])> {
         let (entry, rest) = Entry::parse(bytes).ok()?;

@@ -3,6 +3,7 @@
 use super::{
     log::damage_at,
     record::{Change, Location, Place, Placement, Record},
+    results::Results,
 };
 use crate::Error;
 use minicbor::{Decode, Encode};
@@ -10,7 +11,7 @@ use sealrun_protocol::{
     Address, Hash,
     denylist::Denylist,
     mailbox::{ByteTag, Slip},
-    mirror::{Ballot, Position},
+    mirror::{Ballot, Position, Release},
 };
 use std::collections::{BTreeMap, VecDeque};
 
@@ -22,12 +23,18 @@ const BYTES_PER_TAG: u64 = 256;
 pub struct Index {
     #[n(0)]
     pub workers: BTreeMap<Address, Worker>,
-    /// The bytes still needed in each segment that has any.
+    /// The bytes of the entries' records in each segment that has any.
     #[n(1)]
     pub live: BTreeMap<u32, u64>,
     /// How long this store has been served in all. Unlike a wall clock, it cannot jump.
     #[n(2)]
     pub uptime_ms: u64,
+    /// Still to be carried out. A checkpoint waits for that, and a restart finds the later ones.
+    #[cbor(skip)]
+    pub releases: Vec<(Address, Release)>,
+    /// Since the last checkpoint.
+    #[cbor(skip)]
+    pub dropped_bytes: u64,
 }
 
 #[derive(Default, Encode, Decode)]
@@ -42,6 +49,7 @@ pub struct Worker {
     /// Consecutive, up to `last`.
     #[n(3)]
     entries: VecDeque<Location>,
+    /// Of those records. See [`Self::used_bytes`].
     #[n(4)]
     pub bytes: u64,
     #[n(5)]
@@ -67,6 +75,8 @@ pub struct Worker {
     slips: Option<BTreeMap<ByteTag, u64>>,
     #[n(13)]
     pub denylist: Option<Box<Denylist>>,
+    #[n(14)]
+    pub results: Option<Box<Results>>,
     /// The place of its newest record. Replies wait until that is synced.
     #[cbor(skip)]
     pub changed_at: Place,
@@ -84,10 +94,13 @@ pub struct Recovery {
 
 impl Index {
     pub fn apply(&mut self, record: &Record, at: Location) -> Result<(), Error> {
-        let (Record::Entry(address, ..) | Record::Change(address, _)) = record else {
+        let (Record::Entry(address, ..) | Record::Parcel(address, ..) | Record::Change(address, _)) =
+            record
+        else {
             return Ok(());
         };
         let (worker, live) = (self.workers.entry(*address).or_default(), &mut self.live);
+        let used_bytes = worker.used_bytes();
         let index_of = |seq| worker.index_of(seq).ok_or_else(|| damage_at(at.place()));
         match record {
             Record::Entry(_, Placement::Moved, entry) => {
@@ -96,15 +109,21 @@ impl Index {
                 *live.entry(at.place().segment).or_default() += at.bytes();
                 return Ok(());
             }
-            Record::Entry(_, _, entry) if entry.seq == 0 => return Err(damage_at(at.place())),
-            Record::Entry(_, placement, entry) => {
-                if *placement == Placement::First {
+            Record::Entry(_, placement, entry) | Record::Parcel(_, placement, entry, _) => {
+                if entry.seq == 0 {
+                    return Err(damage_at(at.place()));
+                } else if *placement == Placement::First {
                     worker.drop_entries(.., live);
                 } else if entry.seq.checked_sub(1) != Some(worker.last.seq) {
                     let conflict = index_of(entry.seq)?;
                     worker.drop_entries(conflict.., live);
                 }
                 worker.push(at, entry.position());
+                for row in record.rows(at.place()) {
+                    let Some(from) = row.from else { continue };
+                    worker.results.get_or_insert_default().kept.push((entry.seq, from, row.at));
+                }
+                self.releases.extend(entry.releases().map(|release| (*address, release)));
                 worker.file(Slip::all_in(entry.attachments()), entry.seq);
                 if worker.dropped.is_none_or(|dropped| (entry.term, entry.seq) >= dropped) {
                     (worker.dropped, worker.successors, worker.retired_in) = (None, None, None);
@@ -133,6 +152,7 @@ impl Index {
             Record::Change(_, Change::Deny(list)) => worker.denylist = Some(list.clone().into()),
             Record::End => {}
         }
+        self.dropped_bytes += used_bytes.saturating_sub(worker.used_bytes());
         (worker.changed_at, worker.heard_ms) = (at.place(), self.uptime_ms);
         Ok(())
     }
@@ -157,11 +177,16 @@ impl Index {
     }
 
     pub fn live_bytes(&self) -> u64 {
-        self.live.values().sum()
+        self.workers.values().map(Worker::used_bytes).sum()
     }
 }
 
 impl Worker {
+    /// With the results that have outlived their records, and without those that were erased.
+    pub fn used_bytes(&self) -> u64 {
+        self.results.as_ref().map_or(self.bytes, |results| results.added_to(self.bytes))
+    }
+
     /// The oldest entry, or 0.
     pub fn first_seq(&self) -> u64 {
         self.entries.len().checked_sub(1).map_or(0, |older| self.last.seq - older as u64)
@@ -215,9 +240,14 @@ impl Worker {
         if let Some(slips) = &mut self.slips {
             slips.retain(|_, seq| !range.contains(&(seq.wrapping_sub(first_seq) as usize)));
         }
+        let (is_head, count) = (range.contains(&0), self.entries.len());
         for at in self.entries.drain(range) {
             self.bytes -= at.bytes();
             release(live, at);
+        }
+        if let Some(results) = &mut self.results {
+            let first = first_seq + if is_head { count - self.entries.len() } else { 0 } as u64;
+            results.narrow_to(first..first.saturating_add(self.entries.len() as u64));
         }
         self.entries.shrink_to(self.entries.len() + self.entries.len() / 4);
     }

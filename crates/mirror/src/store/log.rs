@@ -9,10 +9,13 @@
 
 use super::record::{Location, Place, Record, checksum};
 use crate::{Error, Settings};
+use sealrun_parcel::{Eraser, Extent, Row};
+use sealrun_protocol::mirror::Tombstone;
 use sealrun_storage::{Disk, SyncTicket, fitted, frames};
 use std::{
     collections::{BTreeMap, VecDeque},
     io,
+    ops::Range,
 };
 
 const VERSION: u32 = 1;
@@ -28,6 +31,11 @@ pub struct Log<D> {
     pub disk: D,
     /// The length of each closed segment.
     pub closed: BTreeMap<u32, u32>,
+    /// For each segment at the last sweep: the bytes that were needed, and how far it was swept.
+    pub swept: BTreeMap<u32, (u64, u64)>,
+    /// Still to be punched.
+    pub holes: BTreeMap<u32, Vec<Range<u64>>>,
+    pub eraser: Eraser,
     segment_bytes: u64,
     preallocate_bytes: u64,
     /// Where the buffer will be written.
@@ -75,6 +83,9 @@ impl<D: Disk> Log<D> {
         let mut log = Self {
             disk,
             closed,
+            swept: BTreeMap::new(),
+            holes: BTreeMap::new(),
+            eraser: Eraser::default(),
             segment_bytes: settings.segment_bytes.min(MAX_SEGMENT_BYTES),
             preallocate_bytes: settings.preallocate_bytes,
             written: from,
@@ -121,7 +132,8 @@ impl<D: Disk> Log<D> {
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        self.closed.values().map(|&len| u64::from(len)).sum::<u64>() + self.file_bytes
+        let holes: u64 = self.swept.values().map(|(needed, len)| len.saturating_sub(*needed)).sum();
+        self.closed.values().map(|&len| u64::from(len)).sum::<u64>() + self.file_bytes - holes
     }
 
     /// Must not be called between a [`Log::write`] that failed and one that succeeds.
@@ -133,14 +145,37 @@ impl<D: Disk> Log<D> {
     /// Reads a record into `bytes` and checks it.
     pub fn read<'a>(&mut self, at: Location, bytes: &'a mut Vec<u8>) -> Result<Record<'a>, Error> {
         let place = at.place();
-        bytes.resize(at.bytes() as usize, 0);
-        if place >= self.written {
-            let start = (place.offset - self.written.offset) as usize;
-            bytes.copy_from_slice(&self.buffer[start..][..at.bytes() as usize]);
-        } else {
-            self.read_at(place, bytes)?;
-        }
+        self.fetch(place, at.bytes() as usize, bytes)?;
         Record::parse(place, bytes).map(|(record, _)| record).ok_or_else(|| damage_at(place))
+    }
+
+    pub fn read_cell(&mut self, at: Extent) -> Result<Vec<u8>, Error> {
+        let (place, mut bytes) = (Place { segment: at.file as u32, offset: at.offset }, Vec::new());
+        self.fetch(place, at.len as usize, &mut bytes).map(|()| bytes)
+    }
+
+    pub fn erase(&mut self, row: &Row, tombstone: &Tombstone) -> io::Result<()> {
+        self.eraser.mark(&mut self.disk, &name(row.at.file as u32), row, tombstone)
+    }
+
+    /// Punches up to this many of the holes. Returns whether there were any.
+    pub fn punch(&mut self, most: usize) -> io::Result<bool> {
+        let Some((segment, mut holes)) = self.holes.pop_first() else { return Ok(false) };
+        for hole in holes.drain(holes.len().saturating_sub(most)..) {
+            self.disk.punch(&name(segment), hole)?;
+        }
+        self.holes.extend(Some((segment, holes)).filter(|(_, rest)| !rest.is_empty()));
+        Ok(true)
+    }
+
+    fn fetch(&mut self, place: Place, len: usize, bytes: &mut Vec<u8>) -> Result<(), Error> {
+        bytes.resize(len, 0);
+        if place < self.written {
+            return self.read_at(place, bytes);
+        }
+        let start = (place.offset - self.written.offset) as usize;
+        bytes.copy_from_slice(&self.buffer[start..][..len]);
+        Ok(())
     }
 
     /// Hands the buffer to the disk. After an error it may be called again.
@@ -193,6 +228,7 @@ impl<D: Disk> Log<D> {
 
     /// Takes note of finished syncs. Returns whether the mark moved.
     pub fn handle_synced(&mut self) -> io::Result<bool> {
+        self.eraser.advance(&mut self.disk)?;
         let (ticket, before) = (self.disk.synced()?, self.durable);
         while let Some(sync) = self.syncs.pop_front_if(|sync| sync.ticket <= ticket) {
             self.durable = sync;
@@ -211,6 +247,8 @@ impl<D: Disk> Log<D> {
     /// Deletes a closed segment, which no checkpoint may name any more.
     pub fn remove(&mut self, segment: u32) -> io::Result<()> {
         self.closed.remove(&segment);
+        self.swept.remove(&segment);
+        self.holes.remove(&segment);
         self.disk.remove(&name(segment))
     }
 

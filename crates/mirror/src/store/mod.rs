@@ -8,6 +8,8 @@ mod cleaner;
 mod index;
 mod log;
 mod record;
+mod results;
+mod sweep;
 
 pub use cleaner::Cleaner;
 pub use index::Worker;
@@ -44,6 +46,8 @@ pub struct Store<D> {
     upgraded: Option<Vec<u8>>,
     checkpoint_len: u64,
     checkpoint_at_bytes: u64,
+    /// Where a restart begins to read.
+    checkpoint_place: Place,
 }
 
 impl<D: Disk> Store<D> {
@@ -70,7 +74,10 @@ impl<D: Disk> Store<D> {
             upgraded,
             checkpoint_len,
             checkpoint_at_bytes: 0,
+            checkpoint_place: from,
         };
+        // The last run may have ended before its holes were made.
+        store.sweep();
         store.write()?;
         Ok(store)
     }
@@ -94,10 +101,8 @@ impl<D: Disk> Store<D> {
     }
 
     pub fn read<'a>(&mut self, at: Location, bytes: &'a mut Vec<u8>) -> Result<Entry<'a>, Error> {
-        match self.log.read(at, bytes)? {
-            Record::Entry(_, _, entry) => Ok(entry),
-            _ => Err(damage_at(at.place())),
-        }
+        let entry = self.log.read(at, bytes)?.entry();
+        entry.map(|(.., entry)| entry).ok_or_else(|| damage_at(at.place()))
     }
 
     /// Writes the buffer if it has grown large.
@@ -111,7 +116,7 @@ impl<D: Disk> Store<D> {
 
     pub fn write(&mut self) -> Result<(), Error> {
         self.blocked = !fitted(self.save_upgraded().and_then(|()| self.log.write()))?;
-        Ok(())
+        if self.blocked { Ok(()) } else { self.erase_released() }
     }
 
     fn save_upgraded(&mut self) -> io::Result<()> {
@@ -127,31 +132,41 @@ impl<D: Disk> Store<D> {
         let cost = CHECKPOINT_SHARE * self.checkpoint_len;
         let unread = self.log.written_bytes - self.checkpoint_at_bytes;
         let closed = self.log.closed.iter();
-        let dead = closed.filter(|(segment, _)| !self.index.live.contains_key(segment));
-        let freed: u64 = dead.map(|(_, &len)| u64::from(len)).sum();
+        let is_needed = |segment| {
+            self.index.live.contains_key(segment)
+                || self.log.swept.get(segment).is_some_and(|(needed, _)| *needed > 0)
+        };
+        let dead =
+            closed.filter(|(segment, _)| !is_needed(segment)).map(|(_, &len)| u64::from(len));
+        let freed = self.index.dropped_bytes.max(dead.sum());
         unread >= settings.checkpoint_bytes.max(cost)
             || freed > if short_of_space { 0 } else { cost }
     }
 
-    /// Saves the index and deletes the segments that it no longer needs. It waits for the disk, and
-    /// does nothing if that is full.
+    /// Saves the index, and frees what it no longer needs. It waits for the disk. If that is full,
+    /// it frees only what precedes the last checkpoint.
     pub fn checkpoint(&mut self) -> Result<(), Error> {
         self.write()?;
         if self.blocked {
             return Ok(());
         }
+        self.log.eraser.finish(&mut self.log.disk)?;
         self.log.start_sync();
         self.log.disk.sync_now()?;
         self.log.handle_synced()?;
+        let needed = self.needed();
         let (kept, dead): (BTreeMap<_, _>, BTreeMap<_, _>) =
-            self.log.closed.iter().partition(|(segment, _)| self.index.live.contains_key(segment));
+            self.log.closed.iter().partition(|(segment, _)| needed.contains_key(segment));
         let bytes = encode_checkpoint((self.seed, self.log.tail(), &kept, &self.index));
-        if !fitted(self.log.disk.replace(CHECKPOINT, &bytes))? {
-            return Ok(());
+        if self.index.releases.is_empty() && fitted(self.log.disk.replace(CHECKPOINT, &bytes))? {
+            (self.checkpoint_len, self.checkpoint_at_bytes) =
+                (bytes.len() as u64, self.log.written_bytes);
+            self.checkpoint_place = self.log.tail();
+            dead.into_keys().try_for_each(|segment| self.log.remove(segment))?;
+            self.index.dropped_bytes = 0;
         }
-        (self.checkpoint_len, self.checkpoint_at_bytes) =
-            (bytes.len() as u64, self.log.written_bytes);
-        Ok(dead.into_keys().try_for_each(|segment| self.log.remove(segment))?)
+        self.sweep();
+        Ok(())
     }
 }
 

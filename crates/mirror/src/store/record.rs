@@ -1,21 +1,25 @@
 //! The records of the store.
 //!
 //! ```text
-//! checksum u32 | length u32 | kind u8 | worker [32] | payload | zeros to a multiple of 16
+//! checksum u32 | length u32 | kind u8 | worker [32] | payload | cells | zeros to a multiple of 16
 //! ```
 //! Numbers are big-endian. The length counts from the kind to the end of the payload. The checksum
 //! is the CRC-32 of the record's place, length and those bytes, so a misplaced record fails it.
+//! An entry with results has 16 added to its kind, and the table of its [`Cells`] ends the payload.
 
 use minicbor::{Decode, Encode};
+use sealrun_parcel::{Cells, Row};
 use sealrun_protocol::{
     Address, codec,
     denylist::Denylist,
     mirror::{Ballot, Entry},
 };
 use sealrun_storage::checksum::crc32;
+use std::ops::Range;
 
 pub const ALIGN_BYTES: usize = 16;
 const FRAME_BYTES: usize = 8;
+const PAYLOAD_AT: usize = FRAME_BYTES + 1 + size_of::<Address>();
 
 /// A byte of the store. Places compare in the order that they were written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -36,6 +40,7 @@ pub struct Location(#[n(0)] u64);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Record<'a> {
     Entry(Address, Placement, Entry<'a>),
+    Parcel(Address, Placement, Entry<'a>, Cells<'a>),
     Change(Address, Change),
     /// The log goes on in the next segment.
     End,
@@ -47,7 +52,7 @@ pub enum Placement {
     Next = 1,
     /// Replaces the whole log. One record does both, so that no crash leaves the log empty.
     First = 2,
-    /// A copy of an entry in an older segment.
+    /// A copy of an entry in an older segment. Only releases up to 0.2.0 wrote it.
     Moved = 3,
 }
 
@@ -110,11 +115,37 @@ impl Location {
     pub fn bytes(self) -> u64 {
         (self.0 & 0xffff) * ALIGN_BYTES as u64
     }
+
+    /// In its segment.
+    pub fn range(self) -> Range<u64> {
+        let start = u64::from(self.place().offset);
+        start..start + self.bytes()
+    }
 }
 
 impl<'a> Record<'a> {
     const CHANGE: u8 = 4;
     const END: u8 = 5;
+    const WITH_CELLS: u8 = 16;
+
+    pub fn entry(&self) -> Option<(Address, Placement, Entry<'a>)> {
+        match *self {
+            Self::Entry(worker, placement, entry) | Self::Parcel(worker, placement, entry, _) => {
+                Some((worker, placement, entry))
+            }
+            _ => None,
+        }
+    }
+
+    /// The results of a record that lies at `place`.
+    pub fn rows(&self, place: Place) -> impl Iterator<Item = Row<'a>> + use<'a> {
+        let table_at = PAYLOAD_AT + self.entry().map_or(0, |(.., entry)| entry.bytes.len());
+        self.cells().rows(place.segment.into(), place.offset as usize + table_at)
+    }
+
+    fn cells(&self) -> Cells<'a> {
+        if let Self::Parcel(.., cells) = *self { cells } else { Cells::default() }
+    }
 
     /// Adds the record to `buffer`, to be written at `place`.
     pub fn encode(&self, place: Place, buffer: &mut Vec<u8>) -> Location {
@@ -127,15 +158,21 @@ impl<'a> Record<'a> {
         };
         match self {
             Self::Entry(worker, placement, entry) => add(*placement as u8, worker, entry.bytes),
+            Self::Parcel(worker, placement, entry, _) => {
+                add(*placement as u8 | Self::WITH_CELLS, worker, entry.bytes)
+            }
             Self::Change(worker, change) => add(Self::CHANGE, worker, &codec::encode(change)),
             Self::End => add(Self::END, &Address::default(), &[]),
         }
+        let Cells { table, cells, .. } = self.cells();
+        buffer.extend_from_slice(table);
         let record = &mut buffer[start..];
-        let size = record.len().next_multiple_of(ALIGN_BYTES);
+        let size = (record.len() + cells.len()).next_multiple_of(ALIGN_BYTES);
         let len = (record.len() - FRAME_BYTES) as u32;
         record[4..8].copy_from_slice(&len.to_be_bytes());
         let checksum = checksum(place, &record[4..]);
         record[..4].copy_from_slice(&checksum);
+        buffer.extend_from_slice(cells);
         buffer.resize(start + size, 0);
         Location::new(place, size)
     }
@@ -144,8 +181,8 @@ impl<'a> Record<'a> {
     pub fn parse(place: Place, bytes: &'a [u8]) -> Option<(Self, Location)> {
         let (stored, checked) = bytes.split_first_chunk::<4>()?;
         let len = u32::from_be_bytes(*checked.first_chunk()?) as usize;
-        let size = len.checked_add(FRAME_BYTES)?.checked_next_multiple_of(ALIGN_BYTES)?;
-        if size > Location::MAX_BYTES.min(bytes.len())
+        let bytes = &bytes[..Location::MAX_BYTES.min(bytes.len())];
+        if len.checked_add(FRAME_BYTES)? > bytes.len()
             || checksum(place, &checked[..4 + len]) != *stored
         {
             return None;
@@ -158,11 +195,19 @@ impl<'a> Record<'a> {
             Self::END => Self::End,
             _ => {
                 let all = [Placement::Next, Placement::First, Placement::Moved];
-                let placement = all.into_iter().find(|&placement| placement as u8 == kind)?;
-                Self::Entry(worker, placement, Entry::parse(payload).ok()?.0)
+                let placement = all.into_iter().find(|&it| it as u8 == kind & !Self::WITH_CELLS)?;
+                let (entry, table) = Entry::parse(payload).ok()?;
+                if kind & Self::WITH_CELLS == 0 {
+                    Self::Entry(worker, placement, entry)
+                } else {
+                    let cells = Cells::parse(&entry, &bytes[PAYLOAD_AT + entry.bytes.len()..])?;
+                    let is_whole = cells.table == table && cells.are_intact();
+                    is_whole.then_some(Self::Parcel(worker, placement, entry, cells))?
+                }
             }
         };
-        Some((record, Location::new(place, size)))
+        let size = (FRAME_BYTES + len + record.cells().cells.len()).next_multiple_of(ALIGN_BYTES);
+        (size <= bytes.len()).then(|| (record, Location::new(place, size)))
     }
 }
 

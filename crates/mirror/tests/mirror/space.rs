@@ -67,7 +67,7 @@ fn space_comes_back_although_another_worker_pins_every_segment() {
     }
     rig.call(0, ToMirror::Trim(ballot(1), busy.at(200)), &[]);
     rig.pass(HOUR).unwrap();
-    assert!(rig.disk.used_bytes() < 3 * rig.mirror.stats().live_bytes);
+    assert!(rig.disk.used_bytes() < 200 * 1024, "each record that stays pins two sectors at most");
     rig.disk.power_loss(0);
     rig.reopen().unwrap();
     assert_eq!(rig.read_all(1).unwrap(), quiet.data(1, 200));

@@ -1,0 +1,139 @@
+//! The small results that follow their entries. Most never leave their entry's record, and take
+//! none of the mirror's memory.
+
+use super::{Placement, Record, Store, log::damage_at, record::Location};
+use crate::Error;
+use minicbor::{Decode, Encode};
+use sealrun_parcel::{Cells, Extent, Parcel, Part, Row};
+use sealrun_protocol::{
+    Address, attachment,
+    limits::MAX_DATAGRAM_BYTES,
+    mirror::{Entry, Release},
+};
+use sealrun_storage::{Disk, fitted};
+use std::{collections::BTreeMap, ops::Range};
+
+/// The exceptions among one worker's results.
+#[derive(Default, Encode, Decode)]
+pub struct Results {
+    /// The cells that an entry shares with an earlier one: that entry, the earlier one, and the cell.
+    #[n(0)]
+    pub kept: Vec<(u64, u64, Extent)>,
+    /// The bytes that were freed, by entry and place in it.
+    #[n(1)]
+    pub erased: BTreeMap<(u64, u16), u64>,
+    /// The cells of `kept` whose earlier entry is gone.
+    #[n(2)]
+    kept_bytes: u64,
+    #[n(3)]
+    erased_bytes: u64,
+}
+
+impl Results {
+    /// What a worker uses in all, if its records take this much.
+    pub fn added_to(&self, record_bytes: u64) -> u64 {
+        (record_bytes + self.kept_bytes).saturating_sub(self.erased_bytes)
+    }
+
+    /// The log now has only these entries.
+    pub fn narrow_to(&mut self, seqs: Range<u64>) {
+        self.kept.retain(|(seq, ..)| seqs.contains(seq));
+        self.erased.retain(|(seq, _), _| seqs.contains(seq));
+        let alone = self.kept.iter().filter(|(_, from, _)| *from < seqs.start);
+        self.kept_bytes = alone.map(|(.., at)| u64::from(at.len)).sum();
+        self.erased_bytes = self.erased.values().sum();
+    }
+}
+
+impl<D: Disk> Store<D> {
+    /// False, with nothing added, if the log lacks a result that the parcel counts on.
+    pub fn add_parcel(
+        &mut self,
+        worker: Address,
+        placement: Placement,
+        parcel: &Parcel,
+    ) -> Result<bool, Error> {
+        let (entry, mut kept, mut bytes) = (parcel.entry, Vec::new(), Vec::new());
+        if parcel.parts.is_empty() {
+            return self.add(&Record::Entry(worker, placement, entry)).map(|()| true);
+        }
+        for (part, digest) in parcel.parts.iter().zip(entry.digests()) {
+            let &Part::Kept(from) = part else { continue };
+            let stays = placement == Placement::Next && from < entry.seq;
+            let Some(at) = self.locate(&worker, from).filter(|_| stays) else { return Ok(false) };
+            let (_, rows) = self.rows(at, &mut bytes)?;
+            let Some(row) = rows.iter().find(|row| row.digest == *digest) else { return Ok(false) };
+            kept.push(row.at);
+        }
+        let cells = Cells::lay_out(parcel, &kept, &mut bytes);
+        let shared: usize = kept.iter().map(|at| at.len as usize).sum();
+        // It must fit in the answer to a read.
+        if entry.bytes.len() + cells.stored_len() + shared > MAX_DATAGRAM_BYTES {
+            return Ok(false);
+        }
+        self.add(&Record::Parcel(worker, placement, entry, cells)).map(|()| true)
+    }
+
+    /// Adds an entry and all its results to a datagram.
+    pub fn send(&mut self, at: Location, out: &mut Vec<u8>) -> Result<(), Error> {
+        let mut bytes = Vec::new();
+        let (entry, rows) = self.rows(at, &mut bytes)?;
+        let is_whole = Row::send_all((entry, &rows), u64::MAX, |at| self.log.read_cell(at), out)?;
+        if is_whole { Ok(()) } else { Err(damage_at(at.place())) }
+    }
+
+    /// The result that a deposit points to, unless it is gone. In an entry of release 0.2.0,
+    /// `place` is an offset into the attachments.
+    pub fn result(
+        &mut self,
+        worker: &Address,
+        (seq, place): (u64, u32),
+    ) -> Result<Option<Vec<u8>>, Error> {
+        let (Some(at), mut bytes) = (self.locate(worker, seq), Vec::new()) else { return Ok(None) };
+        let (entry, rows) = self.rows(at, &mut bytes)?;
+        let Some(row) = rows.get(place as usize) else {
+            let attached = entry.attachments().get(place as usize..).filter(|_| rows.is_empty());
+            return Ok(attached.and_then(attachment::first).map(Vec::from));
+        };
+        let shared = row.from.map(|_| self.log.read_cell(row.at)).transpose()?.unwrap_or_default();
+        match row.open(&shared).ok_or_else(|| damage_at(at.place()))? {
+            Part::Bytes(bytes) => Ok(Some(bytes.into())),
+            _ => Ok(None),
+        }
+    }
+
+    /// Begins to erase the results that entries have released. The buffer must be empty.
+    pub(super) fn erase_released(&mut self) -> Result<(), Error> {
+        let mut bytes = Vec::new();
+        while let Some(&(worker, Release { seq, index, tombstone })) = self.index.releases.last() {
+            if let Some(at) = self.locate(&worker, seq)
+                && let Some(row) = self.rows(at, &mut bytes)?.1.get(usize::from(index))
+            {
+                if !fitted(self.log.erase(row, &tombstone))? {
+                    break;
+                }
+                let worker = self.index.workers.get_mut(&worker).expect("it has an entry");
+                let (results, freed) = (worker.results.get_or_insert_default(), row.at.body());
+                if results.erased.insert((seq, index), freed.end - freed.start).is_none() {
+                    results.erased_bytes += freed.end - freed.start;
+                }
+            }
+            self.index.releases.pop();
+        }
+        Ok(self.log.eraser.advance(&mut self.log.disk)?)
+    }
+
+    fn locate(&self, worker: &Address, seq: u64) -> Option<Location> {
+        self.worker(worker)?.locate(seq)
+    }
+
+    fn rows<'a>(
+        &mut self,
+        at: Location,
+        bytes: &'a mut Vec<u8>,
+    ) -> Result<(Entry<'a>, Vec<Row<'a>>), Error> {
+        let record = self.log.read(at, bytes)?;
+        let (_, _, entry) = record.entry().ok_or_else(|| damage_at(at.place()))?;
+        Ok((entry, record.rows(at.place()).collect()))
+    }
+}
