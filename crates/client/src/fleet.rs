@@ -88,7 +88,7 @@ impl Fleet {
         }
         let replica = Replica::found(name.into(), (person.into(), home.address()), Rng::system());
         let mut fleet = Self::new(home, replica);
-        let grant = Grant { to: person.into(), worker: None, tasks: Vec::new(), expires_ms: None };
+        let grant = Grant::of_all(person);
         fleet.publish(|edit| edit.allow(grant)).await?;
         setup::publish(home.relays(), home.identity()).await;
         Ok(fleet)

@@ -72,6 +72,9 @@ pub struct Row {
     pub running: bool,
     #[n(7)]
     pub ending: Option<Ending>,
+    #[n(8)]
+    #[cbor(default)]
+    pub suspended: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -74,6 +74,10 @@ pub enum ClientMessage {
     /// Asks whether a job is a colleague's.
     #[n(19)]
     SharedBy(#[n(0)] JobId),
+    /// Lets a suspended job start, on the word of this grant. Answered, once committed, by
+    /// [`WorkerMessage::Released`].
+    #[n(24)]
+    Release(#[n(0)] JobId, #[n(1)] GrantId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -136,6 +140,9 @@ pub enum WorkerMessage {
     /// The name of the job's user, if the caller may only read it.
     #[n(19)]
     SharedBy(#[n(0)] JobId, #[n(1)] Option<String>),
+    /// The job is not suspended, or else why it could not be released.
+    #[n(24)]
+    Released(#[n(0)] JobId, #[n(1)] Option<String>),
 }
 
 /// What a client needs before it signs a request.

@@ -1,5 +1,7 @@
 //! What a worker's journal holds of its fleet, and which grants the roster calls for.
 
+pub mod expiry;
+
 use crate::state::State;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
@@ -19,12 +21,16 @@ pub enum Record {
     Fact(#[n(0)] Address, #[n(1)] FactId, #[n(2)] Fact),
     #[n(1)]
     Account(#[n(0)] Address, #[n(1)] FactId, #[n(2)] Account),
+    /// The running time at which a grant [expires](expiry).
+    #[n(2)]
+    Expiry(#[n(0)] Address, #[n(1)] FactId, #[n(2)] u64),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Subject {
     Fact(Address, FactId),
     Account(Address, FactId),
+    Expiry(Address, FactId),
 }
 
 /// What this worker has made of one person's entry.
@@ -52,12 +58,15 @@ pub struct Account {
 pub struct Saved {
     rosters: BTreeMap<Address, Roster>,
     accounts: BTreeMap<(Address, FactId), Account>,
+    expiries: BTreeMap<(Address, FactId), u64>,
 }
 
 /// A change of grants, and the account that must commit with it.
 #[derive(Default)]
 pub struct Change {
     pub revoke: Vec<String>,
+    /// The names whose identity is replaced. It comes before `allow`.
+    pub replace: Vec<String>,
     /// Under the account's name.
     pub allow: Option<(Address, Vec<String>)>,
     pub account: Account,
@@ -67,6 +76,7 @@ pub struct Change {
 pub struct Planner<'a> {
     pub state: &'a State,
     pub membership: &'a Membership,
+    /// Without the grants that have expired.
     pub roster: &'a Roster,
     /// This worker's name in the roster, unless it has been removed.
     pub worker: Option<&'a str>,
@@ -79,6 +89,7 @@ impl Record {
         match *self {
             Self::Fact(fleet, id, _) => Subject::Fact(fleet, id),
             Self::Account(fleet, id, _) => Subject::Account(fleet, id),
+            Self::Expiry(fleet, id, _) => Subject::Expiry(fleet, id),
         }
     }
 }
@@ -90,6 +101,7 @@ impl Saved {
                 self.rosters.entry(fleet).or_default().insert(id, fact)
             }
             Record::Account(fleet, id, account) => drop(self.accounts.insert((fleet, id), account)),
+            Record::Expiry(fleet, id, ran_ms) => drop(self.expiries.insert((fleet, id), ran_ms)),
         }
     }
 
@@ -98,6 +110,10 @@ impl Saved {
             Subject::Fact(fleet, id) => Record::Fact(fleet, id, self.fact(fleet, id)?.clone()),
             Subject::Account(fleet, id) => {
                 Record::Account(fleet, id, self.account(fleet, id)?.clone())
+            }
+            Subject::Expiry(fleet, id) => {
+                self.fact(fleet, id).filter(|fact| **fact != Fact::Removed)?;
+                Record::Expiry(fleet, id, self.expiry(fleet, id)?)
             }
         })
     }
@@ -112,6 +128,10 @@ impl Saved {
 
     pub fn account(&self, fleet: Address, id: FactId) -> Option<&Account> {
         self.accounts.get(&(fleet, id))
+    }
+
+    pub fn expiry(&self, fleet: Address, id: FactId) -> Option<u64> {
+        self.expiries.get(&(fleet, id)).copied()
     }
 
     /// The names under which a group's members have their grants here.
@@ -150,7 +170,7 @@ impl State {
         let present = grant.map(|grant| (grant.address, grant.tasks.clone()));
         let revoke = (present.is_some() && wanted.is_none()).then(|| account.name.clone());
         let allow = wanted.filter(|wanted| Some(wanted) != present.as_ref());
-        Change { revoke: Vec::from_iter(revoke), allow, account }
+        Change { revoke: Vec::from_iter(revoke), replace: Vec::new(), allow, account }
     }
 }
 
@@ -160,11 +180,10 @@ impl Planner<'_> {
         if account.is_some_and(|account| account.ended) {
             return None;
         } else if !person.is_live() {
-            return self.end(person, account);
+            return self.end(id, person, account);
         }
         let address = person.address()?;
-        let time_ms = self.state.clock.time_ms();
-        let tasks = self.worker.and_then(|name| self.roster.tasks(&person.name, name, time_ms));
+        let tasks = self.worker.and_then(|name| self.roster.tasks(&person.name, name));
         let mut account =
             account.cloned().or_else(|| self.open_account(id, person, tasks.is_some()))?;
         let groups = self.worker.map(|_| self.roster.groups_of(&person.name));
@@ -174,7 +193,11 @@ impl Planner<'_> {
         let last = account.address.replace(address);
         let is_chosen = |it: &Address| !person.addresses().contains(it) && Some(*it) != last;
         let address = holder.filter(is_chosen).unwrap_or(address);
-        Some(self.state.grant_change(account, Some(address), tasks))
+        // Only a key that named its successor vouches for that one's queued jobs.
+        let is_overruled =
+            holder.is_some_and(|it| it != address && !person.addresses().contains(&it));
+        let replace = Vec::from_iter(is_overruled.then(|| account.name.clone()));
+        Some(Change { replace, ..self.state.grant_change(account, Some(address), tasks) })
     }
 
     /// A name with no grant whose results a lost or former key of this person can still read, and who
@@ -203,7 +226,7 @@ impl Planner<'_> {
 
     /// Ends the person's grants here, whoever made them. It is done once, so the worker's own
     /// administrator can allow them again.
-    fn end(&self, person: &Party, account: Option<&Account>) -> Option<Change> {
+    fn end(&self, id: FactId, person: &Party, account: Option<&Account>) -> Option<Change> {
         person.address().map(drop).or(account.map(drop))?;
         let is_back = |address: &Address| {
             self.roster.present(Kind::Person).any(|(other, _)| other.addresses().contains(address))
@@ -219,10 +242,12 @@ impl Planner<'_> {
             revoke.extend(now.filter(|it| !is_back(&it.address)).map(|it| it.name.clone()));
         }
         let name = revoke.first().cloned().unwrap_or_default();
-        Some(Change {
-            revoke,
-            allow: None,
-            account: Account { name, ended: true, ..Account::default() },
+        let account = Account { name, ended: true, ..Account::default() };
+        let first = Some(person.replaces.unwrap_or(id));
+        let mut entries = self.roster.parties(Kind::Person);
+        Some(match entries.any(|(_, next)| next.is_live() && next.replaces == first) {
+            true => Change { replace: revoke, account, ..Change::default() },
+            false => Change { revoke, account, ..Change::default() },
         })
     }
 

@@ -14,7 +14,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         assert_eq!(roster, merged, "a roster that comes twice changes nothing");
         assert!(roster.has(&roster.marks()));
         for (person, address) in roster.present(Kind::Person) {
-            let _ = (roster.is_admin(address), roster.tasks(&person.name, "w", roster.version()));
+            let _ = (roster.is_admin(address), roster.tasks(&person.name, "w"));
         }
     }
     if let Ok((sealed, _)) = codec::decode_prefix::<SealedRoster>(bytes) {

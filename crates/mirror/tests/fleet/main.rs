@@ -348,7 +348,7 @@ fn a_new_identity_gets_no_more_than_the_old_one_had() {
     let ticket = net.invite(&mut ada, "bob");
     net.join(&ticket);
     let tasks = vec!["align".to_owned()];
-    let grant = Grant { to: "bob".into(), worker: None, tasks: tasks.clone(), expires_ms: None };
+    let grant = Grant { tasks: tasks.clone(), ..Grant::of_all("bob") };
     net.edit(&mut ada, |edit| edit.allow(grant));
     for (is_revoked, expires_ms) in [(false, None), (true, None), (false, Some(9)), (true, Some(9))]
     {
@@ -357,8 +357,9 @@ fn a_new_identity_gets_no_more_than_the_old_one_had() {
         }
         let terms = Terms { replace: true, expires_ms, ..terms() };
         net.edit(&mut ada, |edit| edit.invite("bob", &terms));
-        let may_run = |at| ada.replica.roster().tasks("bob", "seq", at);
-        assert_eq!((may_run(8), may_run(9).is_some()), (Some(tasks.clone()), expires_ms.is_none()));
+        let roster = ada.replica.roster();
+        assert_eq!(roster.tasks("bob", "seq"), Some(tasks.clone()));
+        assert!(roster.grants().filter(|it| it.to == "bob").all(|it| it.expires_ms == expires_ms));
     }
 }
 

@@ -123,8 +123,7 @@ impl Edit {
             self.remove_access(name);
             groups.iter().try_for_each(|group| self.add_to_group(group, name))?;
             if groups.is_empty() {
-                let (to, expires_ms) = (name.into(), *expires_ms);
-                self.allow(Grant { to, worker: None, tasks: Vec::new(), expires_ms })?;
+                self.allow(Grant { expires_ms: *expires_ms, ..Grant::of_all(name) })?;
             }
         } else if expires_ms.is_some() {
             if !self.roster.groups_of(name).is_empty() {
@@ -133,7 +132,7 @@ impl Edit {
             let own = Vec::from_iter(self.roster.grants().filter(|it| it.to == name).cloned());
             self.remove_access(name);
             for grant in own {
-                self.add(Fact::Grant(Grant { expires_ms: *expires_ms, ..grant }))?;
+                self.add_grant(Grant { expires_ms: *expires_ms, ..grant })?;
             }
         }
         Ok(ticket)
@@ -203,7 +202,7 @@ impl Edit {
         self.remove(
             |it| matches!(it, Fact::Grant(it) if it.to == grant.to && it.worker == grant.worker),
         );
-        self.add(Fact::Grant(grant)).map(drop)
+        self.add_grant(grant)
     }
 
     /// Removes the grants to a person or group: all, or those that name this worker.
@@ -347,6 +346,11 @@ impl Edit {
         let is_person = self.named(Kind::Person, name).next().is_some();
         self.roster.memberships().any(|(group, _)| group == name)
             || !is_person && self.roster.grants().any(|grant| grant.to == name)
+    }
+
+    fn add_grant(&mut self, grant: Grant) -> Result {
+        let given_ms = grant.expires_ms.map(|_| self.time_ms);
+        self.add(Fact::Grant(Grant { given_ms, ..grant })).map(drop)
     }
 
     fn add(&mut self, fact: Fact) -> Result<FactId> {

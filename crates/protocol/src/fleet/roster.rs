@@ -91,6 +91,16 @@ pub struct Grant {
     pub tasks: Vec<String>,
     #[n(3)]
     pub expires_ms: Option<u64>,
+    /// By the same clock as the expiry, so that a worker knows how long it may last at most.
+    #[n(4)]
+    pub given_ms: Option<u64>,
+}
+
+impl Grant {
+    /// For all tasks on every worker, and for good.
+    pub fn of_all(to: &str) -> Self {
+        Self { to: to.into(), worker: None, tasks: Vec::new(), expires_ms: None, given_ms: None }
+    }
 }
 
 /// A worker obeys an order when it first learns of it, so a replay does nothing.
@@ -220,13 +230,13 @@ impl Roster {
         self.memberships().filter(|(_, member)| *member == person).map(|(group, _)| group).collect()
     }
 
-    /// What a person may run on a worker. Empty for all tasks, and `None` for nothing.
-    pub fn tasks(&self, person: &str, worker: &str, time_ms: u64) -> Option<Vec<String>> {
+    /// What a person may run on a worker. Empty for all tasks, and `None` for nothing. Each
+    /// worker judges expiries, and first removes the grants that have ended.
+    pub fn tasks(&self, person: &str, worker: &str) -> Option<Vec<String>> {
         let groups = self.groups_of(person);
         let grants = self.grants().filter(|grant| {
             (grant.to == person || groups.contains(&*grant.to))
                 && grant.worker.as_ref().is_none_or(|name| name == worker)
-                && grant.expires_ms.is_none_or(|at| time_ms < at)
         });
         let mut tasks = BTreeSet::new();
         for grant in grants {

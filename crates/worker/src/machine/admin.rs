@@ -33,7 +33,8 @@ pub enum Command {
         tasks: Vec<String>,
         ttl: Duration,
     },
-    /// An `Allow` or an `Invite` that may take its name from another address.
+    /// An `Allow` or an `Invite` that may take its name from another address. No tasks then means
+    /// those that the name has.
     Replacing(Box<Command>),
     Status,
     /// Answers with text for Prometheus.
@@ -204,9 +205,10 @@ impl<D: Disk> Worker<D> {
             Command::Allow { name, address, tasks } => match self.name_clash(&name, address) {
                 Some(why) => Err(why),
                 None => {
+                    let tasks = if replace { self.inherited_tasks(&name, tasks) } else { tasks };
                     let mut answer = self.effect_of(&name, &tasks, rival);
                     answer["address"] = json!(address);
-                    self.allow(&name, address, tasks)?;
+                    self.take_name(&name, address, tasks)?;
                     Ok(answer)
                 }
             },
@@ -219,7 +221,8 @@ impl<D: Disk> Worker<D> {
                 false => Err(format!("no user or invitation has the name {name:?}")),
             },
             Command::Invite { name, tasks, ttl } => {
-                let mut answer = self.effect_of(&name, &tasks, rival);
+                let given = self.inherited_tasks(&name, tasks.clone());
+                let mut answer = self.effect_of(&name, &given, rival);
                 let ttl_ms = ttl.as_millis().try_into().unwrap_or(u64::MAX);
                 let invitation = Invitation {
                     worker: self.identity.address(),
@@ -293,13 +296,18 @@ impl<D: Disk> Worker<D> {
         let unstarted = self.scheduler.jobs().map(|(_, active)| active).filter(|active| {
             matches!(active.stage(), Stage::Queued | Stage::Staging | Stage::Starting(_))
         });
-        let doomed = unstarted.filter(|it| it.user() == name && is_lost(it.task()));
+        let theirs = unstarted.filter(|it| it.user() == name);
+        let (cancelled, suspended) = match replaces {
+            None => (theirs.filter(|it| is_lost(it.task())).count(), 0),
+            Some(_) => (0, theirs.count()),
+        };
         json!({
             "name": name,
             "tasks": tasks,
             "replaces": replaces,
             "tasks_lost": Vec::from_iter(all.filter(|task| is_lost(task))),
-            "jobs_cancelled": doomed.count(),
+            "jobs_cancelled": cancelled,
+            "jobs_suspended": suspended,
         })
     }
 

@@ -137,12 +137,18 @@ impl<D: Disk> Worker<D> {
             (Decision::Settle(verdict), _) => {
                 let alias = matches!(verdict, Verdict::Alias(_));
                 let statement = self.draft(job, verdict);
+                if alias {
+                    // A retry finds the alias, and would not release or cancel its job again.
+                    self.reserve(4096)?;
+                }
                 self.record(Record::Settled(head, statement))?;
                 self.sessions.watch(caller.session, job);
                 self.uploads.park(job, self.now.tick, &mut self.effects);
                 if let Some(Spent::Own(used)) = spent.filter(|_| alias) {
                     if cancel {
                         self.cancel(used.job, "cancelled by its user")?;
+                    } else if head.deadline_ms > self.state.clock.time_ms() {
+                        self.release(used.job, head.grant)?;
                     }
                     self.report_use(caller.session, &used);
                 }

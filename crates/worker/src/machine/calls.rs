@@ -61,6 +61,8 @@ impl<D: Disk> Worker<D> {
             self.backlog.hold_call(from, call);
             return Ok(());
         }
+        // A grant may have expired since the last advance.
+        self.update_grants()?;
         let id = call.0.session;
         match self.sessions.open_call(from, call, &mut self.rng) {
             Ok((caller, mut messages)) => {
@@ -143,6 +145,7 @@ impl<D: Disk> Worker<D> {
             ClientMessage::Missed(counters) => self.send_missed(caller, counters),
             ClientMessage::Join(secret) => self.join(caller, secret)?,
             ClientMessage::Rotate(grant, keys) => self.rotate(caller, grant, &keys)?,
+            ClientMessage::Release(job, grant) => self.ask_to_release(caller, job, grant)?,
             ClientMessage::Introduce(keys) => self.introduce(&keys)?,
             ClientMessage::Fleet(number, marks) => self.report_to_fleet(caller, number, &marks),
             ClientMessage::Watch(job, _)

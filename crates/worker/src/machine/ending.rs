@@ -100,7 +100,7 @@ impl<D: Disk> Worker<D> {
     pub(super) fn cancel(&mut self, job: JobId, why: &'static str) -> Result {
         let Some(active) = self.scheduler.get_mut(&job) else { return Ok(()) };
         match active.stage() {
-            Stage::Queued | Stage::Starting(_) => {
+            Stage::Queued | Stage::Suspended | Stage::Starting(_) => {
                 self.end(job, unstarted(State::Cancelled, why))?
             }
             Stage::Staging => active.cancelled = Some(why),
@@ -113,17 +113,6 @@ impl<D: Disk> Worker<D> {
             Stage::Packing(_) | Stage::Exited(_) => self.cancel_packing(job)?,
         }
         Ok(())
-    }
-
-    /// Ends the jobs that have not been launched and that their user may no longer run.
-    pub(super) fn cancel_disallowed(&mut self) -> Result {
-        if !mem::take(&mut self.grants_narrowed) {
-            return Ok(());
-        }
-        let doomed =
-            self.scheduler.jobs().filter(|(_, it)| !it.is_launched() && !self.is_allowed(it));
-        let doomed: Vec<_> = doomed.map(|(job, _)| job).collect();
-        doomed.into_iter().try_for_each(|job| self.cancel(job, REVOKED))
     }
 
     pub(super) fn end(&mut self, job: JobId, outcome: Outcome) -> Result {

@@ -2,7 +2,10 @@
 
 use super::{Result, Worker, grants::OWNER, sessions::Caller};
 use crate::{
-    fleet::{self, Change, Planner},
+    fleet::{
+        self, Change, Planner,
+        expiry::{self, Moment},
+    },
     state::{
         Subject,
         record::{Grant, Owner, Record},
@@ -45,8 +48,8 @@ struct Member {
     next_read_at: Duration,
     /// Until a read ends, or until this tick, the roster may lack a revocation that waited.
     stale_until: Option<Duration>,
-    /// The worker time at which the next grant expires.
-    expiry_ms: Option<u64>,
+    /// When the next grant expires.
+    expiry: Option<Moment>,
     /// The newest record, which commits after all the others.
     newest: Option<Subject>,
 }
@@ -68,7 +71,7 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn advance_fleet(&mut self) -> Result {
-        let (now, time_ms) = (self.now, self.state.clock.time_ms());
+        let now = self.now;
         let present = self.fleet.member.as_ref().map(|member| member.replica.membership());
         if present != self.config.fleet.as_ref() {
             self.fleet = Fleet { member: self.new_member(), ..Fleet::default() };
@@ -85,21 +88,30 @@ impl<D: Disk> Worker<D> {
             let is_read = member.is_reading && !member.replica.is_busy();
             member.is_reading &= !is_read;
             has_caught_up = member.stale_until.take_if(|at| is_read || *at <= now.tick).is_some();
-            self.fleet.is_applied &= member.expiry_ms.is_none_or(|at| time_ms < at);
             if is_read || has_caught_up {
+                // What the clock has gained on the running time is journalled now and then.
+                self.fleet.is_applied &= member.expiry.is_none();
                 self.save_roster()?;
             }
         }
-        if !mem::replace(&mut self.fleet.is_applied, true) {
-            self.apply_roster()?;
-        }
+        self.update_grants()?;
         if has_caught_up { self.replay_backlog() } else { Ok(()) }
+    }
+
+    /// Brings the grants up to date with the roster and the clock. A roster that may be stale waits,
+    /// since the next may extend a grant that this one would end.
+    pub(super) fn update_grants(&mut self) -> Result {
+        self.fleet.is_applied &= self.next_expiry() != Some(Duration::ZERO);
+        if self.awaits_roster() || mem::replace(&mut self.fleet.is_applied, true) {
+            return Ok(());
+        }
+        self.apply_roster()
     }
 
     pub(super) fn fleet_timeout(&self) -> Option<Duration> {
         let member = self.fleet.member.as_ref()?;
-        let left = |at: u64| Duration::from_millis(at.saturating_sub(self.state.clock.time_ms()));
-        let expiry = member.expiry_ms.map(|at| self.now.tick + left(at).min(READ_INTERVAL));
+        let left = self.next_expiry().filter(|_| !self.awaits_roster());
+        let expiry = left.map(|left| self.now.tick + left.min(READ_INTERVAL));
         let timers = [member.replica.poll_timeout(), member.stale_until, expiry];
         timers.into_iter().flatten().chain([member.next_read_at]).min()
     }
@@ -145,7 +157,7 @@ impl<D: Disk> Worker<D> {
             read_at: self.now.tick,
             next_read_at: self.now.tick,
             stale_until: Some(self.now.tick + CATCH_UP_LIMIT),
-            expiry_ms: None,
+            expiry: None,
             newest: None,
         })
     }
@@ -156,6 +168,7 @@ impl<D: Disk> Worker<D> {
         );
         let mut status = json!(self.status());
         status["unfinished"] = jobs.collect();
+        status["clock_ms"] = self.now.wall_ms.into();
         status.to_string()
     }
 
@@ -206,9 +219,7 @@ impl<D: Disk> Worker<D> {
             self.change_account(other, id, change)?;
         }
         let Some(membership) = &membership else { return Ok(()) };
-        let Some(roster) = &self.state.fleet.roster(membership.fleet).cloned() else {
-            return Ok(());
-        };
+        let Some(roster) = &self.unexpired_roster(membership.fleet)? else { return Ok(()) };
         let is_own = |address| address == self.identity.address();
         let entry = roster.party(membership.party);
         let entry = entry.filter(|entry| entry.is_live() && entry.address().is_some_and(is_own));
@@ -235,23 +246,51 @@ impl<D: Disk> Worker<D> {
                 self.hand_over_results(name, address)?;
             }
         }
-        let time_ms = self.state.clock.time_ms();
-        let expiries = roster.grants().filter_map(|grant| grant.expires_ms);
-        if let Some(member) = &mut self.fleet.member {
-            member.expiry_ms = expiries.filter(|&at| time_ms < at).min();
-        }
         self.keep_an_owner(roster)
     }
 
+    /// Journals each grant's time left, and leaves out those that have none.
+    fn unexpired_roster(&mut self, fleet: Address) -> Result<Option<Roster>> {
+        let Some(mut roster) = self.state.fleet.roster(fleet).cloned() else { return Ok(None) };
+        let (now, mut expired, mut next) = (self.moment(), Vec::new(), None);
+        for (id, fact) in roster.facts() {
+            let (Fact::Grant(grant), saved) = (fact, self.state.fleet.expiry(fleet, id)) else {
+                continue;
+            };
+            let Some(end) = expiry::end_of(grant, saved, now) else { continue };
+            if saved != Some(end.ran_ms) {
+                self.record_for_fleet(fleet::Record::Expiry(fleet, id, end.ran_ms))?;
+            }
+            match now.until(end) {
+                0 => expired.push(id),
+                _ => next = Some(end.earliest(next.unwrap_or(end))),
+            }
+        }
+        expired.into_iter().for_each(|id| roster.insert(id, Fact::Removed));
+        if let Some(member) = &mut self.fleet.member {
+            member.expiry = next;
+        }
+        Ok(Some(roster))
+    }
+
+    fn moment(&self) -> Moment {
+        Moment { wall_ms: self.now.wall_ms, ran_ms: self.state.clock.ran_ms() }
+    }
+
+    fn next_expiry(&self) -> Option<Duration> {
+        Some(Duration::from_millis(self.moment().until(self.fleet.member.as_ref()?.expiry?)))
+    }
+
     fn change_account(&mut self, fleet: Address, id: FactId, change: Change) -> Result {
-        let Change { revoke, allow, account } = change;
+        let Change { revoke, replace, allow, account } = change;
         let is_saved = self.state.fleet.account(fleet, id) == Some(&account);
-        if is_saved && revoke.is_empty() && allow.is_none() {
+        if is_saved && revoke.is_empty() && replace.is_empty() && allow.is_none() {
             return Ok(());
         }
         self.reserve(PERSON_BYTES)?;
         self.readers.note_change();
         revoke.iter().try_for_each(|name| self.revoke(name).map(drop))?;
+        replace.iter().try_for_each(|name| self.replace_identity(name))?;
         if let Some((address, tasks)) = allow {
             self.allow(&account.name, address, tasks)?;
         }
@@ -269,6 +308,7 @@ impl<D: Disk> Worker<D> {
             tasks: Vec::new(),
             live: false,
             ended,
+            replaced: None,
         }))
     }
 

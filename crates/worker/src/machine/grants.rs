@@ -1,12 +1,13 @@
 //! Who may run what: the owner, grants, invitations and changes of key.
 
-use super::{Result, Worker, commits::Step, sessions::Caller};
+use super::{Result, Worker, commits::Step, ending::REVOKED, scheduler::Stage, sessions::Caller};
 use crate::{
     setup::seal_recovery,
-    state::record::{Grant, Invite, Owner, Record},
+    state::record::{Grant, Invite, Owner, Reading, Record},
 };
-use sealrun_protocol::{Address, GrantId, Hash, PublicKeys, Secret, message::WorkerMessage};
+use sealrun_protocol::{Address, GrantId, Hash, JobId, PublicKeys, Secret, message::WorkerMessage};
 use sealrun_storage::Disk;
+use std::mem;
 
 /// The name of the owner's grant.
 pub const OWNER: &str = "owner";
@@ -65,16 +66,37 @@ impl<D: Disk> Worker<D> {
         self.state.holder(name).filter(|&holder| Some(holder) != address)
     }
 
-    /// Gives a name, with its keys and jobs, to an address. A change makes a new grant.
+    /// The tasks that an identity gets when it replaces another: those that were named, or else
+    /// those that the name had last.
+    pub(super) fn inherited_tasks(&self, name: &str, named: Vec<String>) -> Vec<String> {
+        let grants = self.state.grants.values().filter(|it| it.name == name && named.is_empty());
+        let last = grants.max_by_key(|grant| (grant.live, grant.ended));
+        last.map_or(named, |grant| grant.tasks.clone())
+    }
+
+    /// As [`Self::allow`], where any other address that has the name has not agreed to it.
+    pub(super) fn take_name(&mut self, name: &str, address: Address, tasks: Vec<String>) -> Result {
+        if self.rival(name, Some(address)).is_some() {
+            self.reserve(2 * CHANGE_BYTES)?;
+            self.replace_identity(name)?;
+        }
+        self.allow(name, address, tasks)
+    }
+
+    /// Gives a name, with its keys and jobs, to an address. A live grant of that address keeps its
+    /// ID, so that the requests which name it and are on their way still count.
     pub(super) fn allow(&mut self, name: &str, address: Address, tasks: Vec<String>) -> Result {
-        let old = self.state.grant_named(name);
-        if old.is_some_and(|old| old.address == address && old.tasks == tasks) {
+        if let Some(old) = self.state.grant_named(name).filter(|old| old.address == address) {
+            if old.tasks != tasks {
+                self.record(Record::Grant(Grant { tasks, ..old.clone() }))?;
+                self.narrow();
+            }
             return Ok(());
         }
         self.reserve(CHANGE_BYTES)?;
-        self.end_grant(name)?;
-        let id = GrantId(self.rng.bytes());
-        let grant = Grant { id, name: name.into(), address, tasks, live: true, ended: None };
+        self.end_grant(name, None)?;
+        let (id, ended, replaced) = (GrantId(self.rng.bytes()), None, None);
+        let grant = Grant { id, name: name.into(), address, tasks, live: true, ended, replaced };
         self.record(Record::Grant(grant))?;
         if name == OWNER && self.state.owner.as_ref().is_none_or(|owner| owner.address != address) {
             self.record(Record::Owner(Owner { address, envelope: None }))?;
@@ -90,7 +112,8 @@ impl<D: Disk> Worker<D> {
         for invite in open {
             self.record(Record::Invite(Invite { expires_ms: 0, ..invite }))?;
         }
-        self.end_grant(name).map(|()| any)
+        self.end_grant(name, None)?;
+        Ok(self.cancel_suspended(name)? || any)
     }
 
     pub(super) fn invite(
@@ -117,9 +140,13 @@ impl<D: Disk> Worker<D> {
                 let clash = clash.or(is_taken.then(|| taken.into()));
                 if clash.is_none() {
                     // Spent first: a crash in between must not leave it usable twice.
-                    self.reserve(2 * CHANGE_BYTES)?;
+                    self.reserve(3 * CHANGE_BYTES)?;
                     self.record(Record::Invite(Invite { expires_ms: 0, ..invite.clone() }))?;
-                    self.allow(&invite.name, caller.user, invite.tasks)?;
+                    let tasks = match invite.replaces {
+                        Some(_) => self.inherited_tasks(&invite.name, invite.tasks),
+                        None => invite.tasks,
+                    };
+                    self.take_name(&invite.name, caller.user, tasks)?;
                 }
                 clash
             }
@@ -159,13 +186,40 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    /// New starts stop here and now, whether or not the record can be committed.
-    fn end_grant(&mut self, name: &str) -> Result {
+    pub(super) fn end_grant(&mut self, name: &str, replaced: Option<Reading>) -> Result {
         let Some(grant) = self.state.grant_named(name).cloned() else { return Ok(()) };
+        self.narrow();
+        let ended = Some(self.state.next_ended(name));
+        self.record(Record::Grant(Grant { live: false, ended, replaced, ..grant }))
+    }
+
+    /// New starts stop here and now, whether or not the change can be committed.
+    pub(super) fn narrow(&mut self) {
         self.grants_narrowed = true;
         self.scheduler.recall();
-        let ended = Some(self.state.next_ended(name));
-        self.record(Record::Grant(Grant { live: false, ended, ..grant }))
+    }
+
+    /// Suspends or ends the jobs that have not been launched, and that no grant allows any longer.
+    pub(super) fn review_queue(&mut self) -> Result {
+        if !mem::take(&mut self.grants_narrowed) {
+            return Ok(());
+        }
+        let jobs = self.scheduler.jobs().filter(|&(job, _)| !self.may_start(job));
+        for job in Vec::from_iter(jobs.map(|(job, _)| job)) {
+            match (self.scheduler[&job].stage(), self.is_suspended(job)) {
+                (Stage::Queued | Stage::Starting(_), true) => self.suspend(job)?,
+                (Stage::Queued | Stage::Starting(_) | Stage::Staging, false) => {
+                    self.cancel(job, REVOKED)?
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// As far as grants go.
+    pub(super) fn may_start(&self, job: JobId) -> bool {
+        self.is_allowed(&self.scheduler[&job]) && !self.is_suspended(job)
     }
 }
 

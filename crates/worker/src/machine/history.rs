@@ -132,6 +132,7 @@ impl<D: Disk> Worker<D> {
                 Some(Progress::Running | Progress::Storing)
             ),
             ending,
+            suspended: self.is_set_aside(&job),
         })
     }
 

@@ -44,6 +44,7 @@ mod scheduler;
 mod sessions;
 mod space;
 mod starting;
+mod suspension;
 mod uploading;
 mod waiting;
 
@@ -58,13 +59,13 @@ pub use space::{Promise, Room};
 use crate::{Config, state::State, state::clock::READING_INTERVAL_MS};
 use sealrun_journal::{Journal, Phase, Settings};
 use sealrun_protocol::{
-    Address, Envelope, Identity, JobId, Now, PublicKeys, Rng,
+    Address, Envelope, GrantId, Identity, JobId, Now, PublicKeys, Rng,
     codec::DecodeError,
     route::{LinkCommand, LinkEvent},
 };
 use sealrun_storage::Disk;
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     mem,
     sync::Arc,
     time::Duration,
@@ -84,7 +85,7 @@ pub struct Worker<D: Disk> {
     offline: Option<String>,
     /// The link is up, and the relay has not yet shown that its directory has our keys.
     unlisted: bool,
-    /// A grant has ended, and jobs that needed it are still to be cancelled.
+    /// A grant has changed, and jobs that needed it are still to be suspended or cancelled.
     grants_narrowed: bool,
 
     journal: Journal<D>,
@@ -103,6 +104,7 @@ pub struct Worker<D: Disk> {
     packers: BTreeMap<JobId, packing::Packer>,
     readers: readers::Readers,
     supervision: adoption::Supervision,
+    suspended_under: BTreeSet<GrantId>,
     totals: metrics::Totals,
 
     effects: VecDeque<Effect>,
@@ -178,6 +180,7 @@ impl<D: Disk> Worker<D> {
             packers: BTreeMap::new(),
             readers: Default::default(),
             supervision: Default::default(),
+            suspended_under: BTreeSet::new(),
             totals: Default::default(),
             effects: VecDeque::new(),
             commands: VecDeque::new(),
@@ -327,6 +330,7 @@ impl<D: Disk> Worker<D> {
             self.publish_keys();
         }
         self.expire_uploads()?;
+        self.cancel_unreleased()?;
         self.scheduler.recheck_faults(self.now.tick);
         self.recheck_room();
         self.recheck_packing()?;

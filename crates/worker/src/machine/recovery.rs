@@ -84,6 +84,8 @@ impl<D: Disk> Worker<D> {
         }
         self.effects.push_front(Effect::RestoreStrays(blobs.clone()));
         self.effects.push_back(Effect::Sweep { blobs });
+        self.grants_narrowed = true;
+        self.review_queue()?;
         tracing::info!(jobs = self.state.jobs.len(), queued = self.scheduler.queued(), "serving");
 
         self.replay_backlog()

@@ -24,6 +24,8 @@ pub struct Status {
     pub version: &'static str,
     pub state: Activity,
     pub queued: usize,
+    /// From replaced identities, and not yet released.
+    pub suspended: usize,
     pub running: usize,
     pub storing: usize,
     pub slots: usize,
@@ -75,6 +77,7 @@ impl<D: Disk> Worker<D> {
                 Mode::Stopping => Activity::Stopping,
             },
             queued: self.scheduler.queued(),
+            suspended: self.scheduler.suspended(),
             running: self.scheduler.running(),
             storing: self.scheduler.storing(),
             slots: self.config.slots,

@@ -25,7 +25,7 @@ impl<D: Disk> Worker<D> {
         }
         starts.into_iter().try_for_each(|start| self.requeue(start))?;
         self.scheduler.note_recalled();
-        self.cancel_disallowed()
+        self.review_queue()
     }
 
     /// A launched job cannot be spawned yet, for this reason. `None` says that it now has been.
@@ -56,7 +56,9 @@ impl<D: Disk> Worker<D> {
     /// How many of the jobs that have not started would fail under these tasks, and why one would.
     pub fn misfits(&self, tasks: &Tasks) -> Option<(usize, String)> {
         let jobs = self.scheduler.jobs();
-        let waiting = jobs.filter(|(_, it)| matches!(it.stage(), Stage::Queued | Stage::Staging));
+        let waiting = jobs.filter(|(_, it)| {
+            matches!(it.stage(), Stage::Queued | Stage::Suspended | Stage::Staging)
+        });
         let fitted = waiting.filter(|&(job, it)| it.launch_under(&self.config.tasks, job).is_ok());
         let mut reasons = fitted.filter_map(|(job, it)| it.launch_under(tasks, job).err());
         let first = reasons.next()?;
@@ -103,7 +105,9 @@ impl<D: Disk> Worker<D> {
 
     pub(super) fn start(&mut self, job: JobId, ahead: bool) -> Result {
         let active = &self.scheduler[&job];
-        if self.is_paused(active) && active.cancelled.is_none() {
+        if self.is_suspended(job) && active.cancelled.is_none() {
+            return self.suspend(job);
+        } else if self.is_paused(active) && active.cancelled.is_none() {
             self.set_stage(job, Stage::Queued);
             return Ok(());
         }
@@ -131,7 +135,7 @@ impl<D: Disk> Worker<D> {
     pub(super) fn launch(&mut self, job: JobId) {
         if let Some(active) = self.scheduler.get(&job)
             && matches!(active.stage(), Stage::Starting(start) if start.is_committed(&self.journal))
-            && (!self.grants_narrowed || self.is_allowed(active))
+            && (!self.grants_narrowed || self.may_start(job))
             && let Stage::Starting(start) = self.set_stage(job, Stage::Launched)
         {
             self.effects.push_back(Effect::Launch(start.permit(&self.journal)));
@@ -183,7 +187,7 @@ impl<D: Disk> Worker<D> {
         }
         self.record(Record::Requeued(job))?;
         self.set_stage(job, Stage::Queued);
-        Ok(())
+        if self.is_suspended(job) { self.suspend(job) } else { Ok(()) }
     }
 
     /// Moves a job on, and promises it the room that it needs there. Returns the stage that it left.

@@ -26,7 +26,7 @@ impl<D: Disk> Worker<D> {
         // Sealing gives the source's blocks back as it goes.
         let storing = |mirrors| Promise { room: Room { disk: mirrors / 16, mirrors }, caution: 0 };
         match stage {
-            Stage::Queued => Promise::default(),
+            Stage::Queued | Stage::Suspended => Promise::default(),
             Stage::Staging => Promise { room: result.room + unpacked(active), ..result },
             Stage::Starting(_) | Stage::Launched => result,
             Stage::Packing(_) => storing(self.space.promise_to(&job).room.mirrors),

@@ -35,6 +35,10 @@ impl Clock {
         self.current.time_ms
     }
 
+    pub fn ran_ms(&self) -> u64 {
+        self.current.ran_ms
+    }
+
     pub fn reading(&self, committed: u64) -> Reading {
         Reading { committed, ..self.current }
     }
@@ -62,13 +66,20 @@ impl Clock {
         self.current.time_ms = self.current.time_ms.max(time_ms);
     }
 
+    /// Whether this long has passed since a reading, both by worker time and by running time.
+    pub fn has_aged(&self, since: &Reading, ms: u64) -> bool {
+        are_apart(since, &self.current, ms)
+    }
+
     /// Takes the newest entry that has been committed for the whole retention period, both by
     /// worker time and by running time, if there is a new one.
     pub fn take_expired(&mut self, retention_ms: u64) -> Option<u64> {
-        let Reading { time_ms, ran_ms, .. } = self.current;
-        let old = |mark: &mut Reading| {
-            mark.time_ms + retention_ms <= time_ms && mark.ran_ms + retention_ms <= ran_ms
-        };
+        let now = self.current;
+        let old = |mark: &mut Reading| are_apart(mark, &now, retention_ms);
         std::iter::from_fn(|| self.marks.pop_front_if(old)).last().map(|mark| mark.committed)
     }
+}
+
+fn are_apart(earlier: &Reading, later: &Reading, ms: u64) -> bool {
+    earlier.time_ms + ms <= later.time_ms && earlier.ran_ms + ms <= later.ran_ms
 }

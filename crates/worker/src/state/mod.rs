@@ -42,6 +42,8 @@ pub struct State {
     pub blobs: BTreeMap<JobId, BlobId>,
     /// The entry with the newest record of each thing that is neither a job nor a key.
     pub homes: HashMap<Subject, u64>,
+    /// The unfinished jobs that were released, each with the grant that did it.
+    releases: BTreeMap<JobId, GrantId>,
     by_name: BTreeMap<String, GrantId>,
     by_address: HashMap<Address, GrantId>,
     names: HashMap<NameId, String>,
@@ -80,6 +82,7 @@ pub enum Subject {
     Pauses,
     Grant(GrantId),
     Invite(Hash),
+    Release(JobId),
     MailboxKey(Address),
     Fleet(crate::fleet::Subject),
 }
@@ -97,6 +100,7 @@ impl State {
             Record::Settings(text) => self.settings = Some(text.clone()),
             Record::Owner(owner) => self.owner = Some(owner.clone()),
             Record::Grant(grant) => self.apply_grant(grant),
+            Record::Released(job, grant) => drop(self.releases.insert(*job, *grant)),
             Record::Invite(invite) => drop(self.invites.insert(invite.secret_hash, invite.clone())),
             Record::Floor(floor_ms) => {
                 self.floor_ms = self.floor_ms.max(*floor_ms);
@@ -128,6 +132,9 @@ impl State {
             Record::Exited(job, _) => self.step(job, Phase::Exited, seq),
             Record::Ended(job, _, blob) => {
                 self.step(job, Phase::Ended, seq);
+                if self.releases.remove(job).is_some() {
+                    self.homes.remove(&Subject::Release(*job));
+                }
                 if let Some(blob) = blob
                     && self.jobs.get(job).is_some_and(|job| job.claim != Claim::GivenUp)
                 {
@@ -157,6 +164,7 @@ impl State {
                 Some(Record::Mailbox(Note::Key(of, *self.filings.keys.get(&of)?)))
             }
             Subject::Fleet(subject) => self.fleet.current(subject).map(Record::Fleet),
+            Subject::Release(job) => Some(Record::Released(job, *self.releases.get(&job)?)),
             Subject::Invite(hash) => self.invites.get(&hash).cloned().map(Record::Invite),
         }
     }
@@ -171,6 +179,11 @@ impl State {
 
     pub fn live_grants(&self) -> impl Iterator<Item = &Grant> {
         self.by_name.values().filter_map(|id| self.grants.get(id))
+    }
+
+    /// The grant that last released the job, or else the one that it was sent under.
+    pub fn voucher(&self, job: &JobId) -> Option<&Grant> {
+        self.grants.get(self.releases.get(job).or(Some(&self.jobs.get(job)?.grant))?)
     }
 
     pub fn has_had_grant(&self, user: Address) -> bool {
@@ -307,6 +320,7 @@ impl Subject {
             Record::Grant(grant) => Some(Self::Grant(grant.id)),
             Record::Mailbox(Note::Key(reader, _)) => Some(Self::MailboxKey(*reader)),
             Record::Fleet(record) => Some(Self::Fleet(record.subject())),
+            Record::Released(job, _) => Some(Self::Release(*job)),
             Record::Invite(invite) => Some(Self::Invite(invite.secret_hash)),
             _ => None,
         }

@@ -78,6 +78,9 @@ pub enum Record {
         #[n(2)]
         start: u32,
     },
+    /// This grant vouches for a job that was suspended.
+    #[n(24)]
+    Released(#[n(0)] JobId, #[n(1)] GrantId),
     #[n(20)]
     Mailbox(#[n(0)] Note),
     #[n(21)]
@@ -125,6 +128,9 @@ pub struct Grant {
     /// is live, and for those that a version without this field ended.
     #[n(5)]
     pub ended: Option<u64>,
+    /// When its identity was replaced, which suspends the queued jobs that it vouches for.
+    #[n(6)]
+    pub replaced: Option<Reading>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

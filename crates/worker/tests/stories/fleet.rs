@@ -1,10 +1,10 @@
 //! A worker in a fleet, behind a relay that chooses which roster it sees and when.
 
-use crate::bench::{Bench, DAY, OWNER};
+use crate::bench::{Bench, DAY, HOUR, OWNER};
 use sealrun_protocol::{
     Envelope, Identity, Rng, codec,
-    fleet::{Action, Edit, Put, Query, Registers, Replica, Succession, Terms},
-    job::{Request, State},
+    fleet::{Action, Edit, Grant, Put, Query, Registers, Replica, Succession, Terms},
+    job::{Reason, Request, State, Verdict},
     message::{ClientMessage, WorkerMessage},
     route::{Delivery, LinkCommand, LinkEvent, MirrorInfo},
 };
@@ -68,6 +68,16 @@ impl Admin {
     fn is_confirmed(&self, bench: &mut Bench) -> bool {
         let question = ClientMessage::Fleet(1, self.replica.roster().marks());
         matches!(&bench.ask(OWNER, question)[..], [WorkerMessage::Fleet(1, it)] if it.confirmed)
+    }
+
+    /// Lets Bob run these tasks for this long from `given_ms`, by the administrator's clock.
+    fn allow_for(&mut self, bench: &mut Bench, given_ms: u64, time: Duration, tasks: &[&str]) {
+        let expires_ms = Some(given_ms + time.as_millis() as u64);
+        let tasks = tasks.iter().map(|&task| task.into()).collect();
+        let grant = Grant { tasks, expires_ms, ..Grant::of_all("bob") };
+        let own = std::mem::replace(&mut bench.now.wall_ms, given_ms);
+        self.edit(bench, |edit| edit.allow(grant).unwrap());
+        bench.now.wall_ms = own;
     }
 
     fn tell(&self, bench: &mut Bench) {
@@ -202,4 +212,128 @@ fn an_administrators_roster_overrules_a_second_use_of_an_invitation() {
     (0..2).for_each(|_| admin.edit(&mut bench, |_| ()));
     admin.tell(&mut bench);
     assert!(bench.card(2).grant.is_none());
+}
+
+const DAY_MS: u64 = DAY.as_millis() as u64;
+
+/// Bob's grant ends in this long.
+fn expiring(time: Duration) -> (Bench, Admin) {
+    let (mut bench, mut admin) = fleet();
+    let now_ms = bench.now.wall_ms;
+    admin.allow_for(&mut bench, now_ms, time, &[]);
+    admin.tell(&mut bench);
+    (bench, admin)
+}
+
+#[test]
+fn a_grant_that_is_extended_while_the_worker_is_off_keeps_its_requests_and_its_queue() {
+    let (mut bench, mut admin) = expiring(HOUR);
+    let held = bench.request(BOB, "echo", |request| request.deadline_ms += 3 * DAY_MS);
+    let [_, queued] = [(); 2].map(|()| bench.start(BOB, "single"));
+    let now_ms = bench.now.wall_ms;
+    admin.allow_for(&mut bench, now_ms, 9 * DAY, &["echo", "single"]);
+    bench.now.wall_ms += DAY_MS;
+    let registers = bench.registers.take();
+    bench.restart();
+    bench.registers = registers;
+    bench.pass(SECOND * 20);
+    let held = bench.submit(BOB, &held);
+    assert_eq!([held, queued].map(|job| bench.runs(job)), [1, 1]);
+}
+
+#[test]
+fn a_grant_outlasts_a_boot_with_a_flat_clock_battery() {
+    let (mut bench, _) = expiring(3 * DAY);
+    let grant = bench.card(BOB).grant;
+    for step in [-200, 200] {
+        let before = bench.card(BOB).time_ms;
+        bench.now.wall_ms = bench.now.wall_ms.strict_add_signed(step * DAY_MS as i64);
+        bench.restart();
+        bench.pass(DAY);
+        let card = bench.card(BOB);
+        assert!(card.grant == grant && card.time_ms > before);
+    }
+    bench.pass(DAY + HOUR);
+    assert_eq!(bench.card(BOB).grant, None);
+}
+
+#[test]
+fn a_clock_that_was_once_ahead_does_not_end_later_grants() {
+    let (mut bench, mut admin) = expiring(3 * DAY);
+    bench.now.wall_ms += 200 * DAY_MS;
+    assert_eq!(bench.card(BOB).grant, None);
+    bench.now.wall_ms -= 200 * DAY_MS;
+    let now_ms = bench.now.wall_ms;
+    admin.allow_for(&mut bench, now_ms, 3 * DAY, &[]);
+    admin.tell(&mut bench);
+    bench.pass(2 * DAY);
+    assert!(bench.card(BOB).grant.is_some());
+}
+
+#[test]
+fn a_grant_runs_down_under_a_slow_clock() {
+    let (mut bench, mut admin) = fleet();
+    let right_ms = bench.now.wall_ms + 200 * DAY_MS;
+    admin.allow_for(&mut bench, right_ms, 20 * DAY, &[]);
+    admin.tell(&mut bench);
+    bench.pass(19 * DAY);
+    bench.restart();
+    assert!(bench.card(BOB).grant.is_some());
+    bench.pass(DAY + 2 * HOUR);
+    assert_eq!(bench.card(BOB).grant, None);
+}
+
+#[test]
+fn days_with_the_power_off_still_count_after_the_clock_has_gone_back() {
+    let (mut bench, _) = expiring(3 * DAY);
+    bench.now.wall_ms += 2 * DAY_MS;
+    bench.restart();
+    bench.now.wall_ms -= 200 * DAY_MS;
+    bench.restart();
+    bench.pass(DAY + 2 * HOUR);
+    assert_eq!(bench.card(BOB).grant, None);
+}
+
+#[test]
+fn an_expiry_is_committed_before_it_refuses_and_no_later_clock_undoes_it() {
+    let (mut bench, _) = expiring(HOUR);
+    let held = bench.request(BOB, "echo", |request| request.deadline_ms += 3 * DAY_MS);
+    bench.syncs = false;
+    bench.now.wall_ms += DAY_MS;
+    let job = bench.submit(BOB, &held);
+    assert_eq!(bench.verdict(job), None);
+    bench.syncs = true;
+    bench.pass(SECOND);
+    assert!(matches!(bench.verdict(job), Some(Verdict::Refused(Reason::NotAllowed, _))));
+
+    bench.now.wall_ms -= 200 * DAY_MS;
+    for _ in 0..2 {
+        bench.restart();
+        bench.submit(BOB, &held);
+        assert_eq!((bench.card(BOB).grant, bench.runs(job)), (None, 0));
+        bench.pass(20 * DAY);
+    }
+}
+
+#[test]
+fn a_replaced_persons_queue_waits_for_their_new_laptop() {
+    let (mut bench, mut admin) = fleet();
+    let [first, second, third] = [(); 3].map(|()| bench.start(BOB, "single"));
+    let terms = Terms { ttl_ms: 3 * DAY_MS, replace: true, ..Terms::default() };
+    let ticket = admin.edit(&mut bench, |edit| edit.invite("bob", &terms).unwrap());
+    admin.tell(&mut bench);
+    bench.finish(first);
+    bench.pass(DAY);
+    let laptop = Identity::generate(&mut Rng::seeded(9));
+    admin.successions.push((0, Succession::new(&Identity::from_seed(ticket.seed), &laptop)));
+    admin.successions.push((0, Succession::new(&laptop, &bench.users[2])));
+    (0..2).for_each(|_| admin.edit(&mut bench, |_| ()));
+    admin.tell(&mut bench);
+    assert_eq!((bench.spawned.len(), bench.worker.status().suspended), (1, 2));
+
+    assert_eq!(crate::suspension::release(&mut bench, 2, second), None);
+    admin.edit(&mut bench, |edit| edit.revoke("bob").unwrap());
+    admin.tell(&mut bench);
+    assert_eq!((&bench.spawned[..], bench.worker.status().suspended), (&[first, second][..], 0));
+    assert_eq!(bench.runs(third), 0);
 }

@@ -96,7 +96,7 @@ fn a_new_identity_keeps_its_keys_and_results() {
     assert_eq!(bench.outcome(1, job).state, State::Succeeded);
 }
 
-fn replace(bench: &mut Bench, name: &str, user: usize) {
+pub fn replace(bench: &mut Bench, name: &str, user: usize) {
     let (name, address) = (name.into(), bench.users[user].address());
     let allow = Command::Allow { name, address, tasks: Vec::new() };
     assert!(bench.command(allow.clone()).unwrap().unwrap_err().contains("--replace"));
@@ -133,6 +133,62 @@ fn a_narrower_grant_says_what_it_takes_away() {
     assert_eq!(answer["tasks_lost"], serde_json::json!(["sequence", "single"]));
     assert_eq!(answer["jobs_cancelled"], 1);
     assert_eq!(bench.outcome(1, queued).state, State::Cancelled);
+}
+
+#[test]
+fn a_changed_grant_refuses_only_what_it_no_longer_allows() {
+    let mut bench = Bench::new();
+    let allow = |bench: &mut Bench, tasks: &[&str]| {
+        let (name, address) = ("bob".into(), bench.users[1].address());
+        let tasks = tasks.iter().map(|&task| task.into()).collect();
+        bench.command(Command::Allow { name, address, tasks }).unwrap().unwrap();
+    };
+    allow(&mut bench, &["echo", "single"]);
+    let [kept, lost] = ["echo", "single"].map(|task| bench.request(1, task, |_| ()));
+    allow(&mut bench, &["echo", "sequence"]);
+    let kept = bench.submit(1, &kept);
+    bench.submit(1, &lost);
+
+    // The refusal is journalled, so a held copy does not run once its task is allowed again.
+    allow(&mut bench, &[]);
+    bench.restart();
+    let lost = bench.submit(1, &lost);
+    assert!(matches!(bench.verdict(lost), Some(Verdict::Refused(Reason::NotAllowed, _))));
+    assert_eq!(bench.spawned, [kept]);
+}
+
+#[test]
+fn a_new_identity_gets_the_old_ones_tasks_unless_others_are_named() {
+    let mut bench = Bench::new();
+    let allow = |bench: &Bench, user: usize, tasks: &[&str]| Command::Allow {
+        name: "bob".into(),
+        address: bench.users[user].address(),
+        tasks: tasks.iter().map(|&task| task.into()).collect(),
+    };
+    let after = |bench: &mut Bench, command: Command| {
+        bench.command(command).unwrap().unwrap();
+        bench.command(Command::Users).unwrap().unwrap()[0]["tasks"].to_string()
+    };
+    let first = allow(&bench, 1, &["echo", "single"]);
+    after(&mut bench, first);
+    for _ in 0..2 {
+        let same = Command::Replacing(allow(&bench, 2, &[]).into());
+        assert_eq!(after(&mut bench, same), r#"["echo","single"]"#);
+    }
+
+    // An invitation gives what the name has when it is used, even after a revocation.
+    let invite = Command::Invite { name: "bob".into(), tasks: Vec::new(), ttl: HOUR };
+    let answer = bench.command(Command::Replacing(invite.into())).unwrap().unwrap();
+    let invitation: Invitation = answer["invitation"].as_str().unwrap().parse().unwrap();
+    let narrower = allow(&bench, 2, &["echo"]);
+    after(&mut bench, narrower);
+    bench.ask(1, ClientMessage::Join(invitation.secret));
+    assert_eq!(after(&mut bench, Command::Status), r#"["echo"]"#);
+    after(&mut bench, Command::Revoke { name: "bob".into() });
+    for (tasks, given) in [(&[][..], r#"["echo"]"#), (&["single"], r#"["single"]"#)] {
+        let command = Command::Replacing(allow(&bench, 2, tasks).into());
+        assert_eq!(after(&mut bench, command), given);
+    }
 }
 
 #[test]

@@ -15,3 +15,4 @@ mod scheduling;
 mod sharing;
 mod space;
 mod starts;
+mod suspension;

@@ -64,7 +64,7 @@ Example:
         name: String,
         /// What `sealrun address` prints for them
         address: Address,
-        /// Only this task. May be repeated [default: all]
+        /// Only this task. May be repeated [default: all, or with --replace those that the name has]
         #[arg(long = "task", value_name = "TASK")]
         tasks: Vec<String>,
         /// Take a name that is in use from its address, with its results and job keys
@@ -78,7 +78,7 @@ Example:
         at: Folder,
         /// What this worker will call the user
         name: String,
-        /// Only this task. May be repeated [default: all]
+        /// Only this task. May be repeated [default: all, or with --replace those that the name has]
         #[arg(long = "task", value_name = "TASK")]
         tasks: Vec<String>,
         /// Take a name that is in use from its address, with its results and job keys

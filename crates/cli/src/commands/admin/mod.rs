@@ -174,6 +174,11 @@ async fn grant(dir: &Path, command: Admin, replace: bool) -> Result<Value> {
     let name = text::line(answer["name"].as_str().unwrap_or_default());
     if let Some(old) = answer["replaces"].as_str() {
         output::note(format_args!("{when}, {old} can no longer run or read {name}'s jobs"));
+        output::note(format_args!("{when}, {}", super::fleet::suspension(&name)));
+        if let Some(tasks) = answer["tasks"].as_array().filter(|tasks| !tasks.is_empty()) {
+            let tasks = Vec::from_iter(tasks.iter().map(text::scalar)).join(", ");
+            output::note(format_args!("the new identity may run only {}", text::line(&tasks)));
+        }
     }
     let lost =
         Vec::from_iter(answer["tasks_lost"].as_array().into_iter().flatten().map(text::scalar));

@@ -68,6 +68,7 @@ impl Admin<'_> {
                 }
                 if replace {
                     self.confirm(&self.all_workers(), Patience { wait: None }).await?;
+                    output::note(suspension(&person));
                 }
                 self.print_ticket(ticket, ttl, ("invitation", "join"))
             }
@@ -76,8 +77,7 @@ impl Admin<'_> {
                 self.change(|edit| edit.revoke(&person), patience, &done).await
             }
             Command::Allow { to, workers, tasks, lasts, patience } => {
-                let grant =
-                    Grant { to: to.clone(), worker: None, tasks, expires_ms: expiry(lasts) };
+                let grant = Grant { tasks, expires_ms: expiry(lasts), ..Grant::of_all(&to) };
                 let allow = |edit: &mut Edit| match workers.is_empty() {
                     true => edit.allow(grant),
                     false => workers.into_iter().try_for_each(|worker| {
@@ -244,7 +244,9 @@ impl Admin<'_> {
         }
         let status = |json: Option<String>| json.and_then(|it| it.parse().ok()).unwrap_or_default();
         let statuses = reports.into_iter().map(|report| status(report.and_then(|it| it.status)));
-        Ok((statuses.collect(), unconfirmed))
+        let statuses = Vec::from_iter(statuses);
+        workers.iter().zip(&statuses).for_each(|(it, status)| status::warn_of_clock(&it.0, status));
+        Ok((statuses, unconfirmed))
     }
 
     fn all_workers(&self) -> Vec<(String, Address)> {
@@ -321,6 +323,14 @@ fn warn_if_sole_admin(roster: &Roster) {
              were lost. Appoint a second administrator with `sealrun fleet admin PERSON`",
         );
     }
+}
+
+/// What a replacement does to the person's queue.
+pub fn suspension(name: &str) -> String {
+    format!(
+        "{name}'s queued jobs are suspended. Each starts when the new identity repeats its command \
+         or runs `sealrun release JOB`, and is otherwise cancelled after 7 days"
+    )
 }
 
 fn exit_code(unconfirmed: &[String], patience: Patience) -> ExitCode {

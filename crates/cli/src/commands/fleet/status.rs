@@ -11,6 +11,9 @@ use serde_json::{Value, json};
 use super::{Admin, args::Patience, exit_code, warn_if_sole_admin};
 use crate::text;
 
+/// An answer may be as old as the wait for the slowest worker.
+const CLOCK_SLACK_MS: u64 = 15 * 60_000;
+
 impl Admin<'_> {
     pub async fn status(&mut self, only: Option<String>, patience: Patience) -> Result<ExitCode> {
         let workers = match &only {
@@ -65,7 +68,7 @@ impl Admin<'_> {
         people.extend(unnamed.map(|key| json!({ "state": "administrator", "address": key })));
         let mut grants = Vec::from_iter(roster.grants().filter(|it| !roster.is_revoked(&it.to)));
         grants.sort_by_key(|grant| (&grant.to, &grant.worker));
-        let grant = |Grant { to, worker, tasks, expires_ms }: &Grant| {
+        let grant = |Grant { to, worker, tasks, expires_ms, .. }: &Grant| {
             let expires = expires_ms.map(text::time);
             json!({ "to": to, "worker": worker, "tasks": tasks, "expires": expires })
         };
@@ -74,6 +77,23 @@ impl Admin<'_> {
         crate::output::note("a grant with no worker or no tasks listed is for all of them");
         self.format.print(&all, || text::outline(&all))?;
         Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// A worker counts the days that it is off by its own clock.
+pub fn warn_of_clock(worker: &str, status: &Value) {
+    let own_ms = Now::system().wall_ms;
+    if let Some(its_ms) = status["clock_ms"].as_u64()
+        && its_ms.abs_diff(own_ms) > CLOCK_SLACK_MS
+    {
+        crate::output::note(format_args!(
+            "warning: the clock of {} says {}, and this machine's says {}. Set the wrong one, or \
+             grants may end {} there",
+            text::word(worker),
+            text::time(its_ms),
+            text::time(own_ms),
+            if its_ms < own_ms { "late" } else { "early" }
+        ));
     }
 }
 

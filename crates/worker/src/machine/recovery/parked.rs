@@ -68,6 +68,7 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::Settings(_)
         | Record::Owner(_)
         | Record::Grant(_)
+        | Record::Released(..)
         | Record::Invite(_)
         | Record::Floor(_)
         | Record::Pauses(_)

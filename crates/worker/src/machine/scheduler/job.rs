@@ -40,6 +40,8 @@ pub struct Active {
 
 pub enum Stage {
     Queued,
+    /// Out of the queue, until its user releases it.
+    Suspended,
     /// Has a slot, and its inputs are being unpacked.
     Staging,
     Starting(PendingStart),

@@ -31,6 +31,7 @@ pub struct Scheduler {
     started_by_task: Tally,
     packing_by_task: Tally,
     launched: usize,
+    suspended: usize,
     /// When `launched` last rose from zero.
     in_use_since: Duration,
     runs: runs::RecentRuns,
@@ -102,7 +103,11 @@ impl Scheduler {
     }
 
     pub fn storing(&self) -> usize {
-        self.jobs.len() - self.queue.len() - self.started.len()
+        self.jobs.len() - self.queue.len() - self.started.len() - self.suspended
+    }
+
+    pub fn suspended(&self) -> usize {
+        self.suspended
     }
 
     pub fn has_launched(&self) -> bool {
@@ -128,7 +133,7 @@ impl Scheduler {
         let active = self.jobs.get(job)?;
         Some(match active.stage {
             Stage::Queued => Progress::Queued(self.queue.jobs_ahead(&active.place)),
-            Stage::Staging | Stage::Starting(_) => Progress::Queued(0),
+            Stage::Suspended | Stage::Staging | Stage::Starting(_) => Progress::Queued(0),
             Stage::Launched if active.waiting.is_some() => Progress::Queued(0),
             Stage::Launched => Progress::Running,
             Stage::Packing(_) | Stage::Exited(_) => Progress::Storing,
@@ -148,6 +153,7 @@ impl Scheduler {
         let active = self.jobs.get_mut(&job).expect("only an unfinished job has a stage");
         match stage {
             Stage::Queued => self.queue.push(job, &active.place),
+            Stage::Suspended => self.suspended += 1,
             Stage::Staging | Stage::Starting(_) | Stage::Launched => {
                 self.started.insert(job, start.unwrap_or_default());
                 *self.started_by_task.of_mut(active.task()) += 1;
@@ -175,6 +181,7 @@ impl Scheduler {
         let active = &self.jobs[&job];
         match active.stage {
             Stage::Queued => self.queue.remove(&active.place),
+            Stage::Suspended => self.suspended -= 1,
             Stage::Launched => self.launched -= 1,
             Stage::Packing(_) => *self.packing_by_task.of_mut(active.task()) -= 1,
             _ => {}
