@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+pub use sealrun_protocol::backoff;
+
 /// A smoothed round trip, as in RFC 6298.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RttEstimator(Option<Rtt>);
@@ -29,11 +31,6 @@ pub struct WindowLimits {
     pub allowance: Duration,
     /// The window grows only while one part in this many of it is in use.
     pub busy_share: usize,
-}
-
-/// `first`, doubled for each of `attempts`, up to `limit`.
-pub fn backoff(first: Duration, attempts: u32, limit: Duration) -> Duration {
-    first.saturating_mul(2u32.saturating_pow(attempts)).min(limit)
 }
 
 impl RttEstimator {

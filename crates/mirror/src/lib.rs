@@ -7,11 +7,11 @@
 pub mod blobs;
 mod calls;
 mod denylists;
-mod fleet;
 mod host;
 mod machine;
 mod mailbox;
 mod origin;
+mod registers;
 mod space;
 mod store;
 
@@ -54,6 +54,10 @@ pub struct Stats {
     pub live_bytes: u64,
     pub disk_bytes: u64,
     pub free_bytes: u64,
+    /// It has merged the other nodes' registers, or has no other node.
+    pub has_vote: bool,
+    /// Every node answers and has a vote, so any one can lose its disk, and no register with it.
+    pub may_lose_a_disk: bool,
 
     pub calls: u64,
     /// Messages that were malformed, repeated or not authentic.

@@ -7,8 +7,9 @@ use crate::{
     Denylists, Error, Settings, Stats,
     blobs::{Blobs, Gate},
     denylists::Gossip,
+    registers::{self, Keeper},
     space::Space,
-    store::{Cleaner, Place, Store},
+    store::{Cleaner, Place, Store, Worker},
 };
 use sealrun_protocol::{
     Address, Identity, Now, Rng,
@@ -35,6 +36,7 @@ pub struct Mirror<D> {
     cleaner: Cleaner,
     sessions: Responder<()>,
     gossip: Gossip,
+    registers: Keeper,
     deferred: Vec<(Search, Route)>,
     /// Replies in order, each with the place that must be synced first.
     held: VecDeque<(Place, Datagram)>,
@@ -57,11 +59,12 @@ pub struct Mirror<D> {
 impl<D: Disk> Mirror<D> {
     /// An empty disk gets a new, random identity. On [`Error::Damaged`], go on with an empty disk.
     pub fn open(disk: D, settings: Settings, mut rng: Rng, now: Now) -> Result<Self, Error> {
-        let store = Store::open(disk, &settings, &mut rng)?;
+        let mut store = Store::open(disk, &settings, &mut rng)?;
         let identity = Arc::new(store.identity());
         Ok(Self {
             sessions: Responder::new(identity.clone(), settings.max_workers.min(1 << 16) + 16),
             gossip: Gossip::new(identity.address(), &store, rng.fork()),
+            registers: Keeper::open(identity.address(), &mut store, rng.fork())?,
             deferred: Vec::new(),
             identity,
             rng,
@@ -96,6 +99,7 @@ impl<D: Disk> Mirror<D> {
 
     pub fn handle_link(&mut self, event: &LinkEvent, now: Now) -> Result<(), Error> {
         self.advance_uptime(now);
+        self.registers.handle_link(event, now);
         match event {
             LinkEvent::Up => {
                 self.publish();
@@ -115,6 +119,7 @@ impl<D: Disk> Mirror<D> {
 
     /// Writes what the calls so far have changed, and starts one sync for all of them.
     pub fn flush(&mut self, now: Now) -> Result<(), Error> {
+        self.advance_registers(now)?;
         self.store.write()?;
         if self.store.log.needs_sync() {
             self.store.log.start_sync();
@@ -166,6 +171,7 @@ impl<D: Disk> Mirror<D> {
     pub fn poll_timeout(&self) -> Option<Duration> {
         [Some(self.maintenance_at), self.clean_at, self.follow_up_at, self.gossip.poll_timeout()]
             .into_iter()
+            .chain([self.registers.poll_timeout()])
             .flatten()
             .min()
     }
@@ -196,6 +202,7 @@ impl<D: Disk> Mirror<D> {
     /// Call it at every start, before any event. Each worker is told until it has made that good.
     pub fn set_restore(&mut self, restore: Option<u64>) {
         self.restore = restore;
+        self.registers.set_restore(restore);
     }
 
     /// The bytes kept for each worker.
@@ -206,8 +213,11 @@ impl<D: Disk> Mirror<D> {
     /// Visits every worker, so call it for metrics and not for each message.
     pub fn stats(&self) -> Stats {
         let (log, index) = (&self.store.log, &self.store.index);
+        let is_journal = |log: &&Worker| log.bytes > 0 && !registers::is_register(log);
         Stats {
-            workers: self.usage().filter(|&(_, bytes)| bytes > 0).count() as u64,
+            workers: index.workers.values().filter(is_journal).count() as u64,
+            has_vote: self.registers.has_vote(),
+            may_lose_a_disk: self.registers.may_lose_a_disk(),
             entries: index.workers.values().map(|worker| worker.entries().len() as u64).sum(),
             live_bytes: index.live_bytes(),
             disk_bytes: log.disk_bytes(),

@@ -37,4 +37,4 @@ pub use keys::{Identity, KeyProof, Label, PublicKeys, Signature};
 pub use reader::{MAX_NAMED_READERS, Reader, ReaderError};
 pub use rng::Rng;
 pub use session::Envelope;
-pub use time::Now;
+pub use time::{Now, backoff};

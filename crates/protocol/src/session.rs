@@ -53,6 +53,8 @@ pub enum Envelope {
     /// The data is [`Registers`](crate::fleet::Registers).
     #[n(7)]
     FleetAnswer(#[n(0)] u64),
+    #[n(20)]
+    Registers(#[n(0)] crate::fleet::Exchange),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

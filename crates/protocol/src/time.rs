@@ -25,3 +25,8 @@ impl Now {
         *ORIGIN + tick
     }
 }
+
+/// `first`, doubled for each of `attempts`, up to `limit`.
+pub fn backoff(first: Duration, attempts: u32, limit: Duration) -> Duration {
+    first.saturating_mul(2u32.saturating_pow(attempts)).min(limit)
+}

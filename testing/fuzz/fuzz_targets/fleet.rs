@@ -18,8 +18,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         }
     }
     if let Ok((sealed, _)) = codec::decode_prefix::<SealedRoster>(bytes) {
-        assert!(!sealed.may_replace(Address::default(), None));
-        assert!(!sealed.may_replace(Address::default(), Some(&sealed)));
+        assert!(!sealed.is_signed_by_admin([]) && !sealed.replaces(&sealed));
+        let _ = (sealed.is_signed_by_admin([&sealed]), sealed.has_removed(Address::default()));
     }
     if let Ok((ticket, _)) = codec::decode_prefix::<Ticket>(bytes) {
         assert_eq!(ticket.membership.to_string().parse().as_ref(), Ok(&ticket.membership));

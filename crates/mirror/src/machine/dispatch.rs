@@ -1,7 +1,7 @@
 //! Opens each datagram, and hands it to the part that answers it.
 
 use super::{MAX_PENDING_BYTES, Mirror};
-use crate::{Error, calls::Call, fleet, mailbox};
+use crate::{Error, calls::Call, mailbox, registers};
 use bytes::Bytes;
 use sealrun_protocol::{
     Envelope, Now, codec,
@@ -43,7 +43,17 @@ impl<D: Disk> Mirror<D> {
                 self.commands.extend(answer.map(LinkCommand::Send));
                 return Ok(());
             }
-            Ok(Envelope::FleetQuery(number)) => return self.handle_fleet(number, delivery, now),
+            Ok(Envelope::FleetQuery(number)) if let Ok(query) = codec::decode(&delivery.data) => {
+                self.registers.handle_query(query, (delivery.from, number), now);
+                return self.advance_registers(now);
+            }
+            Ok(Envelope::Registers(message)) => {
+                let has_room = self.space.room_for(&self.store, &self.identity.address()) > Some(0);
+                let (message, store) = ((message, &*delivery.data), &mut self.store);
+                let answer = self.registers.handle_exchange(message, store, has_room, now)?;
+                self.commands.extend(answer.map(LinkCommand::Send));
+                return Ok(());
+            }
             _ => return self.reject(),
         };
         if self.held_bytes > 2 * MAX_PENDING_BYTES {
@@ -62,7 +72,7 @@ impl<D: Disk> Mirror<D> {
                 Err(_) => return self.reject(),
             };
         let subject = if let ToMirror::GetRecovery(worker) = call { worker } else { caller };
-        if self.store.worker(&subject).is_some_and(fleet::is_register) {
+        if self.store.worker(&subject).is_some_and(registers::is_register) {
             return self.reject();
         }
         if self.space.is_disk_short(&self.store) {
@@ -101,21 +111,19 @@ impl<D: Disk> Mirror<D> {
         self.store.spill()
     }
 
-    fn handle_fleet(&mut self, number: u64, delivery: &Delivery, now: Now) -> Result<(), Error> {
-        let query = codec::decode(&delivery.data).ok();
-        let Some(query) = query.filter(|_| self.held_bytes <= 2 * MAX_PENDING_BYTES) else {
-            return self.reject();
-        };
-        if let Some(target) = fleet::target(&query) {
-            let room = self.space.room_for(&self.store, &target);
-            let is_new = self.store.worker(&target).is_none();
-            let admits = |bytes| Some(bytes) <= room && (!is_new || self.gate.admits(target, 0));
-            fleet::write(&mut self.store, &query, now.wall_ms, admits)?;
+    pub(super) fn advance_registers(&mut self, now: Now) -> Result<(), Error> {
+        self.commands.extend(self.registers.advance(&mut self.store, now)?);
+        while self.held_bytes <= 2 * MAX_PENDING_BYTES
+            && let Some(answer) =
+                self.registers.poll_answer(&mut self.store, |store, key, bytes| {
+                    Some(bytes) <= self.space.room_for(store, &key)
+                        && (store.worker(&key).is_some() || self.gate.admits(key, 0))
+                })?
+        {
+            let newest = self.registers.newest_slot().unwrap_or_default();
+            answer.into_iter().for_each(|datagram| self.reply([newest; 2], datagram));
         }
-        let (registers, newest) = fleet::read(&mut self.store, &query)?;
-        let to = vec![(delivery.from, Envelope::FleetAnswer(number).encode())];
-        self.reply([newest; 2], Datagram { to, data: codec::encode(&registers).into() });
-        self.store.spill()
+        Ok(())
     }
 
     fn reject(&mut self) -> Result<(), Error> {

@@ -1,5 +1,6 @@
 //! A fleet's roster and successions, between real replicas and real mirrors.
 
+mod disks;
 mod net;
 
 use net::{HOUR_MS, Net, claim, terms};
@@ -15,7 +16,7 @@ use sealrun_protocol::{
 };
 
 fn serving(roster: SealedRoster) -> Option<Registers> {
-    Some(Registers { digest: Some(roster.digest()), roster: Some(roster), successions: Vec::new() })
+    Some(Registers { digest: Some(roster.digest()), roster: Some(roster), ..Registers::default() })
 }
 
 #[test]
@@ -135,7 +136,8 @@ fn a_lost_laptop_cannot_strike_back_through_a_mirror_that_missed_its_revocation(
 
         let revenge = net.seal(&mut ada, |edit| edit.revoke("bob").unwrap());
         let mut takes = |at| net.ask(at, &ada, Some(Put::Roster(revenge.clone()))).digest;
-        assert_eq!([0, 1, 2].map(|at| takes(at) == Some(revenge.digest())), [false, false, true]);
+        assert_eq!([0, 1].map(|at| takes(at) == Some(revenge.digest())), [false, false]);
+        assert_eq!(net.plant(2, &ada, Put::Roster(revenge.clone())).digest, Some(revenge.digest()));
         // It has never heard of the administrator who revoked.
         net.read(&mut worker);
         assert_eq!(worker.people(), ["bob"]);
@@ -317,7 +319,7 @@ fn a_lost_laptop_does_not_win_a_tie_while_a_mirror_is_away() {
         net.up[2] = false;
         net.edit(&mut bob, |edit| edit.revoke("ada"));
         let revenge = net.seal(&mut ada, |edit| edit.revoke("bob").unwrap());
-        net.ask(2, &ada, Some(Put::Roster(revenge)));
+        net.plant(2, &ada, Put::Roster(revenge));
         for up in [[false, true, true], [true; 3]] {
             net.up = up;
             net.read(&mut worker);

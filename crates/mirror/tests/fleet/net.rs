@@ -2,7 +2,7 @@
 
 use sealrun_mirror::{Mirror, Settings};
 use sealrun_protocol::{
-    Envelope, Identity, Now, Rng, codec,
+    Address, Envelope, Identity, Now, Rng, codec,
     fleet::{
         Edit, EditError, Kind, Put, Query, Registers, Replica, Roster, SealedRoster, Succession,
         Terms, Ticket,
@@ -10,7 +10,7 @@ use sealrun_protocol::{
     route::{Datagram, Delivery, LinkCommand, LinkEvent, MirrorInfo, Route},
 };
 use sealrun_storage::fake::FakeDisk;
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 pub const HOUR_MS: u64 = 3_600_000;
 
@@ -35,6 +35,7 @@ impl Net {
         let (mut rng, now) = (Rng::seeded(seed), Now { wall_ms: HOUR_MS, ..Now::default() });
         let mirrors = (0..3).map(|_| open(FakeDisk::new(), &mut rng)).collect();
         let mut net = Self { mirrors, up: [true; 3], loss_percent: 0, lie: None, now, rng };
+        net.connect();
         let identity = net.identity();
         let replica =
             Replica::found("core".into(), ("ada".into(), identity.address()), net.rng.fork());
@@ -52,9 +53,34 @@ impl Net {
             disk.power_loss(self.rng.u64());
             *mirror = open(disk.clone(), &mut self.rng).1;
         }
+        self.connect();
+    }
+
+    pub fn replace_disk(&mut self, mirror: usize) {
+        self.mirrors[mirror] = open(FakeDisk::new(), &mut self.rng);
+        self.connect();
+    }
+
+    /// Tells each mirror that is up of the others, and lets them read each other.
+    pub fn connect(&mut self) {
+        let up = Vec::from_iter((0..3).filter(|&mirror| self.up[mirror]));
+        for event in [self.list(), LinkEvent::Up, LinkEvent::Up] {
+            up.iter().for_each(|&mirror| drop(self.feed(mirror, event.clone())));
+        }
+    }
+
+    /// Has one mirror take a value without asking the others, as one that lies would.
+    pub fn plant(&mut self, mirror: usize, about: &User, put: Put) -> Registers {
+        self.feed(mirror, LinkEvent::Mirrors(Vec::new()));
+        let answer = self.ask(mirror, about, Some(put));
+        let up = std::mem::take(&mut self.up);
+        self.feed(mirror, self.list());
+        self.up = up;
+        answer
     }
 
     pub fn read(&mut self, user: &mut User) {
+        user.replica.handle_link(&self.list(), self.now);
         user.replica.read(self.now);
         self.settle(&mut [user]);
     }
@@ -134,9 +160,12 @@ impl Net {
             let (who, to, head, data) =
                 flying.swap_remove(self.rng.below(flying.len() as u64) as usize);
             let is_meant = |it: &(_, Mirror<_>)| Route::control(it.1.identity().address()) == to;
-            let mirror = self.mirrors.iter().position(is_meant).unwrap();
-            if self.up[mirror] && self.rng.below(100) >= self.loss_percent {
-                let mut answer = self.deliver(mirror, Delivery { from: to, head, data }).unwrap();
+            let mirror = self.mirrors.iter().position(is_meant).filter(|&mirror| self.up[mirror]);
+            let Some(mirror) = mirror.filter(|_| self.rng.below(100) >= self.loss_percent) else {
+                continue;
+            };
+            let from = Route::Back { node: 0, connection: who as u64 };
+            for mut answer in self.deliver(mirror, Delivery { from, head, data }) {
                 answer.data =
                     self.lie.as_ref().map_or(answer.data, |lie| codec::encode(lie).into());
                 if self.rng.below(100) >= self.loss_percent {
@@ -148,11 +177,21 @@ impl Net {
 
     /// One query, as a program that ignores the rules would make it.
     pub fn ask(&mut self, mirror: usize, about: &User, put: Option<Put>) -> Registers {
+        self.try_ask(mirror, about, put, Vec::new()).expect("no answer")
+    }
+
+    pub fn try_ask(
+        &mut self,
+        mirror: usize,
+        about: &User,
+        put: Option<Put>,
+        voters: Vec<Address>,
+    ) -> Option<Registers> {
         let fleet = about.replica.membership().fleet;
-        let query = Query { fleet, put, known: Vec::new(), successors_of: Vec::new() };
+        let query = Query { fleet, put, known: Vec::new(), successors_of: Vec::new(), voters };
         let (head, data) = (Envelope::FleetQuery(1).encode(), codec::encode(&query).into());
         let answer = self.deliver(mirror, Delivery { from: Route::control(fleet), head, data });
-        codec::decode(&answer.unwrap().data).unwrap()
+        answer.last().map(|answer| codec::decode(&answer.data).unwrap())
     }
 
     /// The roster that an administrator would send for this edit, from what they last read.
@@ -167,15 +206,35 @@ impl Net {
         sealed
     }
 
-    pub fn deliver(&mut self, mirror: usize, delivery: Delivery) -> Option<Delivery> {
-        let (disk, mirror) = &mut self.mirrors[mirror];
-        mirror.handle_link(&LinkEvent::Delivery(delivery), self.now).unwrap();
-        mirror.flush(self.now).unwrap();
-        disk.finish_syncs();
-        mirror.handle_synced(self.now).unwrap();
-        let LinkCommand::Send(Datagram { mut to, data }) = mirror.poll_command()? else { panic!() };
-        let (from, head) = to.remove(0);
-        Some(Delivery { from, head, data })
+    pub fn deliver(&mut self, mirror: usize, delivery: Delivery) -> Vec<Delivery> {
+        self.feed(mirror, LinkEvent::Delivery(delivery))
+    }
+
+    /// Carries what the mirrors then send each other. Returns what goes to anybody else.
+    fn feed(&mut self, mirror: usize, event: LinkEvent) -> Vec<Delivery> {
+        let (mut events, mut answers) = (VecDeque::from([(mirror, event)]), Vec::new());
+        let routes = self.mirrors.iter().map(|it| Route::control(it.1.identity().address()));
+        let routes = Vec::from_iter(routes);
+        while let Some((at, event)) = events.pop_front() {
+            let (disk, mirror) = &mut self.mirrors[at];
+            mirror.handle_link(&event, self.now).unwrap();
+            mirror.flush(self.now).unwrap();
+            disk.finish_syncs();
+            mirror.handle_synced(self.now).unwrap();
+            while let Some(command) = mirror.poll_command() {
+                let LinkCommand::Send(Datagram { mut to, data }) = command else { continue };
+                let (to, head) = to.remove(0);
+                let delivery = Delivery { from: routes[at], head, data };
+                match routes.iter().position(|&route| route == to) {
+                    Some(peer) if self.up[at] && self.up[peer] => {
+                        events.push_back((peer, LinkEvent::Delivery(delivery)));
+                    }
+                    Some(_) => {}
+                    None => answers.push(delivery),
+                }
+            }
+        }
+        answers
     }
 
     fn list(&self) -> LinkEvent {

@@ -11,7 +11,10 @@ mod sealed;
 mod ticket;
 
 pub use edit::{Edit, EditError, Terms};
-pub use registers::{MAX_ROSTER_BYTES, MAX_SUCCESSIONS, Put, Query, Registers, Succession};
+pub use registers::{
+    Cursor, Exchange, MAX_COPIES, MAX_ROSTER_BYTES, MAX_SUCCESSIONS, Put, Query, Registers,
+    Succession, Value,
+};
 pub use replica::Replica;
 pub use roster::{Action, Fact, FactId, Grant, Kind, Mark, Order, Party, Roster};
 pub use sealed::{Admin, SealedRoster};

@@ -1,5 +1,5 @@
-//! What a fleet's parties and a mirror say to each other. They need no session, since all of it is
-//! signed or a hint.
+//! What a fleet's parties and a mirror say to each other, and what mirrors do. They need no
+//! session, since all of it is signed or a hint.
 //!
 //! A register is one value under the address of a key. A fleet's holds its roster, and is changed by
 //! compare and swap. Any other holds that key's succession, and is written once.
@@ -12,6 +12,8 @@ use minicbor::{Decode, Encode};
 pub const MAX_ROSTER_BYTES: usize = 192 * 1024;
 /// In one answer, so that it fits in a datagram beside a roster.
 pub const MAX_SUCCESSIONS: usize = 128;
+/// Of a fleet's rosters that a mirror keeps side by side, none having merged the others.
+pub const MAX_COPIES: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Query {
@@ -25,6 +27,9 @@ pub struct Query {
     pub known: Vec<Hash>,
     #[n(3)]
     pub successors_of: Vec<Address>,
+    /// The mirrors whose answers will be counted.
+    #[n(4)]
+    pub voters: Vec<Address>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -36,9 +41,10 @@ pub enum Put {
     Succession(#[n(0)] Succession),
 }
 
-/// A mirror's answer, sent once all of it is synced.
+/// A mirror's answer, sent once all of it is synced. It is repeated for each roster that is sent.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Registers {
+    /// Of the roster that the mirror votes for.
     #[n(0)]
     pub digest: Option<Hash>,
     #[n(1)]
@@ -46,12 +52,73 @@ pub struct Registers {
     /// Each with the time at which the mirror got it.
     #[n(2)]
     pub successions: Vec<(u64, Succession)>,
+    /// Of further rosters that it has from its peers, any of which may have been confirmed.
+    #[n(3)]
+    pub others: Vec<Hash>,
+}
+
+/// How one mirror reads another's registers.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Exchange {
+    #[n(0)]
+    Poll {
+        /// The asker.
+        #[n(0)]
+        mirror: Address,
+        #[n(1)]
+        nonce: u64,
+        #[n(2)]
+        cursor: Cursor,
+    },
+    /// The data is a list of [`Value`]s.
+    #[n(1)]
+    Page {
+        #[n(0)]
+        nonce: u64,
+        #[n(1)]
+        cursor: Cursor,
+        #[n(2)]
+        is_last: bool,
+        #[n(3)]
+        has_vote: bool,
+    },
+}
+
+/// A place among a mirror's changes. It holds for one run of that mirror.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Cursor {
+    #[n(0)]
+    pub run: u64,
+    #[n(1)]
+    pub next: u64,
+}
+
+/// What a register holds. Each kind proves itself, so a mirror need not trust its peers.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Value {
+    #[n(0)]
+    Roster(#[n(0)] SealedRoster),
+    /// With the time at which the mirror got it.
+    #[n(1)]
+    Succession(#[n(0)] u64, #[n(1)] Succession),
 }
 
 /// One key hands its place in a fleet to another. Both sign, or anyone could name a colleague's
 /// address, and have that revoked along with their own.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Succession(#[n(0)] [(KeyProof, Signature); 2]);
+
+impl Value {
+    /// The address of its register.
+    pub fn key(&self) -> Option<Address> {
+        match self {
+            Self::Roster(roster) => roster.fleet(),
+            Self::Succession(_, succession) => Some(succession.from()),
+        }
+    }
+}
 
 impl Succession {
     pub fn new(from: &Identity, to: &Identity) -> Self {

@@ -6,7 +6,7 @@ use super::{
     ticket::admins_only,
 };
 use crate::{
-    Address, Envelope, Hash, Identity, Now, Rng, Secret, codec,
+    Address, Envelope, Hash, Identity, Now, Rng, Secret, backoff, codec, quorum,
     route::{Datagram, LinkCommand, LinkEvent, MirrorInfo, Route},
 };
 use std::{
@@ -20,6 +20,8 @@ const FIRST_TIMEOUT: Duration = Duration::from_millis(500);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// Writers that have collided wait about this long for each collision.
 const BACKOFF: Duration = Duration::from_millis(30);
+/// A mirror that has missed up to so many edits can tell that a roster has merged its own.
+const MAX_FOREBEARS: usize = 32;
 
 /// Start it with [`Self::read`], [`Self::publish`] or [`Self::hand_over`]. Then feed it with
 /// `handle_*` and drain [`Self::poll_command`] while it [is busy](Self::is_busy). It never gives up.
@@ -30,10 +32,14 @@ pub struct Replica {
     secret: Option<Secret>,
     /// The highest version that has been seen, readable or not.
     latest: u64,
-    /// What each mirror that answered the last round holds.
+    /// What each mirror that answered the last round votes for.
     copies: Vec<Option<Hash>>,
-    /// Those of the copies that have been read. A mirror may name one that it does not send.
+    /// What they hold besides.
+    others: Vec<Hash>,
+    /// Those of the two that have been read. A mirror may name one that it does not send.
     known: Vec<Hash>,
+    /// What the rosters that have been read had merged, newest first.
+    forebears: Vec<Hash>,
     /// The roster that was read last had every fact and succession that is known.
     is_complete: bool,
     /// Each mirror's address if that is known, and whether it is up.
@@ -61,6 +67,8 @@ struct Round {
     /// The mirrors that have yet to answer, under random numbers that no stranger can guess.
     awaited: BTreeMap<u64, Address>,
     answers: Vec<Registers>,
+    /// The rosters that have come, under the number of the mirror that sent them.
+    rosters: BTreeMap<u64, BTreeMap<Hash, SealedRoster>>,
     due_at: Duration,
     timeouts: u32,
     collisions: u32,
@@ -76,7 +84,9 @@ impl Replica {
             roster: saved,
             secret: None,
             copies: Vec::new(),
+            others: Vec::new(),
             known: Vec::new(),
+            forebears: Vec::new(),
             is_complete: false,
             mirrors: Vec::new(),
             write: None,
@@ -129,7 +139,8 @@ impl Replica {
 
     /// Whether every mirror that answered the last round holds one roster, with all that is known.
     pub fn is_stored(&self) -> bool {
-        self.copies.iter().all(|copy| copy.is_some() && *copy == self.copies[0]) && self.is_complete
+        let is_one = self.copies.iter().all(|copy| copy.is_some() && *copy == self.copies[0]);
+        is_one && self.others.is_empty() && self.is_complete
     }
 
     /// Reads the roster and the successions that it waits for. A read in progress starts again,
@@ -186,8 +197,7 @@ impl Replica {
                     && round.awaited.contains_key(&number)
                     && let Ok(answer) = codec::decode(&delivery.data)
                 {
-                    round.awaited.remove(&number);
-                    round.answers.push(answer);
+                    round.handle_answer(number, answer);
                     self.try_to_finish(now);
                 }
             }
@@ -214,7 +224,7 @@ impl Replica {
             let data = codec::encode(query).into();
             self.commands.push_back(LinkCommand::Send(Datagram { to, data }));
         }
-        round.due_at = now.tick + LONGEST_TIMEOUT.min(FIRST_TIMEOUT * (1 << round.timeouts.min(8)));
+        round.due_at = now.tick + backoff(FIRST_TIMEOUT, round.timeouts, LONGEST_TIMEOUT);
         round.timeouts += 1;
         self.round = Some(round);
     }
@@ -228,7 +238,7 @@ impl Replica {
     }
 
     fn quorum(&self) -> usize {
-        self.mirrors.len() / 2 + 1
+        quorum::size(self.mirrors.len())
     }
 
     fn handle_mirrors(&mut self, list: &[MirrorInfo], now: Now) {
@@ -257,7 +267,8 @@ impl Replica {
                 roster.withdraw_orphaned_tickets(now.wall_ms);
                 roster.set_version(self.latest.saturating_add(1));
                 let (keys, context) = ((fleet, secret), (now.wall_ms, &mut self.rng));
-                Some(Put::Roster(SealedRoster::new(&roster, keys, known.clone(), signer, context)))
+                let replaces = [&known[..], &self.forebears].concat();
+                Some(Put::Roster(SealedRoster::new(&roster, keys, replaces, signer, context)))
             }
             (Some(Write::Succession(succession)), _) => {
                 // First, so that no answer is cut short before it.
@@ -266,7 +277,8 @@ impl Replica {
             }
             _ => None,
         };
-        Query { fleet, put, known, successors_of }
+        let voters = self.mirrors.iter().filter_map(|&(address, _)| address).collect();
+        Query { fleet, put, known, successors_of, voters }
     }
 
     /// A majority will do once the timer has run out. Until then, the rest may complete a succession.
@@ -282,10 +294,11 @@ impl Replica {
     }
 
     fn finish(&mut self, round: Round, now: Now) {
-        let Round { query: Some(query), answers, collisions, .. } = round else { return };
+        let Round { query: Some(query), answers, rosters, collisions, .. } = round else { return };
         self.copies = answers.iter().map(|answer| answer.digest).collect();
+        self.others = answers.iter().flat_map(|answer| answer.others.clone()).collect();
         let own = if let Some(Put::Roster(sealed)) = &query.put { Some(sealed) } else { None };
-        self.merge_copies(&answers, own);
+        self.merge_copies(rosters.values().flat_map(BTreeMap::values).collect(), own);
         self.follow_successions(&answers);
 
         let is_written = match (&query.put, &self.write) {
@@ -323,9 +336,8 @@ impl Replica {
     }
 
     /// `own` is the roster that this round tried to store.
-    fn merge_copies(&mut self, answers: &[Registers], own: Option<&SealedRoster>) {
-        let sent = answers.iter().filter_map(|it| it.roster.as_ref());
-        let mut rosters = Vec::from_iter(sent.filter(|&it| Some(it) != own));
+    fn merge_copies(&mut self, sent: Vec<&SealedRoster>, own: Option<&SealedRoster>) {
+        let mut rosters = Vec::from_iter(sent.into_iter().filter(|&it| Some(it) != own));
         // The mirrors may only claim to hold it. The workers must be asked about it all the same.
         rosters.extend(own.filter(|own| self.has_quorum(own)));
         // A mirror that missed an administrator's removal may hold what that one has written since.
@@ -334,7 +346,8 @@ impl Replica {
         let removed = self.removed_by(&rosters);
         rosters.retain(|it| !removed.contains(&it.signer()) || self.has_quorum(it));
         self.known.extend(rosters.iter().copied().chain(own).map(SealedRoster::digest));
-        self.known.retain(|&digest| self.copies.contains(&Some(digest)));
+        self.known
+            .retain(|&digest| self.copies.contains(&Some(digest)) || self.others.contains(&digest));
         self.known.sort_unstable();
         self.known.dedup();
         rosters.into_iter().for_each(|sealed| self.merge(sealed));
@@ -359,8 +372,11 @@ impl Replica {
         let Some(contents) = sealed.verify(fleet, &known) else { return };
         self.latest = self.latest.max(contents.version);
         self.roster.merge(admins_only(fleet, contents.admins.clone()));
-        let version = contents.version;
+        let (version, replaces) = (contents.version, contents.replaces.clone());
         if let Some((roster, secret)) = contents.open(&reader_key) {
+            self.forebears.retain(|digest| !replaces.contains(digest));
+            self.forebears.splice(..0, replaces);
+            self.forebears.truncate(MAX_FOREBEARS);
             self.roster.merge(roster.clone());
             self.is_complete = self.roster == roster;
             self.secret = self.secret.or(secret);
@@ -395,6 +411,23 @@ impl Replica {
                     self.is_complete = false;
                 }
             }
+        }
+    }
+}
+
+impl Round {
+    /// A mirror that holds several rosters has answered once all of them have come.
+    fn handle_answer(&mut self, number: u64, mut answer: Registers) {
+        answer.others.truncate(super::MAX_COPIES);
+        let named = Vec::from_iter(answer.digest.iter().chain(&answer.others));
+        let sent = self.rosters.entry(number).or_default();
+        sent.retain(|digest, _| named.contains(&digest));
+        sent.extend(answer.roster.take().map(|roster| (roster.digest(), roster)));
+        let known = self.query.as_ref().map_or(&[][..], |query| &query.known);
+        let is_here = |digest: &&Hash| sent.contains_key(digest) || known.contains(digest);
+        if answer.others.is_empty() || named.iter().all(is_here) {
+            self.awaited.remove(&number);
+            self.answers.push(answer);
         }
     }
 }

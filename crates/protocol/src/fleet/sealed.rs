@@ -1,6 +1,6 @@
 //! A roster as the mirrors keep it: who may sign it is in clear, and the rest is sealed.
 
-use super::{Fact, FactId, Kind, Roster, edit::GRACE_MS};
+use super::{Fact, FactId, Kind, Roster, edit::GRACE_MS, ticket::admins_only};
 use crate::{
     Address, Hash, Identity, KeyProof, Label, Rng, Secret, Signature, cipher::Cipher, codec,
 };
@@ -39,9 +39,9 @@ pub(super) struct Contents {
     fleet: Address,
     #[n(1)]
     pub version: u64,
-    /// The digests of the copies that were merged into this one.
+    /// The digests of the copies that were merged into this one, and of some of their forebears.
     #[n(2)]
-    replaces: Vec<Hash>,
+    pub replaces: Vec<Hash>,
     #[n(3)]
     pub admins: Vec<Admin>,
     /// The roster's key, sealed for each reader. An administrator's holds the fleet's secret too.
@@ -113,25 +113,50 @@ impl SealedRoster {
         Hash::of(&codec::encode(self))
     }
 
-    pub(super) fn signer(&self) -> Address {
+    pub fn signer(&self) -> Address {
         self.signer.address()
     }
 
-    /// Whether a mirror that holds `held` for the fleet should take this one in its place.
-    pub fn may_replace(&self, fleet: Address, held: Option<&Self>) -> bool {
-        let Some(held) = held else {
-            let root = Admin { address: fleet, removed: false, appointment: None };
-            return self.verify(fleet, &[root]).is_some();
-        };
-        let admins = codec::decode::<Contents>(&held.body).map(|held| held.admins);
-        let contents = admins.ok().and_then(|admins| self.verify(fleet, &admins));
-        contents.is_some_and(|contents| contents.replaces.contains(&held.digest()))
+    pub fn version(&self) -> u64 {
+        self.claims().map_or(0, |it| it.version)
+    }
+
+    /// Whether its writer had merged that one.
+    pub fn replaces(&self, other: &Self) -> bool {
+        self.claims().is_some_and(|it| it.replaces.contains(&other.digest()))
+    }
+
+    pub fn has_removed(&self, admin: Address) -> bool {
+        self.claims().is_some_and(|it| it.admins.iter().any(|it| it.address == admin && it.removed))
+    }
+
+    /// Whether its signer is in office, as far as a mirror that holds these for the fleet can tell.
+    pub fn is_signed_by_admin<'a>(&self, held: impl IntoIterator<Item = &'a Self>) -> bool {
+        let Some(fleet) = self.fleet() else { return false };
+        let mut known = Roster::default();
+        for contents in held.into_iter().filter_map(Self::claims) {
+            known.merge(admins_only(fleet, contents.admins));
+        }
+        let mut known = Vec::from_iter(known.admins().cloned());
+        if known.is_empty() {
+            known.push(Admin { address: fleet, removed: false, appointment: None });
+        }
+        self.verify(fleet, &known).is_some()
+    }
+
+    pub(super) fn fleet(&self) -> Option<Address> {
+        self.claims().map(|it| it.fleet)
+    }
+
+    /// Not verified.
+    fn claims(&self) -> Option<Contents> {
+        codec::decode(&self.body).ok()
     }
 
     /// The signer must be one of `known`, or be reached from one by appointments, without passing
     /// through any that is known to be removed.
     pub(super) fn verify(&self, fleet: Address, known: &[Admin]) -> Option<Contents> {
-        let contents: Contents = codec::decode(&self.body).ok()?;
+        let contents = self.claims()?;
         if contents.fleet != fleet || contents.admins.len() > MAX_ADMINS {
             return None;
         }

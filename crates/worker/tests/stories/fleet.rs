@@ -53,7 +53,12 @@ impl Admin {
         while let Some(LinkCommand::Send(mut datagram)) = self.replica.poll_command() {
             if let Some(Put::Roster(roster)) = codec::decode::<Query>(&datagram.data).unwrap().put {
                 let (digest, successions) = (Some(roster.digest()), self.successions.clone());
-                bench.registers = Some(Registers { digest, roster: Some(roster), successions });
+                bench.registers = Some(Registers {
+                    digest,
+                    roster: Some(roster),
+                    successions,
+                    others: Vec::new(),
+                });
             }
             let (from, head) = datagram.to.remove(0);
             let Ok(Envelope::FleetQuery(number)) = Envelope::decode(&head) else { panic!() };

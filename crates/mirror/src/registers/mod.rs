@@ -1,0 +1,293 @@
+//! Keeps the registers: what the relay's mirrors hold in common for others, and merge only forwards.
+//!
+//! A value is confirmed once a majority of the mirrors holds it. Three rules keep it so:
+//!
+//! - A new or restored disk answers no query until it has merged from every other listed node.
+//! - A mirror ignores a query that counts on a disk whose successor has read it. Otherwise a late
+//!   write could complete a majority with the lost disk's answer, after the refill.
+//! - Before a write, a mirror merges from a majority. So one that was away takes nothing that a
+//!   confirmed value forbids, such as a roster from an administrator who has been removed.
+
+mod peers;
+mod standing;
+mod values;
+
+#[allow(unused_imports)]
+pub use values::has_removed;
+pub use values::is_register;
+
+use crate::{Error, store::Store};
+use peers::Peers;
+use sealrun_protocol::{
+    Address, Envelope, Now, Rng, codec,
+    fleet::{
+        Cursor, Exchange, MAX_ROSTER_BYTES, MAX_SUCCESSIONS, Put, Query, Registers, SealedRoster,
+        Value,
+    },
+    route::{Datagram, LinkCommand, LinkEvent, Route},
+};
+use sealrun_storage::Disk;
+use standing::Standing;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+use values::{Source, Writes};
+
+/// Queries that wait for the vote or for the peers. A party repeats any that is dropped.
+const MAX_WAITING: usize = 64;
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
+/// Bounds the time that checking one page's signatures takes.
+const VALUES_PER_PAGE: usize = 128;
+
+pub struct Keeper {
+    standing: Standing,
+    /// What the disk has of that.
+    saved: Option<Standing>,
+    restore: Option<u64>,
+    peers: Peers,
+    changes: Changes,
+    waiting: VecDeque<Waiting>,
+}
+
+/// The slots in the order in which they last changed, so that a peer can ask for what is new.
+#[derive(Default)]
+struct Changes {
+    /// Random, since the order does not outlive the process.
+    run: u64,
+    slots: BTreeMap<u64, Address>,
+    places: BTreeMap<Address, u64>,
+}
+
+struct Waiting {
+    query: Query,
+    reply_to: (Route, u64),
+    arrived: Now,
+    /// For a write, the read of the peers that comes first.
+    read: Option<u64>,
+}
+
+impl Keeper {
+    pub fn open<D: Disk>(own: Address, store: &mut Store<D>, mut rng: Rng) -> Result<Self, Error> {
+        let mut changes = Changes { run: rng.u64(), ..Changes::default() };
+        let registers = store.index.workers.iter().filter(|(_, log)| is_register(log));
+        registers.for_each(|(&slot, _)| changes.note(slot));
+        let saved = Standing::load(&mut store.log.disk)?;
+        // The file is saved before any register, so registers without it are an earlier release's.
+        let has_merged = changes.newest().is_some();
+        let standing = saved.clone().unwrap_or(Standing { has_merged, ..Standing::default() });
+        let (peers, waiting) = (Peers::new(own, rng), VecDeque::new());
+        Ok(Self { standing, saved, restore: None, peers, changes, waiting })
+    }
+
+    pub fn set_restore(&mut self, restore: Option<u64>) {
+        self.restore = restore;
+    }
+
+    /// A node with no peers votes only for as long as it has none: they may have yet to dial it.
+    pub fn has_vote(&self) -> bool {
+        self.has_merged() || self.peers.is_alone()
+    }
+
+    /// Whether every listed node answers and has a vote, so that any one can lose its disk.
+    pub fn may_lose_a_disk(&self) -> bool {
+        self.has_merged() && !self.peers.is_alone() && self.peers.are_all_voting()
+    }
+
+    /// The slot whose sync every answer must await.
+    pub fn newest_slot(&self) -> Option<Address> {
+        self.changes.newest()
+    }
+
+    pub fn handle_link(&mut self, event: &LinkEvent, now: Now) {
+        match event {
+            LinkEvent::Up => self.peers.handle_up(now.tick),
+            LinkEvent::Mirrors(list) => {
+                self.peers.handle_mirrors(list, now.tick);
+                for (node, mirror) in self.peers.mirrors() {
+                    self.standing.mirrors.entry(node.into()).or_insert(mirror);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// [`Self::poll_answer`] answers it.
+    pub fn handle_query(&mut self, query: Query, reply_to: (Route, u64), now: Now) {
+        let read = query.put.is_some().then(|| self.peers.begin_read(now.tick));
+        self.waiting.drain(..(self.waiting.len() + 1).saturating_sub(MAX_WAITING));
+        self.waiting.push_back(Waiting { query, reply_to, arrived: now, read });
+    }
+
+    /// Returns the datagram to send in answer.
+    pub fn handle_exchange<D: Disk>(
+        &mut self,
+        (message, data): (Exchange, &[u8]),
+        store: &mut Store<D>,
+        has_room: bool,
+        now: Now,
+    ) -> Result<Option<Datagram>, Error> {
+        let nonce = match message {
+            Exchange::Poll { mirror, nonce, cursor } => {
+                return self.page(mirror, nonce, cursor, store);
+            }
+            Exchange::Page { nonce, .. } => nonce,
+        };
+        let page = self.peers.awaits(nonce).then(|| codec::decode::<Vec<Value>>(data));
+        let Some(Ok(page)) = page else { return Ok(None) };
+        let source = if self.standing.has_merged { Source::Peer } else { Source::Refill };
+        for value in page.into_iter().take(VALUES_PER_PAGE) {
+            let writes = values::merge(store, value, source, now.wall_ms)?;
+            let is_held = writes.is_empty() || has_room && self.write(writes, store)?;
+            if !is_held {
+                return Ok(None);
+            }
+        }
+        self.peers.handle_page(&message, now.tick);
+        Ok(None)
+    }
+
+    /// Call it after every input. Returns what to send.
+    pub fn advance<D: Disk>(
+        &mut self,
+        store: &mut Store<D>,
+        now: Now,
+    ) -> Result<Vec<LinkCommand>, Error> {
+        let newest = self.changes.newest().and_then(|slot| store.worker(&slot));
+        let is_synced = newest.is_none_or(|log| log.changed_at < store.log.durable());
+        if !self.has_merged() && is_synced && self.peers.are_all_read() && !self.peers.is_alone() {
+            (self.standing.has_merged, self.standing.restore) = (true, self.restore);
+            tracing::info!("the mirror has merged the other nodes' registers, and has a vote");
+            self.save(store)?;
+        }
+        self.waiting.retain(|it| now.tick < it.arrived.tick + LONGEST_WAIT);
+        Ok(self.peers.due(self.has_vote(), now.tick))
+    }
+
+    /// The answer to the next query that can have one: a datagram for each roster that it needs.
+    /// `admits` says whether a party may store so many bytes under a key.
+    pub fn poll_answer<D: Disk>(
+        &mut self,
+        store: &mut Store<D>,
+        admits: impl FnOnce(&Store<D>, Address, u64) -> bool,
+    ) -> Result<Option<Vec<Datagram>>, Error> {
+        let is_ready = |it: &Waiting| {
+            self.has_vote()
+                && it.read.is_none_or(|read| self.peers.is_majority_read(read))
+                && !it.query.voters.iter().any(|voter| self.standing.replaced.contains(voter))
+        };
+        let next = self.waiting.iter().position(is_ready);
+        let Some(Waiting { mut query, reply_to, arrived, .. }) =
+            next.and_then(|at| self.waiting.remove(at))
+        else {
+            return Ok(None);
+        };
+        let value = query.put.take().map(|put| match put {
+            Put::Roster(roster) => Value::Roster(roster),
+            Put::Succession(succession) => Value::Succession(0, succession),
+        });
+        if let Some((key, value)) = value.and_then(|value| Some((value.key()?, value))) {
+            let writes = values::merge(store, value, Source::Party, arrived.wall_ms)?;
+            if writes.first().is_some_and(|(_, bytes)| admits(store, key, bytes.len() as u64)) {
+                self.write(writes, store)?;
+            }
+        }
+        let head = (reply_to.0, Envelope::FleetAnswer(reply_to.1).encode());
+        let datagram = |part| Datagram { to: vec![head.clone()], data: codec::encode(part).into() };
+        Ok(Some(answer(store, &query)?.iter().map(datagram).collect()))
+    }
+
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        self.peers.poll_timeout()
+    }
+
+    fn has_merged(&self) -> bool {
+        self.standing.has_merged && self.standing.restore == self.restore
+    }
+
+    /// Returns `false` if the disk is full.
+    fn save<D: Disk>(&mut self, store: &mut Store<D>) -> Result<bool, Error> {
+        let is_saved = |saved: &Option<Standing>| saved.as_ref() == Some(&self.standing);
+        if !is_saved(&self.saved) && self.standing.save(&mut store.log.disk)? {
+            self.saved = Some(self.standing.clone());
+        }
+        Ok(is_saved(&self.saved))
+    }
+
+    fn write<D: Disk>(&mut self, writes: Writes, store: &mut Store<D>) -> Result<bool, Error> {
+        if store.is_blocked() || !self.save(store)? {
+            return Ok(false);
+        }
+        for (slot, bytes) in writes {
+            values::write(store, slot, &bytes)?;
+            self.changes.note(slot);
+        }
+        store.spill().map(|()| true)
+    }
+
+    /// It goes only to a listed mirror's own address, so no stranger learns a nonce or a roster.
+    fn page<D: Disk>(
+        &mut self,
+        mirror: Address,
+        nonce: u64,
+        cursor: Cursor,
+        store: &mut Store<D>,
+    ) -> Result<Option<Datagram>, Error> {
+        let Some((node, _)) = self.peers.mirrors().find(|peer| peer.1 == mirror) else {
+            return Ok(None);
+        };
+        self.standing.note_reader(node, mirror);
+        let saved = self.saved.as_ref().map_or(&[][..], |saved| &saved.replaced);
+        if saved != self.standing.replaced && !self.save(store)? {
+            return Ok(None);
+        }
+        let run = self.changes.run;
+        let mut next = if cursor.run == run { cursor.next } else { 0 };
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        for (place, &slot) in self.changes.slots.range(next..).take(VALUES_PER_PAGE) {
+            let value = values::read(store, slot)?;
+            bytes += codec::encoded_len(&value);
+            if bytes > MAX_ROSTER_BYTES && !page.is_empty() {
+                break;
+            }
+            page.extend(value);
+            next = place + 1;
+        }
+        let is_last = self.changes.slots.range(next..).next().is_none();
+        let (cursor, has_vote) = (Cursor { run, next }, self.has_vote());
+        let head =
+            Envelope::Registers(Exchange::Page { nonce, cursor, is_last, has_vote }).encode();
+        let to = vec![(Route::control(mirror), head)];
+        Ok(Some(Datagram { to, data: codec::encode(&page).into() }))
+    }
+}
+
+impl Changes {
+    fn note(&mut self, slot: Address) {
+        let place = self.slots.last_key_value().map_or(0, |(last, _)| last + 1);
+        self.slots.insert(place, slot);
+        if let Some(old) = self.places.insert(slot, place) {
+            self.slots.remove(&old);
+        }
+    }
+
+    fn newest(&self) -> Option<Address> {
+        self.slots.last_key_value().map(|(_, &slot)| slot)
+    }
+}
+
+fn answer<D: Disk>(store: &mut Store<D>, query: &Query) -> Result<Vec<Registers>, Error> {
+    let mut successions = Vec::new();
+    for &key in &query.successors_of {
+        if successions.len() < MAX_SUCCESSIONS {
+            successions.extend(values::succession(store, key)?);
+        }
+    }
+    let rosters = Vec::from_iter(values::rosters(store, query.fleet)?.into_iter().map(|it| it.1));
+    let mut digests = rosters.iter().map(SealedRoster::digest);
+    let (digest, others) = (digests.next(), digests.collect());
+    let bare = Registers { digest, others, roster: None, successions };
+    let unknown = rosters.into_iter().filter(|roster| !query.known.contains(&roster.digest()));
+    let parts = Vec::from_iter(unknown.map(|it| Registers { roster: Some(it), ..bare.clone() }));
+    Ok(if parts.is_empty() { vec![bare] } else { parts })
+}

@@ -1,0 +1,160 @@
+//! Reading the other nodes' registers: whom to poll when, and how far each has been read.
+//!
+//! Reads are numbered. A peer has been *read for* a number once all that it held has come, in answer
+//! to a poll that was first sent after that number was given out.
+
+use sealrun_protocol::{
+    Address, Envelope, Rng, backoff,
+    fleet::{Cursor, Exchange},
+    quorum,
+    route::{Datagram, LinkCommand, MirrorInfo, Route},
+};
+use std::time::Duration;
+
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+/// While this mirror has no vote.
+const LONGEST_RETRY: Duration = Duration::from_secs(1);
+/// Between two polls of a peer that has no news.
+const INTERVAL: Duration = Duration::from_secs(10);
+/// The number of the read that begins as the mirror opens.
+const FIRST_READ: u64 = 1;
+/// A peer that has left this many polls unanswered is away, for the host's purposes.
+const SILENT_POLLS: u32 = 3;
+
+pub struct Peers {
+    own: Address,
+    /// `None` until the relay has listed the mirrors.
+    peers: Option<Vec<Peer>>,
+    list_at: Option<Duration>,
+    newest_read: u64,
+    rng: Rng,
+}
+
+#[derive(Clone, Default)]
+struct Peer {
+    node: String,
+    /// `None` for a node that has never been heard from. It may hold anything.
+    mirror: Option<Address>,
+    cursor: Cursor,
+    /// The open poll's nonce, and the newest read when it was first sent.
+    poll: Option<(u64, u64)>,
+    read_for: u64,
+    has_vote: bool,
+    /// Polls since it last answered with a vote.
+    polls: u32,
+    due_at: Duration,
+}
+
+impl Peers {
+    pub fn new(own: Address, rng: Rng) -> Self {
+        Self { own, peers: None, list_at: None, newest_read: FIRST_READ, rng }
+    }
+
+    pub fn handle_up(&mut self, now: Duration) {
+        self.list_at = Some(now);
+        self.begin_read(now);
+    }
+
+    /// A lab's own mirror is not in the relay's list, and has no peers.
+    pub fn handle_mirrors(&mut self, list: &[MirrorInfo], now: Duration) {
+        let address = |info: &MirrorInfo| info.keys.as_ref().map(|keys| keys.address());
+        let is_listed = list.iter().any(|info| address(info) == Some(self.own));
+        let others = list.iter().filter(|info| is_listed && address(info) != Some(self.own));
+        let peer = |info: &MirrorInfo| {
+            let (node, mirror) = (info.node.clone(), address(info));
+            let known = self.iter().find(|peer| peer.mirror == mirror).cloned();
+            Peer { node, mirror, ..known.unwrap_or_default() }
+        };
+        self.peers = Some(others.map(peer).collect());
+        // The relay sends each change, but any message may be lost.
+        let is_whole = self.iter().all(|peer| peer.mirror.is_some());
+        self.list_at = is_listed.then_some(now + if is_whole { INTERVAL } else { LONGEST_RETRY });
+    }
+
+    /// Returns the number to pass to [`Self::is_majority_read`].
+    pub fn begin_read(&mut self, now: Duration) -> u64 {
+        self.peers.iter_mut().flatten().for_each(|peer| peer.due_at = now);
+        self.newest_read += 1;
+        self.newest_read
+    }
+
+    pub fn awaits(&self, nonce: u64) -> bool {
+        self.iter().any(|peer| peer.poll.is_some_and(|(open, _)| open == nonce))
+    }
+
+    /// Call it once the page's values are stored.
+    pub fn handle_page(&mut self, page: &Exchange, now: Duration) {
+        let &Exchange::Page { nonce, cursor, is_last, has_vote } = page else { return };
+        for peer in self.peers.iter_mut().flatten() {
+            let Some((_, read)) = peer.poll.take_if(|(open, _)| *open == nonce) else { continue };
+            (peer.cursor, peer.has_vote) = (cursor, has_vote);
+            if has_vote {
+                peer.polls = 0;
+            }
+            if is_last {
+                peer.read_for = read;
+            }
+            if !is_last || read < self.newest_read {
+                peer.due_at = now;
+            } else if has_vote {
+                peer.due_at = now + INTERVAL;
+            }
+        }
+    }
+
+    pub fn due(&mut self, has_vote: bool, now: Duration) -> Vec<LinkCommand> {
+        let mut commands = Vec::new();
+        let mut asks_for_list = self.list_at.is_some_and(|at| at <= now);
+        for peer in self.peers.iter_mut().flatten().filter(|peer| peer.due_at <= now) {
+            let Some(to) = peer.mirror else { continue };
+            // It may be silent because it has a new disk, and so another address.
+            asks_for_list |= peer.poll.is_some() && peer.polls >= SILENT_POLLS;
+            let (nonce, _) = *peer.poll.get_or_insert_with(|| (self.rng.u64(), self.newest_read));
+            let limit = if has_vote { INTERVAL } else { LONGEST_RETRY };
+            peer.due_at = now + backoff(FIRST_RETRY, peer.polls, limit);
+            peer.polls = peer.polls.saturating_add(1);
+            let poll = Exchange::Poll { mirror: self.own, nonce, cursor: peer.cursor };
+            let datagram = Datagram::new(Route::control(to), Envelope::Registers(poll).encode());
+            commands.push(LinkCommand::Send(datagram));
+        }
+        if asks_for_list {
+            self.list_at = Some(now + if self.peers.is_some() { INTERVAL } else { LONGEST_RETRY });
+            commands.push(LinkCommand::ListMirrors);
+        }
+        commands
+    }
+
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        let reachable = self.iter().filter(|peer| peer.mirror.is_some());
+        reachable.map(|peer| peer.due_at).chain(self.list_at).min()
+    }
+
+    /// Each node that has been heard from, with its mirror.
+    pub fn mirrors(&self) -> impl Iterator<Item = (&str, Address)> {
+        self.iter().filter_map(|peer| Some((&*peer.node, peer.mirror?)))
+    }
+
+    pub fn is_alone(&self) -> bool {
+        self.peers.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    /// A majority would not do: the lost disk may have been one of only two that held a value.
+    pub fn are_all_read(&self) -> bool {
+        self.peers.is_some() && self.iter().all(|peer| peer.read_for >= FIRST_READ)
+    }
+
+    /// This mirror counts as one.
+    pub fn is_majority_read(&self, read: u64) -> bool {
+        let readers = self.iter().filter(|peer| peer.has_vote && peer.read_for >= read).count();
+        self.peers.as_ref().is_some_and(|peers| readers + 1 >= quorum::size(peers.len() + 1))
+    }
+
+    /// Whether each answers, and has a vote.
+    pub fn are_all_voting(&self) -> bool {
+        self.are_all_read() && self.iter().all(|peer| peer.has_vote && peer.polls < SILENT_POLLS)
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().flatten()
+    }
+}

@@ -1,0 +1,110 @@
+//! Mirrors that are away, or get new disks.
+
+use crate::net::{Net, User, claim};
+use sealrun_protocol::fleet::{Put, Succession};
+
+/// A worker that has yet to read the roster, and `eve`, who has joined.
+fn lab(seed: u64) -> (Net, [User; 3]) {
+    let (mut net, mut ada) = Net::new(seed);
+    let worker = net.add_worker(&mut ada);
+    let ticket = net.invite(&mut ada, "eve");
+    let eve = net.join(&ticket);
+    (net, [ada, worker, eve])
+}
+
+#[test]
+fn a_revocation_and_a_succession_outlive_every_disk() {
+    let (mut net, [mut ada, mut worker, _]) = lab(1);
+    net.read(&mut worker);
+    let ticket = net.invite(&mut ada, "bob");
+    net.up[2] = false;
+    net.edit(&mut ada, |edit| edit.revoke("eve"));
+    net.join(&ticket);
+    net.up[2] = true;
+    (0..3).for_each(|mirror| net.replace_disk(mirror));
+    net.cut_power();
+    net.read(&mut worker);
+    assert_eq!(worker.people(), ["ada", "bob"]);
+}
+
+#[test]
+fn a_new_or_restored_disk_has_no_vote_until_it_has_read_every_other() {
+    for is_restored in [false, true] {
+        let (mut net, [ada, ..]) = lab(1);
+        net.up[1] = false;
+        if is_restored {
+            net.cut_power();
+            net.mirrors[0].1.set_restore(Some(7));
+        } else {
+            net.replace_disk(0);
+            net.cut_power();
+        }
+        assert_eq!(net.try_ask(0, &ada, None, Vec::new()), None);
+        assert!(net.mirrors.iter().all(|(_, mirror)| !mirror.stats().may_lose_a_disk));
+        net.up[1] = true;
+        net.connect();
+        assert_eq!(net.ask(0, &ada, None), net.ask(1, &ada, None));
+        assert!(net.mirrors.iter().all(|(_, mirror)| mirror.stats().may_lose_a_disk));
+    }
+}
+
+#[test]
+fn a_new_disk_keeps_a_confirmed_roster_beside_one_that_was_given_up() {
+    for seed in 0..6 {
+        let (mut net, [mut ada, mut worker, _]) = lab(seed);
+        let mut bob = net.add_admin(&mut ada, "bob");
+        net.read(&mut bob);
+        let abandoned = net.seal(&mut bob, |edit| edit.appoint("eve").unwrap());
+        // The new disk reads its peers in the order of the list.
+        let (away, holder) = if seed % 2 == 0 { (1, 2) } else { (2, 1) };
+        net.up[away] = false;
+        net.plant(away, &ada, Put::Roster(abandoned));
+        net.edit(&mut ada, |edit| edit.revoke("eve"));
+        net.up[away] = true;
+        [0, holder, away].into_iter().for_each(|mirror| net.replace_disk(mirror));
+        net.read(&mut worker);
+        assert_eq!(worker.people(), ["ada", "bob"]);
+
+        assert_eq!(net.ask(0, &ada, None).others.len(), 1);
+        net.edit(&mut ada, |_| Ok(()));
+        assert!((0..3).all(|mirror| net.ask(mirror, &ada, None).others.is_empty()));
+    }
+}
+
+#[test]
+fn a_mirror_that_was_away_takes_nothing_that_a_majority_forbids() {
+    let (mut net, [mut ada, _, mut eve]) = lab(1);
+    let mut bob = net.add_admin(&mut ada, "bob");
+    let (next, thief) = (net.identity(), net.identity());
+    net.up[2] = false;
+    net.edit(&mut bob, |edit| edit.revoke("ada"));
+    eve.replica.hand_over(Succession::new(&eve.identity, &next), net.now);
+    net.settle(&mut [&mut eve]);
+
+    let revenge = net.seal(&mut ada, |edit| edit.revoke("bob").unwrap());
+    let puts = [Put::Roster(revenge), Put::Succession(Succession::new(&eve.identity, &thief))];
+    for put in puts {
+        assert_eq!(net.try_ask(2, &ada, Some(put), Vec::new()), None);
+    }
+    net.up[2] = true;
+    net.connect();
+    assert_eq!(net.ask(2, &ada, None), net.ask(0, &ada, None));
+    net.up[0] = false;
+    net.read(&mut bob);
+    let present = bob.replica.roster().party(eve.replica.membership().party).unwrap().address();
+    assert_eq!(present, Some(next.address()));
+}
+
+#[test]
+fn a_late_write_cannot_make_a_majority_with_a_disk_that_is_gone() {
+    let (mut net, [mut ada, ..]) = lab(1);
+    let ticket = net.invite(&mut ada, "bob");
+    let put = Put::Succession(claim(&ticket, &net.holder(&ticket)));
+    let voters = |net: &Net| Vec::from_iter(net.mirrors.iter().map(|it| it.1.identity().address()));
+    let before = voters(&net);
+    assert!(net.try_ask(0, &ada, Some(put.clone()), before.clone()).is_some());
+    net.replace_disk(0);
+    net.cut_power();
+    assert_eq!(net.try_ask(1, &ada, Some(put.clone()), before), None);
+    assert!(net.try_ask(1, &ada, Some(put), voters(&net)).is_some());
+}
