@@ -100,7 +100,7 @@ fn worker(options: &Options, dir: &Path, share: usize) -> io::Result<()> {
     let task: Task = toml::from_str(&task).map_err(io::Error::other)?;
     let (sender, results) = mpsc::channel();
     let (slots, sandbox) = (options.slots, !options.no_sandbox);
-    let config = Config { dir: dir.into(), slots, private: Vec::new(), sandbox };
+    let config = Config { dir: dir.into(), slots, private: Vec::new(), siblings: None, sandbox };
     let runner = Runner::start(config, move |finished| drop(sender.send(finished)))?;
     wait_for_the_start()?;
     let launch = |number: usize| {

@@ -1,5 +1,7 @@
 //! Turning the workspace of a task that has ended into its job's `out/`.
 
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::fs;
 use std::io;
 use std::os::unix::fs::symlink;
@@ -20,6 +22,14 @@ const GLOB: MatchOptions = MatchOptions {
     require_literal_separator: true,
     require_literal_leading_dot: true,
 };
+
+/// What becomes of the files that a task left in `HOME` and `TMPDIR`.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Scratch {
+    Delete,
+    /// They may be all that a reagent gave.
+    Keep,
+}
 
 pub struct Collection<'a> {
     folders: &'a Folders,
@@ -45,12 +55,12 @@ impl<'a> Collection<'a> {
 
     /// Returns the bytes in the files. An error may pass, and another run then carries on.
     /// Whatever can never be moved stays in the workspace, and the remarks say so.
-    pub fn run(&mut self, outputs: &[String]) -> io::Result<u64> {
-        let collected = self.collect(outputs);
+    pub fn run(&mut self, outputs: &[String], scratch: Scratch) -> io::Result<u64> {
+        let collected = self.collect(outputs, scratch);
         Ok(self.unless_lasting("its files", collected)?.unwrap_or(0))
     }
 
-    fn collect(&mut self, outputs: &[String]) -> io::Result<u64> {
+    fn collect(&mut self, outputs: &[String], scratch: Scratch) -> io::Result<u64> {
         self.workspace.parent().into_iter().for_each(os::unlock);
         make_real_dir(self.workspace)?;
         make_real_dir(&self.out)?;
@@ -66,7 +76,9 @@ impl<'a> Collection<'a> {
             }
         }
         let bytes = self.survey(outputs)?;
-        self.name_files_in_home()?;
+        for (part, variable) in [(HOME, "HOME"), (TMP, "TMPDIR")] {
+            self.settle_scratch(part, variable, scratch, bytes == 0)?;
+        }
         if fs::remove_dir(&self.out).is_err() && !folders::names_in(&self.out)?.is_empty() {
             folders::make_dir(&self.folders.job(self.job))?;
             fs::rename(&self.out, self.folders.job(self.job).join(OUT))?;
@@ -87,21 +99,49 @@ impl<'a> Collection<'a> {
         Ok(())
     }
 
-    /// A tool may put its results in `HOME` by default. Settings and caches start with a dot.
-    fn name_files_in_home(&mut self) -> io::Result<()> {
-        let home = self.workspace.join(HOME);
-        if !if_present(fs::symlink_metadata(&home))?.is_some_and(|meta| meta.is_dir()) {
+    /// A tool may put its results there by default. Settings and caches start with a dot, so they
+    /// count only if they may be all that a reagent gave.
+    fn settle_scratch(
+        &mut self,
+        part: &str,
+        variable: &str,
+        scratch: Scratch,
+        is_out_empty: bool,
+    ) -> io::Result<()> {
+        let dir = self.workspace.join(part);
+        let counts_hidden = scratch == Scratch::Keep && is_out_empty;
+        let mut names = BTreeSet::new();
+        os::unlock(&dir);
+        os::walk(&dir, |entry| {
+            entry.unlock();
+            let Some(top) = entry.path.iter().next().map(OsStr::to_string_lossy) else {
+                return Ok(());
+            };
+            if entry.bytes() > 0 && (counts_hidden || !top.starts_with('.')) {
+                names.insert(top.into_owned());
+            }
+            Ok(())
+        })?;
+        if names.is_empty() {
             return Ok(());
         }
-        os::unlock(&home);
-        let mut names = folders::names_in(&home)?;
-        names.retain(|name| !name.to_string_lossy().starts_with('.'));
-        names.sort();
         let more = if names.len() > MAX_NAMED_FILES { " and more" } else { "" };
-        names.truncate(MAX_NAMED_FILES);
-        if !names.is_empty() {
-            self.remarks.note(format!("it left {names:?}{more} in HOME, which is deleted"));
+        let names = Vec::from_iter(names.into_iter().take(MAX_NAMED_FILES));
+        let mut fate = "deleted";
+        if scratch == Scratch::Keep {
+            let kept = self.folders.kept_scratch(self.job);
+            folders::make_dir(&kept)?;
+            // A restored backup can bring a second one.
+            let is_free = |name: &PathBuf| fs::symlink_metadata(name).is_err();
+            let others = (1..).map(|n: u32| kept.join(format!("{part}.{n}")));
+            let to = [kept.join(part)].into_iter().chain(others).find(is_free);
+            fs::rename(dir, to.unwrap_or_default())?;
+            if let Err(error) = os::sync_tree(&kept) {
+                self.remarks.note(format!("what it left in {variable} is not synced: {error}"));
+            }
+            fate = "kept on the worker, whose owner can get it with `sealrun worker kept`";
         }
+        self.remarks.note(format!("it left {names:?}{more} in {variable}, which is {fate}"));
         Ok(())
     }
 

@@ -9,6 +9,8 @@
 //! jobs/JOB.started   the task's program was seen to run
 //! jobs/JOB.stop      tells an earlier worker's shim to cancel the job
 //! handovers/         what shims wrote down when their worker had gone
+//! incoming/          jobs' folders on their way from another copy of this one
+//! left/JOB.scratch/  what a job left in home/ and tmp/, if that may be all that a reagent gave
 //! left/              what was found in a slot and is in no result. Only the owner deletes it
 //! ```
 
@@ -17,14 +19,16 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use sealrun_protocol::{JobId, message::Stream};
+use sealrun_protocol::{Hash, JobId, message::Stream};
 
-use crate::collect::{self, Collection};
+use crate::collect::{self, Collection, Scratch};
+use crate::slot::JobFiles;
 use crate::{Finished, Output, Remarks, os};
 
 /// Holds the slots. Release 0.1.0 kills the tasks in its own such folder, and empties it, before it
 /// finds that the journal is too new for it. So this has another name, and its tasks another mark.
 pub const SLOTS: &str = "work";
+const HANDOVERS: &str = "handovers";
 const RELEASED_SLOTS: &str = "slots";
 
 /// The parts of a workspace.
@@ -67,13 +71,13 @@ impl Folders {
     }
 
     /// The mark of its shims and their tasks.
-    pub fn mark(&self) -> os::Mark {
-        os::Mark::of(&self.name.join(SLOTS))
+    pub fn mark(&self) -> os::FolderMark {
+        os::FolderMark::of(&self.name.join(SLOTS))
     }
 
     /// The mark of release 0.1.0's tasks.
-    pub fn released_mark(&self) -> os::Mark {
-        os::Mark::of(&self.name)
+    pub fn released_mark(&self) -> os::FolderMark {
+        os::FolderMark::of(&self.name)
     }
 
     pub fn slot(&self, slot: u16) -> PathBuf {
@@ -108,8 +112,22 @@ impl Folders {
         self.job(job).with_extension("stop")
     }
 
-    pub fn handovers(&self) -> PathBuf {
-        self.root.join("handovers")
+    pub fn handover(&self, name: &str) -> PathBuf {
+        self.root.join(HANDOVERS).join(name)
+    }
+
+    pub fn handover_names(&self) -> io::Result<Vec<String>> {
+        let names = names_in(&self.root.join(HANDOVERS))?;
+        Ok(names.iter().filter_map(|name| Some(name.to_str()?.into())).collect())
+    }
+
+    /// Where a job's folder is put together when it comes from another copy of the runner's.
+    pub fn incoming(&self, job: JobId) -> PathBuf {
+        self.root.join(format!("incoming/{job}"))
+    }
+
+    pub fn kept_scratch(&self, job: JobId) -> PathBuf {
+        self.left().join(format!("{job}.scratch"))
     }
 
     pub fn log(&self, job: JobId, stream: Stream) -> PathBuf {
@@ -158,7 +176,8 @@ impl Folders {
         }
         let workspace = self.left().join(short_name(job));
         if if_present(fs::symlink_metadata(&workspace))?.is_some() {
-            Collection::new(self, job, &workspace, remarks).run(&[])?;
+            // Nothing says any longer whether it used a reagent.
+            Collection::new(self, job, &workspace, remarks).run(&[], Scratch::Keep)?;
             collect::remove_scratch(&workspace);
         }
         if !self.job(job).try_exists()? {
@@ -169,20 +188,6 @@ impl Folders {
         }
         make_dir(&self.job(job).join(OUT))?;
         Ok(Output::Folder(self.full_name(&self.job(job))))
-    }
-
-    /// Puts an end that no worker will take where a salvage finds it.
-    pub fn keep_logs(&self, Finished { job, end, output, .. }: &Finished) -> io::Result<()> {
-        if !end.may_have_run() {
-            return Ok(());
-        }
-        if let Output::Memory { stdout, stderr } = output {
-            make_dir(&self.job(*job))?;
-            for (stream, bytes) in [(Stream::Stdout, stdout), (Stream::Stderr, stderr)] {
-                open_private(&self.log(*job, stream))?.write_all(bytes)?;
-            }
-        }
-        open_private(&self.started(*job)).map(drop)
     }
 
     /// Version 0.1 ran jobs in the slot itself, and named the last one and the boot in the lock
@@ -229,6 +234,29 @@ impl Folders {
             Err(error) if is_lasting(&error) => Ok(None),
             moved => Ok(moved?.map(|()| to)),
         }
+    }
+}
+
+impl JobFiles for Folders {
+    fn fingerprint(&self, job: JobId) -> io::Result<Hash> {
+        os::fingerprint(&self.job(job))
+    }
+
+    fn sync(&mut self, job: JobId) -> io::Result<()> {
+        os::sync_tree(&self.job(job))
+    }
+
+    fn keep_logs(&mut self, Finished { job, end, output, .. }: &Finished) -> io::Result<()> {
+        if !end.may_have_run() {
+            return Ok(());
+        }
+        if let Output::Memory { stdout, stderr } = output {
+            make_dir(&self.job(*job))?;
+            for (stream, bytes) in [(Stream::Stdout, stdout), (Stream::Stderr, stderr)] {
+                open_private(&self.log(*job, stream))?.write_all(bytes)?;
+            }
+        }
+        open_private(&self.started(*job)).map(drop)
     }
 }
 

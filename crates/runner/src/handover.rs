@@ -12,12 +12,11 @@ use std::path::Path;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{Hash, JobId};
 
-use crate::folders::{self, Folders};
-use crate::{Finished, Output, SupervisorId, os, wire};
+use crate::{Finished, SupervisorId, folders, wire};
 
 const VERSION: u8 = 1;
 
-#[derive(Debug, PartialEq, Encode, Decode)]
+#[derive(Debug, Clone, PartialEq, Encode, Decode)]
 pub struct Handover {
     #[n(0)]
     pub supervisor: SupervisorId,
@@ -32,7 +31,7 @@ pub struct Handover {
     pub running: Option<(u16, JobId)>,
 }
 
-#[derive(Debug, PartialEq, Encode, Decode)]
+#[derive(Debug, Clone, PartialEq, Encode, Decode)]
 pub struct Exit {
     #[n(0)]
     pub finished: Finished,
@@ -42,7 +41,7 @@ pub struct Exit {
 }
 
 impl Handover {
-    pub fn write(&self, path: &Path, slot: u16) -> io::Result<()> {
+    pub(crate) fn write(&self, path: &Path, slot: u16) -> io::Result<()> {
         let dir = path.parent().unwrap_or(path);
         folders::make_dir(dir)?;
         let draft = path.with_added_extension(format!("draft-{slot}"));
@@ -53,8 +52,8 @@ impl Handover {
         [dir, &dir.join("..")].iter().try_for_each(|dir| File::open(dir)?.sync_all())
     }
 
-    pub fn is_draft(name: &Path) -> bool {
-        name.extension().is_some_and(|end| end.to_string_lossy().starts_with("draft-"))
+    pub fn is_draft(name: &str) -> bool {
+        name.contains(".draft-")
     }
 
     /// `None` if it is damaged, or of a version that this one does not know.
@@ -70,23 +69,10 @@ impl Handover {
     }
 }
 
-impl Exit {
-    /// Syncs the job's output, if that is a folder.
-    pub fn vouching_for(finished: Finished, folders: &Folders) -> io::Result<Self> {
-        let mut fingerprint = None;
-        if let Output::Folder(_) = finished.output {
-            let folder = folders.job(finished.job);
-            fingerprint = Some(os::fingerprint(&folder)?);
-            os::sync_tree(&folder)?;
-        }
-        Ok(Self { finished, fingerprint })
-    }
-}
-
 #[test]
 fn the_first_version_stays_readable_and_any_damage_shows() {
     let (job, supervisor) = (JobId([7; 32]), SupervisorId(9));
-    let output = Output::Memory { stdout: b"out".into(), stderr: Vec::new() };
+    let output = crate::Output::Memory { stdout: b"out".into(), stderr: Vec::new() };
     let finished = Finished { output, ..Finished::unstarted(job, crate::End::Exited(3)) };
     let exits = vec![Exit { finished, fingerprint: Some(Hash([8; 32])) }];
     let handover =

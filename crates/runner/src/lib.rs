@@ -13,6 +13,7 @@
 //! write a *handover*, from which the next worker's runner [adopts](Runner::adopt) the jobs.
 
 mod adoption;
+mod claims;
 mod collect;
 mod folders;
 mod handover;
@@ -21,9 +22,12 @@ mod inputs;
 mod os;
 mod queue;
 mod runner;
+mod shared;
 mod shim;
+mod slot;
 mod supervisor;
 mod task;
+mod verdict;
 mod wire;
 
 use std::path::PathBuf;
@@ -33,18 +37,35 @@ use minicbor::{Decode, Encode};
 use sealrun_protocol::JobId;
 
 pub use adoption::{kill_tasks_in, shims_in};
-pub use os::remove_tree;
+pub use os::{Siblings, remove_tree};
 pub use runner::{Config, Runner};
 pub use shim::helper_main;
 pub use task::{Launch, ParamError, PauseScope, Task, Tasks, ValueError};
+
+/// The decisions of a runner and its shims, with no I/O of their own.
+pub mod machine {
+    pub use crate::adoption::{Adoption, Host};
+    pub use crate::claims::{Claims, Words};
+    pub use crate::handover::Handover;
+    pub use crate::queue::{Queue, Wires};
+    pub use crate::slot::{Draft, JobFiles, Slot};
+    pub use crate::verdict::{Status, Verdict};
+    pub use crate::wire::{Offer, Stop, Ticket};
+}
 
 /// A variable with the ID of a process, such as a test, that no daemon or task may outlive.
 pub const PARENT_VARIABLE: &str = "SEALRUN_PARENT_PID";
 
 /// Names one [`Runner`] and its shims. It is random, and no other runner ever takes it up.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Encode, Decode)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 #[cbor(transparent)]
 pub struct SupervisorId(#[n(0)] pub u64);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ShimId {
+    pub supervisor: SupervisorId,
+    pub slot: u16,
+}
 
 /// A job that the journal shows as started by an earlier worker.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -88,7 +109,7 @@ pub struct Remarks {
     /// With [`End::NotStarted`]: the fault is the machine's or the program's, and not the job's.
     #[n(3)]
     pub may_start_later: bool,
-    /// The job was adopted, and its folder is not as its shim left it.
+    /// Its folder is not, or may not be, as its task and its shim left it.
     #[n(4)]
     pub unvouched: bool,
 }
@@ -152,7 +173,8 @@ impl End {
 }
 
 impl Finished {
-    fn unstarted(job: JobId, end: End) -> Self {
+    /// With no output.
+    pub fn unstarted(job: JobId, end: End) -> Self {
         let (ran_for, cpu_time, output, remarks) = Default::default();
         Self { job, end, ran_for, cpu_time, output, remarks }
     }

@@ -2,35 +2,30 @@
 //!
 //! Offers wait in one socket that every shim reads, so a free slot takes its next launch
 //! without asking. Reading an offer gives no right to run it: the shim must also win its
-//! [claim](crate::os::Claims). That is what makes a recall exact, and what says which job a dead
+//! [claim](Claims). That is what makes a recall exact, and what says which job a dead
 //! shim had. A claim stands until the job's outcome is committed, so a job without one never ran.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use sealrun_protocol::JobId;
 
-use crate::adoption::Adoption;
-use crate::os::{Bell, Channel, Claims};
-use crate::wire::{self, Offer, Stop, Ticket};
+use crate::claims::Claims;
+use crate::wire::{Offer, Stop, Ticket};
 use crate::{End, Finished, Launch};
 
 /// How many offers may wait, beyond those that are running.
 const WAITING: usize = 256;
 
-/// The queue, and the way to tell the supervisor that it has something to do.
-pub struct SharedQueue {
-    queue: Mutex<Queue>,
-    adoption: Mutex<Adoption>,
-    pub bell: Bell,
-    pub on_delay: OnceLock<OnDelay>,
+/// How the queue reaches the shims.
+pub trait Wires {
+    /// To whichever shim reads it first. Fails with `WouldBlock` if there is no room.
+    fn offer(&mut self, offer: &Offer) -> io::Result<()>;
+    fn stop(&mut self, slot: u16, stop: Stop);
 }
 
-type OnDelay = Box<dyn Fn(JobId, Option<String>) + Send + Sync>;
-
-pub struct Queue {
-    offers: Channel,
+pub struct Queue<W> {
+    pub wires: W,
     claims: Claims,
     backlog: VecDeque<Launch>,
     /// In the socket, or claimed and not yet reported.
@@ -38,8 +33,8 @@ pub struct Queue {
     /// Reported, and not yet acknowledged.
     reported: HashMap<JobId, Ticket>,
     slots: usize,
-    /// The way to each slot's shim, if it has one.
-    shims: BTreeMap<u16, Arc<Channel>>,
+    /// The slots that have a shim.
+    shims: BTreeSet<u16>,
     /// The slots that earlier workers' shims still have.
     taken: Vec<u16>,
     is_killing: bool,
@@ -48,67 +43,33 @@ pub struct Queue {
     closed: bool,
 }
 
-impl SharedQueue {
-    pub fn new(
-        offers: Channel,
-        claims: Claims,
-        slots: u16,
-        adoption: Adoption,
-    ) -> io::Result<Self> {
-        let queue = Queue {
-            offers,
+impl<W: Wires> Queue<W> {
+    pub fn new(wires: W, claims: Claims, slots: u16, taken: Vec<u16>) -> Self {
+        Self {
+            wires,
             claims,
             backlog: VecDeque::new(),
             offered: BTreeMap::new(),
             reported: HashMap::new(),
             slots: slots.into(),
-            shims: BTreeMap::new(),
-            taken: adoption.taken_slots(),
+            shims: BTreeSet::new(),
+            taken,
             is_killing: false,
             finished: Vec::new(),
             closed: false,
-        };
-        Ok(Self {
-            queue: Mutex::new(queue),
-            adoption: Mutex::new(adoption),
-            on_delay: OnceLock::new(),
-            bell: Bell::new()?,
-        })
-    }
-
-    /// For the supervisor.
-    pub fn with<T>(&self, action: impl FnOnce(&mut Queue) -> T) -> T {
-        action(&mut self.queue.lock().unwrap_or_else(PoisonError::into_inner))
-    }
-
-    pub fn adoption(&self) -> MutexGuard<'_, Adoption> {
-        self.adoption.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    /// Takes the ends that earlier workers' shims have handed over, and the slots that they left.
-    pub fn look_at_adopted(&self) {
-        let mut adoption = self.adoption();
-        let ends = adoption.look();
-        self.with(|queue| {
-            queue.finished.extend(ends);
-            queue.taken = adoption.taken_slots();
-        });
-    }
-
-    /// For everyone else: also wakes the supervisor, if it is needed.
-    pub fn change<T>(&self, action: impl FnOnce(&mut Queue) -> T) -> T {
-        let (result, needed) = self.with(|queue| {
-            let result = action(queue);
-            (result, queue.closed || !queue.finished.is_empty() || queue.wanted_slot().is_some())
-        });
-        if needed {
-            self.bell.ring();
         }
-        result
     }
-}
 
-impl Queue {
+    /// Takes the ends that earlier workers' shims have handed over, and the slots that they keep.
+    pub fn handle_adopted(&mut self, ends: Vec<Finished>, taken: Vec<u16>) {
+        self.finished.extend(ends);
+        self.taken = taken;
+    }
+
+    pub fn needs_supervisor(&self) -> bool {
+        self.closed || !self.finished.is_empty() || self.wanted_slot().is_some()
+    }
+
     pub fn push(&mut self, launch: Launch) {
         // Only a job that did not run is launched again, and its old end must not be handed over.
         self.acknowledge(launch.job);
@@ -156,7 +117,9 @@ impl Queue {
     pub fn kill_all(&mut self) {
         self.is_killing = true;
         self.end_waiting(|job| Finished::unstarted(job, End::Cancelled { started: false }));
-        self.offered.keys().for_each(|&ticket| self.stop(ticket, false));
+        Vec::from_iter(self.offered.keys().copied())
+            .into_iter()
+            .for_each(|it| self.stop(it, false));
     }
 
     /// Ends every launch that has no slot yet.
@@ -198,8 +161,7 @@ impl Queue {
         {
             let ticket = self.claims.issue(launch.job);
             let offer = Offer { ticket, launch };
-            let sent = wire::encode(&offer).and_then(|bytes| self.offers.try_send(&bytes));
-            let Err(error) = sent else {
+            let Err(error) = self.wires.offer(&offer) else {
                 self.offered.insert(ticket, offer.launch);
                 continue;
             };
@@ -233,11 +195,11 @@ impl Queue {
         if self.shims.len() + self.taken.len() >= self.slots {
             return None;
         }
-        (0..).find(|slot| !self.shims.contains_key(slot) && !self.taken.contains(slot))
+        (0..).find(|slot| !self.shims.contains(slot) && !self.taken.contains(slot))
     }
 
-    pub fn add_shim(&mut self, slot: u16, channel: Arc<Channel>) {
-        self.shims.insert(slot, channel);
+    pub fn add_shim(&mut self, slot: u16) {
+        self.shims.insert(slot);
     }
 
     /// Forgets a dead shim, and returns what it had claimed and not reported.
@@ -261,11 +223,9 @@ impl Queue {
         }
     }
 
-    fn stop(&self, ticket: Ticket, politely: bool) {
-        let slot = self.claims.holder(ticket);
-        if let Some(shim) = slot.and_then(|slot| self.shims.get(&slot)) {
-            // This fails only if the shim is dead, or has many earlier stops still to read.
-            let _ = wire::encode(&Stop { ticket, politely }).and_then(|m| shim.try_send(&m));
+    fn stop(&mut self, ticket: Ticket, politely: bool) {
+        if let Some(slot) = self.claims.holder(ticket) {
+            self.wires.stop(slot, Stop { ticket, politely });
         }
     }
 }

@@ -8,12 +8,12 @@ use std::thread::{self, JoinHandle};
 
 use sealrun_protocol::{JobId, Rng, message::Stream};
 
-use crate::adoption::{self, Adoption};
+use crate::adoption::{self, RealHost};
 use crate::folders::Folders;
-use crate::queue::SharedQueue;
+use crate::shared::SharedQueue;
 use crate::supervisor::Supervisor;
 use crate::wire::Setup;
-use crate::{Adoptee, Finished, Launch, Output, SupervisorId, os};
+use crate::{Adoptee, Finished, Launch, Output, Siblings, SupervisorId, os};
 
 const MAX_SLOTS: u16 = 4096;
 
@@ -25,6 +25,8 @@ pub struct Config {
     pub slots: u32,
     /// Files and folders that tasks must not read. `dir` is always one of them.
     pub private: Vec<PathBuf>,
+    /// More folders that tasks must not read, which may come and go.
+    pub siblings: Option<Siblings>,
     /// With `false`, tasks can do all that the worker's account can.
     pub sandbox: bool,
 }
@@ -52,7 +54,7 @@ impl Runner {
         let slots =
             slots.ok_or_else(|| io::Error::other(format!("`slots` must be 1 to {MAX_SLOTS}")))?;
         let folders = Folders::create(&config.dir)?;
-        let adoption = Adoption::begin(folders.clone())?;
+        let host = RealHost::open(folders.clone())?;
         // In the range of a lock's length.
         let id = SupervisorId(1 + Rng::system().below(1 << 62));
 
@@ -68,9 +70,10 @@ impl Runner {
             supervisor: id,
             worker_pid: std::process::id(),
             private: config.sandbox.then_some(private),
+            siblings: config.siblings,
             open_files: os::raise_open_files(),
         };
-        let supervisor = Supervisor::start(setup, slots, adoption)?;
+        let supervisor = Supervisor::start(setup, slots, host)?;
         let queue = supervisor.queue();
         let thread = thread::Builder::new().name("runner".into());
         let supervisor = Some(thread.spawn(move || supervisor.run(on_finished))?);
@@ -91,7 +94,7 @@ impl Runner {
     /// Takes over from earlier workers, once. Each of these jobs gives exactly one [`Finished`],
     /// and every other task that they left is killed, with its output kept among the leftovers.
     pub fn adopt(&self, jobs: Vec<Adoptee>) {
-        self.0.queue.adoption().adopt(jobs);
+        self.0.queue.adoption(|adoption, _| adoption.adopt(jobs));
         self.0.queue.look_at_adopted();
         self.0.queue.bell.ring();
     }
@@ -100,7 +103,7 @@ impl Runner {
     /// 65,536 can be.
     pub fn acknowledge(&self, job: JobId) {
         self.0.queue.change(|queue| queue.acknowledge(job));
-        self.0.queue.adoption().acknowledge(job);
+        self.0.queue.adoption(|adoption, host| adoption.acknowledge(host, job));
     }
 
     /// Whether the journal may hold starts that name this runner. If not, and no job is
@@ -123,13 +126,13 @@ impl Runner {
     /// that has no slot yet ends without starting. Other jobs are ignored.
     pub fn cancel(&self, job: JobId) {
         self.0.queue.change(|queue| queue.cancel(job));
-        self.0.queue.adoption().cancel(job);
+        self.0.queue.adoption(|adoption, _| adoption.cancel(job));
     }
 
     /// Ends every launch and adopted job, with SIGKILL at once. Each still gives its [`Finished`].
     pub fn kill_all(&self) {
         self.0.queue.change(|queue| queue.kill_all());
-        self.0.queue.adoption().kill_all();
+        self.0.queue.adoption(|adoption, host| adoption.kill_all(host));
     }
 
     /// Where the caller puts the job's inputs before it launches. They go when the job ends.

@@ -6,13 +6,16 @@ use std::process::Child;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crate::adoption::{Adoption, LOOK_EVERY};
+use crate::adoption::RealHost;
+use crate::claims::{Claims, MAX_CELLS};
 use crate::folders::Folders;
-use crate::os::{self, Channel, Claims};
-use crate::queue::SharedQueue;
+use crate::os::{self, Channel, SharedWords};
+use crate::shared::SharedQueue;
 use crate::wire::{self, MAX_MESSAGE_BYTES, Report, Setup, Ticket};
 use crate::{End, Finished, shim};
 
+/// How often earlier shims are looked at, for as long as there are any.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// An idle runner keeps one shim, so that its next job need not wait for one.
 const RETIRE_AFTER: Duration = Duration::from_secs(60);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
@@ -53,10 +56,11 @@ struct ShimHandle {
 
 impl Supervisor {
     /// Also starts the first shim, which shows whether the sandbox works here.
-    pub fn start(setup: Setup, slots: u16, adoption: Adoption) -> io::Result<Self> {
+    pub fn start(setup: Setup, slots: u16, host: RealHost) -> io::Result<Self> {
         let (ours, offers) = Channel::pair()?;
-        let (table, claims) = Claims::create()?;
-        let queue = Arc::new(SharedQueue::new(ours, table, slots, adoption)?);
+        let claims = SharedWords::create(Claims::words_for(MAX_CELLS))?;
+        let table = Claims::new(Arc::new(SharedWords::open(&claims)?));
+        let queue = Arc::new(SharedQueue::new(ours, table, slots, host)?);
         let buffer = vec![0; MAX_MESSAGE_BYTES];
         let mut this = Self {
             setup,
@@ -87,7 +91,7 @@ impl Supervisor {
 
     pub fn run(mut self, on_finished: impl Fn(Finished)) {
         loop {
-            let is_adopting = self.queue.adoption().needs_looks();
+            let is_adopting = self.queue.adoption(|adoption, _| adoption.needs_looks());
             if is_adopting && self.looked_at.elapsed() >= LOOK_EVERY {
                 self.queue.look_at_adopted();
                 self.looked_at = Instant::now();
@@ -175,7 +179,10 @@ impl Supervisor {
         ours.send_with_file(&setup, self.claims.as_fd())?;
         let process = os::spawn_self(shim::FLAG, self.offers.as_fd(), theirs.as_fd())?;
         let channel = Arc::new(ours);
-        self.queue.with(|queue| queue.add_shim(slot, channel.clone()));
+        self.queue.with(|queue| {
+            queue.wires.shims.insert(slot, channel.clone());
+            queue.add_shim(slot);
+        });
         let trouble = Some("a shim died as it started: does `main` call `helper_main`?".into());
         self.shims.push(ShimHandle { slot, process, channel, trouble, may_pass: false });
         Ok(())
@@ -198,6 +205,7 @@ impl Supervisor {
                 for mut shim in self.shims.drain(1..) {
                     let _ = shim.process.kill();
                     let _ = shim.process.wait();
+                    queue.wires.shims.remove(&shim.slot);
                     queue.remove_shim(shim.slot);
                 }
             }
@@ -207,12 +215,14 @@ impl Supervisor {
     fn reap(&mut self, mut shim: ShimHandle) {
         let _ = shim.process.kill();
         let _ = shim.process.wait();
-        let lost = self.queue.with(|queue| queue.remove_shim(shim.slot));
+        let lost = self.queue.with(|queue| {
+            queue.wires.shims.remove(&shim.slot);
+            queue.remove_shim(shim.slot)
+        });
         if !lost.is_empty() {
             tracing::warn!(slot = shim.slot, "a shim died with a job in its slot");
-            while let Err(error) =
-                Folders::at(self.setup.dir.clone()).mark().kill_marked(|slot| slot == shim.slot)
-            {
+            let ours = Folders::at(self.setup.dir.clone()).mark();
+            while let Err(error) = os::kill_marked(|it| it.is_of(ours) && it.slot() == shim.slot) {
                 tracing::warn!(%error, "cannot yet kill a dead shim's task");
                 std::thread::sleep(RETRY_AFTER);
             }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::JobId;
 
-use crate::{Finished, Launch, SupervisorId};
+use crate::{Finished, Launch, Siblings, SupervisorId};
 
 /// More than a socket's default buffer carries, so no message is cut short.
 pub const MAX_MESSAGE_BYTES: usize = 256 * 1024;
@@ -32,6 +32,8 @@ pub struct Setup {
     pub open_files: Option<u64>,
     #[n(5)]
     pub supervisor: SupervisorId,
+    #[n(6)]
+    pub siblings: Option<Siblings>,
 }
 
 /// Sent on the queue that all shims share.

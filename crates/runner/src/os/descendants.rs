@@ -1,19 +1,15 @@
 //! Finding and ending all the processes of a task.
 
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::process::ExitStatusExt;
-use std::path::Path;
-use std::process::{Child, ExitStatus};
+use std::process::Child;
 use std::time::Duration;
 use std::{fs, io, mem, ptr};
 
-use rustix::io::Errno;
-use rustix::process::{self, Pid, PidfdFlags, Resource, Rlimit, Signal};
+use rustix::process::{self, Pid, PidfdFlags, Signal};
 
-use super::procfs::Activity;
-use super::{Process, check, wait_readable};
-use crate::End;
+use super::procfs::{self, Activity};
+use super::{Process, check};
+use crate::verdict::Status;
 
 pub fn is_parent(pid: u32) -> bool {
     std::os::unix::process::parent_id() == pid
@@ -33,11 +29,11 @@ pub fn resume(child: &Child) {
 /// A shim's descendants. Readable when a child has ended.
 pub struct Children(OwnedFd);
 
-pub struct Reaped {
-    /// How the task's own process ended, if it just did.
-    pub end: Option<End>,
-    pub cpu_time: Duration,
-    pub none_left: bool,
+pub enum Reaped {
+    /// The task's own process. An error says why it never became the task's program.
+    Task(Result<Status, String>),
+    /// An orphan that did not exit with 0, and its program's name.
+    Failed(Pid, String, Status),
 }
 
 impl Children {
@@ -66,29 +62,39 @@ impl Children {
         }
     }
 
-    /// Collects every child that has ended.
-    pub fn reap(&self, task: &mut Process) -> Reaped {
+    /// Collects every child that has ended, and adds up what they used. Also returns whether none
+    /// is left.
+    pub fn reap(&self, task: &mut Process, cpu_time: &mut Duration) -> (Vec<Reaped>, bool) {
         let _ = rustix::io::read(self, &mut [0; size_of::<libc::signalfd_siginfo>()]);
-        let (mut end, mut cpu_time) = (None, Duration::ZERO);
+        let mut reaped = Vec::new();
         loop {
-            // SAFETY: all zeros is a valid `rusage`, and the call only fills in it and `status`.
-            let (pid, status, usage) = unsafe {
-                let (mut status, mut usage) = (0, mem::zeroed());
-                (check(libc::wait4(-1, &mut status, libc::WNOHANG, &mut usage)), status, usage)
-            };
-            match pid.map(|pid| Pid::from_raw(pid as i32)) {
-                Ok(Some(pid)) => {
-                    cpu_time += duration(usage.ru_utime) + duration(usage.ru_stime);
-                    if task.is(pid) {
-                        end = task.ended(ExitStatus::from_raw(status));
-                    }
-                }
+            // Looked at first, since `/proc` describes a process only until it is reaped.
+            let (pid, status) = match next_ended() {
+                Ok(Some(ended)) => ended,
                 other => {
-                    let none_left = other.is_err_and(|e| e.raw_os_error() == Some(libc::ECHILD));
-                    return Reaped { end, cpu_time, none_left };
+                    return (reaped, other.is_err_and(|e| e.raw_os_error() == Some(libc::ECHILD)));
                 }
+            };
+            if task.is(pid) {
+                reaped.push(Reaped::Task(task.ended(status)));
+            } else if status != Status::Code(0) {
+                reaped.push(Reaped::Failed(pid, procfs::name(pid), status));
             }
+            // SAFETY: all zeros is a valid `rusage`, and the call only fills it in.
+            let usage = unsafe {
+                let mut usage = mem::zeroed();
+                libc::wait4(pid.as_raw_pid(), ptr::null_mut(), libc::WNOHANG, &mut usage);
+                usage
+            };
+            *cpu_time += duration(usage.ru_utime) + duration(usage.ru_stime);
         }
+    }
+
+    /// Those that have been sent SIGKILL.
+    pub fn doomed(&self) -> Vec<Pid> {
+        let mut doomed = Vec::new();
+        each_descendant(|pid| doomed.extend(procfs::is_killed(pid).then_some(pid)));
+        doomed
     }
 
     pub fn activity(&self) -> Activity {
@@ -110,6 +116,21 @@ impl Children {
 impl AsFd for Children {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.as_fd()
+    }
+}
+
+fn next_ended() -> io::Result<Option<(Pid, Status)>> {
+    // SAFETY: all zeros is a valid `siginfo_t`, and stays so if no child has ended.
+    unsafe {
+        let mut info: libc::siginfo_t = mem::zeroed();
+        check(libc::waitid(
+            libc::P_ALL,
+            0,
+            &mut info,
+            libc::WEXITED | libc::WNOHANG | libc::WNOWAIT,
+        ))?;
+        let status = if info.si_code == libc::CLD_EXITED { Status::Code } else { Status::Signal };
+        Ok(Pid::from_raw(info.si_pid()).map(|pid| (pid, status(info.si_status()))))
     }
 }
 
@@ -141,69 +162,6 @@ fn children_of(pid: Pid) -> Vec<Pid> {
     children
 }
 
-fn parse_pid(text: &str) -> Option<Pid> {
+pub(super) fn parse_pid(text: &str) -> Option<Pid> {
     Pid::from_raw(text.parse::<u32>().ok()?.try_into().ok()?)
-}
-
-/// A number by which a runner's tasks can be found when their shim is dead.
-///
-/// It is kept in `RLIMIT_LOCKS`, which Linux has not enforced since 2.4.25. Unlike a process
-/// group, a variable or a descriptor, a limit survives all that a daemon does to detach itself,
-/// and it costs nothing for each spawn. The low 16 bits are the slot.
-pub struct Mark(u64);
-
-impl Mark {
-    /// Depends on the folder's name, not its content: a copy elsewhere has other tasks, and a
-    /// wiped folder the same ones. Containers may use one name for different folders.
-    pub fn of(dir: &Path) -> Self {
-        let container = fs::read_link("/proc/self/ns/pid").unwrap_or_default();
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(container.as_os_str().as_bytes()).update(dir.as_os_str().as_bytes());
-        let mut bytes = [0; 8];
-        hasher.finalize_xof().fill(&mut bytes);
-        Self((u64::from_le_bytes(bytes) >> 2 | 1 << 62) & !0xffff)
-    }
-
-    /// Marks this process and all that it starts from now on.
-    pub fn apply(&self, slot: u16) -> io::Result<()> {
-        let value = Some(self.0 | u64::from(slot));
-        process::setrlimit(Resource::Locks, Rlimit { current: value, maximum: value }).map_err(
-            |error| io::Error::other(format!("cannot mark tasks; unset `ulimit -x`: {error}")),
-        )
-    }
-
-    /// Kills the marked processes of the slots that `pick` wants, and waits until none is alive.
-    pub fn kill_marked(&self, pick: impl Fn(u16) -> bool) -> io::Result<()> {
-        let is_marked = |pid| {
-            locks_limit(pid).is_some_and(|value| value & !0xffff == self.0 && pick(value as u16))
-        };
-        loop {
-            let mut killed = None;
-            for entry in fs::read_dir("/proc")? {
-                let pid = entry?.file_name().to_str().and_then(parse_pid);
-                let Some(pid) = pid.filter(|&pid| is_marked(pid)) else { continue };
-                let handle = match process::pidfd_open(pid, PidfdFlags::empty()) {
-                    Err(Errno::SRCH | Errno::INVAL | Errno::NOENT) => continue,
-                    handle => handle?,
-                };
-                // Checked again now that the handle pins the process: its number may be reused.
-                if is_marked(pid) && !wait_readable(&[handle.as_fd()], Some(Duration::ZERO))[0] {
-                    let _ = process::pidfd_send_signal(&handle, Signal::KILL);
-                    killed = Some((pid, handle));
-                }
-            }
-            let Some((pid, handle)) = killed else { return Ok(()) };
-            if !wait_readable(&[handle.as_fd()], Some(Duration::from_secs(5)))[0] {
-                tracing::warn!(%pid, "waiting for a killed task to end; it may be stuck in a driver");
-            }
-        }
-    }
-}
-
-fn locks_limit(pid: Pid) -> Option<u64> {
-    let mut limit = libc::rlimit64 { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: with no new limit, the call only fills in `limit`.
-    let result =
-        unsafe { libc::prlimit64(pid.as_raw_pid(), libc::RLIMIT_LOCKS, ptr::null(), &mut limit) };
-    (result == 0).then_some(limit.rlim_max)
 }

@@ -4,13 +4,15 @@
 compile_error!("a sealrun worker needs Linux");
 
 mod channel;
-mod claims;
 mod descendants;
 mod inherited;
+mod mark;
 mod namespace;
 mod procfs;
 mod program;
 mod sandbox;
+mod shared;
+mod siblings;
 mod slot_lock;
 mod spawn;
 mod tree;
@@ -22,16 +24,20 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::OFlags;
+pub use rustix::process::Pid;
 
 pub use channel::{Bell, Channel};
-pub use claims::Claims;
-pub use descendants::{Children, Mark, is_parent, resume, watch_named_parent};
+pub use descendants::{Children, Reaped, is_parent, resume, watch_named_parent};
 pub use inherited::{raise_open_files, restore_defaults};
+pub use mark::{FolderMark, Mark, kill_marked, marked};
+pub use procfs::working_folder;
 pub use program::check_program;
 pub use sandbox::Sandbox;
-pub use slot_lock::SlotHolder;
+pub use shared::SharedWords;
+pub use siblings::Siblings;
+pub use slot_lock::{SlotHolder, SlotLock};
 pub use spawn::{Command, Process, leave_log, search_path, spawn_self, take_channels};
-pub use tree::{Entry, fingerprint, remove_tree, sync_tree, unlock, walk};
+pub use tree::{Entry, copy_tree, fingerprint, remove_tree, sync_tree, unlock, walk};
 
 /// The most that a task can make a pipe hold, unless the system's own limit was raised.
 pub const MAX_PIPE_BYTES: u64 = 1 << 20;

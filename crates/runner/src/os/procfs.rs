@@ -1,9 +1,11 @@
 //! What `/proc` says that a task's processes are doing. They may end while it is read.
 
 use std::collections::BTreeSet;
-use std::fs;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::PathBuf;
 use std::time::Duration;
+use std::{fs, io};
 
 use rustix::fs::{Mode, OFlags};
 use rustix::process::Pid;
@@ -27,6 +29,7 @@ pub struct Activity {
 struct Status {
     name: String,
     is_zombie: bool,
+    parent: u64,
     flags: u64,
     cpu_ticks: u64,
 }
@@ -54,8 +57,39 @@ impl Activity {
     }
 }
 
-pub(super) fn has_called_exec(pid: Pid) -> bool {
-    Status::of(pid).is_some_and(|status| status.flags & PF_FORKNOEXEC == 0)
+/// `None` if that cannot be told.
+pub(super) fn has_called_exec(pid: Pid) -> Option<bool> {
+    Status::of(pid).map(|status| status.flags & PF_FORKNOEXEC == 0)
+}
+
+pub(super) fn name(pid: Pid) -> String {
+    Status::of(pid).map_or_else(|| "a process".into(), |status| status.name)
+}
+
+/// A signal that was sent to a whole process and kills it stays pending until it is reaped.
+pub(super) fn is_killed(pid: Pid) -> bool {
+    let text = fs::read(format!("/proc/{pid}/status")).unwrap_or_default();
+    let text = String::from_utf8_lossy(&text);
+    let pending = text.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
+    let pending = pending.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    pending.is_some_and(|mask| mask >> (libc::SIGKILL - 1) & 1 == 1)
+}
+
+/// Whether it and its parent run the same file, as a shim and its worker do.
+pub(super) fn is_like_parent(pid: Pid) -> bool {
+    let program =
+        |pid| fs::metadata(format!("/proc/{pid}/exe")).map(|it| (it.dev(), it.ino())).ok();
+    let parent = Status::of(pid).and_then(|status| program(status.parent));
+    parent.is_some() && parent == program(pid.as_raw_pid() as u64)
+}
+
+/// A process's working folder, and a path that leads there for as long as the handle is open,
+/// whatever covers it and whatever becomes of the process.
+pub fn working_folder(pid: Pid) -> io::Result<(OwnedFd, PathBuf)> {
+    let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    let handle = rustix::fs::open(format!("/proc/{pid}/cwd"), flags, Mode::empty())?;
+    let path = format!("/proc/self/fd/{}", handle.as_raw_fd());
+    Ok((handle, path.into()))
 }
 
 impl Status {
@@ -69,6 +103,7 @@ impl Status {
         Some(Self {
             name: name.escape_debug().collect(),
             is_zombie: rest.starts_with('Z'),
+            parent: number(4)?,
             flags: number(9)?,
             cpu_ticks: (14..=17).filter_map(number).sum(),
         })

@@ -14,7 +14,7 @@
 use std::collections::BTreeSet;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io};
 
 use landlock::{
@@ -22,18 +22,32 @@ use landlock::{
     RulesetAttr, RulesetCreated, RulesetCreatedAttr, RulesetError, Scope,
 };
 use rustix::fs::{Mode, OFlags};
-use rustix::mount::{self, MountFlags};
+use rustix::io::Errno;
+use rustix::mount::{self, MountFlags, UnmountFlags};
+use rustix::process;
 use rustix::thread::{self, CapabilitySet};
 
+use super::Siblings;
 use super::namespace::{self, Namespace};
 use crate::folders;
 
 /// File times advance in ticks, so a change this soon after another may not show in them.
 const TIME_GRAIN: Duration = Duration::from_millis(20);
 
+/// How long a new worker beside this one can go unnoticed, if jobs keep starting.
+const SIBLINGS_EVERY: Duration = Duration::from_secs(1);
+
 pub struct Sandbox {
     rules: Option<OwnedFd>,
-    listing: Option<Listing>,
+    form: Form,
+    /// And when they were last looked for.
+    siblings: Option<(Siblings, Option<Instant>)>,
+}
+
+enum Form {
+    /// With one of the covers, which is empty and read-only.
+    Covered(PathBuf),
+    Listed(Listing),
 }
 
 struct Listing {
@@ -47,7 +61,11 @@ struct Listing {
 impl Sandbox {
     /// Sets up the shim. All paths are canonical, and `slot` stays open to tasks. The shim
     /// still reaches its working folder, by relative paths.
-    pub fn prepare(private: &[PathBuf], slot: &Path) -> io::Result<Self> {
+    pub fn prepare(
+        private: &[PathBuf],
+        slot: &Path,
+        siblings: Option<Siblings>,
+    ) -> io::Result<Self> {
         let is_nested = |path: &PathBuf| private.iter().any(|p| p != path && path.starts_with(p));
         let mut private: Vec<_> = private.iter().filter(|path| !is_nested(path)).cloned().collect();
         private.sort();
@@ -58,25 +76,59 @@ impl Sandbox {
                 io::Error::other(format!("cannot hide the worker's folder from tasks: {error}"))
             })?;
         }
+        if namespace == Some(Namespace::Mounts) {
+            // Linux refuses this before 5.8, and in containers that guard their `/proc`.
+            let _ = hide_processes();
+        }
         thread::set_no_new_privs(true)?;
-        drop_capabilities()?;
+        drop_capabilities(namespace.is_some())?;
+        let siblings = siblings.map(|it| (it, None));
         if let Some(namespace) = namespace {
-            return Ok(Self { rules: guard_processes(namespace)?, listing: None });
+            let cover = private.into_iter().find(|path| slot.starts_with(path)).unwrap_or_default();
+            return Ok(Self {
+                rules: guard_processes(namespace)?,
+                form: Form::Covered(cover),
+                siblings,
+            });
         }
         let ancestors = private.iter().flat_map(|path| path.ancestors().skip(1));
         let ancestors = ancestors.map(Path::to_owned).collect();
         let mut listing = Listing { private, slot: slot.into(), ancestors, changed: Vec::new() };
-        Ok(Self { rules: Some(listing.build()?), listing: Some(listing) })
+        Ok(Self { rules: Some(listing.build()?), form: Form::Listed(listing), siblings })
     }
 
     /// The Landlock rules for the next task, if it needs any.
     pub fn rules(&mut self) -> io::Result<Option<BorrowedFd<'_>>> {
-        if let Some(listing) = &mut self.listing
+        self.hide_siblings()?;
+        if let Form::Listed(listing) = &mut self.form
             && listing.changed != listing.times()
         {
             self.rules = Some(listing.build()?);
         }
         Ok(self.rules.as_ref().map(AsFd::as_fd))
+    }
+
+    fn hide_siblings(&mut self) -> io::Result<()> {
+        let Some((siblings, looked_at)) = &mut self.siblings else { return Ok(()) };
+        if looked_at.is_some_and(|at| at.elapsed() < SIBLINGS_EVERY) {
+            return Ok(());
+        }
+        for folder in siblings.find() {
+            match &mut self.form {
+                // A cover of its own would cost each shim a file system for each worker.
+                Form::Covered(cover) => match mount::mount_bind(&*cover, &folder) {
+                    Ok(()) | Err(Errno::NOENT) => {}
+                    Err(error) => return Err(error.into()),
+                },
+                Form::Listed(listing) if !listing.private.contains(&folder) => {
+                    listing.private.push(folder);
+                    listing.changed.clear();
+                }
+                Form::Listed(_) => {}
+            }
+        }
+        *looked_at = Some(Instant::now());
+        Ok(())
     }
 }
 
@@ -112,18 +164,44 @@ impl Listing {
 
 /// With these, a task could lift the cover or reach under it, or read other processes in spite of
 /// Landlock. With no new privileges, no program that the shim starts can have more than it does.
-fn drop_capabilities() -> io::Result<()> {
-    let dangerous = CapabilitySet::SYS_ADMIN
+/// A shim that `mounts` keeps the right to, which its tasks lose at their exec.
+fn drop_capabilities(mounts: bool) -> io::Result<()> {
+    let mut dangerous = CapabilitySet::SYS_ADMIN
         | CapabilitySet::DAC_READ_SEARCH
         | CapabilitySet::PERFMON
         | CapabilitySet::BPF;
     // Only root may, and only root's programs would regain them from there.
     dangerous.iter().for_each(|power| _ = thread::remove_capability_from_bounding_set(power));
     let mut sets = thread::capabilities(None)?;
-    for set in [&mut sets.effective, &mut sets.permitted, &mut sets.inheritable] {
-        set.remove(dangerous);
-    }
+    sets.inheritable.remove(dangerous);
+    let is_regained = process::geteuid().is_root()
+        && thread::capability_is_in_bounding_set(CapabilitySet::SYS_ADMIN)?;
+    dangerous.set(CapabilitySet::SYS_ADMIN, !mounts || is_regained);
+    sets.effective.remove(dangerous);
+    sets.permitted.remove(dangerous);
     Ok(thread::set_capabilities(None, sets)?)
+}
+
+/// Gives tasks a `/proc` with only the processes that they may inspect, which are their own job's.
+/// Arguments hold parameters, and are otherwise open to all.
+fn hide_processes() -> io::Result<()> {
+    // What the system has mounted inside it, often to guard it, must stay.
+    let table = fs::read_to_string("/proc/self/mountinfo")?;
+    let points = table.lines().filter_map(|line| line.split(' ').nth(4));
+    let points = BTreeSet::from_iter(points.filter(|point| point.starts_with("/proc/")));
+    let inner = points.into_iter().map(|point| Ok((open_path(Path::new(point))?, point)));
+    let inner: Vec<_> = inner.collect::<io::Result<_>>()?;
+    let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
+    mount::mount("proc", "/proc", "proc", flags, c"hidepid=ptraceable")?;
+    for (source, point) in inner {
+        if let Err(error) =
+            mount::mount_bind(format!("/proc/self/fd/{}", source.as_raw_fd()), point)
+        {
+            mount::unmount("/proc", UnmountFlags::DETACH)?;
+            return Err(error.into());
+        }
+    }
+    Ok(())
 }
 
 /// The least that stops a task from inspecting other processes. Any Landlock domain does, but one
@@ -131,7 +209,7 @@ fn drop_capabilities() -> io::Result<()> {
 fn guard_processes(namespace: Namespace) -> io::Result<Option<OwnedFd>> {
     // The kernel's own check for ptrace is enough: the task has no capability, its shim has
     // some, and all others are in another user namespace.
-    if namespace == Namespace::UserAndMounts && !rustix::process::geteuid().is_root() {
+    if namespace == Namespace::UserAndMounts && !process::geteuid().is_root() {
         return Ok(None);
     }
     let strict = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);

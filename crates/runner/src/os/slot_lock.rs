@@ -2,15 +2,31 @@
 //!
 //! The lock's length is the ID of the shim's supervisor. So it needs no room on the disk, no copy
 //! of the folder has it, and it ends with the shim.
+//!
+//! The file also shows the shim that a backup was restored over it. While a job runs, the shim
+//! keeps moving the file's time on, so any restore of the folder sets it back.
 
-use std::fs::File;
+use std::cell::{Cell, RefCell};
+use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::time::SystemTime;
 
 use rustix::process::{self, Pid, Signal};
 
-use super::check;
-use crate::SupervisorId;
+use super::{Mark, check, procfs};
+use crate::{ShimId, SupervisorId, folders};
+
+/// The shim's side. Closing any handle of the file in its process gives the slot up.
+pub struct SlotLock {
+    path: PathBuf,
+    supervisor: SupervisorId,
+    file: RefCell<File>,
+    /// The time that the shim gave the file, in the whole seconds that backups keep.
+    stamp: Cell<i64>,
+}
 
 #[derive(Clone, Copy)]
 pub struct SlotHolder {
@@ -19,16 +35,64 @@ pub struct SlotHolder {
     pid: Option<Pid>,
 }
 
-impl SlotHolder {
-    /// Waits for the slot. Closing any handle of the file in this process gives it up.
-    pub fn acquire(file: &File, supervisor: SupervisorId) -> io::Result<()> {
-        lock(file, libc::F_SETLKW, supervisor.0 as i64).map(drop)
+impl SlotLock {
+    /// Waits for the slot.
+    pub fn acquire(path: PathBuf, supervisor: SupervisorId) -> io::Result<Self> {
+        let file = folders::open_private(&path)?;
+        lock(&file, libc::F_SETLKW, supervisor.0 as i64)?;
+        Ok(Self { stamp: file.metadata()?.mtime().into(), path, supervisor, file: file.into() })
     }
 
+    /// Moves the file's time on. Returns whether something else has set it, or replaced the file,
+    /// since the last call.
+    pub fn renew(&self) -> bool {
+        let Ok(mut found) = self.file.borrow().metadata() else { return false };
+        let is_replaced = found.nlink() == 0;
+        let was_overwritten = is_replaced || found.mtime() != self.stamp.get();
+        if is_replaced
+            && let Ok(file) = File::options().write(true).open(&self.path)
+            && lock(&file, libc::F_SETLK, self.supervisor.0 as i64).is_ok()
+        {
+            self.file.replace(file);
+        }
+        let (file, now) = (self.file.borrow(), SystemTime::now());
+        let second = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+        if (was_overwritten || second as i64 != found.mtime()) && file.set_modified(now).is_ok() {
+            // Some file systems round it.
+            found = file.metadata().unwrap_or(found);
+        }
+        self.stamp.set(found.mtime());
+        was_overwritten
+    }
+
+    /// Whether the worker's folder has been deleted.
+    pub fn is_deleted(&self) -> bool {
+        self.file.borrow().metadata().is_ok_and(|meta| meta.nlink() == 0)
+            && fs::exists(&self.path).is_ok_and(|exists| !exists)
+    }
+}
+
+impl SlotHolder {
     pub fn of(file: &File) -> io::Result<Option<Self>> {
         let held = lock(file, libc::F_GETLK, 1)?;
         let (supervisor, pid) = (SupervisorId(held.l_len as u64), Pid::from_raw(held.l_pid.max(0)));
         Ok((i32::from(held.l_type) != libc::F_UNLCK).then_some(Self { supervisor, pid }))
+    }
+
+    pub fn id(&self, slot: u16) -> ShimId {
+        ShimId { supervisor: self.supervisor, slot }
+    }
+
+    pub fn is(&self, pid: Pid) -> bool {
+        self.pid == Some(pid)
+    }
+
+    pub fn mark(&self) -> Option<Mark> {
+        Mark::of(self.pid?)
+    }
+
+    pub fn has_worker(&self) -> bool {
+        self.pid.is_some_and(procfs::is_like_parent)
     }
 
     pub fn resume(&self) {

@@ -7,17 +7,17 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Child, ExitStatus};
+use std::process::Child;
 use std::ptr::{self, NonNull};
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 
 use rustix::process::{self, Pid};
 use syscalls::{Errno, Sysno, syscall};
 
-use super::{Channel, check, program};
-use crate::End;
+use super::{Channel, check, procfs, program};
+use crate::verdict::Status;
 
 const STACK_BYTES: usize = 16 * 1024;
 
@@ -73,6 +73,8 @@ pub struct Process {
     pid: Pid,
     plan: NonNull<Plan>,
     reaped: bool,
+    /// Known once it is reaped.
+    has_run: bool,
 }
 
 /// All that the child needs, prepared beforehand because it must not allocate.
@@ -98,7 +100,7 @@ struct StringList {
 }
 
 impl Process {
-    /// An error means that the program did not run. So does an [`End::NotStarted`] later.
+    /// An error means that the program did not run.
     pub fn spawn(command: Command) -> io::Result<Self> {
         let plan = Box::new(Plan {
             program: find_program(&command)?,
@@ -113,7 +115,7 @@ impl Process {
             stack: (0..STACK_BYTES / 16).map(|_| UnsafeCell::new(MaybeUninit::uninit())).collect(),
         });
         let plan = NonNull::from(Box::leak(plan));
-        let mut this = Self { pid: Pid::INIT, plan, reaped: true };
+        let mut this = Self { pid: Pid::INIT, plan, reaped: true, has_run: false };
         let top = this.plan().stack.as_ptr_range().end.cast_mut().cast();
         let flags = libc::CLONE_VM | libc::SIGCHLD;
         // SAFETY: the child has its own stack, touches no other memory than the plan, and the
@@ -124,19 +126,27 @@ impl Process {
         Ok(this)
     }
 
-    /// `status` is what waiting for this process gave.
-    pub(super) fn ended(&mut self, status: ExitStatus) -> Option<End> {
+    /// Takes the status of this process, which is about to be reaped. An error says why it never
+    /// became the task's program.
+    pub(super) fn ended(&mut self, status: Status) -> Result<Status, String> {
         self.reaped = true;
-        match self.plan().errno.load(Ordering::Acquire) {
-            0 => status.code().map(End::Exited).or(status.signal().map(End::Signalled)),
-            errno if self.plan().is_prepared.load(Ordering::Acquire) => {
-                Some(End::NotStarted(program::explain_exec(errno)))
+        let is_prepared = self.plan().is_prepared.load(Ordering::Acquire);
+        let exit = match (self.plan().errno.load(Ordering::Acquire), status) {
+            // Only a signal ends it before its exec without an error.
+            (0, Status::Signal(signal))
+                if !is_prepared || procfs::has_called_exec(self.pid) == Some(false) =>
+            {
+                Err(format!("signal {signal} ended it before the program began"))
             }
-            errno => {
+            (0, status) => Ok(status),
+            (errno, _) if is_prepared => Err(program::explain_exec(errno)),
+            (errno, _) => {
                 let error = io::Error::from_raw_os_error(errno);
-                Some(End::NotStarted(format!("cannot enter its folder or sandbox: {error}")))
+                Err(format!("cannot enter its folder or sandbox: {error}"))
             }
-        }
+        };
+        self.has_run = exit.is_ok();
+        exit
     }
 
     /// Why it did not start, if that may pass: its file was being replaced, or there was a shortage.
@@ -148,10 +158,7 @@ impl Process {
 
     /// Whether the program is known to have run.
     pub fn has_started(&self) -> bool {
-        if self.reaped {
-            return self.plan().errno.load(Ordering::Acquire) == 0;
-        }
-        super::procfs::has_called_exec(self.pid)
+        if self.reaped { self.has_run } else { procfs::has_called_exec(self.pid) == Some(true) }
     }
 
     /// Its number may have gone to another process since it was reaped.

@@ -129,6 +129,26 @@ pub fn sync_tree(root: &Path) -> io::Result<()> {
     root?.sync_all().and(parent?.sync_all())
 }
 
+/// Copies a tree with its files' times, as `cp -a` does. `to` must not exist.
+pub fn copy_tree(root: &Path, to: &Path) -> io::Result<()> {
+    crate::folders::make_dir(to)?;
+    walk(root, |entry| {
+        let (to, mode) = (to.join(entry.path), Mode::from_raw_mode(entry.stat.st_mode));
+        if let Some(target) = entry.link_target()? {
+            return std::os::unix::fs::symlink(target, to);
+        }
+        match entry.kind() {
+            FileType::Directory => Ok(fs::mkdir(to, mode | Mode::RWXU)?),
+            FileType::RegularFile => {
+                let from = root.join(entry.path);
+                std::fs::copy(&from, &to)?;
+                std::fs::File::open(to)?.set_modified(from.metadata()?.modified()?)
+            }
+            kind => Ok(fs::mknodat(CWD, to, kind, mode, entry.stat.st_rdev)?),
+        }
+    })
+}
+
 /// Deletes a file or a tree, as far as it can. A file system that is mounted inside is left alone.
 pub fn remove_tree(root: &Path) -> io::Result<()> {
     let is_full = |error| matches!(error, Errno::NOTEMPTY | Errno::EXIST);

@@ -19,7 +19,10 @@ pub struct Logs {
     pipes: [Option<OwnedFd>; 2],
     unsaved: [Vec<u8>; 2],
     files: Option<[File; 2]>,
+    saved_bytes: [u64; 2],
     total_bytes: u64,
+    /// A file was found at another length than the shim had left it.
+    was_resized: bool,
 }
 
 impl Logs {
@@ -27,7 +30,8 @@ impl Logs {
     pub fn new(job: JobId) -> io::Result<(Self, [OwnedFd; 2])> {
         let (stdout, stderr) = (os::pipe()?, os::pipe()?);
         let pipes = [Some(stdout.0), Some(stderr.0)];
-        let logs = Self { job, pipes, unsaved: Default::default(), files: None, total_bytes: 0 };
+        let (unsaved, files, saved_bytes, total_bytes, was_resized) = Default::default();
+        let logs = Self { job, pipes, unsaved, files, saved_bytes, total_bytes, was_resized };
         Ok((logs, [stdout.1, stderr.1]))
     }
 
@@ -82,15 +86,28 @@ impl Logs {
                 STREAMS.map(|s| folders::open_private(&folders.log(self.job, s)));
             self.files = Some([stdout?, stderr?]);
         }
-        for (file, unsaved) in self.files.iter_mut().flatten().zip(&mut self.unsaved) {
+        let files = self.files.iter_mut().flatten();
+        for ((file, unsaved), saved) in files.zip(&mut self.unsaved).zip(&mut self.saved_bytes) {
             while !unsaved.is_empty() {
+                // A write past the end of a file that was cut would hide the gap with zeros.
+                self.was_resized |= file.metadata()?.len() != *saved;
                 match file.write(unsaved)? {
                     0 => return Err(io::ErrorKind::WriteZero.into()),
-                    written => drop(unsaved.drain(..written)),
+                    written => *saved += unsaved.drain(..written).len() as u64,
                 }
             }
         }
         Ok(())
+    }
+
+    /// Whether the job's files are not the ones that were saved to, or not as they were saved.
+    pub fn are_overwritten(&self, folders: &Folders) -> bool {
+        let differs = |(stream, saved)| match folders.log(self.job, stream).metadata() {
+            Ok(found) => found.len() != saved,
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        };
+        self.was_resized
+            || self.is_on_disk() && STREAMS.into_iter().zip(self.saved_bytes).any(differs)
     }
 
     pub fn into_memory(self) -> Output {

@@ -11,18 +11,20 @@ mod watch;
 mod workspace;
 
 use std::cell::OnceCell;
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use crate::claims::Claims;
 use crate::folders::{self, Folders, INPUTS, OUT};
-use crate::os::{self, Channel, Children, Claims, Command, Process, Sandbox, SlotHolder};
+use crate::os::{self, Channel, Children, Command, Process, Sandbox, SharedWords, SlotLock};
+use crate::slot::Slot;
 use crate::wire::{self, MAX_MESSAGE_BYTES, Offer, Report, Setup, Stop};
-use crate::{End, Finished, Launch, collect, inputs};
-use detached::Unacknowledged;
+use crate::{End, Finished, Launch, ShimId, collect, inputs};
 use environment::Environment;
 use logs::Logs;
 use workspace::Workspace;
@@ -53,11 +55,10 @@ pub fn helper_main() {
 struct Shim<'a> {
     setup: Setup,
     worker: &'a Channel,
-    claims: Claims,
+    slot: Slot,
     folders: Folders,
-    lock: File,
+    lock: SlotLock,
     named_parent: Option<OwnedFd>,
-    unacknowledged: Unacknowledged,
     /// Set once the worker is gone.
     handing_over: OnceCell<Option<JoinHandle<()>>>,
     children: Children,
@@ -92,25 +93,25 @@ impl<'a> Shim<'a> {
         let children = Children::adopt_orphans()?;
         os::restore_defaults(setup.open_files)?;
         let folders = Folders::enter(setup.dir.clone())?;
-        folders.mark().apply(setup.slot)?;
-        let lock = folders::open_private(&folders.lock(setup.slot))?;
-        SlotHolder::acquire(&lock, setup.supervisor)?;
+        let id = ShimId { supervisor: setup.supervisor, slot: setup.slot };
+        folders.mark().apply(id)?;
+        let lock = SlotLock::acquire(folders.lock(setup.slot), setup.supervisor)?;
         if !os::is_parent(setup.worker_pid) {
             return Err(io::Error::other("the worker is gone"));
         }
         let slot = folders.slot(setup.slot);
         folders::make_dir(&slot)?;
         os::unlock(&slot);
-        let enter = |private| Sandbox::prepare(private, &folders.full_name(&slot));
+        let enter =
+            |private| Sandbox::prepare(private, &folders.full_name(&slot), setup.siblings.clone());
         let sandbox = setup.private.as_deref().map(enter).transpose()?;
         Ok(Self {
             setup,
             worker,
-            claims: Claims::open(&claims)?,
+            slot: Slot::new(id, Claims::new(Arc::new(SharedWords::open(&claims)?))),
             folders,
             lock,
             named_parent: os::watch_named_parent(),
-            unacknowledged: Unacknowledged::default(),
             handing_over: OnceCell::new(),
             children,
             environment: Environment::new(),
@@ -122,7 +123,6 @@ impl<'a> Shim<'a> {
     }
 
     fn serve(mut self, offers: &Channel) -> io::Result<()> {
-        let slot = self.setup.slot;
         let mut buffer = vec![0; MAX_MESSAGE_BYTES];
         self.send(&wire::encode(&Report::Ready)?)?;
         // Offers outlive the worker in their socket, and must not start once it is dead.
@@ -130,7 +130,7 @@ impl<'a> Shim<'a> {
             offers.receive(&mut buffer).map(wire::decode::<Offer>).transpose()?
             && os::is_parent(self.setup.worker_pid)
         {
-            if !self.claims.claim(offer.ticket, slot) {
+            if !self.slot.claim(offer.ticket) {
                 self.send(&wire::encode(&Report::Skipped)?)?;
                 continue;
             }
@@ -140,9 +140,8 @@ impl<'a> Shim<'a> {
                 self.leave(Some(finished));
                 return Ok(());
             }
-            let done = wire::encode(&Report::Done(offer.ticket, finished))?;
-            self.send(&done)?;
-            self.unacknowledged.push(offer.ticket, &done, &self.claims);
+            self.slot.handle_reported(offer.ticket, &finished);
+            self.send(&wire::encode(&Report::Done(offer.ticket, finished))?)?;
             // After the report, since a large scratch folder takes a while.
             self.remove_scratch();
         }
@@ -172,8 +171,8 @@ impl<'a> Shim<'a> {
         let (mut execs, mut has_warned) = (0, false);
         // A job that ends unstarted has spent its key for nothing, so what may pass is waited out.
         let unstarted = loop {
-            if self.claims.is_sealed() {
-                break Finished::put_off(launch.job, "the worker stopped".into());
+            if let Err(finished) = self.slot.check_spawn(launch.job) {
+                break *finished;
             }
             let error = match self.spawn(launch) {
                 Ok(running) => {
@@ -226,6 +225,8 @@ impl<'a> Shim<'a> {
             inputs::record(&waiting, &self.folders.input_list(launch.job))?;
             fs::rename(&waiting, &inputs)?;
         }
+        // What happened to the folder between jobs harms none.
+        self.lock.renew();
         let began = Instant::now();
         let (process, logs) = self.spawn_in(&workspace.path, launch)?;
         Ok(Running { process, logs, workspace, began })

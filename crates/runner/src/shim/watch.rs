@@ -9,10 +9,12 @@ use super::linger::{Linger, Sample};
 use super::logs::{Logs, MEMORY_BYTES};
 use super::workspace::Workspace;
 use super::{Order, Running, Shim, report};
-use crate::collect::Collection;
+use crate::collect::{Collection, Scratch};
 use crate::folders::{self, HOME, OUT, TMP};
+use crate::os::{self, Reaped};
+use crate::verdict::Verdict;
 use crate::wire::{Offer, Report};
-use crate::{End, Finished, Output, Remarks, os};
+use crate::{End, Finished, Output};
 
 /// For this long only a task's end wakes the shim, and its logs wait in the pipes.
 const QUIET: Duration = Duration::from_millis(10);
@@ -48,9 +50,9 @@ pub fn watch(
         process,
         logs,
         workspace,
-        end: None,
+        verdict: Verdict::default(),
+        doomed: None,
         cpu_time: Duration::ZERO,
-        remarks: Remarks::default(),
         linger: None,
         term_at: offer.launch.timeout.and_then(|it| Some((began.checked_add(it)?, End::TimedOut))),
         kill_at: None,
@@ -64,14 +66,21 @@ pub fn watch(
         order: None,
     };
     watch.until_all_are_gone();
-    if may_retry && let Some(error) = watch.process.passing_error() {
+    if may_retry
+        && watch.order.is_none()
+        && let Some(error) = watch.process.passing_error()
+    {
         return Err(error);
     }
     let ran_for = began.elapsed();
     watch.drain_pipes(watch.offer.launch.max_output + os::MAX_PIPE_BYTES);
     let is_reusable = watch.is_bare() && ran_for < HAND_ON_WITHIN;
     let is_given_up = !is_reusable && !watch.store_output();
-    let Watch { end, logs, workspace, cpu_time, mut remarks, is_marked, .. } = watch;
+    if !is_reusable && (watch.shim.lock.renew() || watch.logs.are_overwritten(&watch.shim.folders))
+    {
+        watch.verdict.handle_overwritten();
+    }
+    let Watch { verdict, logs, workspace, cpu_time, is_marked, .. } = watch;
     let (folders, job) = (&shim.folders, offer.launch.job);
     shim.talkative = logs.total_bytes() > MEMORY_BYTES as u64;
     let output = if logs.is_on_disk() || (is_given_up && folders.job(job).join(OUT).exists()) {
@@ -83,8 +92,8 @@ pub fn watch(
     if is_marked && matches!(output, Output::Memory { .. }) {
         let _ = fs::remove_file(folders.started(job));
     }
-    remarks.may_start_later = matches!(end, Some(End::NotStarted(_)));
-    let end = match end.unwrap_or(End::Lost) {
+    let (end, remarks) = verdict.finish();
+    let end = match end {
         End::NotStarted(cause) => End::NotStarted(shim.explain(&offer.launch, &cause)),
         end => end,
     };
@@ -99,11 +108,11 @@ struct Watch<'a> {
     process: os::Process,
     logs: Logs,
     workspace: Workspace,
-    /// The first cause wins: a task that exits because it was cancelled is cancelled.
-    end: Option<End>,
+    verdict: Verdict,
+    /// Once the task has exited: the processes that had been sent SIGKILL by then.
+    doomed: Option<Vec<os::Pid>>,
     /// Of the processes that have ended.
     cpu_time: Duration,
-    remarks: Remarks,
     /// From the task's own exit until what it left running is stopped.
     linger: Option<Linger>,
     /// When to stop it, and why.
@@ -138,21 +147,33 @@ impl Watch<'_> {
                 Some(self.check_at),
             ];
             let next = timers.into_iter().flatten().min();
-            if self.wait(next.map(|at| at.saturating_duration_since(Instant::now()))) {
-                let reaped = self.shim.children.reap(&mut self.process);
-                self.cpu_time += reaped.cpu_time;
-                let by_itself = self.end.is_none() && reaped.end.is_some();
-                self.end = self.end.take().or(reaped.end);
-                if reaped.none_left {
-                    return;
-                }
-                if by_itself {
-                    self.drain_pipes(os::MAX_PIPE_BYTES);
-                    self.linger = Some(Linger::new(self.offer.launch.linger, self.sample().0));
-                }
+            if self.wait(next.map(|at| at.saturating_duration_since(Instant::now()))) && self.reap()
+            {
+                return;
             }
             self.handle_timers(Instant::now());
         }
+    }
+
+    /// Returns whether no process is left.
+    fn reap(&mut self) -> bool {
+        let was_running = self.verdict.end().is_none();
+        let (reaped, none_left) = self.shim.children.reap(&mut self.process, &mut self.cpu_time);
+        for child in reaped {
+            match child {
+                Reaped::Task(exit) => self.verdict.handle_exit(exit),
+                Reaped::Failed(pid, name, status) => {
+                    let may_be_stopped = self.doomed.as_ref().is_none_or(|it| it.contains(&pid));
+                    self.verdict.handle_helper_exit(&name, status, may_be_stopped);
+                }
+            }
+        }
+        if !none_left && was_running && self.verdict.end().is_some() {
+            self.doomed = Some(self.shim.children.doomed());
+            self.drain_pipes(os::MAX_PIPE_BYTES);
+            self.linger = Some(Linger::new(self.offer.launch.linger, self.sample().0));
+        }
+        none_left
     }
 
     /// Handles output and orders. Returns whether a child has ended.
@@ -183,7 +204,7 @@ impl Watch<'_> {
         }
         if was_full {
             self.logs.truncate_unsaved(index, unsaved);
-            self.remarks.note("what it logged well past max_output was not kept".into());
+            self.verdict.remarks().note("what it logged well past max_output was not kept".into());
         } else if is_full(&self.logs) {
             self.save();
             self.stop(End::OutputLimit);
@@ -205,7 +226,7 @@ impl Watch<'_> {
 
     fn obey(&mut self, order: Order) {
         self.order = Some(order);
-        self.end.get_or_insert(order.end());
+        self.verdict.handle_stop(Some(order.end()));
         self.stop(order.end());
         if order == Order::Kill {
             self.give_up_lingering();
@@ -222,13 +243,13 @@ impl Watch<'_> {
     fn handle_timers(&mut self, now: Instant) {
         if self.look_at.is_some_and(|at| at <= now) {
             self.look_at = Some(now + LOOK_EVERY);
+            self.renew_lock();
             self.mark_started();
             let order = self.shim.look_for_order(self.offer.launch.job, self.disk_failing);
             order.filter(|_| order != self.order).into_iter().for_each(|order| self.obey(order));
         }
         if let Some((_, cause)) = self.term_at.take_if(|(at, _)| *at <= now) {
-            self.end.get_or_insert(cause);
-            self.terminate(now);
+            self.terminate(now, Some(cause));
         }
         if self.kill_at.is_some_and(|at| at <= now) {
             self.shim.children.kill();
@@ -247,6 +268,7 @@ impl Watch<'_> {
     }
 
     fn check(&mut self, now: Instant) {
+        self.renew_lock();
         self.mark_started();
         if self.disk_failing {
             self.linger.iter_mut().for_each(|linger| linger.excuse(now));
@@ -258,11 +280,12 @@ impl Watch<'_> {
         if self.measure(OUT, |_| ()) > self.offer.launch.max_output {
             self.stop(End::OutputLimit);
         } else if self.linger.as_ref().is_some_and(|it| it.deadline() <= now) {
-            self.terminate(now);
+            self.terminate(now, None);
         }
     }
 
-    fn terminate(&mut self, now: Instant) {
+    fn terminate(&mut self, now: Instant, cause: Option<End>) {
+        self.verdict.handle_stop(cause);
         self.give_up_lingering();
         self.shim.children.terminate();
         (self.term_at, self.kill_at) = (None, Some(now + self.offer.launch.stop_grace));
@@ -280,11 +303,11 @@ impl Watch<'_> {
         }
         let note = format!("it left processes running, which were stopped: {names}");
         if is_writing {
-            self.remarks.fail(format!(
+            self.verdict.remarks().fail(format!(
                 "{note}; they were still writing its result, so make the task wait for them, or set its `linger`"
             ));
         } else {
-            self.remarks.note(note);
+            self.verdict.remarks().note(note);
         }
     }
 
@@ -324,7 +347,7 @@ impl Watch<'_> {
 
     /// Whether the job left nothing but a little in its logs, and its task's next job may follow.
     fn is_bare(&self) -> bool {
-        matches!(self.end, Some(End::Exited(_)))
+        matches!(self.verdict.end(), Some(End::Exited(_)))
             && self.workspace.sweep.is_some()
             && self.offer.launch.outputs.is_empty()
             && self.logs_fit_in_memory()
@@ -347,8 +370,8 @@ impl Watch<'_> {
                 self.shim.warn(format!("job {job} waits to save its output: {error}"));
             }
             if let Some(order) = self.order.or_else(|| self.shim.wait_for_order(self.offer)) {
-                self.end = Some(order.end());
-                self.remarks.left_behind("all of its output", &error);
+                self.verdict.handle_given_up(order.end());
+                self.verdict.remarks().left_behind("all of its output", &error);
                 if self.logs.unsaved_bytes() > MEMORY_BYTES {
                     (0..2).for_each(|index| self.logs.truncate_unsaved(index, MEMORY_BYTES / 2));
                 }
@@ -369,24 +392,36 @@ impl Watch<'_> {
             Some(bytes) => bytes,
             None => {
                 // A task that has failed has no need to explain what is missing.
-                let outputs =
-                    if self.end == Some(End::Exited(0)) { &launch.outputs[..] } else { &[] };
+                let outputs = if self.verdict.end() == Some(&End::Exited(0)) {
+                    &launch.outputs[..]
+                } else {
+                    &[]
+                };
+                let scratch = if launch.sweep.is_none() { Scratch::Keep } else { Scratch::Delete };
                 let path = &self.workspace.path;
                 *file_bytes.insert(
-                    Collection::new(folders, launch.job, path, &mut self.remarks).run(outputs)?,
+                    Collection::new(folders, launch.job, path, self.verdict.remarks())
+                        .run(outputs, scratch)?,
                 )
             }
         };
-        if self.end == Some(End::OutputLimit)
+        if self.verdict.end() == Some(&End::OutputLimit)
             || self.logs.total_bytes().saturating_add(bytes) > launch.max_output
         {
-            (self.remarks.over_limit, self.remarks.incomplete) = (true, true);
+            let remarks = self.verdict.remarks();
+            (remarks.over_limit, remarks.incomplete) = (true, true);
         }
-        if self.remarks.over_limit || job.try_exists()? {
+        if self.verdict.remarks().over_limit || job.try_exists()? {
             self.logs.save(folders)?;
             folders::make_dir(&job.join(OUT))?;
         }
         Ok(())
+    }
+
+    fn renew_lock(&mut self) {
+        if self.shim.lock.renew() {
+            self.verdict.handle_overwritten();
+        }
     }
 
     fn save(&mut self) {

@@ -1,6 +1,7 @@
 //! Tasks whose worker has gone, and the runner that comes next.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -26,6 +27,10 @@ pub fn trials() -> Vec<Trial> {
         an_adopted_job_can_be_cancelled_or_killed,
         a_deleted_folder_takes_its_tasks_along,
         an_idle_runner_leaves_nothing,
+        a_restore_under_a_live_shim_is_not_vouched_for,
+        a_copy_of_the_folder_attaches_to_the_originals_shim,
+        a_task_in_a_copied_or_moved_folder_can_be_cancelled_or_killed,
+        a_copy_stops_a_shim_that_still_has_its_worker_or_is_dead,
     ]
 }
 
@@ -227,4 +232,106 @@ fn an_idle_runner_leaves_nothing() {
     drop(rig);
     await_shims(top.path());
     assert_eq!(handovers(top.path()), [] as [PathBuf; 0]);
+}
+
+fn shell(top: &Path, script: &str) {
+    assert!(Command::new("sh").args(["-ec", script]).current_dir(top).status().unwrap().success());
+}
+
+/// A lab with a copy of this one's worker.
+fn copy_of(top: &Path) -> rig::Lab {
+    let copy = rig::new_lab();
+    // A shim may be renaming its drafts.
+    shell(top, &format!("until cp -a worker {} 2>/dev/null; do :; done", copy.path().display()));
+    copy
+}
+
+fn a_restore_under_a_live_shim_is_not_vouched_for() {
+    let in_place = "cp -a $BACKUP/worker/. worker";
+    // As rsync does, and with no log to give it away.
+    let by_new_files = "cp -a --remove-destination $BACKUP/worker/run/work/0.job $BACKUP/new; \
+        mv $BACKUP/new worker/run/work/0.job";
+    let only_the_log = "cp -a $BACKUP/worker/run/jobs/. worker/run/jobs";
+    for restore in [in_place, by_new_files, only_the_log] {
+        let top = rig::new_lab();
+        let rig = runner(top.path(), 1);
+        rig.script(1, "until [ -e $LAB/go ]; do echo cycle; sleep 0.05; done; echo over", "");
+        let log_len = || rig.runner.read_log(job(1), Stream::Stdout, 0, 1 << 20).len();
+        until(|| log_len() > 0);
+        let (backup, first) = (copy_of(top.path()), rig.runner.id());
+        let stamp = |top: &Path| run_dir(top).join("work/0.job").metadata().unwrap().mtime();
+        until(|| stamp(top.path()) > stamp(backup.path()) + 1);
+        drop(rig);
+        shell(top.path(), &format!("BACKUP={}; {restore}; touch lab/go", backup.path().display()));
+        until(|| handovers(top.path()).iter().any(|path| path.extension().unwrap() == "last"));
+        let rig = runner(top.path(), 1);
+        adopt(&rig, first, &[1]);
+        let done = rig.next();
+        assert_eq!((done.end, done.remarks.unvouched), (End::Exited(0), true), "{restore}");
+    }
+}
+
+fn a_copy_of_the_folder_attaches_to_the_originals_shim() {
+    let top = rig::new_lab();
+    let first = abandon(top.path(), "");
+    until(|| !handovers(top.path()).is_empty());
+    let rig = Rig::within(copy_of(top.path()), 1, true);
+    adopt(&rig, first, &[1, 2]);
+    let unused = rig.next();
+    assert_eq!((unused.job, unused.end), (job(2), End::HandedBack));
+    fs::write(top.path().join("lab/go"), "").unwrap();
+    let done = rig.next();
+    assert_eq!((&done.end, done.remarks.unvouched), (&End::Exited(3), false));
+    assert!(rig::folder(&done.output).starts_with(rig.top()));
+    assert_eq!(rig::logs(&done.output).0, "begun\nover\n");
+    assert_eq!(fs::read(rig::folder(&done.output).join("out/file")).unwrap(), b"data\n");
+}
+
+fn a_task_in_a_copied_or_moved_folder_can_be_cancelled_or_killed() {
+    for (is_moved, is_killed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let top = rig::new_lab();
+        let rig = runner(top.path(), 1);
+        rig.script(1, STUBBORN, "stop_grace = '100ms'");
+        let (pids, first) = (rig.stubborn_pids(), rig.runner.id());
+        drop(rig);
+        until(|| !handovers(top.path()).is_empty());
+        let new = if is_moved { rig::new_lab() } else { copy_of(top.path()) };
+        if is_moved {
+            shell(new.path(), &format!("rm -r worker; mv {}/worker .", top.path().display()));
+        }
+        let rig = Rig::within(new, 1, true);
+        adopt(&rig, first, &[1]);
+        assert!(alive(pids.task));
+        if is_killed {
+            rig.runner.kill_all()
+        } else {
+            rig.runner.cancel(job(1))
+        }
+        let end = if is_killed { End::Lost } else { End::Cancelled { started: true } };
+        assert_eq!(rig.next().end, end);
+        assert!(!alive(pids.task) && !alive(pids.daemon));
+    }
+}
+
+fn a_copy_stops_a_shim_that_still_has_its_worker_or_is_dead() {
+    let original = Rig::new(1);
+    original.script(1, STUBBORN, "");
+    let pids = original.stubborn_pids();
+    let rig = Rig::within(copy_of(original.top()), 1, true);
+    adopt(&rig, original.runner.id(), &[1]);
+    assert_eq!(rig.next().end, End::Lost);
+    assert!(!alive(pids.task) && !alive(pids.daemon));
+
+    let top = rig::new_lab();
+    let original = runner(top.path(), 1);
+    original.script(1, STUBBORN, "");
+    let (pids, first) = (original.stubborn_pids(), original.runner.id());
+    drop(original);
+    rig::kill(pids.shim);
+    // As after `worker recover`: only the journal knows of the supervisor.
+    let rig = Rig::new(1);
+    assert!(alive(pids.daemon));
+    adopt(&rig, first, &[1]);
+    assert_eq!(rig.next().end, End::Lost);
+    assert!(!alive(pids.daemon));
 }

@@ -14,9 +14,12 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_background_writer_is_waited_for,
         a_daemon_is_stopped_and_named,
         stopping_a_writer_fails_the_job,
+        a_background_writer_that_fails_fails_the_job,
+        a_helper_that_the_task_stops_is_no_failure,
         no_two_jobs_have_one_path,
         a_late_write_reaches_no_other_job,
         home_and_scratch_are_private_and_no_part_of_the_result,
+        a_reagents_scratch_is_kept,
         declared_outputs_must_exist,
         what_is_written_beside_inputs_or_output_is_returned,
         files_from_one_folder_have_one_folder,
@@ -103,6 +106,36 @@ fn stopping_a_writer_fails_the_job() {
     assert!(rig.next().remarks.incomplete);
 }
 
+fn a_background_writer_that_fails_fails_the_job() {
+    let rig = Rig::new(1);
+    let writers = [
+        ("(sleep 0.3; exit 1) &", "sh exited with 1"),
+        ("(sh -c 'sleep 0.1; exit 2' &); sleep 1", "sh exited with 2"),
+        ("sh -c 'sleep 1; kill -9 $$' &", "sh was killed by signal 9"),
+        ("sh -c 'sleep 0.3; kill -SEGV $$' &", "sh was killed by signal 11"),
+    ];
+    for (n, (writer, note)) in (0..).zip(writers) {
+        let done = rig.run(n, writer, "");
+        assert_eq!((done.end, done.remarks.incomplete), (End::Exited(0), true), "{writer}");
+        assert!(done.remarks.notes[0].contains(note), "{:?}", done.remarks);
+    }
+}
+
+fn a_helper_that_the_task_stops_is_no_failure() {
+    let rig = Rig::new(1);
+    let scripts = [
+        "sleep 600 & kill $!",
+        "sleep 600 & trap 'kill -9 $!' EXIT",
+        "yes | cat >/dev/null & sleep 0.05; kill $!",
+        "(trap 'sleep 0.05; exit 143' TERM; touch up; while :; do sleep 0.01; done) & \
+         until [ -e up ]; do sleep 0.01; done; kill $!",
+    ];
+    for (n, script) in (0..40).zip(scripts.iter().cycle()) {
+        let done = rig.run(n, script, "");
+        assert_eq!((done.end, done.remarks), (End::Exited(0), Remarks::default()), "{script}");
+    }
+}
+
 fn no_two_jobs_have_one_path() {
     let (lab, mut paths) = (rig::new_lab(), BTreeSet::new());
     for run in 0..2 {
@@ -150,10 +183,25 @@ fn home_and_scratch_are_private_and_no_part_of_the_result() {
         assert_eq!((done.end, done.output), (End::Exited(0), Output::default()));
         assert_eq!(done.remarks, Remarks::default());
     }
-    let notes = rig.run(3, "mkdir ~/results ~/.config", "").remarks.notes;
-    assert_eq!(notes, ["it left [\"results\"] in HOME, which is deleted"]);
+    let notes =
+        rig.run(3, "mkdir ~/results; echo | tee ~/results/a ~/.config $TMPDIR/b", "").remarks.notes;
+    let expected = [r#"it left ["results"] in HOME"#, r#"it left ["b"] in TMPDIR"#];
+    assert_eq!(notes, expected.map(|note| format!("{note}, which is deleted")));
     until(|| fs::read_dir(rig.top().join("worker/run/work/0")).unwrap().count() == 0);
     assert!(!rig.top().join("worker/run/left").exists());
+}
+
+fn a_reagents_scratch_is_kept() {
+    let rig = Rig::new(1);
+    let kept = |n| rig.top().join(format!("worker/run/left/{}.scratch", job(n)));
+    let places = [("$HOME/a", "home/a"), ("$TMPDIR/a", "tmp/a"), ("$HOME/.a", "home/.a")];
+    for (n, (place, file)) in (0..).zip(places) {
+        let done = rig.run(n, &format!("echo calls >{place}"), "require_key = true");
+        assert!(done.remarks.notes[0].contains("kept on the worker") && !done.remarks.incomplete);
+        assert_eq!(read(kept(n).join(file)), "calls\n");
+    }
+    let done = rig.run(9, "echo calls >a; echo >~/.cache", "require_key = true");
+    assert_eq!((done.remarks, kept(9).exists()), (Remarks::default(), false));
 }
 
 fn declared_outputs_must_exist() {
@@ -219,7 +267,8 @@ fn no_shape_stops_a_shim_or_a_deletion() {
         &format!("{odd}; {deep}"),
         "max_output = 6\noutputs = ['**/shut']\nstop_grace = '1h'",
     );
-    assert!(done.remarks.over_limit && done.remarks.notes.is_empty(), "{done:?}");
+    assert!(done.remarks.over_limit, "{done:?}");
+    assert_eq!(done.remarks.notes, [r#"it left ["scratch"] in TMPDIR, which is deleted"#]);
     assert_eq!(rig.stdout(2, "ls ../.. | wc -l"), "1\n");
     rig.runner.discard(job(1));
     assert_eq!(rig.runner.leftovers(), []);

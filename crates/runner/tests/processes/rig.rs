@@ -8,7 +8,7 @@ use std::{env, fs, io, thread};
 
 use rustix::process::{Pid, Signal, kill_process};
 use sealrun_protocol::JobId;
-use sealrun_runner::{Config, Finished, Output, Runner, Task};
+use sealrun_runner::{Config, Finished, Output, Runner, Siblings, Task};
 use tempfile::TempDir;
 
 /// Only bounds a test that has already failed.
@@ -40,7 +40,9 @@ impl Rig {
 
     pub fn within(top: impl AsRef<Path> + 'static, slots: u32, sandbox: bool) -> Self {
         let worker = top.as_ref().join("worker");
-        let config = Config { dir: worker.join("run"), slots, private: vec![worker], sandbox };
+        let siblings = Some(Siblings { parent: top.as_ref().into(), files: vec!["key".into()] });
+        let (dir, private) = (worker.join("run"), vec![worker]);
+        let config = Config { dir, slots, private, siblings, sandbox };
         let (sender, finished) = mpsc::channel();
         let runner = Runner::start(config, move |done| drop(sender.send(done))).unwrap();
         Self { runner, finished, top: Box::new(top) }

@@ -18,6 +18,8 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_task_that_cannot_start_says_why,
         a_program_that_is_being_replaced_is_waited_for,
         a_task_cannot_inspect_its_shim_or_another_job,
+        a_task_cannot_read_the_worker_beside_its_own,
+        a_cancelled_job_has_started_only_if_its_program_was_opened,
     ];
     let outside =
         Command::new("sh").args(["-c", &format!("{CONTAINER} mount -t tmpfs none /mnt")]).output();
@@ -27,6 +29,10 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         && (!rustix::process::geteuid().is_root() || strict.scope(Scope::Signal).is_ok());
     let containers = crate::trials![containers_work, a_container_cannot_uncover_the_workers_folder];
     trials.extend(containers.into_iter().map(|trial| trial.with_ignored_flag(!is_possible)));
+    let is_root = rustix::process::geteuid().is_root();
+    let hiding = crate::trials![a_task_lists_only_its_own_processes];
+    trials
+        .extend(hiding.into_iter().map(|trial| trial.with_ignored_flag(!is_root || !is_possible)));
     trials
 }
 
@@ -114,6 +120,47 @@ fn a_task_cannot_inspect_its_shim_or_another_job() {
                 "{path}"
             );
         }
+    }
+}
+
+fn a_task_lists_only_its_own_processes() {
+    let rig = Rig::new(2);
+    rig.script(1, "echo >$LAB/other; sleep 600; echo PATIENT-7", "");
+    until(|| !rig.read("other").is_empty());
+    let seen = rig.stdout(2, "sleep 60 & cat /proc/[0-9]*/cmdline; kill $!");
+    assert!(seen.contains("sleep") && !seen.contains("PATIENT"), "{seen}");
+}
+
+fn a_task_cannot_read_the_worker_beside_its_own() {
+    let rig = Rig::new(1);
+    let look = "cat $TOP/early/key $TOP/late/key $TOP/data/reads 2>/dev/null";
+    for (n, file) in (0..).zip(["data/reads", "early/key", "late/key"]) {
+        let path = rig.top().join(file);
+        fs::create_dir(path.parent().unwrap()).unwrap();
+        fs::write(path, file).unwrap();
+        until(|| rig::logs(&rig.run(n, look, "").output).0 == "data/reads");
+    }
+    // Nor can it lift the cover, although its shim may still mount.
+    assert_eq!(
+        rig::logs(&rig.run(9, &format!("umount $TOP/late; {look}"), "").output).0,
+        "data/reads"
+    );
+}
+
+fn a_cancelled_job_has_started_only_if_its_program_was_opened() {
+    use rustix::fs::inotify;
+    let rig = Rig::new(1);
+    rig.stdout(9999, "cp /bin/sleep $LAB");
+    let opens =
+        inotify::init(inotify::CreateFlags::NONBLOCK | inotify::CreateFlags::CLOEXEC).unwrap();
+    inotify::add_watch(&opens, rig.lab().join("sleep"), inotify::WatchFlags::OPEN).unwrap();
+    for n in 0..300 {
+        rig.launch(n, &format!("command = [{:?}, '600']", rig.lab().join("sleep")), &[]);
+        std::thread::sleep(std::time::Duration::from_micros(u64::from(n) * 3));
+        rig.runner.cancel(job(n));
+        let End::Cancelled { started } = rig.next().end else { panic!("it was not cancelled") };
+        let was_opened = rustix::io::read(&opens, &mut [0; 4096]).is_ok();
+        assert!(was_opened || !started, "job {n}");
     }
 }
 

@@ -19,8 +19,8 @@ const PROBE_EVERY: Duration = Duration::from_secs(2);
 const FENCE_WAIT: Duration = PROBE_EVERY.saturating_mul(2);
 /// The runner says at once which adopted jobs are lost. No start is recorded before that is heard.
 const FIRST_LOOK: Duration = Duration::from_millis(500);
-const UNVOUCHED: &str =
-    "the task exited, but the worker stopped before its output was stored, so it may not be whole";
+const UNVOUCHED: &str = "the task exited, but the worker stopped or its folder changed before the \
+                         output was stored, so it may not be whole";
 
 #[derive(Default)]
 pub struct Supervision {

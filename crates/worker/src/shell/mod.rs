@@ -153,6 +153,7 @@ pub async fn serve<L: Launcher + 'static>(
         dir: dir.join(JOBS),
         slots: config.slots as u32,
         private: privacy::hidden(&dir, &config.hide),
+        siblings: privacy::other_workers(&dir),
         sandbox: config.sandbox,
     };
     let launcher = start_runner(tasks, Box::new(forward(&sender, Event::Finished)))

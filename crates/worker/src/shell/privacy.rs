@@ -3,7 +3,9 @@
 //! The folder may have been made by hand, and without mount namespaces a task's `chmod -R` reaches
 //! it. Whoever can enter it may read the key, or plant a `worker.toml`.
 
+use crate::setup;
 use anyhow::{Context, Result};
+use sealrun_runner::Siblings;
 use std::{
     fs::{File, Permissions},
     io,
@@ -35,6 +37,12 @@ pub(super) fn hidden(dir: &Path, others: &[PathBuf]) -> Vec<PathBuf> {
         tracing::warn!(?absent, "these are not there, so they are not hidden from tasks");
     }
     [vec![dir.to_owned()], present].concat()
+}
+
+/// Workers of one account can read each other's keys, and are usually kept side by side.
+pub(super) fn other_workers(dir: &Path) -> Option<Siblings> {
+    let files = [setup::IDENTITY, setup::SETTINGS].map(String::from).into();
+    Some(Siblings { parent: dir.parent()?.into(), files })
 }
 
 fn close(folder: &File) -> io::Result<()> {

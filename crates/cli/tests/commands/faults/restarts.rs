@@ -146,13 +146,34 @@ fn a_fenced_copy_kills_its_task_before_the_clone_uses_the_slot() {
 }
 
 #[test]
+fn a_folder_that_is_copied_under_a_running_job_delivers_its_result() {
+    let mut lab = Lab::start();
+    lab.hold("a");
+    lab.worker.signal(Signal::STOP);
+    lab.copy("lab", "larger");
+    lab.worker.kill();
+    lab.worker = lab.spawn("worker run --dir larger");
+    eventually("it serves", || lab.worker.stderr().contains("serving"));
+    assert_eq!(lab.run("status lab/a --json").json()["state"], "running");
+    lab.release("a");
+    lab.has_succeeded_once("a");
+}
+
+#[test]
 fn a_task_that_a_clone_has_called_interrupted_is_killed_at_the_next_start() {
+    // From there, as from another machine, the clone cannot see the task.
+    let apart = "unshare --map-root-user --pid --kill-child --mount-proc";
+    let tried = std::process::Command::new("sh").args(["-c", &format!("{apart} true")]).status();
+    if !tried.unwrap().success() {
+        return eprintln!("skipped: this system does not allow user namespaces");
+    }
     let mut lab = Lab::start();
     lab.hold("a");
     lab.worker.signal(Signal::STOP);
     lab.copy("lab", "clone");
     lab.worker.kill();
-    let mut clone = lab.spawn("worker run --dir clone");
+    let setup = format!(r#"unset SEALRUN_PARENT_PID; exec {apart} "$0" "$@""#);
+    let mut clone = lab.spawn_after(&setup, "worker run --dir clone");
     lab.run("wait lab/a").exits(12);
     clone.kill();
     assert!(is_alive(lab.task_pid("a")));

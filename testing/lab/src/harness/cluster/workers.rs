@@ -45,7 +45,9 @@ impl Cluster {
         let address = sealrun_worker::init(&daemon.dir, options)?;
         let path = daemon.dir.join("worker.toml");
         let settings = fs::read_to_string(&path)?;
-        fs::write(path, format!("slots = {}\n{settings}{}", self.shape.slots, self.tasks()))?;
+        // Real workers have a machine each, and so need no cover over each of a hundred others.
+        let (slots, hide) = (self.shape.slots, json!([self.dir.join("servers")]));
+        fs::write(path, format!("slots = {slots}\nhide = {hide}\n{settings}{}", self.tasks()))?;
         Ok(Worker { daemon, address })
     }
 

@@ -1,0 +1,199 @@
+//! The processes and files that earlier workers left on this machine.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+
+use sealrun_protocol::{Hash, JobId};
+
+use super::Host;
+use super::fetch::OtherFolder;
+use crate::folders::{self, Folders, if_present};
+use crate::handover::Handover;
+use crate::os::{self, Mark, SlotHolder};
+use crate::slot::JobFiles;
+use crate::{Finished, Output, Remarks, ShimId, SupervisorId};
+
+pub struct RealHost {
+    folders: Folders,
+    /// The shims that were found in this folder, whose slots no new one gets.
+    here: BTreeSet<ShimId>,
+    /// What each earlier shim's processes carry. It names the folder as it was called then.
+    marks: BTreeMap<ShimId, Mark>,
+    /// The supervisors that were not found in this folder, and their own if a shim is still in it.
+    elsewhere: BTreeMap<SupervisorId, Option<OtherFolder>>,
+}
+
+impl RealHost {
+    /// Kills every task of this folder that has no shim, and saves what it left.
+    pub fn open(folders: Folders) -> io::Result<Self> {
+        let shims = holders(&folders)?;
+        let (ours, released) = (folders.mark(), folders.released_mark());
+        let is_vacant = |slot| !shims.contains_key(&slot);
+        os::kill_marked(|it| it.is_of(released) || it.is_of(ours) && is_vacant(it.slot()))?;
+        let vacant = folders.slots()?.into_iter().filter(|&slot| is_vacant(slot));
+        vacant.for_each(|slot| rescue(&folders, slot));
+        let here = shims.iter().map(|(&slot, it)| it.id(slot)).collect();
+        let marks = shims.iter().filter_map(|(&slot, it)| Some((it.id(slot), it.mark()?)));
+        Ok(Self { here, marks: marks.collect(), folders, elsewhere: [].into() })
+    }
+
+    pub fn shims(&self) -> Vec<ShimId> {
+        self.here.iter().copied().collect()
+    }
+
+    fn holder(&self, shim: ShimId) -> io::Result<Option<SlotHolder>> {
+        let folders = match self.elsewhere.get(&shim.supervisor) {
+            Some(Some(other)) => other.folders(),
+            Some(None) => return Ok(None),
+            None => &self.folders,
+        };
+        Ok(holder(folders, shim.slot)?.filter(|it| it.supervisor == shim.supervisor))
+    }
+}
+
+impl Host for RealHost {
+    fn search(&mut self, supervisors: &BTreeSet<SupervisorId>) -> io::Result<Vec<ShimId>> {
+        let mut found = BTreeSet::new();
+        let processes = if supervisors.is_empty() { Vec::new() } else { os::marked()? };
+        for (pid, mark) in processes {
+            if mark.supervisor().is_some_and(|it| !supervisors.contains(&it)) {
+                continue;
+            }
+            // A shim works in its runner's folder. A shim of 0.2.0 has only its lock to name it.
+            let other = OtherFolder::of(pid, mark.slot())?;
+            let named = mark.supervisor().or(other.as_ref().map(OtherFolder::supervisor));
+            let Some(supervisor) = named.filter(|it| supervisors.contains(it)) else { continue };
+            let shim = ShimId { supervisor, slot: mark.slot() };
+            found.insert(shim);
+            if self.here.iter().all(|it| it.supervisor != supervisor) {
+                let known = self.elsewhere.entry(supervisor).or_default();
+                *known = known.take().or(other);
+            }
+            self.marks.insert(shim, mark);
+        }
+        Ok(found.into_iter().collect())
+    }
+
+    fn has_worker(&self, shim: ShimId) -> bool {
+        let other = self.elsewhere.get(&shim.supervisor).and_then(Option::as_ref);
+        other.is_some_and(|it| !it.is_handing_over())
+            && self.holder(shim).is_ok_and(|it| it.is_some_and(|it| it.has_worker()))
+    }
+
+    fn is_alive(&mut self, shim: ShimId) -> io::Result<bool> {
+        // Its own task can stop it, and it then enforces no limit.
+        Ok(self.holder(shim)?.inspect(SlotHolder::resume).is_some())
+    }
+
+    fn stop(&mut self, shims: &[ShimId]) -> io::Result<()> {
+        for &shim in shims {
+            self.holder(shim)?.inspect(SlotHolder::kill);
+        }
+        let marks = Vec::from_iter(shims.iter().filter_map(|it| self.marks.get(it)));
+        let here = shims.iter().filter(|it| self.here.contains(it));
+        let (ours, slots) = (self.folders.mark(), Vec::from_iter(here.map(|it| it.slot)));
+        os::kill_marked(|it| marks.contains(&&it) || it.is_of(ours) && slots.contains(&it.slot()))?;
+        slots.into_iter().for_each(|slot| rescue(&self.folders, slot));
+        self.here.retain(|shim| !shims.contains(shim));
+        self.marks.retain(|shim, _| !shims.contains(shim));
+        self.elsewhere.retain(|id, _| self.marks.keys().any(|shim| shim.supervisor == *id));
+        Ok(())
+    }
+
+    fn ask_to_cancel(&mut self, job: JobId) -> io::Result<()> {
+        let others = self.elsewhere.values().flatten().map(OtherFolder::folders);
+        let mut all = others.chain([&self.folders]);
+        all.try_for_each(|it| if_present(folders::open_private(&it.stop(job))).map(drop))
+    }
+
+    fn fetch(&mut self, supervisor: SupervisorId, jobs: &[JobId]) -> io::Result<bool> {
+        let other = self.elsewhere.get_mut(&supervisor).and_then(Option::as_mut);
+        other.map_or(Ok(true), |other| other.fetch(&self.folders, jobs))
+    }
+
+    fn handovers(&mut self) -> io::Result<Vec<String>> {
+        self.folders.handover_names()
+    }
+
+    fn read_handover(&self, name: &str) -> io::Result<Option<Handover>> {
+        Ok(Handover::from_bytes(&fs::read(self.folders.handover(name))?))
+    }
+
+    fn delete_handover(&mut self, name: &str) -> io::Result<()> {
+        if_present(fs::remove_file(self.folders.handover(name))).map(drop)
+    }
+
+    fn output(&self, job: JobId) -> Output {
+        Output::Folder(self.folders.job(job))
+    }
+}
+
+impl JobFiles for RealHost {
+    fn fingerprint(&self, job: JobId) -> io::Result<Hash> {
+        self.folders.fingerprint(job)
+    }
+
+    fn sync(&mut self, job: JobId) -> io::Result<()> {
+        self.folders.sync(job)
+    }
+
+    fn keep_logs(&mut self, finished: &Finished) -> io::Result<()> {
+        self.folders.keep_logs(finished)
+    }
+}
+
+/// How many slots of the runner in `dir` have a shim. With no worker, each has a job in hand.
+pub fn shims_in(dir: &Path) -> io::Result<usize> {
+    Ok(holders(&Folders::at(dir.into()))?.len())
+}
+
+/// Kills the shims and tasks of the runner in `dir`, as the end of the machine would, and waits
+/// until none is alive. Their jobs will be interrupted.
+pub fn kill_tasks_in(dir: &Path) -> io::Result<()> {
+    let Some(dir) = if_present(dir.canonicalize())? else { return Ok(()) };
+    let folders = Folders::at(dir);
+    let shims = holders(&folders)?;
+    // They have the mark of the name that the folder had when they started.
+    let (marks, ours) =
+        (Vec::from_iter(shims.values().filter_map(SlotHolder::mark)), folders.mark());
+    shims.values().for_each(SlotHolder::kill);
+    os::kill_marked(|it| it.is_of(ours) || marks.contains(&it))
+}
+
+fn holders(folders: &Folders) -> io::Result<BTreeMap<u16, SlotHolder>> {
+    let found = |slot| holder(folders, slot).map(|it| Some((slot, it?))).transpose();
+    folders.slots()?.into_iter().filter_map(found).collect()
+}
+
+pub(super) fn holder(folders: &Folders, slot: u16) -> io::Result<Option<SlotHolder>> {
+    if_present(File::open(folders.lock(slot)))?.map_or(Ok(None), |file| SlotHolder::of(&file))
+}
+
+pub fn salvage(folders: &Folders, job: JobId) -> io::Result<Output> {
+    let mut remarks = Remarks::default();
+    let output = folders.salvage(job, &mut remarks);
+    remarks.notes.iter().for_each(|note| tracing::warn!(%job, "{note}"));
+    output
+}
+
+/// A worker must start on a full disk. Nothing is lost: a salvage or a shim tries again.
+fn rescue(folders: &Folders, slot: u16) {
+    if let Err(error) = try_to_rescue(folders, slot) {
+        tracing::warn!(slot, %error, "cannot yet save what an earlier run left in a slot");
+    }
+}
+
+fn try_to_rescue(folders: &Folders, slot: u16) -> io::Result<()> {
+    folders.upgrade(slot)?;
+    for path in folders.clear(slot)? {
+        match folders.jobs().into_iter().find(|&job| path.ends_with(folders::short_name(job))) {
+            Some(job) => _ = salvage(folders, job)?,
+            None => {
+                tracing::warn!(?path, "this was in a slot, and stays here unless a job claims it")
+            }
+        }
+    }
+    Ok(())
+}
