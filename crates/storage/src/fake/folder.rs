@@ -54,6 +54,15 @@ impl FakeDisk {
         Arc::new(FakeFolder(self.clone(), name.into()))
     }
 
+    /// Another disk with just the folders, as a loss of power would leave them at worst.
+    pub fn durable_folders(&self) -> Self {
+        let (copy, mut tree) = (Self::new(), self.state().tree.clone());
+        tree.power_loss(0);
+        tree.fail_next_sync = false;
+        copy.state().tree = tree;
+        copy
+    }
+
     /// The next sync of a file in a folder fails, and loses what it should have saved.
     pub fn fail_next_file_sync(&self) {
         self.state().tree.fail_next_sync = true;

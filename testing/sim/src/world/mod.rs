@@ -1,11 +1,15 @@
 //! The machines, and the queue of events that moves them. Each submodule plays the shell of one
 //! production state machine, or fakes something that it needs.
 
+#[allow(dead_code)]
+pub mod bulk;
 mod client;
 mod handover;
 mod instrument;
 mod liar;
 mod mailbox;
+#[allow(dead_code)]
+pub mod mirror_blobs;
 mod net;
 mod node;
 mod output;
@@ -20,7 +24,7 @@ pub use worker::{Site, Trap};
 use crate::{Promise, Report, Violation, checker::Checker, dice::Dice};
 use sealrun_protocol::{
     Address, Epoch, Identity, JobId, Now,
-    route::{LinkCommand, LinkEvent},
+    route::{Lane, LinkCommand, LinkEvent},
 };
 use sealrun_relay::{message::Message, router::Dial};
 use sealrun_storage::{SyncTicket, fake::FakeDisk};
@@ -75,6 +79,8 @@ pub struct World {
     /// The mirrors that the lab wants in place of the relay's choice.
     pub own_mirrors: Vec<Address>,
     pub wiped_mirrors: Vec<Address>,
+    /// The bytes of blobs that each mirror takes, from its next start.
+    pub blob_quota: u64,
     /// The text of `worker.toml`, but for those mirrors.
     settings: String,
     finder: Option<sealrun_journal::Finder>,
@@ -112,6 +118,7 @@ pub struct Machine {
     booted_at: Duration,
     timer: Option<Duration>,
     link: Option<net::WireId>,
+    bulk: bulk::BulkLink,
     /// The newest sync whose end is in the queue, and its time.
     syncing: (SyncTicket, Duration),
 }
@@ -129,7 +136,8 @@ enum Input {
     Synced(SyncTicket),
     Message(net::WireId, Box<Message>),
     Closed(net::WireId),
-    CheckLink,
+    CheckLink(Lane),
+    Bulk(Box<bulk::BulkInput>),
     /// Comes from no connection: a replay, or a liar's answer.
     Event(Box<LinkEvent>),
     Dial(Dial),
@@ -159,6 +167,7 @@ impl World {
             epoch_may_change: false,
             own_mirrors: Vec::new(),
             wiped_mirrors: Vec::new(),
+            blob_quota: sealrun_mirror::blobs::Limits::default().quota_bytes,
             finder: None,
             epoch: None,
             mirrored_blobs: Default::default(),
@@ -297,7 +306,8 @@ impl World {
             }
             (_, Input::Message(wire, message)) => self.receive(who, wire, *message),
             (_, Input::Closed(wire)) => self.handle_closed(who, wire),
-            (_, Input::CheckLink) => self.check_link(who),
+            (_, Input::CheckLink(lane)) => self.check_link(who, lane),
+            (_, Input::Bulk(input)) => self.dispatch_bulk(who, *input),
             (_, Input::Event(event)) => self.handle_event(who, *event),
             (Who::Node(node), Input::Dial(dial)) => self.dial_peer(node, dial),
             (Who::Node(node), Input::Synced(ticket)) => {
@@ -327,9 +337,9 @@ impl World {
         let (process, booted_at) = (self.processes, self.now);
         let machine = &mut self[who];
         (machine.process, machine.booted_at) = (process, booted_at);
-        (machine.timer, machine.link, machine.syncing) = Default::default();
+        (machine.timer, machine.link, machine.bulk, machine.syncing) = Default::default();
         if !matches!(who, Who::Node(_)) {
-            self.schedule(who, Duration::ZERO, Input::CheckLink);
+            self.schedule(who, Duration::ZERO, Input::CheckLink(Lane::Control));
         }
         match who {
             Who::Node(node) => self.boot_node(node),
@@ -353,6 +363,13 @@ impl World {
             Who::Copy(copy) => self.advance_worker(copy),
             Who::Client(client) => self.step_client(client, |core, now| core.handle_timeout(now)),
             Who::Finder => self.step_finder(|finder, now| finder.handle_timeout(now)),
+        }
+    }
+
+    fn handle_on(&mut self, who: Who, lane: Lane, event: LinkEvent) {
+        match lane {
+            Lane::Control => self.handle_event(who, event),
+            Lane::Bulk => self.handle_bulk(who, event),
         }
     }
 
@@ -405,6 +422,28 @@ impl World {
     fn mix(&mut self, value: u64) {
         let fingerprint = &mut self.report.fingerprint;
         *fingerprint = (fingerprint.rotate_left(23) ^ value).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    }
+}
+
+impl Machine {
+    fn wire(&mut self, lane: Lane) -> &mut Option<net::WireId> {
+        match lane {
+            Lane::Control => &mut self.link,
+            Lane::Bulk => &mut self.bulk.wire,
+        }
+    }
+
+    fn lane_of(&mut self, wire: net::WireId) -> Option<Lane> {
+        [Lane::Control, Lane::Bulk].into_iter().find(|&lane| *self.wire(lane) == Some(wire))
+    }
+}
+
+impl Input {
+    fn event(lane: Lane, event: LinkEvent) -> Self {
+        match lane {
+            Lane::Control => Self::Event(Box::new(event)),
+            Lane::Bulk => Self::Bulk(Box::new(bulk::BulkInput::Event(event))),
+        }
     }
 }
 

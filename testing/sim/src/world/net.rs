@@ -29,7 +29,7 @@ pub struct Weather {
 pub struct Net {
     wires: Vec<Wire>,
     /// What a hostile relay has recorded, and to whom it was going.
-    captured: BTreeMap<SessionId, (Who, Vec<Delivery>)>,
+    captured: BTreeMap<SessionId, (Who, Lane, Vec<Delivery>)>,
 }
 
 struct Wire {
@@ -48,17 +48,20 @@ impl World {
         self.machines.iter_mut().for_each(|machine| machine.cut_until = Default::default());
     }
 
-    /// Breaks a party's connection.
+    /// Breaks a party's connections.
     pub fn hang_up(&mut self, who: Who) {
-        if let Some(wire) = self[who].link {
-            self.close(who, wire);
-            self.schedule(who, Duration::ZERO, Input::Closed(wire));
-        }
+        let wires = [self[who].link, self[who].bulk.wire];
+        wires.into_iter().flatten().for_each(|wire| self.break_wire(who, wire));
+    }
+
+    fn break_wire(&mut self, who: Who, wire: WireId) {
+        self.close(who, wire);
+        self.schedule(who, Duration::ZERO, Input::Closed(wire));
     }
 
     /// Delivers an old session's calls again, from its opening on, and to every copy of a worker.
     pub fn replay(&mut self) {
-        let Some((target, calls)) = self.dice.any(self.net.captured.values()).cloned() else {
+        let Some((target, lane, calls)) = self.dice.any(self.net.captured.values()).cloned() else {
             return;
         };
         let alike =
@@ -67,24 +70,21 @@ impl World {
         for who in self.everyone().into_iter().filter(alike) {
             for (index, call) in calls.iter().enumerate() {
                 if index == 0 || self.dice.percent(keep_percent) {
-                    let event = Box::new(LinkEvent::Delivery(call.clone()));
-                    self.schedule(
-                        who,
-                        Duration::from_micros(300 * index as u64),
-                        Input::Event(event),
-                    );
+                    let event = Input::event(lane, LinkEvent::Delivery(call.clone()));
+                    self.schedule(who, Duration::from_micros(300 * index as u64), event);
                 }
             }
         }
     }
 
-    pub(super) fn capture(&mut self, to: Who, event: &LinkEvent) {
+    pub(super) fn capture(&mut self, to: Who, lane: Lane, event: &LinkEvent) {
         let LinkEvent::Delivery(delivery) = event else { return };
         for end in [delivery.head.last_chunk(), delivery.data.last_chunk()] {
             self.mix(end.copied().map_or(0, u64::from_le_bytes));
         }
         if let Ok(Envelope::Call(call, _)) = Envelope::decode(&delivery.head) {
-            let (_, calls) = self.net.captured.entry(call.session).or_insert((to, Vec::new()));
+            let new = (to, lane, Vec::new());
+            let (.., calls) = self.net.captured.entry(call.session).or_insert(new);
             if calls.len() < CAPTURED_CALLS {
                 calls.push(delivery.clone());
             }
@@ -139,10 +139,10 @@ impl World {
             (Who::Node(node), message) if self.nodes[node].has(wire) => {
                 self.route(node, wire, message)
             }
-            (_, Message::Party(frame)) if self[who].link == Some(wire) => {
-                if let Some(event) = frame.into_event() {
-                    self.capture(who, &event);
-                    self.handle_event(who, event);
+            (_, Message::Party(frame)) if self[who].lane_of(wire).is_some() => {
+                if let Some((event, lane)) = frame.into_event().zip(self[who].lane_of(wire)) {
+                    self.capture(who, lane, &event);
+                    self.handle_on(who, lane, event);
                 }
             }
             _ => self.close(who, wire),
@@ -161,6 +161,7 @@ impl World {
     /// A machine without power says nothing. Its peers find out when they next send.
     pub(super) fn close_wires(&mut self, who: Who, how: Stop) {
         let mut wires = Vec::from_iter(self[who].link.take());
+        wires.extend(self[who].bulk.wire.take());
         if let Who::Node(node) = who {
             wires.extend(self.nodes[node].wires());
         }
@@ -172,15 +173,16 @@ impl World {
     pub(super) fn handle_closed(&mut self, who: Who, wire: WireId) {
         if let Who::Node(node) = who {
             self.lose_connection(node, wire);
-        } else if self[who].link.take_if(|link| *link == wire).is_some() {
-            self.handle_event(who, LinkEvent::Down("the connection was lost".into()));
+        } else if let Some(lane) = self[who].lane_of(wire) {
+            *self[who].wire(lane) = None;
+            self.handle_on(who, lane, LinkEvent::Down("the connection was lost".into()));
         }
     }
 
     /// Stands in for the link's dialling and keep-alives, on a cruder and more varied schedule.
-    pub(super) fn check_link(&mut self, who: Who) {
-        match self[who].link {
-            None => self.dial(who),
+    pub(super) fn check_link(&mut self, who: Who, lane: Lane) {
+        match *self[who].wire(lane) {
+            None => self.dial(who, lane),
             Some(wire) => {
                 let (_, far) = self.far_end(who, wire);
                 let is_draining = matches!(far, Who::Node(node) if self.nodes[node].draining);
@@ -189,37 +191,37 @@ impl World {
                 } else {
                     50
                 }) {
-                    self.hang_up(who);
+                    self.break_wire(who, wire);
                 } else if self.dice.percent(40) {
                     self.transmit(who, wire, Frame::Ping { id: 1 }.into());
                 }
             }
         }
-        let pause = if self[who].link.is_some() {
+        let pause = if self[who].wire(lane).is_some() {
             self.dice.millis(200, 800)
         } else {
             self.dice.millis(20, 300)
         };
         // News of the link may have ended the process, and a dead one must not dial.
         if self[who].process != 0 {
-            self.schedule(who, pause, Input::CheckLink);
+            self.schedule(who, pause, Input::CheckLink(lane));
         }
     }
 
-    fn dial(&mut self, who: Who) {
+    fn dial(&mut self, who: Who, lane: Lane) {
         let node = self.dice.below(self.nodes.len());
         if !self.can_talk(who, Who::Node(node)) {
             return;
         }
         let (address, serve): (Address, _) = match who {
-            Who::Copy(_) => (self.worker.address(), Some(Lane::Control)),
+            Who::Copy(_) => (self.worker.address(), Some(lane)),
             Who::Client(client) => (self.clients[client].user.address(), None),
             Who::Finder | Who::Node(_) => (self.clients[0].user.address(), None),
         };
         let wire = self.connect([who, Who::Node(node)]);
-        self[who].link = Some(wire);
-        self.admit(node, wire, Party::new(address, serve, Lane::Control));
-        self.handle_event(who, LinkEvent::Up);
+        *self[who].wire(lane) = Some(wire);
+        self.admit(node, wire, Party::new(address, serve, lane));
+        self.handle_on(who, lane, LinkEvent::Up);
     }
 
     /// Flips a bit, cuts the message short, or splices in a part of another.
@@ -232,7 +234,7 @@ impl World {
         let part = if data.is_empty() || self.dice.percent(50) { head } else { data };
         let (mut bytes, at) = (part.to_vec(), self.dice.below(part.len()));
         match (self.dice.below(3), self.dice.any(self.net.captured.values())) {
-            (0, Some((_, calls))) => {
+            (0, Some((.., calls))) => {
                 let other = self.dice.pick(calls).head;
                 bytes.splice(at.., other.slice(at.min(other.len())..));
             }

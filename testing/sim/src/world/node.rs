@@ -1,6 +1,6 @@
 //! A relay node: the production router, and the production mirror on a fake disk.
 
-use super::{Input, Liar, MAX_NODES, Stop, Who, World, net::WireId};
+use super::{Input, Liar, MAX_NODES, Stop, Who, World, mirror_blobs::BlobServer, net::WireId};
 use crate::Promise;
 use sealrun_link::frame::Frame;
 use sealrun_mirror::{Error, Mirror};
@@ -35,7 +35,9 @@ pub struct Node {
 struct Process {
     router: Router,
     mirror: Mirror<FakeDisk>,
-    resident: ConnectionId,
+    blobs: BlobServer,
+    /// The mirror's connections, on the control lane and the bulk lane.
+    resident: [ConnectionId; 2],
     wires: BTreeMap<ConnectionId, WireId>,
     next_tick: Duration,
 }
@@ -72,6 +74,10 @@ impl Node {
         if let Some(process) = self.process.take() {
             self.membership = process.router.membership();
         }
+    }
+
+    pub(super) fn blobs(&mut self) -> Option<&mut BlobServer> {
+        Some(&mut self.process.as_mut()?.blobs)
     }
 
     pub(super) fn has(&self, wire: WireId) -> bool {
@@ -115,8 +121,11 @@ impl World {
     pub(super) fn boot_node(&mut self, node: usize) {
         let now = self.clock(Who::Node(node));
         let disk = self.nodes[node].disk.clone();
-        let mirror = match Mirror::open(disk, Node::mirror_settings(), self.dice.rng(), now) {
-            Ok(mirror) => mirror,
+        let (mut rng, quota) = (self.dice.rng(), self.blob_quota);
+        let opened = Mirror::open(disk.clone(), Node::mirror_settings(), rng.fork(), now)
+            .and_then(|mut it| Ok((BlobServer::open(&mut it, &disk, quota, rng)?, it)));
+        let (blobs, mirror) = match opened {
+            Ok(opened) => opened,
             Err(error) => return self.fail_node(node, error),
         };
         let peers = (0..self.nodes.len()).filter(|&peer| peer != node).map(url_of).collect();
@@ -124,11 +133,13 @@ impl World {
         let mut router =
             Router::new(Settings::new(url_of(node), peers), membership, self.dice.rng(), now);
         router.set_draining(self.nodes[node].draining);
-        let resident = router.attach_mirror(mirror.identity().public(), Lane::Control, now);
+        let resident = [Lane::Control, Lane::Bulk]
+            .map(|lane| router.attach_mirror(mirror.identity().public(), lane, now));
         tracing::debug!("its mirror is {:?}", mirror.identity().address());
         self.nodes[node].address = mirror.identity().address();
         let (wires, next_tick) = (BTreeMap::new(), now.tick);
-        self.nodes[node].process = Some(Process { router, mirror, resident, wires, next_tick });
+        self.nodes[node].process =
+            Some(Process { router, mirror, blobs, resident, wires, next_tick });
         self.step_mirror(node, |mirror, now| mirror.handle_link(&LinkEvent::Up, now));
         self.tick_node(node);
     }
@@ -205,7 +216,7 @@ impl World {
         match (&mut self.nodes[node].liar, event) {
             (Some(liar), LinkEvent::Delivery(delivery)) => {
                 let replies = liar.answer(&delivery, &mut self.dice);
-                self.send_from_mirror(node, Vec::from_iter(replies));
+                self.send_from_mirror(node, Lane::Control, Vec::from_iter(replies));
             }
             (_, event) => self.step_mirror(node, |mirror, now| mirror.handle_link(&event, now)),
         }
@@ -225,21 +236,28 @@ impl World {
             (std::iter::from_fn(|| mirror.poll_command()).collect(), mirror.poll_timeout());
         self.wake_at(who, timeout);
         self.watch_syncs(who);
-        self.send_from_mirror(node, commands);
+        self.send_from_mirror(node, Lane::Control, commands);
+        self.poll_blobs(node);
     }
 
-    fn send_from_mirror(&mut self, node: usize, mut commands: Vec<LinkCommand>) {
+    pub(super) fn send_from_mirror(
+        &mut self,
+        node: usize,
+        lane: Lane,
+        mut commands: Vec<LinkCommand>,
+    ) {
         if self.nodes[node].mute_until > self.now {
             commands.retain(|command| !matches!(command, LinkCommand::Send(_)));
         }
         for command in commands {
             self.step_router(node, |process, now| {
-                process.router.handle_message(process.resident, Frame::from(command).into(), now);
+                let resident = process.resident[usize::from(lane == Lane::Bulk)];
+                process.router.handle_message(resident, Frame::from(command).into(), now);
             });
         }
     }
 
-    fn fail_node(&mut self, node: usize, error: Error) {
+    pub(super) fn fail_node(&mut self, node: usize, error: Error) {
         tracing::debug!("fails: {error}");
         match error {
             Error::Io(_) => self.stop(Who::Node(node), Stop::Kill),
@@ -260,28 +278,24 @@ impl World {
             match output {
                 Output::Wake(id) => {
                     let wire = process.wires.get(&id).copied();
+                    let lane = if id == process.resident[1] { Lane::Bulk } else { Lane::Control };
                     while let Some(message) = process.router.poll_message(id, now) {
-                        sent.push((wire, message));
+                        sent.push((wire, lane, message));
                     }
                     if process.router.state(id) == State::Closed {
                         closed.extend(process.wires.remove(&id));
                     }
                 }
-                // The blob store is a fake, so nothing uses the bulk lane.
-                Output::Dial(dial) => dials.extend((dial.lane == Lane::Control).then_some(dial)),
+                Output::Dial(dial) => dials.push(dial),
             }
         }
-        for (wire, message) in sent {
+        for (wire, lane, message) in sent {
             match (wire, message) {
                 (Some(wire), message) => self.transmit(who, wire, message),
                 (None, Message::Party(frame)) => {
                     if let Some(event) = frame.into_event() {
-                        self.capture(who, &event);
-                        self.schedule(
-                            who,
-                            Duration::from_micros(20),
-                            Input::Event(Box::new(event)),
-                        );
+                        self.capture(who, lane, &event);
+                        self.schedule(who, Duration::from_micros(20), Input::event(lane, event));
                     }
                 }
                 (None, Message::Peer(_)) => {}

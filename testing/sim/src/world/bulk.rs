@@ -1,0 +1,70 @@
+//! The bulk lane: a party's second connection, which opens at its first use, and what a piece is.
+
+use super::{Input, Who, World, mirror_blobs, net::WireId};
+use bytes::Bytes;
+use sealrun_link::frame::Frame;
+use sealrun_protocol::{
+    blob::PIECES_PER_CHUNK,
+    job::Blob,
+    route::{Lane, LinkCommand, LinkEvent},
+};
+use sealrun_transfer::seal::PieceKey;
+
+#[derive(Default)]
+pub struct BulkLink {
+    pub(super) wire: Option<WireId>,
+    pub(super) is_open: bool,
+}
+
+pub enum BulkInput {
+    /// Comes from no connection: a replay, or what a router hands its own mirror.
+    Event(LinkEvent),
+    Mirror(mirror_blobs::Step),
+}
+
+/// A simulated piece is short. It is really sealed, and holds the signed hash of its chunk.
+pub fn piece(blob: &Blob, index: u32) -> Bytes {
+    PieceKey::new(&blob.key).seal(index, &blob.chunks[(index / PIECES_PER_CHUNK) as usize].0)
+}
+
+pub fn is_genuine(blob: &Blob, index: u32, sealed: &[u8]) -> bool {
+    let mut plain = [0; 32];
+    PieceKey::new(&blob.key).open(index, sealed, &mut plain)
+        && blob.chunks.get((index / PIECES_PER_CHUNK) as usize).is_some_and(|hash| hash.0 == plain)
+}
+
+impl World {
+    /// The party keeps the lane up until its process ends, and is told of each new connection.
+    pub fn open_bulk(&mut self, who: Who) {
+        if !std::mem::replace(&mut self[who].bulk.is_open, true) {
+            self.schedule(who, Default::default(), Input::CheckLink(Lane::Bulk));
+        }
+    }
+
+    /// It is lost if the lane is not up.
+    pub fn send_bulk(&mut self, who: Who, command: LinkCommand) {
+        self.open_bulk(who);
+        if let Some(wire) = self[who].bulk.wire {
+            self.transmit(who, wire, Frame::from(command).into());
+        }
+    }
+
+    pub fn is_bulk_up(&self, who: Who) -> bool {
+        self[who].bulk.wire.is_some()
+    }
+
+    pub(super) fn dispatch_bulk(&mut self, who: Who, input: BulkInput) {
+        match (who, input) {
+            (_, BulkInput::Event(event)) => self.handle_bulk(who, event),
+            (Who::Node(node), BulkInput::Mirror(step)) => self.step_blobs(node, step),
+            _ => {}
+        }
+    }
+
+    pub(super) fn handle_bulk(&mut self, who: Who, event: LinkEvent) {
+        match who {
+            Who::Node(node) => self.call_blobs(node, event),
+            Who::Copy(_) | Who::Client(_) | Who::Finder => {}
+        }
+    }
+}

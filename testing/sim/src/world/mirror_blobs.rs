@@ -1,0 +1,147 @@
+//! A mirror's production blob store, on its node's fake disk. Writing, syncing and each read are
+//! events of their own, so that a fault can come between any two.
+
+use super::{Input, Who, World, bulk::BulkInput};
+use sealrun_mirror::{
+    Mirror,
+    blobs::{Blobs, Call, Limits, Writer, Written},
+};
+use sealrun_protocol::{
+    Address, BlobId, Rng,
+    route::{Lane, LinkCommand, LinkEvent},
+};
+use sealrun_storage::{fake::FakeDisk, folder::Folder};
+use sealrun_transfer::{
+    answer::{Answer, ReadPieces},
+    pieces::Pieces,
+    stored::Stored,
+};
+use std::{collections::VecDeque, io, sync::Arc};
+
+const FOLDER: &str = "blobs";
+
+/// What a running node has of it.
+pub struct BlobServer {
+    blobs: Blobs,
+    writer: Writer,
+    calls: Vec<Call>,
+    /// A batch is being written or synced.
+    is_writing: bool,
+    answers: VecDeque<Answer>,
+}
+
+pub enum Step {
+    Write,
+    Sync(Written),
+    Read,
+}
+
+impl BlobServer {
+    pub fn open(
+        mirror: &mut Mirror<FakeDisk>,
+        disk: &FakeDisk,
+        quota_bytes: u64,
+        rng: Rng,
+    ) -> io::Result<Self> {
+        let limits = Limits { quota_bytes, min_free_bytes: 128 << 10 };
+        let blobs = Blobs::open(disk.folder(FOLDER), limits, mirror.identity().clone())?;
+        mirror.set_blobs(blobs.clone());
+        let (writer, calls, answers) = (Writer::new(blobs.clone(), rng), vec![], VecDeque::new());
+        Ok(Self { blobs, writer, calls, is_writing: false, answers })
+    }
+}
+
+/// One worker's blobs on a mirror's disk, as a loss of power would leave them.
+pub struct DurableBlobs(Arc<dyn Folder>);
+
+impl DurableBlobs {
+    pub fn of(disk: &FakeDisk, worker: Address) -> Self {
+        Self(disk.durable_folders().folder(FOLDER).child(&worker.to_string()))
+    }
+
+    pub fn get(&self, blob: BlobId) -> Arc<Stored> {
+        Stored::in_folder(self.0.clone(), blob, |_| {})
+    }
+}
+
+impl World {
+    /// The pieces that a node's mirror would still have after a loss of power.
+    pub fn held_by_mirror(&self, node: usize, blob: BlobId) -> Pieces {
+        DurableBlobs::of(&self.nodes[node].disk, self.worker.address()).get(blob).held()
+    }
+
+    pub(super) fn call_blobs(&mut self, node: usize, event: LinkEvent) {
+        let is_deaf = self.nodes[node].deaf_until > self.now;
+        let (LinkEvent::Delivery(delivery), Some(server), false) =
+            (event, self.nodes[node].blobs(), is_deaf)
+        else {
+            return;
+        };
+        match server.blobs.handle_delivery(delivery) {
+            Some(call) => {
+                server.calls.push(call);
+                self.write_soon(node);
+            }
+            // The mirror may have to check a download before it is served.
+            None => self.step_mirror(node, |mirror, now| mirror.handle_timeout(now)),
+        }
+    }
+
+    /// Takes the answers that the store has released.
+    pub(super) fn poll_blobs(&mut self, node: usize) {
+        let Some(server) = self.nodes[node].blobs() else { return };
+        let was_idle = server.answers.is_empty();
+        server.answers.extend(std::iter::from_fn(|| server.blobs.poll_answer()));
+        if was_idle && !server.answers.is_empty() {
+            self.on_disk(node, Step::Read);
+        }
+    }
+
+    pub(super) fn step_blobs(&mut self, node: usize, step: Step) {
+        if let Err(error) = self.try_step_blobs(node, step) {
+            self.fail_node(node, error.into());
+        }
+    }
+
+    fn try_step_blobs(&mut self, node: usize, step: Step) -> io::Result<()> {
+        let now = self.clock(Who::Node(node)).tick;
+        let Some(server) = self.nodes[node].blobs() else { return Ok(()) };
+        let mut commands = Vec::new();
+        match step {
+            Step::Write => {
+                let written = server.writer.write(std::mem::take(&mut server.calls), now)?;
+                self.on_disk(node, Step::Sync(written));
+            }
+            Step::Sync(written) => {
+                server.writer.sync(written, |reply| commands.push(LinkCommand::Send(reply)))?;
+                server.is_writing = false;
+                self.write_soon(node);
+            }
+            Step::Read => {
+                commands.extend(
+                    server.answers.front_mut().and_then(Answer::next).into_iter().flatten(),
+                );
+                server.answers.pop_front_if(|answer| answer.is_done());
+                if !server.answers.is_empty() {
+                    self.on_disk(node, Step::Read);
+                }
+            }
+        }
+        self.send_from_mirror(node, Lane::Bulk, commands);
+        Ok(())
+    }
+
+    fn write_soon(&mut self, node: usize) {
+        let server = self.nodes[node].blobs().filter(|server| !server.calls.is_empty());
+        if server.is_some_and(|server| !std::mem::replace(&mut server.is_writing, true)) {
+            self.on_disk(node, Step::Write);
+        }
+    }
+
+    fn on_disk(&mut self, node: usize, step: Step) {
+        let who = Who::Node(node);
+        let slowest = if self[who].slow_disk_until > self.now { 500_000 } else { 4000 };
+        let delay = self.dice.micros(100, slowest);
+        self.schedule(who, delay, Input::Bulk(Box::new(BulkInput::Mirror(step))));
+    }
+}
