@@ -1,4 +1,4 @@
-//! Shares one link among a party's transfers.
+//! Shares one link among a client's transfers.
 
 use super::{
     answer::Pulls,
@@ -35,21 +35,14 @@ pub struct Exchange {
     running: Arc<LazyLock<Running, Box<dyn FnOnce() -> Running + Send>>>,
 }
 
-struct Running {
-    link: LinkSender,
+/// A link on a thread of its own, which ends when this is dropped.
+pub struct Running {
+    pub link: LinkSender,
     _stop: oneshot::Sender<()>,
 }
 
 /// Makes a party's link when it is first needed.
 pub type Connect = Box<dyn FnOnce() -> Link + Send>;
-
-/// What the exchange passes to its owner.
-pub enum Other {
-    /// A session's message.
-    Sealed(Envelope),
-    Offer(Route, BlobId),
-    Up,
-}
 
 /// One transfer's share of what arrives.
 pub struct Mailbox {
@@ -75,16 +68,11 @@ struct Addressee {
 }
 
 impl Exchange {
-    /// Pulls are answered from `lookup`. `other` must not block.
-    pub fn new(
-        identity: Arc<Identity>,
-        connect: Connect,
-        lookup: Lookup,
-        other: impl Fn(Other) + Send + 'static,
-    ) -> Self {
+    /// Pulls are answered from `lookup`.
+    pub fn new(identity: Arc<Identity>, connect: Connect, lookup: Lookup) -> Self {
         let mailboxes = Mailboxes::default();
         let addressees = mailboxes.clone();
-        let start = move || Running::start(connect, |link| route(link, lookup, addressees, other));
+        let start = move || Running::start(connect, |link| route(link, lookup, addressees));
         let downloads = Arc::new(Shared::new(Rng::system()).into());
         let running = Arc::new(LazyLock::new(Box::new(start) as Box<_>));
         Self { identity, mailboxes, downloads, running }
@@ -102,11 +90,6 @@ impl Exchange {
         Mailbox { transfer, arrivals, was_up: addressees.was_up, mailboxes: self.mailboxes.clone() }
     }
 
-    /// Passes an offer to the transfer that waits for it, if there is one.
-    pub fn pass_offer(&self, from: Route, blob: BlobId) {
-        self.mailboxes.lock().tell(Some(blob), Arrival::Offer(from));
-    }
-
     pub fn downloads(&self) -> MutexGuard<'_, Shared> {
         self.downloads.lock().expect("no panic under this lock")
     }
@@ -115,7 +98,7 @@ impl Exchange {
 impl Running {
     /// The link gets a thread to itself. Its bytes then never delay the caller's runtime, and pieces
     /// come from one of the allocator's arenas, rather than swelling one for each of its threads.
-    fn start<F>(connect: Connect, route: impl FnOnce(Link) -> F) -> Self
+    pub fn start<F>(connect: Connect, route: impl FnOnce(Link) -> F) -> Self
     where
         F: Future<Output = ()> + Send + 'static,
     {
@@ -166,7 +149,7 @@ impl Addressees {
     }
 }
 
-async fn route(link: Link, lookup: Lookup, mailboxes: Mailboxes, other: impl Fn(Other)) {
+async fn route(link: Link, lookup: Lookup, mailboxes: Mailboxes) {
     let (server, mut pulls) = (Server::start(link.sender()), Pulls::default());
     loop {
         let delivery = match link.recv().await {
@@ -175,7 +158,6 @@ async fn route(link: Link, lookup: Lookup, mailboxes: Mailboxes, other: impl Fn(
                 let mut addressees = mailboxes.lock();
                 addressees.was_up = true;
                 addressees.tell(None, Arrival::Up);
-                other(Other::Up);
                 continue;
             }
             LinkEvent::Absent(address) => {
@@ -186,10 +168,7 @@ async fn route(link: Link, lookup: Lookup, mailboxes: Mailboxes, other: impl Fn(
         };
         let message = match Envelope::decode(&delivery.head) {
             Ok(Envelope::Bulk(bytes)) => codec::decode(&bytes),
-            Ok(envelope) => {
-                other(Other::Sealed(envelope));
-                continue;
-            }
+            Ok(_) => continue,
             Err(error) => Err(error),
         };
         let (from, data) = (delivery.from, delivery.data);
@@ -205,11 +184,8 @@ async fn route(link: Link, lookup: Lookup, mailboxes: Mailboxes, other: impl Fn(
             Ok(Message::Has(ticket, spans)) => {
                 mailboxes.lock().answer(ticket, Arrival::Has(ticket, spans));
             }
-            Ok(Message::Offer(blob)) => {
-                other(Other::Offer(from, blob));
-            }
             Ok(Message::Taken(blob)) => mailboxes.lock().tell(Some(blob), Arrival::Taken),
-            Ok(Message::Push(..)) => {}
+            Ok(Message::Offer(_) | Message::Push(..)) => {}
             Err(error) => tracing::debug!(%error, "dropped a malformed bulk message"),
         }
     }

@@ -21,8 +21,6 @@ pub type Sink = Arc<dyn Fn(&[Piece]) -> Result<Vec<u32>, Error> + Send + Sync>;
 pub struct Fetch {
     /// Bytes of pieces that have arrived, repeats included.
     pub received: u64,
-    /// Whether whoever offers the blob becomes a source.
-    pub takes_offers: bool,
     /// Whether to fail with [`Error::Nowhere`], and not wait for a source to get what all lack.
     pub gives_up: bool,
     /// Where to look before pulling.
@@ -39,7 +37,6 @@ impl Fetch {
         let mailbox = exchange.mailbox(blob);
         Self {
             received: 0,
-            takes_offers: false,
             gives_up: false,
             inbox: None,
             fills_inbox: false,
@@ -71,7 +68,6 @@ impl Fetch {
             None => Vec::new(),
         };
         self.rest();
-        self.download.takes_offers = self.takes_offers;
         self.download.want(wanted.clone(), at_hand);
         let mut batches = FuturesUnordered::new();
         while !self.download.is_done() {

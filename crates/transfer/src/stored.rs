@@ -20,7 +20,7 @@ use sealrun_storage::{
 use std::{
     io,
     ops::Range,
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
@@ -67,12 +67,7 @@ enum Place {
     Removed,
 }
 
-/// The blobs in a folder, each with the bytes that its file holds.
-pub fn list(dir: &Path) -> io::Result<Vec<(BlobId, u64)>> {
-    let blobs = list_in(&*RealFolder::at(dir))?;
-    Ok(blobs.into_iter().map(|(id, file)| (id, file.allocated.min(file.len))).collect())
-}
-
+/// The blobs in a folder, each with its file.
 pub fn list_in(folder: &dyn Folder) -> io::Result<Vec<(BlobId, Listed)>> {
     let parse = |file: Listed| Some((file.name.trim_end_matches(".part").parse().ok()?, file));
     Ok(folder.list()?.into_iter().filter_map(parse).collect())
@@ -93,8 +88,8 @@ pub async fn scrub_daily(list: impl Fn() -> Vec<Arc<Stored>>) {
 }
 
 /// Whether a client supplied the blob.
-pub fn is_upload(dir: &Path, id: BlobId) -> bool {
-    dir.join(format!("{id}.upload")).exists()
+pub fn is_upload(folder: &dyn Folder, id: BlobId) -> bool {
+    folder.open(&format!("{id}.upload")).is_ok()
 }
 
 impl Stored {
@@ -182,31 +177,19 @@ impl Stored {
         })
     }
 
-    /// Remembers, in an empty file, that the client has it. Losing that only costs mirrors space.
-    pub fn mark_delivered(&self) {
-        self.mark(".delivered");
-    }
-
-    /// Remembers likewise that a client supplies it, so that a restart keeps what has come.
+    /// Remembers, in an empty file, that a client supplies it, so that a restart keeps what has come.
     pub fn mark_upload(&self) {
-        self.mark(".upload");
-    }
-
-    fn mark(&self, suffix: &str) {
         let state = self.lock();
         if state.as_ref().is_none_or(|state| state.place != Place::Removed) {
-            let _ = self.folder.create(&self.name(suffix));
+            let _ = self.folder.create(&self.name(".upload"));
         }
-    }
-
-    pub fn is_delivered(&self) -> bool {
-        self.folder.open(&self.name(".delivered")).is_ok()
     }
 
     /// For good: later writes fail.
     pub fn remove(&self) {
         let mut state = self.lock();
         *state = Some(State { held: Pieces::new(), place: Place::Removed, is_new: false });
+        // Up to 0.2.0, a worker marked what had been delivered.
         for suffix in [".delivered", ".upload", &format!(".{ORIGIN}"), ".part", ""] {
             if let Err(error) = unless_missing(self.folder.remove(&self.name(suffix))) {
                 tracing::warn!(blob = %self.id, %error, "cannot delete a blob");

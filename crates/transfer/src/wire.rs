@@ -122,9 +122,6 @@ pub struct Item {
 pub enum Retention {
     #[n(0)]
     Keep,
-    /// A mirror takes it for [`Retention::Keep`].
-    #[n(1)]
-    Delivered,
     #[n(2)]
     Drop,
 }

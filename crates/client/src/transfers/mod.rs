@@ -86,7 +86,7 @@ impl Transfers {
             Some(spool? as Arc<dyn ReadPieces>)
         });
         Self(Arc::new(Inner {
-            exchange: Exchange::new(identity, Box::new(connect), lookup, drop),
+            exchange: Exchange::new(identity, Box::new(connect), lookup),
             spools,
             early: Mutex::default(),
             inbox: Inbox::default(),

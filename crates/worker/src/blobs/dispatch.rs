@@ -1,73 +1,81 @@
 //! Turns the replicator's steps into datagrams.
 
-use super::{SharedBlobs, replicator::Step, sessions::Sessions};
+use super::{Shelf, replicator::Step, sessions::Sessions};
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
-use sealrun_link::LinkSender;
 use sealrun_protocol::{
     Address,
     route::{Datagram, LinkCommand, Route},
     session::DataDigest,
 };
-use sealrun_storage::on_disk;
 use sealrun_transfer::{
-    server::ReadPieces,
+    answer::ReadPieces,
+    pieces::Piece,
+    stored::Stored,
     wire::{Message, Order, Readers},
 };
-use tokio::sync::mpsc;
+use std::sync::Arc;
 
-/// Runs that are read from the disk at once.
-const READ_AHEAD: usize = 3;
+/// A step whose pieces are yet to be read.
+pub struct Outgoing {
+    step: Step,
+    stored: Option<Arc<Stored>>,
+    sessions: Sessions,
+}
 
 /// A datagram whose orders are yet to be sealed.
-struct Prepared {
+pub struct Prepared {
     orders: Vec<(Address, Order)>,
     push: Option<(Route, Bytes)>,
     data: Bytes,
     digest: DataDigest,
+    sessions: Sessions,
 }
 
-/// Sends steps in order until their channel closes.
-pub async fn dispatch(
-    mut steps: mpsc::UnboundedReceiver<Step>,
-    blobs: SharedBlobs,
-    sessions: Sessions,
-    link: LinkSender,
-) {
-    let prepare = |step| prepare(step, blobs.clone());
-    let mut ready = stream::poll_fn(|cx| steps.poll_recv(cx)).map(prepare).buffered(READ_AHEAD);
-    while let Some(datagrams) = ready.next().await {
-        for Prepared { orders, push, data, digest } in datagrams {
-            let heads = orders.iter().filter_map(|(to, order)| sessions.seal(*to, order, digest));
-            let to = heads.chain(push).collect();
-            link.send_wait(LinkCommand::Send(Datagram { to, data })).await;
+impl Outgoing {
+    pub(super) fn new(step: Step, shelf: &Shelf, sessions: Sessions) -> Self {
+        let stored = match &step {
+            Step::Write { item, .. } => shelf.get(item.blob),
+            Step::Probe(_) => None,
+        };
+        Self { step, stored, sessions }
+    }
+
+    pub fn has_pieces(&self) -> bool {
+        self.stored.is_some()
+    }
+
+    /// Blocks if it has pieces. One that cannot be read is left out, and so is seen as lost.
+    pub fn read(self) -> Vec<Prepared> {
+        let Self { step, stored, sessions } = self;
+        match step {
+            Step::Probe(orders) => {
+                let (data, digest) = (Bytes::new(), DataDigest::NONE);
+                vec![Prepared { orders, push: None, data, digest, sessions }]
+            }
+            Step::Write { to, client, stamp, item, readers, run } => {
+                let datagram = |(position, (index, data)): (usize, Piece)| {
+                    // A group may be long, so only the first piece of a run carries it.
+                    let lists = readers.iter().map(Readers::list);
+                    let lists = lists.filter(|it| it.len() == 1 || position == 0);
+                    let (readers, piece) = (lists.map(<[_]>::to_vec).collect(), Some(index));
+                    let order = Order { stamp, items: vec![item], piece, readers, list: None };
+                    let orders = to.iter().map(|&mirror| (mirror, order.clone())).collect();
+                    let push = client.map(|to| (to, Message::Push(item.blob, index).head()));
+                    let (digest, sessions) = (DataDigest::of(&data), sessions.clone());
+                    Prepared { orders, push, digest, data, sessions }
+                };
+                let pieces = stored.map(|stored| stored.read(run));
+                pieces.into_iter().flatten().enumerate().map(datagram).collect()
+            }
         }
     }
 }
 
-/// A piece that cannot be read is left out, and so is seen as lost.
-async fn prepare(step: Step, blobs: SharedBlobs) -> Vec<Prepared> {
-    match step {
-        Step::Probe(orders) => {
-            vec![Prepared { orders, push: None, data: Bytes::new(), digest: DataDigest::NONE }]
-        }
-        Step::Write { to, client, stamp, item, readers, run } => {
-            let datagram = move |(position, (index, data)): (usize, (u32, Bytes))| {
-                // A group may be long, so only the first piece of a run carries it.
-                let list =
-                    readers.iter().map(Readers::list).filter(|it| it.len() == 1 || position == 0);
-                let readers = list.map(<[_]>::to_vec).collect();
-                let order =
-                    Order { stamp, items: vec![item], piece: Some(index), readers, list: None };
-                let orders = to.iter().map(|&mirror| (mirror, order.clone())).collect();
-                let push = client.map(|client| (client, Message::Push(item.blob, index).head()));
-                Prepared { orders, push, digest: DataDigest::of(&data), data }
-            };
-            on_disk(move || {
-                let pieces = blobs.get(item.blob).map(|stored| stored.read(run));
-                pieces.into_iter().flatten().enumerate().map(datagram).collect()
-            })
-            .await
-        }
+impl Prepared {
+    /// A session counts its messages, so seal each just before it is sent.
+    pub fn seal(self) -> LinkCommand {
+        let Self { orders, push, data, digest, sessions } = self;
+        let heads = orders.iter().filter_map(|(to, order)| sessions.seal(*to, order, digest));
+        LinkCommand::Send(Datagram { to: heads.chain(push).collect(), data })
     }
 }

@@ -1,145 +1,90 @@
-//! Work that waits for the disk or the network. It runs in tasks of its own, so that the manager
-//! never blocks, and sends the manager an event when it ends.
+//! What the manager asks of the disk. The shell does it on threads, and the simulator as an event.
 
-use super::{BlobEvent, EventSender, manager::Event, unpack::unpack};
-use sealrun_archive::{At, Error, Inline};
-use sealrun_protocol::{
-    BlobId, JobId,
-    blob::Shape,
-    job::{Blob, Payload},
-};
-use sealrun_storage::{on_disk, on_thread};
+use super::{Shelf, manager::Event};
+use sealrun_archive::{At, Error};
+use sealrun_protocol::{BlobId, blob::Shape, job::Blob};
 use sealrun_transfer::{
-    fetch::{Fetch, Sink},
-    pieces::{Piece, Pieces, covers},
+    download::Batch,
+    pieces::Piece,
     seal::Opener,
-    server::ReadPieces,
-    stored::Stored,
+    stored::{self, Stored},
 };
-use std::{io::ErrorKind, path::PathBuf, sync::Arc, time::Duration};
-use tokio::{sync::Semaphore, time::sleep};
+use std::sync::Arc;
 
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
-const MAX_SMALL_CHUNKS: u32 = 4;
+/// Finds which pieces of one blob are not genuine.
+pub type Check = Arc<dyn Fn(&[Piece]) -> Result<Vec<u32>, Error> + Send + Sync>;
 
-#[derive(Clone)]
-pub struct Operations {
-    pub dir: PathBuf,
-    pub sender: EventSender,
-    /// Small blobs have their own permits to unpack, so that they never wait for large ones.
-    small: Arc<Semaphore>,
-    large: Arc<Semaphore>,
+pub enum Operation {
+    /// Finds out what the disk has of a blob.
+    Load(BlobId, Arc<Stored>),
+    /// Finds out which blobs it has.
+    List,
+    Store(Box<Store>),
+    Remove(BlobId, Arc<Stored>),
 }
 
-impl Operations {
-    pub fn new(dir: PathBuf, sender: EventSender) -> Self {
-        Self { dir, sender, small: Semaphore::new(4).into(), large: Semaphore::new(2).into() }
-    }
+/// Pieces that were pulled.
+pub struct Store {
+    pub(super) id: BlobId,
+    pub(super) shape: Shape,
+    pub(super) transfer: u64,
+    pub(super) batch: Batch,
+    pub(super) check: Check,
+    pub(super) stored: Arc<Stored>,
+    /// These are the first of an upload, which a restart must tell from a stray.
+    pub(super) begins_upload: bool,
+}
 
-    pub fn stored(&self, id: BlobId) -> Arc<Stored> {
-        let sender = self.sender.clone();
-        Stored::new(self.dir.clone(), id, move |held| sender.send(Event::Held(id, held.clone())))
-    }
+/// Opens each piece, and compares each whole chunk with its signed hash.
+pub fn check_hashes(blob: &Blob) -> Check {
+    let opener = Opener::new(blob).expect("the manager takes no malformed blob");
+    Arc::new(move |pieces| opener.open(pieces, |_, _, _| Ok(())))
+}
 
-    /// Reads what this disk holds of a blob, which causes an [`Event::Held`].
-    pub async fn load(self, id: BlobId, stored: Arc<Stored>) {
-        loop {
-            let (stored, sender) = (stored.clone(), self.sender.clone());
-            let load = move || {
-                if stored.is_delivered() {
-                    sender.send(Event::Delivered(id));
+impl Operation {
+    /// Blocks, and tells the manager what came of it.
+    pub fn perform(self, shelf: &Shelf) {
+        match self {
+            Self::Load(id, stored) => {
+                if let Err(error) = stored.try_held() {
+                    tracing::warn!(blob = %id, %error, "cannot read a stored blob");
+                    shelf.tell(Event::Unreadable(id));
                 }
-                stored.try_held()
-            };
-            match on_disk(load).await {
-                Ok(_) => return,
-                Err(error) => tracing::warn!(blob = %id, %error, "cannot read a stored blob"),
             }
-            sleep(RETRY_PAUSE).await;
+            Self::List => {
+                let files = stored::list_in(&*shelf.folder).unwrap_or_default();
+                let found = files.into_iter().map(|(id, file)| {
+                    let is_upload = stored::is_upload(&*shelf.folder, id);
+                    (id, is_upload.then_some(file.allocated.min(file.len)))
+                });
+                shelf.tell(Event::Found(found.collect()));
+            }
+            Self::Store(store) => {
+                let bad = store.write(shelf);
+                let Store { id, transfer, batch, .. } = *store;
+                shelf.tell(Event::Stored { id, transfer, batch, bad });
+            }
+            Self::Remove(id, stored) => {
+                stored.remove();
+                shelf.tell(Event::Removed(id));
+            }
         }
     }
+}
 
-    /// Pulls, checks and stores what the disk lacks.
-    pub async fn fill(self, mut fetch: Fetch, blob: Arc<Blob>, stored: Arc<Stored>) {
-        let is_upload = fetch.takes_offers;
-        let result = async {
-            let opener = Opener::new(&blob)?;
-            let (dir, shape, into) = (self.dir.clone(), opener.shape, stored.clone());
-            let sink: Sink = Arc::new(move |batch: &[Piece]| {
-                let mut good = Vec::new();
-                let bad = opener.open(batch, |run, _, _| {
-                    good.extend_from_slice(run);
-                    Ok(())
-                })?;
-                into.write(shape.pieces(), &good).at(&dir)?;
-                Ok(bad)
-            });
-            // Whole chunks, since their hashes are checked as they pass.
-            let from = stored.clone();
-            let held = on_disk(move || {
-                if is_upload {
-                    from.mark_upload();
-                }
-                from.held()
-            })
-            .await;
-            let chunks = (0..shape.chunks()).map(|chunk| shape.pieces_of(chunk));
-            let wanted: Pieces = chunks.filter(|chunk| !covers(&held, chunk.clone())).collect();
-
-            fetch.run(&wanted, sink, |_, _| {}).await
-        };
-        let result = result.await;
-        let invalid = is_upload && matches!(result, Err(Error::Mismatch(_)));
-        if let Err(Error::Mismatch(chunk)) = result {
-            let pieces = Shape { len: blob.len }.pieces_of(chunk);
-            on_disk(move || stored.discard(pieces)).await;
+impl Store {
+    fn write(&self, shelf: &Shelf) -> Result<Vec<u32>, Error> {
+        if self.begins_upload {
+            self.stored.mark_upload();
         }
-        if let (Err(error), false) = (result, invalid) {
-            tracing::warn!(blob = %blob.id, %error, "cannot store a blob yet");
-            sleep(RETRY_PAUSE).await;
-        }
-
-        self.sender.send(Event::Filled { id: blob.id, invalid });
-    }
-
-    /// `stored` is the blob, if the payload is one.
-    pub async fn unpack(
-        self,
-        job: JobId,
-        payload: Payload,
-        dest: PathBuf,
-        stored: Option<Arc<Stored>>,
-    ) {
-        let shape = Shape { len: payload.blob().map_or(0, |blob| blob.len) };
-        let permit = self.permits(shape).acquire().await;
-        let (inputs, into) = (payload.clone(), dest.clone());
-        let result = on_thread(move || {
-            let result = match (&inputs, stored) {
-                (Payload::Inline(bytes), _) => {
-                    Inline::read(bytes).and_then(|it| it.unpack(&into)).map(|_| true)
-                }
-                (Payload::Blob(blob), Some(stored)) => unpack(blob, &stored, &into),
-                (Payload::Blob(_), None) => Ok(false),
-            };
-            result.inspect_err(|_| drop(std::fs::remove_dir_all(&into)))
-        })
-        .await;
-        drop(permit);
-        if let Err(error @ Error::Io { cause, .. }) = &result
-            && !matches!(cause.kind(), ErrorKind::InvalidFilename | ErrorKind::AlreadyExists)
-        {
-            return self.sender.send(Event::Emit(BlobEvent::UnpackLater(job, error.to_string())));
-        }
-        if let Ok(false) = result {
-            // The manager already knows of the damage, and defers this until it is repaired.
-            sleep(RETRY_PAUSE / 10).await;
-            return self.sender.send(Event::Unpack(job, payload, dest));
-        }
-        let result = result.map(drop).map_err(|error| error.to_string());
-        self.sender.send(Event::Emit(BlobEvent::Unpacked { job, result }));
-    }
-
-    fn permits(&self, shape: Shape) -> &Semaphore {
-        if shape.chunks() > MAX_SMALL_CHUNKS { &self.large } else { &self.small }
+        let bad = (self.check)(&self.batch.pieces).inspect_err(|error| {
+            if let Error::Mismatch(chunk) = error {
+                self.stored.discard(self.shape.pieces_of(*chunk));
+            }
+        })?;
+        let mut good = self.batch.pieces.clone();
+        good.retain(|(index, _)| !bad.contains(index));
+        self.stored.write(self.shape.pieces(), &good).at(shelf.folder.path())?;
+        Ok(bad)
     }
 }

@@ -111,7 +111,7 @@ impl JobOutput {
         let (len, dir) = (source.manifest.len(), self.store.dir());
         let count = Shape { len }.pieces();
         self.need_room(u64::from(count) * SLOT_BYTES as u64)?;
-        let stored = self.store.stored(id_of(&key), count);
+        let stored = self.store.shelf.to_seal(id_of(&key), count);
         let read = |bytes: &mut [u8], at| source.read_at(bytes, at);
         pack::seal(len, &read, key, |pieces| stored.write(count, pieces).map(drop).at(dir))
     }
@@ -126,7 +126,7 @@ impl JobOutput {
 
     pub fn open(&self, blob: &Blob, limit: u64) -> Result<Opened, Error> {
         let shape = Shape::of(blob)?;
-        let stored = self.store.stored(blob.id, shape.pieces());
+        let stored = self.store.shelf.to_seal(blob.id, shape.pieces());
         let held = stored.rescan(shape.pieces()).at(self.store.dir())?;
         let surveyed = self.state().source.clone();
         // A survey cannot be repeated once there are holes, but by then the listing is sealed.
@@ -185,7 +185,7 @@ impl JobOutput {
     /// Writes all that the disk has of a blob back into the folder, and syncs.
     pub fn restore(&self, blob: &Blob) -> Result<(), Error> {
         let opener = Opener::new(blob)?;
-        let stored = self.store.stored(blob.id, opener.shape.pieces());
+        let stored = self.store.shelf.to_seal(blob.id, opener.shape.pieces());
         let held = stored.rescan(opener.shape.pieces()).at(self.store.dir())?;
         // Nothing is released until the listing is sealed.
         let Some(source) = self.listed(blob, &stored, &held)? else { return Ok(()) };
@@ -199,14 +199,14 @@ impl JobOutput {
 
     /// Deletes the files that may have holes, all of which the blob holds.
     pub fn prune(&self, blob: &Blob) -> Result<(), Error> {
-        let stored = self.store.stored(blob.id, Shape::of(blob)?.pieces());
+        let stored = self.store.shelf.to_seal(blob.id, Shape::of(blob)?.pieces());
         let held = stored.try_held().at(self.store.dir())?;
         self.listed(blob, &stored, &held)?.map_or(Ok(()), |source| source.prune())
     }
 
     /// Up to `max` bytes of a log, from the blob alone. `None` unless the disk has all of them.
     pub fn read_log(&self, blob: &Blob, stream: Stream, offset: u64, max: u64) -> Option<Vec<u8>> {
-        let (opener, stored) = (Opener::new(blob).ok()?, self.store.find(blob.id)?);
+        let (opener, stored) = (Opener::new(blob).ok()?, self.store.shelf.get(blob.id)?);
         let source = self.listed(blob, &stored, &stored.try_held().ok()?).ok()??;
         let span = source.manifest.streams()[stream as usize].clone();
         let start = span.start.saturating_add(offset).min(span.end);

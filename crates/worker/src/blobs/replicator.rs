@@ -4,14 +4,15 @@
 //! The smallest blob goes first, at the pace of the faster half. A mirror that falls well behind
 //! the quorum is skipped, and gets what it missed as soon as it has caught up.
 
+mod mirror;
+
 use super::pushes::Pushes;
+use mirror::Mirror;
 use sealrun_protocol::{Address, BlobId, blob::RUN_PIECES, quorum, route::Route};
 use sealrun_transfer::{
     pieces::{Pieces, covers, pieces, subtract},
-    window::{Window, stamp},
-    wire::{
-        Item, MAX_ORDER_ITEMS, MAX_PUSHED_PIECES, MAX_READERS, Order, Readers, Report, Retention,
-    },
+    window::stamp,
+    wire::{Item, Order, Readers, Report, Retention},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,10 +22,6 @@ use std::{
 
 /// How often a mirror that had no room is asked again.
 const FULL_PAUSE: Duration = Duration::from_secs(1);
-/// How far beyond its window a mirror may lag and still share in what the others get.
-const LAG_PIECES: usize = 192;
-/// And how long after a quorum it may answer.
-const LAG: Duration = Duration::from_secs(1);
 /// The heads of so many full orders fit in a datagram.
 const ORDERS_IN_A_DATAGRAM: usize = 5;
 
@@ -35,8 +32,6 @@ pub struct Replicator {
     pub pushes: Pushes,
     /// How many blobs have been tracked.
     arrivals: u64,
-    /// Small blobs that the mirrors do not yet know to be delivered.
-    newly_delivered: Vec<BlobId>,
 }
 
 /// Steps must leave in the order that they were polled.
@@ -66,9 +61,9 @@ struct Rank {
 pub struct CopyStatus {
     /// A quorum has all of it.
     pub kept: bool,
-    /// Every mirror has all of it, or has no room for it and need not keep it.
+    /// Every mirror has all of it.
     pub everywhere: bool,
-    /// It is not delivered, and so many mirrors have no room that no quorum can take it.
+    /// So many mirrors have no room that no quorum can take it.
     pub refused: bool,
     /// The mirrors that have answered, and this disk, have each piece between them.
     pub recoverable: bool,
@@ -82,27 +77,6 @@ struct Tracked {
     readers: Option<Readers>,
     rank: Rank,
     local: Pieces,
-}
-
-struct Mirror {
-    address: Address,
-    /// It has left the set, and is only asked what it has.
-    former: bool,
-    /// A former mirror that is no longer needed. Its questions are the blobs that it may drop.
-    retired: bool,
-    window: Window<(BlobId, u32)>,
-    /// As last reported.
-    copies: BTreeMap<BlobId, Pieces>,
-    latest_stamp: u64,
-    /// A stamp that a quorum has answered while this mirror has not, and since when.
-    behind: Option<(u64, Duration)>,
-    /// What it lacks and is not in flight. No set is empty.
-    unsent: BTreeMap<Rank, Pieces>,
-    /// Blobs to name in each probe until a report does. One that is not tracked is to be dropped.
-    questions: BTreeSet<BlobId>,
-    /// Blobs for which it had no room.
-    refused: BTreeSet<BlobId>,
-    retry_at: Duration,
 }
 
 impl Replicator {
@@ -180,25 +154,14 @@ impl Replicator {
         }
     }
 
-    /// Small blobs are many and free little room, so the news waits for [`Self::report_delivered`].
-    pub fn delivered(&mut self, blob: BlobId, now: Duration) {
-        self.pushes.remove(blob);
-        if let Some(tracked) =
-            self.blobs.get_mut(&blob).filter(|t| t.item.retention == Retention::Keep)
-        {
-            tracked.item.retention = Retention::Delivered;
-            let is_short = self.mirrors.iter().any(|mirror| !mirror.refused.is_empty());
-            match tracked.item.count > MAX_PUSHED_PIECES || is_short {
-                true => self.survey(blob, now),
-                false => self.newly_delivered.push(blob),
-            }
-        }
+    /// Has every mirror list the blobs that it has of this worker.
+    pub fn list(&mut self, now: Duration) {
+        self.mirrors.iter_mut().for_each(|mirror| mirror.list(BlobId::default(), now));
     }
 
-    pub fn report_delivered(&mut self, now: Duration) {
-        std::mem::take(&mut self.newly_delivered)
-            .into_iter()
-            .for_each(|blob| self.survey(blob, now));
+    pub fn drop_strays(&mut self, mut strays: Vec<BlobId>, now: Duration) {
+        strays.retain(|blob| !self.blobs.contains_key(blob));
+        self.mirrors.iter_mut().for_each(|mirror| mirror.ask(strays.iter().copied(), now));
     }
 
     /// Has the mirrors drop a blob, tracked or not.
@@ -225,6 +188,7 @@ impl Replicator {
             if restarted == Some(mirror.address) {
                 mirror.copies.clear();
                 mirror.ask(self.blobs.keys().copied(), now);
+                mirror.list(BlobId::default(), now);
             }
             if restarted.is_none_or(|address| address == mirror.address) {
                 mirror.window.handle_reset(now);
@@ -232,8 +196,11 @@ impl Replicator {
         }
     }
 
-    pub fn handle_report(&mut self, from: Address, report: &Report, now: Duration) {
-        let Some(mirror) = self.mirrors.iter_mut().find(|m| m.address == from) else { return };
+    /// Returns the blobs that it lists, and that are not tracked.
+    pub fn handle_report(&mut self, from: Address, report: &Report, now: Duration) -> Vec<BlobId> {
+        let Some(mirror) = self.mirrors.iter_mut().find(|m| m.address == from) else {
+            return Vec::new();
+        };
         // A report that was overtaken can add to what is known, but not take from it.
         let is_latest = report.stamp > mirror.latest_stamp;
         mirror.latest_stamp = mirror.latest_stamp.max(report.stamp);
@@ -258,7 +225,7 @@ impl Replicator {
             mirror.set_unsent(*rank, unsent);
             if !holding.full || mirror.former {
                 mirror.refused.remove(&blob);
-            } else if mirror.refused.insert(blob) && item.retention == Retention::Keep {
+            } else if mirror.refused.insert(blob) {
                 tracing::warn!(mirror = %from, %blob, "a mirror has no room for a blob");
                 mirror.retry_at = now + FULL_PAUSE;
             }
@@ -274,10 +241,9 @@ impl Replicator {
         if answered && !mirror.questions.is_empty() {
             mirror.window.probe_soon(now);
         }
-        if !mirror.refused.is_empty() {
-            self.report_delivered(now);
-        }
+        let strays = mirror.handle_listed(report, &self.blobs, now);
         self.note_stragglers(now);
+        strays
     }
 
     pub fn status(&self, blob: BlobId) -> CopyStatus {
@@ -289,8 +255,6 @@ impl Replicator {
         };
         let is_whole =
             |m: &Mirror| m.copies.get(&blob).is_some_and(|copy| covers(copy, 0..item.count));
-        let is_excused =
-            |m: &Mirror| item.retention == Retention::Delivered && m.refused.contains(&blob);
         let has_answered = |m: &Mirror| !m.questions.contains(&blob);
         let former_answered = self.mirrors.iter().filter(|m| m.former).all(has_answered);
         let (all, answered) = (members(&|_| true), members(&has_answered));
@@ -299,10 +263,8 @@ impl Replicator {
         let quorum = quorum::size(all);
         CopyStatus {
             kept: members(&is_whole) >= quorum,
-            everywhere: members(&|m| is_whole(m) || is_excused(m)) == all,
-            refused: item.retention == Retention::Keep
-                && all > 0
-                && members(&|m| !m.refused.contains(&blob)) < quorum,
+            everywhere: members(&is_whole) == all,
+            refused: all > 0 && members(&|m| !m.refused.contains(&blob)) < quorum,
             recoverable: covers(&anywhere, 0..item.count),
             quorum_answered: former_answered && answered >= quorum,
             all_answered: former_answered && answered > 0 && answered == all,
@@ -321,9 +283,7 @@ impl Replicator {
             }
             if !mirror.refused.is_empty() && now >= mirror.retry_at {
                 mirror.retry_at = now + FULL_PAUSE;
-                let is_needed = |blob: &BlobId| self.blobs[blob].item.retention == Retention::Keep;
-                let needed: Vec<_> = mirror.refused.iter().copied().filter(is_needed).collect();
-                mirror.ask(needed, now);
+                mirror.ask(mirror.refused.clone(), now);
             }
             if orders.len() < ORDERS_IN_A_DATAGRAM
                 && mirror.window.poll_probe(mirror.wants_answer(), now)
@@ -383,90 +343,6 @@ impl Replicator {
             let still = mirror.behind.filter(|&(stamp, _)| mirror.owes(stamp));
             mirror.behind = still.or(mirror.owes(quorum).then_some((quorum, now)));
         }
-    }
-}
-
-impl Mirror {
-    fn new(address: Address, former: bool, questions: BTreeSet<BlobId>, now: Duration) -> Self {
-        Self {
-            address,
-            former,
-            retired: false,
-            window: Window::patient(now),
-            behind: None,
-            copies: BTreeMap::new(),
-            latest_stamp: 0,
-            unsent: BTreeMap::new(),
-            questions,
-            refused: BTreeSet::new(),
-            retry_at: now,
-        }
-    }
-
-    fn ask(&mut self, blobs: impl IntoIterator<Item = BlobId>, now: Duration) {
-        self.questions.extend(blobs.into_iter().filter(|_| !self.retired));
-        if !self.questions.is_empty() {
-            self.window.probe_soon(now);
-        }
-    }
-
-    /// Names the open questions. It also names what is in flight, so that a lost report repeats no piece.
-    fn probe(&self, blobs: &BTreeMap<BlobId, Tracked>, now: Duration) -> Order {
-        let flying: BTreeSet<_> = self.window.in_flight().map(|key| key.0).collect();
-        let (mut items, mut lists, mut room) = (Vec::new(), BTreeMap::new(), MAX_READERS);
-        for &blob in flying.iter().chain(self.questions.difference(&flying)).take(MAX_ORDER_ITEMS) {
-            let Some(tracked) = blobs.get(&blob).filter(|_| !self.retired) else {
-                items.push(Item { blob, count: 0, retention: Retention::Drop, readers: None });
-                continue;
-            };
-            items.push(tracked.item);
-            // A question whose list does not fit stays open, for the next probe.
-            if let Some(list) = tracked.readers.as_ref().map(Readers::list)
-                && self.questions.contains(&blob)
-                && list.len() <= room
-            {
-                lists.entry(tracked.item.readers).or_insert_with(|| {
-                    room -= list.len();
-                    list.to_vec()
-                });
-            }
-        }
-        Order {
-            stamp: stamp(now),
-            items,
-            piece: None,
-            readers: lists.into_values().collect(),
-            list: None,
-        }
-    }
-
-    fn set_unsent(&mut self, rank: Rank, unsent: Pieces) {
-        match unsent.is_empty() || self.former {
-            true => self.unsent.remove(&rank),
-            false => self.unsent.insert(rank, unsent),
-        };
-    }
-
-    fn wants(&self, rank: Rank, run: &Range<u32>) -> bool {
-        self.unsent.get(&rank).is_some_and(|unsent| covers(unsent, run.clone()))
-    }
-
-    /// Whether it has yet to answer for a piece that was sent by then.
-    fn owes(&self, stamp: u64) -> bool {
-        self.latest_stamp < stamp
-            && self.window.oldest_stamp().is_some_and(|oldest| oldest <= stamp)
-    }
-
-    /// Whether it may share in a run that others set the pace for.
-    fn keeps_up(&self, now: Duration) -> bool {
-        let is_late =
-            self.behind.is_some_and(|(stamp, since)| self.owes(stamp) && now >= since + LAG);
-        let (size, in_flight) = (self.window.size(), self.window.in_flight().len());
-        size > 0 && in_flight < size + LAG_PIECES && !is_late
-    }
-
-    fn wants_answer(&self) -> bool {
-        !self.questions.is_empty() || (self.window.size() == 0 && !self.unsent.is_empty())
     }
 }
 

@@ -17,6 +17,7 @@ use std::{
 pub struct Sessions {
     identity: Arc<Identity>,
     peers: Arc<Mutex<BTreeMap<Address, Peer>>>,
+    rng: Arc<Mutex<Rng>>,
 }
 
 pub enum Reply {
@@ -31,8 +32,8 @@ struct Peer {
 }
 
 impl Sessions {
-    pub fn new(identity: Arc<Identity>) -> Self {
-        Self { identity, peers: Arc::default() }
+    pub fn new(identity: Arc<Identity>, rng: Rng) -> Self {
+        Self { identity, peers: Arc::default(), rng: Arc::new(rng.into()) }
     }
 
     /// Adds `mirrors`, and forgets any other that is not `in_use`.
@@ -66,7 +67,8 @@ impl Sessions {
     }
 
     pub fn seal(&self, mirror: Address, order: &Order, data: DataDigest) -> Option<(Route, Bytes)> {
-        let (mut peers, rng) = (self.peers(), &mut Rng::system());
+        let mut peers = self.peers();
+        let rng = &mut *self.rng.lock().expect("no panic under this lock");
         let peer = peers.get_mut(&mirror)?;
         if peer.session.is_none() {
             peer.session = Initiator::new(&self.identity, &peer.keys, rng).ok();

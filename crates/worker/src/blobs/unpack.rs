@@ -1,5 +1,6 @@
 //! Turns a stored blob back into files.
 
+use super::Unpack;
 use sealrun_archive::{Error, Header, Inline, Manifest, Staging};
 use sealrun_protocol::{
     blob::runs,
@@ -16,8 +17,19 @@ pub fn save_stored(store_dir: &Path, payload: &Payload, dest: &Path) -> Result<b
     }
 }
 
+/// After an error, nothing of them is left.
+pub fn unpack_inputs(inputs: &Unpack, stored: Option<&Stored>) -> Result<bool, Error> {
+    let Unpack { payload, dest, .. } = inputs;
+    let result = match (payload, stored) {
+        (Payload::Inline(bytes), _) => Inline::read(bytes)?.unpack(dest).map(|_| true),
+        (Payload::Blob(blob), Some(stored)) => unpack(blob, stored, dest),
+        (Payload::Blob(_), None) => Ok(false),
+    };
+    result.inspect_err(|_| drop(std::fs::remove_dir_all(dest)))
+}
+
 /// Returns false if a piece is missing or damaged.
-pub fn unpack(blob: &Blob, stored: &Stored, dest: &Path) -> Result<bool, Error> {
+fn unpack(blob: &Blob, stored: &Stored, dest: &Path) -> Result<bool, Error> {
     let opener = Opener::new(blob)?;
     let (mut head, mut staging) = (Vec::new(), None::<Staging>);
     let mut take = |plain: &[u8], offset| {

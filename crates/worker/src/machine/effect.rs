@@ -1,7 +1,7 @@
 //! What the state machine asks of its shell.
 
 use super::{Answer, DiskOp, Disposable, StartPermit};
-use crate::blobs::Purpose;
+use crate::blobs::{Call, Purpose};
 use sealrun_protocol::{
     Address, BlobId, JobId, PublicKeys, SessionId,
     job::{Blob, Payload},
@@ -46,7 +46,7 @@ pub enum Effect {
     Rescue(JobId),
     /// This effect and the next two are answered through [`Worker::handle_blob_event`].
     Keep(Purpose, Blob),
-    Expect(JobId, Blob, Address),
+    Expect(JobId, Blob),
     Unpack(JobId, Payload),
     /// Stops an upload, and keeps its bytes.
     Park(BlobId),
@@ -58,6 +58,8 @@ pub enum Effect {
     Push(BlobId, Route),
     Delivered(BlobId),
     Forget(BlobId),
+    /// Any other call on the blob store.
+    Blobs(Call),
     /// Writes each opened blob but these back into its job's folder, before any other effect. The
     /// journal loses track of one if another copy of the worker takes over while it is sealed.
     RestoreStrays(HashSet<BlobId>),

@@ -83,6 +83,7 @@ impl<D: Disk> Worker<D> {
                 self.readers_confirmed(*number, silent);
                 Ok(())
             }
+            BlobEvent::Strays(strays) => self.drop_strays(strays),
             BlobEvent::Full(full) => {
                 self.space.set_mirrors_full(*full);
                 Ok(())

@@ -1,17 +1,20 @@
 //! Requests that wait for their input files.
 
 use super::{
-    Result, Worker,
+    Effect, Result, Worker,
     admission::Inputs,
+    commits::Step,
     space::{MIRRORS, Room, Upload},
     waiting::unpacked,
 };
+use crate::blobs::Call;
 use sealrun_protocol::{
-    JobId,
+    BlobId, JobId,
     job::Blob,
     message::{Wait, WorkerMessage},
 };
 use sealrun_storage::Disk;
+use std::collections::BTreeSet;
 
 impl<D: Disk> Worker<D> {
     pub(super) fn expect_upload(&mut self, job: JobId, upload: Upload) {
@@ -37,6 +40,25 @@ impl<D: Disk> Worker<D> {
         self.uploads.has_rival(job, blob.id, self.state.clock.time_ms())
             || self.state.blobs.values().any(|&id| id == blob.id)
             || self.scheduler.jobs().any(|(_, active)| active.holds(blob.id))
+    }
+
+    /// A mirror has listed these. They may belong to a copy that has taken over from this one,
+    /// unless a later commit shows that none has.
+    pub(super) fn drop_strays(&mut self, strays: &[BlobId]) -> Result {
+        let mut strays = BTreeSet::from_iter(strays.iter().copied());
+        let open = self.scheduler.jobs().flat_map(|(_, it)| [it.upload, it.result_blob()]);
+        self.state
+            .blobs
+            .values()
+            .copied()
+            .chain(open.flatten())
+            .for_each(|it| _ = strays.remove(&it));
+        if !strays.is_empty() {
+            self.reserve(0)?;
+            let drop = Call::DropStrays(strays.into_iter().collect());
+            self.after_commit(Step::Effect(Effect::Blobs(drop)));
+        }
+        Ok(())
     }
 
     pub(super) fn expire_uploads(&mut self) -> Result {

@@ -1,10 +1,11 @@
 //! What jobs need before they start, and what they are waiting for.
 
 use super::{
-    Worker, pauses,
+    Effect, Worker, pauses,
     scheduler::{Active, Stage},
-    space::{DISK, Need, Promise, Room, sealed},
+    space::{DISK, MIRRORS, Need, Promise, Room, sealed},
 };
+use crate::blobs::Call;
 use sealrun_protocol::{JobId, job::Payload};
 use sealrun_storage::Disk;
 
@@ -69,6 +70,9 @@ impl<D: Disk> Worker<D> {
     pub(super) fn recheck_room(&mut self) {
         if self.space.is_short_on(DISK) {
             self.uploads.give_way(&mut self.effects);
+        }
+        if self.waiting().is_some_and(|reason| reason.contains(MIRRORS)) {
+            self.effects.push_back(Effect::Blobs(Call::FindStrays));
         }
         if self.space.is_short() || self.uploads.first_reason().is_some() {
             self.journal.refresh_mirrors();

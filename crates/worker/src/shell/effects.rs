@@ -1,6 +1,7 @@
 //! Hands the state machine's effects to the runner, the blob store and the administrator.
 
 use super::Shell;
+use crate::blobs::{Call, Unpack};
 use crate::{machine::Effect, setup};
 use anyhow::Result;
 use sealrun_protocol::limits::BATCH_BYTES;
@@ -41,23 +42,26 @@ impl Shell {
             Effect::Pack { job, folder, op } => outputs.perform(job, folder, op),
             Effect::Discard(proof) => outputs.discard(proof),
             Effect::Rescue(job) => outputs.rescue_later(job),
-            Effect::Keep(purpose, blob) => store.keep(purpose, blob),
-            Effect::Expect(job, blob, user) => store.expect(job, blob, user),
-            Effect::Unpack(job, payload) => store.unpack(job, payload, runner.inputs_dir(job)),
-            Effect::ConfirmReaders(number) => store.confirm_readers(number),
-            Effect::Park(blob) => store.park(blob),
-            Effect::SetReaders(blob, readers) => store.set_readers(blob, readers),
-            Effect::Push(blob, client) => store.push(blob, client),
-            Effect::Delivered(blob) => store.delivered(blob),
-            Effect::Forget(blob) => store.forget(blob),
+            Effect::Keep(purpose, blob) => store.call(Call::Keep(purpose, blob)),
+            Effect::Expect(job, blob) => store.call(Call::Expect(job, blob)),
+            Effect::Unpack(job, payload) => {
+                store.call(Call::Unpack(Unpack { job, payload, dest: runner.inputs_dir(job) }))
+            }
+            Effect::ConfirmReaders(number) => store.call(Call::ConfirmReaders(number)),
+            Effect::Park(blob) => store.call(Call::Park(blob)),
+            Effect::SetReaders(blob, readers) => store.call(Call::SetReaders(blob, readers)),
+            Effect::Push(blob, client) => store.call(Call::Push(blob, client)),
+            Effect::Delivered(blob) => store.call(Call::Delivered(blob)),
+            Effect::Forget(blob) => store.call(Call::Forget(blob)),
+            Effect::Blobs(call) => store.call(call),
             Effect::RestoreStrays(live) => outputs.restore_strays(&live)?,
             Effect::Sweep { blobs } => {
-                store.sweep(blobs);
+                store.call(Call::Sweep(blobs));
                 for job in worker.handle_leftovers(launcher.leftovers())? {
                     outputs.rescue_now(job);
                 }
             }
-            Effect::SetMirrors(members, former) => store.set_mirrors(members, former),
+            Effect::SetMirrors(members, former) => store.call(Call::SetMirrors(members, former)),
             Effect::SettingsSaved { text, restore } => {
                 let text = crate::config::own_text(&text);
                 let names =

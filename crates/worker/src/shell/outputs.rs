@@ -2,7 +2,7 @@
 
 use super::Event;
 use crate::{
-    blobs::{BlobStore, JobOutput, Opened, Survey, opened_blobs},
+    blobs::{BlobStore, Call, JobOutput, Opened, Survey, opened_blobs},
     kept,
     machine::{DiskOp, Disposable, OutputDisk},
 };
@@ -117,7 +117,7 @@ impl Outputs {
         for (job, blob) in opened.into_iter().filter(|(_, blob)| !live.contains(&blob.id)) {
             let folder = self.folders.folder(job)?;
             match self.folders.output(job, folder).restore(&blob) {
-                Ok(()) => self.folders.store.forget(blob.id),
+                Ok(()) => self.folders.store.call(Call::Forget(blob.id)),
                 Err(error) => {
                     tracing::warn!(%job, %error, "cannot restore its output until the next start")
                 }

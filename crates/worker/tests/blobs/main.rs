@@ -10,7 +10,10 @@ mod world;
 use sealrun_archive::{self as archive, Error, Inline};
 use sealrun_mirror::blobs::Gate;
 use sealrun_protocol::job::{Blob, Part, Payload};
-use sealrun_worker::blobs::BlobEvent::{Full, Kept, Lost, Mirrored, Unpacked};
+use sealrun_worker::blobs::{
+    BlobEvent::{Full, Kept, Lost, Mirrored, Unpacked},
+    Call, Unpack,
+};
 use std::{fs, os::unix::fs::symlink};
 use world::{INPUTS, JOB, MIB, RESULT, World, noise, rot, until, within};
 
@@ -198,7 +201,7 @@ async fn mirroring_resumes_after_every_party_restarts() {
     world.restart_store();
     world.restart_mirror(1, false);
     world.net.state().data_allowance = None;
-    world.store.keep(RESULT, blob.clone());
+    world.store.call(Call::Keep(RESULT, blob.clone()));
     assert_eq!(world.event().await, Kept(RESULT));
     assert!(world.sent(Some(world.worker.address())) < 44 * MIB, "it did not start again");
     world.download(&blob, 24 * MIB).await;
@@ -213,7 +216,11 @@ async fn rot_in_every_copy_is_repaired_from_the_others() {
     rot(&world.copy(None, &blob), 9 * MIB);
     // Reading finds the damage: the download on the mirrors, and the unpacking on the worker.
     world.download(&blob, 12 * MIB).await;
-    world.store.unpack(JOB, Payload::Blob(blob.clone()), world.path("unpacked"));
+    world.store.call(Call::Unpack(Unpack {
+        job: JOB,
+        payload: Payload::Blob(blob.clone()),
+        dest: world.path("unpacked"),
+    }));
     assert_eq!(world.event().await, Unpacked { job: JOB, result: Ok(()) });
     let is_mended = |copy| fs::read(world.copy(copy, &blob)).is_ok_and(|bytes| bytes == original);
     until(|| [None, Some(0), Some(1), Some(2)].into_iter().all(is_mended)).await;
@@ -225,14 +232,14 @@ async fn an_empty_disk_is_refilled_and_a_blob_that_is_nowhere_is_lost() {
     let blob = world.mirrored(6 * MIB).await;
     fs::remove_dir_all(world.path("store")).unwrap();
     world.restart_store();
-    world.store.keep(RESULT, blob.clone());
+    world.store.call(Call::Keep(RESULT, blob.clone()));
     assert_eq!(world.event().await, Kept(RESULT));
     until(|| world.copy(None, &blob).exists()).await;
 
     fs::remove_dir_all(world.path("store")).unwrap();
     world.restart_store();
     (0..3).for_each(|mirror| world.restart_mirror(mirror, true));
-    world.store.keep(RESULT, blob.clone());
+    world.store.call(Call::Keep(RESULT, blob.clone()));
     assert_eq!(world.event().await, Lost(RESULT));
 }
 
@@ -241,8 +248,8 @@ async fn forgetting_and_sweeping_delete_every_copy_of_just_those_blobs() {
     let mut world = World::new();
     let blobs = [world.mirrored(MIB).await, world.mirrored(MIB).await, world.mirrored(MIB).await];
     world.restart_store();
-    world.store.sweep([blobs[0].id, blobs[1].id].into());
-    world.store.forget(blobs[1].id);
+    world.store.call(Call::Sweep([blobs[0].id, blobs[1].id].into()));
+    world.store.call(Call::Forget(blobs[1].id));
     let copies = |blob| [None, Some(0), Some(1), Some(2)].map(|at| world.copy(at, blob).exists());
     until(|| blobs[1..].iter().all(|blob| copies(blob) == [false; 4])).await;
     assert_eq!(copies(&blobs[0]), [true; 4]);
@@ -252,7 +259,7 @@ async fn forgetting_and_sweeping_delete_every_copy_of_just_those_blobs() {
 async fn a_download_of_what_every_source_lacks_fails() {
     let mut world = World::new();
     let blob = world.mirrored(MIB).await;
-    world.store.forget(blob.id);
+    world.store.call(Call::Forget(blob.id));
     until(|| [None, Some(0), Some(1), Some(2)].iter().all(|&at| !world.copy(at, &blob).exists()))
         .await;
     let (client, sources, got) = (world.client(), world.sources(), world.path("got"));
@@ -264,12 +271,12 @@ async fn a_download_of_what_every_source_lacks_fails() {
 async fn a_full_mirror_drops_only_what_its_worker_gives_up() {
     let mut world = World::with_servers(|config| config.quota_bytes = 10 * MIB as u64);
     let (first, second) = (world.mirrored(4 * MIB).await, world.mirrored(4 * MIB).await);
-    world.store.delivered(first.id);
+    world.store.call(Call::Delivered(first.id));
     let third = world.packed(4 * MIB).await;
     world.download(&third, 4 * MIB).await;
     assert_eq!(world.event().await, Full(true));
     assert!(world.events.is_empty(), "it waits");
-    world.store.forget(second.id);
+    world.store.call(Call::Forget(second.id));
     let events = [world.event().await, world.event().await];
     assert!(events.contains(&Kept(RESULT)) && events.contains(&Full(false)), "{events:?}");
     until(|| (0..3).all(|mirror| world.copy(Some(mirror), &third).exists())).await;
@@ -298,8 +305,8 @@ async fn a_disk_lost_just_after_a_move_is_refilled_from_the_former_mirrors() {
     fs::remove_dir_all(world.path("store")).unwrap();
     world.move_mirrors();
     world.restart_store();
-    world.store.keep(RESULT, blob.clone());
-    world.store.sweep([blob.id].into());
+    world.store.call(Call::Keep(RESULT, blob.clone()));
+    world.store.call(Call::Sweep([blob.id].into()));
     assert_eq!(world.event().await, Kept(RESULT));
     assert_eq!(world.event().await, Mirrored(world.sources().mirrors));
     let former = world.retire_former_mirrors();
@@ -333,7 +340,7 @@ async fn an_upload_resumes_after_both_sides_restart() {
         (spool(&world, 40 * MIB), world.worker.address(), world.path("spool"));
     world.net.state().frozen.extend((0..3).map(|mirror| world.mirror(mirror)));
     world.net.state().data_allowance = Some(30 * MIB);
-    world.store.expect(JOB, blob.clone(), worker);
+    world.store.call(Call::Expect(JOB, blob.clone()));
     let (first, partial) = (world.client(), world.copy(None, &blob).with_extension("part"));
     tokio::select! {
         _ = first.upload(&blob, &file, worker, |_| {}) => panic!("it cannot finish"),
@@ -344,11 +351,15 @@ async fn an_upload_resumes_after_both_sides_restart() {
         let mut net = world.net.state();
         (net.data_allowance, net.harm_percent, net.frozen) = (None, 1, [].into());
     }
-    world.store.expect(JOB, blob.clone(), worker);
+    world.store.call(Call::Expect(JOB, blob.clone()));
     within(world.client().upload(&blob, &file, worker, |_| {})).await.unwrap();
     assert_eq!(world.event().await, Kept(INPUTS));
     assert!(world.sent(None) < 56 * MIB, "{}", world.sent(None));
-    world.store.unpack(JOB, Payload::Blob(blob), world.path("inputs"));
+    world.store.call(Call::Unpack(Unpack {
+        job: JOB,
+        payload: Payload::Blob(blob),
+        dest: world.path("inputs"),
+    }));
     assert_eq!(world.event().await, Unpacked { job: JOB, result: Ok(()) });
     assert!(fs::read(world.path("inputs/reads/reads")).unwrap() == noise(40 * MIB));
 }
@@ -359,7 +370,7 @@ async fn inputs_that_differ_from_the_request_are_not_kept() {
     let (mut blob, worker, file) =
         (spool(&world, 5 * MIB), world.worker.address(), world.path("spool"));
     blob.chunks[1].0[0] ^= 1;
-    world.store.expect(JOB, blob.clone(), worker);
+    world.store.call(Call::Expect(JOB, blob.clone()));
     let client = world.client();
     tokio::select! {
         _ = client.upload(&blob, &file, worker, |_| {}) => panic!("it was taken"),
@@ -372,7 +383,7 @@ async fn a_damaged_spool_is_reported() {
     let world = World::new();
     let (blob, worker, file) = (spool(&world, MIB), world.worker.address(), world.path("spool"));
     rot(&file, MIB / 2);
-    world.store.expect(JOB, blob.clone(), worker);
+    world.store.call(Call::Expect(JOB, blob.clone()));
     let result = within(world.client().upload(&blob, &file, worker, |_| {})).await;
     assert!(matches!(result, Err(Error::Spool(_))));
 }

@@ -7,7 +7,7 @@ use sealrun_protocol::{
     blob::id_of as blob_id,
     job::{Blob, Payload},
 };
-use sealrun_worker::blobs::{BlobEvent, JobOutput, opened_blobs};
+use sealrun_worker::blobs::{BlobEvent, Call, JobOutput, opened_blobs};
 use std::{
     fs,
     os::unix::fs::{FileExt, MetadataExt},
@@ -44,8 +44,8 @@ async fn sealing_gives_blocks_back_and_resumes_under_the_same_key() {
     assert!((3..6).all(|chunk| output.seal(chunk).unwrap()));
     output.release(0..6).unwrap();
     assert!(used_bytes(&world, "job/out/data") < MIB);
-    world.store.set_readers(blob.id, vec![user().address()]);
-    world.store.keep(RESULT, blob.clone());
+    world.store.call(Call::SetReaders(blob.id, vec![user().address()]));
+    world.store.call(Call::Keep(RESULT, blob.clone()));
     assert_eq!(world.event().await, BlobEvent::Kept(RESULT));
     world.download(&blob, LEN).await;
 }

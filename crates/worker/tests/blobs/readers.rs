@@ -3,14 +3,14 @@
 use crate::world::*;
 use sealrun_archive::Error;
 use sealrun_protocol::Address;
-use sealrun_worker::blobs::BlobEvent::ReadersConfirmed;
+use sealrun_worker::blobs::{BlobEvent::ReadersConfirmed, Call};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replaced_reader_gets_nothing_even_after_the_mirrors_restart() {
     let mut world = World::new();
     let blob = world.mirrored(300_000).await;
     let heir = Address([7; 32]);
-    world.store.set_readers(blob.id, vec![heir]);
+    world.store.call(Call::SetReaders(blob.id, vec![heir]));
     let noted = |mirror| world.copy(Some(mirror), &blob).with_extension(format!("for.{heir}"));
     until(|| (0..3).all(|mirror| noted(mirror).exists())).await;
     (0..3).for_each(|mirror| world.restart_mirror(mirror, false));
@@ -19,19 +19,19 @@ async fn a_replaced_reader_gets_nothing_even_after_the_mirrors_restart() {
     let denied = within(client.download(&blob, &sources, &dir, drop)).await;
     assert!(matches!(denied, Err(Error::Nowhere)), "{denied:?}");
 
-    world.store.set_readers(blob.id, vec![user().address()]);
+    world.store.call(Call::SetReaders(blob.id, vec![user().address()]));
     world.download(&blob, 300_000).await;
 }
 
 #[tokio::test]
 async fn a_new_reader_is_confirmed_by_every_mirror_but_a_frozen_one() {
     let mut world = World::new();
-    world.store.confirm_readers(1);
+    world.store.call(Call::ConfirmReaders(1));
     assert_eq!(world.event().await, ReadersConfirmed(1, vec![]));
     let (blob, heir) = (world.mirrored(300_000).await, Address([7; 32]));
     world.net.state().frozen.insert(world.mirror(2));
-    world.store.set_readers(blob.id, vec![heir]);
-    world.store.confirm_readers(2);
+    world.store.call(Call::SetReaders(blob.id, vec![heir]));
+    world.store.call(Call::ConfirmReaders(2));
     let ReadersConfirmed(2, silent) = world.event().await else { panic!("another event") };
     let noted = |mirror| world.copy(Some(mirror), &blob).with_extension(format!("for.{heir}"));
     assert!(silent.contains(&world.mirror(2)));
@@ -48,7 +48,7 @@ async fn mirrors_serve_the_last_of_many_readers_until_it_is_removed() {
         Vec::from_iter(others.chain([user().address()]))
     };
     for (blob, first) in blobs.iter().zip([1, 2]) {
-        world.store.set_readers(blob.id, group(first));
+        world.store.call(Call::SetReaders(blob.id, group(first)));
     }
     until(|| {
         let noted = |mirror, blob, first: u8| {
@@ -63,10 +63,10 @@ async fn mirrors_serve_the_last_of_many_readers_until_it_is_removed() {
     world.download(&blobs[1], 300_000).await;
 
     world.net.state().frozen.clear();
-    world.store.set_readers(blobs[0].id, group(1)[..255].into());
+    world.store.call(Call::SetReaders(blobs[0].id, group(1)[..255].into()));
     within(async {
         loop {
-            world.store.confirm_readers(1);
+            world.store.call(Call::ConfirmReaders(1));
             if world.event().await == ReadersConfirmed(1, vec![]) {
                 break;
             }

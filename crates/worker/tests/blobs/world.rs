@@ -11,7 +11,7 @@ use sealrun_protocol::{
     route::Route,
 };
 use sealrun_storage::on_thread;
-use sealrun_worker::blobs::{BlobEvent, BlobStore, JobOutput, Purpose, Survey};
+use sealrun_worker::blobs::{BlobEvent, BlobStore, Call, JobOutput, Purpose, Survey};
 use std::{
     fs,
     os::unix::fs::FileExt,
@@ -177,9 +177,11 @@ impl World {
         let Survey { len, inline, note, .. } = output.survey(u64::MAX).unwrap().unwrap();
         let key = Secret(Rng::system().bytes());
         self.preview = Some(Preview { key, len });
-        self.store.set_readers(sealrun_protocol::blob::id_of(&key), self.readers.clone());
-        self.waiting
-            .inspect(|&client| self.store.push(sealrun_protocol::blob::id_of(&key), client));
+        self.store
+            .call(Call::SetReaders(sealrun_protocol::blob::id_of(&key), self.readers.clone()));
+        self.waiting.inspect(|&client| {
+            self.store.call(Call::Push(sealrun_protocol::blob::id_of(&key), client))
+        });
         let seal = on_thread(move || {
             inline.unwrap_or_else(|| Payload::Blob(output.seal_all(key).unwrap()))
         });
@@ -195,7 +197,7 @@ impl World {
         fs::create_dir_all(self.path("job/out")).unwrap();
         fs::write(self.path("job/out/data"), noise(len)).unwrap();
         let blob = self.pack().await.0.blob().unwrap().clone();
-        self.store.keep(RESULT, blob.clone());
+        self.store.call(Call::Keep(RESULT, blob.clone()));
         blob
     }
 
@@ -222,7 +224,7 @@ impl World {
     fn tell_mirrors(&self) {
         let keys =
             |mirrors: &[Mirror]| mirrors.iter().map(|m| m.identity.public().clone()).collect();
-        self.store.set_mirrors(keys(&self.mirrors), keys(&self.former));
+        self.store.call(Call::SetMirrors(keys(&self.mirrors), keys(&self.former)));
     }
 
     fn start_mirror(&self, identity: Arc<Identity>) -> Mirror {

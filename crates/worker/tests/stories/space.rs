@@ -33,7 +33,7 @@ fn with_inputs(bench: &mut Bench, id: u8, megabytes: u64) -> Signed {
 /// Whether the blob store's last order about this upload was to run it, and for which job.
 fn running_upload(bench: &Bench, id: u8) -> Option<JobId> {
     let last = bench.effects.iter().rev().find_map(|effect| match effect {
-        Effect::Expect(job, blob, _) if blob.id.0[0] == id => Some(Some(*job)),
+        Effect::Expect(job, blob) if blob.id.0[0] == id => Some(Some(*job)),
         Effect::Park(blob) | Effect::Forget(blob) if blob.0[0] == id => Some(None),
         _ => None,
     });

@@ -116,7 +116,7 @@ impl World {
                 runner.keeping.insert(purpose, blob.id);
                 self.emit_blob_event(copy, BlobEvent::Kept(purpose));
             }
-            Effect::Expect(job, blob, _) => {
+            Effect::Expect(job, blob) => {
                 runner.keeping.insert(Purpose::Inputs(job), blob.id);
                 self.copy(copy).site.blobs.insert(blob.id);
                 self.emit_blob_event(copy, BlobEvent::Kept(Purpose::Inputs(job)));

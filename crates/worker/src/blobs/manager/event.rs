@@ -1,56 +1,99 @@
-//! What the manager is told: first by the worker, then by its own operations and its link.
+//! What the manager is told, and what it asks for.
 
-use crate::blobs::{BlobEvent, Purpose};
+use crate::blobs::{BlobEvent, Operation, Outgoing, Purpose};
+use sealrun_archive::Error;
 use sealrun_protocol::{
-    BlobId, JobId, PublicKeys,
+    Address, BlobId, JobId, PublicKeys,
     job::{Blob, Payload},
-    route::Route,
+    route::{LinkCommand, Route},
 };
-use sealrun_transfer::{exchange::Other, pieces::Pieces, stored::Stored, wire::Readers};
+use sealrun_transfer::{answer::Answer, download::Batch, pieces::Pieces, stored::Stored};
 use std::{collections::HashSet, path::PathBuf, sync::Arc};
 
-pub enum Event {
-    Mirrors {
-        members: Vec<PublicKeys>,
-        former: Vec<PublicKeys>,
-    },
-    Keep {
-        purpose: Purpose,
-        blob: Blob,
-        upload: bool,
-    },
-    Unpack(JobId, Payload, PathBuf),
+/// What the worker wants of its blobs. The answers are [`BlobEvent`]s.
+#[derive(Clone, Debug)]
+pub enum Call {
+    /// The members, and those that have left the set. These are read from, and never written to.
+    SetMirrors(Vec<PublicKeys>, Vec<PublicKeys>),
+    /// From now on the blob is kept whole on this disk and on the mirrors, new ones included. It
+    /// is repeated after each start. Answer: `Kept` or `Lost`.
+    Keep(Purpose, Blob),
+    /// The same, for a blob that a client has yet to upload. Harmless to repeat. Whoever has the
+    /// sealed pieces may supply them, since each is checked against the request.
+    Expect(JobId, Blob),
+    /// From the mirrors if need be. Answer: `Unpacked` or `UnpackLater`.
+    Unpack(Unpack),
+    /// Stops an upload. The mirrors drop their copies, and this disk keeps its own.
     Park(BlobId),
-    Readers(BlobId, Readers),
+    /// This disk and the mirrors serve the blob to these from now on, and to no others. The first
+    /// is the job's own user, and must be there. Any beyond 256 are left out.
+    SetReaders(BlobId, Vec<Address>),
+    /// Answer: `ReadersConfirmed`, once each mirror has stored every reader that has been set so
+    /// far, or has confirmed none for 2 s.
     ConfirmReaders(u64),
+    /// A client waits there for a result that is about to be sealed. If that is small, the
+    /// datagrams that take it to the mirrors take it to the client too.
     Push(BlobId, Route),
     Delivered(BlobId),
+    /// Deletes a blob, here and on the mirrors.
     Forget(BlobId),
+    /// Forgets each blob on this disk that is neither one of these nor named in an earlier call.
     Sweep(HashSet<BlobId>),
-    /// Blobs on the disk that were not live at a sweep.
-    Strays(Vec<BlobId>),
+    /// Room is short on the mirrors, so look for blobs there that nobody needs. Answer: `Strays`.
+    FindStrays,
+    /// Has the mirrors drop those that have not come into use meanwhile.
+    DropStrays(Vec<BlobId>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Unpack {
+    pub job: JobId,
+    pub payload: Payload,
+    pub dest: PathBuf,
+}
+
+pub enum Event {
+    Call(Call),
+    /// A result is being sealed into this.
     Packing {
         id: BlobId,
         count: u32,
         stored: Arc<Stored>,
     },
-
     /// The disk has just these pieces.
     Held(BlobId, Pieces),
-    Removed(BlobId),
-    Filled {
+    Unreadable(BlobId),
+    /// The blobs on the disk, with the bytes of each that is an upload.
+    Found(Vec<(BlobId, Option<u64>)>),
+    Stored {
         id: BlobId,
-        invalid: bool,
+        transfer: u64,
+        batch: Batch,
+        bad: Result<Vec<u32>, Error>,
     },
-    Link(Other),
-    Emit(BlobEvent),
+    Removed(BlobId),
+    /// `Ok(false)` if a piece was missing or damaged.
+    Unpacked(Unpack, Result<bool, Error>),
 }
 
-impl Event {
-    /// The blob that a call from the worker is about.
-    pub fn blob(&self) -> Option<BlobId> {
+pub enum Output {
+    Worker(BlobEvent),
+    Send(LinkCommand),
+    /// Orders to mirrors, which must leave in the order that they were polled.
+    Dispatch(Outgoing),
+    /// To a user's pull.
+    Answer(Answer),
+    Disk(Operation),
+    /// With the blob, if the payload is one. Answer: [`Event::Unpacked`].
+    Unpack(Unpack, Option<Arc<Stored>>),
+}
+
+impl Call {
+    /// The blob whose files it needs.
+    pub(super) fn blob(&self) -> Option<BlobId> {
         match self {
-            Self::Keep { blob, .. } | Self::Unpack(_, Payload::Blob(blob), _) => Some(blob.id),
+            Self::Keep(_, blob) | Self::Expect(_, blob) => Some(blob.id),
+            Self::Unpack(unpack) => unpack.payload.blob().map(|blob| blob.id),
             Self::Forget(id) | Self::Park(id) => Some(*id),
             _ => None,
         }

@@ -1,90 +1,80 @@
-//! The task that owns each blob's state. It takes events, and starts the work that they call for.
+//! Each blob's state, with no I/O.
+//!
+//! Feed it with [`Manager::handle`] and [`Manager::handle_link`]. After any number of those, call
+//! [`Manager::advance`], drain [`Manager::poll_output`], and sleep until [`Manager::poll_timeout`].
 
 mod event;
+mod fills;
+mod link;
 mod progress;
+mod upkeep;
 
-pub use event::Event;
+pub use event::{Call, Event, Output, Unpack};
 
 use super::{
-    BlobEvent, Purpose, SharedBlobs,
-    confirmations::Confirmation,
-    dispatch::dispatch,
-    operations::Operations,
-    replicator::{Replicator, Step},
-    sessions::{Reply, Sessions},
+    BlobEvent, Check, Operation, Outgoing, Purpose, Shelf, confirmations::Confirmation,
+    replicator::Replicator, sessions::Sessions,
 };
+use fills::Fills;
 use lru::LruCache;
 use sealrun_protocol::{
-    Address, BlobId, Identity, JobId, PublicKeys,
+    Address, BlobId, Identity, JobId, PublicKeys, Rng,
     blob::Shape,
     job::{Blob, Payload},
     route::Route,
 };
-use sealrun_storage::on_disk;
 use sealrun_transfer::{
-    Task,
-    exchange::{Connect, Exchange, Other},
-    now,
+    answer::Pulls,
     piece_file::SLOT_BYTES,
     pieces::{Pieces, covers},
-    server::{Lookup, ReadPieces},
-    sleep_until,
-    stored::{self, Stored},
+    stored::Stored,
+    wire::Readers,
 };
 use std::{
-    collections::{BTreeMap, BTreeSet, btree_map},
+    collections::{BTreeMap, BTreeSet, HashSet, VecDeque, btree_map},
+    mem,
     num::NonZero,
-    path::PathBuf,
     sync::Arc,
     time::Duration,
 };
-use tokio::{sync::mpsc, task::JoinSet};
+use upkeep::Upkeep;
 
-/// How often every mirror is asked about every blob. That also tells it to keep them.
-const AUDIT_EVERY: Duration = Duration::from_secs(600);
-/// Repairs at once, apart from those that a job is waiting for.
-const REPAIRS: usize = 4;
 /// An offer may come before the request that names its blob.
 const REMEMBERED_OFFERS: NonZero<usize> = NonZero::new(1024).unwrap();
 
 pub struct Manager {
     identity: Arc<Identity>,
-    connect: Option<Connect>,
-    emit: Box<dyn Fn(BlobEvent) + Send + Sync>,
-    operations: Operations,
-    running: JoinSet<()>,
+    shelf: Shelf,
+    checker: fn(&Blob) -> Check,
     entries: BTreeMap<BlobId, Entry>,
-    blobs: SharedBlobs,
+    /// They may be named before their blob has an entry.
+    readers: BTreeMap<BlobId, Readers>,
     replicator: Replicator,
     sessions: Sessions,
-    network: Option<Network>,
+    fills: Fills,
+    pulls: Pulls,
+    upkeep: Upkeep,
     /// Nothing is sent before that, or the first connection would seem to have lost it.
     was_up: bool,
     /// Where to pull each upload from, and to say that it is complete.
     offers: LruCache<BlobId, Route>,
-    /// Blobs that the mirrors can repair, and those being repaired.
+    /// Blobs that the mirrors can repair.
     to_repair: BTreeSet<BlobId>,
-    repairing: BTreeSet<BlobId>,
     /// Blobs whose files are being deleted, with the calls that must wait for that.
-    removing: BTreeMap<BlobId, Vec<Event>>,
+    removing: BTreeMap<BlobId, Vec<Call>>,
     members: Vec<Address>,
     swept: bool,
+    /// What the sweep spares, until the disk has been listed.
+    live: HashSet<BlobId>,
     /// The blobs that [`BlobEvent::Mirrored`] waits for, while it is owed.
     unsettled: Option<BTreeSet<BlobId>>,
     /// New results for which the mirrors have no room.
     refused: BTreeSet<BlobId>,
     said_full: bool,
     confirmations: Vec<Confirmation>,
-    review_at: Duration,
-    audit_at: Duration,
-    pinged_at: Duration,
-    pings: u32,
-}
-
-struct Network {
-    exchange: Exchange,
-    steps: mpsc::UnboundedSender<Step>,
-    _tasks: [Task; 2],
+    outputs: VecDeque<Output>,
+    rng: Rng,
+    now: Duration,
 }
 
 struct Entry {
@@ -102,177 +92,145 @@ struct Entry {
     parked: bool,
     /// Jobs that await `Kept` or `Lost`.
     waiting: Vec<Purpose>,
-    unpacks: Vec<(JobId, PathBuf)>,
-    filling: Option<Task>,
+    unpacks: Vec<Unpack>,
+    /// Storing its pieces has failed, and waits for the next retry.
+    is_faulty: bool,
     /// When the mirrors were last asked because this disk lacks it.
     missed_at: Option<Duration>,
 }
 
 impl Manager {
+    /// `checker` is [`super::check_hashes`], unless the pieces are simulated.
     pub fn new(
-        operations: Operations,
         identity: Arc<Identity>,
-        connect: Connect,
-        emit: Box<dyn Fn(BlobEvent) + Send + Sync>,
+        shelf: Shelf,
+        checker: fn(&Blob) -> Check,
+        mut rng: Rng,
+        now: Duration,
     ) -> Self {
         Self {
-            emit,
-            identity: identity.clone(),
-            connect: Some(connect),
-            operations,
-            running: JoinSet::new(),
+            sessions: Sessions::new(identity.clone(), rng.fork()),
+            identity,
+            shelf,
+            checker,
             entries: BTreeMap::new(),
-            blobs: SharedBlobs::default(),
+            readers: BTreeMap::new(),
             replicator: Replicator::default(),
-            sessions: Sessions::new(identity),
-            network: None,
+            fills: Fills::new(rng.fork()),
+            pulls: Pulls::default(),
+            upkeep: Upkeep::new(now),
             was_up: false,
             offers: LruCache::sparse(REMEMBERED_OFFERS),
             to_repair: BTreeSet::new(),
-            repairing: BTreeSet::new(),
             removing: BTreeMap::new(),
             members: Vec::new(),
             swept: false,
+            live: HashSet::new(),
             unsettled: None,
             refused: BTreeSet::new(),
             said_full: false,
             confirmations: Vec::new(),
-            pinged_at: now(),
-            pings: 0,
-            review_at: now(),
-            audit_at: now() + AUDIT_EVERY,
+            outputs: VecDeque::new(),
+            rng,
+            now,
         }
     }
 
-    pub fn blobs(&self) -> SharedBlobs {
-        self.blobs.clone()
-    }
-
-    pub async fn run(mut self, mut events: mpsc::UnboundedReceiver<Event>) {
-        loop {
-            let review = (!self.entries.is_empty()).then_some(self.review_at);
-            let timeout = self.replicator.poll_timeout().filter(|_| self.was_up);
-            let confirmations = self.confirmations.iter().map(Confirmation::deadline);
-            let deadline = confirmations.chain(timeout).chain(review).min();
-            tokio::select! {
-                Some(event) = events.recv() => self.handle(event),
-                Some(_) = self.running.join_next() => {}
-                () = sleep_until(deadline) => {}
-            }
-            // Only what is waiting now, so that a stream of events cannot hold up the steps.
-            for _ in 0..events.len() {
-                let Ok(event) = events.try_recv() else { break };
-                self.handle(event);
-            }
-            self.review();
-            self.announce();
-            while self.repairing.len() < REPAIRS
-                && let Some(id) = self.to_repair.pop_first()
-            {
-                self.fill(id);
-            }
-            if self.replicator.poll_timeout().is_some() {
-                self.network();
-            }
-            while self.was_up
-                && let Some(step) = self.replicator.poll_step(now())
-            {
-                let _ = self.network().steps.send(step);
-            }
-        }
-    }
-
-    fn handle(&mut self, event: Event) {
-        if let Some(deferred) = event.blob().and_then(|id| self.removing.get_mut(&id)) {
-            return deferred.push(event);
-        }
+    pub fn handle(&mut self, event: Event, now: Duration) {
+        self.now = now;
         match event {
-            Event::Mirrors { members, former } => self.set_mirrors(members, former),
-            Event::Keep { purpose, blob, upload } => match self.adopt(blob, upload) {
-                Some(id) => self.update(id, |entry| {
-                    entry.waiting.retain(|&other| other != purpose);
-                    entry.waiting.push(purpose);
-                }),
-                None => (self.emit)(BlobEvent::Lost(purpose)),
-            },
-            Event::Unpack(job, Payload::Blob(blob), dest) => match self.adopt(blob, false) {
-                Some(id) => self.update(id, |entry| entry.unpacks.push((job, dest))),
-                None => (self.emit)(not_unpacked(job)),
-            },
-            Event::Unpack(job, inline, dest) => {
-                self.running.spawn(self.operations.clone().unpack(job, inline, dest, None));
-            }
-            Event::Delivered(id) => {
-                self.replicator.delivered(id, now());
-                if let Some(stored) = self.blobs.get(id) {
-                    self.running.spawn(on_disk(move || stored.mark_delivered()));
+            Event::Call(call) => self.handle_call(call),
+            Event::Packing { id, count, stored } => {
+                if !self.entries.contains_key(&id) {
+                    self.insert(id, count, stored, true);
                 }
             }
-            Event::ConfirmReaders(number) => {
-                self.confirmations.push(Confirmation::new(number, &self.replicator, now()));
-            }
-            Event::Push(id, client) => self.replicator.pushes.add(id, client, now()),
-            Event::Park(id) => self.park(id),
-            Event::Readers(id, readers) => {
-                self.blobs.readers().insert(id, readers.clone());
-                self.replicator.set_readers(id, readers, now());
-            }
-            Event::Forget(id) => self.forget(id),
-            Event::Sweep(live) => {
-                self.swept = true;
-                self.await_settling();
-                let (dir, sender) = (self.operations.dir.clone(), self.operations.sender.clone());
-                self.running.spawn(on_disk(move || {
-                    let mut strays = stored::list(&dir).unwrap_or_default();
-                    strays.retain(|(id, _)| !live.contains(id));
-                    for (id, bytes) in strays.extract_if(.., |(id, _)| stored::is_upload(&dir, *id))
-                    {
-                        sender.send(Event::Emit(BlobEvent::Parked(id, bytes)));
-                    }
-                    sender.send(Event::Strays(strays.into_iter().map(|(id, _)| id).collect()));
-                }));
-            }
-            Event::Strays(mut strays) => {
-                strays.retain(|id| !self.entries.contains_key(id));
-                strays.into_iter().for_each(|id| self.forget(id));
-            }
-            Event::Packing { id, count, stored } => self.insert(id, count, stored, true),
-
             Event::Held(id, held) => {
                 if self.entries.get(&id).is_some_and(|entry| entry.upload || entry.parked) {
                     let count: usize = held.iter().map(|range| range.len()).sum();
-                    (self.emit)(BlobEvent::Received(id, (count * SLOT_BYTES) as u64));
+                    self.emit(BlobEvent::Received(id, (count * SLOT_BYTES) as u64));
                 }
                 self.update(id, |entry| entry.local = Some(held));
             }
-            Event::Removed(id) => {
-                self.removing.remove(&id).into_iter().flatten().for_each(|event| self.handle(event))
-            }
-            Event::Filled { id, invalid: true } => {
-                tracing::warn!(blob = %id, "a blob does not match its signed hashes");
-                self.give_up(id);
-                self.forget(id);
-            }
-            Event::Filled { id, invalid: false } => {
-                self.stop_filling(id);
-                self.update(id, |_| {});
-            }
-            Event::Link(Other::Up) if self.was_up => self.replicator.handle_reset(None, now()),
-            Event::Link(Other::Up) => self.was_up = true,
-            Event::Link(Other::Offer(from, id)) => {
-                self.offers.put(id, from);
-                self.network().exchange.pass_offer(from, id);
-                self.advance(id);
-            }
-            Event::Link(Other::Sealed(envelope)) => match self.sessions.open(envelope) {
-                Some(Reply::Report(mirror, report)) => {
-                    self.replicator.handle_report(mirror, &report, now());
-                    report.holdings.iter().for_each(|holding| self.advance(holding.blob));
+            Event::Unreadable(id) => self.retry_later(id),
+            Event::Found(found) => self.sweep(found),
+            Event::Stored { id, transfer, batch, bad } => {
+                if self.fills.is_current(id, transfer) {
+                    self.handle_stored(id, batch, bad);
                 }
-                Some(Reply::Restarted(mirror)) => self.replicator.handle_reset(Some(mirror), now()),
-                None => {}
+            }
+            Event::Removed(id) => {
+                let calls = self.removing.remove(&id).unwrap_or_default();
+                calls.into_iter().for_each(|call| self.handle_call(call));
+            }
+            Event::Unpacked(unpack, result) => self.handle_unpacked(unpack, result),
+        }
+    }
+
+    pub fn advance(&mut self, now: Duration) {
+        self.now = now;
+        self.keep_up();
+        self.announce();
+        self.start_repairs();
+        if self.was_up {
+            self.fills.advance(&mut self.outputs, now);
+        }
+    }
+
+    /// Whether the shell must open the link, if it has not yet.
+    pub fn needs_link(&self) -> bool {
+        !self.entries.is_empty() || self.replicator.poll_timeout().is_some()
+    }
+
+    /// Each order is stamped with `now`, which tells later ones from earlier ones.
+    pub fn poll_output(&mut self, now: Duration) -> Option<Output> {
+        self.outputs.pop_front().or_else(|| {
+            let step = self.was_up.then(|| self.replicator.poll_step(now))??;
+            Some(Output::Dispatch(Outgoing::new(step, &self.shelf, self.sessions.clone())))
+        })
+    }
+
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        let on_link = [self.replicator.poll_timeout(), self.fills.poll_timeout()];
+        let on_link = on_link.into_iter().flatten().filter(|_| self.was_up);
+        let confirmations = self.confirmations.iter().map(Confirmation::deadline);
+        confirmations.chain(on_link).chain([self.upkeep_at()]).min()
+    }
+
+    fn handle_call(&mut self, call: Call) {
+        if let Some(deferred) = call.blob().and_then(|id| self.removing.get_mut(&id)) {
+            return deferred.push(call);
+        }
+        match call {
+            Call::SetMirrors(members, former) => self.set_mirrors(members, former),
+            Call::Keep(purpose, blob) => self.keep(purpose, blob, false),
+            Call::Expect(job, blob) => self.keep(Purpose::Inputs(job), blob, true),
+            Call::Unpack(unpack) => match &unpack.payload {
+                Payload::Inline(_) => self.outputs.push_back(Output::Unpack(unpack, None)),
+                Payload::Blob(blob) => match self.adopt(blob.clone(), false) {
+                    Some(id) => self.update(id, |entry| entry.unpacks.push(unpack)),
+                    None => self.emit(not_unpacked(unpack.job)),
+                },
             },
-            Event::Emit(event) => (self.emit)(event),
+            Call::Park(id) => self.park(id),
+            Call::SetReaders(id, readers) => {
+                let readers = Readers::new(&readers).expect("a job has a user");
+                self.readers.insert(id, readers.clone());
+                self.replicator.set_readers(id, readers, self.now);
+            }
+            Call::ConfirmReaders(number) => {
+                self.confirmations.push(Confirmation::new(number, &self.replicator, self.now));
+            }
+            Call::Push(id, client) => self.replicator.pushes.add(id, client, self.now),
+            Call::Delivered(id) => self.replicator.pushes.remove(id),
+            Call::Forget(id) => self.forget(id),
+            Call::Sweep(live) => {
+                (self.swept, self.live) = (true, live);
+                self.await_settling();
+                self.outputs.push_back(Output::Disk(Operation::List));
+            }
+            Call::FindStrays => self.upkeep.list_soon(),
+            Call::DropStrays(ids) => self.replicator.drop_strays(ids, self.now),
         }
     }
 
@@ -280,25 +238,35 @@ impl Manager {
         let addresses =
             |keys: &[PublicKeys]| keys.iter().map(PublicKeys::address).collect::<Vec<_>>();
         self.members = addresses(&members);
-        self.replicator.set_mirrors(&self.members, &addresses(&former), now());
+        self.replicator.set_mirrors(&self.members, &addresses(&former), self.now);
         let in_use: Vec<_> = self.replicator.mirrors().collect();
         self.sessions.set_mirrors([members, former].concat(), &in_use);
-        self.repairing.clone().into_iter().for_each(|id| self.stop_filling(id));
+        Vec::from_iter(self.fills.repairs()).into_iter().for_each(|id| self.stop_filling(id));
         self.await_settling();
+    }
+
+    fn keep(&mut self, purpose: Purpose, blob: Blob, upload: bool) {
+        match self.adopt(blob, upload) {
+            Some(id) => self.update(id, |entry| {
+                entry.waiting.retain(|&other| other != purpose);
+                entry.waiting.push(purpose);
+            }),
+            None => self.emit(BlobEvent::Lost(purpose)),
+        }
     }
 
     /// Makes sure that the blob has an entry. `None` if it is malformed, or its ID is another's.
     fn adopt(&mut self, blob: Blob, upload: bool) -> Option<BlobId> {
         let (id, count) = (blob.id, Shape::of(&blob).ok()?.pieces());
         if !self.entries.contains_key(&id) {
-            let stored = self.operations.stored(id);
+            let stored = self.shelf.put(id);
             self.insert(id, count, stored.clone(), false);
-            self.running.spawn(self.operations.clone().load(id, stored));
+            self.outputs.push_back(Output::Disk(Operation::Load(id, stored)));
         }
         let entry = self.entries.get_mut(&id)?;
         let is_same = **entry.blob.get_or_insert_with(|| blob.clone().into()) == blob;
-        if is_same && std::mem::take(&mut entry.parked) {
-            self.replicator.track(id, count, false, now());
+        if is_same && mem::take(&mut entry.parked) {
+            self.replicator.track(id, count, false, self.now);
         }
         entry.is_input |= upload && is_same;
         entry.upload |= upload && is_same && !entry.is_whole();
@@ -306,10 +274,9 @@ impl Manager {
     }
 
     fn insert(&mut self, id: BlobId, count: u32, stored: Arc<Stored>, packing: bool) {
-        self.blobs.lock().insert(id, stored.clone());
-        self.replicator.track(id, count, packing, now());
-        if let Some(readers) = self.blobs.readers().get(&id).cloned() {
-            self.replicator.set_readers(id, readers, now());
+        self.replicator.track(id, count, packing, self.now);
+        if let Some(readers) = self.readers.get(&id).cloned() {
+            self.replicator.set_readers(id, readers, self.now);
         }
         let entry = Entry {
             blob: None,
@@ -321,25 +288,36 @@ impl Manager {
             parked: false,
             waiting: Vec::new(),
             unpacks: Vec::new(),
-            filling: None,
+            is_faulty: false,
             missed_at: None,
         };
         self.entries.insert(id, entry);
-        (self.pinged_at, self.pings) = (now(), 0);
-        self.network();
+        self.upkeep.note_new_blob(self.now);
     }
 
     fn update(&mut self, id: BlobId, change: impl FnOnce(&mut Entry)) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         change(entry);
         self.replicator.set_local(id, entry.local.clone().unwrap_or_default());
-        self.advance(id);
+        self.go_on(id);
+    }
+
+    /// An upload stays, for a later request to name again.
+    fn sweep(&mut self, found: Vec<(BlobId, Option<u64>)>) {
+        let live = mem::take(&mut self.live);
+        for (id, uploaded) in found.into_iter().filter(|(id, _)| !live.contains(id)) {
+            match uploaded {
+                Some(bytes) => self.emit(BlobEvent::Parked(id, bytes)),
+                None if self.shelf.get(id).is_none() => self.forget(id),
+                None => {}
+            }
+        }
     }
 
     fn park(&mut self, id: BlobId) {
         self.settle(id);
         self.stop_filling(id);
-        self.replicator.forget(id, now());
+        self.replicator.forget(id, self.now);
         if let Some(entry) = self.entries.get_mut(&id) {
             (entry.parked, entry.upload) = (true, false);
             entry.waiting.clear();
@@ -348,22 +326,13 @@ impl Manager {
 
     fn forget(&mut self, id: BlobId) {
         self.park(id);
-        self.blobs.lock().remove(&id);
-        self.blobs.readers().remove(&id);
-        let stored = match self.entries.remove(&id) {
-            Some(Entry { stored, unpacks, .. }) => {
-                unpacks.into_iter().for_each(|(job, _)| (self.emit)(not_unpacked(job)));
-                stored
-            }
-            None => self.operations.stored(id),
-        };
+        self.readers.remove(&id);
+        for unpack in self.entries.remove(&id).into_iter().flat_map(|entry| entry.unpacks) {
+            self.emit(not_unpacked(unpack.job));
+        }
         if let btree_map::Entry::Vacant(removing) = self.removing.entry(id) {
             removing.insert(Vec::new());
-            let sender = self.operations.sender.clone();
-            self.running.spawn(on_disk(move || {
-                stored.remove();
-                sender.send(Event::Removed(id));
-            }));
+            self.outputs.push_back(Output::Disk(Operation::Remove(id, self.shelf.take(id))));
         }
     }
 
@@ -371,24 +340,8 @@ impl Manager {
         self.entries.keys().copied().collect()
     }
 
-    fn network(&mut self) -> &Network {
-        self.network.get_or_insert_with(|| {
-            let connect = self.connect.take().expect("this runs once");
-            let (blobs, sender) = (self.blobs.clone(), self.operations.sender.clone());
-            let lookup: Lookup = Arc::new(move |_, id, asker| {
-                let is_reader = blobs.readers().get(&id)?.list().contains(&asker);
-                let stored = blobs.get(id).filter(|_| is_reader)?;
-                Some(stored as Arc<dyn ReadPieces>)
-            });
-            let exchange = Exchange::new(self.identity.clone(), connect, lookup, move |other| {
-                sender.send(Event::Link(other))
-            });
-            let (steps, queue) = mpsc::unbounded_channel();
-            let (blobs, link) = (self.blobs.clone(), exchange.link().clone());
-            let sending = Task::spawn(dispatch(queue, blobs.clone(), self.sessions.clone(), link));
-            let scrub = stored::scrub_daily(move || blobs.lock().values().cloned().collect());
-            Network { exchange, steps, _tasks: [sending, Task::spawn(scrub)] }
-        })
+    fn emit(&mut self, event: BlobEvent) {
+        self.outputs.push_back(Output::Worker(event));
     }
 }
 

@@ -1,34 +1,36 @@
-//! What a blob's state calls for: answering jobs, filling the disk, and asking the mirrors again.
+//! What a blob's state calls for: answering jobs, and filling the disk.
 
-use super::{AUDIT_EVERY, BlobEvent, Entry, Manager, not_unpacked};
+use super::{BlobEvent, Call, Manager, Output, Unpack, not_unpacked, upkeep::REVIEW_EVERY};
 use bytes::Bytes;
-use sealrun_link::timing::backoff;
-use sealrun_protocol::{BlobId, job::Payload};
-use sealrun_transfer::{Task, fetch::Fetch, now, wire::Message};
-use std::time::Duration;
+use sealrun_archive::Error;
+use sealrun_protocol::{BlobId, blob::Shape};
+use sealrun_transfer::{
+    download::{Arrival, Batch, Download},
+    pieces::covers,
+    wire::Message,
+};
+use std::io::ErrorKind;
 
-/// How often mirrors are asked about a blob under repair, and so how long a minority that does
-/// not answer is waited for before the blob is called lost.
-const REVIEW_EVERY: Duration = Duration::from_secs(5);
-/// Each mirror is asked about one blob now and then, which shows whether it has restarted.
-const FIRST_PING_GAP: Duration = Duration::from_secs(15);
-const LONGEST_PING_GAP: Duration = Duration::from_secs(120);
+/// Repairs at once, apart from those that a job is waiting for.
+const REPAIRS: usize = 4;
 
 impl Manager {
     /// Does whatever a blob's state now allows.
-    pub(super) fn advance(&mut self, id: BlobId) {
+    pub(super) fn go_on(&mut self, id: BlobId) {
         let Some(entry) = self.entries.get_mut(&id).filter(|entry| !entry.parked) else { return };
-        let (Some(blob), Some(_)) = (entry.blob.clone(), &entry.local) else { return };
-        let is_whole = entry.is_whole();
+        if entry.blob.is_none() || entry.local.is_none() {
+            return;
+        }
+        let (is_whole, now) = (entry.is_whole(), self.now);
         if is_whole {
             (entry.upload, entry.missed_at) = (false, None);
         } else if !entry.upload && entry.missed_at.is_none() {
-            entry.missed_at = Some(now());
-            self.replicator.survey(id, now());
+            entry.missed_at = Some(now);
+            self.replicator.survey(id, now);
         }
         let status = self.replicator.status(id);
         if status.kept && !entry.upload {
-            entry.waiting.drain(..).for_each(|it| (self.emit)(BlobEvent::Kept(it)));
+            self.outputs.extend(entry.waiting.drain(..).map(BlobEvent::Kept).map(Output::Worker));
         }
         match status.refused && !entry.is_input && !entry.waiting.is_empty() {
             true => self.refused.insert(id),
@@ -37,16 +39,12 @@ impl Manager {
         if let Some(unsettled) = self.unsettled.as_mut().filter(|_| status.everywhere) {
             unsettled.remove(&id);
         }
-        let patience_over = entry.missed_at.is_some_and(|at| now() >= at + REVIEW_EVERY);
+        let patience_over = entry.missed_at.is_some_and(|at| now >= at + REVIEW_EVERY);
         if is_whole {
-            for (job, dest) in entry.unpacks.drain(..) {
-                let (payload, stored) =
-                    (Payload::Blob((*blob).clone()), Some(entry.stored.clone()));
-                self.running.spawn(self.operations.clone().unpack(job, payload, dest, stored));
-            }
-            if let Some((client, network)) = self.offers.pop(&id).zip(self.network.as_ref()) {
-                network.exchange.link().send(Message::Taken(id).to(client, Bytes::new()));
-            }
+            let unpack = |unpack| Output::Unpack(unpack, Some(entry.stored.clone()));
+            self.outputs.extend(entry.unpacks.drain(..).map(unpack));
+            let taken = |client| Output::Send(Message::Taken(id).to(client, Bytes::new()));
+            self.outputs.extend(self.offers.pop(&id).map(taken));
             self.stop_filling(id);
         } else if entry.upload || (status.recoverable && !entry.unpacks.is_empty()) {
             self.fill(id);
@@ -57,35 +55,94 @@ impl Manager {
         }
     }
 
-    pub(super) fn fill(&mut self, id: BlobId) {
-        let exchange = self.network().exchange.clone();
-        let Some(entry) = self.entries.get_mut(&id).filter(|e| e.filling.is_none()) else { return };
-        let Some(blob) = entry.blob.clone() else { return };
-        let mut fetch = Fetch::new(&exchange, self.identity.address(), id, blob.len);
-        fetch.takes_offers = entry.upload;
-        if !entry.upload {
-            self.replicator.mirrors().for_each(|mirror| fetch.add_source(mirror, false));
-            self.repairing.insert(id);
-        } else if let Some(&client) = self.offers.peek(&id) {
-            exchange.pass_offer(client, id);
+    pub(super) fn start_repairs(&mut self) {
+        while !self.to_repair.is_empty()
+            && self.fills.repairs().count() < REPAIRS
+            && let Some(id) = self.to_repair.pop_first()
+        {
+            self.fill(id);
         }
-        let fill = self.operations.clone().fill(fetch, blob, entry.stored.clone());
-        entry.filling = Some(Task::spawn(fill));
+    }
+
+    fn fill(&mut self, id: BlobId) {
+        let Some(entry) = self.entries.get(&id).filter(|it| !it.is_faulty) else { return };
+        let (Some(blob), Some(held), false) = (&entry.blob, &entry.local, self.fills.contains(id))
+        else {
+            return;
+        };
+        let (worker, shape) = (self.identity.address(), Shape { len: blob.len });
+        let mut download = Download::new(&self.identity, worker, id, blob.len, self.rng.u64());
+        download.takes_offers = entry.upload;
+        if !entry.upload {
+            self.replicator.mirrors().for_each(|it| download.add_source(it, false, self.now));
+        }
+        // Whole chunks, since their hashes are checked as they pass.
+        let chunks = (0..shape.chunks()).map(|chunk| shape.pieces_of(chunk));
+        download.want(chunks.filter(|chunk| !covers(held, chunk.clone())).collect(), Vec::new());
+        self.fills.start(download, shape, (self.checker)(blob), entry.stored.clone());
+        if let Some(&client) = self.offers.peek(&id) {
+            self.fills.handle(Arrival::Offer(client), |it| it.blob == id, self.now);
+        }
+    }
+
+    pub(super) fn handle_stored(&mut self, id: BlobId, batch: Batch, bad: Result<Vec<u32>, Error>) {
+        match bad {
+            Ok(bad) => {
+                if self.fills.handle_stored(id, batch, &bad, self.now) {
+                    self.stop_filling(id);
+                    self.go_on(id);
+                }
+            }
+            Err(Error::Mismatch(_)) if self.entries[&id].upload => {
+                tracing::warn!(blob = %id, "a blob does not match its signed hashes");
+                self.give_up(id);
+                self.forget(id);
+            }
+            Err(error) => {
+                tracing::warn!(blob = %id, %error, "cannot store a blob yet");
+                self.stop_filling(id);
+                self.retry_later(id);
+            }
+        }
+    }
+
+    pub(super) fn handle_unpacked(&mut self, unpack: Unpack, result: Result<bool, Error>) {
+        let job = unpack.job;
+        let may_pass = |error: &Error| {
+            matches!(error, Error::Io { cause, .. }
+                if !matches!(cause.kind(), ErrorKind::InvalidFilename | ErrorKind::AlreadyExists))
+        };
+        match result {
+            Ok(true) => self.emit(BlobEvent::Unpacked { job, result: Ok(()) }),
+            // Reading it has shown damage, so this waits for the repair.
+            Ok(false) if unpack.payload.blob().is_some_and(|blob| self.lacks(blob.id)) => {
+                self.handle_call(Call::Unpack(unpack));
+            }
+            Ok(false) => self.emit(BlobEvent::UnpackLater(job, "they cannot be read".into())),
+            Err(error) if may_pass(&error) => {
+                self.emit(BlobEvent::UnpackLater(job, error.to_string()));
+            }
+            Err(error) => self.emit(BlobEvent::Unpacked { job, result: Err(error.to_string()) }),
+        }
+    }
+
+    fn lacks(&self, id: BlobId) -> bool {
+        self.entries.get(&id).is_some_and(|entry| !entry.is_whole())
     }
 
     pub(super) fn stop_filling(&mut self, id: BlobId) {
         self.to_repair.remove(&id);
-        self.repairing.remove(&id);
-        self.entries.entry(id).and_modify(|entry| entry.filling = None);
+        self.fills.stop(id);
     }
 
     /// The entry stays, so that a mirror which comes back with the blob can still repair it.
-    pub(super) fn give_up(&mut self, id: BlobId) {
+    fn give_up(&mut self, id: BlobId) {
         self.settle(id);
         self.stop_filling(id);
         if let Some(entry) = self.entries.get_mut(&id) {
-            entry.waiting.drain(..).for_each(|it| (self.emit)(BlobEvent::Lost(it)));
-            entry.unpacks.drain(..).for_each(|(job, _)| (self.emit)(not_unpacked(job)));
+            let lost = entry.waiting.drain(..).map(BlobEvent::Lost);
+            let unpacks = entry.unpacks.drain(..).map(|unpack| not_unpacked(unpack.job));
+            self.outputs.extend(lost.chain(unpacks).map(Output::Worker));
         }
     }
 
@@ -96,7 +153,7 @@ impl Manager {
             .iter()
             .filter(|(_, entry)| entry.blob.is_some() && !entry.upload && !entry.parked);
         self.unsettled = self.swept.then(|| kept.map(|(&id, _)| id).collect());
-        self.ids().into_iter().for_each(|id| self.advance(id));
+        self.ids().into_iter().for_each(|id| self.go_on(id));
     }
 
     pub(super) fn settle(&mut self, id: BlobId) {
@@ -105,45 +162,17 @@ impl Manager {
     }
 
     pub(super) fn announce(&mut self) {
-        self.confirmations
-            .retain_mut(|it| it.poll(&self.replicator, now()).map(&self.emit).is_none());
+        let Self { confirmations, replicator, outputs, now, .. } = self;
+        confirmations.retain_mut(|confirmation| {
+            let answer = confirmation.poll(replicator, *now);
+            answer.map(|event| outputs.push_back(Output::Worker(event))).is_none()
+        });
         if self.unsettled.take_if(|unsettled| unsettled.is_empty()).is_some() {
-            (self.emit)(BlobEvent::Mirrored(self.members.clone()));
+            self.emit(BlobEvent::Mirrored(self.members.clone()));
         }
         if self.said_full == self.refused.is_empty() {
             self.said_full ^= true;
-            (self.emit)(BlobEvent::Full(self.said_full));
-        }
-    }
-
-    pub(super) fn review(&mut self) {
-        if now() < self.review_at {
-            return;
-        }
-        self.review_at = now() + REVIEW_EVERY;
-        let audit = now() >= self.audit_at;
-        if audit {
-            self.audit_at = now() + AUDIT_EVERY;
-        }
-        self.replicator.report_delivered(now());
-        let is_due =
-            now() >= self.pinged_at + backoff(FIRST_PING_GAP, self.pings, LONGEST_PING_GAP);
-        if let Some(&any) = self.entries.keys().next().filter(|_| is_due) {
-            (self.pinged_at, self.pings) = (now(), self.pings + 1);
-            self.replicator.survey(any, now());
-        }
-        // A machine restored with its memory still has the session, but at counters already used.
-        for mirror in self.replicator.unresponsive_mirrors() {
-            self.sessions.close(mirror);
-            self.replicator.handle_reset(Some(mirror), now());
-        }
-        let is_awaited = |entry: &Entry| !entry.waiting.is_empty() || !entry.unpacks.is_empty();
-        let troubled = self.entries.iter().filter(|(id, entry)| {
-            entry.missed_at.is_some() && (is_awaited(entry) || self.repairing.contains(id))
-        });
-        for id in if audit { self.ids() } else { troubled.map(|(&id, _)| id).collect() } {
-            self.advance(id);
-            self.replicator.survey(id, now());
+            self.emit(BlobEvent::Full(self.said_full));
         }
     }
 }

@@ -121,7 +121,7 @@ impl Uploads {
             self.park(expired.job, tick, effects);
         }
         if let Some(known) = self.open.iter_mut().find(|open| open.job == job) {
-            effects.extend(known.running.then(|| Effect::Expect(job, upload.blob.clone(), user)));
+            effects.extend(known.running.then(|| Effect::Expect(job, upload.blob.clone())));
             (known.upload, known.heard_at) = (upload, tick);
             return true;
         }
@@ -209,9 +209,7 @@ impl Uploads {
                 reclaim |= (left + Room::on_disk(parked)).take(needed).is_ok();
             }
             match (mem::replace(running, reason.is_none()), reason) {
-                (false, None) => {
-                    effects.push_back(Effect::Expect(*job, blob.clone(), upload.caller.user))
-                }
+                (false, None) => effects.push_back(Effect::Expect(*job, blob.clone())),
                 (true, Some(_)) => effects.push_back(Effect::Park(blob.id)),
                 _ => {}
             }

@@ -1,0 +1,101 @@
+//! Blobs that this disk is pulling: uploads from their clients, and repairs from the mirrors.
+
+use super::Output;
+use crate::blobs::{
+    Operation,
+    operations::{Check, Store},
+};
+use sealrun_protocol::{BlobId, Rng, blob::Shape};
+use sealrun_transfer::{
+    download::{Arrival, Batch, Download, Shared},
+    stored::Stored,
+};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
+
+pub struct Fills {
+    all: BTreeMap<BlobId, Fill>,
+    shared: Shared,
+}
+
+struct Fill {
+    download: Download,
+    shape: Shape,
+    check: Check,
+    stored: Arc<Stored>,
+    has_stored: bool,
+    poll_at: Option<Duration>,
+}
+
+const AT_ONCE: Option<Duration> = Some(Duration::ZERO);
+
+impl Fills {
+    pub fn new(rng: Rng) -> Self {
+        Self { all: BTreeMap::new(), shared: Shared::new(rng) }
+    }
+
+    pub fn contains(&self, id: BlobId) -> bool {
+        self.all.contains_key(&id)
+    }
+
+    pub fn repairs(&self) -> impl Iterator<Item = BlobId> {
+        self.all.iter().filter(|(_, fill)| !fill.download.takes_offers).map(|(&id, _)| id)
+    }
+
+    pub fn start(&mut self, download: Download, shape: Shape, check: Check, stored: Arc<Stored>) {
+        let fill = Fill { download, shape, check, stored, has_stored: false, poll_at: AT_ONCE };
+        self.all.insert(fill.download.blob, fill);
+    }
+
+    pub fn stop(&mut self, id: BlobId) {
+        if let Some(mut fill) = self.all.remove(&id) {
+            fill.download.rest(&mut self.shared);
+        }
+    }
+
+    /// Passes it to each download that it is `for`.
+    pub fn handle(&mut self, arrival: Arrival, is_for: impl Fn(&Download) -> bool, now: Duration) {
+        for fill in self.all.values_mut().filter(|fill| is_for(&fill.download)) {
+            fill.download.handle(arrival.clone(), &mut self.shared, now);
+            fill.poll_at = AT_ONCE;
+        }
+    }
+
+    /// A batch may belong to a fill that has since been stopped.
+    pub fn is_current(&self, id: BlobId, transfer: u64) -> bool {
+        self.all.get(&id).is_some_and(|fill| fill.download.transfer == transfer)
+    }
+
+    /// Returns whether that ends the fill.
+    pub fn handle_stored(&mut self, id: BlobId, batch: Batch, bad: &[u32], now: Duration) -> bool {
+        let fill = self.all.get_mut(&id).expect("it is current");
+        fill.download.handle_stored(batch, bad, now);
+        fill.poll_at = AT_ONCE;
+        fill.download.is_done()
+    }
+
+    pub fn advance(&mut self, outputs: &mut VecDeque<Output>, now: Duration) {
+        let is_due = |fill: &Fill| fill.poll_at.is_some_and(|at| at <= now);
+        for (&id, fill) in self.all.iter_mut().filter(|(_, fill)| is_due(fill)) {
+            let Fill { download, shape, check, stored, has_stored, poll_at } = fill;
+            while let Some(batch) = download.poll_batch() {
+                let begins_upload = !mem::replace(has_stored, true) && download.takes_offers;
+                let (shape, transfer) = (*shape, download.transfer);
+                let (check, stored) = (check.clone(), stored.clone());
+                let store = Store { id, shape, transfer, batch, check, stored, begins_upload };
+                outputs.push_back(Output::Disk(Operation::Store(store.into())));
+            }
+            let commands = download.poll_commands(&mut self.shared, now);
+            outputs.extend(commands.into_iter().map(Output::Send));
+            *poll_at = download.poll_timeout(now);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        self.all.values().filter_map(|fill| fill.poll_at).min()
+    }
+}

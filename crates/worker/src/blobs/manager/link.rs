@@ -1,0 +1,80 @@
+//! What arrives on the bulk lane: mirrors' reports, users' pulls and offers, and pulled pieces.
+
+use super::{BlobEvent, Manager, Output};
+use crate::blobs::sessions::Reply;
+use sealrun_protocol::{
+    Address, BlobId, Envelope, codec,
+    route::{Delivery, LinkEvent, Route},
+};
+use sealrun_transfer::{
+    answer::ReadPieces,
+    download::Arrival,
+    wire::{Message, Report},
+};
+use std::{mem, sync::Arc, time::Duration};
+
+impl Manager {
+    pub fn handle_link(&mut self, event: LinkEvent, now: Duration) {
+        self.now = now;
+        match event {
+            LinkEvent::Up => {
+                if mem::replace(&mut self.was_up, true) {
+                    self.replicator.handle_reset(None, now);
+                }
+                self.fills.handle(Arrival::Up, |_| true, now);
+            }
+            LinkEvent::Absent(address) => {
+                self.fills.handle(Arrival::Absent(Route::bulk(address)), |_| true, now);
+            }
+            LinkEvent::Delivery(delivery) => match Envelope::decode(&delivery.head) {
+                Ok(Envelope::Bulk(bytes)) => match codec::decode(&bytes) {
+                    Ok(message) => self.handle_message(message, delivery),
+                    Err(error) => tracing::debug!(%error, "dropped a malformed bulk message"),
+                },
+                Ok(envelope) => match self.sessions.open(envelope) {
+                    Some(Reply::Report(mirror, report)) => self.handle_report(mirror, &report),
+                    Some(Reply::Restarted(mirror)) => self.handle_restart(mirror),
+                    None => {}
+                },
+                Err(error) => tracing::debug!(%error, "dropped a malformed bulk message"),
+            },
+            _ => {}
+        }
+    }
+
+    pub(super) fn handle_restart(&mut self, mirror: Address) {
+        self.replicator.handle_reset(Some(mirror), self.now);
+    }
+
+    fn handle_message(&mut self, message: Message, Delivery { from, data, .. }: Delivery) {
+        let (ticket, arrival) = match message {
+            Message::Piece(ticket, index) => (ticket, Arrival::Piece(ticket, index, data)),
+            Message::Has(ticket, spans) => (ticket, Arrival::Has(ticket, spans)),
+            Message::Pull(pull) => {
+                let Some(read) = self.pulls.admit(from, pull) else { return };
+                let blob = read.asker.and_then(|asker| self.readable(read.pull.blob, asker));
+                return self.outputs.push_back(Output::Answer(read.answer(blob)));
+            }
+            Message::Offer(id) => {
+                self.offers.put(id, from);
+                self.fills.handle(Arrival::Offer(from), |it| it.blob == id, self.now);
+                return self.go_on(id);
+            }
+            Message::Taken(_) | Message::Push(..) => return,
+        };
+        self.fills.handle(arrival, |it| it.transfer == ticket.transfer, self.now);
+    }
+
+    fn readable(&self, id: BlobId, asker: Address) -> Option<Arc<dyn ReadPieces>> {
+        let is_reader = self.readers.get(&id)?.list().contains(&asker);
+        Some(self.shelf.get(id).filter(|_| is_reader)?)
+    }
+
+    fn handle_report(&mut self, mirror: Address, report: &Report) {
+        let strays = self.replicator.handle_report(mirror, report, self.now);
+        report.holdings.iter().for_each(|holding| self.go_on(holding.blob));
+        if self.swept && !strays.is_empty() {
+            self.emit(BlobEvent::Strays(strays));
+        }
+    }
+}

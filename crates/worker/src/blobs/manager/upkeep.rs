@@ -1,0 +1,118 @@
+//! What the manager does unasked: it tries failed work again, and checks what the mirrors have.
+
+use super::{Entry, Manager, Operation, Output};
+use sealrun_link::timing::backoff;
+use sealrun_protocol::BlobId;
+use std::time::Duration;
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// How often mirrors are asked about a blob under repair, and so how long a minority that does
+/// not answer is waited for before the blob is called lost.
+pub const REVIEW_EVERY: Duration = Duration::from_secs(5);
+/// Each mirror is asked about one blob now and then, which shows whether it has restarted.
+const FIRST_PING_GAP: Duration = Duration::from_secs(15);
+const LONGEST_PING_GAP: Duration = Duration::from_secs(120);
+/// How often every mirror is asked about every blob, since its scrub may have found rot.
+const AUDIT_EVERY: Duration = Duration::from_secs(600);
+/// How often the mirrors list their blobs: at least, and at most.
+const LIST_EVERY: Duration = Duration::from_secs(24 * 3600);
+const LEAST_LIST_GAP: Duration = Duration::from_secs(30);
+
+pub struct Upkeep {
+    retry_at: Option<Duration>,
+    review_at: Duration,
+    audit_at: Duration,
+    pinged_at: Duration,
+    pings: u32,
+    list_at: Duration,
+    listed_at: Option<Duration>,
+}
+
+impl Upkeep {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            retry_at: None,
+            review_at: now,
+            audit_at: now + AUDIT_EVERY,
+            pinged_at: now,
+            pings: 0,
+            list_at: now + LIST_EVERY,
+            listed_at: None,
+        }
+    }
+
+    pub fn note_new_blob(&mut self, now: Duration) {
+        (self.pinged_at, self.pings) = (now, 0);
+    }
+
+    pub fn list_soon(&mut self) {
+        self.list_at = self.listed_at.map_or(Duration::ZERO, |at| at + LEAST_LIST_GAP);
+    }
+}
+
+impl Manager {
+    pub(super) fn retry_later(&mut self, id: BlobId) {
+        self.entries.entry(id).and_modify(|entry| entry.is_faulty = true);
+        self.upkeep.retry_at.get_or_insert(self.now + RETRY_PAUSE);
+    }
+
+    pub(super) fn upkeep_at(&self) -> Duration {
+        let Upkeep { retry_at, review_at, list_at, .. } = self.upkeep;
+        let timers =
+            [retry_at, self.needs_link().then_some(review_at), self.swept.then_some(list_at)];
+        timers.into_iter().flatten().min().unwrap_or(self.now + LIST_EVERY)
+    }
+
+    pub(super) fn keep_up(&mut self) {
+        let now = self.now;
+        if self.upkeep.retry_at.take_if(|at| now >= *at).is_some() {
+            self.ids().into_iter().for_each(|id| self.retry(id));
+        }
+        // A worker that has no other use for the link does not open it at each start.
+        let is_first = self.was_up && self.upkeep.listed_at.is_none();
+        if self.swept && (is_first || now >= self.upkeep.list_at) {
+            (self.upkeep.listed_at, self.upkeep.list_at) = (Some(now), now + LIST_EVERY);
+            self.replicator.list(now);
+        }
+        if now >= self.upkeep.review_at {
+            self.upkeep.review_at = now + REVIEW_EVERY;
+            self.review();
+        }
+    }
+
+    fn retry(&mut self, id: BlobId) {
+        let Some(entry) = self.entries.get_mut(&id).filter(|it| it.is_faulty) else { return };
+        entry.is_faulty = false;
+        if entry.local.is_none() {
+            self.outputs.push_back(Output::Disk(Operation::Load(id, entry.stored.clone())));
+        }
+        self.go_on(id);
+    }
+
+    fn review(&mut self) {
+        let (now, upkeep) = (self.now, &mut self.upkeep);
+        let audit = now >= upkeep.audit_at;
+        if audit {
+            upkeep.audit_at = now + AUDIT_EVERY;
+        }
+        let is_due =
+            now >= upkeep.pinged_at + backoff(FIRST_PING_GAP, upkeep.pings, LONGEST_PING_GAP);
+        if let Some(&any) = self.entries.keys().next().filter(|_| is_due) {
+            (upkeep.pinged_at, upkeep.pings) = (now, upkeep.pings + 1);
+            self.replicator.survey(any, now);
+        }
+        // A machine restored with its memory still has the session, but at counters already used.
+        for mirror in self.replicator.unresponsive_mirrors() {
+            self.sessions.close(mirror);
+            self.handle_restart(mirror);
+        }
+        let is_awaited = |entry: &Entry| !entry.waiting.is_empty() || !entry.unpacks.is_empty();
+        let troubled = self.entries.iter().filter(|(id, entry)| {
+            entry.missed_at.is_some() && (is_awaited(entry) || self.fills.contains(**id))
+        });
+        for id in if audit { self.ids() } else { troubled.map(|(&id, _)| id).collect() } {
+            self.go_on(id);
+            self.replicator.survey(id, now);
+        }
+    }
+}
