@@ -81,6 +81,7 @@ impl Client {
     /// Returns once the request is durable, with or without a relay. It is sent in the background.
     /// After [`Error::Locked`], no request that could start was sent.
     pub async fn submit(&self, spec: Spec) -> Result<JobId> {
+        self.expect_upload(&spec).await;
         self.submit_many(vec![spec]).await.map(|jobs| jobs[0]).map_err(without_index)
     }
 
@@ -96,6 +97,20 @@ impl Client {
             spools.extend(spool);
         }
         self.save_drafts(drafts, spools).await
+    }
+
+    /// If the saved tasks suggest a large upload, dials for it while the fresh card is on its way.
+    async fn expect_upload(&self, spec: &Spec) {
+        let worker = self.state().core.book().names().get(&spec.worker).copied();
+        let Some(Ok((_, files))) = worker.map(|worker| self.outline(worker, spec.clone())) else {
+            return;
+        };
+        let is_large = |path: &PathBuf| {
+            path.metadata().is_ok_and(|it| it.is_dir() || it.len() > MAX_INLINE_BYTES as u64)
+        };
+        if !files.is_empty() && on_thread(move || files.values().any(is_large)).await {
+            self.expect_transfer();
+        }
     }
 
     async fn save_drafts(&self, drafts: Vec<Draft>, spools: Vec<Spool>) -> Result<Vec<JobId>> {

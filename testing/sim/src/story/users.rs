@@ -5,7 +5,7 @@ use crate::{
     Violation,
     world::{CLIENTS, COPIES, Who, blob_of},
 };
-use sealrun_client::core::Draft;
+use sealrun_client::core::{Draft, Handed};
 use sealrun_protocol::{
     Address, BlobId, GrantId, Hash, Label, codec,
     job::{Action, Request},
@@ -99,28 +99,30 @@ impl Story {
         } else if dice.percent(15) {
             draft.inputs = Some(blob_of(BlobId(dice.rng().bytes()), Hash::default()));
         }
+        // As under a card from before the task was changed.
+        draft.files.extend(dice.percent(3).then(|| "n".into()));
         draft.lifetime_ms =
             dice.pick(&[None, None, None, Some(20), Some(300), Some(2000), Some(MAX_LIFETIME_MS)]);
         draft
     }
 
-    /// Collects some of the keyed results that have come, and gives up a few.
+    /// Takes some of the keyed results that have come, and gives up a few.
     fn collect(&mut self, client: usize) {
         let world = &mut self.world;
         for job in Vec::from_iter(world.clients[client].requests.iter().map(Request::id)) {
             let is_keyed = world.checker.request(job).is_some_and(|it| it.key.is_some());
-            if is_keyed && world.checker.outcome(job).is_some() && world.dice.percent(60) {
-                let gives_up = world.dice.percent(20);
-                world.report.count(if gives_up { "job: given up" } else { "job: collected" });
-                world.checker.note_release(job, gives_up);
-                world.query(
-                    client,
-                    if gives_up {
-                        ClientMessage::Delete(job)
-                    } else {
-                        ClientMessage::Delivered(job)
-                    },
-                );
+            if !is_keyed || world.checker.outcome(job).is_none() {
+                continue;
+            }
+            match world.dice.below(8) {
+                0 => {
+                    world.report.count("job: given up");
+                    world.checker.note_release(job, true);
+                    world.query(client, ClientMessage::Delete(job));
+                }
+                1 | 2 => world.collect(client, job, Handed::Saved),
+                3..=5 => world.collect(client, job, Handed::Shown),
+                _ => {}
             }
         }
     }

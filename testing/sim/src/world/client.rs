@@ -1,8 +1,14 @@
 //! A user's machine: the production core, and an outbox that loses what was not synced.
 
+mod forgery;
+mod home;
+
 use super::{Stop, Who, World};
 use crate::{Promise, dice::Dice};
-use sealrun_client::core::{Book, Core, Draft, Event, Fact, Observed, Observer, QueryId, Record};
+use home::Home;
+use sealrun_client::core::{
+    Book, Core, Draft, Event, Fact, Handed, Observed, Observer, QueryId, Record,
+};
 use sealrun_protocol::{
     Identity, JobId, Now, PublicKeys,
     job::{State, Verdict},
@@ -19,26 +25,22 @@ pub struct Client {
     pub user: Arc<Identity>,
     /// Every request that was made here.
     pub requests: Vec<Signed>,
-    saved: Vec<Record>,
-    synced: usize,
+    home: Home,
     process: Option<Process>,
 }
 
 struct Process {
     core: Core,
-    received: mpsc::Receiver<Signed>,
+    seen: mpsc::Receiver<Seen>,
     queries: BTreeSet<QueryId>,
 }
 
 impl Client {
     pub fn new(user: Arc<Identity>, worker: &PublicKeys) -> Self {
-        Self {
-            user,
-            requests: Vec::new(),
-            saved: vec![Record::Worker(worker.clone())],
-            synced: 1,
-            process: None,
-        }
+        let mut home = Home::default();
+        home.append(&[Record::Worker(worker.clone())]);
+        home.sync();
+        Self { user, requests: Vec::new(), home, process: None }
     }
 
     pub fn book(&self) -> Option<&Book> {
@@ -52,19 +54,27 @@ impl Client {
     pub(super) fn stop(&mut self, how: Stop, dice: &mut Dice) {
         self.process = None;
         if how == Stop::PowerLoss {
-            self.saved.truncate(self.synced + dice.below(self.saved.len() - self.synced + 1));
+            self.home.lose_power(dice);
         }
     }
 }
 
-/// Passes on each statement that a client accepts.
-struct Statements(mpsc::Sender<Signed>);
+enum Seen {
+    /// A request, and whether it was cancelled.
+    Sent(JobId, bool),
+    /// A statement that the client has believed.
+    Received(Signed),
+}
 
-impl Observer for Statements {
+struct Witness(mpsc::Sender<Seen>);
+
+impl Observer for Witness {
     fn observe(&self, observed: Observed<'_>) {
-        if let Observed::Received { signed, .. } = observed {
-            self.0.send(signed.clone()).expect("the receiver outlives the core");
-        }
+        let seen = match observed {
+            Observed::Sent { job, cancel, .. } => Seen::Sent(job, cancel),
+            Observed::Received { signed, .. } => Seen::Received(signed.clone()),
+        };
+        self.0.send(seen).expect("the receiver outlives the core");
     }
 }
 
@@ -95,6 +105,19 @@ impl World {
         self.commit(client, vec![Record::Job(job, Fact::Cancel)], &[job]);
     }
 
+    /// The user is given the job's result, if the client has its outcome.
+    pub fn collect(&mut self, client: usize, job: JobId, how: Handed) {
+        let Client { home, process: Some(Process { core, .. }), .. } = &mut self.clients[client]
+        else {
+            return;
+        };
+        let Some(record) = core.plan_collection(job, how) else { return };
+        home.files.extend((how == Handed::Saved).then_some(job));
+        self.report.count(if how == Handed::Saved { "job: saved" } else { "job: shown" });
+        self.commit(client, vec![record], &[]);
+        self.step_client(client, |core, _| core.report(job));
+    }
+
     /// Asks the worker until it answers, or [`World::abandon_queries`].
     pub fn query(&mut self, client: usize, message: ClientMessage) {
         if let Some(Process { core, queries, .. }) = &mut self.clients[client].process {
@@ -121,24 +144,39 @@ impl World {
     }
 
     pub(super) fn boot_client(&mut self, client: usize) {
-        let (sender, received) = mpsc::channel();
-        let Client { user, saved, process, .. } = &mut self.clients[client];
-        let mut core = Core::new(user.clone(), Some(Arc::new(Statements(sender))), self.dice.rng());
-        saved.iter().for_each(|record| core.apply(record.clone()));
+        let (sender, seen) = mpsc::channel();
+        let Client { user, home, process, .. } = &mut self.clients[client];
+        let mut core = Core::new(user.clone(), Some(Arc::new(Witness(sender))), self.dice.rng());
+        home.outbox.iter().for_each(|record| core.apply(record.clone()));
         let jobs: Vec<_> = core.book().jobs().into_iter().map(|(job, _)| job).collect();
         jobs.into_iter().for_each(|job| core.track(job));
-        *process = Some(Process { core, received, queries: BTreeSet::new() });
+        *process = Some(Process { core, seen, queries: BTreeSet::new() });
     }
 
     pub(super) fn step_client(&mut self, client: usize, act: impl FnOnce(&mut Core, Now)) {
         let (who, now) = (Who::Client(client), self.clock(Who::Client(client)));
-        let Client { saved, process: Some(Process { core, received, queries }), .. } =
+        let Client { user, home, process: Some(Process { core, seen, queries }), .. } =
             &mut self.clients[client]
         else {
             return;
         };
         act(core, now);
-        for signed in received.try_iter() {
+        let worker = self.worker.address();
+        if core.is_searching(worker)
+            && self.dice.percent(20)
+            && let Some(letter) = forgery::letter(core.book(), user, worker, &mut self.dice)
+        {
+            self.report.count("fault: a forged deposit");
+            core.handle_link(&letter, now);
+        }
+        for seen in seen.try_iter() {
+            let signed = match seen {
+                Seen::Received(signed) => signed,
+                Seen::Sent(job, cancel) => {
+                    home.check_sent(job, cancel, &mut self.checker);
+                    continue;
+                }
+            };
             if let Some(statement) = self.checker.note_statement(&signed, self.now) {
                 tracing::debug!(
                     "hears of {:?}: {}, {:?}",
@@ -151,17 +189,18 @@ impl World {
         }
         while let Some(event) = core.poll_event() {
             match event {
-                Event::Save(record) => saved.push(record),
+                Event::Save(record) => home.append(&[record]),
                 Event::Answer(query, _) => _ = queries.remove(&query),
-                // As a wait would, for a job that an answer has opened again.
-                Event::Changed(job)
-                    if core.book().job(job).is_some_and(|e| e.alias().is_some()) =>
-                {
-                    core.track(job)
+                Event::Changed(job) => {
+                    home::check_job(core.book(), job, &mut self.checker);
+                    // As a wait would, for a job that an answer has opened again.
+                    if core.book().job(job).is_some_and(|entry| entry.alias().is_some()) {
+                        core.track(job);
+                    }
                 }
-                Event::Changed(_) => {}
             }
         }
+        home.check_reports(core, &mut self.checker);
         let (commands, timeout) =
             (iter::from_fn(|| core.poll_command(now)).collect(), core.poll_timeout());
         self.send_all(who, commands);
@@ -169,9 +208,7 @@ impl World {
     }
 
     fn commit(&mut self, client: usize, records: Vec<Record>, jobs: &[JobId]) {
-        let Client { saved, synced, .. } = &mut self.clients[client];
-        saved.extend(records.iter().cloned());
-        *synced = saved.len();
+        self.clients[client].home.append(&records);
         self.step_client(client, |core, _| {
             records.into_iter().for_each(|record| core.apply(record));
             jobs.iter().for_each(|job| core.track(*job));
