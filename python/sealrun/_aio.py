@@ -109,6 +109,7 @@ class AsyncClient(BaseClient):
     wait = _one(_operations.wait)
     cancel = _one(_operations.cancel)
     fetch = _one(_operations.fetch)
+    release = _one(_operations.release)
     delete = _one(_operations.delete)
     proof = _one(_operations.proof)
     resume = _one(_operations.resume)

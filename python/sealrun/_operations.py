@@ -211,6 +211,11 @@ def fetch(self: BaseClient, job: Reference, folder: Folder) -> One[list[Path]]:
     return One(self._native.fetch(_reference(job), folder), read)
 
 
+def release(self: BaseClient, job: Reference) -> One[Job]:
+    """Lets a job start that was suspended when this user's lost identity was replaced."""
+    return One(self._native.release(_reference(job)), parse_job)
+
+
 def delete(self: BaseClient, job: Reference) -> One[Job]:
     """Gives up an ended job's result, on the worker and its mirrors. Its key stays spent."""
     return One(self._native.delete(_reference(job)), parse_job)

@@ -82,6 +82,8 @@ class Job:
     other_worker: str | None
     queue_place: int | None
     waiting: str | None
+    suspended: bool
+    """It came from an identity that has been replaced, and waits for `release`."""
     cancel_requested: bool
     result_bytes: int | None
     files: list[str] = field(hash=False)

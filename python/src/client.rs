@@ -111,6 +111,10 @@ impl Client {
         })
     }
 
+    fn release(&self, job: String) -> PyResult<Call> {
+        self.call(|client| async move { client.release(client.resolve(&job).await?).await })
+    }
+
     fn delete(&self, job: String) -> PyResult<Call> {
         self.call(|client| async move { client.delete(client.resolve(&job).await?).await })
     }

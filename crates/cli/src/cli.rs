@@ -122,6 +122,15 @@ A sheet is CSV or TSV with a column for each parameter, or JSON lines:
     ///
     /// `sealrun jobs --open` lists them as pending. Cancel those that you no longer want first.
     Resume(TimeLimit),
+    /// Let jobs start that were suspended when your lost identity was replaced
+    ///
+    /// `sealrun jobs --worker W --open` lists them. Cancel any that you did not send.
+    #[command(after_help = "Example:\n  sealrun release seq/FC8812")]
+    Release {
+        /// A job's ID, a unique prefix of one, or WORKER/KEY
+        #[arg(required = true, value_name = "JOB")]
+        jobs: Vec<String>,
+    },
     /// Give up a job's result, on the worker and its mirrors. Its key stays spent
     #[command(after_help = "Example:\n  sealrun delete seq/FC8812")]
     Delete(Reference),
@@ -259,6 +268,9 @@ impl Cli {
             }
             Command::Resume(limit) => {
                 with_client_for(wait, async |c| jobs::resume(c, limit, format).await).await
+            }
+            Command::Release { jobs } => {
+                with_client(async |c| jobs::release(c, jobs, format).await).await.map(done)
             }
             Command::Delete(job) => {
                 with_client(async |c| jobs::delete(c, job, format).await).await.map(done)

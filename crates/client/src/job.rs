@@ -18,6 +18,7 @@ use std::{
 
 /// Longer output is left to `logs` and `fetch`.
 pub(crate) const MAX_TEXT_BYTES: usize = 64 * 1024;
+pub(crate) const SUSPENDED: &str = "suspended, since it came from an identity that was replaced";
 /// The last millisecond that RFC 3339 can write.
 const END_OF_9999_MS: u64 = 253_402_300_799_999;
 
@@ -65,6 +66,8 @@ pub struct Job {
     pub queue_place: Option<u64>,
     /// What holds it up, if that is known. A hint only.
     pub waiting: Option<String>,
+    /// It came from an identity that has been replaced. See [`crate::Client::release`].
+    pub suspended: bool,
     pub cancel_requested: bool,
     pub upload: Option<Upload>,
     pub submitted_at: Option<Time>,
@@ -291,8 +294,10 @@ impl Job {
                 self.queue_place = Some(*ahead).filter(|_| !entry.running);
                 None
             }
+            Some(Hint::Suspended) => Some(SUSPENDED.into()),
             None => None,
         };
+        self.suspended = entry.hint == Some(Hint::Suspended);
         self.waiting = entry.waiting.clone().or(hinted);
     }
 }

@@ -206,6 +206,9 @@ pub enum Progress {
     /// It has exited, and its result is being stored.
     #[n(2)]
     Storing,
+    /// It came from an identity that has been replaced, and waits for the new one's word.
+    #[n(3)]
+    Suspended,
 }
 
 /// Enough to start fetching a large result before its outcome is signed. It promises nothing.

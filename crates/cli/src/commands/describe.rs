@@ -55,6 +55,10 @@ pub fn next_step(job: &Job) -> Option<String> {
             "`sealrun wait {id}` sends it, and `sealrun cancel {id}` stops it; until \
              one of them has an answer, do not run this work elsewhere"
         ),
+        JobState::Accepted if job.suspended => format!(
+            "if you sent it, `sealrun release {id}` lets it start; if not, `sealrun cancel {id}`. \
+             It is cancelled 7 days after the replacement"
+        ),
         JobState::Accepted | JobState::Running => {
             format!("it carries on without you; `sealrun wait {id}` collects it")
         }

@@ -18,6 +18,8 @@ use crate::output::{self, Format, TaskOutput};
 use crate::stop::Stop;
 use crate::{failure, text};
 
+const SUSPENDED: &str = "suspended: `sealrun release JOB` lets it start";
+
 #[derive(Args)]
 pub struct Request {
     /// A name from `sealrun workers`
@@ -139,6 +141,15 @@ pub async fn cancel(
     Ok(exit_code(&job))
 }
 
+pub async fn release(client: &Client, references: Vec<String>, format: Format) -> Result<()> {
+    let mut jobs = Vec::new();
+    for reference in references {
+        let id = client.resolve(&reference).await?;
+        jobs.push(about(client, id, client.release(id).await.map_err(Into::into)).await?);
+    }
+    format.confirm(&jobs, Vec::from_iter(jobs.iter().map(describe::headline)).join("\n"))
+}
+
 pub async fn fetch(
     client: &Client,
     job: Reference,
@@ -237,7 +248,7 @@ pub(super) fn table(jobs: &[Job], id_digits: usize) -> String {
             job.task.clone().unwrap_or_default(),
             job.key.clone().unwrap_or_default(),
             job.submitted_at.map(|time| text::time(time.0)).unwrap_or_default(),
-            job.note.clone().unwrap_or_default(),
+            if job.suspended { SUSPENDED.into() } else { job.note.clone().unwrap_or_default() },
         ]
     });
     text::table([heading].into_iter().chain(rows))

@@ -59,6 +59,36 @@ fn a_new_key_keeps_spent_job_keys_and_results() {
 }
 
 #[test]
+fn a_new_laptop_sees_repeats_releases_and_cancels_the_old_ones_queue() {
+    let lab = Lab::start();
+    let invitation = lab.run("worker invite --dir lab ada --task use").line();
+    lab.run_as("lost", &format!("join {invitation}")).exits(0);
+    lab.run("worker pause --dir lab").exits(0);
+    for key in ["repeated", "released", "stolen"] {
+        lab.run_as("lost", &format!("submit lab use name={key} --key {key}")).exits(0);
+    }
+    let keyless = lab.run_as("lost", "submit lab use name=keyless").line();
+    let again = lab.run("worker invite --dir lab ada --replace").says("suspended").says("only use");
+    lab.run_as("new", &format!("join {}", again.line())).exits(0);
+    lab.run("worker resume --dir lab").exits(0);
+    assert_eq!(lab.run("worker status --dir lab --json").json()["suspended"], 4);
+
+    lab.run_as("new", "jobs --worker lab --open").prints("sealrun release");
+    assert_eq!(lab.run_as("new", "status lab/stolen --json").json()["suspended"], true);
+    lab.run_as("new", "wait lab/stolen --wait 1s").exits(14).says("sealrun release");
+    lab.run_as("lost", &format!("release {keyless}")).exits(1).says("no such grant");
+    lab.run_as("new", "run lab use name=repeated --key repeated").exits(0);
+    let released = lab.run_as("new", &format!("release lab/released {keyless} --json")).exits(0);
+    assert_eq!(released.json()[1]["suspended"], false);
+    for job in ["lab/released", &keyless] {
+        lab.run_as("new", &format!("wait {job}")).exits(0);
+    }
+    lab.run_as("new", "cancel lab/stolen").exits(11);
+    let uses = ["repeated", "released", "keyless", "stolen"].map(|name| lab.uses(name));
+    assert_eq!(uses, [1, 1, 1, 0]);
+}
+
+#[test]
 fn a_rotation_that_was_cut_short_resumes_and_one_with_nothing_to_move_fails() {
     let lab = Lab::start();
     let invitation = lab.run("worker invite --dir lab ada").line();

@@ -1,7 +1,7 @@
 //! The jobs that a worker has for this user, wherever they were submitted.
 
 use super::Client;
-use crate::{Job, JobState, Result, Time, core::Book};
+use crate::{Job, JobState, Result, Time, core::Book, job::SUSPENDED};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sealrun_protocol::{
     Address, JobId,
@@ -75,6 +75,8 @@ fn view(book: &Book, worker: Address, row: Row) -> Job {
         task: row.task,
         params: row.params,
         submitted_at: local(row.accepted_ms),
+        suspended: row.suspended,
+        waiting: row.suspended.then(|| SUSPENDED.into()),
         ..Job::default()
     };
     let Some(ending) = row.ending else { return open };

@@ -13,6 +13,7 @@ mod sharing;
 mod spool;
 mod store;
 mod submit;
+mod suspension;
 #[cfg(test)]
 mod tests;
 mod updates;

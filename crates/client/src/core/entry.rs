@@ -54,6 +54,7 @@ pub struct Said {
 pub enum Hint {
     NotNow(Wait),
     Queued(u64),
+    Suspended,
     Storing(Option<Box<Preview>>),
     /// The worker has no record of the job. This is the one hint that a settled job can have.
     Missing,
@@ -162,7 +163,9 @@ impl Entry {
             Fit::Dropped => self.dropped = Some(signed),
             Fit::Contradiction => self.contradiction = Some(signed),
         }
-        self.hint.take_if(|hint| fit != Fit::Receipt || !matches!(hint, Hint::Queued(_)));
+        self.hint.take_if(|hint| {
+            fit != Fit::Receipt || !matches!(hint, Hint::Queued(_) | Hint::Suspended)
+        });
         self.waiting.take_if(|_| self.hint.is_none());
     }
 

@@ -207,10 +207,11 @@ impl Core {
     ) {
         let hint = match progress {
             Progress::Queued(ahead) => Some(Hint::Queued(ahead)),
+            Progress::Suspended => Some(Hint::Suspended),
             Progress::Running => None,
             Progress::Storing => Some(Hint::Storing(preview.map(Box::new))),
         };
-        let has_started = !matches!(progress, Progress::Queued(_));
+        let has_started = matches!(progress, Progress::Running | Progress::Storing);
         if self.hint(worker, job, hint).is_some_and(|entry| has_started && !entry.running) {
             self.save(Record::Job(job, Fact::Running));
         }
@@ -303,7 +304,8 @@ fn answers(reply: &WorkerMessage, question: &ClientMessage) -> bool {
         }
         (ClientMessage::Fleet(number, _), WorkerMessage::Fleet(of, _)) => number == of,
         (ClientMessage::History(query), WorkerMessage::History(of, _)) => query == of,
-        (ClientMessage::SharedBy(job), WorkerMessage::SharedBy(of, _)) => job == of,
+        (ClientMessage::SharedBy(job), WorkerMessage::SharedBy(of, _))
+        | (ClientMessage::Release(job, _), WorkerMessage::Released(of, _)) => job == of,
         (ClientMessage::Introduce(_), WorkerMessage::Card(_, card)) => !card.wants_keys,
         (ClientMessage::Rotate(_, keys), WorkerMessage::Rotated(address, _)) => {
             keys.address() == *address

@@ -59,7 +59,7 @@ fn a_job_starts_only_when_the_new_identity_repeats_or_releases_it() {
     let (mut bench, [a, b]) = suspended();
     bench.restart();
     let told = bench.ask(NEW, ClientMessage::Watch(a, true));
-    assert_eq!(told, [WorkerMessage::Progress(a, Progress::Queued(0), None)]);
+    assert_eq!(told, [WorkerMessage::Progress(a, Progress::Suspended, None)]);
     bench.ask(NEW, ClientMessage::Find("A".into()));
     assert!([OLD, OWNER].iter().all(|&user| release(&mut bench, user, a).is_some()));
     send(&mut bench, NEW, "A", |request| drop(request.params.insert("n".into(), "2".into())));

@@ -133,7 +133,8 @@ impl Scheduler {
         let active = self.jobs.get(job)?;
         Some(match active.stage {
             Stage::Queued => Progress::Queued(self.queue.jobs_ahead(&active.place)),
-            Stage::Suspended | Stage::Staging | Stage::Starting(_) => Progress::Queued(0),
+            Stage::Suspended => Progress::Suspended,
+            Stage::Staging | Stage::Starting(_) => Progress::Queued(0),
             Stage::Launched if active.waiting.is_some() => Progress::Queued(0),
             Stage::Launched => Progress::Running,
             Stage::Packing(_) | Stage::Exited(_) => Progress::Storing,
