@@ -39,5 +39,19 @@ about as much as the shapes do. sealrun at 8d14afa added 38.6 s in one run, but 
   lost one since.
 - **One request stream for each server never came up.** That is 1,167 consumers on a stream, and probably past a limit of the server.
 
-Not tried: several results in one message, atomic batches, pull consumers, and more than one account to spread the routes. The search
-was small and changed several things at once, so a better shape may exist.
+## Several results in a message
+
+The harness sent each result as a message of its own, which NATS's users would not do in a flood, so our ratio of 0.40 flattered us.
+A worker now gathers each user's results for a while, or until they fill a piece. These are single runs on one cluster of three nodes and 36
+generators, with TLS and a real 40 ms. Every job ran once and gave the right result.
+
+| Gathered for | Added wait, p50 and p99 | Receipt, p99 | Against the order submitted, p99 |
+|---|---|---|---|
+| **250 ms** | **33.0 and 45.0 s** | 8.4 s | 47.1 s |
+| 1 s | 33.4 and 49.5 s | 7.5 s | 51.4 s |
+| 2.5 s | 36.0 and 47.9 s | 7.0 s | 48.7 s |
+
+250 ms is the default. The three differ by no more than repeats of one shape did, so the delay matters little once there is one. On the same
+cluster 0.2.0 added 24.9 s, in a run that was stopped after 40 s, which is a ratio of 0.55.
+
+Not tried: atomic batches, pull consumers, and more than one account to spread the routes. The search was small, so a better shape may exist.
