@@ -1,0 +1,60 @@
+# Grants that change, expire or pass to a new laptop
+
+Each fault here was first seen on real processes at 4b546fb. The options were weighed by cases, not by measurement.
+
+## A new laptop
+
+In a fleet, `invite --replace` ended the old grant as a revocation does, so every queued job was cancelled and its key
+spent: a sheet of 16 flow cells could not be run again. Outside a fleet the opposite happened. Queued jobs belong to a
+name, so they ran under the new identity's grant, whoever had sent them.
+
+Both now suspend the queue.
+
+| Option | Why not, or why |
+|---|---|
+| A record for each suspended job | 300,000 queued jobs do not fit in one entry, so a crash could leave some of a thief's jobs unmarked. |
+| A mark on the grant that ends | Chosen. It commits with the replacement, and holds the moment from which the 7 days count. |
+
+A job is suspended while the grant that vouches for it has that mark. A release records the new grant as its voucher,
+so a second replacement suspends the job again, with no further rule. A rotation leaves no mark, but a later
+replacement marks the earlier keys' grants too. Otherwise a thief could queue jobs and then rotate.
+
+A suspended job whose task the new identity may not run stays suspended. Cancelling it at once would spend its key on a
+mistyped `--task`.
+
+## A change of grant
+
+Every change made a new grant, and so refused all requests that named the old one. A live grant now keeps its ID. That
+is safe because a refusal under a live grant is journalled, whereas one under an ended grant is not.
+
+A worker that started also applied its saved roster before it had read the new one. It thus ended a grant that had been
+extended while it was off. It now reads first, as its starts already did.
+
+## Which clock ends a grant
+
+Grants expired by worker time, whose offset only grows. One boot with the clock 200 days back left it 200 days ahead
+for good, and every 90-day grant was then born expired.
+
+| Option | What goes wrong |
+|---|---|
+| Let a step forward shrink the offset | After a step back, time with the power off no longer counts, so expired requests run. A clock that was ahead is not helped. |
+| The wall clock alone | A flat battery revives an expired grant, and a slow clock never ends one. |
+| One calendar, raised by administrators' dates | One administrator's wrong clock ends everybody's grants. |
+| The mirrors' clocks | The host could end grants, and so cancel queues and spend their keys. |
+| A time left for each grant | Chosen. |
+
+The time left runs down with the worker's running time. It is never more than the clock leaves, or than the length that
+the administrator gave, and it never grows. So a wrong clock touches only the grants that the worker knows meanwhile.
+
+Two faults remain, since a worker cannot tell a correction from an error. A clock that is ahead shortens present grants
+for good. Under a slow clock, time with the power off does not count. Every `fleet` command that hears from a worker
+warns if its clock is 15 minutes from the administrator's.
+
+## `40117.0`
+
+A data frame adds `.0` to a column of whole numbers that has a blank cell. Ledgers keep only hashes of folded keys, so
+the fold could not change, and each spelling is looked up instead. Keys are usually made by a template such as
+`run7-{cartridge}`, so numbers inside a key count too. Each doubles the lookups, and so only the last three do.
+
+That also joins `v1.0` with `v1`. A false join costs a conflict, whereas a missed one costs a reagent. `1.00` stays
+apart, as `1.10` does, since no data frame writes it.
