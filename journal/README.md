@@ -57,7 +57,8 @@ is a shim.
 | [Questions and collecting](questions-and-collecting.md) | Questions that send nothing, reports of collected results, and a false `NoSuchJob`. |
 | [A small, quick program](small-and-quick.md) | Where a short command's time and an idle worker's memory go. |
 | [A far relay](a-far-relay.md) | What one user waits for at 100 ms, and what keeps a long line full. |
-| [Saved cards](saved-cards.md) | Signing without a fresh card, and when a request may be replaced. |
+| [Saved cards](saved-cards.md) | Signing without a fresh card, and why that was given up. |
+| [Collected means saved](collected-means-saved.md) | Which copies let a worker drop a keyed result. |
 | [Sample sheets](sample-sheets.md) | What identifies a row that has no key. |
 | [A pipeline from a sheet](a-pipeline-from-a-sheet.md) | How a sheet that names only samples feeds three steps. |
 | [Windows and macOS](windows-and-macos.md) | Names, locks and durability on other systems, and what can be checked without them. |

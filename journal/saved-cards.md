@@ -46,3 +46,17 @@ is like TLS's early data: after a rejection, nobody can show that no copy was ta
 | The node's challenge names its mirrors, and the client waits for that before it signs | It is free behind a proxy, but costs a trip where TLS ends at the node, since the login does not wait for the challenge there. It says nothing of a worker's own mirrors. |
 
 The answer is true, and nothing runs twice. It takes the loss of most mirrors and a restart within one minute.
+
+## Given up in 0.3.0
+The reasoning above looked only at epochs and grants. The saved tasks also say which parameters are files. After an owner added a file
+parameter, the next command sent its path as text, which passed for a name among the inputs. The job was accepted, failed, and had spent its key.
+And a request that was `unknown` for a lost epoch stayed the answer for its key in that home.
+
+Every submission now fetches a card, and calls that wait together share one. That removed the signs of trouble, the replacement of
+refused requests and two kinds of record. Through a 100 ms line a trivial run went from 6.1 round trips to 8.3, and one with a 1 MB input from 9.5 to 13.4.
+Dialling the bulk connection while the card is on its way, on the word of the saved tasks, brought that to 12.1. The later figures are from a debug
+build on a busy machine.
+
+A card can still be outdated, since one is used while the worker is off, and a task can change while a request travels. So a request now says
+which parameters are files, in a field that older requests lack and that is then not checked. A cancel keeps its encoding as empty text,
+because ledgers and content hashes hold it.

@@ -1,5 +1,7 @@
 //! With the worker out of reach, what is saved must not pass for the whole answer.
 
+use sealrun_client::{Client, JobState, Spec};
+
 use crate::harness::Lab;
 
 #[test]
@@ -88,4 +90,25 @@ fn a_sheet_with_a_new_task_waits_for_a_worker_that_is_starting() {
     let mut batch = lab.spawn("batch sheet.csv");
     lab.start_worker();
     batch.finish().exits(0);
+}
+
+#[test]
+fn a_client_that_stays_open_signs_each_request_under_a_fresh_card() {
+    let lab = Lab::start();
+    let task = "[tasks.show]\ncommand = ['cat', '{input}']\nparams.input = { type = 'string' }\n";
+    lab.add_tasks(task);
+    lab.write("sample", "ACGT");
+    lab.run("worker reload --dir lab").exits(0);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let client = runtime.block_on(Client::open(&lab.path("owner"))).unwrap();
+    let run = |key| {
+        let spec = Spec { dir: Some(lab.path("")), ..Spec::new("lab", "show") };
+        let id = runtime.block_on(client.submit(spec.param("input", "sample").key(key)));
+        runtime.block_on(client.wait(id.unwrap())).unwrap()
+    };
+    assert_eq!(run("A").state, JobState::Failed, "the worker has no file of that name");
+    let settings = lab.read("lab/worker.toml").replace(task, &task.replace("string", "file"));
+    lab.write("lab/worker.toml", settings);
+    lab.run("worker reload --dir lab").exits(0);
+    assert_eq!(run("B").stdout.as_deref(), Some("ACGT"));
 }

@@ -1,6 +1,10 @@
 use super::*;
 use crate::core::Fact;
-use sealrun_protocol::{Hash, Signature, signed::Signed};
+use sealrun_protocol::{
+    Address, Hash, Signature, codec,
+    job::{Outcome, Payload, State, Statement, Verdict},
+    signed::Signed,
+};
 use std::cell::RefCell;
 use tempfile::TempDir;
 
@@ -195,4 +199,31 @@ fn history_answers_alike_before_and_after_it_merges_its_indexes() {
     let range = Hash([7; 32])..=Hash([8; 32]);
     let oldest_first = kinds.map(|kind| [kind(7), kind(8)]);
     assert_eq!(history.records(&range).unwrap(), oldest_first.as_flattened());
+}
+
+#[test]
+fn pruning_spares_the_results_that_only_the_home_has() {
+    let ended = |number: u8, facts: &[Fact]| {
+        let (job, output) = (JobId([number; 32]), Some(Payload::Inline(vec![number])));
+        let verdict =
+            Verdict::Ended(Outcome { output, ..Outcome::new(State::Succeeded, Some(true)) });
+        let body = codec::encode(&Statement { job, time_ms: 1, verdict });
+        let found = Fact::Found(Address::default(), Some(number.to_string()));
+        let all = [&[found], facts, &[Fact::Statement(Signed { body, ..signed(0) })]].concat();
+        Vec::from_iter(all.into_iter().map(|fact| Record::Job(job, fact)))
+    };
+    let dir = TempDir::new().unwrap();
+    let shown = ended(1, &[Fact::Shown]);
+    let segments = [[shown.clone(), ended(2, &[])].concat(), ended(3, &[Fact::Shown, Fact::Saved])];
+    for (number, records) in (1..).zip(segments) {
+        let path = segment_path(dir.path(), number);
+        Segment::create(&path, &records).unwrap();
+        history::index(&path).unwrap();
+        Segment::open(path).unwrap().file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+    fs::File::create(segment_path(dir.path(), 3)).unwrap().set_len(300 << 20).unwrap();
+    history::prune(dir.path(), &Default::default()).unwrap();
+    assert_eq!(numbers(dir.path()).unwrap(), [1, 3]);
+    let left = History::open(dir.path(), 3).unwrap().records(&(Hash([0; 32])..=Hash([3; 32])));
+    assert_eq!(left.unwrap(), shown);
 }

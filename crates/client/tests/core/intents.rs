@@ -1,9 +1,9 @@
 //! When a submission is a new job, and when it is not.
 
 use crate::pair::{Pair, ended};
-use sealrun_client::{PlanError, core::Draft};
+use sealrun_client::{JobState, PlanError, core::Draft};
 use sealrun_protocol::{
-    Hash,
+    Epoch, Hash,
     job::{Reason, State, Verdict},
 };
 use std::slice;
@@ -82,4 +82,14 @@ fn deadlines_are_in_worker_time_and_err_early() {
     let exact = pair.now.wall_ms + pair.clock_ahead_ms + 3_600_000;
     assert_eq!(request.deadline_ms, exact - pair.delay.as_millis() as u64);
     assert_eq!(pair.view(job).may_start_until.unwrap().0, pair.now.wall_ms + 3_600_000);
+}
+
+#[test]
+fn a_request_for_a_lost_epoch_is_never_replaced() {
+    let mut pair = Pair::new(4);
+    pair.epoch = Epoch([9; 16]);
+    let jobs = pair.submit(vec![keyed(&pair, 0)]).unwrap();
+    pair.run(1);
+    assert_eq!(pair.view(jobs[0]).state, JobState::Unknown);
+    assert_eq!(pair.submit(vec![keyed(&pair, 0)]).unwrap(), jobs, "it may have run");
 }
