@@ -60,6 +60,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "At this rate the disk of {{ $labels.instance }} is full within a day."
+      - alert: SealrunMirrorLowOnRoom
+        expr: sealrun_mirror_room_bytes < 0.25 * sealrun_mirror_size_bytes
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Under a quarter of the disk of {{ $labels.instance }} is left, and it drops nothing by itself. Add space, or run `reclaim`."
+      - alert: SealrunMirrorLowOnRoom
+        expr: sealrun_mirror_room_bytes < 0.05 * sealrun_mirror_size_bytes
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "Under 5% of the disk of {{ $labels.instance }} is left, and then jobs will wait. Add space, or run `reclaim`."
       - alert: SealrunMirrorFull
         expr: rate(sealrun_mirror_full_replies_total[5m]) > 0
         for: 10m
@@ -128,7 +140,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is paused, wholly or in part, and jobs wait. Check it, and run `sealrun worker resume`."
       - alert: SealrunWorkerJobInterrupted
-        expr: increase(sealrun_worker_jobs_total{state="interrupted"}[1h]) > 0
+        # increase() misses a job that was counted before the first scrape after a restart.
+        expr: |
+          sealrun_worker_jobs_total{state="interrupted"} > 0 unless (
+            sealrun_worker_jobs_total == last_over_time(sealrun_worker_jobs_total{state="interrupted"}[7d] offset 1h)
+            unless ignoring (state) sealrun_worker_term != last_over_time(sealrun_worker_term[7d] offset 1h)
+          )
         labels: { severity: warning }
         annotations:
           summary: "A job on {{ $labels.instance }} was interrupted, and will not run again. Check the instrument."

@@ -140,6 +140,30 @@ tests:
             exp_annotations:
               summary: "At this rate the disk of bad is full within a day."
 
+  - name: a disk that has filled too slowly to be predicted
+    interval: 1m
+    input_series:
+      - { series: 'sealrun_mirror_room_bytes{instance="bad"}', values: 24x30 4x30 }
+      - { series: 'sealrun_mirror_size_bytes{instance="bad"}', values: 100x61 }
+      - { series: 'sealrun_mirror_room_bytes{instance="good"}', values: 26x61 }
+      - { series: 'sealrun_mirror_size_bytes{instance="good"}', values: 100x61 }
+    alert_rule_test:
+      - { eval_time: 10m, alertname: SealrunMirrorLowOnRoom }
+      - eval_time: 20m
+        alertname: SealrunMirrorLowOnRoom
+        exp_alerts:
+          - &low
+            exp_labels: { severity: warning, instance: bad }
+            exp_annotations:
+              summary: "Under a quarter of the disk of bad is left, and it drops nothing by itself. Add space, or run `reclaim`."
+      - eval_time: 40m
+        alertname: SealrunMirrorLowOnRoom
+        exp_alerts:
+          - *low
+          - exp_labels: { severity: critical, instance: bad }
+            exp_annotations:
+              summary: "Under 5% of the disk of bad is left, and then jobs will wait. Add space, or run `reclaim`."
+
   - name: quotas hold on each mirror, so the fullest counts
     interval: 1m
     input_series:
@@ -282,3 +306,21 @@ tests:
             exp_annotations:
               summary: "A job on bad was interrupted, and will not run again. Check the instrument."
       - { eval_time: 80m, alertname: SealrunWorkerJobInterrupted }
+
+  - name: a job that a long power cut interrupted, even if the last start counted one too
+    interval: 1m
+    input_series:
+      - { series: 'sealrun_worker_jobs_total{instance="bad",state="interrupted"}', values: 1x99 _x90 1x90 }
+      - { series: 'sealrun_worker_term{instance="bad"}', values: 3x99 _x90 4x90 }
+      # Only the scrapes of this one were cut.
+      - { series: 'sealrun_worker_jobs_total{instance="good",state="interrupted"}', values: 1x99 _x90 1x90 }
+      - { series: 'sealrun_worker_term{instance="good"}', values: 3x99 _x90 3x90 }
+    alert_rule_test:
+      - { eval_time: 90m, alertname: SealrunWorkerJobInterrupted }
+      - eval_time: 195m
+        alertname: SealrunWorkerJobInterrupted
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: bad, state: interrupted }
+            exp_annotations:
+              summary: "A job on bad was interrupted, and will not run again. Check the instrument."
+      - { eval_time: 260m, alertname: SealrunWorkerJobInterrupted }

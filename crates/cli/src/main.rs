@@ -33,6 +33,10 @@ fn main() -> ExitCode {
         if wants_json() {
             let _ = output::json(&failure::report(&error));
         }
+        #[cfg(target_os = "linux")]
+        if let Some(code) = commands::daemons::exit_code(&error) {
+            return code;
+        }
         match failure::cause(&error) {
             Some(Error::KeyHeld { .. }) => JobState::Conflict.exit_code().into(),
             _ => ExitCode::FAILURE,

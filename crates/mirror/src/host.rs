@@ -1,11 +1,18 @@
 //! Runs a mirror on a real folder: `journals/` is the store, `blobs/` holds large results and
 //! inputs, and `address` is for people to read.
 
+mod control;
+mod halt;
+
+pub use control::reclaim;
+pub use halt::refuse_after_failed_sync;
+
 use crate::{
-    Error, Mirror, Settings, Stats,
+    Error, Mirror, Occupancy, Plan, Reclaim, Settings, Stats,
     blobs::{BlobServer, BlobServerConfig, Gate},
     origin::Origin,
 };
+use halt::halt_after_failed_sync;
 use sealrun_link::{Lane, Link, LinkConfig};
 use sealrun_protocol::{Address, Identity, Now, Rng};
 use sealrun_storage::{RealDisk, create_private_dir, lock_dir, on_thread, replace_file, sync_dir};
@@ -23,6 +30,7 @@ use std::{
     thread::{self, Thread},
     time::Duration,
 };
+use tokio::sync::oneshot;
 
 const STORE: &str = "journals";
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -65,18 +73,23 @@ struct Shared {
 #[derive(Default)]
 struct Exchange {
     stats: Stats,
+    occupancy: Occupancy,
     usage: Vec<(Address, u64)>,
     over_quota: Option<HashSet<Address>>,
+    reclaim: Option<(Reclaim, oneshot::Sender<Plan>)>,
 }
 
 struct StopOnDrop(Arc<Shared>);
 
 /// Runs a mirror that dials the relay, as a lab's own does. It ends only if its disk fails.
-pub async fn run(config: Config, link: LinkConfig) -> Result<(), Error> {
+///
+/// `on_open` is called again whenever a damaged store has been replaced.
+pub async fn run(config: Config, link: LinkConfig, on_open: impl Fn(Handle)) -> Result<(), Error> {
     loop {
         let config = config.clone();
         let host = on_thread(|| Host::open(config)).await?;
         tracing::info!(address = %host.identity().address(), "the mirror is open");
+        on_open(host.handle());
         let dial = |lane| Link::connect(link.clone(), host.identity(), Some(lane), lane);
         let (control, bulk) = (dial(Lane::Control), dial(Lane::Bulk));
         match host.serve(control, bulk).await {
@@ -95,7 +108,13 @@ impl Config {
 
 impl Host {
     /// Blocks while it reads the store. A damaged one is set aside, and a new identity taken.
-    pub fn open(Config { dir, settings, blob_quota_bytes }: Config) -> Result<Self, Error> {
+    pub fn open(config: Config) -> Result<Self, Error> {
+        let dir = config.dir.clone();
+        refuse_after_failed_sync(&dir)?;
+        Self::read(config).map_err(|error| halt_after_failed_sync(&dir, error))
+    }
+
+    fn read(Config { dir, settings, blob_quota_bytes }: Config) -> Result<Self, Error> {
         create_private_dir(&dir)?;
         let lock = lock_dir(&dir)?.ok_or_else(|| Error::Locked(dir.clone()))?;
         let shared = Arc::new(Shared::default());
@@ -115,7 +134,6 @@ impl Host {
         if fs::read_to_string(dir.join("address")).ok().as_ref() != Some(&address) {
             replace_file(&dir.join("address"), address.as_bytes())?;
         }
-        shared.report(&mut mirror);
         let mut config = BlobServerConfig::new(dir.join("blobs"));
         config.quota_bytes = blob_quota_bytes;
         // Blobs must stop short of the room that journals need.
@@ -123,6 +141,7 @@ impl Host {
             config.min_free_bytes.max(settings.min_free_bytes.saturating_mul(4));
         let blobs = BlobServer::open(config, mirror.identity().clone())?;
         mirror.set_blobs((*blobs).clone());
+        shared.report(&mut mirror, Now::system());
         Ok(Self { mirror, dir, origin, handle: Handle { shared, blobs }, lock })
     }
 
@@ -146,22 +165,25 @@ impl Host {
     pub async fn serve(self, control: Link, bulk: Link) -> Result<(), Error> {
         let Self { mirror, dir, origin, handle, lock } = self;
         let renewing = keep_renewed(origin, handle.clone());
+        let (folder, listening) = (dir.clone(), control::listen(dir.clone(), handle.clone()));
         let _stop = StopOnDrop(handle.shared.clone());
         let blobs = handle.blobs.clone();
-        let (done, result) = tokio::sync::oneshot::channel();
+        let (done, result) = oneshot::channel();
         // A thread of its own, since hashing and writing would hold up the relay's routing.
         thread::Builder::new().name("mirror".into()).spawn(move || {
             let mut result = drive(mirror, &control, &handle.shared);
             if let Err(Error::Damaged(why)) = &result {
                 result = set_aside(&dir, why).and(result);
             }
+            let result = result.map_err(|error| halt_after_failed_sync(&dir, error));
             drop(lock);
             let _ = done.send(result);
         })?;
         tokio::select! {
             result = result => result.map_err(|_| io::Error::other("the mirror's thread panicked"))?,
-            error = blobs.run(bulk) => Err(error.into()),
+            error = blobs.run(bulk) => Err(halt_after_failed_sync(&folder, error.into())),
             never = renewing => match never {},
+            never = listening => match never {},
         }
     }
 }
@@ -169,6 +191,10 @@ impl Host {
 impl Handle {
     pub fn stats(&self) -> Stats {
         self.shared.exchange().stats
+    }
+
+    pub fn occupancy(&self) -> Occupancy {
+        self.shared.exchange().occupancy
     }
 
     /// The bytes of journal and blobs kept for each worker.
@@ -188,8 +214,18 @@ impl Handle {
 }
 
 impl Shared {
-    fn report(&self, mirror: &mut Mirror<RealDisk>) {
+    /// Has the mirror's thread carry it out.
+    async fn reclaim(self: &Arc<Self>, order: Reclaim) -> io::Result<Plan> {
+        let (sender, plan) = oneshot::channel();
+        self.exchange().reclaim = Some((order, sender));
+        self.wake_by_ref();
+        plan.await.map_err(io::Error::other)
+    }
+
+    fn report(&self, mirror: &mut Mirror<RealDisk>, now: Now) {
+        let occupancy = mirror.occupancy(now);
         let mut exchange = self.exchange();
+        exchange.occupancy = occupancy;
         (exchange.stats, exchange.usage) = (mirror.stats(), mirror.usage().collect());
         if let Some(workers) = exchange.over_quota.take() {
             mirror.set_over_quota(workers);
@@ -241,8 +277,12 @@ fn drive(mut mirror: Mirror<RealDisk>, link: &Link, shared: &Arc<Shared>) -> Res
     while !shared.stop.load(Ordering::SeqCst) {
         let now = Now::system();
         if now.tick >= report_at {
-            shared.report(&mut mirror);
+            shared.report(&mut mirror, now);
             report_at = now.tick + REPORT_INTERVAL;
+        }
+        let order = shared.exchange().reclaim.take();
+        if let Some((order, sender)) = order {
+            let _ = sender.send(mirror.reclaim(&order, now)?);
         }
         mirror.handle_synced(now)?;
         send(&mut mirror, link);

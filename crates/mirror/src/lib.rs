@@ -16,8 +16,8 @@ mod space;
 mod store;
 
 pub use denylists::Denylists;
-pub use host::{Config, Handle, Host, run};
-pub use machine::Mirror;
+pub use host::{Config, Handle, Host, reclaim, refuse_after_failed_sync, run};
+pub use machine::{Mirror, Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
 
 use std::{io, path::PathBuf, time::Duration};
 
@@ -79,6 +79,18 @@ pub enum Error {
     Version(u8),
     #[error("another mirror is running in {}", .0.display())]
     Locked(PathBuf),
+    #[error(
+        "a sync of the mirror's disk has failed, so its store may lack what it shows. Repair or \
+         replace the disk, delete {}, and start it again. Its workers will fill it",
+        .0.display()
+    )]
+    FailedSync(PathBuf),
+    #[error("no mirror has run in {}: check --dir", .0.display())]
+    NoFolder(PathBuf),
+    #[error("run this as the account that owns {}, or while the mirror is running", .0.display())]
+    OtherOwner(PathBuf),
+    #[error("the running mirror did not carry out the command; run it again: {0}")]
+    Unanswered(io::Error),
     #[error("the mirror's disk failed: {0}")]
     Io(#[from] io::Error),
 }

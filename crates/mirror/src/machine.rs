@@ -2,6 +2,9 @@
 
 mod dispatch;
 mod maintenance;
+mod reclaim;
+
+pub use reclaim::{Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
 
 use crate::{
     Denylists, Error, Settings, Stats,

@@ -53,6 +53,8 @@ pub enum Command {
         /// Its URL, as `sealrun relay status` shows it
         url: RelayUrl,
     },
+    /// Show what this node keeps for workers that have vanished, and delete it once confirmed
+    Reclaim(crate::reclaim::Args),
     /// Show the other nodes, the institutes and the blocked keys that this node knows
     Status(Report),
     /// Show the bytes that each institute has sent to this node, and received from it
@@ -169,6 +171,7 @@ pub fn run(command: Command) -> Result<(), Error> {
             let mirror = known.map(|known| known.mirror.address());
             set_rule(&store, Rule::Forget { url, mirror })
         }
+        Command::Reclaim(args) => crate::reclaim::run(&args, &Store::open(&args.dir)?.mirror_dir()),
         Command::Status(report) => status(&report),
         Command::Usage(report) => usage(&report),
         Command::Secret { file } => {

@@ -34,6 +34,13 @@ pub enum Error {
     NoInstitute(String),
     #[error("{0:?} already has many tokens: revoke some with `sealrun relay token revoke --old`")]
     TooManyTokens(String),
+    #[error(
+        "nothing was deleted, since that code is not for what would go now. Run the command \
+         without --confirm, and look again"
+    )]
+    OtherPlan,
+    #[error("this mirror has no data of {0}, or has heard from it within --silent-for")]
+    NotVanished(sealrun_protocol::Address),
     #[error(transparent)]
     Mirror(#[from] sealrun_mirror::Error),
     #[error(transparent)]

@@ -11,6 +11,7 @@ pub mod message;
 pub mod node;
 pub mod policy;
 pub mod quota;
+pub mod reclaim;
 pub mod router;
 pub mod store;
 

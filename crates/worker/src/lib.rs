@@ -15,4 +15,6 @@ mod state;
 pub use config::{Config, ConfigError};
 pub use machine::Command;
 pub use setup::{InitOptions, address, check, identity, init, lock, release, unseal_recovery};
-pub use shell::{Launcher, OnFinished, OnSynced, RunningTasks, admin, recover, run, serve, stop};
+pub use shell::{
+    Launcher, OnFinished, OnSynced, RunningTasks, admin, recover, run, serve, serve_metrics, stop,
+};

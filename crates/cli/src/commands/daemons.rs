@@ -1,11 +1,15 @@
 //! `relay` and `mirror`, and the log that every daemon writes.
 
 use std::io::{self, IsTerminal};
+use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use clap::Args;
+use clap::{Args, Subcommand};
 use sealrun_mirror::{Config, Host};
+use sealrun_relay::{node, reclaim};
+use tokio::sync::watch;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{filter::Targets, fmt, prelude::*};
 
@@ -14,13 +18,28 @@ use crate::log::{self, Log};
 use crate::output::Format;
 use crate::stop::Stop;
 
+/// `EX_IOERR` of sysexits.h. The relay's unit does not start a node again after it.
+const FAILED_SYNC: u8 = 74;
+
 #[derive(Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Mirror {
+    #[command(subcommand)]
+    command: Option<MirrorCommand>,
     /// Where it keeps its key and the sealed copies
-    #[arg(long)]
-    dir: PathBuf,
+    #[arg(long, required = true)]
+    dir: Option<PathBuf>,
     #[command(flatten)]
     relays: Relays,
+    /// Serve /metrics for Prometheus here
+    #[arg(long, value_name = "HOST:PORT")]
+    metrics: Option<SocketAddr>,
+}
+
+#[derive(Subcommand)]
+enum MirrorCommand {
+    /// Show what the mirror keeps for workers that have vanished, and delete it once confirmed
+    Reclaim(reclaim::Args),
 }
 
 pub async fn relay(args: sealrun_relay::Args, format: Format) -> Result<()> {
@@ -30,16 +49,33 @@ pub async fn relay(args: sealrun_relay::Args, format: Format) -> Result<()> {
 
 pub async fn mirror(args: Mirror, format: Format) -> Result<()> {
     start_log(format)?;
-    let config = Config::new(args.dir);
-    let opened = Host::open(config.clone());
-    let address = opened
-        .with_context(|| format!("cannot open {}", config.dir.display()))?
-        .identity()
-        .address();
+    if let Some(MirrorCommand::Reclaim(args)) = args.command {
+        return Ok(reclaim::run(&args, &args.dir)?);
+    }
+    node::raise_file_limit();
+    let config = Config::new(args.dir.context("give --dir D")?);
+    let host = Host::open(config.clone())
+        .with_context(|| format!("cannot open {}", config.dir.display()))?;
+    let (address, (opened, handle)) = (host.identity().address(), watch::channel(host.handle()));
+    drop(host);
+    if let Some(metrics) = args.metrics {
+        let render = move || std::future::ready(Ok(node::render_mirror(&handle.borrow())));
+        let serving = sealrun_worker::serve_metrics(metrics, render).await;
+        tokio::spawn(serving.with_context(|| format!("cannot serve metrics on {metrics}"))?);
+    }
     identity::print(address, format)?;
-    let stop = Stop::after(None)?;
-    let ended = stop.unless_interrupted(sealrun_mirror::run(config, args.relays.into())).await;
-    Ok(ended.unwrap_or(Ok(()))?)
+    let running = sealrun_mirror::run(config, args.relays.into(), |it| _ = opened.send_replace(it));
+    Ok(Stop::after(None)?.unless_interrupted(running).await.unwrap_or(Ok(()))?)
+}
+
+/// For an error after which a service manager must not start the daemon again.
+pub fn exit_code(error: &anyhow::Error) -> Option<ExitCode> {
+    use sealrun_mirror::Error::FailedSync;
+    let is_failed_sync = error.chain().any(|cause| {
+        matches!(cause.downcast_ref(), Some(FailedSync(_)))
+            || matches!(cause.downcast_ref(), Some(sealrun_relay::Error::Mirror(FailedSync(_))))
+    });
+    is_failed_sync.then(|| FAILED_SYNC.into())
 }
 
 /// Logs to standard error, at the level in `SEALRUN_LOG`.

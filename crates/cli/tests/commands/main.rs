@@ -10,6 +10,7 @@ mod faults;
 mod files;
 mod fleet;
 mod harness;
+mod hosting;
 mod jobs;
 mod keys;
 mod local;

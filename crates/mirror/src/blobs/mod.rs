@@ -18,7 +18,7 @@ use crate::Denylists;
 use access::Downloads;
 use catalog::Catalog;
 use sealrun_protocol::{Address, BlobId, Envelope, Identity, codec, route::Delivery};
-use sealrun_storage::folder::Folder;
+use sealrun_storage::folder::{Folder, unless_missing};
 use sealrun_transfer::{answer::Answer, wire::Message};
 use std::{
     collections::HashSet,
@@ -90,6 +90,19 @@ impl Blobs {
     /// How many more bytes this worker could store now.
     pub fn room(&self, worker: Address, now: Duration) -> u64 {
         self.catalog().room(worker, now)
+    }
+
+    /// Free on the disk, and neither promised nor kept in reserve.
+    pub fn spare_bytes(&self, now: Duration) -> u64 {
+        self.catalog().spare_bytes(now)
+    }
+
+    /// Drops all of a worker's blobs, for a [`Plan`](crate::Plan) that is confirmed. It blocks.
+    pub fn reclaim(&self, worker: Address) -> io::Result<()> {
+        let all = Vec::from_iter(self.catalog().list(worker, BlobId::default()));
+        all.into_iter().for_each(|blob| _ = self.remove(worker, blob));
+        let folder = self.catalog().folder_of(worker);
+        unless_missing(folder.sync_names()).map(drop)
     }
 
     /// These workers get no room for a new blob.

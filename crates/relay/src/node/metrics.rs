@@ -28,10 +28,21 @@ pub fn render(shared: &Shared, usage: Option<Usage>) -> String {
         register_institutes(shared, &usage, registry.sub_registry_with_prefix("institute"));
     }
     if let Some(mirror) = lock(&shared.mirror).clone() {
-        register_mirror(mirror.stats(), registry.sub_registry_with_prefix("mirror"));
+        register_mirror(&mirror, registry.sub_registry_with_prefix("mirror"));
     }
+    text_of(&registry)
+}
+
+/// For a lab's own mirror, which has no node.
+pub fn render_mirror(mirror: &sealrun_mirror::Handle) -> String {
+    let mut registry = Registry::with_prefix("sealrun_mirror");
+    register_mirror(mirror, &mut registry);
+    text_of(&registry)
+}
+
+fn text_of(registry: &Registry) -> String {
     let mut text = String::new();
-    encode(&mut text, &registry).expect("writing to memory cannot fail");
+    encode(&mut text, registry).expect("writing to memory cannot fail");
     text
 }
 
@@ -114,13 +125,19 @@ fn register_institutes(shared: &Shared, usage: &Usage, registry: &mut Registry) 
     });
 }
 
-fn register_mirror(stats: sealrun_mirror::Stats, registry: &mut Registry) {
+fn register_mirror(mirror: &sealrun_mirror::Handle, registry: &mut Registry) {
+    let (stats, disk) = (mirror.stats(), mirror.occupancy());
     for (name, help, value) in [
         ("workers", "Workers whose journals are here", stats.workers),
         ("entries", "Journal entries", stats.entries),
         ("live_bytes", "Entries that are still needed", stats.live_bytes),
         ("disk_bytes", "The store's files", stats.disk_bytes),
         ("free_bytes", "Room left on the disk", stats.free_bytes),
+        ("size_bytes", "The whole disk", disk.size_bytes),
+        ("room_bytes", "Free, and neither promised nor kept in reserve", disk.room_bytes),
+        ("blob_bytes", "Large results and inputs", disk.blob_bytes),
+        ("vanished_workers", "Workers with data here, silent for 30 days", disk.vanished_workers),
+        ("vanished_bytes", "Their data, which `reclaim` would delete", disk.vanished_bytes),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }

@@ -12,6 +12,8 @@ mod room;
 mod usage;
 
 pub use config::Config;
+pub use metrics::render_mirror;
+pub use room::raise_file_limit;
 
 use crate::{
     Error,
@@ -82,6 +84,7 @@ impl Node {
         let (key, credentials) = (config.cluster_key()?, config.credentials()?);
         let store = Store::create(&config.dir)?;
         let folder = store.lock()?;
+        sealrun_mirror::refuse_after_failed_sync(&store.mirror_dir())?;
 
         let mut router = Router::new(settings, store.membership(), Rng::system(), Now::system());
         // Routing matters more than the figures, and a scraper copes with a counter that restarts.

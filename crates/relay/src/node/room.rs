@@ -15,14 +15,18 @@ pub struct Room {
 }
 
 impl Room {
-    /// Raises the soft limit to the hard one first.
     pub fn take() -> Self {
-        let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-        if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-            tracing::warn!(%error, "cannot raise the limit on open files");
-        }
-        let files = getrlimit(Resource::Nofile).current.unwrap_or(UNLIMITED) as usize;
+        let files = raise_file_limit();
         let reserve = (files / 16).max(256).min(files / 4);
         Self { connections: files - reserve, parties: Semaphore::new(files - 2 * reserve) }
     }
+}
+
+/// Raises the soft limit on open files to the hard one, and returns it.
+pub fn raise_file_limit() -> usize {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    getrlimit(Resource::Nofile).current.unwrap_or(UNLIMITED) as usize
 }

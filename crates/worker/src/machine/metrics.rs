@@ -63,6 +63,11 @@ impl<D: Disk> Worker<D> {
             ("queued_jobs", "Accepted, and waiting for a slot", status.queued),
             ("running_jobs", "Jobs that have a slot", status.running),
             ("storing_jobs", "Jobs whose results are being stored", status.storing),
+            (
+                "term",
+                "Rises at each start, when its counters begin again",
+                status.journal.term as usize,
+            ),
             ("slots", "Jobs that may run at once", status.slots),
             ("kept_results", "Uncollected results past their retention", status.kept),
             ("keys", "Spent idempotency keys", status.keys),

@@ -8,7 +8,7 @@ use hyper::{
 };
 use hyper_util::rt::TokioIo;
 use serde_json::Value;
-use std::{net::SocketAddr, time::Duration};
+use std::{io, net::SocketAddr, time::Duration};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc::UnboundedSender,
@@ -26,9 +26,26 @@ pub(super) async fn listen(
     address: SocketAddr,
     events: UnboundedSender<Event>,
 ) -> Result<impl Future<Output = ()>> {
-    let listener = TcpListener::bind(address).await.with_context(|| {
+    let render = move || {
+        let events = events.clone();
+        async move {
+            match submit(Command::Metrics, &events).await? {
+                Ok(Value::String(text)) => Ok(text),
+                _ => unreachable!("the metrics are text"),
+            }
+        }
+    };
+    serve_metrics(address, render).await.with_context(|| {
         format!("cannot serve metrics on {address}; change or remove `metrics` in worker.toml")
-    })?;
+    })
+}
+
+/// Binds, and returns the server to run. A lab's own mirror uses it too.
+pub async fn serve_metrics<F: Future<Output = Result<String>> + Send + 'static>(
+    address: SocketAddr,
+    render: impl Fn() -> F + Clone + Send + Sync + 'static,
+) -> io::Result<impl Future<Output = ()>> {
+    let listener = TcpListener::bind(address).await?;
     Ok(async move {
         let mut connections = JoinSet::new();
         loop {
@@ -36,24 +53,24 @@ pub(super) async fn listen(
                 connections.join_next().await;
             }
             match listener.accept().await {
-                Ok((stream, _)) => drop(connections.spawn(serve(stream, events.clone()))),
+                Ok((stream, _)) => drop(connections.spawn(serve(stream, render.clone()))),
                 Err(_) => sleep(Duration::from_millis(100)).await,
             }
         }
     })
 }
 
-async fn serve(stream: TcpStream, events: UnboundedSender<Event>) {
-    let service = service_fn(|request| respond(request, &events));
+async fn serve<F: Future<Output = Result<String>>>(stream: TcpStream, render: impl Fn() -> F) {
+    let service = service_fn(|request| respond(request, &render));
     let mut server = http1::Builder::new();
     server.keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);
     let _ =
         timeout(CONNECTION_LIFETIME, server.serve_connection(TokioIo::new(stream), service)).await;
 }
 
-async fn respond(
+async fn respond<F: Future<Output = Result<String>>>(
     request: Request<Incoming>,
-    events: &UnboundedSender<Event>,
+    render: &impl Fn() -> F,
 ) -> Result<Response<String>> {
     let response = Response::builder();
     if request.uri().path() != "/metrics" {
@@ -61,8 +78,5 @@ async fn respond(
             .status(StatusCode::NOT_FOUND)
             .body("only /metrics is here\n".into())?);
     }
-    let Ok(Value::String(text)) = submit(Command::Metrics, events).await? else {
-        unreachable!("the metrics are text")
-    };
-    Ok(response.header(header::CONTENT_TYPE, CONTENT_TYPE).body(text)?)
+    Ok(response.header(header::CONTENT_TYPE, CONTENT_TYPE).body(render().await?)?)
 }

@@ -14,6 +14,7 @@ mod stopping;
 
 pub use control::admin;
 pub use launcher::Launcher;
+pub use metrics::serve_metrics;
 pub use restore::recover;
 pub use stopping::{RunningTasks, stop};
 

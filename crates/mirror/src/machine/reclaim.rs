@@ -1,0 +1,133 @@
+//! The one way in which a mirror drops what a worker has not given up: at its host's command.
+
+use super::Mirror;
+use crate::{
+    DAY, Error, registers,
+    store::{Change, Record},
+};
+use minicbor::{Decode, Encode};
+use sealrun_protocol::{Address, Hash, Now, codec};
+use sealrun_storage::Disk;
+use std::{collections::BTreeMap, time::Duration};
+
+/// After this much silence a worker counts as vanished, unless the host says otherwise.
+pub const VANISHED_AFTER: Duration = DAY.saturating_mul(30);
+
+/// Which workers' data to reclaim.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Reclaim {
+    /// With none named, any.
+    #[n(0)]
+    pub workers: Vec<Address>,
+    /// In this mirror's running time, so that neither its clock nor its own outage counts.
+    #[n(1)]
+    pub silent_for: Duration,
+    /// Nothing goes unless this is the [`Plan::code`] of exactly what would.
+    #[n(2)]
+    pub code: Option<String>,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Plan {
+    #[n(0)]
+    pub tenants: Vec<Tenant>,
+    #[n(1)]
+    pub code: String,
+    /// The journals are dropped. The caller must then [reclaim](crate::blobs::Blobs::reclaim) the blobs.
+    #[n(2)]
+    pub is_confirmed: bool,
+}
+
+/// What a mirror keeps for one worker.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct Tenant {
+    #[n(0)]
+    pub worker: Address,
+    #[n(1)]
+    pub silent_for: Duration,
+    /// With its small results and deposits.
+    #[n(2)]
+    pub journal_bytes: u64,
+    #[n(3)]
+    pub blob_bytes: u64,
+}
+
+/// How full a mirror's disk is, and how much of that its host could reclaim.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Occupancy {
+    pub size_bytes: u64,
+    /// Free, and neither promised nor kept in reserve.
+    pub room_bytes: u64,
+    pub blob_bytes: u64,
+    pub vanished_workers: u64,
+    pub vanished_bytes: u64,
+}
+
+impl<D: Disk> Mirror<D> {
+    /// A worker's ballot stays, and it is told "I don't know" if it comes back.
+    pub fn reclaim(&mut self, order: &Reclaim, now: Now) -> Result<Plan, Error> {
+        self.advance_uptime(now);
+        let is_named = |it: &Tenant| order.workers.is_empty() || order.workers.contains(&it.worker);
+        let silent = self.tenants().filter(|it| it.silent_for >= order.silent_for);
+        let tenants = Vec::from_iter(silent.filter(is_named));
+        let facts = |it: &Tenant| {
+            let last = self.store.worker(&it.worker).map(|worker| worker.last);
+            (it.worker, last, it.blob_bytes)
+        };
+        let facts = (self.identity.address(), Vec::from_iter(tenants.iter().map(facts)));
+        let code = Hash::of(&codec::encode(&facts)).to_string()[..8].to_owned();
+        let is_confirmed = order.code.as_ref() == Some(&code);
+        for &Tenant { worker, .. } in tenants.iter().filter(|_| is_confirmed) {
+            tracing::warn!(%worker, "dropping all of a worker's data, at the host's command");
+            if let Some(log) = self.store.worker(&worker).filter(|log| log.bytes > 0) {
+                let call = log.newest_call.saturating_add(1);
+                self.store.add(&Record::Change(worker, Change::Call(call)))?;
+                self.store.add(&Record::Change(worker, Change::Retire(Vec::new(), None)))?;
+                self.store.spill()?;
+                self.maintenance_at = now.tick;
+            }
+        }
+        Ok(Plan { tenants, code, is_confirmed })
+    }
+
+    /// Whether every change so far is durable.
+    pub fn is_synced(&self) -> bool {
+        self.store.log.unsynced_bytes() == 0
+    }
+
+    /// Visits every worker.
+    pub fn occupancy(&self, now: Now) -> Occupancy {
+        let mut all = Occupancy {
+            size_bytes: self.store.log.disk.capacity().unwrap_or_default().size,
+            room_bytes: self.blobs.as_ref().map_or(0, |blobs| blobs.spare_bytes(now.tick)),
+            ..Occupancy::default()
+        };
+        for tenant in self.tenants() {
+            all.blob_bytes += tenant.blob_bytes;
+            if tenant.silent_for >= VANISHED_AFTER {
+                all.vanished_workers += 1;
+                all.vanished_bytes += tenant.journal_bytes + tenant.blob_bytes;
+            }
+        }
+        all
+    }
+
+    fn tenants(&self) -> impl Iterator<Item = Tenant> {
+        let index = &self.store.index;
+        let logs =
+            index.workers.iter().filter(|(_, log)| log.bytes > 0 && !registers::is_register(log));
+        let mut blob_bytes = BTreeMap::from_iter(logs.map(|(&worker, _)| (worker, 0)));
+        blob_bytes.extend(self.blobs.iter().flat_map(|blobs| blobs.usage()));
+        blob_bytes.into_iter().map(|(worker, blob_bytes)| {
+            let log = index.workers.get(&worker);
+            let silent_ms = index.uptime_ms.saturating_sub(log.map_or(0, |log| log.heard_ms));
+            let journal_bytes = log.map_or(0, |log| log.bytes);
+            Tenant {
+                worker,
+                silent_for: Duration::from_millis(silent_ms),
+                journal_bytes,
+                blob_bytes,
+            }
+        })
+    }
+}
