@@ -136,8 +136,13 @@ impl Saved {
 
     /// The names under which a group's members have their grants here.
     pub fn members(&self, group: &str) -> impl Iterator<Item = &str> {
+        self.memberships().filter(move |it| it.0 == group).map(|(_, name)| name)
+    }
+
+    /// Each group, with the name of one of its members.
+    pub fn memberships(&self) -> impl Iterator<Item = (&str, &str)> {
         let accounts = self.open_accounts().map(|(_, account)| account);
-        accounts.filter(move |it| it.groups.iter().any(|it| it == group)).map(|it| &*it.name)
+        accounts.flat_map(|it| it.groups.iter().map(|group| (&**group, &*it.name)))
     }
 
     fn open_accounts(&self) -> impl Iterator<Item = (&(Address, FactId), &Account)> {
@@ -200,22 +205,7 @@ impl Planner<'_> {
         Some(Change { replace, ..self.state.grant_change(account, Some(address), tasks) })
     }
 
-    /// A name with no grant whose results a lost or former key of this person can still read, and who
-    /// should read them instead.
-    pub fn heir(&self, id: FactId, person: &Party) -> Option<(String, Address)> {
-        if !person.is_live() || person.replaces.is_none() && person.addresses().len() < 2 {
-            return None;
-        }
-        let (state, addresses) = (self.state, self.every_address(id, person));
-        let heir = person.address().unwrap_or(addresses[0]);
-        let is_stale = |name: &&String| {
-            state.grant_named(name).is_none()
-                && state.holder(name).is_some_and(|it| it != heir && addresses.contains(&it))
-        };
-        Some((state.grants.values().map(|grant| &grant.name).find(is_stale)?.clone(), heir))
-    }
-
-    /// Of all the person's entries. The first is nobody's, and has their name between two identities.
+    /// Of all the person's entries. The first is nobody's. 0.2.0 gave it their name between two identities.
     fn every_address(&self, id: FactId, person: &Party) -> Vec<Address> {
         let first = person.replaces.unwrap_or(id);
         let nobody = Address(Hash::labelled("sealrun/1/fleet/nobody", &[&first.to_be_bytes()]).0);

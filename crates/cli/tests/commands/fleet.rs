@@ -430,8 +430,9 @@ fn a_lost_laptop_reads_nothing_once_it_is_replaced() {
     let invitation = lab.run("fleet invite bob --replace --group idle").line();
     assert_eq!(count("bob"), 0);
     lab.run_as("new-laptop", &format!("join {invitation}")).exits(0);
-    assert_eq!(["bob", "new-laptop"].map(count), [0, 1]);
+    assert_eq!(["bob", "new-laptop"].map(count), [0, 0]);
     lab.change("owner", "allow idle");
+    assert_eq!(["bob", "new-laptop"].map(count), [0, 1]);
     lab.run_as("new-laptop", "run seq use name=a --key K").exits(0);
     assert_eq!((lab.uses("a"), lab.users("seq")), (1, vec!["admin".into(), "bob".into()]));
 }

@@ -179,7 +179,7 @@ fn a_mirror_that_missed_a_rotation_learns_of_it_from_the_others_while_the_worker
     site.wait_until_level();
 
     site.nodes[2] = None;
-    site.dir.run("rotate-key").exits(0).says("is away");
+    site.dir.run("rotate-key").exits(0);
     site.switch_worker_off();
     // The relay may be holding the worker's calls for the third mirror. A restart drops them.
     site.stop_all();

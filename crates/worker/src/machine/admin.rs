@@ -97,7 +97,7 @@ pub enum Command {
 pub type Answer = std::result::Result<Value, String>;
 
 impl<D: Disk> Worker<D> {
-    /// Answered by [`Effect::Answer`] with this number: for a change, once it is committed.
+    /// Answered by [`Effect::Answer`] with this number: for a change, once it is confirmed.
     pub fn handle_command(&mut self, number: u64, command: Command, now: Now) -> Result {
         self.set_time(now);
         let answer = match command {
@@ -135,7 +135,7 @@ impl<D: Disk> Worker<D> {
                     Command::Replacing(command) => self.change(*command, true)?,
                     command => self.change(command, false)?,
                 };
-                self.after_readers(Step::Effect(Effect::Answer(number, answer)));
+                self.after_policy(Step::Effect(Effect::Answer(number, answer)));
                 return Ok(());
             }
         };

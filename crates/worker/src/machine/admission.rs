@@ -56,9 +56,8 @@ impl<D: Disk> Worker<D> {
         if let Some(known) = self.state.jobs.get(&job)
             && self.state.grants.get(&known.grant).is_some_and(|g| g.address == caller.user)
         {
-            // It comes from a replaced key. Judged anew, a job that ran would be called refused.
-            self.sessions.send(caller.session, WorkerMessage::NotNow(job, Wait::NoGrant));
-            return Ok(());
+            // It comes from a revoked or replaced key. Judged anew, a job that ran would be called refused.
+            return self.answer_former_user(caller.session, job);
         }
         let Some(verifier) = self.sessions.verifier(caller.session) else { return Ok(()) };
         match Request::verify(&signed, verifier, self.identity.address()) {
@@ -324,7 +323,11 @@ impl<D: Disk> Worker<D> {
         } else if self.mode != Mode::Open {
             Some(Wait::Draining)
         } else if !self.journal.has_recovery() {
-            Some(if self.owner_keys_wanted().is_some() { Wait::NoRecovery } else { Wait::Busy })
+            Some(if self.policy.recoverers().next().is_none() {
+                Wait::NoRecovery
+            } else {
+                Wait::Busy
+            })
         } else {
             self.scheduler.is_full_for(&grant.name).then_some(Wait::Busy)
         }

@@ -107,20 +107,20 @@ impl<D: Disk> Worker<D> {
             time_ms: self.state.clock.time_ms(),
             grant,
             mirrors: self.readers.mirrors().to_vec(),
-            wants_keys: self.owner_keys_wanted() == Some(caller.user),
+            wants_keys: self.policy.keys_wanted().any(|holder| holder == caller.user),
             waiting: grant.and_then(|_| self.waiting()),
         };
         self.send_after_grant(caller, WorkerMessage::Card(number, card));
     }
 
-    /// A card names a grant, so it waits for that grant's commit. The tasks must not overtake it.
+    /// A card names a grant, so it waits until that is confirmed. The tasks must not overtake it.
     fn send_after_grant(&mut self, caller: Caller, message: WorkerMessage) {
         let grant = self.state.grant_of(caller.user);
         let home = grant.and_then(|grant| self.state.homes.get(&Subject::Grant(grant.id)));
-        if home.is_none_or(|&seq| seq <= self.journal.committed()) {
+        if home.is_none_or(|&seq| self.policy.confirms(seq)) {
             self.sessions.send(caller.session, message);
         } else {
-            self.after_commit(Step::Reply(caller.session, message));
+            self.after_policy(Step::Reply(caller.session, message));
         }
     }
 
@@ -146,7 +146,7 @@ impl<D: Disk> Worker<D> {
             ClientMessage::Join(secret) => self.join(caller, secret)?,
             ClientMessage::Rotate(grant, keys) => self.rotate(caller, grant, &keys)?,
             ClientMessage::Release(job, grant) => self.ask_to_release(caller, job, grant)?,
-            ClientMessage::Introduce(keys) => self.introduce(&keys)?,
+            ClientMessage::Introduce(keys) => self.introduce(&keys),
             ClientMessage::Fleet(number, marks) => self.report_to_fleet(caller, number, &marks),
             ClientMessage::Watch(job, _)
             | ClientMessage::CancelId(job)

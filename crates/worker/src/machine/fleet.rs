@@ -8,11 +8,11 @@ use crate::{
     },
     state::{
         Subject,
-        record::{Grant, Owner, Record},
+        record::{Owner, Record},
     },
 };
 use sealrun_protocol::{
-    Address, GrantId, JobId, codec,
+    Address, JobId, codec,
     fleet::{Action, Fact, FactId, Kind, MAX_ROSTER_BYTES, Mark, Order, Replica, Report, Roster},
     message::WorkerMessage,
     route::LinkEvent,
@@ -126,8 +126,8 @@ impl<D: Disk> Worker<D> {
                 member.next_read_at = member.read_at + SHORTEST_READ_INTERVAL;
             }
             let home = member.newest.and_then(|it| self.state.homes.get(&it));
-            let is_committed = home.is_none_or(|&seq| seq <= self.journal.committed());
-            report.confirmed = has_all && is_committed && self.fleet.is_applied;
+            let is_confirmed = home.is_none_or(|&seq| self.policy.confirms(seq));
+            report.confirmed = has_all && is_confirmed && self.fleet.is_applied;
             if member.replica.roster().is_admin(caller.user) {
                 report.status = Some(self.fleet_status());
             }
@@ -213,6 +213,7 @@ impl<D: Disk> Worker<D> {
     }
 
     fn apply_roster(&mut self) -> Result {
+        self.policy.note_change();
         let membership = self.config.fleet.clone();
         let fleet = membership.as_ref().map(|membership| membership.fleet);
         for (other, id, change) in self.state.leave_other_fleets(fleet) {
@@ -239,11 +240,6 @@ impl<D: Disk> Worker<D> {
                 Planner { state: &self.state, membership, roster, worker, reserved: OWNER };
             if let Some(change) = planner.plan(id, person) {
                 self.change_account(membership.fleet, id, change)?;
-            }
-            let planner =
-                Planner { state: &self.state, membership, roster, worker, reserved: OWNER };
-            if let Some((name, address)) = planner.heir(id, person) {
-                self.hand_over_results(name, address)?;
             }
         }
         self.keep_an_owner(roster)
@@ -288,7 +284,6 @@ impl<D: Disk> Worker<D> {
             return Ok(());
         }
         self.reserve(PERSON_BYTES)?;
-        self.readers.note_change();
         revoke.iter().try_for_each(|name| self.revoke(name).map(drop))?;
         replace.iter().try_for_each(|name| self.replace_identity(name))?;
         if let Some((address, tasks)) = allow {
@@ -297,22 +292,7 @@ impl<D: Disk> Worker<D> {
         self.record_for_fleet(fleet::Record::Account(fleet, id, account))
     }
 
-    /// Results belong to whoever had the name last, so a grant that has ended will do.
-    fn hand_over_results(&mut self, name: String, address: Address) -> Result {
-        let (id, ended) = (GrantId(self.rng.bytes()), Some(self.state.next_ended(&name)));
-        self.note_newest(Subject::Grant(id));
-        self.record(Record::Grant(Grant {
-            id,
-            name,
-            address,
-            tasks: Vec::new(),
-            live: false,
-            ended,
-            replaced: None,
-        }))
-    }
-
-    /// The owner can rebuild the worker. Unless one was named on the worker, it is an administrator.
+    /// Unless an owner was named on the worker, it is an administrator.
     fn keep_an_owner(&mut self, roster: &Roster) -> Result {
         let Some(owner) = self.state.owner.as_ref().map(|owner| owner.address) else {
             return Ok(());

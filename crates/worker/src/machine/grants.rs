@@ -1,10 +1,7 @@
 //! Who may run what: the owner, grants, invitations and changes of key.
 
 use super::{Result, Worker, commits::Step, ending::REVOKED, scheduler::Stage, sessions::Caller};
-use crate::{
-    setup::seal_recovery,
-    state::record::{Grant, Invite, Owner, Reading, Record},
-};
+use crate::state::record::{Grant, Invite, Owner, Reading, Record};
 use sealrun_protocol::{Address, GrantId, Hash, JobId, PublicKeys, Secret, message::WorkerMessage};
 use sealrun_storage::Disk;
 use std::mem;
@@ -23,35 +20,10 @@ impl<D: Disk> Worker<D> {
                 self.record(Record::Owner(Owner { address, envelope: None }))?;
             }
             None => self.allow(OWNER, address, Vec::new())?,
-            Some(Owner { address, envelope: Some(envelope) }) => {
-                self.journal.set_recovery(address, envelope);
-            }
             Some(_) => {}
         }
-        keys.map_or(Ok(()), |keys| self.introduce(&keys))
-    }
-
-    /// The owner's address, until the worker's keys have been sealed to them.
-    pub(super) fn owner_keys_wanted(&self) -> Option<Address> {
-        self.state
-            .owner
-            .as_ref()
-            .filter(|owner| owner.envelope.is_none())
-            .map(|owner| owner.address)
-    }
-
-    /// Anyone may bring the owner's keys, since they match the address or they don't.
-    pub(super) fn introduce(&mut self, keys: &PublicKeys) -> Result {
-        let Some(address) = self.owner_keys_wanted().filter(|&owner| owner == keys.address())
-        else {
-            return Ok(());
-        };
-        let Ok(envelope) = seal_recovery(&self.identity, keys, &mut self.rng) else {
-            return Ok(());
-        };
-        self.record(Record::Owner(Owner { address, envelope: Some(envelope.clone()) }))?;
-        self.append_batch()?;
-        self.journal.set_recovery(address, envelope);
+        self.recover_policy();
+        keys.inspect(|keys| self.introduce(keys));
         Ok(())
     }
 
@@ -174,7 +146,7 @@ impl<D: Disk> Worker<D> {
                 let clash = clash.or_else(|| self.fleet_rotation_clash(caller.user, address));
                 if clash.is_none() {
                     self.allow(&grant.name, address, grant.tasks.clone())?;
-                    self.introduce(keys)?;
+                    self.introduce(keys);
                 }
                 clash
             }
@@ -182,7 +154,7 @@ impl<D: Disk> Worker<D> {
         };
         let message =
             denial.map_or(WorkerMessage::Rotated(address, Vec::new()), WorkerMessage::Denied);
-        self.after_readers(Step::Reply(caller.session, message));
+        self.after_policy(Step::Reply(caller.session, message));
         Ok(())
     }
 

@@ -49,7 +49,7 @@ pub struct Mailbox {
     awaited: HashSet<JobId>,
     /// Deposits to make at once: those that an earlier run owed, and those that have changed.
     overdue: VecDeque<JobId>,
-    /// Deposits that wait until their reader has given a key.
+    /// Deposits that wait until they have a reader, and that reader has given a key.
     keyless: BTreeSet<JobId>,
     /// While any of an earlier run's are left, [`Note::Through`] must not pass them.
     is_catching_up: bool,
@@ -138,9 +138,9 @@ impl<D: Disk> Worker<D> {
         };
         match self.sessions.take_mailbox_key(session, || is_wanted() == Some(true)) {
             Some(key) if !self.state.filings.keys.contains_key(&user) => {
-                let (state, Mailbox { keyless, overdue, .. }) = (&self.state, &mut self.mailbox);
-                overdue.extend(keyless.extract_if(.., |job| state.user_of(job) == Some(user)));
-                self.record(Record::Mailbox(Note::Key(user, key)))
+                self.record(Record::Mailbox(Note::Key(user, key)))?;
+                self.wake_keyless();
+                Ok(())
             }
             _ => Ok(()),
         }
@@ -160,8 +160,8 @@ impl<D: Disk> Worker<D> {
     /// Looks at each new record for what it does to deposits.
     pub(super) fn doubt_deposits(&mut self, record: &Record) -> Result {
         match record {
-            _ if self.state.filings.jobs.is_empty() => {}
             Record::Grant(_) | Record::ForgetKeys(..) => self.mailbox.doubts_all = true,
+            _ if self.state.filings.jobs.is_empty() => {}
             Record::Claim(job, Claim::GivenUp) => self.mailbox.doubted.push(*job),
             // Another spelling may no longer lead to an earlier job.
             Record::Accepted(Accepted { key: Some(_), request, .. }) => {
@@ -238,16 +238,22 @@ impl<D: Disk> Worker<D> {
         let mut doubted = mem::take(&mut self.mailbox.doubted);
         if mem::take(&mut self.mailbox.doubts_all) {
             doubted.extend(self.state.filings.jobs.keys());
+            self.wake_keyless();
         }
         for job in doubted {
             let Some(filed) = self.state.filings.of(&job).cloned() else { continue };
             let wanted = self.filing_for(job, filed.key.as_deref());
             if wanted.as_ref() != Some(&filed) {
                 self.withdraw(job, &filed)?;
-                self.mailbox.overdue.extend(wanted.map(|_| job));
+                self.mailbox.overdue.push_back(job);
             }
         }
         Ok(())
+    }
+
+    fn wake_keyless(&mut self) {
+        let (state, Mailbox { keyless, overdue, .. }) = (&self.state, &mut self.mailbox);
+        overdue.extend(keyless.extract_if(.., |job| state.mailbox_key_for(job).is_some()));
     }
 
     fn withdraw(&mut self, job: JobId, filed: &Filing) -> Result {
@@ -274,14 +280,14 @@ impl<D: Disk> Worker<D> {
         let Some(known) = known.filter(|it| is_committed(it.first_seq.max(it.last_seq))) else {
             return Ok(());
         };
+        let Some(mailbox) = self.state.mailbox_key_for(&job) else {
+            self.mailbox.keyless.insert(job);
+            return Ok(());
+        };
         let Accepted { request, receipt, .. } = self.accepted(job, known)?;
         let key = codec::decode::<Request>(&request.body)?.key;
         let filing = self.filing_for(job, key.as_deref());
         let Some(filing) = filing.filter(|it| Some(it) != self.state.filings.of(&job)) else {
-            return Ok(());
-        };
-        let Some(&mailbox) = self.state.filings.keys.get(&filing.reader) else {
-            self.mailbox.keyless.insert(job);
             return Ok(());
         };
         if last_read.0 != known.last_seq {

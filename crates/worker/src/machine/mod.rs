@@ -35,6 +35,7 @@ mod mailbox;
 mod metrics;
 mod packing;
 mod pauses;
+mod policy;
 mod readers;
 mod recording;
 mod recovery;
@@ -102,6 +103,7 @@ pub struct Worker<D: Disk> {
     fleet: fleet::Fleet,
     mailbox: mailbox::Mailbox,
     packers: BTreeMap<JobId, packing::Packer>,
+    policy: policy::Policy,
     readers: readers::Readers,
     supervision: adoption::Supervision,
     suspended_under: BTreeSet<GrantId>,
@@ -178,6 +180,7 @@ impl<D: Disk> Worker<D> {
             fleet: Default::default(),
             mailbox: Default::default(),
             packers: BTreeMap::new(),
+            policy: Default::default(),
             readers: Default::default(),
             supervision: Default::default(),
             suspended_under: BTreeSet::new(),
@@ -207,7 +210,7 @@ impl<D: Disk> Worker<D> {
             }
             LinkEvent::Down(_) => self.unlisted = false,
             LinkEvent::Keys(keys) if keys == self.identity.public() => self.unlisted = false,
-            LinkEvent::Keys(keys) => self.introduce(keys)?,
+            LinkEvent::Keys(keys) => self.introduce(keys),
             _ => {}
         }
         Ok(self.journal.handle_link(&event, now)?)
@@ -246,7 +249,7 @@ impl<D: Disk> Worker<D> {
         }
         self.track_mirrors();
         // Before any outcome leaves for a reader who has just lost the right to it.
-        self.update_readers();
+        self.obey_policy();
         self.release_committed();
         self.advance_fleet()?;
         self.watch_starts();
@@ -254,9 +257,10 @@ impl<D: Disk> Worker<D> {
         self.end_doubt()?;
         self.start_jobs()?;
         self.schedule_uploads();
-        self.update_readers();
+        self.obey_policy();
         self.compact()?;
         self.tend_mailbox()?;
+        self.write_policy()?;
         self.flush()
     }
 
@@ -320,12 +324,12 @@ impl<D: Disk> Worker<D> {
             || self.space.is_short()
             || self.scheduler.storing() > 0
             || self.scheduler.is_held_up()
-            || self.owner_keys_wanted().is_some()
+            || self.policy.recoverers().next().is_none()
     }
 
     fn recheck(&mut self) -> Result {
         self.recheck_at = self.now.tick + RECHECK;
-        self.commands.extend(self.owner_keys_wanted().map(LinkCommand::Lookup));
+        self.commands.extend(self.policy.keys_wanted().map(LinkCommand::Lookup));
         if self.unlisted {
             self.publish_keys();
         }

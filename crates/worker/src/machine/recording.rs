@@ -18,9 +18,7 @@ impl<D: Disk> Worker<D> {
     pub(super) fn record(&mut self, record: Record) -> Result {
         let bytes = commits::stored_len(&record);
         self.reserve(bytes)?;
-        if matches!(record, Record::Grant(_)) {
-            self.readers.note_change();
-        }
+        self.policy.note_record(&record);
         self.doubt_deposits(&record)?;
         self.state.apply(&record, UNWRITTEN);
         self.commits.push(record, bytes);
@@ -110,8 +108,6 @@ impl<D: Disk> Worker<D> {
         match step {
             Step::Reply(session, message) => self.sessions.send(session, message),
             Step::Effect(effect) => self.effects.push_back(effect),
-            Step::Denylist(denied) => self.journal.set_denylist(denied),
-            Step::AfterDenylist(answer) => self.readers.hold_for_denylist(*answer),
         }
     }
 }

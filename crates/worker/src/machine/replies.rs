@@ -5,8 +5,12 @@ use super::{
     commits::Step,
     sessions::{Item, Reply, Stored},
 };
-use crate::state::{Phase, record::Claim};
-use sealrun_protocol::{JobId, SessionId, message::WorkerMessage, route::Datagram};
+use crate::state::{Phase, UNWRITTEN, record::Claim};
+use sealrun_protocol::{
+    JobId, SessionId,
+    message::{Wait, WorkerMessage},
+    route::Datagram,
+};
 use sealrun_storage::Disk;
 
 impl<D: Disk> Worker<D> {
@@ -22,11 +26,31 @@ impl<D: Disk> Worker<D> {
         if known.phase.is_final() && known.last_seq <= committed {
             self.sessions.send_stored(session, job, Stored::LastStatement);
             if known.claim == Claim::GivenUp {
-                self.after_commit(Step::Reply(session, WorkerMessage::Deleted(job)));
+                self.after_policy(Step::Reply(session, WorkerMessage::Deleted(job)));
             }
         } else {
             self.sessions.watch(session, job);
         }
+    }
+
+    /// Somebody who is revoked may learn that their job never started, since only that lets them
+    /// take its reagent elsewhere. It has no result.
+    pub(super) fn answer_former_user(&mut self, session: SessionId, job: JobId) -> Result {
+        let known = self.state.jobs[&job];
+        let is_over = known.phase == Phase::Ended && self.state.user_of(&job).is_none();
+        if !is_over || self.outcome(job, known)?.started != Some(false) {
+            self.sessions.send(session, WorkerMessage::NotNow(job, Wait::NoGrant));
+            return Ok(());
+        }
+        // Its statements get their signatures with their entry.
+        if known.last_seq == UNWRITTEN {
+            self.append_batch()?;
+        }
+        let known = self.state.jobs[&job];
+        for statement in [self.accepted(job, known)?.receipt, self.last_statement(job, known)?] {
+            self.after_commit(Step::Reply(session, WorkerMessage::Statement(statement)));
+        }
+        Ok(())
     }
 
     /// As [`Self::answer`], with the job's progress.
@@ -52,9 +76,17 @@ impl<D: Disk> Worker<D> {
         Ok(None)
     }
 
+    fn has_lost(&self, reply: &Reply, job: JobId) -> bool {
+        let is_barred =
+            |user| self.state.jobs.contains_key(&job) && !self.state.may_read(user, &job);
+        self.sessions.recipient(reply).is_some_and(is_barred)
+    }
+
     fn fill(&mut self, reply: &mut Reply) -> Result {
         while let Some(item) = self.sessions.next_item(reply) {
             match item {
+                // It has waited for room on the link, and its reader has been revoked meanwhile.
+                Item::Ready(_, Some(job)) | Item::Stored(job, _) if self.has_lost(reply, job) => {}
                 Item::Ready(message, job) => self.sessions.add(reply, message, job),
                 // Compaction may have dropped or moved the job while the item waited.
                 Item::Stored(job, what) => {

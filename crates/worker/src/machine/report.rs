@@ -40,8 +40,12 @@ pub struct Status {
     pub max_keys: usize,
     pub users: usize,
     pub owner: Option<Address>,
-    /// Its owner can rebuild it from its mirrors.
+    /// Somebody can rebuild it from its mirrors.
     pub recoverable: bool,
+    /// Who can.
+    pub recoverable_by: Vec<Address>,
+    /// The latest times that somebody did.
+    pub recoveries: Vec<Value>,
     /// A small result could be stored, on its disk and on its mirrors.
     pub has_room: bool,
     pub disk_free_bytes: u64,
@@ -67,6 +71,7 @@ pub enum Activity {
 
 impl<D: Disk> Worker<D> {
     pub fn status(&self) -> Status {
+        let recovery = |&(by, at_ms): &(Address, u64)| json!({ "by": by, "at": timestamp(at_ms) });
         Status {
             address: self.identity.address(),
             version: env!("CARGO_PKG_VERSION"),
@@ -90,6 +95,8 @@ impl<D: Disk> Worker<D> {
             users: self.state.live_grants().count(),
             owner: self.state.owner.as_ref().map(|owner| owner.address),
             recoverable: self.journal.has_recovery(),
+            recoverable_by: self.policy.recoverers().collect(),
+            recoveries: self.policy.recoveries().iter().map(recovery).collect(),
             has_room: self.journal.has_room(),
             disk_free_bytes: self.journal.capacity().map_or(0, |disk| disk.free),
             waiting_for: self.waiting(),

@@ -13,7 +13,7 @@ use sealrun_protocol::{
     signed::{Signed, Verifier},
 };
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{BTreeSet, HashMap, VecDeque},
     mem,
     sync::Arc,
     time::Duration,
@@ -213,10 +213,15 @@ impl Sessions {
         self.watchers.remove(job);
     }
 
+    /// The others are told to ask again, and so learn that they may not.
     pub fn retain_watchers(&mut self, may_read: impl Fn(Address, &JobId) -> bool) {
+        let mut dropped = BTreeSet::new();
         for (job, watchers) in &mut self.watchers {
-            watchers.retain(|id| self.open.peek(id).is_some_and(|it| may_read(it.address(), job)));
+            let is_barred =
+                |id: &mut _| self.open.peek(id).is_none_or(|it| !may_read(it.address(), job));
+            dropped.extend(watchers.extract_if(.., is_barred));
         }
+        dropped.into_iter().for_each(|session| self.send(session, WorkerMessage::Resync));
     }
 
     /// The client that began to watch a job last.
@@ -252,6 +257,10 @@ impl Sessions {
     pub fn begin_reply(&mut self) -> Option<Reply> {
         let session = self.turns.pop_front()?;
         Some(Reply { session, messages: Vec::new(), jobs: Vec::new(), bytes: 0 })
+    }
+
+    pub fn recipient(&self, reply: &Reply) -> Option<Address> {
+        Some(self.open.peek(&reply.session)?.address())
     }
 
     /// `None` once the reply is full.

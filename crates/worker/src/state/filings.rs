@@ -1,5 +1,6 @@
 //! What the worker has left on its mirrors for users to collect while it is off.
 
+use super::State;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{Address, JobId, mailbox::MailboxKey};
 use std::collections::BTreeMap;
@@ -39,6 +40,13 @@ pub enum Note {
     Through(#[n(0)] u64),
     #[n(2)]
     Key(#[n(0)] Address, #[n(1)] MailboxKey),
+}
+
+impl State {
+    /// The key that the job's deposit would be sealed under now.
+    pub fn mailbox_key_for(&self, job: &JobId) -> Option<MailboxKey> {
+        self.filings.keys.get(&self.user_of(job)?).copied()
+    }
 }
 
 impl Filings {

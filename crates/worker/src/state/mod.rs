@@ -23,6 +23,8 @@ pub const UNWRITTEN: u64 = u64::MAX;
 pub struct State {
     pub clock: Clock,
     pub floor_ms: u64,
+    /// The last entry that gave up a result or forgot a key.
+    pub last_deletion: u64,
     pub pauses: pauses::Pauses,
     pub settings: Option<String>,
     pub owner: Option<Owner>,
@@ -93,6 +95,9 @@ impl State {
     pub fn apply(&mut self, record: &Record, seq: u64) {
         if let Some(subject) = Subject::of(record) {
             self.homes.insert(subject, seq);
+        }
+        if record.is_deletion() && seq != UNWRITTEN {
+            self.last_deletion = self.last_deletion.max(seq);
         }
         match record {
             Record::Attached { .. } => unreachable!("reading an entry replaces it"),
@@ -199,14 +204,11 @@ impl State {
         self.heir_of(self.jobs.get(job)?.grant)
     }
 
-    /// A grant's jobs are visible to whoever now has its name, so a replaced key reads nothing more.
-    /// While nobody has, they are visible to the address that had the name last.
+    /// A grant's jobs are visible to whoever has its name now, so a revoked or replaced key reads
+    /// nothing more. While nobody has the name, they wait for its next holder.
     pub fn heir_of(&self, grant: GrantId) -> Option<Address> {
         let sender = self.grants.get(&grant)?;
-        if sender.live {
-            return Some(sender.address);
-        }
-        self.holder(&sender.name).or(Some(sender.address))
+        Some(if sender.live { sender } else { self.grant_named(&sender.name)? }.address)
     }
 
     /// The [`Grant::ended`] of the name's next grant to end.
@@ -219,7 +221,7 @@ impl State {
         self.names.get(&id).map_or("", String::as_str)
     }
 
-    /// Who has a name, or had it last and so can still read its jobs.
+    /// Who has a name, or had it last.
     pub fn holder(&self, name: &str) -> Option<Address> {
         let unordered = || self.grants.values().find(|grant| grant.name == name);
         let ended = || self.last_ended.get(name).map(|last| last.1);
@@ -282,6 +284,12 @@ impl State {
         self.names.insert(NameId::new(&grant.name), grant.name.clone());
         self.once_granted.insert(grant.address);
         self.grants.insert(grant.id, grant.clone());
+    }
+}
+
+impl Record {
+    pub fn is_deletion(&self) -> bool {
+        matches!(self, Self::Claim(_, Claim::GivenUp) | Self::ForgetKeys(..))
     }
 }
 

@@ -2,10 +2,7 @@
 
 use super::State;
 use sealrun_protocol::{Address, JobId, Reader};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 #[derive(Default)]
 pub struct Sharing {
@@ -38,14 +35,6 @@ impl State {
 
     pub fn is_shared_with(&self, user: Address, job: &JobId) -> bool {
         self.grant_of(user).is_some_and(|grant| self.colleagues(job).any(|name| name == grant.name))
-    }
-
-    /// Everyone who may read the job, its user first.
-    pub fn readers_of(&self, job: &JobId) -> Option<Vec<Address>> {
-        let user = self.user_of(job)?;
-        let grants = self.colleagues(job).filter_map(|name| self.grant_named(name));
-        let others = BTreeSet::from_iter(grants.map(|it| it.address).filter(|it| *it != user));
-        Some([user].into_iter().chain(others).collect())
     }
 
     /// Whether the name has ever been given, or the group has a member.

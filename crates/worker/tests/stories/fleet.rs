@@ -95,13 +95,15 @@ impl Admin {
 #[test]
 fn after_a_start_no_job_runs_until_a_slow_relay_has_shown_the_revocation_that_waited() {
     let (mut bench, mut admin) = fleet();
-    let [_, _, queued] = [(); 3].map(|()| bench.start(BOB, "echo"));
+    let requests = [(); 3].map(|()| bench.request(BOB, "echo", |_| ()));
+    let [_, _, queued] = requests.each_ref().map(|request| bench.submit(BOB, request));
     admin.edit(&mut bench, |edit| edit.revoke("bob").unwrap());
     let registers = bench.registers.take();
     bench.restart();
     bench.pass(SECOND * 3);
     bench.registers = registers;
     bench.pass(SECOND * 20);
+    bench.submit(BOB, &requests[2]);
     assert_eq!(bench.outcome(BOB, queued).state, State::Cancelled);
     assert_eq!(bench.runs(queued), 0);
 }

@@ -11,19 +11,25 @@ fn a_revocation_stops_starts_even_when_nothing_commits() {
     let mut bench = Bench::new();
     bench.allow("bob", 1);
     let (held, starting) = (bench.request(1, "echo", |_| ()), bench.request(1, "echo", |_| ()));
-    let (running, queued) = (bench.start(1, "single"), bench.start(1, "single"));
+    let [running, queued] = [(); 2].map(|()| bench.request(1, "single", |_| ()));
+    let (retry, running) = (ClientMessage::Submit(running.clone()), bench.submit(1, &running));
+    bench.submit(1, &queued);
     bench.syncs = false;
-    let starting = bench.submit(1, &starting);
+    bench.submit(1, &starting);
     assert!(bench.command(Command::Revoke { name: "bob".into() }).is_none());
     bench.syncs = true;
     bench.finish(running);
-    for job in [queued, starting] {
+    assert_eq!(bench.ask(1, retry), [WorkerMessage::NotNow(running, Wait::NoGrant)]);
+    assert_eq!(bench.verdict(running), Some(Verdict::Accepted));
+    for request in [queued, starting] {
+        let job = bench.submit(1, &request);
         let outcome = bench.outcome(1, job);
         assert_eq!((outcome.state, outcome.started), (State::Cancelled, Some(false)));
     }
 
     // A request from before the revocation does not become valid under a new grant.
     bench.allow("bob", 1);
+    assert_eq!(bench.outcome(1, running).state, State::Succeeded);
     let held = bench.submit(1, &held);
     assert!(matches!(bench.verdict(held), Some(Verdict::Refused(Reason::NotAllowed, _))));
     assert_eq!(bench.spawned, [running]);
@@ -210,8 +216,8 @@ fn rotate(bench: &mut Bench, to: usize) {
     let rotate =
         ClientMessage::Rotate(bench.card(OWNER).grant.unwrap(), bench.users[to].public().clone());
     assert_eq!(
-        bench.ask(OWNER, rotate),
-        [WorkerMessage::Rotated(bench.users[to].address(), Vec::new())]
+        bench.ask(OWNER, rotate).pop(),
+        Some(WorkerMessage::Rotated(bench.users[to].address(), Vec::new()))
     );
 }
 
@@ -264,7 +270,10 @@ fn revoking_a_name_gives_nothing_back_to_its_earlier_keys() {
         );
         let retry = bench.ask(1, ClientMessage::Submit(request.clone()));
         assert_eq!(retry, [WorkerMessage::NotNow(earlier, Wait::NoGrant)]);
-        assert_eq!(bench.outcome(2, later).state, State::Succeeded);
+        let watch = ClientMessage::Watch(later, false);
+        assert_eq!(bench.ask(2, watch), [WorkerMessage::Missing(later)]);
+        // The owner can still get the result.
+        assert!(bench.command(Command::Result { job: later }).unwrap().unwrap().is_array());
         bench.pass(2 * DAY);
         bench.restart();
     }

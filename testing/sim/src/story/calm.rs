@@ -1,7 +1,7 @@
 //! Once the faults stop, all work must finish and every mirror must catch up. The owner does only
 //! what the manual says: stop all copies but one, release that one if it is fenced, restart it if
-//! its status goes on asking for that, replace the lab's own mirrors if they are wiped, and end
-//! pauses.
+//! its status goes on asking for that, replace the lab's own mirrors if they are wiped, end pauses,
+//! and let a revoked guest back in for the results that are owed.
 
 use super::Story;
 use crate::{
@@ -21,6 +21,7 @@ use std::time::Duration;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// For each thing that a calm waits for.
 const PATIENCE: Duration = Duration::from_secs(180);
+const GUESTS_PATIENCE: Duration = Duration::from_secs(20);
 
 impl Story {
     pub(super) fn calm(&mut self) -> Result<(), Violation> {
@@ -160,6 +161,9 @@ impl Story {
             self.world.release(self.only_copy());
             self.world.end_a_pause(self.only_copy());
             self.mend_own_mirrors();
+            if self.world.now > give_up_at - PATIENCE + GUESTS_PATIENCE {
+                self.allow_a_waiting_guest();
+            }
             // A mirror with a false past can send the worker looking for mirrors that are long gone.
             if self.hostile && self.world.now > give_up_at - PATIENCE / 2 {
                 self.world
@@ -174,6 +178,14 @@ impl Story {
             self.world.run_for(LOOK_EVERY)?;
         }
         Ok(())
+    }
+
+    fn allow_a_waiting_guest(&mut self) {
+        let status = self.world.status(self.only_copy());
+        if status.is_some_and(|it| it.state == Activity::Serving && it.users < 2) {
+            self.world.report.count("owner: allowed a revoked guest to collect");
+            self.world.change_grant(self.only_copy(), Some(Vec::new()));
+        }
     }
 
     /// A copy that is blocked by a rival which has left no entry is not fenced. It says so instead.

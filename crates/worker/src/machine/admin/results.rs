@@ -1,6 +1,9 @@
-//! The keyed results that nobody has collected, as the worker's owner sees them.
+//! The results that nobody has collected, or whose user is revoked, as the owner sees them.
 
-use crate::machine::{Result, Worker, report::timestamp};
+use crate::{
+    machine::{Result, Worker, report::timestamp},
+    state::{Job, Phase, record::Claim},
+};
 use sealrun_protocol::{
     JobId, codec,
     job::{Request, Statement, Verdict},
@@ -16,7 +19,7 @@ impl<D: Disk> Worker<D> {
         let committed = self.journal.committed();
         let all = self.state.jobs.range(from..).map(|(&job, &known)| (job, known));
         let mut all =
-            all.filter(|(_, known)| known.is_uncollected() && known.last_seq <= committed);
+            all.filter(|(job, known)| self.is_kept(job, known) && known.last_seq <= committed);
         let part = Vec::from_iter(all.by_ref().take(JOBS_PER_PART));
         let (next, mut rows) = (all.next().map(|(job, _)| job), Vec::new());
         for (job, known) in part {
@@ -38,9 +41,15 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn result(&mut self, job: JobId) -> Result<Value> {
-        let Some(&known) = self.state.jobs.get(&job).filter(|known| known.is_uncollected()) else {
+        let Some(&known) = self.state.jobs.get(&job).filter(|known| self.is_kept(&job, known))
+        else {
             return Ok(Value::Null);
         };
         Ok(json!(self.outcome(job, known)?.output.map(|payload| codec::encode(&payload))))
+    }
+
+    fn is_kept(&self, job: &JobId, known: &Job) -> bool {
+        let is_retained = known.phase == Phase::Ended && known.claim != Claim::GivenUp;
+        known.is_uncollected() || is_retained && self.state.user_of(job).is_none()
     }
 }

@@ -14,7 +14,7 @@ use crate::state::{
 };
 use sealrun_journal::Journal;
 use sealrun_protocol::{
-    Address, Identity, JobId, Label, Now, Rng, Secret, SessionId, Signature, codec, job::Statement,
+    Identity, JobId, Label, Now, Rng, Secret, SessionId, Signature, codec, job::Statement,
     limits::MAX_ENTRY_PAYLOAD_BYTES, mailbox::Slip, message::WorkerMessage, route::Route,
     signed::Signed,
 };
@@ -71,9 +71,6 @@ pub struct Batch {
 pub enum Step {
     Reply(SessionId, WorkerMessage),
     Effect(Effect),
-    Denylist(Vec<Address>),
-    /// An answer that also waits until the mirrors have the denylist.
-    AfterDenylist(Box<Step>),
 }
 
 impl Commits {

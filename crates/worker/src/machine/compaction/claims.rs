@@ -7,8 +7,11 @@ use crate::{
         record::{Claim, Record},
     },
 };
-use sealrun_protocol::{JobId, message::WorkerMessage};
+use sealrun_protocol::{JobId, message::WorkerMessage, policy::tombstone};
 use sealrun_storage::Disk;
+
+/// Room for a claim, so that it commits together with its tombstone.
+const CLAIM_BYTES: usize = 512;
 
 impl<D: Disk> Worker<D> {
     pub(in crate::machine) fn collected(&mut self, caller: Caller, job: JobId) -> Result {
@@ -27,7 +30,7 @@ impl<D: Disk> Worker<D> {
         };
         let message =
             denial.map_or(WorkerMessage::Deleted(job), |why| WorkerMessage::Denied(why.into()));
-        self.after_commit(Step::Reply(caller.session, message));
+        self.after_policy(Step::Reply(caller.session, message));
         Ok(())
     }
 
@@ -39,6 +42,9 @@ impl<D: Disk> Worker<D> {
             Phase::Ended if known.claim == Claim::GivenUp => {}
             Phase::Ended => {
                 let blob = self.state.blobs.get(&job).copied();
+                if let Some(blob) = blob {
+                    self.leave_slip(tombstone(blob), CLAIM_BYTES)?;
+                }
                 self.record(Record::Claim(job, Claim::GivenUp))?;
                 if let Some(blob) = blob {
                     self.after_commit(Step::Effect(Effect::Forget(blob)));

@@ -1,0 +1,210 @@
+//! Works out who may read and who may rebuild the worker, and commits that as its policy.
+//!
+//! The worker itself obeys a change at once. The change is *confirmed* when the policy that follows
+//! it in the journal is committed, since every mirror then finds it before it serves anything.
+
+use super::{Effect, Result, Worker, commits::Step, grants::OWNER};
+use crate::{setup::seal_recovery, state::record::Record};
+use sealrun_protocol::{
+    Address, BlobId, Hash, JobId, PublicKeys, Reader,
+    policy::{Backup, Readers, Rules},
+    route::LinkCommand,
+};
+use sealrun_storage::Disk;
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+/// Clients repeat themselves, so an answer may be dropped.
+const MAX_HELD: usize = 16_384;
+const REMEMBERED_RECOVERIES: usize = 8;
+
+#[derive(Default)]
+pub struct Policy {
+    /// The state has changed since `readers` and `holders` were worked out.
+    is_outdated: bool,
+    /// Or since the journal was last given the rules.
+    is_unwritten: bool,
+    /// The entry of the last policy that this run has written.
+    written: u64,
+    /// The records up to this entry are confirmed.
+    confirmed: u64,
+    /// Answers that wait for the next policy.
+    held: Vec<Step>,
+    readers: Arc<Readers>,
+    /// Who may rebuild the worker, each with the fleet that they administer, if that is why.
+    holders: BTreeMap<Address, Option<Address>>,
+    /// The worker's keys, sealed to each holder whose own keys have come.
+    envelopes: BTreeMap<Address, Vec<u8>>,
+    recoveries: Vec<(Address, u64)>,
+}
+
+impl Policy {
+    pub fn note_change(&mut self) {
+        (self.is_outdated, self.is_unwritten) = (true, true);
+    }
+
+    pub fn note_record(&mut self, record: &Record) {
+        match record {
+            Record::Grant(_) | Record::Owner(_) | Record::Fleet(_) => self.note_change(),
+            _ => self.is_unwritten |= record.is_deletion(),
+        }
+    }
+
+    /// Whether the mirrors serve by what that entry records.
+    pub fn confirms(&self, seq: u64) -> bool {
+        seq <= self.confirmed
+    }
+
+    /// The holders who have no backup yet, because their public keys have not come.
+    pub fn keys_wanted(&self) -> impl Iterator<Item = Address> {
+        self.holders.keys().copied().filter(|holder| !self.envelopes.contains_key(holder))
+    }
+
+    pub fn recoverers(&self) -> impl Iterator<Item = Address> {
+        self.envelopes.keys().copied()
+    }
+
+    pub fn recoveries(&self) -> &[(Address, u64)] {
+        &self.recoveries
+    }
+}
+
+impl<D: Disk> Worker<D> {
+    /// A crash may have come between a change and its policy, and an earlier release wrote none.
+    pub(super) fn recover_policy(&mut self) {
+        let Rules { backups, mut recoveries, .. } =
+            self.journal.rules().cloned().unwrap_or_default();
+        let owner = self.state.owner.clone().and_then(|it| Some((it.address, it.envelope?)));
+        let backups = backups.into_iter().map(|backup| (backup.holder, backup.envelope));
+        self.policy.envelopes = owner.into_iter().chain(backups).collect();
+        if self.config.text.is_empty() {
+            recoveries.push((self.first_owner.0, self.state.clock.time_ms()));
+            recoveries.drain(..recoveries.len().saturating_sub(REMEMBERED_RECOVERIES));
+        }
+        self.policy.recoveries = recoveries;
+        self.policy.note_change();
+        for (job, blob) in self.state.blobs.clone() {
+            self.name_readers(job, blob);
+        }
+    }
+
+    /// Anyone may bring a holder's keys, since they match the address or they don't.
+    pub(super) fn introduce(&mut self, keys: &PublicKeys) {
+        self.obey_policy();
+        if self.policy.keys_wanted().any(|holder| holder == keys.address())
+            && let Ok(envelope) = seal_recovery(&self.identity, keys, &mut self.rng)
+        {
+            self.policy.envelopes.insert(keys.address(), envelope);
+            self.policy.is_unwritten = true;
+        }
+    }
+
+    /// Takes the step once all that is recorded so far is confirmed.
+    pub(super) fn after_policy(&mut self, step: Step) {
+        if !self.policy.is_unwritten {
+            self.after_commit(step);
+        } else if matches!(step, Step::Effect(_)) || self.policy.held.len() < MAX_HELD {
+            self.policy.held.push(step);
+        }
+    }
+
+    pub(super) fn name_readers(&mut self, job: JobId, blob: BlobId) {
+        let grant = self.state.jobs.get(&job).and_then(|known| self.state.grants.get(&known.grant));
+        let Some(user) = grant.map(|grant| Reader::Person(grant.name.clone())) else { return };
+        let readers = [&user].into_iter().chain(self.state.sharing.of(&job));
+        let named = self.state.live_grants().map(|it| it.address);
+        let named = named.filter(|it| self.state.may_read(*it, &job));
+        let audiences = named.chain(readers.map(|reader| self.audience(reader))).collect();
+        self.effects.push_back(Effect::SetReaders(blob, audiences));
+    }
+
+    /// A revoked identity loses the results at once, whether or not that can be committed.
+    pub(super) fn obey_policy(&mut self) {
+        let committed = self.journal.committed();
+        if !self.policy.is_unwritten && self.policy.written <= committed {
+            self.policy.confirmed = committed;
+        }
+        if !mem::take(&mut self.policy.is_outdated) {
+            return;
+        }
+        self.sessions.retain_watchers(|user, job| self.state.may_read(user, job));
+        let (readers, holders) = (self.readers(), self.holders());
+        if readers != *self.policy.readers {
+            self.policy.readers = readers.into();
+            let storing =
+                self.scheduler.jobs().filter_map(|(job, it)| Some((job, it.result_blob()?)));
+            for (job, blob) in Vec::from_iter(storing.chain(self.state.blobs.clone())) {
+                self.name_readers(job, blob);
+            }
+            let all = self.state.grants.values().map(|it| it.address);
+            self.journal
+                .set_denylist(all.filter(|it| self.state.grant_of(*it).is_none()).collect());
+        }
+        if holders != self.policy.holders {
+            self.policy.holders = holders;
+            self.commands.extend(self.policy.keys_wanted().map(LinkCommand::Lookup));
+        }
+        let Policy { envelopes, holders, .. } = &mut self.policy;
+        envelopes.retain(|holder, _| holders.contains_key(holder));
+    }
+
+    /// Call it after the wrong deposits are withdrawn, so that whoever has the policy has those too.
+    pub(super) fn write_policy(&mut self) -> Result {
+        if !mem::take(&mut self.policy.is_unwritten) {
+            return Ok(());
+        }
+        self.append_batch()?;
+        let Policy { readers, holders, envelopes, recoveries, .. } = &self.policy;
+        let backups = envelopes.iter().map(|(&holder, envelope)| Backup {
+            holder,
+            fleet: holders[&holder],
+            envelope: envelope.clone(),
+        });
+        let rules = Rules {
+            readers: Readers::clone(readers),
+            backups: backups.collect(),
+            recoveries: recoveries.clone(),
+            ..Rules::default()
+        };
+        if let Some(backup) = self.state.owner.as_ref().and_then(|it| rules.backup_of(it.address)) {
+            self.journal.set_recovery(backup.holder, backup.envelope.clone());
+        }
+        if let Some(seq) = self.journal.set_rules(rules, self.state.last_deletion)? {
+            self.policy.written = seq;
+            // Steps wait for a batch, so there must be one after the policy.
+            self.reserve(0)?;
+        }
+        mem::take(&mut self.policy.held).into_iter().for_each(|step| self.after_commit(step));
+        Ok(())
+    }
+
+    fn readers(&self) -> Readers {
+        let mut readers = Readers::default();
+        for grant in self.state.live_grants() {
+            readers.insert(grant.address, self.audience(&Reader::Person(grant.name.clone())));
+        }
+        for (group, name) in self.state.fleet.memberships() {
+            if let Some(grant) = self.state.grant_named(name) {
+                readers.insert(grant.address, self.audience(&Reader::Group(group.into())));
+            }
+        }
+        readers
+    }
+
+    /// The owner, and every administrator of the worker's fleet.
+    fn holders(&self) -> BTreeMap<Address, Option<Address>> {
+        let fleet = self.config.fleet.as_ref().map(|membership| membership.fleet);
+        let roster = fleet.and_then(|fleet| self.state.fleet.roster(fleet));
+        let admins = roster.into_iter().flat_map(|roster| roster.admins()).filter(|it| !it.removed);
+        // An owner who was named on the worker does not depend on the roster.
+        let owners_fleet = fleet.filter(|_| self.state.grant_named(OWNER).is_none());
+        let owner = self.state.owner.as_ref().map(|owner| (owner.address, owners_fleet));
+        admins.map(|admin| (admin.address, fleet)).chain(owner).collect()
+    }
+
+    /// Keyed, so that a mirror cannot guess the name behind it.
+    fn audience(&self, reader: &Reader) -> Address {
+        let (secret, name) =
+            (self.identity.derive("sealrun/1/audience"), sealrun_protocol::codec::encode(reader));
+        Address(Hash::labelled("sealrun/1/audience", &[&secret.0, &name]).0)
+    }
+}
