@@ -298,7 +298,7 @@ class World:
         yield
         if shutil.disk_usage(self.folder).free < SHORT_BYTES:
             self.load.record.add(
-                "warning", what="the disk was nearly full, so mirrors may drop collected results"
+                "warning", what="the disk was nearly full, so work may have waited for room"
             )
         time.sleep(1 + random.random())
 

@@ -152,25 +152,25 @@ def full_mirrors(rig: Rig) -> None:
     rig.expect(31, "an uncollected result is not dropped for room", data, (earlier, said))
 
 
-def dropped_for_room(rig: Rig) -> None:
-    """The mirrors are short of room, and then the worker loses its disk. Only collected files may go."""
+def kept_at_quota(rig: Rig) -> None:
+    """The mirrors are short of room, and then the worker loses its disk. Nothing may go."""
     rig.start_relay("--result-quota=30MiB")
     worker, user = rig.set_up(), rig.person()
-    sizes = {"uncollected": 8 * MIB, "collected": 8 * MIB, "next": 16 * MIB}
-    first = {tag: user.run(tag, f"bytes={sizes[tag]}") for tag in ("uncollected", "collected")}
-    data = user.fetch("w0/collected")[1]
-    first["next"] = user.run("next", f"bytes={sizes['next']}")
+    sizes = {"uncollected": 8 * MIB, "collected": 8 * MIB}
+    first = {tag: user.run(tag, f"bytes={size}") for tag, size in sizes.items()}
+    user.run("spare", f"bytes={8 * MIB}")
+    user.fetch("w0/collected")
+    waiting = user.run("next", f"bytes={10 * MIB}", "--wait=3s")
+    rig.expect(31, "a result that does not fit waits", waiting["code"] == 14, waiting)
+    user.call("delete", "w0/spare")
+    rig.expect_job(31, "it goes on after a `delete`", user.wait("w0/next"), state="succeeded")
     worker.wipe()
     rig.must("recover", "w0")
     worker.start()
     for tag, job in first.items():
         said, got = rig.person().fetch(f"w0/{tag}")
         rig.expect_same(31, "an outcome outlasts full mirrors and a lost disk", said, job)
-        if tag == "collected":
-            is_true = got == data or (got is None and said["failure"] == "result_unavailable")
-            rig.expect(31, "a collected result comes again, or is said to be gone", is_true, said)
-        else:
-            rig.expect(31, "no uncollected result is dropped for room", got and len(got) == sizes[tag], said)
+        rig.expect(31, "no result is dropped for room", got and len(got) == sizes[tag], said)
 
 
 def full_client(rig: Rig) -> None:
@@ -200,4 +200,4 @@ def _mount(rig: Rig, mib: int) -> Path | None:
     return None
 
 
-SCENES = [tokens_and_quotas, token_rotation, sheet_over_quota, full_mirrors, dropped_for_room, full_client]
+SCENES = [tokens_and_quotas, token_rotation, sheet_over_quota, full_mirrors, kept_at_quota, full_client]
