@@ -13,8 +13,8 @@ use std::{
     time::Duration,
 };
 
-/// What the fake blob store says when it cannot find a job's inputs.
-pub const INPUTS_GONE: &str = "no copy of the inputs is left";
+/// What the blob manager says when it cannot find a job's inputs.
+const INPUTS_GONE: &str = "nor its mirrors have the inputs";
 /// The task with `require_key`.
 const REAGENT: &str = "reagent";
 /// The task with one slot and `pause_on_interrupt`.
@@ -35,6 +35,10 @@ pub enum Promise {
     P5,
     /// What was confirmed is never lost.
     P6,
+    /// What is owed outlasts the loss of any one disk, and has the room that it was promised.
+    Custody,
+    /// What the worker says is true of what happened.
+    Truth,
     /// All work finishes once the faults stop.
     Progress,
 }
@@ -393,6 +397,8 @@ impl Job {
 
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?}: {}", self.promise, self.what)
+        let name = format!("{:?}", self.promise);
+        // The numbered promises keep their capital.
+        write!(f, "{}: {}", if name.len() > 2 { name.to_lowercase() } else { name }, self.what)
     }
 }

@@ -11,7 +11,7 @@ mod users;
 use crate::{
     Report, Violation,
     dice::Dice,
-    world::{Site, World},
+    world::{Site, Sizes, World},
 };
 use sealrun_storage::fake::FakeDisk;
 use std::{ops::Range, time::Duration};
@@ -53,6 +53,9 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
     tracing::debug!("{nodes} nodes, hostile: {hostile}");
     world.epoch_may_change = hostile;
     world.report.count(if hostile { "run: hostile mirrors" } else { "run: honest mirrors" });
+    if world.dice.percent(8) {
+        world.set_output_sizes(Sizes::large());
+    }
     let mut story = Story::new(world, hostile);
 
     // Nothing is promised of a disk's loss until the worker has been set up.

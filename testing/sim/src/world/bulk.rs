@@ -64,7 +64,9 @@ impl World {
     pub(super) fn handle_bulk(&mut self, who: Who, event: LinkEvent) {
         match who {
             Who::Node(node) => self.call_blobs(node, event),
-            Who::Copy(_) | Who::Client(_) | Who::Finder => {}
+            Who::Copy(copy) => self.handle_store_link(copy, event),
+            Who::Client(client) => self.answer_pull(client, &event),
+            Who::Finder => {}
         }
     }
 }

@@ -1,17 +1,10 @@
-//! Fakes of the runner and the blob store. Each keeps the contract of the real one, and takes its time.
+//! A fake of the runner. It keeps the contract of the real one, and takes its time.
 
 use super::{Input, Trap, Who, World, worker::Copy};
-use crate::checker::INPUTS_GONE;
 use sealrun_archive as archive;
-use sealrun_protocol::{
-    BlobId, Hash, JobId, PublicKeys, Secret,
-    job::{Blob, Payload},
-};
+use sealrun_protocol::JobId;
 use sealrun_runner::{End, Finished, Output, SupervisorId};
-use sealrun_worker::{
-    blobs::{BlobEvent, Purpose},
-    machine::{Effect, Error, StartPermit},
-};
+use sealrun_worker::machine::{Effect, Error, StartPermit};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io,
@@ -29,8 +22,6 @@ pub struct Runner {
     pub found: BTreeMap<JobId, Finished>,
     /// Launches that were cancelled before they got a slot.
     withdrawn: BTreeSet<JobId>,
-    /// Blobs on their way to the mirrors.
-    keeping: BTreeMap<Purpose, BlobId>,
 }
 
 pub struct Task {
@@ -38,9 +29,6 @@ pub struct Task {
     pub ends_at: Duration,
     end: End,
 }
-
-/// The blobs that a majority of mirrors holds.
-pub type MirroredBlobs = BTreeSet<BlobId>;
 
 impl Task {
     pub fn has_started(&self) -> bool {
@@ -50,14 +38,9 @@ impl Task {
 
 impl Runner {
     pub fn new(id: SupervisorId, slots: usize) -> Self {
-        let (waiting, running, claims, found, withdrawn, keeping) = Default::default();
-        Self { id, slots, waiting, running, claims, found, withdrawn, keeping }
+        let (waiting, running, claims, found, withdrawn) = Default::default();
+        Self { id, slots, waiting, running, claims, found, withdrawn }
     }
-}
-
-/// A blob whose content depends on the hash alone.
-pub fn blob_of(id: BlobId, content: Hash) -> Payload {
-    Payload::Blob(Blob { id, key: Secret(content.0), len: 1 << 20, chunks: vec![content] })
 }
 
 impl World {
@@ -102,56 +85,7 @@ impl World {
                 let found = if fails { Err(io::Error::other("an I/O error")) } else { Ok(found) };
                 self.process(copy).expect("running").worker.handle_salvaged(job, found)?;
             }
-            Effect::Pack { job, op, .. } => {
-                let delay = self.dice.millis(1, 30);
-                self.schedule(who, delay, Input::DiskOp(job, op.into()));
-            }
-            Effect::Discard(proof) => {
-                self.copy(copy).site.outputs.discard(proof.job());
-                self.spring(copy, Trap::DiskOp);
-            }
-            Effect::RestoreStrays(live) => self.copy(copy).site.outputs.restore_strays(&live),
-            Effect::Rescue(job) => self.copy(copy).site.outputs.set_aside(job),
-            Effect::Keep(purpose, blob) => {
-                runner.keeping.insert(purpose, blob.id);
-                self.emit_blob_event(copy, BlobEvent::Kept(purpose));
-            }
-            Effect::Expect(job, blob) => {
-                runner.keeping.insert(Purpose::Inputs(job), blob.id);
-                self.copy(copy).site.blobs.insert(blob.id);
-                self.emit_blob_event(copy, BlobEvent::Kept(Purpose::Inputs(job)));
-            }
-            Effect::Unpack(job, payload) => {
-                let is_gone = payload.blob().is_some_and(|blob| !self.has_blob(copy, blob.id));
-                let result = if is_gone { Err(INPUTS_GONE.into()) } else { Ok(()) };
-                self.emit_blob_event(copy, BlobEvent::Unpacked { job, result });
-            }
-            Effect::Forget(blob) => {
-                runner.keeping.retain(|_, kept| *kept != blob);
-                self.copy(copy).site.blobs.remove(&blob);
-                self.copy(copy).site.outputs.retain_blobs(|id| *id != blob);
-                self.mirrored_blobs.remove(&blob);
-                self.checker.note_forgotten(blob, self.now);
-            }
-            Effect::Sweep { blobs } => {
-                let Copy { site, process, .. } = self.copy(copy);
-                site.blobs.retain(|id| blobs.contains(id));
-                site.outputs.retain_blobs(|id| blobs.contains(id));
-                let worker = &mut process.as_mut().expect("running").worker;
-                let unproven = worker.handle_leftovers(site.outputs.leftovers())?;
-                unproven.into_iter().for_each(|job| site.outputs.set_aside(job));
-            }
-            Effect::ConfirmReaders(number) => {
-                self.emit_blob_event(copy, BlobEvent::ReadersConfirmed(number, Vec::new()));
-            }
-            // Without this news, former mirrors are retired only after some hours.
-            Effect::SetMirrors(members, _) if self.dice.percent(70) => {
-                self.emit_blob_event(
-                    copy,
-                    BlobEvent::Mirrored(members.iter().map(PublicKeys::address).collect()),
-                );
-            }
-            _ => {}
+            effect => self.operate_on_blobs(copy, effect)?,
         }
         self.fill_slots(copy);
         Ok(())
@@ -201,20 +135,6 @@ impl World {
         self.step_worker(copy, |worker, now| worker.handle_finished(finished, now));
     }
 
-    pub(super) fn finish_blob_work(&mut self, copy: usize, mut event: BlobEvent) {
-        if let BlobEvent::Kept(purpose) = event {
-            let kept =
-                self.process(copy).and_then(|process| process.runner.keeping.remove(&purpose));
-            let Some(blob) = kept else { return };
-            if self.has_blob(copy, blob) {
-                self.mirrored_blobs.insert(blob);
-            } else {
-                event = BlobEvent::Lost(purpose);
-            }
-        }
-        self.step_worker(copy, |worker, now| worker.handle_blob_event(event, now));
-    }
-
     fn fill_slots(&mut self, copy: usize) {
         let (who, now) = (Who::Copy(copy), self.now);
         while let Some(runner) = self.process(copy).map(|process| &mut process.runner)
@@ -249,17 +169,5 @@ impl World {
             runner.running.insert(job, Task { began: now, ends_at: now + time, end });
             self.schedule(who, time, Input::Finished(job));
         }
-    }
-
-    fn has_blob(&mut self, copy: usize, blob: BlobId) -> bool {
-        let site = &self.copy(copy).site;
-        site.blobs.contains(&blob)
-            || site.outputs.has_whole(blob)
-            || self.mirrored_blobs.contains(&blob)
-    }
-
-    fn emit_blob_event(&mut self, copy: usize, event: BlobEvent) {
-        let delay = self.dice.millis(1, 400);
-        self.schedule(Who::Copy(copy), delay, Input::Blob(Box::new(event)));
     }
 }

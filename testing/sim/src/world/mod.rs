@@ -13,12 +13,15 @@ pub mod mirror_blobs;
 mod net;
 mod node;
 mod output;
+mod uploads;
 mod worker;
+mod worker_blobs;
 
 pub use client::Client;
-pub use instrument::blob_of;
 pub use liar::Liar;
 pub use net::Weather;
+pub use output::Sizes;
+pub use uploads::blob_of;
 pub use worker::{Site, Trap};
 
 use crate::{Promise, Report, Violation, checker::Checker, dice::Dice};
@@ -28,10 +31,7 @@ use sealrun_protocol::{
 };
 use sealrun_relay::{message::Message, router::Dial};
 use sealrun_storage::{SyncTicket, fake::FakeDisk};
-use sealrun_worker::{
-    blobs::BlobEvent,
-    machine::{DiskOp, Tried},
-};
+use sealrun_worker::machine::{DiskOp, Tried};
 use std::{
     cell::Cell,
     collections::BTreeMap,
@@ -85,7 +85,8 @@ pub struct World {
     settings: String,
     finder: Option<sealrun_journal::Finder>,
     epoch: Option<Epoch>,
-    mirrored_blobs: instrument::MirroredBlobs,
+    output_sizes: Sizes,
+    uploads: [uploads::Uploads; CLIENTS],
     /// Counts changes to the guest's grant, so that a late answer is not taken for the latest.
     grant_changes: u64,
     machines: [Machine; MACHINES],
@@ -144,7 +145,7 @@ enum Input {
     Finished(JobId),
     DiskOp(JobId, Box<DiskOp>),
     Tried(JobId, Box<Tried>),
-    Blob(Box<BlobEvent>),
+    Blob(Box<worker_blobs::Work>),
 }
 
 impl World {
@@ -170,7 +171,8 @@ impl World {
             blob_quota: sealrun_mirror::blobs::Limits::default().quota_bytes,
             finder: None,
             epoch: None,
-            mirrored_blobs: Default::default(),
+            output_sizes: Sizes::default(),
+            uploads: Default::default(),
             grant_changes: 0,
             machines: Default::default(),
             net: Default::default(),
@@ -323,7 +325,7 @@ impl World {
             (Who::Copy(copy), Input::Tried(job, tried)) => {
                 self.step_worker(copy, |worker, now| worker.handle_tried(job, *tried, now));
             }
-            (Who::Copy(copy), Input::Blob(event)) => self.finish_blob_work(copy, *event),
+            (_, Input::Blob(work)) => self.do_blob_work(who, *work),
             _ => {}
         }
     }

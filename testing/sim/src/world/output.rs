@@ -1,23 +1,27 @@
 //! A fake of the disk that holds tasks' output. It decides nothing: the worker's own packing does.
 
-use super::{Input, Trap, Who, World};
-use crate::{custody::Custody, dice::Dice};
+use super::{Input, Trap, Who, World, bulk, worker::Copy};
+use crate::{Promise, custody::Custody, dice::Dice};
 use sealrun_archive as archive;
 use sealrun_protocol::{
-    BlobId, Hash, JobId, Secret,
-    blob::id_of as blob_id,
+    Hash, JobId, Secret,
+    blob::{Shape, id_of as blob_id},
     job::{Blob, Payload},
-    limits::CHUNK_BYTES,
+    limits::PIECE_BYTES,
 };
 use sealrun_runner::Output;
 use sealrun_storage::Disk;
+use sealrun_transfer::{
+    answer::ReadPieces,
+    pieces::{Pieces, covers},
+};
 use sealrun_worker::{
-    blobs::{Opened, Survey},
-    machine::{DiskOp, OutputDisk},
+    blobs::{Call, Opened, Shelf, Survey},
+    machine::{DiskOp, Effect, Error, OutputDisk},
 };
 use std::{
     cell::RefCell,
-    collections::{BTreeMap, BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
     ops::Range,
 };
@@ -28,18 +32,28 @@ const LISTING_CHUNKS: u32 = 2;
 #[derive(Clone, Default)]
 pub struct Outputs {
     folders: BTreeMap<JobId, Folder>,
-    /// The synced chunks of results, and how many each has in all.
-    sealed: BTreeMap<BlobId, (BTreeSet<u32>, usize)>,
+    pub(super) sizes: Sizes,
     /// The blobs that each job has opened, the latest last.
     open: BTreeMap<JobId, Vec<Blob>>,
+    /// The jobs whose folders have given blocks back.
+    released: BTreeSet<JobId>,
     /// Tasks that have left a trace of their start.
     started: BTreeSet<JobId>,
     custody: Custody,
 }
 
+/// What tasks leave.
+#[derive(Clone)]
+pub struct Sizes {
+    /// How many leave files.
+    pub percent: usize,
+    /// Each takes one of these, in pieces. At 0 it travels inline.
+    pub pieces: Vec<u32>,
+}
+
 #[derive(Clone, Default)]
 struct Folder {
-    /// A lone one travels inline.
+    len: u64,
     chunks: Vec<Hash>,
     undeliverable: Option<Hash>,
     is_synced: bool,
@@ -50,21 +64,36 @@ struct Folder {
 struct JobDisk<'a> {
     job: JobId,
     outputs: RefCell<&'a mut Outputs>,
+    shelf: &'a Shelf,
     is_full: bool,
     /// The disk operation fails before it has done anything, or after it has done everything.
     fails: [bool; 2],
+}
+
+impl Default for Sizes {
+    fn default() -> Self {
+        Self { percent: 20, pieces: vec![0, 0, 1, 1, 2, 3] }
+    }
+}
+
+impl Sizes {
+    /// Some are too large to be sealed in one pass. Each of those costs as much as a whole run.
+    pub fn large() -> Self {
+        Self { percent: 15, pieces: vec![0, 1, 2, 33, 129, 129, 161, 321] }
+    }
 }
 
 impl Outputs {
     /// Some tasks leave files, which nobody syncs.
     pub(super) fn run_task(&mut self, job: JobId, may_write: bool, dice: &mut Dice) {
         self.started.insert(job);
-        if may_write && dice.percent(20) {
-            let (count, is_whole) = (dice.pick(&[1, 1, 2, 4, 5, 7, 14]), dice.percent(80));
+        if may_write && dice.percent(self.sizes.percent) {
+            let len = u64::from(dice.pick(&self.sizes.pieces)) * PIECE_BYTES as u64;
+            let (count, is_whole) = (Shape { len }.chunks().max(1), dice.percent(80));
             let mut chunk = || Hash::of(&dice.u64().to_be_bytes());
             let chunks = Vec::from_iter((0..count).map(|_| chunk()));
             let folder =
-                Folder { chunks, undeliverable: (!is_whole).then(chunk), ..Folder::default() };
+                Folder { len, chunks, undeliverable: (!is_whole).then(chunk), ..Folder::default() };
             self.custody.note_written(job, folder.contents());
             self.folders.insert(job, folder);
         }
@@ -100,20 +129,6 @@ impl Outputs {
         self.folders.entry(job).and_modify(|it| (it.is_aside, it.is_synced) = (true, true));
     }
 
-    pub(super) fn has_whole(&self, blob: BlobId) -> bool {
-        self.sealed.get(&blob).is_some_and(|(held, count)| held.len() == *count)
-    }
-
-    pub(super) fn retain_blobs(&mut self, keep: impl Fn(&BlobId) -> bool) {
-        self.sealed.retain(|id, _| keep(id));
-    }
-
-    pub(super) fn restore_strays(&mut self, live: &HashSet<BlobId>) {
-        for (job, blobs) in self.open.clone() {
-            blobs.iter().filter(|it| !live.contains(&it.id)).for_each(|it| self.restore(job, it));
-        }
-    }
-
     pub(super) fn lose_power(&mut self, dice: &mut Dice) {
         self.started.retain(|_| dice.percent(90));
         self.folders.retain(|_, folder| {
@@ -137,20 +152,38 @@ impl Outputs {
         }
     }
 
-    fn restore(&mut self, job: JobId, blob: &Blob) {
-        let held = self.held(blob);
-        if (0..LISTING_CHUNKS).all(|chunk| held.contains(&chunk)) {
+    fn restore(&mut self, job: JobId, blob: &Blob, shelf: &Shelf) -> io::Result<()> {
+        let held = rescan(blob, shelf)?;
+        if (0..listing_chunks(blob)).all(|chunk| held.contains(&chunk)) {
             let chunks = vec![HOLE; blob.chunks.len()];
-            let anew = Folder { chunks, is_aside: true, ..Folder::default() };
+            let anew = Folder { len: blob.len, chunks, is_aside: true, ..Folder::default() };
             let folder = self.folders.entry(job).or_insert(anew);
             held.iter().for_each(|&at| folder.chunks[at as usize] = blob.chunks[at as usize]);
             folder.is_synced = true;
         }
+        self.released.remove(&job);
+        Ok(())
     }
+}
 
-    fn held(&self, blob: &Blob) -> BTreeSet<u32> {
-        self.sealed.get(&blob.id).map(|(held, _)| held.clone()).unwrap_or_default()
-    }
+fn listing_chunks(blob: &Blob) -> u32 {
+    LISTING_CHUNKS.min(blob.chunks.len() as u32)
+}
+
+fn whole_chunks(blob: &Blob, held: &Pieces) -> BTreeSet<u32> {
+    let shape = Shape { len: blob.len };
+    (0..shape.chunks()).filter(|&chunk| covers(held, shape.pieces_of(chunk))).collect()
+}
+
+fn rescan(blob: &Blob, shelf: &Shelf) -> io::Result<BTreeSet<u32>> {
+    let count = Shape { len: blob.len }.pieces();
+    Ok(whole_chunks(blob, &shelf.to_seal(blob.id, count).rescan(count)?))
+}
+
+fn seal_chunk(blob: &Blob, chunk: u32, shelf: &Shelf) -> io::Result<()> {
+    let shape = Shape { len: blob.len };
+    let pieces = Vec::from_iter(shape.pieces_of(chunk).map(|at| (at, bulk::piece(blob, at))));
+    shelf.to_seal(blob.id, shape.pieces()).write(shape.pieces(), &pieces).map(drop)
 }
 
 impl Folder {
@@ -158,17 +191,13 @@ impl Folder {
         self.chunks.iter().copied().chain(self.undeliverable)
     }
 
-    fn len(&self) -> u64 {
-        (self.chunks.len() * CHUNK_BYTES) as u64
-    }
-
     fn payload(&self, key: Secret) -> Payload {
-        match self.chunks[..] {
-            [only] => archive::inline(&only.0, &[]).expect("it is small"),
+        match self.len {
+            0 => archive::inline(&self.chunks[0].0, &[]).expect("it is small"),
             _ => Payload::Blob(Blob {
                 id: blob_id(&key),
                 key,
-                len: self.len(),
+                len: self.len,
                 chunks: self.chunks.clone(),
             }),
         }
@@ -189,6 +218,7 @@ impl JobDisk<'_> {
 
     fn make_holes(&self, chunks: Range<u32>) -> io::Result<()> {
         self.read(|disk| {
+            disk.released.insert(self.job);
             let all = disk.folders.get_mut(&self.job).into_iter().flat_map(|it| &mut it.chunks);
             all.take(chunks.end as usize)
                 .skip(chunks.start as usize)
@@ -202,7 +232,7 @@ impl OutputDisk for JobDisk<'_> {
     fn survey(&self, _: u64) -> io::Result<Option<Survey>> {
         let survey = |folder: &Folder| Survey {
             excerpt: None,
-            len: folder.len(),
+            len: folder.len,
             inline: Some(folder.payload(Secret([0; 32]))).filter(|it| it.blob().is_none()),
             note: folder.undeliverable.map(|_| "not delivered: a FIFO".into()),
             is_whole: folder.undeliverable.is_none(),
@@ -213,10 +243,9 @@ impl OutputDisk for JobDisk<'_> {
     fn seal_all(&self, key: Secret) -> io::Result<Blob> {
         self.write(|disk| {
             let blob = disk.folders.get(&self.job)?.payload(key).blob()?.clone();
-            let count = blob.chunks.len();
-            disk.sealed.insert(blob.id, ((0..count as u32).collect(), count));
-            Some(blob)
-        })
+            let mut chunks = 0..blob.chunks.len() as u32;
+            Some(chunks.try_for_each(|chunk| seal_chunk(&blob, chunk, self.shelf)).map(|()| blob))
+        })?
     }
 
     fn hash(&self) -> io::Result<Vec<Hash>> {
@@ -226,22 +255,22 @@ impl OutputDisk for JobDisk<'_> {
     fn open(&self, blob: &Blob, _: u64) -> io::Result<Opened> {
         self.read(|disk| {
             disk.open.entry(self.job).or_default().push(blob.clone());
-            let held = disk.held(blob);
-            let missing = (0..blob.chunks.len() as u32).filter(|it| !held.contains(it)).collect();
-            Some(Opened { missing, listing_chunks: LISTING_CHUNKS })
-        })
+            Some(rescan(blob, self.shelf).map(|held| Opened {
+                missing: (0..blob.chunks.len() as u32).filter(|it| !held.contains(it)).collect(),
+                listing_chunks: listing_chunks(blob),
+            }))
+        })?
     }
 
     fn seal(&self, chunk: u32) -> io::Result<bool> {
         self.write(|disk| {
             let (blob, at) = (disk.open.get(&self.job)?.last()?, chunk as usize);
             let found = disk.folders.get(&self.job).and_then(|folder| folder.chunks.get(at));
-            let is_same = found == Some(&blob.chunks[at]);
-            let (held, _) =
-                disk.sealed.entry(blob.id).or_insert((BTreeSet::new(), blob.chunks.len()));
-            held.extend(is_same.then_some(chunk));
-            Some(is_same)
-        })
+            Some(match found == Some(&blob.chunks[at]) {
+                true => seal_chunk(blob, chunk, self.shelf).map(|()| true),
+                false => Ok(false),
+            })
+        })?
     }
 
     fn release(&self, chunks: Range<u32>) -> io::Result<()> {
@@ -249,10 +278,7 @@ impl OutputDisk for JobDisk<'_> {
     }
 
     fn restore(&self, blob: &Blob) -> io::Result<()> {
-        self.write(|disk| {
-            disk.restore(self.job, blob);
-            Some(())
-        })
+        self.write(|disk| Some(disk.restore(self.job, blob, self.shelf)))?
     }
 
     fn prune(&self, blob: &Blob) -> io::Result<()> {
@@ -268,6 +294,51 @@ impl OutputDisk for JobDisk<'_> {
 }
 
 impl World {
+    pub fn set_output_sizes(&mut self, sizes: Sizes) {
+        self.copies.iter_mut().flatten().for_each(|copy| copy.site.outputs.sizes = sizes.clone());
+        self.output_sizes = sizes;
+    }
+
+    pub(super) fn operate_on_output(&mut self, copy: usize, effect: Effect) -> Result<(), Error> {
+        let Copy { site, process: Some(process), .. } = self.copy(copy) else { return Ok(()) };
+        let outputs = &mut site.outputs;
+        match effect {
+            Effect::Pack { job, op, .. } => {
+                let delay = self.dice.millis(1, 30);
+                self.schedule(Who::Copy(copy), delay, Input::DiskOp(job, op.into()));
+            }
+            Effect::Discard(proof) => {
+                outputs.discard(proof.job());
+                self.spring(copy, Trap::DiskOp);
+            }
+            Effect::Rescue(job) => outputs.set_aside(job),
+            Effect::ReadLog { session, job, stream, offset, blob } => {
+                process.worker.handle_log(session, (job, stream, offset), Vec::new());
+                if blob.is_none() && outputs.released.contains(&job) {
+                    let what = format!("the log of job {job:?} was read from a file with holes");
+                    self.checker.fail(Promise::Truth, what);
+                }
+            }
+            Effect::RestoreStrays(live) => {
+                let mut restored = Vec::new();
+                for (job, blobs) in outputs.open.clone() {
+                    for blob in blobs.iter().filter(|blob| !live.contains(&blob.id)) {
+                        let result = outputs.restore(job, blob, &process.store.shelf);
+                        restored.extend(result.map(|()| blob.id));
+                    }
+                }
+                restored.into_iter().for_each(|blob| self.call_store(copy, Call::Forget(blob)));
+            }
+            Effect::Sweep { blobs } => {
+                let unproven = process.worker.handle_leftovers(outputs.leftovers())?;
+                unproven.into_iter().for_each(|job| outputs.set_aside(job));
+                self.call_store(copy, Call::Sweep(blobs));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
     /// The answer takes a while too, so a crash can come on either side of the work.
     pub(super) fn perform_disk_op(&mut self, copy: usize, job: JobId, op: DiskOp) {
         let who = Who::Copy(copy);
@@ -282,13 +353,14 @@ impl World {
             DiskOp::SetAside => "output: set aside",
             _ => "output: other disk operations",
         });
-        let site = &mut self.copy(copy).site;
+        let Copy { site, process: Some(process), .. } = self.copy(copy) else { return };
         if tampering {
             site.outputs.tamper(job, with);
         }
-        let is_full = site.disk.free_bytes().is_ok_and(|free| free < CHUNK_BYTES as u64);
-        let tried =
-            op.perform(&JobDisk { job, outputs: (&mut site.outputs).into(), is_full, fails });
+        let is_full = site.disk.free_bytes().is_ok_and(|free| free < 8 * PIECE_BYTES as u64);
+        let (outputs, shelf) = ((&mut site.outputs).into(), &process.store.shelf);
+        let tried = op.perform(&JobDisk { job, outputs, shelf, is_full, fails });
+        self.wake_store(copy);
         tracing::debug!("{job:?}: {tried:?}");
         self.spring(copy, Trap::DiskOp);
         let delay = self.dice.millis(1, 30);
@@ -297,21 +369,23 @@ impl World {
 
     pub(super) fn check_custody(&mut self) {
         for copy in self.copies.iter_mut().flatten() {
-            let Outputs { custody, folders, open, sealed, .. } = &mut copy.site.outputs;
+            let mut custody = std::mem::take(&mut copy.site.outputs.custody);
+            let Outputs { folders, open, .. } = &copy.site.outputs;
             let in_folder = |job, chunk| {
                 folders.get(&job).is_some_and(|it| it.contents().any(|it| it == chunk))
             };
             // A copy that has been fenced restores these when it next starts.
             let in_blob = |job, chunk| {
                 let has = |blob: &Blob| {
-                    let mut held = sealed.get(&blob.id).into_iter().flat_map(|(held, _)| held);
-                    held.any(|&at| blob.chunks[at as usize] == chunk)
+                    let held = whole_chunks(blob, &copy.site.durable(blob.id).held());
+                    held.iter().any(|&at| blob.chunks[at as usize] == chunk)
                 };
                 open.get(&job).is_some_and(|blobs| blobs.iter().any(has))
             };
             custody.check(&mut self.checker, |job, chunk| {
                 in_folder(job, chunk) || in_blob(job, chunk)
             });
+            copy.site.outputs.custody = custody;
         }
     }
 }

@@ -5,10 +5,11 @@ use super::{
     handover::Handovers,
     instrument::{Runner, Task},
     output::Outputs,
+    worker_blobs::Store,
 };
 use crate::{Promise, checker::Informed, dice::Dice};
 use sealrun_journal::{Finder, Phase, Repair, Settings};
-use sealrun_protocol::{Address, BlobId, JobId, Now, route::LinkCommand};
+use sealrun_protocol::{Address, JobId, Now, route::LinkCommand};
 use sealrun_runner::SupervisorId;
 use sealrun_storage::fake::FakeDisk;
 use sealrun_worker::{
@@ -16,17 +17,11 @@ use sealrun_worker::{
     machine::{Effect, Error, Status, Worker},
     unseal_recovery,
 };
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    iter,
-    time::Duration,
-};
+use std::{collections::BTreeMap, iter, time::Duration};
 
 /// A worker's folder.
 pub struct Site {
     pub disk: FakeDisk,
-    /// Uploads.
-    pub blobs: BTreeSet<BlobId>,
     pub outputs: Outputs,
     pub(super) handovers: Handovers,
     /// False on an empty disk, until the owner has fetched them from a mirror.
@@ -46,6 +41,7 @@ pub struct Copy {
 pub(super) struct Process {
     pub worker: Worker<FakeDisk>,
     pub runner: Runner,
+    pub store: Store,
     has_served: bool,
     stopping: bool,
 }
@@ -63,7 +59,6 @@ impl Site {
     pub fn new(settings: String) -> Self {
         Self {
             disk: FakeDisk::new(),
-            blobs: BTreeSet::new(),
             outputs: Outputs::default(),
             handovers: Handovers::default(),
             has_keys: true,
@@ -79,7 +74,6 @@ impl Site {
     pub fn copy(&self) -> Self {
         Self {
             disk: self.disk.copy(),
-            blobs: self.blobs.clone(),
             outputs: self.outputs.clone(),
             handovers: self.handovers.clone(),
             settings: self.settings.clone(),
@@ -111,7 +105,8 @@ impl Copy {
 
 impl World {
     /// Puts this folder on that machine, in place of whatever it had.
-    pub fn install(&mut self, copy: usize, site: Site) {
+    pub fn install(&mut self, copy: usize, mut site: Site) {
+        site.outputs.sizes = self.output_sizes.clone();
         self.stop(Who::Copy(copy), Stop::PowerLoss);
         if !site.has_keys {
             self.boot_later(Who::Finder, 500);
@@ -209,12 +204,13 @@ impl World {
             Settings { reserve_bytes: 16 << 10, segment_bytes: 16 << 10, ..Settings::default() };
         let (disk, now) = (site.disk.clone(), self.clock(Who::Copy(copy)));
         let owner = (self.clients[0].user.address(), Some(self.clients[0].user.public().clone()));
+        let store = Store::new(self.worker.clone(), &disk, &mut self.dice, now.tick);
         match Worker::open(disk, journal, self.worker.clone(), config, owner, self.dice.rng(), now)
         {
             Ok(mut worker) => {
                 worker.set_supervisor(id);
                 self.copy(copy).process =
-                    Some(Process { worker, runner, has_served: false, stopping: false });
+                    Some(Process { worker, runner, store, has_served: false, stopping: false });
                 if recovering {
                     self.stop_gently(copy);
                 }

@@ -1,0 +1,199 @@
+//! The worker's blob manager on its fake disk.
+
+use super::{Input, Site, Trap, Who, World, bulk};
+use crate::dice::Dice;
+use sealrun_protocol::{
+    BlobId, Identity,
+    blob::{Shape, runs},
+    job::Blob,
+    route::LinkEvent,
+};
+use sealrun_storage::fake::FakeDisk;
+use sealrun_transfer::{answer::ReadPieces, stored::Stored};
+use sealrun_worker::{
+    blobs::{Call, Check, Event, Manager, Operation, Output, Shelf, Unpack},
+    machine::{Effect, Error},
+};
+use std::{
+    io, iter,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
+
+const BLOBS: &str = "blobs";
+
+pub struct Store {
+    manager: Manager,
+    pub shelf: Shelf,
+    events: mpsc::Receiver<Event>,
+    timer: Option<Duration>,
+}
+
+pub enum Work {
+    Advance,
+    Timer,
+    Disk(Operation),
+    Unpack(Unpack, Option<Arc<Stored>>),
+    /// A client offers the inputs of its requests that have no answer yet.
+    Offer,
+}
+
+impl Store {
+    pub fn new(identity: Arc<Identity>, disk: &FakeDisk, dice: &mut Dice, now: Duration) -> Self {
+        let (sender, events) = mpsc::channel();
+        let shelf = Shelf::new(disk.folder(BLOBS), move |event| drop(sender.send(event)));
+        let manager = Manager::new(identity, shelf.clone(), check, dice.rng(), now);
+        Self { manager, shelf, events, timer: None }
+    }
+}
+
+impl Site {
+    /// The blob as a loss of power would leave it.
+    pub fn durable(&self, blob: BlobId) -> Arc<Stored> {
+        Stored::in_folder(self.disk.durable_folders().folder(BLOBS), blob, |_| {})
+    }
+}
+
+fn check(blob: &Blob) -> Check {
+    let blob = blob.clone();
+    Arc::new(move |pieces| {
+        let bad = pieces.iter().filter(|(index, sealed)| !bulk::is_genuine(&blob, *index, sealed));
+        Ok(bad.map(|&(index, _)| index).collect())
+    })
+}
+
+impl World {
+    /// Carries out an effect on blobs or on tasks' output.
+    pub(super) fn operate_on_blobs(&mut self, copy: usize, effect: Effect) -> Result<(), Error> {
+        let call = match effect {
+            Effect::SetMirrors(members, former) => Call::SetMirrors(members, former),
+            Effect::Keep(purpose, blob) => Call::Keep(purpose, blob),
+            Effect::Expect(job, blob) => {
+                self.begin_upload(job, blob.clone());
+                Call::Expect(job, blob)
+            }
+            Effect::Unpack(job, payload) => {
+                Call::Unpack(Unpack { job, payload, dest: "in".into() })
+            }
+            Effect::Park(blob) => Call::Park(blob),
+            Effect::SetReaders(blob, readers) => Call::SetReaders(blob, readers),
+            Effect::ConfirmReaders(number) => Call::ConfirmReaders(number),
+            Effect::Push(blob, client) => Call::Push(blob, client),
+            Effect::Delivered(blob) => Call::Delivered(blob),
+            Effect::Forget(blob) => {
+                self.checker.note_forgotten(blob, self.now);
+                Call::Forget(blob)
+            }
+            Effect::Blobs(call) => call,
+            effect => return self.operate_on_output(copy, effect),
+        };
+        self.call_store(copy, call);
+        Ok(())
+    }
+
+    /// As in the shell, the manager takes it up a moment later.
+    pub(super) fn call_store(&mut self, copy: usize, call: Call) {
+        if let Some(process) = self.process(copy) {
+            process.store.shelf.tell(Event::Call(call));
+            self.wake_store(copy);
+        }
+    }
+
+    pub(super) fn wake_store(&mut self, copy: usize) {
+        let delay = self.dice.micros(10, 500);
+        self.schedule_work(Who::Copy(copy), delay, Work::Advance);
+    }
+
+    pub(super) fn handle_store_link(&mut self, copy: usize, event: LinkEvent) {
+        let now = self.clock(Who::Copy(copy)).tick;
+        if let Some(process) = self.process(copy) {
+            process.store.manager.handle_link(event, now);
+            self.advance_store(copy);
+        }
+    }
+
+    pub(super) fn do_blob_work(&mut self, who: Who, work: Work) {
+        let copy = match who {
+            Who::Copy(copy) => copy,
+            Who::Client(client) => return self.offer_inputs(client),
+            Who::Node(_) | Who::Finder => return,
+        };
+        let (now, is_faulty) = (self.clock(who).tick, self[who].io_errors_until > self.now);
+        let fails = is_faulty && self.dice.percent(30);
+        let Some(store) = self.process(copy).map(|process| &mut process.store) else { return };
+        match work {
+            Work::Timer if store.timer.take_if(|at| *at <= now).is_none() => return,
+            Work::Advance | Work::Timer | Work::Offer => {}
+            Work::Disk(operation) => {
+                operation.perform(&store.shelf);
+                self.spring(copy, Trap::DiskOp);
+            }
+            Work::Unpack(unpack, stored) => {
+                let count = Shape { len: unpack.payload.size() }.pieces();
+                let is_whole = |it: Arc<Stored>| {
+                    runs(0..count).all(|run| it.read(run.clone()).len() == run.len())
+                };
+                let result = match fails {
+                    true => {
+                        sealrun_archive::At::at(Err(io::Error::other("an I/O error")), "inputs")
+                    }
+                    false => Ok(stored.is_none_or(is_whole)),
+                };
+                store.shelf.tell(Event::Unpacked(unpack, result));
+            }
+        }
+        self.advance_store(copy);
+    }
+
+    fn advance_store(&mut self, copy: usize) {
+        let (who, now) = (Who::Copy(copy), self.clock(Who::Copy(copy)).tick);
+        let Some(process) = self.process(copy) else { return };
+        let Store { manager, events, timer, .. } = &mut process.store;
+        events.try_iter().for_each(|event| manager.handle(event, now));
+        manager.advance(now);
+        let outputs = Vec::from_iter(iter::from_fn(|| manager.poll_output(now)));
+        let at = manager.poll_timeout().map(|at| at.max(now + Duration::from_micros(50)));
+        let (at, needs_link) =
+            (at.filter(|&at| timer.is_none_or(|it| at < it)), manager.needs_link());
+        *timer = at.or(*timer);
+        if let Some(at) = at {
+            self.schedule_work(who, at - now, Work::Timer);
+        }
+        if needs_link {
+            self.open_bulk(who);
+        }
+        for output in outputs {
+            // An event may stop the worker.
+            if self[who].process != 0 {
+                self.carry_out(copy, output);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, copy: usize, output: Output) {
+        let who = Who::Copy(copy);
+        let slowest = if self[who].slow_disk_until > self.now { 1000 } else { 20 };
+        let commands = match output {
+            Output::Worker(event) => {
+                tracing::debug!("its blobs say {event:?}");
+                return self.step_worker(copy, |worker, now| worker.handle_blob_event(event, now));
+            }
+            Output::Disk(operation) => {
+                let delay = self.dice.millis(1, slowest);
+                return self.schedule_work(who, delay, Work::Disk(operation));
+            }
+            Output::Unpack(unpack, stored) => {
+                let delay = self.dice.millis(1, 200);
+                return self.schedule_work(who, delay, Work::Unpack(unpack, stored));
+            }
+            Output::Send(command) => vec![command],
+            Output::Dispatch(outgoing) => outgoing.read().into_iter().map(|it| it.seal()).collect(),
+            Output::Answer(answer) => answer.flatten().collect(),
+        };
+        commands.into_iter().for_each(|command| self.send_bulk(who, command));
+    }
+
+    pub(super) fn schedule_work(&mut self, who: Who, delay: Duration, work: Work) {
+        self.schedule(who, delay, Input::Blob(Box::new(work)));
+    }
+}
