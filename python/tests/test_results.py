@@ -1,10 +1,11 @@
 """Files in, files and logs out, and proofs."""
 
 import os
+import time
 from pathlib import Path
 
 import pytest
-from conftest import Script, cut_off
+from conftest import Cluster, Script, cut_off
 
 import sealrun
 
@@ -112,3 +113,23 @@ def test_questions_send_no_request(home: Path, script: Script, tmp_path: Path) -
 def test_a_note_on_a_success_is_warned_of(client: sealrun.Client, script: Script) -> None:
     with pytest.warns(sealrun.ResultWarning, match="outside.dat"):
         client.run("lab", "script", script(f"ln -s {script.counter} outside.dat"))
+
+
+def test_a_large_result_in_memory_is_not_collected(
+    client: sealrun.Client, cluster: Cluster, script: Script
+) -> None:
+    large = client.run("lab", "script", script("seq 12000; seq 12000 >&2"), key="large")
+    assert large.stdout and large.stderr and not large.files
+    small = client.run("lab", "script", script("seq 3"), key="small")
+    deadline = time.monotonic() + 30
+    while small.job in (
+        kept := cluster.cli("worker", "kept", "--json", "--dir", cluster.worker_dir)
+    ):
+        assert time.monotonic() < deadline, "the home keeps a small one"
+    assert large.job in kept
+
+
+def test_workers_are_asked_whether_they_are_online(client: sealrun.Client, home: Path) -> None:
+    assert [worker.online for worker in client.workers()] == [True]
+    with cut_off(home) as offline:
+        assert [worker.online for worker in offline.workers()] == [False]
