@@ -15,6 +15,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot reach every node. If one is gone for good, run `sealrun relay forget`."
+      - alert: SealrunMirrorHasNoVote
+        expr: sealrun_mirror_has_vote == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The new disk of {{ $labels.instance }} has not merged from every node. Replace no other disk."
       - alert: SealrunRelayCertificateExpiring
         expr: sealrun_relay_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: { severity: warning }

@@ -324,3 +324,16 @@ tests:
             exp_annotations:
               summary: "A job on bad was interrupted, and will not run again. Check the instrument."
       - { eval_time: 260m, alertname: SealrunWorkerJobInterrupted }
+
+  - name: a new disk that cannot reach every node
+    interval: 1m
+    input_series:
+      - { series: 'sealrun_mirror_has_vote{instance="bad"}', values: 0x10 }
+      - { series: 'sealrun_mirror_has_vote{instance="good"}', values: 0 1x9 }
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: SealrunMirrorHasNoVote
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: bad }
+            exp_annotations:
+              summary: "The new disk of bad has not merged from every node. Replace no other disk."

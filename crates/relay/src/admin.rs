@@ -274,6 +274,7 @@ fn status(report: &Report) -> Result<(), Error> {
         });
         let status = json!({
             "draining": draining,
+            "may_lose_a_disk": store.may_lose_a_disk(),
             "peers": peers.collect::<Vec<_>>(),
             "institutes": institutes_json(&policy),
             "blocked": blocked.collect::<Vec<_>>(),
@@ -281,12 +282,20 @@ fn status(report: &Report) -> Result<(), Error> {
         return Ok(writeln!(out, "{status}")?);
     }
     writeln!(out, "this node  {}", if draining { "draining" } else { "in service" })?;
+    writeln!(out, "disks      {}", disks_advice(store.may_lose_a_disk()))?;
     for known in &peers {
         let note = if known.draining { "  draining" } else { "" };
         writeln!(out, "peer       {}  mirror {}{note}", known.url, known.mirror.address())?;
     }
     print_institutes(&policy)?;
     Ok(blocked.into_iter().try_for_each(|address| writeln!(out, "blocked    {address}"))?)
+}
+
+pub(crate) fn disks_advice(may_lose_a_disk: bool) -> &'static str {
+    match may_lose_a_disk {
+        true => "the next one can go: every node has merged the others' rosters and rules",
+        false => "replace none yet: a node is away or still merging, or this is the only one",
+    }
 }
 
 fn print_institutes(policy: &Policy) -> io::Result<()> {

@@ -118,6 +118,11 @@ async fn respond(shared: &Shared, request: &Request<Incoming>, path: Path) -> Re
     }
     match request.uri().path() {
         "/healthz" => text(StatusCode::OK, "ok\n"),
+        "/healthz/disks" => {
+            let may = shared.may_lose_a_disk();
+            let status = if may { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+            text(status, &format!("{}\n", crate::admin::disks_advice(may)))
+        }
         "/readyz" if shared.hub.with(|router, now| router.is_ready(now)) => {
             text(StatusCode::OK, "ready\n")
         }

@@ -75,6 +75,7 @@ impl Persister {
                 self.save_membership(),
                 self.save_keys(),
                 if round % ROUNDS_PER_AUDIT == 0 || last { self.audit_storage() } else { Ok(()) },
+                if round % ROUNDS_PER_AUDIT == 0 || last { self.mark_level(last) } else { Ok(()) },
                 self.save_usage(round % ROUNDS_PER_USAGE_SAVE == 0 || last),
             ];
             let failures = results.iter().filter(|result| result.is_err()).count();
@@ -106,6 +107,11 @@ impl Persister {
         })?;
         self.policy_mark = mark;
         Ok(())
+    }
+
+    fn mark_level(&self, is_stopping: bool) -> Result<(), Error> {
+        let has_rules = self.shared.hub.with(|router, _| *router.policy() == self.policy);
+        self.store.set_may_lose_a_disk(self.shared.may_lose_a_disk() && has_rules && !is_stopping)
     }
 
     fn save_membership(&mut self) -> Result<(), Error> {

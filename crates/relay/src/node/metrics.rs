@@ -60,6 +60,7 @@ fn register_router(shared: &Shared, registry: &mut Registry) {
         ("directory_keys", "Public keys in the directory", levels.keys),
         ("draining", "1 while the node is being drained", levels.draining.into()),
         ("busy", "1 while the node asks its parties for patience", levels.busy.into()),
+        ("may_lose_a_disk", "1 once the next disk can go", shared.may_lose_a_disk().into()),
         (
             "laggards",
             "Other nodes, or its own mirror, that are far slower than the rest",
@@ -133,6 +134,7 @@ fn register_mirror(mirror: &sealrun_mirror::Handle, registry: &mut Registry) {
         ("live_bytes", "Entries that are still needed", stats.live_bytes),
         ("disk_bytes", "The store's files", stats.disk_bytes),
         ("free_bytes", "Room left on the disk", stats.free_bytes),
+        ("has_vote", "0 until a new disk has merged the others' rosters", stats.has_vote.into()),
         ("size_bytes", "The whole disk", disk.size_bytes),
         ("room_bytes", "Free, and neither promised nor kept in reserve", disk.room_bytes),
         ("blob_bytes", "Large results and inputs", disk.blob_bytes),

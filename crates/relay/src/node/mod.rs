@@ -174,6 +174,13 @@ impl Node {
 }
 
 impl Shared {
+    /// A peer's rules come before the news of its mirror, so the mirror's word covers them too.
+    fn may_lose_a_disk(&self) -> bool {
+        let Gauges { peers, peers_up, .. } = self.hub.with(|router, now| router.gauges(now));
+        peers_up == peers
+            && lock(&self.mirror).as_ref().is_some_and(|it| it.stats().may_lose_a_disk)
+    }
+
     /// Other nodes are let in without a secret only where anybody is let in anyway.
     fn cluster_key(&self) -> Option<ClusterKey> {
         let needs_none = || self.local && self.hub.with(|router, _| router.is_open());

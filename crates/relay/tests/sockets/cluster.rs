@@ -104,3 +104,19 @@ async fn commands_queued_before_closing_still_leave() {
     assert_eq!(worker.delivery().await.head, "last words");
     until(|| relay.parties() == 1).await;
 }
+
+#[tokio::test]
+async fn the_host_is_told_when_the_next_disk_can_go() {
+    let [first, _second, third] = cluster::<3>().await;
+    let store = sealrun_relay::store::Store::open(first.dir.path()).unwrap();
+    until_shown(&first, "/healthz/disks", "200 OK").await;
+    until_shown(&first, "/metrics", "sealrun_relay_may_lose_a_disk 1").await;
+    until(|| store.may_lose_a_disk()).await;
+
+    drop(third);
+    until_shown(&first, "/healthz/disks", "503").await;
+    until(|| !store.may_lose_a_disk()).await;
+    let new = Relay::start(&[first.url()]).await;
+    until_shown(&new, "/metrics", "sealrun_relay_peers_up 2").await;
+    until_shown(&new, "/metrics", "sealrun_mirror_has_vote 0").await;
+}
