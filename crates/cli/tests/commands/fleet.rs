@@ -234,6 +234,19 @@ fn an_existing_worker_joins_and_keeps_its_users_keys_and_results() {
 }
 
 #[test]
+fn a_removed_administrators_tickets_are_withdrawn_and_named_and_the_last_one_is_warned() {
+    let lab = Lab::start();
+    lab.run("fleet init core").exits(0).says("second administrator");
+    lab.admit("bob", "");
+    lab.change("owner", "admin bob");
+    let spare = lab.run("fleet invite carol").line();
+    lab.run("fleet enrol seq").line();
+    let said = lab.change("bob", "revoke admin --json").says("second administrator").json();
+    assert_eq!(said["withdrawn"], json!(["carol", "seq"]));
+    lab.run_as("finder", &format!("join {spare}")).exits(1).says("withdrawn");
+}
+
+#[test]
 fn a_second_administrator_revokes_a_lost_laptop_and_can_then_rebuild_its_workers() {
     let lab = fleet();
     let mut worker = lab.enrol("seq");

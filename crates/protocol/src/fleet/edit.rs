@@ -117,7 +117,7 @@ impl Edit {
             return Err(EditError::PersonExists(name.into()));
         }
         self.remove(|fact| matches!(fact, Fact::Revoked(revoked) if revoked == name));
-        let is_new = replaces.is_none() && self.live(Kind::Person, name).is_err();
+        let is_new = self.named(Kind::Person, name).next().is_none();
         let ticket = self.admit(Kind::Person, name, *ttl_ms, replaces)?;
         if is_new || !groups.is_empty() {
             self.remove_access(name);
