@@ -1,6 +1,7 @@
 //! Judges a run by what users signed and received, and by what the instrument did. It never looks
 //! inside a worker, a mirror or a disk.
 
+use crate::truth::Facts;
 use sealrun_protocol::{
     Address, BlobId, Hash, JobId, KeyProof, codec,
     job::{KeyScope, Outcome, Payload, Request, State, Statement, Verdict},
@@ -82,6 +83,7 @@ struct Job {
     /// Its outcome was not committed before this, in true time.
     open_at: Duration,
     spawns: u32,
+    facts: Facts,
     /// How the task ended, and the hash of what it left.
     exit: Option<(i32, Hash)>,
     receipt: Option<Hash>,
@@ -144,6 +146,7 @@ impl Checker {
             forbidden,
             open_at: now,
             spawns: 0,
+            facts: Facts::default(),
             exit: None,
             receipt: None,
             outcome: None,
@@ -194,6 +197,10 @@ impl Checker {
     /// This job's task has exited or been cancelled. `None` says that the owner has resumed.
     pub fn note_instrument_clear(&mut self, of: Option<JobId>) {
         self.in_instrument.take_if(|job| of.is_none_or(|of| of == *job));
+    }
+
+    pub fn note_facts(&mut self, id: JobId, note: impl FnOnce(&mut Facts)) {
+        self.jobs.get_mut(&id).map(|job| &mut job.facts).map(note);
     }
 
     pub fn note_exit(&mut self, id: JobId, code: i32, output: &Payload, now: Duration) {
@@ -259,6 +266,9 @@ impl Checker {
         now: Duration,
     ) -> Result<(), (Promise, &'static str)> {
         let job = self.jobs.get_mut(&statement.job).expect("checked by the caller");
+        if let Some(why) = job.facts.refute(&statement.verdict, job.spawns) {
+            return Err((Promise::Truth, why));
+        }
         match &statement.verdict {
             Verdict::Accepted => {
                 self.worker_time_ms = self.worker_time_ms.max(statement.time_ms);
@@ -379,8 +389,6 @@ impl Job {
             Some((Promise::P6, "failed because its confirmed inputs were deleted"))
         } else if outcome.started == Some(false) && self.spawns > 0 {
             Some((Promise::P1, "ran, and its outcome says that it did not"))
-        } else if outcome.started == Some(true) && self.spawns == 0 {
-            Some((Promise::P2, "never ran, and its outcome says that it started"))
         } else if outcome.exit_code.is_some_and(|code| Some(code) != self.exit.map(|it| it.0)) {
             Some((Promise::P2, "has an exit code that its process did not have"))
         } else if (told.is_some() || outcome.state == State::Succeeded)

@@ -8,6 +8,7 @@ mod checker;
 mod custody;
 mod dice;
 mod story;
+mod truth;
 mod world;
 
 pub use checker::{Promise, Violation};

@@ -4,8 +4,6 @@
 #[allow(dead_code)]
 pub mod bulk;
 mod client;
-mod handover;
-mod instrument;
 mod liar;
 mod mailbox;
 #[allow(dead_code)]
@@ -13,6 +11,7 @@ pub mod mirror_blobs;
 mod net;
 mod node;
 mod output;
+mod runner;
 mod uploads;
 mod worker;
 mod worker_blobs;
@@ -91,6 +90,7 @@ pub struct World {
     grant_changes: u64,
     machines: [Machine; MACHINES],
     net: net::Net,
+    shims: runner::Shims,
     queue: BTreeMap<(Duration, u64), (Who, u64, Input)>,
     events: u64,
     processes: u64,
@@ -142,7 +142,9 @@ enum Input {
     /// Comes from no connection: a replay, or a liar's answer.
     Event(Box<LinkEvent>),
     Dial(Dial),
-    Finished(JobId),
+    Runner(runner::Event),
+    /// A step of a shim, which needs no process of its worker.
+    Shim(sealrun_runner::ShimId, u64),
     DiskOp(JobId, Box<DiskOp>),
     Tried(JobId, Box<Tried>),
     Blob(Box<worker_blobs::Work>),
@@ -176,6 +178,7 @@ impl World {
             grant_changes: 0,
             machines: Default::default(),
             net: Default::default(),
+            shims: Default::default(),
             queue: BTreeMap::new(),
             events: 0,
             processes: 0,
@@ -203,7 +206,9 @@ impl World {
             self.now = self.now.max(at);
             if self[who].paused_until > self.now {
                 self.enqueue(self[who].paused_until, (who, process, input));
-            } else if process == self[who].process || matches!(input, Input::Message(..)) {
+            } else if process == self[who].process
+                || matches!(input, Input::Message(..) | Input::Shim(..))
+            {
                 WHEREABOUTS.set((self.now, Some(who)));
                 self.mix(self.now.as_micros() as u64 ^ who.index() as u64);
                 self.dispatch(who, input);
@@ -257,12 +262,7 @@ impl World {
             (self[who].process, self[who].paused_until) = (0, Duration::ZERO);
             match who {
                 Who::Node(node) => self.nodes[node].stop(),
-                Who::Copy(copy) => {
-                    let survive = self.dice.percent(self.supervisors_survive_percent);
-                    self.copies[copy]
-                        .iter_mut()
-                        .for_each(|it| it.stop(how, survive, &mut self.dice))
-                }
+                Who::Copy(copy) => self.stop_copy(copy, how),
                 Who::Client(client) => self.clients[client].stop(how, &mut self.dice),
                 Who::Finder => self.finder = None,
             }
@@ -320,7 +320,8 @@ impl World {
                 self.copy(copy).site.disk.finish_syncs_through(ticket);
                 self.step_worker(copy, |worker, now| worker.handle_synced(now));
             }
-            (Who::Copy(copy), Input::Finished(job)) => self.finish_task(copy, job),
+            (Who::Copy(copy), Input::Runner(event)) => self.handle_runner_event(copy, event),
+            (_, Input::Shim(shim, step)) => self.step_shim(shim, step),
             (Who::Copy(copy), Input::DiskOp(job, op)) => self.perform_disk_op(copy, job, *op),
             (Who::Copy(copy), Input::Tried(job, tried)) => {
                 self.step_worker(copy, |worker, now| worker.handle_tried(job, *tried, now));

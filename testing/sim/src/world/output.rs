@@ -60,6 +60,10 @@ struct Folder {
     is_aside: bool,
 }
 
+/// All that a task writes, as no fault has touched it.
+#[derive(Default)]
+pub(super) struct Files(Option<Folder>);
+
 /// One job's view of the disk, for one disk operation.
 struct JobDisk<'a> {
     job: JobId,
@@ -83,20 +87,49 @@ impl Sizes {
     }
 }
 
+impl Files {
+    pub(super) fn payload(&self) -> Option<Payload> {
+        self.0.as_ref().map(|folder| folder.payload(Secret([0; 32])))
+    }
+}
+
 impl Outputs {
-    /// Some tasks leave files, which nobody syncs.
-    pub(super) fn run_task(&mut self, job: JobId, may_write: bool, dice: &mut Dice) {
+    /// Some tasks leave files, which nobody syncs. Their last chunk is written at the exit.
+    pub(super) fn run_task(&mut self, job: JobId, may_write: bool, dice: &mut Dice) -> Files {
         self.started.insert(job);
-        if may_write && dice.percent(self.sizes.percent) {
-            let len = u64::from(dice.pick(&self.sizes.pieces)) * PIECE_BYTES as u64;
-            let (count, is_whole) = (Shape { len }.chunks().max(1), dice.percent(80));
-            let mut chunk = || Hash::of(&dice.u64().to_be_bytes());
-            let chunks = Vec::from_iter((0..count).map(|_| chunk()));
-            let folder =
-                Folder { len, chunks, undeliverable: (!is_whole).then(chunk), ..Folder::default() };
-            self.custody.note_written(job, folder.contents());
-            self.folders.insert(job, folder);
+        if !may_write || !dice.percent(self.sizes.percent) {
+            return Files::default();
         }
+        let len = u64::from(dice.pick(&self.sizes.pieces)) * PIECE_BYTES as u64;
+        let (count, is_whole) = (Shape { len }.chunks().max(1), dice.percent(80));
+        let mut chunk = || Hash::of(&dice.u64().to_be_bytes());
+        let chunks = Vec::from_iter((0..count).map(|_| chunk()));
+        let all =
+            Folder { len, chunks, undeliverable: (!is_whole).then(chunk), ..Folder::default() };
+        let mut begun = all.clone();
+        begun.chunks[count as usize - 1] = HOLE;
+        self.put(job, begun);
+        Files(Some(all))
+    }
+
+    /// A restore may have taken away what it wrote before.
+    pub(super) fn finish_task(&mut self, job: JobId, Files(all): &Files) {
+        let Some(all) = all else { return };
+        let empty =
+            || Folder { len: all.len, chunks: vec![HOLE; all.chunks.len()], ..Folder::default() };
+        let mut folder = self.folders.remove(&job).unwrap_or_else(empty);
+        folder.chunks[all.chunks.len() - 1] = all.chunks[all.chunks.len() - 1];
+        self.put(job, folder);
+    }
+
+    pub(super) fn copy_job(&mut self, from: &Self, job: JobId) {
+        let folder = from.folders.get(&job).filter(|it| !it.is_aside);
+        folder.into_iter().for_each(|it| self.put(job, it.clone()));
+    }
+
+    fn put(&mut self, job: JobId, folder: Folder) {
+        self.custody.note_written(job, folder.contents().filter(|&it| it != HOLE));
+        self.folders.insert(job, folder);
     }
 
     /// What a job's folder would deliver, if it has one.

@@ -2,14 +2,13 @@
 
 use super::{
     Input, Stop, Who, World,
-    handover::Handovers,
-    instrument::{Runner, Task},
     output::Outputs,
+    runner::{Handovers, Supervisor},
     worker_blobs::Store,
 };
-use crate::{Promise, checker::Informed, dice::Dice};
+use crate::{Promise, checker::Informed};
 use sealrun_journal::{Finder, Phase, Repair, Settings};
-use sealrun_protocol::{Address, JobId, Now, route::LinkCommand};
+use sealrun_protocol::{Address, Now, route::LinkCommand};
 use sealrun_runner::SupervisorId;
 use sealrun_storage::fake::FakeDisk;
 use sealrun_worker::{
@@ -17,7 +16,7 @@ use sealrun_worker::{
     machine::{Effect, Error, Status, Worker},
     unseal_recovery,
 };
-use std::{collections::BTreeMap, iter, time::Duration};
+use std::{iter, time::Duration};
 
 /// A worker's folder.
 pub struct Site {
@@ -34,13 +33,15 @@ pub struct Copy {
     pub site: Site,
     pub fenced: bool,
     pub(super) process: Option<Process>,
-    /// Tasks that have outlived their worker's process.
-    pub(super) orphans: BTreeMap<JobId, Task>,
+    /// Its owner has stopped it, and does not start it again.
+    pub is_disabled: bool,
+    /// Copies with the same number are folders on one computer.
+    computer: u64,
 }
 
 pub(super) struct Process {
     pub worker: Worker<FakeDisk>,
-    pub runner: Runner,
+    pub supervisor: Supervisor,
     pub store: Store,
     has_served: bool,
     stopping: bool,
@@ -83,23 +84,8 @@ impl Site {
 }
 
 impl Copy {
-    pub(super) fn stop(&mut self, how: Stop, supervisors_survive: bool, dice: &mut Dice) {
-        // A fenced copy kills its own tasks.
-        match self.process.take() {
-            Some(Process { runner, .. })
-                if how == Stop::Kill && !self.fenced && supervisors_survive =>
-            {
-                self.hand_over(runner)
-            }
-            _ => self.orphans.clear(),
-        }
-        if how == Stop::PowerLoss {
-            self.site.outputs.lose_power(dice);
-        }
-    }
-
     pub(super) fn may_boot(&self) -> bool {
-        self.site.has_keys && !self.fenced
+        self.site.has_keys && !self.fenced && !self.is_disabled
     }
 }
 
@@ -111,12 +97,34 @@ impl World {
         if !site.has_keys {
             self.boot_later(Who::Finder, 500);
         }
+        self.shims.kill_all_of(copy);
+        let computer = self.dice.u64();
         self.copies[copy] =
-            Some(Copy { site, fenced: false, process: None, orphans: BTreeMap::new() });
+            Some(Copy { site, fenced: false, process: None, is_disabled: false, computer });
+    }
+
+    /// Puts a folder on the computer that has the `original`.
+    #[expect(dead_code)]
+    pub fn install_beside(&mut self, original: usize, copy: usize, site: Site) {
+        self.install(copy, site);
+        self.copy(copy).computer = self.copy(original).computer;
+    }
+
+    /// Kills the worker, and writes a backup over its folder. Its shims go on working there.
+    #[expect(dead_code)]
+    pub fn restore_in_place(&mut self, copy: usize, mut site: Site) {
+        self.stop(Who::Copy(copy), Stop::Kill);
+        // As `cp -a` does, where `rsync --delete` would not.
+        if self.dice.percent(50) {
+            site.handovers.append(&mut self.copy(copy).site.handovers);
+        }
+        self.copy(copy).site = site;
+        self.shims.note_restore(copy);
     }
 
     pub fn remove_copy(&mut self, copy: usize) {
         self.stop(Who::Copy(copy), Stop::Kill);
+        self.shims.kill_all_of(copy);
         self.copies[copy] = None;
     }
 
@@ -186,6 +194,24 @@ impl World {
         self.copies[copy].as_mut().expect("only a copy that exists gets events")
     }
 
+    /// The folders on its computer, with its own.
+    pub(super) fn copies_beside(&self, copy: usize) -> Vec<usize> {
+        let computer = |copy: usize| Some(self.copies[copy].as_ref()?.computer);
+        (0..self.copies.len()).filter(|&other| computer(other) == computer(copy)).collect()
+    }
+
+    pub(super) fn stop_copy(&mut self, copy: usize, how: Stop) {
+        let Some(Copy { process, site, .. }) = &mut self.copies[copy] else { return };
+        *process = None;
+        if how == Stop::PowerLoss {
+            site.outputs.lose_power(&mut self.dice);
+        }
+        match how == Stop::Kill && self.dice.percent(self.supervisors_survive_percent) {
+            true => self.orphan_shims(copy),
+            false => self.shims.kill_all_of(copy),
+        }
+    }
+
     pub(super) fn process(&mut self, copy: usize) -> Option<&mut Process> {
         self.copies[copy].as_mut()?.process.as_mut()
     }
@@ -198,7 +224,7 @@ impl World {
             true => Config { mirrors, ..Config::default() },
             false => Config::parse(&site.settings).expect("valid settings"),
         };
-        let runner = Runner::new(id, config.slots);
+        let slots = config.slots;
         config.edited = site.edited;
         let journal =
             Settings { reserve_bytes: 16 << 10, segment_bytes: 16 << 10, ..Settings::default() };
@@ -209,8 +235,9 @@ impl World {
         {
             Ok(mut worker) => {
                 worker.set_supervisor(id);
+                let supervisor = self.new_supervisor(copy, id, slots);
                 self.copy(copy).process =
-                    Some(Process { worker, runner, store, has_served: false, stopping: false });
+                    Some(Process { worker, supervisor, store, has_served: false, stopping: false });
                 if recovering {
                     self.stop_gently(copy);
                 }
@@ -286,8 +313,10 @@ impl World {
 
     fn try_advance(&mut self, copy: usize) -> Result<(), Error> {
         let (who, now) = (Who::Copy(copy), self.clock(Who::Copy(copy)));
+        self.expect_starts(copy);
         let Some(process) = self.process(copy) else { return Ok(()) };
         process.worker.advance(now)?;
+        self.expect_starts(copy);
         self.carry_out_effects(copy)?;
         let Process { worker, has_served, stopping, .. } =
             self.process(copy).expect("still running");
@@ -368,6 +397,7 @@ impl World {
         match error {
             Error::Fenced => {
                 self.report.count("state: a copy was fenced");
+                self.kill_all_tasks(copy);
                 self.copy(copy).fenced = true;
             }
             Error::Journal(Disk(_) | Damaged(_)) => {}

@@ -5,6 +5,7 @@
 
 use sealrun_journal::Journal;
 use sealrun_protocol::JobId;
+use sealrun_runner::machine::{Queue, Wires};
 use sealrun_runner::{End, Finished, Launch, Runner};
 use sealrun_storage::Disk;
 
@@ -56,6 +57,11 @@ impl StartPermit {
         runner.launch(*self.0);
     }
 
+    /// As [`Self::spend`], for a caller that plays the runner's shell.
+    pub fn spend_on(self, queue: &mut Queue<impl Wires>) {
+        queue.push(*self.0);
+    }
+
     pub fn withdraw(self) -> Unspent {
         Unspent(self.0.job)
     }
@@ -65,6 +71,11 @@ impl Unspent {
     /// Takes back every launch that the runner has given no slot.
     pub fn recall(runner: &Runner) -> Vec<Self> {
         runner.recall().into_iter().map(Self).collect()
+    }
+
+    /// As [`Self::recall`], for a caller that plays the runner's shell.
+    pub fn recall_from(queue: &mut Queue<impl Wires>) -> Vec<Self> {
+        queue.recall().into_iter().map(Self).collect()
     }
 
     /// The runner has proved that the program never ran, for this reason, which may pass.
