@@ -22,6 +22,9 @@ struct Args {
     from: u64,
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
+    /// From each seed to the next. Those that end in 9 run under a small quota.
+    #[arg(long, default_value_t = 1)]
+    step: u64,
     #[arg(long, default_value_t = 2)]
     threads: usize,
     /// Starts no more seeds after this many have failed.
@@ -48,7 +51,7 @@ fn main() -> ExitCode {
             && let index = next.fetch_add(1, Ordering::SeqCst)
             && index < args.seeds
         {
-            let seed = args.from.wrapping_add(index);
+            let seed = args.from.wrapping_add(index * args.step);
             match run(seed) {
                 Ok(report) => {
                     let mut total = total.lock().expect("no holder panics");

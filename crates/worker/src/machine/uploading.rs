@@ -4,7 +4,7 @@ use super::{
     Effect, Result, Worker,
     admission::Inputs,
     commits::Step,
-    space::{MIRRORS, Room, Upload},
+    space::{MIRRORS, Room, Spare, Upload, behind_inputs},
     waiting::unpacked,
 };
 use crate::blobs::Call;
@@ -83,13 +83,20 @@ impl<D: Disk> Worker<D> {
         // Accepted inputs cannot give way, so each of their jobs must be sure of its result's room.
         let mut next_start =
             self.scheduler.queued_tasks().map(for_result).fold(Room::default(), Room::max);
-        for (_, job) in
-            self.scheduler.jobs().filter(|(_, it)| it.upload.is_some() && it.is_queued())
-        {
-            left = left - for_result(job.task());
-            next_start = next_start.max(unpacked(job));
+        let mut is_alone = true;
+        for (id, job) in self.scheduler.jobs().filter(|(_, it)| it.upload.is_some()) {
+            let promised = self.space.promise_to(&id).room;
+            left = left - (behind_inputs(for_result(job.task()), unpacked(job).disk) - promised);
+            // The mirrors say what is left with each commit, and their last word may predate it.
+            if self.state.jobs[&id].first_seq > self.journal.committed() {
+                left = left - Room { disk: 0, mirrors: unpacked(job).disk };
+            }
+            next_start =
+                next_start.max(if job.is_queued() { unpacked(job) } else { Room::default() });
+            is_alone = false;
         }
         let jobs_lack_mirrors = self.space.are_mirrors_full() || self.space.is_short_on(MIRRORS);
-        self.uploads.schedule(left, next_start, jobs_lack_mirrors, for_result, &mut self.effects);
+        let spare = Spare { left, next_start, is_alone, jobs_lack_mirrors };
+        self.uploads.schedule(spare, for_result, &mut self.effects);
     }
 }

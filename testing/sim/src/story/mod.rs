@@ -3,6 +3,7 @@
 mod calm;
 mod faults;
 mod losses;
+mod quota;
 #[cfg(test)]
 mod scripted;
 mod silence;
@@ -46,6 +47,9 @@ struct Story {
 
 pub fn tell(seed: u64) -> Result<Report, Violation> {
     let mut dice = Dice::new(seed);
+    if seed % 10 == 9 {
+        return quota::tell(dice);
+    }
     let (nodes, hostile) = (dice.pick(&[1, 1, 2, 3, 3, 3, 3, 4]), dice.percent(25));
     let settings = format!("slots = {}\n{TASKS}", dice.pick(&[1, 2, 4]));
     let rounds = 2 + dice.below(2);

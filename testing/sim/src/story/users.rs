@@ -7,10 +7,10 @@ use crate::{
 };
 use sealrun_client::core::{Draft, Handed};
 use sealrun_protocol::{
-    Address, BlobId, GrantId, Hash, Label, codec,
+    Address, GrantId, Label, Secret, codec,
     job::{Action, Request},
     limits::MAX_LIFETIME_MS,
-    message::ClientMessage,
+    message::{ClientMessage, Stream},
     signed::Signed,
 };
 use std::time::Duration;
@@ -60,6 +60,12 @@ impl Story {
                 }
             }
             (10, _) => self.collect(client),
+            (11, _) => {
+                let newest = self.world.clients[client].requests.iter().rev().take(6);
+                for job in Vec::from_iter(newest.map(Request::id)) {
+                    self.world.query(client, ClientMessage::Log(job, Stream::Stdout, 0));
+                }
+            }
             _ => {
                 let draft = self.any_draft();
                 self.world.submit(client, vec![draft]);
@@ -97,7 +103,7 @@ impl Story {
             draft.params.insert("n".into(), dice.pick(&["1", "1", "1", "2"]).into());
             (draft.key, draft.again) = (Some(key), dice.percent(50));
         } else if dice.percent(15) {
-            draft.inputs = Some(blob_of(BlobId(dice.rng().bytes()), Hash::default()));
+            draft.inputs = Some(blob_of(Secret(dice.rng().bytes()), 2));
         }
         // As under a card from before the task was changed.
         draft.files.extend(dice.percent(3).then(|| "n".into()));

@@ -3,7 +3,7 @@
 use super::{CLIENTS, Who, World, bulk, worker_blobs::Work};
 use bytes::Bytes;
 use sealrun_protocol::{
-    BlobId, Envelope, Hash, JobId, Secret,
+    Envelope, Hash, JobId, Secret,
     blob::{Shape, id_of},
     codec,
     job::{Blob, Payload},
@@ -28,14 +28,10 @@ pub struct Uploads {
 struct Spool(Blob);
 
 /// Input files that take so many pieces.
-pub fn inputs(key: Secret, pieces: u32) -> Payload {
+pub fn blob_of(key: Secret, pieces: u32) -> Payload {
     let len = u64::from(pieces) * PIECE_BYTES as u64;
     let chunks = vec![Hash::default(); Shape { len }.chunks() as usize];
     Payload::Blob(Blob { id: id_of(&key), key, len, chunks })
-}
-
-pub fn blob_of(seed: BlobId, _: Hash) -> Payload {
-    inputs(Secret(Hash::of(&seed.0).0), 1 + u32::from(seed.0[0]) % 3)
 }
 
 impl ReadPieces for Spool {

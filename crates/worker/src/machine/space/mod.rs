@@ -9,7 +9,7 @@ mod uploads;
 
 pub use estimate::Need;
 pub use room::{DISK, MIRRORS, Promise, Room, sealed};
-pub use uploads::{Upload, Uploads};
+pub use uploads::{Spare, Upload, Uploads, behind_inputs};
 
 use super::entry_for;
 use estimate::{Recent, Share};

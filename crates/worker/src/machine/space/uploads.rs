@@ -53,6 +53,23 @@ struct Open {
     heard_at: Duration,
 }
 
+/// What the accepted jobs leave to uploads.
+pub struct Spare {
+    pub left: Room,
+    /// The most that any of them needs to start.
+    pub next_start: Room,
+    /// None of them has uploaded inputs.
+    pub is_alone: bool,
+    pub jobs_lack_mirrors: bool,
+}
+
+/// The room that is set aside for the result of a job with uploaded inputs. Those cannot give way
+/// once it is accepted, and a result may be larger than any before it. So however small results
+/// are thought to be, inputs get only half of the mirrors' room.
+pub fn behind_inputs(result: Room, inputs: u64) -> Room {
+    result.max(Room { disk: 0, mirrors: inputs })
+}
+
 impl Uploads {
     pub fn is_empty(&self) -> bool {
         self.open.is_empty()
@@ -184,26 +201,27 @@ impl Uploads {
     /// the largest `next_start`, and for their own jobs' results.
     pub fn schedule(
         &mut self,
-        mut left: Room,
-        mut next_start: Room,
-        jobs_lack_mirrors: bool,
+        spare: Spare,
         for_result: impl Fn(&str) -> Room,
         effects: &mut Effects,
     ) {
+        let Spare { mut left, mut next_start, mut is_alone, jobs_lack_mirrors } = spare;
         let mut reclaim = false;
         for Open { job, upload, received, running, reason, .. } in &mut self.open {
             let (blob, whole) = (&upload.blob, sealed(upload.blob.len));
             let with_it = next_start.max(Room::on_disk(whole));
             let rest = Room { disk: whole.saturating_sub(*received), mirrors: whole };
-            let own = rest + upload.request.task().map(&for_result).unwrap_or_default();
+            let result = upload.request.task().map(&for_result).unwrap_or_default();
+            let own = rest + behind_inputs(result, whole);
+            // A lone upload may take more than half, or it would never run.
+            let mut needed = with_it + if is_alone { rest + result } else { own };
             // Mirrors promise a blob all its room at its first piece, so this one may have had it.
-            let mut needed = own + with_it;
             if *running && !jobs_lack_mirrors {
                 needed.mirrors = 0;
             }
             *reason = { left }.take(needed).err();
             if reason.is_none() {
-                (left, next_start) = (left - own, with_it);
+                (left, next_start, is_alone) = (left - own, with_it, false);
             } else {
                 let parked: u64 = self.parked.values().map(|parked| parked.0).sum();
                 reclaim |= (left + Room::on_disk(parked)).take(needed).is_ok();
