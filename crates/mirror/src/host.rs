@@ -171,7 +171,7 @@ impl Host {
         let (done, result) = oneshot::channel();
         // A thread of its own, since hashing and writing would hold up the relay's routing.
         thread::Builder::new().name("mirror".into()).spawn(move || {
-            let mut result = drive(mirror, &control, &handle.shared);
+            let mut result = drive(mirror, &control, &handle);
             if let Err(Error::Damaged(why)) = &result {
                 result = set_aside(&dir, why).and(result);
             }
@@ -269,9 +269,11 @@ async fn keep_renewed(origin: Origin, handle: Handle) -> Infallible {
     }
 }
 
-fn drive(mut mirror: Mirror<RealDisk>, link: &Link, shared: &Arc<Shared>) -> Result<(), Error> {
+fn drive(mut mirror: Mirror<RealDisk>, link: &Link, handle: &Handle) -> Result<(), Error> {
+    let Handle { shared, blobs } = handle;
     shared.thread.get_or_init(thread::current);
     let waker = Waker::from(shared.clone());
+    blobs.set_checker(waker.clone());
     let mut context = Context::from_waker(&waker);
     let mut report_at = Duration::ZERO;
     while !shared.stop.load(Ordering::SeqCst) {
@@ -294,8 +296,15 @@ fn drive(mut mirror: Mirror<RealDisk>, link: &Link, shared: &Arc<Shared>) -> Res
             mirror.handle_link(&event, now)?;
             taken += 1;
         }
+        while let Some(download) = blobs.poll_question(now.tick) {
+            mirror.handle_download(download, now)?;
+        }
         mirror.flush(now)?;
         mirror.handle_timeout(now)?;
+        while let Some(verdict) = mirror.poll_download() {
+            blobs.handle_verdict(verdict, now.tick);
+            blobs.wake();
+        }
         send(&mut mirror, link);
         if taken < MAX_BATCH {
             let wake_at = mirror.poll_timeout().map_or(report_at, |at| at.min(report_at));

@@ -6,6 +6,7 @@
 
 pub mod blobs;
 mod calls;
+mod checks;
 mod denylists;
 mod host;
 mod machine;
@@ -15,9 +16,9 @@ mod registers;
 mod space;
 mod store;
 
-pub use denylists::Denylists;
+use denylists::Denylists;
 pub use host::{Config, Handle, Host, reclaim, refuse_after_failed_sync, run};
-pub use machine::{Mirror, Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
+pub use machine::{Download, Mirror, Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
 
 use std::{io, path::PathBuf, time::Duration};
 
@@ -43,6 +44,8 @@ pub struct Settings {
     pub maintenance_interval: Duration,
     /// The rest between two checks of every stored entry.
     pub scrub_interval: Duration,
+    /// Other mirrors of the lab that are gone for good, and that no check of a policy waits for.
+    pub lost_mirrors: Vec<sealrun_protocol::Address>,
 }
 
 /// Gauges, then counters since the mirror was opened.
@@ -106,6 +109,7 @@ impl Default for Settings {
             preallocate_bytes: MIB / 4,
             maintenance_interval: Duration::from_secs(10),
             scrub_interval: DAY,
+            lost_mirrors: Vec::new(),
         }
     }
 }

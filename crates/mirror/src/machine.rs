@@ -1,23 +1,26 @@
 //! The mirror's state machine. It holds each reply until what that reports is synced.
 
+mod access;
 mod dispatch;
 mod maintenance;
 mod reclaim;
 
 pub use reclaim::{Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
 
+pub use access::Download;
+
 use crate::{
-    Denylists, Error, Settings, Stats,
+    Error, Settings, Stats,
     blobs::{Blobs, Gate},
-    denylists::Gossip,
+    checks::Checks,
     registers::{self, Keeper},
     space::Space,
     store::{Cleaner, Place, Store, Worker},
 };
 use sealrun_protocol::{
     Address, Identity, Now, Rng,
-    mailbox::Search,
-    route::{Datagram, LinkCommand, LinkEvent, Route},
+    policy::Clearance,
+    route::{Datagram, LinkCommand, LinkEvent},
     session::Responder,
 };
 use sealrun_storage::Disk;
@@ -38,9 +41,9 @@ pub struct Mirror<D> {
     space: Space,
     cleaner: Cleaner,
     sessions: Responder<()>,
-    gossip: Gossip,
+    checks: Checks<access::Read>,
     registers: Keeper,
-    deferred: Vec<(Search, Route)>,
+    downloads: VecDeque<(Download, Option<Clearance>)>,
     /// Replies in order, each with the place that must be synced first.
     held: VecDeque<(Place, Datagram)>,
     held_bytes: u64,
@@ -66,9 +69,9 @@ impl<D: Disk> Mirror<D> {
         let identity = Arc::new(store.identity());
         Ok(Self {
             sessions: Responder::new(identity.clone(), settings.max_workers.min(1 << 16) + 16),
-            gossip: Gossip::new(identity.address(), &store, rng.fork()),
+            checks: Checks::new(settings.lost_mirrors.clone(), rng.fork()),
             registers: Keeper::open(identity.address(), &mut store, rng.fork())?,
-            deferred: Vec::new(),
+            downloads: VecDeque::new(),
             identity,
             rng,
             cleaner: Cleaner::default(),
@@ -95,29 +98,19 @@ impl<D: Disk> Mirror<D> {
         &self.identity
     }
 
-    /// Whoever else serves results for this mirror must check these.
-    pub fn denylists(&self) -> &Denylists {
-        &self.gossip.lists
-    }
-
     pub fn handle_link(&mut self, event: &LinkEvent, now: Now) -> Result<(), Error> {
         self.advance_uptime(now);
         self.registers.handle_link(event, now);
         match event {
             LinkEvent::Up => {
                 self.publish();
-                self.gossip.handle_up(now.tick);
-                self.poll_peers();
-            }
-            LinkEvent::Mirrors(mirrors) => {
-                self.gossip.handle_mirrors(mirrors);
-                self.poll_peers();
             }
             LinkEvent::Keys(keys) if keys == self.identity.public() => self.publishing = false,
             LinkEvent::Delivery(delivery) => self.handle_delivery(delivery, now)?,
             _ => {}
         }
-        self.answer_searches()
+        self.checks.handle_link(event);
+        self.serve_checked()
     }
 
     /// Writes what the calls so far have changed, and starts one sync for all of them.
@@ -151,10 +144,8 @@ impl<D: Disk> Mirror<D> {
         if self.follow_up_at.take_if(|at| *at <= now.tick).is_some() && !self.store.is_blocked() {
             self.store.log.start_sync();
         }
-        if self.gossip.handle_timeout(now.tick) {
-            self.poll_peers();
-        }
-        self.answer_searches()?;
+        self.checks.handle_timeout(now.tick);
+        self.serve_checked()?;
         if self.maintenance_at <= now.tick {
             self.maintain(now)?;
         }
@@ -172,7 +163,7 @@ impl<D: Disk> Mirror<D> {
 
     /// When to call [`Mirror::handle_timeout`], as a [`Now::tick`].
     pub fn poll_timeout(&self) -> Option<Duration> {
-        [Some(self.maintenance_at), self.clean_at, self.follow_up_at, self.gossip.poll_timeout()]
+        [Some(self.maintenance_at), self.clean_at, self.follow_up_at, self.checks.poll_timeout()]
             .into_iter()
             .chain([self.registers.poll_timeout()])
             .flatten()
@@ -197,7 +188,6 @@ impl<D: Disk> Mirror<D> {
 
     /// The same mirror's results and inputs. Each reply tells its worker how much room they have.
     pub fn set_blobs(&mut self, blobs: Blobs) {
-        blobs.set_denylists(self.gossip.lists.clone());
         self.blobs = Some(blobs);
     }
 
@@ -238,16 +228,8 @@ impl<D: Disk> Mirror<D> {
         self.commands.push_back(LinkCommand::Lookup(self.identity.address()));
     }
 
-    fn poll_peers(&mut self) {
-        match self.gossip.awaits_mirrors() {
-            true => self.commands.push_back(LinkCommand::ListMirrors),
-            false => self.commands.extend(self.gossip.polls().map(LinkCommand::Send)),
-        }
-    }
-
-    fn reply(&mut self, about: [Address; 2], datagram: Datagram) {
-        let mut workers = about.iter().filter_map(|address| self.store.worker(address));
-        if workers.any(|worker| worker.changed_at >= self.store.log.durable()) {
+    fn reply(&mut self, about: Address, datagram: Datagram) {
+        if self.store.worker(&about).is_some_and(|it| it.changed_at >= self.store.log.durable()) {
             self.held_bytes += size(&datagram);
             self.held.push_back((self.store.log.tail(), datagram));
         } else {

@@ -1,14 +1,13 @@
 //! Hands a user the deposits that a worker has left for them in its log.
 
-use crate::{Denylists, Error, store::Store};
+use crate::{Error, store::Store};
 use bytes::Bytes;
 use sealrun_protocol::{
     Address, Envelope,
-    mailbox::{Deposit, MAX_SEARCH_TAGS, Message, Search, Slip},
+    mailbox::{ByteTag, Deposit, MAX_SEARCH_TAGS, Message, Search, Slip},
     route::{Datagram, Route},
 };
 use sealrun_storage::Disk;
-use std::cell::LazyCell;
 
 /// One search makes the mirror read about this much. The client then asks for the rest.
 const READ_BYTES: u64 = 4 << 20;
@@ -23,11 +22,30 @@ struct Reader {
     read_bytes: u64,
 }
 
-/// The datagrams that answer a search. One that finds nothing costs no reading and no signature check.
+/// A search that can find nothing costs no reading, no signature check and no check of the policy.
+pub fn may_find<D: Disk>(store: &Store<D>, search: &Search) -> bool {
+    let is_filed = |tag| store.worker(&search.worker).and_then(|it| it.slip_entry(tag)).is_some();
+    search.tags.iter().take(MAX_SEARCH_TAGS).any(is_filed) && search.is_genuine()
+}
+
+/// The newest slip with this tag.
+pub fn filed_under<D: Disk>(
+    store: &mut Store<D>,
+    worker: Address,
+    tag: &ByteTag,
+) -> Result<Option<Slip>, Error> {
+    let Some(seq) = store.worker(&worker).and_then(|it| it.slip_entry(tag)) else {
+        return Ok(None);
+    };
+    let slips = Slip::all_in(Reader::default().read(store, worker, seq)?);
+    Ok(slips.into_iter().rfind(|slip| slip.0.contains(tag)))
+}
+
+/// The datagrams that answer a search. A reader who is not allowed is told that there is nothing.
 pub fn search<D: Disk>(
     store: &mut Store<D>,
-    denylists: &Denylists,
     search: &Search,
+    is_allowed: bool,
     from: Route,
 ) -> Result<Vec<Datagram>, Error> {
     let Search { worker, number, .. } = *search;
@@ -35,8 +53,6 @@ pub fn search<D: Disk>(
         data,
         ..Datagram::new(from, Envelope::Mailbox(message).encode())
     };
-    let is_allowed =
-        LazyCell::new(|| !denylists.denies(worker, search.reader.address()) && search.is_genuine());
     let (mut letters, mut outcomes) = <(Reader, Reader)>::default();
     let (mut datagrams, mut served, mut bytes, mut tried) = (Vec::new(), Vec::new(), 0, 0);
     let mut slips = Vec::new();
@@ -46,7 +62,7 @@ pub fn search<D: Disk>(
         }
         tried += 1;
         let filed = store.worker(&worker).and_then(|it| it.slip_entry(tag));
-        let Some(seq) = filed.filter(|_| !served.contains(tag) && *is_allowed) else { continue };
+        let Some(seq) = filed.filter(|_| !served.contains(tag) && is_allowed) else { continue };
         if letters.seq != seq {
             slips = Slip::all_in(letters.read(store, worker, seq)?);
         }

@@ -29,6 +29,9 @@ pub struct Mirror {
     /// Where it keeps its key and the sealed copies
     #[arg(long, required = true)]
     dir: Option<PathBuf>,
+    /// Another of the lab's mirrors that is gone for good. Reads and `worker recover` stop waiting for it
+    #[arg(long, value_name = "ADDRESS")]
+    lost: Vec<sealrun_protocol::Address>,
     #[command(flatten)]
     relays: Relays,
     /// Serve /metrics for Prometheus here
@@ -53,7 +56,8 @@ pub async fn mirror(args: Mirror, format: Format) -> Result<()> {
         return Ok(reclaim::run(&args, &args.dir)?);
     }
     node::raise_file_limit();
-    let config = Config::new(args.dir.context("give --dir D")?);
+    let mut config = Config::new(args.dir.context("give --dir D")?);
+    config.settings.lost_mirrors = args.lost;
     let host = Host::open(config.clone())
         .with_context(|| format!("cannot open {}", config.dir.display()))?;
     let (address, (opened, handle)) = (host.identity().address(), watch::channel(host.handle()));

@@ -5,7 +5,8 @@ use sealrun_journal::{Error, Finder, Phase, release};
 use sealrun_protocol::{
     Identity,
     mirror::{Ballot, ToMirror},
-    route::{Delivery, LinkCommand, LinkEvent, Route},
+    policy::{Backup, Rules},
+    route::{Datagram, Delivery, LinkCommand, LinkEvent, Route},
 };
 use sealrun_storage::fake::FakeDisk;
 use std::sync::Arc;
@@ -315,9 +316,10 @@ fn an_original_whose_members_were_all_retired_finds_the_rivals_entry_elsewhere()
 fn only_the_owner_finds_the_envelope_and_new_members_get_it_too() {
     let mut world = World::running(3);
     let owner = Arc::new(Identity::generate(&mut world.rng));
-    world.journal(0).set_recovery(owner.address(), b"sealed keys".to_vec());
-    assert!(!world.journal(0).has_recovery());
-    world.run_until("a majority", |world| world.journal(0).has_recovery());
+    let backup = Backup { holder: owner.address(), fleet: None, envelope: b"sealed keys".to_vec() };
+    let seq = world.journal(0).set_rules(Rules { backups: vec![backup], ..Rules::default() }, 0);
+    let seq = seq.unwrap().unwrap();
+    world.run_until("a majority", |world| world.journal(0).committed() >= seq);
     world.wipe_node(0);
     world.run_for(60 * SECOND);
 
@@ -330,11 +332,17 @@ fn only_the_owner_finds_the_envelope_and_new_members_get_it_too() {
                 finder.handle_link(&world.answer(&command).unwrap(), world.time());
                 continue;
             };
-            let (from, head) = datagram.to[0].clone();
-            let node = (0..3).find(|&node| Route::control(world.address(node)) == from).unwrap();
-            let reply = world.serve(node, Delivery { from, head, data: datagram.data }).remove(0);
-            let delivery = Delivery { from, head: reply.to[0].1.clone(), data: reply.data };
-            finder.handle_link(&LinkEvent::Delivery(delivery), world.time());
+            // The mirrors ask each other before they answer.
+            let mut datagrams = vec![datagram];
+            while let Some(Datagram { mut to, data }) = datagrams.pop() {
+                let (to, head) = to.remove(0);
+                let delivery =
+                    Delivery { from: Route::Back { node: 0, connection: 0 }, head, data };
+                match (0..3).find(|&node| Route::control(world.address(node)) == to) {
+                    Some(node) => datagrams.extend(world.serve(node, delivery)),
+                    None => finder.handle_link(&LinkEvent::Delivery(delivery), world.time()),
+                }
+            }
         }
         assert!(finder.is_exhausted());
         let found: Vec<_> = std::iter::from_fn(|| finder.poll_envelope()).collect();

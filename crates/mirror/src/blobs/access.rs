@@ -1,41 +1,107 @@
 //! Decides whether a pull is served. Every download passes through here.
+//!
+//! A user's first pull waits while the [`crate::Mirror`] checks the worker's policy, and the
+//! verdict then holds for the rest of that download.
 
 use super::{catalog::Catalog, lock};
-use crate::Denylists;
-use sealrun_protocol::route::Route;
+use crate::{Download, checks};
+use sealrun_protocol::{policy::Clearance, route::Route};
 use sealrun_transfer::{
-    answer::{Answer, Pulls, ReadPieces},
+    answer::{Answer, Pulls, Read, ReadPieces},
     wire::Pull,
 };
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     sync::{Arc, Mutex},
+    task::Waker,
+    time::Duration,
 };
+
+/// Pulls are repeated, so those that find no room are dropped.
+const MAX_DOWNLOADS: usize = 16_384;
+const MAX_WAITING_PULLS: usize = 16;
+/// The reader names the download, and could otherwise make one last for ever.
+const LONGEST_DOWNLOAD: Duration = Duration::from_secs(30);
+/// The mirror may only have been behind.
+const REFUSAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Downloads {
-    pub denylists: Denylists,
+    /// Of whoever polls for questions.
+    pub checker: Option<Waker>,
     pulls: Pulls,
+    /// Each with the time at which it is forgotten, and so checked again.
+    known: BTreeMap<Download, (Stage, Duration)>,
+    questions: VecDeque<Download>,
     answers: VecDeque<Answer>,
+    tidy_at: Duration,
+}
+
+enum Stage {
+    Waiting(Vec<Read>),
+    Checked(Option<Clearance>),
 }
 
 impl Downloads {
-    /// A blob is for its worker, and for the users whom that worker last named.
     pub fn handle_pull(&mut self, from: Route, pull: Pull, catalog: &Mutex<Catalog>) {
-        if !self.denylists.is_caught_up() {
-            return;
+        if let Some(read) = self.pulls.admit(from, pull) {
+            self.judge(read, catalog);
         }
-        let Some(read) = self.pulls.admit(from, pull) else { return };
-        let Pull { worker, blob, .. } = read.pull;
-        let served = read.asker.zip(lock(catalog).get(worker, blob)).filter(|(asker, held)| {
-            let is_reader = held.readers.as_ref().is_some_and(|it| it.list().contains(asker));
-            (*asker == worker || is_reader) && !self.denylists.denies(worker, *asker)
-        });
-        let blob = served.map(|(_, held)| held.stored as Arc<dyn ReadPieces>);
-        self.answers.push_back(read.answer(blob));
+    }
+
+    pub fn poll_question(&mut self, now: Duration) -> Option<Download> {
+        if self.tidy_at <= now {
+            self.tidy_at = now + REFUSAL / 2;
+            self.known.retain(|_, (_, until)| now < *until);
+        }
+        let download = self.questions.pop_front()?;
+        self.known.entry(download).and_modify(|(_, until)| *until = now + checks::PATIENCE);
+        Some(download)
+    }
+
+    pub fn handle_verdict(
+        &mut self,
+        (download, clearance): (Download, Option<Clearance>),
+        catalog: &Mutex<Catalog>,
+        now: Duration,
+    ) {
+        let until = now + if clearance.is_some() { LONGEST_DOWNLOAD } else { REFUSAL };
+        if let Some((Stage::Waiting(reads), _)) =
+            self.known.insert(download, (Stage::Checked(clearance), until))
+        {
+            reads.into_iter().for_each(|read| self.judge(read, catalog));
+        }
     }
 
     pub fn poll_answer(&mut self) -> Option<Answer> {
         self.answers.pop_front()
+    }
+
+    /// A blob is for its worker, and for whoever is in one of its audiences.
+    fn judge(&mut self, read: Read, catalog: &Mutex<Catalog>) {
+        let Pull { worker, blob, ticket, .. } = read.pull;
+        let Some((reader, held)) = read.asker.zip(lock(catalog).get(worker, blob)) else {
+            return self.answers.push_back(read.answer(None));
+        };
+        let download = Download { worker, blob, reader, transfer: ticket.transfer };
+        let has_room = self.known.len() < MAX_DOWNLOADS;
+        let is_allowed = match (&held.readers, self.known.get_mut(&download)) {
+            _ if reader == worker => true,
+            (None, _) => false,
+            (Some(audiences), Some((Stage::Checked(clearance), _))) => {
+                clearance.as_ref().is_some_and(|it| it.covers(audiences.list()))
+            }
+            (_, Some((Stage::Waiting(reads), _))) => {
+                return reads.extend((reads.len() < MAX_WAITING_PULLS).then_some(read));
+            }
+            (_, None) if has_room => {
+                self.known.insert(download, (Stage::Waiting(vec![read]), Duration::MAX));
+                self.questions.push_back(download);
+                return self.checker.iter().for_each(Waker::wake_by_ref);
+            }
+            (_, None) => return,
+        };
+        let blob = is_allowed.then_some(held.stored as Arc<dyn ReadPieces>);
+        self.answers.push_back(read.answer(blob));
     }
 }

@@ -14,16 +14,19 @@ pub use gate::Gate;
 pub use server::{BlobServer, BlobServerConfig};
 pub use writer::{Call, Writer, Written};
 
-use crate::Denylists;
+use crate::Download;
 use access::Downloads;
 use catalog::Catalog;
-use sealrun_protocol::{Address, BlobId, Envelope, Identity, codec, route::Delivery};
+use sealrun_protocol::{
+    Address, BlobId, Envelope, Identity, codec, policy::Clearance, route::Delivery,
+};
 use sealrun_storage::folder::{Folder, unless_missing};
 use sealrun_transfer::{answer::Answer, wire::Message};
 use std::{
     collections::HashSet,
     io,
     sync::{Arc, Mutex, MutexGuard},
+    task::Waker,
     time::Duration,
 };
 
@@ -38,7 +41,7 @@ pub struct Limits {
 /// One mirror's blobs. Clones share them, so that many threads can write and read at once.
 ///
 /// Give it each datagram of the bulk lane, pass any [`Call`] to its session's [`Writer`], and
-/// then drain [`Blobs::poll_answer`].
+/// then drain [`Blobs::poll_question`] and [`Blobs::poll_answer`].
 #[derive(Clone)]
 pub struct Blobs {
     identity: Arc<Identity>,
@@ -115,8 +118,20 @@ impl Blobs {
         self.catalog().gate = gate;
     }
 
-    pub(crate) fn set_denylists(&self, denylists: Denylists) {
-        lock(&self.downloads).denylists = denylists;
+    /// It is woken whenever [`Self::poll_question`] has something new.
+    pub fn set_checker(&self, checker: Waker) {
+        lock(&self.downloads).checker = Some(checker);
+    }
+
+    /// For [`crate::Mirror::handle_download`]. Call it every second at least, since it also ends
+    /// old verdicts.
+    pub fn poll_question(&self, now: Duration) -> Option<Download> {
+        lock(&self.downloads).poll_question(now)
+    }
+
+    /// From [`crate::Mirror::poll_download`].
+    pub fn handle_verdict(&self, verdict: (Download, Option<Clearance>), now: Duration) {
+        lock(&self.downloads).handle_verdict(verdict, &self.catalog, now);
     }
 
     /// It blocks. Returns whether the blob was here.

@@ -1,7 +1,7 @@
 //! Opens each datagram, and hands it to the part that answers it.
 
-use super::{MAX_PENDING_BYTES, Mirror};
-use crate::{Error, calls::Call, mailbox, registers};
+use super::{MAX_PENDING_BYTES, Mirror, access::Read};
+use crate::{Error, calls::Call, registers};
 use bytes::Bytes;
 use sealrun_protocol::{
     Envelope, Now, codec,
@@ -12,37 +12,14 @@ use sealrun_protocol::{
 };
 use sealrun_storage::Disk;
 
-/// Searches that wait while the mirror catches up. Clients repeat any that are dropped.
-const MAX_DEFERRED_SEARCHES: usize = 256;
-
 impl<D: Disk> Mirror<D> {
-    /// A deposit speaks only of what was committed before it, so no sync is awaited.
-    pub(super) fn answer_searches(&mut self) -> Result<(), Error> {
-        if !self.gossip.is_catching_up() {
-            for (search, from) in self.deferred.drain(..) {
-                let datagrams =
-                    mailbox::search(&mut self.store, &self.gossip.lists, &search, from)?;
-                self.commands.extend(datagrams.into_iter().map(LinkCommand::Send));
-            }
-        }
-        Ok(())
-    }
-
     pub(super) fn handle_delivery(&mut self, delivery: &Delivery, now: Now) -> Result<(), Error> {
         let (sealed, opening) = match Envelope::decode(&delivery.head) {
             Ok(Envelope::Call(sealed, opening)) => (sealed, opening),
             Ok(Envelope::Mailbox(Message::Search(search))) => {
-                if self.deferred.len() < MAX_DEFERRED_SEARCHES {
-                    self.deferred.push((search, delivery.from));
-                }
-                return Ok(());
+                return self.handle_read(Read::Search(search.into(), delivery.from), now);
             }
-            Ok(Envelope::Denylist(message)) => {
-                let answer =
-                    self.gossip.handle_message(message, &delivery.data, &mut self.store)?;
-                self.commands.extend(answer.map(LinkCommand::Send));
-                return Ok(());
-            }
+            Ok(Envelope::Policy(message)) => return self.handle_policy(*message, &delivery.data),
             Ok(Envelope::FleetQuery(number)) if let Ok(query) = codec::decode(&delivery.data) => {
                 self.registers.handle_query(query, (delivery.from, number), now);
                 return self.advance_registers(now);
@@ -71,8 +48,14 @@ impl<D: Disk> Mirror<D> {
                 }
                 Err(_) => return self.reject(),
             };
-        let subject = if let ToMirror::GetRecovery(worker) = call { worker } else { caller };
-        if self.store.worker(&subject).is_some_and(registers::is_register) {
+        if let ToMirror::GetRecovery(worker) = call {
+            let (holder, from) = (caller, delivery.from);
+            return self.handle_read(
+                Read::Backup { worker, holder, session: id, call: number, from },
+                now,
+            );
+        }
+        if self.store.worker(&caller).is_some_and(registers::is_register) {
             return self.reject();
         }
         if self.space.is_disk_short(&self.store) {
@@ -84,7 +67,7 @@ impl<D: Disk> Mirror<D> {
         let mut context = Call {
             store: &mut self.store,
             gate: &self.gate,
-            denylists: &self.gossip.lists,
+            denylists: &crate::Denylists,
             caller,
             number,
             room,
@@ -104,10 +87,7 @@ impl<D: Disk> Mirror<D> {
         }
         let session = self.sessions.get_mut(&id).expect("just used");
         let head = session.seal(&reply, DataDigest::of(&data), &mut self.rng);
-        self.reply(
-            [caller, subject],
-            Datagram { to: vec![(delivery.from, head)], data: Bytes::from(data) },
-        );
+        self.reply(caller, Datagram { to: vec![(delivery.from, head)], data: Bytes::from(data) });
         self.store.spill()
     }
 
@@ -121,7 +101,7 @@ impl<D: Disk> Mirror<D> {
                 })?
         {
             let newest = self.registers.newest_slot().unwrap_or_default();
-            answer.into_iter().for_each(|datagram| self.reply([newest; 2], datagram));
+            answer.into_iter().for_each(|datagram| self.reply(newest, datagram));
         }
         Ok(())
     }

@@ -12,7 +12,6 @@ impl<D: Disk> Mirror<D> {
         if self.publishing {
             self.publish();
         }
-        self.poll_peers();
         self.space.measure(&self.store)?;
         // Only a checkpoint records the uptime, which a worker's silence is counted in.
         let is_stale = now.tick >= self.uptime_saved_at + DAY;

@@ -12,9 +12,7 @@ mod peers;
 mod standing;
 mod values;
 
-#[allow(unused_imports)]
-pub use values::has_removed;
-pub use values::is_register;
+pub use values::{has_removed, is_register};
 
 use crate::{Error, store::Store};
 use peers::Peers;

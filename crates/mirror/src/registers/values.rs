@@ -36,7 +36,6 @@ pub fn is_register(log: &Worker) -> bool {
 }
 
 /// Whether any roster that is held for the fleet has removed this administrator.
-#[allow(dead_code)]
 pub fn has_removed<D: Disk>(
     store: &mut Store<D>,
     fleet: Address,

@@ -1,6 +1,5 @@
 use crate::rig::{Chain, Rig, append, ballot, small};
 use sealrun_protocol::{
-    Hash, Identity, Rng,
     mirror::{Answer, Ballot, MirrorState, ToMirror},
     route::{LinkCommand, LinkEvent},
 };
@@ -111,29 +110,6 @@ fn a_retired_mirror_does_not_know_until_it_is_refilled_as_far_as_it_was() {
     assert_eq!((rig.state(0).successors, rig.state(0).last), (Some(successors), chain.at(3)));
     rig.call(0, append(1, false), &chain.data(4, 4));
     assert_eq!(rig.state(0).successors, None);
-}
-
-#[test]
-fn only_the_owner_gets_the_recovery_envelope() {
-    let mut rig = Rig::new(small());
-    let (worker, owner) = (rig.address(0), rig.address(1));
-    rig.call(0, ToMirror::SetRecovery(ballot(1), owner, b"sealed".to_vec()), &[]);
-    assert_eq!(rig.state(0).recovery, Some(Hash::of(b"sealed")));
-    assert_eq!(
-        rig.call(1, ToMirror::GetRecovery(worker), &[]),
-        Answer::Recovery(Some(b"sealed".to_vec()))
-    );
-    assert_eq!(rig.call(0, ToMirror::GetRecovery(worker), &[]), Answer::Recovery(None));
-}
-
-#[test]
-fn a_recovery_envelope_may_not_be_much_larger_than_a_real_one() {
-    let (mut rig, mut rng) = (Rig::new(small()), Rng::seeded(1));
-    let (worker, owner) = (Identity::generate(&mut rng), Identity::generate(&mut rng));
-    let real = owner.public().seal("recovery", worker.to_text().as_bytes(), &mut rng).unwrap();
-    let set = |envelope| ToMirror::SetRecovery(ballot(1), owner.address(), envelope);
-    assert_eq!(rig.call(0, set(real.repeat(2)), &[]), Answer::Full);
-    assert_eq!(rig.call(0, set(real), &[]), Answer::Done);
 }
 
 #[test]

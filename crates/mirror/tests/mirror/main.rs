@@ -1,6 +1,6 @@
 mod calls;
 mod crashes;
-mod denylists;
 mod host;
+mod policy;
 mod rig;
 mod space;

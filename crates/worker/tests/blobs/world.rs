@@ -233,7 +233,27 @@ impl World {
         (self.configure)(&mut config);
         let server = BlobServer::open(config, identity.clone()).unwrap();
         let (link, running) = (self.net.connect(Some(identity.address())), server.clone());
-        Mirror { identity, server, task: tokio::spawn(async move { running.run(link).await }) }
+        let serve = async move {
+            tokio::select! {
+                error = running.run(link) => error,
+                () = clear_everybody(&running) => unreachable!(),
+            }
+        };
+        Mirror { identity, server, task: tokio::spawn(serve) }
+    }
+}
+
+/// Stands in for the check of a policy that lists every reader, in no audience.
+async fn clear_everybody(server: &BlobServer) {
+    loop {
+        let now = sealrun_transfer::now();
+        while let Some(download) = server.poll_question(now) {
+            let mut readers = sealrun_protocol::policy::Readers::default();
+            readers.insert(download.reader, Address::default());
+            server.handle_verdict((download, readers.clearance(download.reader)), now);
+            server.wake();
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
     }
 }
 

@@ -3,11 +3,12 @@
 
 use super::{Input, Who, World, bulk::BulkInput};
 use sealrun_mirror::{
-    Mirror,
+    Download, Error, Mirror,
     blobs::{Blobs, Call, Limits, Writer, Written},
 };
 use sealrun_protocol::{
-    Address, BlobId, Rng,
+    Address, BlobId, Now, Rng,
+    policy::Clearance,
     route::{Lane, LinkCommand, LinkEvent},
 };
 use sealrun_storage::{fake::FakeDisk, folder::Folder};
@@ -48,6 +49,16 @@ impl BlobServer {
         mirror.set_blobs(blobs.clone());
         let (writer, calls, answers) = (Writer::new(blobs.clone(), rng), vec![], VecDeque::new());
         Ok(Self { blobs, writer, calls, is_writing: false, answers })
+    }
+
+    /// Has the mirror check each new download.
+    pub fn ask(&self, mirror: &mut Mirror<FakeDisk>, now: Now) -> Result<(), Error> {
+        let mut questions = std::iter::from_fn(|| self.blobs.poll_question(now.tick));
+        questions.try_for_each(|download| mirror.handle_download(download, now))
+    }
+
+    pub fn handle_verdict(&self, verdict: (Download, Option<Clearance>), now: Now) {
+        self.blobs.handle_verdict(verdict, now.tick);
     }
 }
 

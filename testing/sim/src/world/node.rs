@@ -228,9 +228,13 @@ impl World {
         act: impl FnOnce(&mut Mirror<FakeDisk>, Now) -> Result<(), Error>,
     ) {
         let (who, now) = (Who::Node(node), self.clock(Who::Node(node)));
-        let Some(Process { mirror, .. }) = &mut self.nodes[node].process else { return };
-        if let Err(error) = act(mirror, now).and_then(|()| mirror.flush(now)) {
+        let Some(Process { mirror, blobs, .. }) = &mut self.nodes[node].process else { return };
+        let acted = act(mirror, now).and_then(|()| blobs.ask(mirror, now));
+        if let Err(error) = acted.and_then(|()| mirror.flush(now)) {
             return self.fail_node(node, error);
+        }
+        while let Some(verdict) = mirror.poll_download() {
+            blobs.handle_verdict(verdict, now);
         }
         let (commands, timeout) =
             (std::iter::from_fn(|| mirror.poll_command()).collect(), mirror.poll_timeout());

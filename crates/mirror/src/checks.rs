@@ -1,0 +1,255 @@
+//! Finds a worker's newest policy, anew for each read.
+//!
+//! A change is confirmed once a majority of the members holds it, so any majority that answers
+//! after the read has arrived knows of it. Nothing is leased or cached, nothing is sent while nobody
+//! reads, and the worker is not asked, since it may be a fenced copy.
+
+use sealrun_protocol::{
+    Address, Envelope, Rng,
+    policy::{Claim, Message, Policy, Question, Seat, Word},
+    quorum,
+    route::{Datagram, LinkCommand, LinkEvent, MirrorInfo, Route},
+};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+/// Readers ask again, so one that finds no room, or gets no verdict in this time, is dropped.
+const MAX_CHECKS: usize = 1024;
+pub const PATIENCE: Duration = Duration::from_secs(5);
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+
+/// The checks that are under way, each for a read `R`.
+pub struct Checks<R> {
+    open: BTreeMap<[u64; 2], Check<R>>,
+    /// Each read whose check is over, with the policy to serve it by, or `None` to refuse it.
+    verdicts: VecDeque<(R, Option<Policy>)>,
+    commands: VecDeque<LinkCommand>,
+    losses: Losses,
+    rng: Rng,
+}
+
+/// What this mirror's operator and the relay's host have given up for good.
+struct Losses {
+    mirrors: Vec<Address>,
+    nodes: Vec<String>,
+}
+
+struct Check<R> {
+    read: R,
+    question: Question,
+    /// The newest that anybody has shown.
+    policy: Policy,
+    words: BTreeMap<Address, Word>,
+    asked: BTreeSet<Address>,
+    /// The relay's list, as given after the read arrived.
+    listed: Option<Arc<[Listed]>>,
+    has_asked_for_list: bool,
+    began_at: Duration,
+    retry_at: Duration,
+}
+
+struct Listed {
+    node: String,
+    mirror: Option<Address>,
+    up: bool,
+}
+
+impl<R> Checks<R> {
+    pub fn new(lost_mirrors: Vec<Address>, rng: Rng) -> Self {
+        let (open, verdicts, commands) = Default::default();
+        let losses = Losses { mirrors: lost_mirrors, nodes: Vec::new() };
+        Self { open, verdicts, commands, losses, rng }
+    }
+
+    /// A question for a read that has just arrived.
+    pub fn question(
+        &mut self,
+        [mirror, worker]: [Address; 2],
+        policy: &Policy,
+        claim: Option<Claim>,
+    ) -> Question {
+        let nonce = [self.rng.u64(), self.rng.u64()];
+        Question { mirror, nonce, worker, version: policy.version, claim }
+    }
+
+    /// `own` is this mirror's word on its own [question](Self::question).
+    pub fn begin(&mut self, read: R, policy: Policy, own: Word, now: Duration) {
+        if self.open.len() >= MAX_CHECKS {
+            return;
+        }
+        let question = own.question;
+        let check = Check {
+            read,
+            question,
+            policy,
+            words: BTreeMap::from([(question.mirror, own)]),
+            asked: BTreeSet::new(),
+            listed: None,
+            has_asked_for_list: false,
+            began_at: now,
+            retry_at: now + FIRST_RETRY,
+        };
+        self.advance(check);
+    }
+
+    /// Takes another mirror's [`Message::Word`], and its data.
+    pub fn handle_word(&mut self, message: &Message, data: &[u8]) {
+        let Message::Word(word, from, signature) = message else { return };
+        let nonce = word.question.nonce;
+        let is_asked = |check: &Check<R>| {
+            check.question == word.question && check.asked.contains(&from.address())
+        };
+        if !self.open.get(&nonce).is_some_and(is_asked) || !word.is_signed(from, signature) {
+            return;
+        }
+        let mut check = self.open.remove(&nonce).expect("just found");
+        if word.newest > check.policy.version
+            && let Some(policy) = Policy::verify(data, check.question.worker)
+            && policy.version > check.policy.version
+        {
+            check.policy = policy;
+        }
+        check.words.insert(from.address(), *word);
+        self.advance(check);
+    }
+
+    pub fn handle_link(&mut self, event: &LinkEvent) {
+        match event {
+            LinkEvent::Forgotten(nodes) => self.losses.nodes.clone_from(nodes),
+            LinkEvent::Mirrors(list) => {
+                self.losses.nodes.retain(|node| list.iter().all(|info| info.node != *node));
+                let listed = Arc::from_iter(list.iter().map(Listed::from));
+                for check in std::mem::take(&mut self.open).into_values() {
+                    self.advance(Check { listed: Some(Arc::clone(&listed)), ..check });
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Duration) {
+        let due = Vec::from_iter(self.open.extract_if(.., |_, check| check.retry_at <= now));
+        for (_, mut check) in due.into_iter().filter(|(_, check)| now < check.began_at + PATIENCE) {
+            check.retry_at = (now + (now - check.began_at)).min(check.began_at + PATIENCE);
+            check.asked.retain(|mirror| check.words.contains_key(mirror));
+            // A silent member may have a new disk by now.
+            self.list_mirrors();
+            self.advance(check);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        self.open.values().map(|check| check.retry_at).min()
+    }
+
+    pub fn poll_command(&mut self) -> Option<LinkCommand> {
+        self.commands.pop_front()
+    }
+
+    pub fn poll_verdict(&mut self) -> Option<(R, Option<Policy>)> {
+        self.verdicts.pop_front()
+    }
+
+    /// Ends the check, or asks whoever it still needs.
+    fn advance(&mut self, mut check: Check<R>) {
+        if let Some(is_current) = check.verdict(&self.losses) {
+            return self.verdicts.push_back((check.read, is_current.then_some(check.policy)));
+        }
+        let is_wide = check.is_wide(&self.losses);
+        if is_wide && !std::mem::replace(&mut check.has_asked_for_list, true) {
+            self.list_mirrors();
+        }
+        let members = check.policy.seats().flat_map(|it| [Some(it.0), check.replacement(it)]);
+        let others = check.listed().filter(|_| is_wide).map(|listed| listed.mirror);
+        let head = Envelope::Policy(Message::Question(check.question).into()).encode();
+        for mirror in Vec::from_iter(members.chain(others).flatten()) {
+            if mirror != check.question.mirror && check.asked.insert(mirror) {
+                let datagram = Datagram::new(Route::control(mirror), head.clone());
+                self.commands.push_back(LinkCommand::Send(datagram));
+            }
+        }
+        self.open.insert(check.question.nonce, check);
+    }
+
+    fn list_mirrors(&mut self) {
+        if !self.commands.contains(&LinkCommand::ListMirrors) {
+            self.commands.push_back(LinkCommand::ListMirrors);
+        }
+    }
+}
+
+impl<R> Check<R> {
+    /// Whether the read may be judged by [`Self::policy`]. `None` until enough have answered.
+    fn verdict(&self, losses: &Losses) -> Option<bool> {
+        if self.words.values().any(|word| word.objects) {
+            return Some(false);
+        }
+        let has_vouched = |set: &Vec<Seat>| {
+            let left = Vec::from_iter(set.iter().filter(|seat| !self.is_lost(seat, losses)));
+            let agreeing = left.iter().filter(|seat| self.agrees(seat.0)).count();
+            agreeing >= quorum::size(set.len()).min(left.len())
+        };
+        if self.policy.members.iter().all(has_vouched) {
+            return if self.is_wide(losses) { self.verdict_of_relay() } else { Some(true) };
+        }
+        // They know of a policy that they do not show, so this mirror is no longer a member.
+        self.policy.seats().all(|seat| self.words.contains_key(&seat.0)).then_some(false)
+    }
+
+    /// The members alone will not do where the relay's other mirrors hold the roster, or where the
+    /// worker may have moved on to them from members that have since been lost.
+    fn is_wide(&self, losses: &Losses) -> bool {
+        let lacks_majority = |set: &Vec<Seat>| {
+            set.iter().filter(|seat| !self.is_lost(seat, losses)).count() < quorum::size(set.len())
+        };
+        self.question.claim.is_some() || self.policy.members.iter().any(lacks_majority)
+    }
+
+    /// Needs every listed mirror that is up, and a majority of them all.
+    fn verdict_of_relay(&self) -> Option<bool> {
+        let all = self.listed.as_deref()?;
+        let word = |listed: &Listed| self.words.get(&listed.mirror?);
+        let words = Vec::from_iter(all.iter().filter_map(word));
+        let is_enough = words.len() >= quorum::size(all.len())
+            && all.iter().all(|listed| !listed.up || word(listed).is_some());
+        // A log that is older than policies has no members, and its versions say nothing.
+        let is_newer = |word: &&Word| word.newest > self.policy.version;
+        is_enough.then(|| self.policy.members.is_empty() || !words.iter().any(is_newer))
+    }
+
+    fn agrees(&self, mirror: Address) -> bool {
+        self.words.get(&mirror).is_some_and(|word| word.newest <= self.policy.version)
+    }
+
+    /// Silence is not enough. A list may be stale, so a node's new mirror must have answered.
+    fn is_lost(&self, seat: &Seat, losses: &Losses) -> bool {
+        let Seat(mirror, node) = seat;
+        if let Some(word) = self.words.get(mirror) {
+            return word.is_lost && self.agrees(*mirror);
+        }
+        let is_listed = self.listed().any(|listed| listed.mirror == Some(*mirror));
+        let is_forgotten = node.as_ref().is_some_and(|node| losses.nodes.contains(node));
+        losses.mirrors.contains(mirror)
+            || is_forgotten && self.listed.is_some() && !is_listed
+            || self.replacement(seat).is_some_and(|new| self.words.contains_key(&new))
+    }
+
+    /// The mirror that now has the member's node, unless the member has moved to another.
+    fn replacement(&self, Seat(mirror, node): &Seat) -> Option<Address> {
+        let new = self.listed().find(|listed| Some(&listed.node) == node.as_ref())?.mirror;
+        new.filter(|_| self.listed().all(|listed| listed.mirror != Some(*mirror)))
+    }
+
+    fn listed(&self) -> impl Iterator<Item = &Listed> {
+        self.listed.as_deref().unwrap_or_default().iter()
+    }
+}
+
+impl From<&MirrorInfo> for Listed {
+    fn from(MirrorInfo { node, keys, up, .. }: &MirrorInfo) -> Self {
+        Self { node: node.clone(), mirror: keys.as_ref().map(|keys| keys.address()), up: *up }
+    }
+}

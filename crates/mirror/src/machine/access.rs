@@ -1,0 +1,192 @@
+//! Holds each read until its worker's policy has been checked, and then serves it by that policy.
+
+use super::Mirror;
+use crate::{Error, mailbox, registers, store::Worker};
+use bytes::Bytes;
+use sealrun_protocol::{
+    Address, BlobId, Envelope, Now, SessionId,
+    mailbox::{Search, Slip},
+    mirror::{Answer, MirrorReply},
+    policy::{self, Backup, Claim, Clearance, Message, Policy, Question, Rules, Word},
+    route::{Datagram, LinkCommand, Route},
+    session::DataDigest,
+};
+use sealrun_storage::Disk;
+
+/// One reader's download of one blob, however many pulls it takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Download {
+    pub worker: Address,
+    pub blob: BlobId,
+    pub reader: Address,
+    pub transfer: u64,
+}
+
+pub(super) enum Read {
+    Search(Box<Search>, Route),
+    Download(Download),
+    Backup { worker: Address, holder: Address, session: SessionId, call: u64, from: Route },
+}
+
+impl<D: Disk> Mirror<D> {
+    /// Answered by [`Self::poll_download`], unless the other members stay silent.
+    pub fn handle_download(&mut self, download: Download, now: Now) -> Result<(), Error> {
+        self.handle_read(Read::Download(download), now)?;
+        self.serve_checked()
+    }
+
+    /// A download whose check is over, and what its reader may read, if anything.
+    pub fn poll_download(&mut self) -> Option<(Download, Option<Clearance>)> {
+        self.downloads.pop_front()
+    }
+
+    /// A read that this mirror would refuse by itself costs the others nothing.
+    pub(super) fn handle_read(&mut self, read: Read, now: Now) -> Result<(), Error> {
+        let worker = read.worker();
+        let is_worthwhile = match &read {
+            Read::Search(search, _) => mailbox::may_find(&self.store, search),
+            Read::Download(_) | Read::Backup { .. } => true,
+        };
+        let policy = if is_worthwhile { self.policy_to_serve_by(worker)? } else { None };
+        let Some(policy) = policy else { return self.serve(read, None) };
+        let claim = match read {
+            Read::Backup { holder, .. } => match policy.rules.backup_of(holder) {
+                None => return self.serve(read, None),
+                Some(_) if policy.members.is_empty() => Some(Claim::Owner(holder)),
+                Some(backup) => backup.fleet.map(|fleet| Claim::Administrator { holder, fleet }),
+            },
+            _ if policy.members.is_empty() => return self.serve(read, None),
+            _ => None,
+        };
+        let question = self.checks.question([self.identity.address(), worker], &policy, claim);
+        let own = self.word(question, Some(&policy).filter(|it| !it.members.is_empty()))?;
+        self.checks.begin(read, policy, own, now.tick);
+        Ok(())
+    }
+
+    pub(super) fn handle_policy(&mut self, message: Message, data: &[u8]) -> Result<(), Error> {
+        let Message::Question(question) = message else {
+            self.checks.handle_word(&message, data);
+            return Ok(());
+        };
+        let held = self.held_policy(question.worker)?;
+        let word = self.word(question, held.as_ref().map(|(policy, _)| policy))?;
+        // It holds the backups, so it goes to members alone.
+        let news =
+            held.filter(|(it, _)| it.version > question.version && it.names(question.mirror));
+        let head = Envelope::Policy(word.sign(&self.identity).into()).encode();
+        let data = news.map(|(_, signed)| Bytes::from(signed)).unwrap_or_default();
+        let datagram = Datagram { to: vec![(Route::control(question.mirror), head)], data };
+        self.commands.push_back(LinkCommand::Send(datagram));
+        Ok(())
+    }
+
+    /// Serves or refuses each read whose check is over.
+    pub(super) fn serve_checked(&mut self) -> Result<(), Error> {
+        self.commands.extend(std::iter::from_fn(|| self.checks.poll_command()));
+        while let Some((read, checked)) = self.checks.poll_verdict() {
+            let rules = match (checked, self.policy_to_serve_by(read.worker())?) {
+                (Some(checked), Some(own)) if own.version >= checked.version => Some(own.rules),
+                // Its own log still holds whatever it has not seen deleted.
+                (Some(checked), Some(own)) => Some(checked.rules)
+                    .filter(|rules| rules.last_deletion == own.rules.last_deletion),
+                _ => None,
+            };
+            self.serve(read, rules.as_ref())?;
+        }
+        Ok(())
+    }
+
+    fn serve(&mut self, read: Read, rules: Option<&Rules>) -> Result<(), Error> {
+        let clearance = |reader| rules?.readers.clearance(reader);
+        match read {
+            // A deposit speaks only of what was committed before it, so no sync is awaited.
+            Read::Search(search, from) => {
+                let is_allowed = clearance(search.reader.address()).is_some();
+                let datagrams = mailbox::search(&mut self.store, &search, is_allowed, from)?;
+                self.commands.extend(datagrams.into_iter().map(LinkCommand::Send));
+            }
+            Read::Download(download) => {
+                let (log, tag) =
+                    (self.store.worker(&download.worker), policy::tombstone_tag(download.blob));
+                let is_deleted = log.is_some_and(|log| log.slip_entry(&tag).is_some());
+                let clearance = clearance(download.reader).filter(|_| !is_deleted);
+                self.downloads.push_back((download, clearance));
+            }
+            Read::Backup { worker, holder, session, call, from } => {
+                let Some(session) = self.sessions.get_mut(&session) else { return Ok(()) };
+                let backup = rules.and_then(|rules| rules.backup_of(holder));
+                if backup.is_some() {
+                    tracing::warn!(%worker, %holder, "handed out a worker's sealed keys");
+                }
+                let answer = Answer::Recovery(backup.map(|backup| backup.envelope.clone()));
+                let reply = MirrorReply { call, state: Default::default(), answer };
+                let head = session.seal(&reply, DataDigest::NONE, &mut self.rng);
+                self.commands.push_back(LinkCommand::Send(Datagram::new(from, head)));
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` unless this mirror is a member, as far as it knows. A log that is older than policies
+    /// gets one with no members and no readers, so that its worker can still be rebuilt.
+    fn policy_to_serve_by(&mut self, worker: Address) -> Result<Option<Policy>, Error> {
+        let held = self.held_policy(worker)?;
+        let Some(log) = self.store.worker(&worker).filter(|log| log.successors.is_none()) else {
+            return Ok(None);
+        };
+        Ok(match held {
+            Some((policy, _)) => Some(policy).filter(|it| it.names(self.identity.address())),
+            None => log.recovery.as_ref().map(|old| {
+                let backup =
+                    Backup { holder: old.owner, fleet: None, envelope: old.envelope.clone() };
+                let rules = Rules { backups: vec![backup], ..Rules::default() };
+                Policy { version: end_of(log), members: Vec::new(), rules }
+            }),
+        })
+    }
+
+    /// The newest in the worker's log, and its signed bytes.
+    fn held_policy(&mut self, worker: Address) -> Result<Option<(Policy, Vec<u8>)>, Error> {
+        let slip = mailbox::filed_under(&mut self.store, worker, &Policy::tag())?;
+        let Some(Slip(_, Some(deposit))) = slip else { return Ok(None) };
+        Ok(Policy::verify(&deposit.letter, worker).map(|policy| (policy, deposit.letter)))
+    }
+
+    fn word(&mut self, question: Question, held: Option<&Policy>) -> Result<Word, Error> {
+        let log = self.store.worker(&question.worker);
+        let retired_at = log.and_then(|log| log.retired_in.zip(log.retired_at));
+        // With no policy at hand, any entry of the log may have followed one.
+        let newest = held.map(|policy| policy.version).or(log.map(end_of)).max(retired_at);
+        let newest = newest.unwrap_or_default();
+        let is_restored =
+            self.restore.is_some() && log.and_then(|it| it.level_since) != self.restore;
+        let is_lost = is_restored || log.is_some_and(|log| log.successors.is_some());
+        let objects = match question.claim {
+            Some(Claim::Administrator { holder, fleet }) => {
+                registers::has_removed(&mut self.store, fleet, holder)?
+            }
+            Some(Claim::Owner(holder)) => {
+                let owner =
+                    log.filter(|log| log.successors.is_none()).and_then(|it| it.recovery.as_ref());
+                held.is_some()
+                    || newest >= question.version && owner.is_some_and(|it| it.owner != holder)
+            }
+            None => false,
+        };
+        Ok(Word { question, newest, is_lost, objects })
+    }
+}
+
+impl Read {
+    fn worker(&self) -> Address {
+        match self {
+            Self::Search(search, _) => search.worker,
+            Self::Download(Download { worker, .. }) | Self::Backup { worker, .. } => *worker,
+        }
+    }
+}
+
+fn end_of(log: &Worker) -> policy::Version {
+    (log.last.term, log.last.seq)
+}
