@@ -14,7 +14,6 @@ use crate::{
 };
 use sealrun_protocol::{
     Address, Epoch, Hash, Identity, Now, PublicKeys, Rng,
-    limits::MAX_ENTRY_PAYLOAD_BYTES,
     policy::Rules,
     quorum,
     route::{LinkCommand, LinkEvent},
@@ -33,6 +32,8 @@ pub struct Journal<D> {
     repair: Option<Repair>,
     committed: u64,
     first_seq: u64,
+    /// The results for the next entry of releases.
+    released: Vec<(u64, u16)>,
     space_retry_at: Duration,
 }
 
@@ -80,6 +81,7 @@ impl<D: Disk> Journal<D> {
             denylist: DenylistSender::new(identity),
             repair,
             committed: 0,
+            released: Vec::new(),
             space_retry_at: Duration::ZERO,
         };
         journal.advance(now).map(|()| journal)
@@ -182,14 +184,22 @@ impl<D: Disk> Journal<D> {
 
     /// Reading the entry gives the payload, followed by the attachments' bytes.
     pub fn append_with(&mut self, payload: &[u8], attachments: Attachments) -> Result<u64> {
-        let Attachments { bytes, recipients } = attachments;
-        if payload.len() + bytes.len() > MAX_ENTRY_PAYLOAD_BYTES {
-            return Err(Error::TooLarge(payload.len() + bytes.len()));
-        }
-        assert!(recipients.len() <= Attachments::MAX_RECIPIENTS);
-        let seq = self.log.append(self.writing_term()?, payload, &bytes);
-        self.mirrors.peers.unsent.add(seq, recipients);
+        assert!(attachments.recipients.len() <= Attachments::MAX_RECIPIENTS);
+        let seq = self.log.append(self.writing_term()?, payload, &attachments)?;
+        self.mirrors.peers.unsent.add(seq, attachments.recipients);
         Ok(seq)
+    }
+
+    /// One of an entry's results, or `None` once it has been erased.
+    pub fn result(&mut self, seq: u64, index: u16) -> Result<Option<Vec<u8>>> {
+        self.log.result(seq, index)
+    }
+
+    /// Erases one of an entry's results, here and on every mirror. Nothing takes that back, so the
+    /// reason must be committed. Call it again after a restart.
+    pub fn release(&mut self, seq: u64, index: u16) {
+        self.released.push((seq, index));
+        self.wake();
     }
 
     /// Starts to commit all that has been appended. Several flushes may be in flight.
@@ -210,6 +220,11 @@ impl<D: Disk> Journal<D> {
         let roomy = |set| has_majority(set, |m| state(m.address).is_none_or(|s| !s.short_of_space));
         self.log.manifest().is_none_or(|manifest| manifest.quorums().all(roomy))
             && self.log.has_room()
+    }
+
+    /// Whether a full disk has left at least half of the room that was set aside.
+    pub fn has_half_its_reserve(&self) -> bool {
+        self.log.has_half_its_reserve()
     }
 
     /// Whether an entry appended now is expected to commit: a majority of the members follows this
@@ -298,7 +313,7 @@ impl<D: Disk> Journal<D> {
     }
 
     /// Reports that these mirrors each hold every result. Once that covers [`Self::mirrors`],
-    /// the former ones are retired at once, and not after some hours.
+    /// the former ones are retired.
     pub fn blobs_mirrored(&mut self, mirrors: &[Address]) {
         self.mirrors.filled = mirrors.to_vec();
         self.wake();

@@ -40,8 +40,9 @@ pub(crate) struct Leader {
     membership: Membership,
     loss: Option<Loss>,
     restored: Restored,
-    /// The oldest entry that mirrors must keep, once that is committed.
-    head: Option<Position>,
+    /// The oldest entry that mirrors must keep, once that is committed, and an entry by which all
+    /// the older results that are still needed have been named again.
+    head: Option<(Position, u64)>,
 
     /// Since when a minority has shown a higher term, and whether the rest were asked again.
     outbid: Option<(Duration, bool)>,
@@ -206,8 +207,8 @@ impl Leader {
             log,
             &mut mirrors.peers,
         )?;
-        if self.head.is_none_or(|head| head.seq != first_seq) {
-            self.head = Some(log.position(first_seq)?);
+        if self.head.is_none_or(|(head, _)| head.seq != first_seq) {
+            self.head = Some((log.position(first_seq)?, log.manifest_seq()));
         }
 
         for member in followers {
@@ -262,8 +263,11 @@ impl Leader {
     }
 
     fn maintenance_call(&self, state: &MirrorState, manifest: &Manifest) -> Option<ToMirror> {
-        let head = self.head.filter(|head| self.held_in(state) >= head.seq)?;
-        let trim = (state.first_seq < head.seq).then_some(ToMirror::Trim(self.ballot, head));
+        let (head, named) = self.head.filter(|(head, _)| self.held_in(state) >= head.seq)?;
+        // An earlier trim would drop results that must then be sent again, but it may make the room.
+        let is_time = self.held_in(state) >= named || state.short_of_space;
+        let trim =
+            (state.first_seq < head.seq && is_time).then_some(ToMirror::Trim(self.ballot, head));
         let missing = manifest.recovery.as_ref().filter(|r| state.recovery != Some(r.hash));
         trim.or(missing.map(|r| ToMirror::SetRecovery(self.ballot, r.owner, r.envelope.clone())))
     }

@@ -17,7 +17,7 @@ mod manifest;
 mod mirrors;
 mod status;
 
-pub use attachments::{Attachments, Recipient};
+pub use attachments::{Attached, Attachments, Recipient};
 pub use error::{Error, Result};
 pub use finder::Finder;
 pub use journal::Journal;

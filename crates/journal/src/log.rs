@@ -4,7 +4,7 @@ mod adopt;
 mod chain;
 mod frame;
 mod marks;
-mod reserve;
+mod results;
 mod scan;
 
 pub(crate) use adopt::Adopted;
@@ -14,14 +14,14 @@ use crate::{Error, Repair, Result, Settings, manifest::Manifest};
 use chain::{Chain, file_name};
 use frame::{Frame, Kind, Sealer};
 use marks::Marks;
-use reserve::Reserve;
 use scan::Scan;
+use sealrun_parcel::{Cells, Eraser, Extent, Parcel, Part};
 use sealrun_protocol::{
     Address, Identity, Rng, codec,
     mailbox::Slip,
-    mirror::{Entry, Position},
+    mirror::{Clear, Entry, Position},
 };
-use sealrun_storage::{Disk, SyncTicket};
+use sealrun_storage::{Disk, Reserve, SyncTicket};
 use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
 
 /// Small enough to stay in the processor's cache while it is checked and decrypted.
@@ -35,6 +35,7 @@ pub(crate) struct Log<D> {
     sealer: Sealer,
     rng: Rng,
     reserve: Reserve,
+    eraser: Eraser,
     marks: Marks,
     /// Whether the disk had room for `marks`.
     marks_saved: bool,
@@ -55,6 +56,9 @@ pub(crate) struct Log<D> {
     synced: u64,
     /// The first entry of the last term that was written here.
     term_start: u64,
+    /// The last entry whose commit frees room, and the last that erases results.
+    last_freeing: u64,
+    last_release: u64,
 }
 
 impl<D: Disk> Log<D> {
@@ -81,6 +85,7 @@ impl<D: Disk> Log<D> {
             reserve: Reserve::open(&mut disk, settings.reserve_bytes)?,
             disk,
             identity: identity.clone(),
+            eraser: Eraser::default(),
             sealer,
             rng,
             marks,
@@ -96,6 +101,8 @@ impl<D: Disk> Log<D> {
             syncing: VecDeque::new(),
             synced: seq,
             term_start: u64::MAX,
+            last_freeing: 0,
+            last_release: 0,
         };
         if matches!(repair, Some(Repair::Damage { .. })) {
             // The evidence is about to be removed.
@@ -179,6 +186,16 @@ impl<D: Disk> Log<D> {
         !self.stalled && self.reserve.has_room(&self.disk)
     }
 
+    pub fn has_half_its_reserve(&self) -> bool {
+        !self.stalled && self.reserve.spare_bytes().is_some()
+    }
+
+    /// Whether entry `seq` must reach a mirror before room can be freed.
+    pub fn is_needed_for_room(&self, seq: u64, committed: u64) -> bool {
+        seq <= self.last_release
+            || seq.max(committed + 1) <= self.last_freeing.max(self.manifest_seq())
+    }
+
     /// Whether [`Self::use_freed_space`] has anything to do.
     pub fn wants_space(&self) -> bool {
         self.stalled || !self.marks_saved || !self.reserve.is_whole()
@@ -206,16 +223,15 @@ impl<D: Disk> Log<D> {
         self.save_term(term).map(drop)
     }
 
-    pub fn append(&mut self, term: u64, payload: &[u8], attachments: &[u8]) -> u64 {
-        self.seal(term, Kind::Payload, [payload, attachments])
-    }
-
     pub fn append_manifest(&mut self, term: u64, manifest: Manifest) -> u64 {
-        // A quiet worker would otherwise never fill a segment, and so never free one.
-        self.roll |= self.manifest().is_some_and(|last| last.first_seq != manifest.first_seq);
+        // A quiet worker's file would otherwise grow for ever, if only by holes.
+        self.roll |= self.manifest().is_some_and(|last| last.first_seq != manifest.first_seq)
+            && self.chain.segments.back().is_some_and(|last| last.first_seq < manifest.first_seq);
         let policy = manifest.policy((term, self.last().seq + 1));
         let slips = Slip::attach(policy.map(|policy| policy.slip(&self.identity)).as_slice());
-        let seq = self.seal(term, Kind::Manifest, [&codec::encode(&manifest), &slips]);
+        let clear = Clear { attachments: &slips, ..Clear::default() };
+        let body = codec::encode(&manifest);
+        let seq = self.seal(term, (Kind::Manifest, &body), clear, Default::default());
         self.chain.manifest = Some((seq, Arc::new(manifest)));
         seq
     }
@@ -228,7 +244,7 @@ impl<D: Disk> Log<D> {
             self.written = written;
             self.syncing.push_back((self.disk.start_sync(), written));
         }
-        Ok(())
+        if self.stalled { Ok(()) } else { self.erase_released() }
     }
 
     pub fn handle_synced(&mut self) -> Result<()> {
@@ -239,33 +255,35 @@ impl<D: Disk> Log<D> {
         Ok(())
     }
 
-    /// Frees the segments that hold nothing from `seq` on.
+    /// Frees the entries before `seq`, but for the results that later ones name.
     pub fn drop_before(&mut self, seq: u64) -> Result<()> {
         self.chain.drop_before(&mut self.disk, seq)
     }
 
-    /// One sealed entry and as many more as fit in about `max_bytes`, and where they end.
-    pub fn data(&mut self, from: u64, max_bytes: usize) -> Result<(Vec<u8>, u64)> {
-        self.data_through(from..=u64::MAX, max_bytes)
-    }
-
-    pub fn data_through(
+    /// One parcel and as many more as fit in about `max_bytes`, and where they end. They are for
+    /// mirrors that have the entries from `held_from` on.
+    pub fn data(
         &mut self,
         seqs: RangeInclusive<u64>,
+        held_from: u64,
         max_bytes: usize,
     ) -> Result<(Vec<u8>, u64)> {
-        let (mut data, (from, through)) = (Vec::new(), seqs.into_inner());
-        let last = self.chain.read(&mut self.disk, from, max_bytes, &mut Vec::new(), |frame| {
-            if frame.entry.seq <= through {
-                data.extend_from_slice(frame.entry.bytes);
+        let (mut data, buffer, mut last) = (Vec::new(), &mut Vec::new(), *seqs.start());
+        let frames = self.chain.read(&mut self.disk, last, max_bytes, buffer)?;
+        for placed in frames.into_iter().take_while(|it| seqs.contains(&it.frame.entry.seq)) {
+            let before = data.len();
+            self.send(placed, held_from, &mut data)?;
+            if before > 0 && data.len() > max_bytes {
+                data.truncate(before);
+                break;
             }
-            Ok(())
-        })?;
-        Ok((data, last.min(through)))
+            last = placed.frame.entry.seq;
+        }
+        Ok((data, last))
     }
 
     pub fn position(&mut self, seq: u64) -> Result<Position> {
-        Ok(Entry::parse(&self.data(seq, 0)?.0)?.0.position())
+        Ok(self.chain.read(&mut self.disk, seq, 0, &mut Vec::new())?[0].frame.entry.position())
     }
 
     /// Whether this is an entry of the log, or is older than all of them.
@@ -300,24 +318,32 @@ impl<D: Disk> Log<D> {
         [frames, scratch]: &mut [Vec<u8>; 2],
         mut visit: impl FnMut(u64, &[u8]),
     ) -> Result<u64> {
-        self.chain.read(&mut self.disk, from, max_bytes, frames, |Frame { entry, .. }| {
+        let frames = self.chain.read(&mut self.disk, from, max_bytes, frames)?;
+        for entry in frames.iter().map(|placed| placed.frame.entry) {
             let opened = self.sealer.open(&entry, scratch);
             if let (Kind::Payload, payload) = opened.ok_or(Error::Damaged(entry.seq))? {
                 visit(entry.seq, payload);
             }
-            Ok(())
-        })
+        }
+        Ok(from + frames.len() as u64 - 1)
     }
 
-    fn seal(&mut self, term: u64, kind: Kind, body: [&[u8]; 2]) -> u64 {
-        let bytes = self.sealer.seal(self.last(), term, kind, body, &mut self.rng);
-        let (entry, _) = Entry::parse(&bytes).expect("just made");
+    fn seal(
+        &mut self,
+        term: u64,
+        body @ (kind, _): (Kind, &[u8]),
+        clear: Clear,
+        (parts, kept): (Vec<Part>, &[Extent]),
+    ) -> u64 {
+        let bytes = self.sealer.seal(self.last(), term, body, clear, &mut self.rng);
+        let ((entry, _), buffer) = (Entry::parse(&bytes).expect("just made"), &mut Vec::new());
+        let cells = Cells::lay_out(&Parcel { entry, parts }, kept, buffer);
         if term != self.last().term {
             self.term_start = entry.seq;
         }
         let synced = if self.synced >= self.term_start { self.synced } else { 0 };
         let new_segment = self.segment_for(self.chain.segments.back().map(|last| last.len()));
-        self.chain.push(Frame { kind, synced, entry }, new_segment);
+        self.chain.push(Frame { kind, synced, entry, cells }, new_segment);
         entry.seq
     }
 

@@ -92,7 +92,11 @@ impl Worker {
         let mut data = Entry::header(1, self.last.seq + 1, self.last.link, size);
         data.resize(Entry::HEADER_BYTES + size, 0x5a);
         self.last = Entry::parse(&data).expect("just made").0.position();
-        let call = ToMirror::Append { ballot: Ballot { term: 1, candidate: 1 }, restart: false };
+        let call = ToMirror::Append {
+            ballot: Ballot { term: 1, candidate: 1 },
+            restart: false,
+            frees: false,
+        };
         let head = self.session.seal(&MirrorCall(self.last.seq, call), DataDigest::of(&data), rng);
         let from = Route::Back { node: 0, connection: index as u64 };
         self.sent_at = Instant::now();

@@ -60,8 +60,10 @@ impl<D: Disk> Call<'_, D> {
             }
             ToMirror::Vote(ballot) if ballot.term <= self.worker().ballot.term => Answer::Done,
             ToMirror::Vote(ballot) => self.under(ballot, |_| Ok(Answer::Done))?,
-            ToMirror::Append { ballot, restart } => match parse_chain(data, ballot) {
-                Some(parcels) => self.under(ballot, |call| call.append(&parcels, restart))?,
+            ToMirror::Append { ballot, restart, frees } => match parse_chain(data, ballot) {
+                Some(parcels) => {
+                    self.under(ballot, |call| call.append(&parcels, restart, frees))?
+                }
                 None => return Ok(None),
             },
             ToMirror::Trim(ballot, first) => self.under(ballot, |call| {
@@ -149,7 +151,7 @@ impl<D: Disk> Call<'_, D> {
         act(self)
     }
 
-    fn append(&mut self, parcels: &[Parcel], restart: bool) -> Result<Answer, Error> {
+    fn append(&mut self, parcels: &[Parcel], restart: bool, frees: bool) -> Result<Answer, Error> {
         let entries = &Vec::from_iter(parcels.iter().map(|parcel| parcel.entry));
         let (Some(first), Some(last)) = (entries.first(), entries.last()) else {
             return Ok(Answer::Done);
@@ -175,7 +177,8 @@ impl<D: Disk> Call<'_, D> {
         let new = &parcels[known..];
         let freed = if placement == Placement::First { self.worker().used_bytes() } else { 0 };
         let bytes: u64 = new.iter().map(|parcel| parcel.wire_len() as u64).sum();
-        if Some(bytes.saturating_sub(freed)) > self.room {
+        let fits = Some(bytes.saturating_sub(freed)) <= self.room;
+        if !(fits || frees && self.store.overdraw(&self.caller, bytes)?) {
             return Ok(Answer::Full);
         }
         if placement == Placement::First {
@@ -189,6 +192,7 @@ impl<D: Disk> Call<'_, D> {
         }
         if let Some(worker) = self.store.index.workers.get_mut(&self.caller) {
             worker.newest_call = worker.newest_call.max(self.number);
+            worker.overdrawn_from.take_if(|_| fits && bytes > 0);
         }
         Ok(Answer::Appended(last.position()))
     }

@@ -48,7 +48,7 @@ impl Space {
 
     /// How many bytes of entries a worker may add. `None` if it may change nothing at all.
     ///
-    /// The reserve on the disk is for votes, trims and cleaning, which are how space comes back.
+    /// The margin on the disk is for votes, deletions and trims, which are how space comes back.
     pub fn room_for<D: Disk>(&self, store: &Store<D>, address: &Address) -> Option<u64> {
         let on_disk = self.free_bytes(store).saturating_sub(self.settings.min_free_bytes);
         let is_crowded = on_disk == 0 || store.index.workers.len() >= self.settings.max_workers;
@@ -68,7 +68,7 @@ impl Space {
     }
 
     pub fn is_disk_short<D: Disk>(&self, store: &Store<D>) -> bool {
-        store.is_blocked() || self.free_bytes(store) / 2 < self.settings.min_free_bytes
+        store.is_starved() || self.free_bytes(store) / 2 < self.settings.min_free_bytes
     }
 
     pub fn free_bytes<D: Disk>(&self, store: &Store<D>) -> u64 {

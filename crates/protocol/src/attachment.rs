@@ -1,7 +1,7 @@
 //! A signed outcome that is sealed under a key of its own, and so can travel ahead of its commit.
 //!
-//! One copy leaves the worker, inside a journal entry. The relay gives the mirrors the entry, and
-//! the waiting client its part of it. The key follows once the entry is committed.
+//! One copy leaves the worker, behind a journal entry. The relay gives the mirrors both, and the
+//! waiting client its part. The key follows once the entry is committed.
 //!
 //! ```text
 //! tag [16] | sealed length u32 | Seal(key, "", message Signed)
@@ -20,18 +20,16 @@ pub fn tag(key: &Secret) -> Tag {
     std::array::from_fn(|index| hash.0[index])
 }
 
-/// Appends an attachment to `out`, and returns its key.
-pub fn seal(outcome: &Signed, out: &mut Vec<u8>, rng: &mut Rng) -> Secret {
-    let key = Secret(rng.bytes());
-    out.extend_from_slice(&tag(&key));
-    out.extend_from_slice(&[0; 4]);
-    let start = out.len();
-    out.push(codec::VERSION);
-    codec::append(outcome, out);
-    Cipher::new(&key).seal(&[], out, start, rng);
-    let len = (out.len() - start) as u32;
-    out[start - 4..start].copy_from_slice(&len.to_be_bytes());
-    key
+/// The key must be this outcome's alone.
+pub fn seal(key: &Secret, outcome: &Signed, rng: &mut Rng) -> Vec<u8> {
+    let mut out = Vec::with_capacity(outcome.body.len() + 512);
+    out.extend_from_slice(&tag(key));
+    out.extend_from_slice(&[0, 0, 0, 0, codec::VERSION]);
+    codec::append(outcome, &mut out);
+    Cipher::new(key).seal(&[], &mut out, HEADER_BYTES, rng);
+    let len = (out.len() - HEADER_BYTES) as u32;
+    out[size_of::<Tag>()..HEADER_BYTES].copy_from_slice(&len.to_be_bytes());
+    out
 }
 
 /// Opens the attachment at the start of `bytes`. Its signature is still to be checked.

@@ -48,7 +48,7 @@ pub enum ToMirror {
     /// Granted if the term is above the mirror's. The reply's ballot says who holds it.
     #[n(1)]
     Vote(#[n(0)] Ballot),
-    /// The data holds consecutive entries. Only the winner of a term sends this, so a mirror
+    /// The data holds consecutive entries, each with its results. Only the winner of a term sends this, so a mirror
     /// whose term is not higher takes the ballot as its own.
     ///
     /// Entries that the mirror has already are skipped, and one that conflicts replaces its whole
@@ -61,6 +61,9 @@ pub enum ToMirror {
         ballot: Ballot,
         #[n(1)]
         restart: bool,
+        /// They lead up to a deletion or a trim, so they may go a little past the limits on room.
+        #[n(2)]
+        frees: bool,
     },
     /// Asks for as many entries from this sequence number as fit in a datagram.
     #[n(3)]

@@ -15,6 +15,7 @@ pub mod os;
 mod per_process;
 mod queue_depth;
 mod real;
+mod reserve;
 mod syncs;
 mod threads;
 
@@ -26,6 +27,7 @@ pub use os::sync_file_system;
 pub use os::{FileExt, capacity, free_bytes, sync_dir};
 pub use per_process::PerProcess;
 pub use real::RealDisk;
+pub use reserve::Reserve;
 pub use syncs::{Executor, dedicated_thread};
 pub use threads::{on_disk, on_thread};
 

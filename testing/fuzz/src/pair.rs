@@ -84,7 +84,7 @@ impl Pair {
     }
 
     pub fn append(&mut self, attachments: Vec<u8>) -> Result<()> {
-        let attachments = Attachments { bytes: attachments, recipients: Vec::new() };
+        let attachments = Attachments { bytes: attachments, ..Attachments::default() };
         self.journal.append_with(&(self.last_seq() + 1).to_be_bytes(), attachments)?;
         self.pass_a_second()
     }

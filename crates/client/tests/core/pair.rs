@@ -128,8 +128,9 @@ impl Pair {
 
     /// The worker records an outcome, and sends its key. Its attachment comes first, or never.
     pub fn attach(&mut self, job: JobId, verdict: Verdict, is_lost: bool) {
-        let (outcome, mut data) = (self.record(job, verdict), Vec::new());
-        let key = attachment::seal(&outcome, &mut data, &mut self.rng);
+        let (outcome, key) =
+            (self.record(job, verdict), sealrun_protocol::Secret(self.rng.bytes()));
+        let data = attachment::seal(&key, &outcome, &mut self.rng);
         if !is_lost {
             let (from, head) =
                 (Route::control(self.worker.address()), Envelope::Attachments.encode());

@@ -36,6 +36,9 @@ impl<D: Disk> Journal<D> {
         if let (Phase::Leading, Some(manifest)) = (self.phase(), self.log.manifest()) {
             self.denylist.advance(self.log.last().term, manifest, &mut self.mirrors);
         }
+        if let (Ok(term), false) = (self.writing_term(), self.released.is_empty()) {
+            self.log.append_releases(term, std::mem::take(&mut self.released))?;
+        }
         self.lead()?;
         if !matches!(self.role, Role::Fenced) {
             let eager = self.is_short_of_mirrors();

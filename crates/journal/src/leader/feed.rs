@@ -152,10 +152,19 @@ impl Feed {
         let to = self.without_stragglers(to, quorum, peers);
         let (now, mut resent_to) = (peers.clock.now(), BTreeMap::new());
         while let Some((first, group)) = self.next_group(&to, (committed, end), quorum, peers) {
-            let (data, last) =
-                log.data_through(first..=peers.unsent.last_that_fits().max(first), DATA_BYTES)?;
-            let (bytes, restart) = (data.len(), first == first_seq);
-            let call = peers.send(&group, &ToMirror::Append { ballot, restart }, data.into());
+            let restart = first == first_seq;
+            // One whose log ends before `first_seq` is about to drop it.
+            let held_from = |member: &&Member| match peers.state(member.address) {
+                Some(state) if state.last.seq >= first_seq && !restart => state.first_seq,
+                _ => first_seq,
+            };
+            let held_from = group.iter().map(held_from).max().unwrap_or(first_seq);
+            let seqs = first..=peers.unsent.last_that_fits().max(first);
+            let (data, last) = log.data(seqs, held_from, DATA_BYTES)?;
+            let bytes = data.len();
+            let frees = log.is_needed_for_room(first, committed);
+            let call =
+                peers.send(&group, &ToMirror::Append { ballot, restart, frees }, data.into());
             for member in group {
                 let follower = self.0.entry(member.address).or_default();
                 if first <= follower.highest_sent && last > committed {

@@ -19,8 +19,6 @@ use std::time::Duration;
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 /// After a change, results get this long to be copied before one that is not a repair.
 const SETTLE: Duration = Duration::from_secs(600);
-/// How long a former member keeps its data, unless the results are known to be copied.
-const RETIRE_AFTER: Duration = Duration::from_secs(6 * 3600);
 /// Moves are spread over these times, so that all workers do not copy at once.
 const DRAIN_SPREAD: Duration = Duration::from_secs(4);
 const BALANCE_SPREAD: Duration = Duration::from_secs(60);
@@ -210,33 +208,28 @@ impl Leader {
         next
     }
 
-    /// Lets former members drop their data, and forgets those that have.
+    /// Lets former members drop their data once the members have all of it, and forgets those that have.
     fn retire<D: Disk>(
         &mut self,
         manifest: &Manifest,
         log: &Log<D>,
         mirrors: &mut Mirrors,
     ) -> Option<Manifest> {
-        let (clock, changed_at) = (&mirrors.peers.clock, self.membership.changed_at);
         let level = |m: &Member| self.matched(m, mirrors) >= log.manifest_seq();
         // Every member must know the present set, so that an old disk finds it through any of them.
         if manifest.former.is_empty()
-            || !(results_are_copied(manifest, mirrors) || clock.reached(changed_at + RETIRE_AFTER))
+            || !results_are_copied(manifest, mirrors)
             || !manifest.members.iter().all(level)
             || log.synced() < log.manifest_seq()
         {
             return None;
         }
-        let given_up = clock.reached(changed_at + RETIRE_AFTER * 2);
         let successors: Vec<Address> =
             manifest.members.iter().map(|member| member.address).collect();
         let mut former = Vec::new();
         for old in &manifest.former {
             let retired = mirrors.peers.state(old.address).is_some_and(|state| !knows(state));
-            if !(retired
-                || mirrors.is_gone(old)
-                || given_up && mirrors.peers.is_silent(old.address))
-            {
+            if !retired && !mirrors.is_gone(old) {
                 mirrors.peers.request(
                     old,
                     ToMirror::Retire(self.ballot, successors.clone(), log.manifest_seq()),

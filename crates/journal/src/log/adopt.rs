@@ -6,6 +6,7 @@ use super::{
     frame::{Frame, Kind, follows},
 };
 use crate::Result;
+use sealrun_parcel::{Cells, Parcel};
 use sealrun_protocol::{
     codec,
     mirror::{Entry, Position},
@@ -118,7 +119,9 @@ impl<D: Disk> Log<D> {
     /// Adds the entries' genuine, chained prefix.
     fn take_entries(&mut self, chain: &mut Chain, mut data: &[u8]) -> Result<Adopted> {
         let (mut outcome, mut scratch) = (Adopted::Rejected, Vec::new());
-        while let Ok((entry, rest)) = Entry::parse(data) {
+        while let Some((parcel @ Parcel { entry, .. }, rest)) = Parcel::parse(data)
+            && self.has_all_parts(&parcel)
+        {
             let Some((kind, body)) = self.sealer.open(&entry, &mut scratch) else { break };
             if !chain.segments.is_empty() && !follows(&entry, chain.last) {
                 return Ok(if outcome == Adopted::Rejected { Adopted::Diverged } else { outcome });
@@ -130,7 +133,8 @@ impl<D: Disk> Log<D> {
                 chain.manifest = Some((entry.seq, Arc::new(codec::decode_prefix(body)?.0)));
             }
             let new_segment = self.segment_for(chain.segments.back().map(|last| last.len()));
-            chain.push(Frame { kind, synced: 0, entry }, new_segment);
+            let cells = Cells::lay_out(&parcel, &[], &mut scratch);
+            chain.push(Frame { kind, synced: 0, entry, cells }, new_segment);
             (outcome, data) = (Adopted::Improved, rest);
         }
         Ok(outcome)

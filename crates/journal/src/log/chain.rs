@@ -1,10 +1,18 @@
 //! An unbroken run of entries in segment files.
 
-use super::{frame::Frame, reserve::Reserve};
+use super::frame::Frame;
 use crate::{Error, Result, manifest::Manifest};
-use sealrun_protocol::{Hash, mirror::Position};
-use sealrun_storage::{Disk, frames};
-use std::{collections::VecDeque, sync::Arc};
+use sealrun_parcel::{Extent, Row, gaps};
+use sealrun_protocol::{
+    Hash,
+    mirror::{Position, Release},
+};
+use sealrun_storage::{Disk, Reserve, frames};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    sync::Arc,
+};
 
 /// More than a mirror's window of calls, so that a reply is checked without reading the disk.
 const RECENT_ENTRIES: usize = 256;
@@ -17,11 +25,25 @@ pub(super) struct Chain {
     pub recent: VecDeque<Hash>,
     /// The last manifest, and its sequence number.
     pub manifest: Option<(u64, Arc<Manifest>)>,
+    /// The cells that entries share with earlier ones, by entry. They outlive the earlier ones.
+    kept: VecDeque<(u64, Extent)>,
+    /// Still to be carried out.
+    pub releases: Vec<Release>,
+}
+
+/// A frame, and where it lies.
+#[derive(Clone, Copy)]
+pub(super) struct Placed<'a> {
+    pub frame: Frame<'a>,
+    pub file: u64,
+    pub end: usize,
 }
 
 pub(super) struct Segment {
     pub number: u64,
     pub first_seq: u64,
+    /// Where the first frame begins. All before it has been trimmed.
+    pub start: u32,
     /// Where each frame ends.
     pub ends: Vec<u32>,
     /// The last frames, which the disk has not been given or has had no room for.
@@ -34,7 +56,10 @@ impl Chain {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.segments.iter().map(|segment| segment.len() as u64).sum()
+        let first = self.segments.front().map_or((0, 0), |first| (first.number, first.start));
+        let alone = self.kept.iter().filter(|(_, at)| (at.file, at.offset) < first);
+        let frames = self.segments.iter().map(|segment| segment.len() as u32 - segment.start);
+        frames.chain(alone.map(|(_, at)| at.len)).map(u64::from).sum()
     }
 
     /// Whether it holds everything that its last entry relies on.
@@ -45,14 +70,23 @@ impl Chain {
     /// Adds a frame in memory, in a new segment if one is named.
     pub fn push(&mut self, frame: Frame, new_segment: Option<u64>) {
         if let Some(number) = new_segment {
-            self.segments.push_back(Segment::new(number, frame.entry.seq));
+            self.segments.push_back(Segment::new(number, frame.entry.seq, 0));
         }
         let segment = self.segments.back_mut().expect("the first frame names a segment");
-        segment.ends.push((segment.len() + frame.len()) as u32);
         frame.write(&mut segment.unwritten);
-        self.last = frame.entry.position();
+        let (file, end) = (segment.number, segment.len() + frame.len());
+        self.note(Placed { frame, file, end });
         self.recent.truncate(RECENT_ENTRIES - 1);
         self.recent.push_front(self.last.link);
+    }
+
+    /// Takes note of the next frame of the last segment.
+    pub fn note(&mut self, placed: Placed) {
+        let entry = placed.frame.entry;
+        self.segments.back_mut().expect("it lies in one").ends.push(placed.end as u32);
+        self.last = entry.position();
+        self.kept.extend(placed.rows().filter_map(|row| row.from.map(|_| (entry.seq, row.at))));
+        self.releases.extend(entry.releases());
     }
 
     /// Hands the disk what it has room for, in order. Returns the last entry that it now has.
@@ -72,57 +106,107 @@ impl Chain {
         Ok(self.last.seq)
     }
 
-    /// Visits one frame and as many after it as fit in `max_bytes` and its segment.
-    /// Returns the last one's sequence number.
-    pub fn read(
+    /// One frame, and as many after it as fit in `max_bytes` and its segment.
+    pub fn read<'a>(
         &self,
         disk: &mut impl Disk,
         from: u64,
         max_bytes: usize,
-        buffer: &mut Vec<u8>,
-        mut visit: impl FnMut(Frame) -> Result<()>,
-    ) -> Result<u64> {
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<Vec<Placed<'a>>> {
         if from < self.first_seq() || from > self.last.seq {
             return Err(Error::NotHeld(from));
         }
         let segment = &self.segments[self.segments.partition_point(|s| s.first_seq <= from) - 1];
         let index = (from - segment.first_seq) as usize;
-        let start = index.checked_sub(1).map_or(0, |before| segment.ends[before] as usize);
+        let start =
+            index.checked_sub(1).map_or(segment.start, |before| segment.ends[before]) as usize;
         let ends = &segment.ends[index..];
         let count = ends.partition_point(|&end| end as usize - start <= max_bytes).max(1);
         let bytes = room_in(buffer, ends[count - 1] as usize - start);
         segment.read(disk, start, bytes)?;
         let mut frames = frames::intact_prefix(bytes, Frame::parse);
-        for seq in from..from + count as u64 {
+        let next = |seq| {
             let frame = frames.next().filter(|(_, frame)| frame.entry.seq == seq);
-            visit(frame.ok_or(Error::Damaged(seq))?.1)?;
-        }
-        Ok(from + count as u64 - 1)
+            let (place, frame) = frame.ok_or(Error::Damaged(seq))?;
+            Ok(Placed { frame, file: segment.number, end: start + place.end })
+        };
+        (from..from + count as u64).map(next).collect()
     }
 
-    /// Removes the segments that hold nothing from `seq` on.
+    /// A file that is missing or short gives an empty cell, which is a damaged one.
+    pub fn read_cell(&self, disk: &mut impl Disk, at: Extent) -> Result<Vec<u8>> {
+        let mut cell = vec![0; at.len as usize];
+        let read = match self.segment(at.file).filter(|it| !it.unwritten.is_empty()) {
+            Some(segment) => {
+                return segment.read(disk, at.offset as usize, &mut cell).map(|()| cell);
+            }
+            None => disk.read_at(&file_name(at.file), at.offset.into(), &mut cell),
+        };
+        match read.as_ref().map_err(io::Error::kind) {
+            Err(io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => Ok(Vec::new()),
+            _ => Ok(read.map(|()| cell)?),
+        }
+    }
+
+    /// Frees the entries before `seq`, but for the results that later ones name.
     pub fn drop_before(&mut self, disk: &mut impl Disk, seq: u64) -> Result<()> {
+        let mut touched = Vec::new();
         while self.segments.get(1).is_some_and(|next| next.first_seq <= seq) {
-            disk.remove(&file_name(self.segments[0].number))?;
-            self.segments.pop_front();
+            touched.extend(self.segments.pop_front().map(|segment| segment.number));
         }
-        Ok(())
+        if let Some(first) = self.segments.front_mut().filter(|first| first.first_seq < seq) {
+            let mut dropped = first.ends.drain(..(seq - first.first_seq) as usize);
+            (first.first_seq, first.start) = (seq, dropped.next_back().expect("at least one"));
+            touched.push(first.number);
+        }
+        while let Some((_, at)) = self.kept.pop_front_if(|(named_in, _)| *named_in < seq) {
+            touched.push(at.file);
+        }
+        self.sweep(disk, touched)
     }
 
-    /// Removes every segment file but this chain's own.
+    /// Frees all that this chain does not need, in every segment file.
     pub fn remove_others(&self, disk: &mut impl Disk) -> Result<()> {
-        for (number, name) in segment_files(disk)? {
-            if self.segments.binary_search_by_key(&number, |segment| segment.number).is_err() {
+        let files = segment_files(disk)?.into_iter().map(|(number, _)| number);
+        self.sweep(disk, files.collect())
+    }
+
+    fn sweep(&self, disk: &mut impl Disk, files: Vec<u64>) -> Result<()> {
+        let frames = |file| self.segment(file).map(|segment| segment.start.into()..u64::MAX);
+        let mut live: BTreeMap<_, _> =
+            files.into_iter().map(|file| (file, Vec::from_iter(frames(file)))).collect();
+        for (_, at) in &self.kept {
+            live.entry(at.file).and_modify(|live| live.push(at.range()));
+        }
+        for (file, live) in live {
+            let name = file_name(file);
+            if live.is_empty() {
                 disk.remove(&name)?;
+            } else if self.segment(file).is_none_or(|segment| segment.start > 0) {
+                for hole in gaps(live, 0..disk.len(&name)?) {
+                    disk.punch(&name, hole)?;
+                }
             }
         }
         Ok(())
     }
+
+    fn segment(&self, number: u64) -> Option<&Segment> {
+        let index = self.segments.binary_search_by_key(&number, |segment| segment.number);
+        Some(&self.segments[index.ok()?])
+    }
+}
+
+impl<'a> Placed<'a> {
+    pub fn rows(self) -> impl Iterator<Item = Row<'a>> {
+        self.frame.cells.rows(self.file, self.end - self.frame.cells.stored_len())
+    }
 }
 
 impl Segment {
-    pub fn new(number: u64, first_seq: u64) -> Self {
-        Self { number, first_seq, ends: Vec::new(), unwritten: Vec::new() }
+    pub fn new(number: u64, first_seq: u64, start: u32) -> Self {
+        Self { number, first_seq, start, ends: Vec::new(), unwritten: Vec::new() }
     }
 
     pub fn len(&self) -> usize {

@@ -1,14 +1,15 @@
 //! How an entry lies in a segment file, and how it is sealed.
 //!
 //! ```text
-//! frame:     "SRJ1" | CRC-32 of the rest u32 | kind u8 | synced seq u64 | entry
+//! frame:     "SRJ1" | CRC-32 up to the cells u32 | kind u8 | synced seq u64 | entry | table | cells
 //! plaintext: kind u8 | body
 //! ```
 
+use sealrun_parcel::Cells;
 use sealrun_protocol::{
-    Identity, Rng,
+    Hash, Identity, Rng, Secret,
     cipher::{Cipher, OVERHEAD_BYTES},
-    mirror::{Entry, Position},
+    mirror::{Clear, Digest, Entry, Position, Tombstone},
 };
 use sealrun_storage::checksum::crc32_be;
 
@@ -19,6 +20,8 @@ const HEADER_BYTES: usize = 17;
 pub(crate) enum Kind {
     Payload = 0,
     Manifest = 1,
+    /// It has nothing but its releases.
+    Releases = 2,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,30 +32,33 @@ pub(crate) struct Frame<'a> {
     /// damage from a torn tail.
     pub synced: u64,
     pub entry: Entry<'a>,
+    pub cells: Cells<'a>,
 }
 
-pub(crate) struct Sealer(Cipher);
+pub(crate) struct Sealer(Cipher, Secret);
 
 impl Kind {
     fn from_byte(byte: u8) -> Option<Self> {
-        [Self::Payload, Self::Manifest].into_iter().find(|&kind| kind as u8 == byte)
+        [Self::Payload, Self::Manifest, Self::Releases].into_iter().find(|&kind| kind as u8 == byte)
     }
 }
 
 impl<'a> Frame<'a> {
-    /// The parser for [`sealrun_storage::frames`].
+    /// The parser for [`sealrun_storage::frames`]. It checks no cell.
     pub fn parse(_offset: usize, bytes: &'a [u8]) -> Option<(Self, usize)> {
         let (crc, checked) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
         let (&kind, rest) = checked.split_first()?;
         let (synced, rest) = rest.split_first_chunk()?;
         let (entry, after) = Entry::parse(rest).ok()?;
-        let intact = crc32_be(&checked[..checked.len() - after.len()]) == *crc;
+        let cells = Cells::parse(&entry, after)?;
+        let intact = crc32_be(&checked[..checked.len() - after.len() + cells.table.len()]) == *crc;
         let (kind, synced) = (Kind::from_byte(kind)?, u64::from_be_bytes(*synced));
-        intact.then_some((Self { kind, synced, entry }, bytes.len() - after.len()))
+        let frame = Self { kind, synced, entry, cells };
+        intact.then_some((frame, frame.len()))
     }
 
     pub fn len(&self) -> usize {
-        HEADER_BYTES + self.entry.bytes.len()
+        HEADER_BYTES + self.entry.bytes.len() + self.cells.stored_len()
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
@@ -63,14 +69,22 @@ impl<'a> Frame<'a> {
         out.push(self.kind as u8);
         out.extend_from_slice(&self.synced.to_be_bytes());
         out.extend_from_slice(self.entry.bytes);
+        out.extend_from_slice(self.cells.table);
         let crc = crc32_be(&out[checked..]);
         out[checked - 4..checked].copy_from_slice(&crc);
+        out.extend_from_slice(self.cells.cells);
     }
 }
 
 impl Sealer {
     pub fn new(identity: &Identity) -> Self {
-        Self(Cipher::new(&identity.derive("sealrun/1/journal")))
+        let cipher = Cipher::new(&identity.derive("sealrun/1/journal"));
+        Self(cipher, identity.derive("sealrun/1/tombstones"))
+    }
+
+    pub fn tombstone(&self, digest: &Digest) -> Tombstone {
+        let hash = Hash::labelled("sealrun/1/tombstone", &[&self.1.0, digest]);
+        std::array::from_fn(|index| hash.0[index])
     }
 
     /// Makes the entry that follows `last`.
@@ -78,12 +92,12 @@ impl Sealer {
         &self,
         last: Position,
         term: u64,
-        kind: Kind,
-        [body, attachments]: [&[u8]; 2],
+        (kind, body): (Kind, &[u8]),
+        clear: Clear,
         rng: &mut Rng,
     ) -> Vec<u8> {
         let sealed_len = 1 + body.len() + OVERHEAD_BYTES;
-        let mut bytes = Entry::header_with(term, last.seq + 1, last.link, attachments, sealed_len);
+        let mut bytes = Entry::header_of(term, last.seq + 1, last.link, clear, sealed_len);
         let mut sealed = Vec::with_capacity(sealed_len);
         sealed.push(kind as u8);
         sealed.extend_from_slice(body);

@@ -1,7 +1,7 @@
 //! Finds the best complete log among the segment files, whatever a crash or damage has left.
 
 use super::{
-    chain::{Chain, Segment, room_in, segment_files},
+    chain::{Chain, Placed, Segment, room_in, segment_files},
     frame::{Frame, Kind, Sealer, follows},
 };
 use crate::{Error, Result};
@@ -33,14 +33,19 @@ impl Scan {
         for (number, name) in segment_files(disk)? {
             let bytes = room_in(&mut buffer, disk.len(&name)? as usize);
             disk.read_at(&name, 0, bytes)?;
-            let first = Frame::parse(0, bytes);
-            if first.is_none_or(|(first, _)| !follows(&first.entry, run.chain.last)) {
-                scan.consider(mem::take(&mut run), sealer)?;
+            // A trimmed file begins with holes and results. And a frame that follows a bad one may
+            // show that the bad one had been synced.
+            for (place, frame) in frames::salvage(bytes, Frame::parse) {
+                scan.note(&frame);
+                let placed = Placed { frame, file: number, end: place.end };
+                let is_whole = has_its_results(disk, placed)?;
+                if !is_whole || !run.is_continued_by(placed) {
+                    scan.consider(mem::take(&mut run), sealer)?;
+                }
+                if is_whole {
+                    run.add(placed);
+                }
             }
-            let intact = scan.read_frames(&mut run, number, bytes);
-            // A later frame may show that the bad one had been synced.
-            frames::salvage(&bytes[intact..], Frame::parse)
-                .for_each(|(_, frame)| scan.note(&frame));
             scan.next_number = number + 1;
         }
         scan.consider(run, sealer)?;
@@ -50,26 +55,6 @@ impl Scan {
         }
         scan.tail_bytes -= kept;
         Ok(scan)
-    }
-
-    /// Adds a file's intact prefix to the run, and returns its length.
-    fn read_frames(&mut self, run: &mut Run, number: u64, bytes: &[u8]) -> usize {
-        let Some((first, _)) = Frame::parse(0, bytes) else { return 0 };
-        let mut segment = Segment::new(number, first.entry.seq);
-        for (place, frame) in frames::intact_prefix(bytes, Frame::parse) {
-            if !segment.ends.is_empty() && !follows(&frame.entry, run.chain.last) {
-                break;
-            }
-            self.note(&frame);
-            if frame.kind == Kind::Manifest {
-                frame.entry.bytes.clone_into(&mut run.manifest);
-            }
-            run.chain.last = frame.entry.position();
-            segment.ends.push(place.end as u32);
-        }
-        let len = segment.len();
-        run.chain.segments.push_back(segment);
-        len
     }
 
     fn note(&mut self, frame: &Frame) {
@@ -88,4 +73,32 @@ impl Scan {
         }
         Ok(())
     }
+}
+
+impl Run {
+    fn is_continued_by(&self, Placed { frame, file, end }: Placed) -> bool {
+        let last = self.chain.segments.back().filter(|last| last.number == file);
+        last.map_or(0, Segment::len) == end - frame.len() && follows(&frame.entry, self.chain.last)
+    }
+
+    fn add(&mut self, placed @ Placed { frame, file, end }: Placed) {
+        if self.chain.segments.back().is_none_or(|last| last.number != file) {
+            let start = (end - frame.len()) as u32;
+            self.chain.segments.push_back(Segment::new(file, frame.entry.seq, start));
+        }
+        if frame.kind == Kind::Manifest {
+            frame.entry.bytes.clone_into(&mut self.manifest);
+        }
+        self.chain.note(placed);
+    }
+}
+
+fn has_its_results(disk: &mut impl Disk, placed: Placed) -> Result<bool> {
+    for row in placed.rows() {
+        let shared = row.from.map(|_| Chain::default().read_cell(disk, row.at)).transpose()?;
+        if row.open(shared.as_deref().unwrap_or_default()).is_none() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }

@@ -8,4 +8,5 @@ mod rebuilt;
 mod recovery;
 mod replication;
 mod restores;
+mod results;
 mod world;

@@ -96,20 +96,16 @@ fn an_unreachable_member_is_replaced_after_some_minutes() {
 }
 
 #[test]
-fn a_drained_mirror_keeps_its_data_until_results_are_copied_or_hours_pass() {
-    for reported in [true, false] {
-        let mut world = World::running(4);
-        let leaver = world.members(0)[0];
-        world.nodes[leaver].draining = true;
-        settle_on(&mut world, &Vec::from_iter((0..4).filter(|&node| node != leaver)));
-        world.run_for(3600 * SECOND);
-        assert!(world.entries_on(leaver) > 0 && world.journal(0).former_mirrors().count() == 1);
-        if reported {
-            report_results_copied(&mut world);
-        }
-        world.run_for(if reported { SECOND } else { 6 * 3600 * SECOND });
-        assert!(world.entries_on(leaver) == 0 && world.journal(0).former_mirrors().count() == 0);
-    }
+fn a_drained_mirror_keeps_its_data_until_results_are_copied() {
+    let mut world = World::running(4);
+    let leaver = world.members(0)[0];
+    world.nodes[leaver].draining = true;
+    settle_on(&mut world, &Vec::from_iter((0..4).filter(|&node| node != leaver)));
+    world.run_for(13 * 3600 * SECOND);
+    assert!(world.entries_on(leaver) > 0 && world.journal(0).former_mirrors().count() == 1);
+    report_results_copied(&mut world);
+    world.run_for(SECOND);
+    assert!(world.entries_on(leaver) == 0 && world.journal(0).former_mirrors().count() == 0);
 }
 
 #[test]

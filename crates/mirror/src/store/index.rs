@@ -77,6 +77,9 @@ pub struct Worker {
     pub denylist: Option<Box<Denylist>>,
     #[n(14)]
     pub results: Option<Box<Results>>,
+    /// What it used when it went past its room in order to free some.
+    #[cbor(skip)]
+    pub overdrawn_from: Option<u64>,
     /// The place of its newest record. Replies wait until that is synced.
     #[cbor(skip)]
     pub changed_at: Place,

@@ -21,7 +21,7 @@ use log::{Log, damage_at};
 use record::Location;
 use sealrun_protocol::{Address, Identity, Rng, Secret, codec, mirror::Entry};
 use sealrun_storage::{
-    Disk,
+    Disk, Reserve,
     checksum::{self, crc32_be},
     fitted,
 };
@@ -40,6 +40,8 @@ pub struct Store<D> {
     pub log: Log<D>,
     pub index: Index,
     seed: Secret,
+    reserve: Reserve,
+    overdraft_bytes: u64,
     /// The disk refused the last write for lack of room. Nothing may be added until it succeeds.
     blocked: bool,
     /// An earlier release's checkpoint under today's version. It is saved before any record.
@@ -64,12 +66,15 @@ impl<D: Disk> Store<D> {
         }
         let upgraded =
             (bytes[0] < VERSION).then(|| encode_checkpoint((seed, from, &closed, &index)));
+        let reserve = Reserve::open(&mut disk, settings.min_free_bytes / 32)?;
         let log = Log::open(disk, settings, (from, closed), |record, at| index.apply(record, at))?;
         let checkpoint_len = bytes.len() as u64;
         let mut store = Self {
             log,
             index,
             seed,
+            reserve,
+            overdraft_bytes: settings.min_free_bytes / 4,
             blocked: false,
             upgraded,
             checkpoint_len,
@@ -88,6 +93,21 @@ impl<D: Disk> Store<D> {
 
     pub fn is_blocked(&self) -> bool {
         self.blocked
+    }
+
+    /// Whether the disk has been full, and has yet to recover.
+    pub fn is_starved(&self) -> bool {
+        self.blocked || !self.reserve.is_whole()
+    }
+
+    /// Whether a worker that has no room may add this much, in order to free some. Half of the
+    /// reserve stays for the trims themselves.
+    pub fn overdraw(&mut self, worker: &Address, bytes: u64) -> io::Result<bool> {
+        let Some(worker) = self.index.workers.get_mut(worker) else { return Ok(false) };
+        let used = worker.used_bytes();
+        let on_disk = self.log.disk.free_bytes()? + self.reserve.spare_bytes().unwrap_or(0);
+        Ok(used + bytes <= *worker.overdrawn_from.get_or_insert(used) + self.overdraft_bytes
+            && bytes + self.log.buffered_bytes() as u64 <= on_disk)
     }
 
     pub fn worker(&self, address: &Address) -> Option<&Worker> {
@@ -115,8 +135,17 @@ impl<D: Disk> Store<D> {
     }
 
     pub fn write(&mut self) -> Result<(), Error> {
-        self.blocked = !fitted(self.save_upgraded().and_then(|()| self.log.write()))?;
-        if self.blocked { Ok(()) } else { self.erase_released() }
+        loop {
+            self.blocked = !fitted(self.save_upgraded().and_then(|()| self.log.write()))?;
+            if !self.blocked {
+                self.reserve.refill(&mut self.log.disk)?;
+                return self.erase_released();
+            }
+            let bytes = self.log.buffered_bytes();
+            if !self.reserve.give_up(&mut self.log.disk, bytes)? {
+                return Ok(());
+            }
+        }
     }
 
     fn save_upgraded(&mut self) -> io::Result<()> {

@@ -46,7 +46,7 @@ pub fn ballot(term: u64) -> Ballot {
 }
 
 pub fn append(term: u64, restart: bool) -> ToMirror {
-    ToMirror::Append { ballot: ballot(term), restart }
+    ToMirror::Append { ballot: ballot(term), restart, frees: false }
 }
 
 impl Rig {

@@ -86,3 +86,28 @@ fn a_log_is_kept_however_long_its_worker_is_gone() {
     }
     assert_eq!((rig.state(0).ballot, rig.state(0).last), (ballot(4), chain.at(2)));
 }
+
+#[test]
+fn entries_that_free_room_go_a_little_past_a_full_disk_and_a_full_quota() {
+    let frees = ToMirror::Append { ballot: ballot(1), restart: false, frees: true };
+    let settings = Settings { min_free_bytes: 4 << 20, ..small() };
+    for quota_bytes in [100_000, settings.quota_bytes] {
+        let mut rig = Rig::new(Settings { quota_bytes, ..settings.clone() });
+        let chain = Chain::default().grown(1, 200, 10_000);
+        (1..=19).for_each(|seq| _ = rig.call(0, append(1, false), &chain.data(seq, seq)));
+        if quota_bytes > 100_000 {
+            rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+        }
+        rig.pass(HOUR).unwrap();
+        assert_eq!(rig.call(0, append(1, false), &chain.data(20, 20)), Answer::Full);
+        let is_refused =
+            |&seq: &usize| rig.call(0, frees.clone(), &chain.data(seq, seq)) == Answer::Full;
+        let last = (20..200).find(is_refused).expect("a refusal") - 1;
+        assert!(last > 20, "{last}");
+
+        let before = rig.disk.used_bytes();
+        assert_eq!(rig.call(0, ToMirror::Trim(ballot(1), chain.at(last)), &[]), Answer::Done);
+        rig.pass(HOUR).unwrap();
+        assert!(rig.disk.used_bytes() < before - 100_000);
+    }
+}

@@ -4,8 +4,8 @@
 //! again, finished jobs are dropped behind the floor, and then those entries are trimmed. The log
 //! is whole at every step, so a crash only repeats some of the work.
 //!
-//! A keyed result that nobody has collected is appended again with the key ledger, whose cap
-//! bounds their number.
+//! A keyed job whose result nobody has collected is appended again with the key ledger, whose cap
+//! bounds their number. The result's bytes stay where they are.
 
 mod claims;
 
@@ -13,62 +13,83 @@ use super::{Effect, Result, Worker, commits::Step, lookup::Work};
 use crate::state::{
     Job, Phase, Subject, UNWRITTEN,
     ledger::KeyHome,
-    record::{Claim, Head, Record, SpentKey},
+    record::{Accepted, Claim, Head, Record, SpentKey, Stored},
 };
-use sealrun_protocol::job::KeyScope;
+use sealrun_journal::Attachments;
+use sealrun_protocol::{JobId, job::KeyScope};
 use sealrun_storage::Disk;
+use std::{collections::HashSet, mem};
 
 /// Entries read between two looks at the sockets.
 const ENTRIES_PER_STEP: u64 = 16;
+/// Once this much has been appended again, the originals are trimmed before more is. So the
+/// journal's reserve is all the room that compaction needs.
+const CARRY_BYTES: u64 = 64 << 10;
 
 #[derive(Default)]
 pub struct Compaction {
     run: Option<Run>,
     /// Entries before this one have been compacted, even if their trim is not committed yet.
     done_to: u64,
+    /// Deletions that are not committed yet.
+    deleting: HashSet<JobId>,
+    has_begun: bool,
 }
 
+#[derive(Default)]
 struct Run {
     next: u64,
     /// The first entry that stays.
     upto: u64,
     floor_ms: u64,
+    /// Since the last trim.
+    carried_bytes: u64,
+    has_trimmed: bool,
 }
 
 impl<D: Disk> Worker<D> {
     pub(super) fn compaction_can_go_on(&self) -> bool {
-        self.compaction.run.is_some() && !self.commits.is_backed_up()
+        // What trims do not give back must not take the room that a deletion needs.
+        let has_room = |run: &Run| !run.has_trimmed || self.journal.has_half_its_reserve();
+        self.compaction.run.as_ref().is_some_and(has_room)
+            && self.journal.first_seq() >= self.compaction.done_to
+            && !self.commits.is_backed_up()
     }
 
     pub(super) fn compact(&mut self) -> Result {
+        if !mem::replace(&mut self.compaction.has_begun, true) {
+            self.finish_erasures()?;
+        }
         if self.compaction.run.is_none()
             && let Some(expired) = self.state.clock.take_expired(self.config.retention_ms)
         {
             let next = self.journal.first_seq().max(self.compaction.done_to);
-            self.compaction.run = Some(Run { next, upto: expired + 1, floor_ms: 0 });
+            self.compaction.run = Some(Run { next, upto: expired + 1, ..Run::default() });
         }
         let go_on = self.compaction_can_go_on();
         let Some(mut run) = self.compaction.run.take_if(|_| go_on) else { return Ok(()) };
         let step = run.next..run.upto.min(run.next + ENTRIES_PER_STEP);
-        for seq in step.clone() {
+        while step.contains(&run.next) && run.carried_bytes < CARRY_BYTES {
+            let (seq, before) = (run.next, self.commits.written_bytes());
             for record in self.entry(seq)?.to_vec() {
                 self.review(record, seq, &mut run)?;
             }
+            run.next += 1;
+            run.carried_bytes += self.commits.written_bytes() - before;
         }
         // No request is judged between a drop and this, and no answer leaves before it commits.
         if run.floor_ms > self.state.floor_ms {
             self.record(Record::Floor(run.floor_ms))?;
         }
-        run.next = step.end;
-        if run.next < run.upto {
-            self.compaction.run = Some(run);
-        } else if !step.is_empty() {
+        if !step.is_empty() && (run.next == run.upto || run.carried_bytes >= CARRY_BYTES) {
             self.reserve(0)?;
             self.append_batch()?;
-            self.journal.trim(run.upto)?;
-            self.state.accepted_in = self.state.accepted_in.split_off(&(run.upto, None));
-            self.compaction.done_to = run.upto;
+            self.journal.trim(run.next)?;
+            self.state.accepted_in = self.state.accepted_in.split_off(&(run.next, None));
+            self.compaction.done_to = run.next;
+            (run.carried_bytes, run.has_trimmed) = (0, true);
         }
+        self.compaction.run = Some(run).filter(|run| run.next < run.upto);
         Ok(())
     }
 
@@ -79,6 +100,7 @@ impl<D: Disk> Worker<D> {
         let head = match &record {
             Record::Accepted(accepted) => accepted.head,
             Record::Settled(head, _) => *head,
+            Record::Ended(job, _, None) => return self.move_old_outcome(*job, record, seq),
             Record::SpentKey(spent)
                 if self.state.keys.home(&spent.key) == Some(KeyHome::Spent(seq)) =>
             {
@@ -91,23 +113,26 @@ impl<D: Disk> Worker<D> {
         let Some(&known) = self.state.jobs.get(&head.job).filter(needed) else { return Ok(()) };
         let mut record = record;
         if let Record::Accepted(accepted) = &mut record {
-            // The owner may have had the key forgotten since.
-            let is_forgotten =
-                |key: &mut _| self.state.keys.home(key) != Some(KeyHome::Job(head.job));
-            if accepted.key.take_if(is_forgotten).is_some() {
-                accepted.scope = Some(KeyScope::User);
-            }
+            self.drop_forgotten_key(accepted);
         }
         let is_due = known.phase.is_final()
             && known.first_seq.max(known.last_seq) < run.upto
             && head.deadline_ms <= self.state.clock.time_ms();
         if !is_due {
-            self.carry_job(record, head, known.claim)
+            self.carry_job((record, seq), head.job, known.claim)
         } else if known.is_uncollected() && self.outcome(head.job, known)?.output.is_some() {
-            self.carry_job(record, head, Claim::Overdue)
+            self.carry_job((record, seq), head.job, Claim::Overdue)
         } else {
             run.floor_ms = run.floor_ms.max(head.deadline_ms);
             self.drop_job(record, head, known)
+        }
+    }
+
+    /// The owner may have had the key forgotten since the job was accepted.
+    fn drop_forgotten_key(&self, accepted: &mut Accepted) {
+        let home = Some(KeyHome::Job(accepted.head.job));
+        if accepted.key.take_if(|key| self.state.keys.home(key) != home).is_some() {
+            accepted.scope = Some(KeyScope::User);
         }
     }
 
@@ -129,8 +154,7 @@ impl<D: Disk> Worker<D> {
         if let Record::Accepted(accepted) = first
             && let Some(key) = accepted.key
         {
-            let summary =
-                self.outcome(job, known)?.summary(self.last_statement(job, known)?.digest());
+            let summary = self.ending(job, known)?.summary;
             let work = Work::of(&accepted, &self.config.tasks)?;
             let ([content, canonical], task) = (work.digests(), work.action().cloned());
             let (scope, canonical) = (accepted.scope, canonical.filter(|_| canonical != content));
@@ -149,7 +173,7 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    fn carry_job(&mut self, first: Record, Head { job, .. }: Head, claim: Claim) -> Result {
+    fn carry_job(&mut self, (first, seq): (Record, u64), job: JobId, claim: Claim) -> Result {
         // A record in the open batch may not be signed yet, and must not be signed twice.
         if self.state.jobs[&job].last_seq == UNWRITTEN {
             self.append_batch()?;
@@ -157,22 +181,69 @@ impl<D: Disk> Worker<D> {
         let known = self.state.jobs[&job];
         let last = match known.phase {
             Phase::Accepted | Phase::Settled => None,
-            Phase::Started { .. } | Phase::Exited | Phase::Ended => {
+            Phase::Ended => Some(self.outcome_to_carry(job, known, seq)?),
+            Phase::Started { .. } | Phase::Exited => {
                 Some(self.find(known.last_seq, |record| match record {
-                    Record::Started { job: id, .. }
-                    | Record::Exited(id, _)
-                    | Record::Ended(id, ..)
-                        if *id == job =>
-                    {
+                    Record::Started { job: id, .. } | Record::Exited(id, _) if *id == job => {
                         Some(record.clone())
                     }
                     _ => None,
                 })?)
             }
         };
+        self.record_again(first, (job, known, claim), last)
+    }
+
+    fn record_again(
+        &mut self,
+        first: Record,
+        (job, known, claim): (JobId, Job, Claim),
+        last: Option<Record>,
+    ) -> Result {
         // It goes before the last record, so that a carry which lacks it is made again.
         let is_implied = claim == Claim::initial(known.key_scope);
         let claim = (!is_implied).then_some(Record::Claim(job, claim));
         [first].into_iter().chain(claim).chain(last).try_for_each(|record| self.record(record))
+    }
+
+    /// The last record of an ended job whose first is carried from entry `seq`.
+    fn outcome_to_carry(&mut self, job: JobId, known: Job, seq: u64) -> Result<Record> {
+        let is_given_up = known.claim == Claim::GivenUp;
+        let (record, stored) = match self.stored_record(job, known.last_seq)? {
+            Record::Stored(stored) => (Record::Stored(stored), Some(stored)),
+            Record::Ended(_, signed, blob) => {
+                let is_later = blob.is_none() && known.last_seq > seq;
+                let stored = Stored::of(&signed)?.filter(|_| is_given_up || is_later);
+                let unmoved = Some(known.last_seq);
+                (Record::Ended(job, signed, blob), stored.map(|it| Stored { unmoved, ..it }))
+            }
+            other => (other, None),
+        };
+        let Some(mut stored) = stored else { return Ok(record) };
+        if is_given_up {
+            (stored.index, stored.unmoved) = (None, None);
+        }
+        if let Some(index) = stored.index {
+            let len = self.journal.result(stored.entry, index)?.map(|result| result.len());
+            stored.index = len.map(|_| index);
+            stored.kept_bytes = len.map_or(0, |len| len + Attachments::RESULT_OVERHEAD_BYTES);
+        }
+        Ok(Record::Stored(stored))
+    }
+
+    /// Earlier releases kept a small result inside its entry, so it is copied, once. That waits
+    /// until the entry is about to be trimmed, so that the copies take no more room.
+    fn move_old_outcome(&mut self, job: JobId, ended: Record, seq: u64) -> Result {
+        let is_later = |it: &&Job| it.phase == Phase::Ended && it.last_seq > seq;
+        let Some(&known) = self.state.jobs.get(&job).filter(is_later) else { return Ok(()) };
+        let last = self.last_record(job, known.last_seq)?;
+        let is_here = matches!(last, Record::Stored(it) if it.unmoved == Some(seq));
+        if !is_here || known.claim == Claim::GivenUp {
+            return Ok(());
+        }
+        let mut first = self.accepted(job, known)?;
+        self.drop_forgotten_key(&mut first);
+        let first = Record::Accepted(first);
+        self.record_again(first, (job, known, known.claim), Some(ended))
     }
 }

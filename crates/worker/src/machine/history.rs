@@ -3,12 +3,12 @@
 use super::{Result, Worker, sessions::Caller};
 use crate::state::{
     Job, Phase,
-    record::{Accepted, Claim, Record},
+    record::{Accepted, Record},
 };
 use sealrun_protocol::{
     Address, codec,
-    history::{Cursor, Ending, Filter, Page, Query, Row},
-    job::{Request, Statement, Verdict},
+    history::{Cursor, Filter, Page, Query, Row},
+    job::{Request, Statement},
     limits::BATCH_BYTES,
     message::{Progress, WorkerMessage},
 };
@@ -105,21 +105,7 @@ impl<D: Disk> Worker<D> {
 
     fn history_row(&mut self, accepted: &Accepted, known: Job) -> Result<Row> {
         let (job, request) = (accepted.head.job, codec::decode::<Request>(&accepted.request.body)?);
-        let mut ending = None;
-        if self.has_ended(known) {
-            let signed = self.last_statement(job, known)?;
-            if let Statement { verdict: Verdict::Ended(outcome), time_ms, .. } =
-                codec::decode(&signed.body)?
-            {
-                ending = Some(Ending {
-                    summary: outcome.summary(signed.digest()),
-                    time_ms,
-                    result_bytes: outcome.output.map(|payload| payload.size()),
-                    note: outcome.note,
-                    deleted: known.claim == Claim::GivenUp,
-                });
-            }
-        }
+        let ending = self.has_ended(known).then(|| self.ending(job, known)).transpose()?;
         Ok(Row {
             job,
             user: request.user,

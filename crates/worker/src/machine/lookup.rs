@@ -1,6 +1,7 @@
 //! Reads what the journal holds about a job or a key.
 
 mod keys;
+mod results;
 mod work;
 
 pub use keys::Spent;
@@ -11,11 +12,7 @@ use crate::state::{
     Job,
     record::{Accepted, Record},
 };
-use sealrun_protocol::{
-    JobId, codec,
-    job::{Outcome, Statement, Verdict},
-    signed::Signed,
-};
+use sealrun_protocol::JobId;
 use sealrun_storage::Disk;
 
 impl<D: Disk> Worker<D> {
@@ -33,24 +30,5 @@ impl<D: Disk> Worker<D> {
             Record::Accepted(accepted) if accepted.head.job == job => Some(accepted.clone()),
             _ => None,
         })
-    }
-
-    pub(super) fn last_statement(&mut self, job: JobId, known: Job) -> Result<Signed> {
-        self.find(known.last_seq, |record| match record.statement() {
-            Some((id, statement, true)) if id == job => Some(statement.clone()),
-            _ => None,
-        })
-    }
-
-    pub(super) fn last_verdict(&mut self, job: JobId, known: Job) -> Result<Statement> {
-        Ok(codec::decode(&self.last_statement(job, known)?.body)?)
-    }
-
-    /// Of a job that has ended.
-    pub(super) fn outcome(&mut self, job: JobId, known: Job) -> Result<Outcome> {
-        match self.last_verdict(job, known)?.verdict {
-            Verdict::Ended(outcome) => Ok(outcome),
-            _ => Err(Error::MissingRecord(known.last_seq)),
-        }
     }
 }

@@ -75,7 +75,11 @@ impl Mailbox {
     pub fn note_committed(&mut self, seq: u64, records: &[Record], state: &State, now: Duration) {
         self.noted = seq;
         for record in records {
-            let Record::Ended(job, ..) = *record else { continue };
+            let Some(job) = record.ended() else { continue };
+            // An outcome of an earlier release comes up again once it has been moved.
+            if matches!(record, Record::Stored(stored) if stored.unmoved.is_some()) {
+                continue;
+            }
             if state.jobs.get(&job).is_some_and(|known| known.key_scope.is_some()) {
                 self.keyed.push_back(Waiting { job, seq, since: now });
             } else if self.awaited.insert(job) {
@@ -293,7 +297,7 @@ impl<D: Disk> Worker<D> {
         if last_read.0 != known.last_seq {
             *last_read = (known.last_seq, self.journal.read(known.last_seq)?.unwrap_or_default());
         }
-        let attachment = entry::attachment_of(&last_read.1, job)?;
+        let attachment = entry::attachment_of(&last_read.1, job, &self.identity)?;
         let [tags, request_tags] = tags(&mailbox, job, &filing);
         let mut letter = Letter { tags, job, key, statements: vec![receipt], ..Letter::default() };
         match attachment {

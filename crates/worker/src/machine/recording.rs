@@ -98,6 +98,11 @@ impl<D: Disk> Worker<D> {
             self.mailbox.note_committed(batch.seq, &batch.records, &self.state, self.now.tick);
             batch.starts().for_each(|job| self.launch(job));
             mem::take(&mut batch.steps).into_iter().for_each(|step| self.take_step(step));
+            for record in &batch.records {
+                if let Record::Stored(stored) = record {
+                    self.sessions.publish_stored(stored.job);
+                }
+            }
             for (job, statement, last) in batch.records.iter().filter_map(Record::statement) {
                 self.sessions.publish(job, statement, last, batch.keys.get(&job).filter(|_| last));
             }
@@ -107,6 +112,7 @@ impl<D: Disk> Worker<D> {
     pub(super) fn take_step(&mut self, step: Step) {
         match step {
             Step::Reply(session, message) => self.sessions.send(session, message),
+            Step::Erase(job, result) => self.erase(job, result),
             Step::Effect(effect) => self.effects.push_back(effect),
         }
     }

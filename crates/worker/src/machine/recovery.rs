@@ -33,7 +33,7 @@ impl<D: Disk> Worker<D> {
     pub(super) fn recover(&mut self) -> Result {
         let (state, mut failure, mut order) = (&mut self.state, Ok(()), Vec::new());
         let mut parked = Parked::default();
-        self.journal.replay(|seq, payload| match entry::decode(payload) {
+        self.journal.replay(|seq, payload| match entry::decode(seq, payload) {
             Ok(records) => records.iter().for_each(|record| parked.apply(state, record, seq)),
             Err(error) => failure = Err(error),
         })?;

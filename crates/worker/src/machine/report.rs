@@ -7,7 +7,8 @@ use crate::state::{
 };
 use sealrun_protocol::{
     Address, codec,
-    job::{Request, Statement, Verdict},
+    history::Ending,
+    job::{Request, Statement},
 };
 use sealrun_storage::Disk;
 use serde::{Serialize, Serializer};
@@ -151,10 +152,8 @@ impl<D: Disk> Worker<D> {
             "exit_code": null,
             "ended_at": null,
         });
-        if self.has_ended(known)
-            && let Statement { verdict: Verdict::Ended(outcome), time_ms, .. } =
-                self.last_verdict(job, known)?
-        {
+        if self.has_ended(known) {
+            let Ending { summary: outcome, time_ms, .. } = self.ending(job, known)?;
             row["state"] = json!(outcome.state);
             row["started"] = json!(outcome.started);
             row["exit_code"] = json!(outcome.exit_code);

@@ -253,6 +253,13 @@ impl Sessions {
         }
     }
 
+    /// Sends an outcome that was asked for while compaction was moving it.
+    pub fn publish_stored(&mut self, job: JobId) {
+        for session in self.watchers.remove(&job).unwrap_or_default() {
+            self.push(session, Item::Stored(job, Stored::LastStatement));
+        }
+    }
+
     /// For the session whose turn it is. Fill it from [`Self::next_item`], then seal it.
     pub fn begin_reply(&mut self) -> Option<Reply> {
         let session = self.turns.pop_front()?;

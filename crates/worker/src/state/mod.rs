@@ -134,6 +134,7 @@ impl State {
                 self.step(job, Phase::Started { ahead: *ahead }, seq)
             }
             Record::Requeued(job) => self.step(job, Phase::Accepted, seq),
+            Record::Stored(stored) => self.step(&stored.job, Phase::Ended, seq),
             Record::Exited(job, _) => self.step(job, Phase::Exited, seq),
             Record::Ended(job, _, blob) => {
                 self.step(job, Phase::Ended, seq);

@@ -4,7 +4,7 @@ use super::{filings::Note, ledger::KeyId, pauses::Pauses};
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, BlobId, GrantId, Hash, JobId, Reader, Secret, codec,
-    job::{Action, KeyScope, Outcome, Request, Summary},
+    job::{Action, KeyScope, Outcome, Request, Statement, Summary, Verdict},
     signed::Signed,
 };
 use sealrun_runner::SupervisorId;
@@ -68,7 +68,7 @@ pub enum Record {
     /// Every pause that is in force.
     #[n(15)]
     Pauses(#[n(0)] Pauses),
-    /// Stands on the disk for an [`Self::Ended`] whose outcome is among the entry's attachments.
+    /// How release 0.2.0 wrote an [`Self::Ended`] with a small result. Reading undoes it.
     #[n(16)]
     Attached {
         #[n(0)]
@@ -81,6 +81,8 @@ pub enum Record {
     /// This grant vouches for a job that was suspended.
     #[n(24)]
     Released(#[n(0)] JobId, #[n(1)] GrantId),
+    #[n(19)]
+    Stored(#[n(0)] Stored),
     #[n(20)]
     Mailbox(#[n(0)] Note),
     #[n(21)]
@@ -180,6 +182,30 @@ pub struct Accepted {
     pub readers: Option<Vec<Reader>>,
 }
 
+/// Stands for a [`Record::Ended`] whose outcome has its result inside, and is kept beside the entry.
+/// Compaction carries only this forward.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct Stored {
+    #[n(0)]
+    pub job: JobId,
+    #[n(1)]
+    pub time_ms: u64,
+    #[n(2)]
+    pub summary: Summary,
+    /// Among the results of [`Self::entry`]. `None` once it is deleted.
+    #[n(3)]
+    pub index: Option<u16>,
+    /// The entry of an earlier release that has the outcome, until compaction gets there.
+    #[n(4)]
+    pub unmoved: Option<u64>,
+    /// Its own, or the one that it is being carried from.
+    #[cbor(skip)]
+    pub entry: u64,
+    /// What the result counts for in the entry that it is being carried to.
+    #[cbor(skip)]
+    pub kept_bytes: usize,
+}
+
 /// What remains of a keyed job after it is dropped.
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct SpentKey {
@@ -234,6 +260,18 @@ impl Record {
         }
     }
 
+    /// The job whose outcome it has, or stands for.
+    pub fn ended(&self) -> Option<JobId> {
+        match self {
+            Self::Ended(job, ..) | Self::Stored(Stored { job, .. }) => Some(*job),
+            _ => None,
+        }
+    }
+
+    pub fn kept_bytes(&self) -> usize {
+        if let Self::Stored(stored) = self { stored.kept_bytes } else { 0 }
+    }
+
     pub fn statement_mut(&mut self) -> Option<&mut Signed> {
         match self {
             Self::Accepted(accepted) => Some(&mut accepted.receipt),
@@ -248,6 +286,26 @@ impl Accepted {
     pub fn refolded(&self) -> Option<KeyId> {
         self.key.filter(|_| self.scope.is_none())?;
         Some(KeyId::folded(&codec::decode::<Request>(&self.request.body).ok()?.key?))
+    }
+}
+
+impl Stored {
+    /// It points to nothing yet. `None` for an outcome with no output.
+    pub fn of(outcome: &Signed) -> Result<Option<Self>, codec::DecodeError> {
+        let Statement { job, time_ms, verdict } = codec::decode(&outcome.body)?;
+        let Verdict::Ended(ended @ Outcome { output: Some(_), .. }) = verdict else {
+            return Ok(None);
+        };
+        let summary = ended.summary(outcome.digest());
+        Ok(Some(Self {
+            job,
+            time_ms,
+            summary,
+            index: None,
+            unmoved: None,
+            entry: 0,
+            kept_bytes: 0,
+        }))
     }
 }
 

@@ -42,6 +42,7 @@ pub struct Commits {
     /// Appended, oldest first.
     pending: VecDeque<Batch>,
     pending_bytes: usize,
+    written_bytes: u64,
     unflushed: bool,
     flushed_at: Duration,
     /// Statements that need no record, and are signed together.
@@ -71,6 +72,8 @@ pub struct Batch {
 pub enum Step {
     Reply(SessionId, WorkerMessage),
     Effect(Effect),
+    /// The job's deletion counts, and this result of the journal's can go.
+    Erase(JobId, Option<(u64, u16)>),
 }
 
 impl Commits {
@@ -82,6 +85,7 @@ impl Commits {
             open,
             pending,
             pending_bytes,
+            written_bytes: 0,
             unflushed,
             flushed_at,
             declarations,
@@ -107,6 +111,11 @@ impl Commits {
         self.pending_bytes + self.open.bytes
     }
 
+    /// About how much room all records so far have taken.
+    pub fn written_bytes(&self) -> u64 {
+        self.written_bytes
+    }
+
     /// How many more bytes of small results may set out for the journal.
     pub fn window_left(&self) -> usize {
         self.window.bytes().saturating_sub(self.uncommitted_bytes())
@@ -127,6 +136,7 @@ impl Commits {
     /// `bytes` is the record's [`stored_len`].
     pub fn push(&mut self, record: Record, bytes: usize) {
         self.open.bytes += bytes;
+        self.written_bytes += (bytes - record.kept_bytes()) as u64;
         self.open.records.push(record);
     }
 
@@ -153,7 +163,7 @@ impl Commits {
         let newest = if self.is_open() { Some(&mut self.open) } else { self.pending.back_mut() };
         let Some(batch) = newest else { return Some(step) };
         // Clients ask again, so a reply may be dropped rather than kept without bound.
-        if matches!(step, Step::Effect(_)) || batch.steps.len() <= MAX_WAITING_STEPS {
+        if !matches!(step, Step::Reply(..)) || batch.steps.len() <= MAX_WAITING_STEPS {
             batch.steps.push(step);
         }
         None
@@ -181,8 +191,10 @@ impl Commits {
         let statements = Signed::batch(&self.identity, Label::Statement, bodies);
         drafts.into_iter().zip(statements).for_each(|(draft, signed)| *draft = signed);
 
+        let contents =
+            (journal.last_seq() + 1, &mut batch.records[..], &*mem::take(&mut batch.slips));
         let entry::Entry { payload, attachments, keys } =
-            entry::encode(&batch.records, &mem::take(&mut batch.slips), waiting, rng);
+            entry::encode(contents, waiting, &self.identity, rng)?;
         batch.seq = journal.append_with(&payload, attachments)?;
         (batch.keys, batch.appended_at) = (keys, now.tick);
         self.pending_bytes += batch.bytes;
@@ -225,7 +237,8 @@ impl Commits {
             return Ok(&self.pending[index].records);
         }
         if self.cache.seq != seq {
-            let records = journal.read(seq)?.map_or(Ok(Vec::new()), |it| entry::decode(&it))?;
+            let records =
+                journal.read(seq)?.map_or(Ok(Vec::new()), |it| entry::decode(seq, &it))?;
             self.cache = Batch { seq, records, ..Batch::default() };
         }
         Ok(&self.cache.records)
@@ -248,5 +261,5 @@ pub fn draft(statement: &Statement) -> Signed {
 
 /// The most that a record takes of an entry.
 pub fn stored_len(record: &Record) -> usize {
-    codec::encoded_len(record) + record.statement().map_or(0, |_| PATH_BYTES)
+    codec::encoded_len(record) + record.statement().map_or(0, |_| PATH_BYTES) + record.kept_bytes()
 }

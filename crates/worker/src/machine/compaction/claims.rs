@@ -3,7 +3,7 @@
 use crate::{
     machine::{Effect, Result, Worker, commits::Step, sessions::Caller},
     state::{
-        Phase,
+        Job, Phase, UNWRITTEN,
         record::{Claim, Record},
     },
 };
@@ -34,18 +34,20 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    /// Returns why it cannot be done. A small result is part of its signed outcome, and so leaves
-    /// the disks only when compaction reaches it.
+    /// Returns why it cannot be done.
     pub(in crate::machine) fn give_up(&mut self, job: JobId) -> Result<Option<&'static str>> {
         let known = self.state.jobs[&job];
         match known.phase {
             Phase::Ended if known.claim == Claim::GivenUp => {}
             Phase::Ended => {
+                let result = self.result_of(job)?;
                 let blob = self.state.blobs.get(&job).copied();
                 if let Some(blob) = blob {
                     self.leave_slip(tombstone(blob), CLAIM_BYTES)?;
                 }
                 self.record(Record::Claim(job, Claim::GivenUp))?;
+                self.compaction.deleting.insert(job);
+                self.after_commit(Step::Erase(job, result));
                 if let Some(blob) = blob {
                     self.after_commit(Step::Effect(Effect::Forget(blob)));
                 }
@@ -56,5 +58,39 @@ impl<D: Disk> Worker<D> {
             _ => return Ok(Some("the job has not ended; cancel it first")),
         }
         Ok(None)
+    }
+
+    /// Whether the job's result has been given up, and that is committed.
+    pub(in crate::machine) fn is_deleted(&self, job: JobId, known: Job) -> bool {
+        known.claim == Claim::GivenUp && !self.compaction.deleting.contains(&job)
+    }
+
+    pub(in crate::machine) fn erase(&mut self, job: JobId, result: Option<(u64, u16)>) {
+        self.compaction.deleting.remove(&job);
+        if let Some((seq, index)) = result {
+            self.journal.release(seq, index);
+        }
+    }
+
+    /// An earlier run may have ended between a deletion and its erasure.
+    pub(super) fn finish_erasures(&mut self) -> Result {
+        let deleted = self.state.jobs.iter().filter(|(job, known)| self.is_deleted(**job, **known));
+        for job in Vec::from_iter(deleted.map(|(&job, _)| job)) {
+            let result = self.result_of(job)?;
+            self.erase(job, result);
+        }
+        Ok(())
+    }
+
+    /// Where the journal keeps an ended job's small result.
+    fn result_of(&mut self, job: JobId) -> Result<Option<(u64, u16)>> {
+        if self.state.jobs[&job].last_seq == UNWRITTEN {
+            self.append_batch()?;
+        }
+        let seq = self.state.jobs[&job].last_seq;
+        Ok(match self.stored_record(job, seq)? {
+            Record::Stored(stored) => stored.index.map(|index| (seq, index)),
+            _ => None,
+        })
     }
 }

@@ -56,6 +56,7 @@ fn job_of(record: &Record) -> Option<JobId> {
     match record {
         Record::Accepted(accepted) => Some(accepted.head.job),
         Record::Settled(head, _) => Some(head.job),
+        Record::Stored(stored) => Some(stored.job),
         Record::Started { job, .. }
         | Record::Requeued(job)
         | Record::Exited(job, _)

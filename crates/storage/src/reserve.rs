@@ -1,13 +1,17 @@
-//! A file of filler that is given up bit by bit, so that accepted jobs can end on a full disk.
+//! A file of filler that is given up bit by bit, so that a full disk still takes the records
+//! that end jobs and free room.
 
-use sealrun_storage::{Disk, fitted};
-use std::io;
+use crate::{Disk, fitted};
+use std::{
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    io,
+};
 
 const FILE: &str = "reserve";
 /// Space is freed in blocks, and a write may need some for the file system's own records.
 const SLACK_BYTES: u64 = 16 * 1024;
 
-pub(super) struct Reserve {
+pub struct Reserve {
     wanted: u64,
     held: u64,
 }
@@ -19,6 +23,11 @@ impl Reserve {
 
     pub fn is_whole(&self) -> bool {
         self.held >= self.wanted
+    }
+
+    /// What is left of its first half, or `None` once more than that is spent.
+    pub fn spare_bytes(&self) -> Option<u64> {
+        self.held.checked_sub(self.wanted / 2)
     }
 
     /// Whether it is whole, with as much again free beside it.
@@ -34,12 +43,20 @@ impl Reserve {
         mut write: impl FnMut(&mut D) -> io::Result<()>,
     ) -> io::Result<bool> {
         while !fitted(write(disk))? {
-            let left = self.held.saturating_sub(bytes as u64 + SLACK_BYTES);
-            if self.held == 0 || !fitted(disk.truncate(FILE, left))? {
+            if !self.give_up(disk, bytes)? {
                 return Ok(false);
             }
-            self.held = left;
         }
+        Ok(true)
+    }
+
+    /// Makes room for a write of about `bytes`. False means that it is spent.
+    pub fn give_up(&mut self, disk: &mut impl Disk, bytes: usize) -> io::Result<bool> {
+        let left = self.held.saturating_sub(bytes as u64 + SLACK_BYTES);
+        if self.held == 0 || !fitted(disk.truncate(FILE, left))? {
+            return Ok(false);
+        }
+        self.held = left;
         Ok(true)
     }
 
@@ -49,8 +66,10 @@ impl Reserve {
             return Ok(());
         }
         // A compressing file system would give zeros no space.
-        let mut filler = vec![0; missing as usize];
-        sealrun_protocol::Rng::seeded(self.held).fill(&mut filler);
+        let noise = |at| BuildHasherDefault::<DefaultHasher>::new().hash_one(at).to_be_bytes();
+        let mut filler =
+            Vec::from_iter((self.held..self.wanted).step_by(8).map(noise)).into_flattened();
+        filler.truncate(missing as usize);
         if fitted(disk.write_at(FILE, self.held, &filler))? {
             self.held = self.wanted;
         } else if let Ok(len) = disk.len(FILE) {

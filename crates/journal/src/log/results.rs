@@ -1,0 +1,121 @@
+//! The small results that follow their entries.
+
+use super::{
+    Log,
+    chain::{Chain, Placed, file_name},
+    frame::Kind,
+};
+use crate::{Attached, Attachments, Error, Result};
+use sealrun_parcel::{Parcel, Part, Row};
+use sealrun_protocol::{
+    Hash,
+    limits::MAX_ENTRY_PAYLOAD_BYTES,
+    mirror::{Clear, Digest, Release},
+};
+use sealrun_storage::Disk;
+
+impl<D: Disk> Log<D> {
+    pub fn append(&mut self, term: u64, payload: &[u8], attachments: &Attachments) -> Result<u64> {
+        let (mut digests, mut parts, mut kept) = (Vec::new(), Vec::new(), Vec::new());
+        // Whoever lacks a kept result is sent it with this entry, so it counts too.
+        let mut bytes = payload.len() + attachments.bytes.len();
+        for result in &attachments.results {
+            let (digest, part, len) = match *result {
+                Attached::New(ref it) => (digest(it), Part::Bytes(it), it.len()),
+                Attached::Kept(seq, index) => {
+                    let buffer = &mut Vec::new();
+                    let row = row(&self.chain, &mut self.disk, (seq, index), buffer)?;
+                    kept.push(row.at);
+                    (row.digest, Part::Kept(seq), row.at.body().count())
+                }
+            };
+            digests.push(digest);
+            parts.push(part);
+            bytes += len + Parcel::PART_OVERHEAD_BYTES;
+        }
+        if bytes > MAX_ENTRY_PAYLOAD_BYTES {
+            return Err(Error::TooLarge(bytes));
+        }
+        let clear = Clear { digests: &digests, attachments: &attachments.bytes, releases: &[] };
+        let seq = self.seal(term, (Kind::Payload, payload), clear, (parts, &kept));
+        self.last_freeing = if attachments.frees { seq } else { self.last_freeing };
+        Ok(seq)
+    }
+
+    /// `None` once it has been erased.
+    pub fn result(&mut self, seq: u64, index: u16) -> Result<Option<Vec<u8>>> {
+        let buffer = &mut Vec::new();
+        let row = row(&self.chain, &mut self.disk, (seq, index), buffer)?;
+        let shared = row.from.map(|_| self.chain.read_cell(&mut self.disk, row.at)).transpose()?;
+        match row.open(shared.as_deref().unwrap_or_default()).ok_or(Error::Damaged(seq))? {
+            Part::Bytes(bytes) => Ok(Some(bytes.into())),
+            _ => Ok(None),
+        }
+    }
+
+    /// Appends entries that have these results erased, here and on every mirror.
+    pub fn append_releases(&mut self, term: u64, results: Vec<(u64, u16)>) -> Result<()> {
+        let (mut releases, buffer) = (Vec::new(), &mut Vec::new());
+        for (seq, index) in results {
+            if seq >= self.first_seq() && self.result(seq, index)?.is_some() {
+                let row = row(&self.chain, &mut self.disk, (seq, index), buffer)?;
+                let tombstone = self.sealer.tombstone(&row.digest);
+                releases.push(Release { seq, index, tombstone }.encode());
+            }
+        }
+        for releases in releases.chunks(Parcel::MAX_RELEASES) {
+            let clear = Clear { releases, ..Clear::default() };
+            self.last_release = self.seal(term, (Kind::Releases, &[]), clear, Default::default());
+        }
+        Ok(())
+    }
+
+    /// Carries out the log's releases. All of it must have been written.
+    pub(super) fn erase_released(&mut self) -> Result<()> {
+        let buffer = &mut Vec::new();
+        while let Some(&Release { seq, index, tombstone }) = self.chain.releases.last() {
+            if seq >= self.first_seq() {
+                let row = row(&self.chain, &mut self.disk, (seq, index), buffer)?;
+                let name = file_name(row.at.file);
+                let mark = |disk: &mut D| self.eraser.mark(disk, &name, &row, &tombstone);
+                if !self.reserve.spend(&mut self.disk, tombstone.len(), mark)? {
+                    break;
+                }
+            }
+            self.chain.releases.pop();
+        }
+        Ok(self.eraser.advance(&mut self.disk)?)
+    }
+
+    /// Adds an entry to a datagram, for mirrors that have the entries from `held_from` on.
+    pub(super) fn send(&mut self, placed: Placed, held_from: u64, out: &mut Vec<u8>) -> Result<()> {
+        let (entry, rows) = (placed.frame.entry, Vec::from_iter(placed.rows()));
+        let read = |at| self.chain.read_cell(&mut self.disk, at);
+        let is_whole = Row::send_all((entry, &rows), held_from, read, out)?;
+        if is_whole { Ok(()) } else { Err(Error::Damaged(entry.seq)) }
+    }
+
+    /// Whether a mirror has given each result that the entry names, or else proof that it is gone.
+    pub(super) fn has_all_parts(&self, parcel: &Parcel) -> bool {
+        parcel.parts.iter().zip(parcel.entry.digests()).all(|(part, named)| match part {
+            Part::Bytes(bytes) => digest(bytes) == *named,
+            Part::Released(tombstone) => *tombstone == self.sealer.tombstone(named),
+            Part::Kept(_) => false,
+        })
+    }
+}
+
+fn row<'a>(
+    chain: &Chain,
+    disk: &mut impl Disk,
+    (seq, index): (u64, u16),
+    buffer: &'a mut Vec<u8>,
+) -> Result<Row<'a>> {
+    let placed = chain.read(disk, seq, 0, buffer)?[0];
+    placed.rows().nth(index.into()).ok_or(Error::NotHeld(seq))
+}
+
+fn digest(result: &[u8]) -> Digest {
+    let hash = Hash::of(result);
+    std::array::from_fn(|index| hash.0[index])
+}
