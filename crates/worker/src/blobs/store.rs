@@ -2,7 +2,7 @@
 
 use super::{
     BlobEvent, Call, Event, Manager, Outgoing, Output, Shelf, Unpack, check_hashes,
-    unpack::unpack_inputs,
+    dispatch::Prepared, unpack::unpack_inputs,
 };
 use futures_util::{StreamExt, stream};
 use sealrun_link::{Link, LinkConfig, LinkEvent, LinkSender};
@@ -182,14 +182,17 @@ impl Network {
 }
 
 async fn dispatch(mut queue: mpsc::UnboundedReceiver<Outgoing>, link: LinkSender) {
-    let read = async |outgoing: Outgoing| match outgoing.has_pieces() {
-        true => on_disk(move || outgoing.read()).await,
-        false => outgoing.read(),
-    };
     let mut ready = stream::poll_fn(|cx| queue.poll_recv(cx)).map(read).buffered(READ_AHEAD);
     while let Some(datagrams) = ready.next().await {
         for datagram in datagrams {
             link.send_wait(datagram.seal()).await;
         }
+    }
+}
+
+async fn read(outgoing: Outgoing) -> Vec<Prepared> {
+    match outgoing.has_pieces() {
+        true => on_disk(move || outgoing.read()).await,
+        false => outgoing.read(),
     }
 }
