@@ -25,10 +25,15 @@ fn uncollected_results_are_still_owed_and_deleted_ones_stay_deleted() {
     }
 }
 
+/// 0.2.0 never told its mirrors who was revoked.
 #[test]
-fn the_mirror_alone_serves_uncollected_results() {
+fn the_mirror_alone_serves_uncollected_results_once_the_worker_has_given_it_a_policy() {
     let (old, listen) = unpack(V0_2);
     let _relay = start_relay(&old, listen);
+    old.run_as("ada", "fetch lab/uncollected-small --out small --wait 2s").exits(14);
+    let worker = start_worker(&old);
+    old.run("wait lab/queued").exits(0);
+    drop(worker);
     for (size, bytes) in SIZES {
         old.run_as("ada", &format!("fetch lab/uncollected-{size} --out {size}")).exits(0);
         assert_eq!(fs::read(old.path(&format!("{size}/data"))).unwrap().len(), bytes);
@@ -59,6 +64,7 @@ fn a_number_that_was_spent_in_one_spelling_is_spent_in_both() {
 fn a_fleet_keeps_its_administrators_its_groups_and_its_revocation() {
     let (old, listen) = unpack(V0_2);
     let _relay = start_relay(&old, listen);
+    expect_eve_to_read_nothing(&old);
     let _worker = old.spawn("worker run --dir seq");
     for admin in ["admin", "deputy"] {
         old.run_as(admin, "fleet status --wait 80s").exits(0);
@@ -83,9 +89,15 @@ fn a_fleets_worker_is_rebuilt_with_its_revocation() {
 fn expect_the_same_people(old: &Scratch) {
     assert_eq!(old.run("worker users --dir seq --json").json(), saved(old, "seq-users.json"));
     assert_eq!(tasks(old, "eve", "seq"), [""; 0]);
+    expect_eve_to_read_nothing(old);
     assert_eq!(tasks(old, "fay", "seq"), ["script"]);
     old.run_as("fay", "fetch seq/large --out fetched").exits(0);
     assert_eq!(fs::read(old.path("fetched/data")).unwrap(), [0; 100_000]);
+}
+
+fn expect_eve_to_read_nothing(old: &Scratch) {
+    old.run_as("eve", "fetch seq/large --out stolen --wait 2s");
+    assert!(!old.path("stolen/data").exists());
 }
 
 fn tasks(old: &Scratch, home: &str, worker: &str) -> Vec<String> {
