@@ -5,8 +5,8 @@
 //! - A new or restored disk answers no query until it has merged from every other listed node.
 //! - A mirror ignores a query that counts on a disk whose successor has read it. Otherwise a late
 //!   write could complete a majority with the lost disk's answer, after the refill.
-//! - Before a write, a mirror merges from a majority. So one that was away takes nothing that a
-//!   confirmed value forbids, such as a roster from an administrator who has been removed.
+//! - Before it answers, a mirror merges from a majority. So one that was away shows every confirmed
+//!   value, and takes nothing that one forbids, such as a removed administrator's roster.
 
 mod peers;
 mod standing;
@@ -32,8 +32,8 @@ use std::{
 };
 use values::{Source, Writes};
 
-/// Queries that wait for the vote or for the peers. A party repeats any that is dropped.
-const MAX_WAITING: usize = 64;
+/// Of queries that wait for the vote or for the peers. A party repeats any that is dropped.
+const MAX_WAITING_BYTES: usize = 16 << 20;
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// Bounds the time that checking one page's signatures takes.
 const VALUES_PER_PAGE: usize = 128;
@@ -46,6 +46,7 @@ pub struct Keeper {
     peers: Peers,
     changes: Changes,
     waiting: VecDeque<Waiting>,
+    waiting_bytes: usize,
 }
 
 /// The slots in the order in which they last changed, so that a peer can ask for what is new.
@@ -61,8 +62,8 @@ struct Waiting {
     query: Query,
     reply_to: (Route, u64),
     arrived: Now,
-    /// For a write, the read of the peers that comes first.
-    read: Option<u64>,
+    /// The read of the peers that comes first.
+    read: u64,
 }
 
 impl Keeper {
@@ -75,7 +76,7 @@ impl Keeper {
         let has_merged = changes.newest().is_some();
         let standing = saved.clone().unwrap_or(Standing { has_merged, ..Standing::default() });
         let (peers, waiting) = (Peers::new(own, rng), VecDeque::new());
-        Ok(Self { standing, saved, restore: None, peers, changes, waiting })
+        Ok(Self { standing, saved, restore: None, peers, changes, waiting, waiting_bytes: 0 })
     }
 
     pub fn set_restore(&mut self, restore: Option<u64>) {
@@ -112,9 +113,12 @@ impl Keeper {
 
     /// [`Self::poll_answer`] answers it.
     pub fn handle_query(&mut self, query: Query, reply_to: (Route, u64), now: Now) {
-        let read = query.put.is_some().then(|| self.peers.begin_read(now.tick));
-        self.waiting.drain(..(self.waiting.len() + 1).saturating_sub(MAX_WAITING));
-        self.waiting.push_back(Waiting { query, reply_to, arrived: now, read });
+        let waiting =
+            Waiting { query, reply_to, arrived: now, read: self.peers.begin_read(now.tick) };
+        if self.waiting_bytes < MAX_WAITING_BYTES {
+            self.waiting_bytes += waiting.bytes();
+            self.waiting.push_back(waiting);
+        }
     }
 
     /// Returns the datagram to send in answer.
@@ -158,7 +162,11 @@ impl Keeper {
             tracing::info!("the mirror has merged the other nodes' registers, and has a vote");
             self.save(store)?;
         }
-        self.waiting.retain(|it| now.tick < it.arrived.tick + LONGEST_WAIT);
+        while let Some(old) =
+            self.waiting.pop_front_if(|it| it.arrived.tick + LONGEST_WAIT <= now.tick)
+        {
+            self.waiting_bytes -= old.bytes();
+        }
         Ok(self.peers.due(self.has_vote(), now.tick))
     }
 
@@ -169,17 +177,14 @@ impl Keeper {
         store: &mut Store<D>,
         admits: impl FnOnce(&Store<D>, Address, u64) -> bool,
     ) -> Result<Option<Vec<Datagram>>, Error> {
-        let is_ready = |it: &Waiting| {
-            self.has_vote()
-                && it.read.is_none_or(|read| self.peers.is_majority_read(read))
-                && !it.query.voters.iter().any(|voter| self.standing.replaced.contains(voter))
-        };
-        let next = self.waiting.iter().position(is_ready);
-        let Some(Waiting { mut query, reply_to, arrived, .. }) =
-            next.and_then(|at| self.waiting.remove(at))
-        else {
-            return Ok(None);
-        };
+        let has_vote = self.has_vote();
+        let is_ready = |it: &mut Waiting| has_vote && self.peers.is_majority_read(it.read);
+        let Some(waiting) = self.waiting.pop_front_if(is_ready) else { return Ok(None) };
+        self.waiting_bytes -= waiting.bytes();
+        let Waiting { mut query, reply_to, arrived, .. } = waiting;
+        if query.voters.iter().any(|voter| self.standing.replaced.contains(voter)) {
+            return Ok(Some(Vec::new()));
+        }
         let value = query.put.take().map(|put| match put {
             Put::Roster(roster) => Value::Roster(roster),
             Put::Succession(succession) => Value::Succession(0, succession),
@@ -257,6 +262,12 @@ impl Keeper {
             Envelope::Registers(Exchange::Page { nonce, cursor, is_last, has_vote }).encode();
         let to = vec![(Route::control(mirror), head)];
         Ok(Some(Datagram { to, data: codec::encode(&page).into() }))
+    }
+}
+
+impl Waiting {
+    fn bytes(&self) -> usize {
+        size_of::<Self>() + codec::encoded_len(&self.query)
     }
 }
 

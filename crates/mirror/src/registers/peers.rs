@@ -52,7 +52,8 @@ impl Peers {
 
     pub fn handle_up(&mut self, now: Duration) {
         self.list_at = Some(now);
-        self.begin_read(now);
+        self.peers.iter_mut().flatten().for_each(|peer| peer.due_at = now);
+        self.newest_read += 1;
     }
 
     /// A lab's own mirror is not in the relay's list, and has no peers.
@@ -73,7 +74,10 @@ impl Peers {
 
     /// Returns the number to pass to [`Self::is_majority_read`].
     pub fn begin_read(&mut self, now: Duration) -> u64 {
-        self.peers.iter_mut().flatten().for_each(|peer| peer.due_at = now);
+        // The reads that begin while a poll is open share the next one.
+        for peer in self.peers.iter_mut().flatten() {
+            peer.due_at = peer.due_at.min(peer.poll.map_or(now, |_| now + FIRST_RETRY));
+        }
         self.newest_read += 1;
         self.newest_read
     }

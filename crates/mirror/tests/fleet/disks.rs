@@ -108,3 +108,16 @@ fn a_late_write_cannot_make_a_majority_with_a_disk_that_is_gone() {
     assert_eq!(net.try_ask(1, &ada, Some(put.clone()), before), None);
     assert!(net.try_ask(1, &ada, Some(put), voters(&net)).is_some());
 }
+
+#[test]
+fn a_change_of_key_is_read_through_a_mirror_that_missed_it() {
+    let (mut net, [_, mut worker, mut eve]) = lab(1);
+    let next = net.identity();
+    net.up = [true, true, false];
+    eve.replica.hand_over(Succession::new(&eve.identity, &next), net.now);
+    net.settle(&mut [&mut eve]);
+    net.up = [false, true, true];
+    net.read(&mut worker);
+    eve.identity = next;
+    assert!(worker.knows(&eve));
+}

@@ -206,8 +206,12 @@ impl Net {
         sealed
     }
 
+    /// Lets a moment pass too, in which the mirror repeats any poll that was lost.
     pub fn deliver(&mut self, mirror: usize, delivery: Delivery) -> Vec<Delivery> {
-        self.feed(mirror, LinkEvent::Delivery(delivery))
+        let mut answers = self.feed(mirror, LinkEvent::Delivery(delivery));
+        self.now.tick += Duration::from_millis(100);
+        answers.extend(self.feed(mirror, LinkEvent::GoAhead));
+        answers
     }
 
     /// Carries what the mirrors then send each other. Returns what goes to anybody else.
