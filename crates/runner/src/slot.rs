@@ -13,15 +13,15 @@ pub struct Slot {
     id: ShimId,
     claims: Claims,
     /// Ends that are kept until the worker has committed their outcomes.
-    unacknowledged: Vec<(Ticket, Finished)>,
+    unacknowledged: Vec<(Ticket, Exit)>,
     prune_at: usize,
 }
 
-/// A handover whose output has yet to be vouched for.
+/// A handover whose output has yet to be synced.
 pub struct Draft {
     /// Of its file. Shims that use one name say the same.
     pub name: String,
-    ends: Vec<Finished>,
+    ends: Vec<Exit>,
     handover: Handover,
 }
 
@@ -54,12 +54,12 @@ impl Slot {
     }
 
     /// The table of claims shows what is acknowledged, so that costs no message.
-    pub fn handle_reported(&mut self, ticket: Ticket, finished: &Finished) {
+    pub fn handle_reported(&mut self, ticket: Ticket, finished: &Finished, files: &impl JobFiles) {
         if self.unacknowledged.len() >= self.prune_at {
             self.unacknowledged.retain(|(ticket, _)| self.claims.holder(*ticket).is_some());
             self.prune_at = self.unacknowledged.len() * 5 / 4;
         }
-        self.unacknowledged.push((ticket, finished.clone()));
+        self.unacknowledged.push((ticket, exit(finished.clone(), files)));
     }
 
     /// The worker is gone. Returns what to write down, in order.
@@ -69,18 +69,18 @@ impl Slot {
         let mut list = self.draft("claims".into(), Vec::new());
         list.handover.claims = Some(claims);
         let held = self.unacknowledged.iter().filter(|it| self.claims.holder(it.0).is_some());
-        let ends = held.map(|(_, finished)| finished.clone()).collect();
+        let ends = held.map(|(_, exit)| exit.clone()).collect();
         let mut earlier = self.draft(format!("{}.earlier", self.id.slot), ends);
         earlier.handover.running = running.map(|job| (self.id.slot, job));
         is_needed.then_some(list).into_iter().chain([earlier]).collect()
     }
 
     /// For the end of the job that it had when it was detached.
-    pub fn last(&self, finished: Finished) -> Draft {
-        self.draft(format!("{}.last", self.id.slot), vec![finished])
+    pub fn last(&self, finished: Finished, files: &impl JobFiles) -> Draft {
+        self.draft(format!("{}.last", self.id.slot), vec![exit(finished, files)])
     }
 
-    fn draft(&self, name: String, ends: Vec<Finished>) -> Draft {
+    fn draft(&self, name: String, ends: Vec<Exit>) -> Draft {
         let supervisor = self.id.supervisor;
         let handover = Handover { supervisor, claims: None, exits: Vec::new(), running: None };
         Draft { name: format!("{supervisor}.{name}"), ends, handover }
@@ -91,19 +91,25 @@ impl Draft {
     /// Syncs the output of its jobs. `None` if there is nothing to say.
     pub fn vouch(self, files: &mut impl JobFiles) -> Option<Handover> {
         let mut handover = self.handover;
-        for finished in self.ends {
-            if finished.end == End::Lost {
-                let _ = files.keep_logs(&finished);
-            } else if let Output::Memory { .. } = finished.output {
-                handover.exits.push(Exit { finished, fingerprint: None });
-            } else if let Ok(fingerprint) = files.fingerprint(finished.job)
+        for exit in self.ends {
+            let Finished { job, end, output, .. } = &exit.finished;
+            if *end == End::Lost {
+                let _ = files.keep_logs(&exit.finished);
+            } else if matches!(output, Output::Memory { .. })
                 // Not tried again: after a failed sync, the next may succeed with the data lost.
-                && files.sync(finished.job).is_ok()
+                || exit.fingerprint.is_some() && files.sync(*job).is_ok()
             {
-                handover.exits.push(Exit { finished, fingerprint: Some(fingerprint) });
+                handover.exits.push(exit);
             }
         }
         let is_empty = handover.claims.is_none() && handover.running.is_none();
         (!is_empty || !handover.exits.is_empty()).then_some(handover)
     }
+}
+
+/// Taken as the job ends. By the time of a handover, a backup may have been restored over its folder.
+fn exit(finished: Finished, files: &impl JobFiles) -> Exit {
+    let has_folder = matches!(finished.output, Output::Folder(_));
+    let fingerprint = has_folder.then(|| files.fingerprint(finished.job).ok()).flatten();
+    Exit { finished, fingerprint }
 }

@@ -25,6 +25,8 @@ fn fixed_seeds_keep_every_promise_and_reach_the_rare_states() {
         "heard: expired",
         "job: adopted while it ran",
         "job: adopted with its exit",
+        "job: adopted, and not vouched for",
+        "job: fetched from another folder",
         "job: handed back",
         "job: lost with its supervisor",
         "loss: an outvoted copy wakes beside a wiped mirror",

@@ -32,7 +32,12 @@ impl Shim<'_> {
         self.detach(None);
         if let Some(last) = last {
             let stop = self.folders.stop(last.job);
-            write(self.slot.last(last), self.folders.clone(), self.setup.slot, || !stop.exists());
+            write(
+                self.slot.last(last, &self.folders),
+                self.folders.clone(),
+                self.setup.slot,
+                || !stop.exists(),
+            );
         }
         let _ = mem::take(&mut self.handing_over).into_inner().flatten().map(JoinHandle::join);
     }

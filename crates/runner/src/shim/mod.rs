@@ -140,7 +140,7 @@ impl<'a> Shim<'a> {
                 self.leave(Some(finished));
                 return Ok(());
             }
-            self.slot.handle_reported(offer.ticket, &finished);
+            self.slot.handle_reported(offer.ticket, &finished, &self.folders);
             self.send(&wire::encode(&Report::Done(offer.ticket, finished))?)?;
             // After the report, since a large scratch folder takes a while.
             self.remove_scratch();

@@ -2,6 +2,7 @@
 
 mod calm;
 mod faults;
+mod folders;
 mod losses;
 mod quota;
 #[cfg(test)]
@@ -76,6 +77,9 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
         }
         if !hostile && !story.names_mirrors && nodes > 1 && story.world.dice.percent(6) {
             story.move_and_roll_back()?;
+        }
+        if !hostile && story.world.dice.percent(15) {
+            story.move_or_restore_folder()?;
         }
         story.storm(true)?;
         story.calm()?;

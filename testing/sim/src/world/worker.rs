@@ -104,14 +104,12 @@ impl World {
     }
 
     /// Puts a folder on the computer that has the `original`.
-    #[expect(dead_code)]
     pub fn install_beside(&mut self, original: usize, copy: usize, site: Site) {
         self.install(copy, site);
         self.copy(copy).computer = self.copy(original).computer;
     }
 
     /// Kills the worker, and writes a backup over its folder. Its shims go on working there.
-    #[expect(dead_code)]
     pub fn restore_in_place(&mut self, copy: usize, mut site: Site) {
         self.stop(Who::Copy(copy), Stop::Kill);
         // As `cp -a` does, where `rsync --delete` would not.

@@ -131,13 +131,27 @@ impl machine::Host for Host<'_> {
 
 impl JobFiles for Host<'_> {
     fn fingerprint(&self, job: JobId) -> io::Result<Hash> {
-        let is_there = matches!(self.site().outputs.salvage(job).0, Output::Folder(_));
-        let payload = self.site().outputs.payload(job).filter(|_| is_there);
+        self.site().fingerprint(job)
+    }
+
+    fn sync(&mut self, job: JobId) -> io::Result<()> {
+        self.site_mut().sync(job)
+    }
+
+    fn keep_logs(&mut self, finished: &Finished) -> io::Result<()> {
+        self.site_mut().keep_logs(finished)
+    }
+}
+
+impl JobFiles for Site {
+    fn fingerprint(&self, job: JobId) -> io::Result<Hash> {
+        let is_there = matches!(self.outputs.salvage(job).0, Output::Folder(_));
+        let payload = self.outputs.payload(job).filter(|_| is_there);
         Ok(payload.ok_or(ErrorKind::NotFound)?.content())
     }
 
     fn sync(&mut self, job: JobId) -> io::Result<()> {
-        self.site_mut().outputs.sync(job);
+        self.outputs.sync(job);
         Ok(())
     }
 

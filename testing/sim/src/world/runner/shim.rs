@@ -1,7 +1,6 @@
 //! Shims, each the production `Slot` and `Verdict` over a scripted task. They take one step at a
 //! time, so that a worker can die, or take a launch back, between any two.
 
-use super::host::Host;
 use crate::{
     Promise,
     world::{Input, Trap, Who, World, output::Files},
@@ -203,7 +202,7 @@ impl World {
         }
         if let Some(draft) = shim.drafts.pop_front() {
             let name = draft.name.clone();
-            if let Some(handover) = draft.vouch(&mut Host { world: self, copy }) {
+            if let Some(handover) = draft.vouch(&mut self.copy(copy).site) {
                 self.copy(copy).site.handovers.entry(name).or_insert(handover);
             }
             // It takes syncs, and the next worker may look meanwhile.
@@ -347,12 +346,13 @@ impl World {
     }
 
     fn report_end(&mut self, id: ShimId, finished: Finished) {
-        let shim = self.shim(id);
+        let shim = self.shims.all.get_mut(&id).expect("it is alive");
         let (copy, ticket) = (shim.copy, shim.job.take().expect("it has one").ticket);
+        let site = &self.copies[copy].as_ref().expect("it has a shim").site;
         if shim.is_detached {
-            return shim.drafts.push_back(shim.slot.last(finished));
+            return shim.drafts.push_back(shim.slot.last(finished, site));
         }
-        shim.slot.handle_reported(ticket, &finished);
+        shim.slot.handle_reported(ticket, &finished, site);
         if shim.has_worker {
             self.supervisor(copy).expect("it has a worker").queue.finish(ticket, finished);
             self.supervise(copy);
