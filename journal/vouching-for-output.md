@@ -1,0 +1,54 @@
+# What an outcome vouches for
+
+**Problem.** Five ordinary accidents gave a false outcome in 0.2.0. Each was reproduced on real processes.
+
+| Accident | Outcome |
+|---|---|
+| A backup is restored over the folder of a running job | `succeeded`, with zeros in its log |
+| The folder is copied to a larger disk, and the worker is started there | `interrupted` while the task ran on, and a second job shared its instrument |
+| A background writer fails | `succeeded`, with 10 of 1,000 lines |
+| A reagent's only output lies in `HOME` | `succeeded`, and the output deleted |
+| A cancel lands between the fork and the exec | `started: true` |
+
+## Noticing a restore
+
+| Option | Verdict |
+|---|---|
+| Hash the logs as they are written | Says nothing of the task's own files, which the shim never sees written. |
+| Watch the lock file's change time | `chown -R` or a backup by hard links would interrupt a two-day run. |
+| **Move the lock file's modification time on each second** | Chosen. Any restore sets it back, and `rsync` cannot skip the file. The logs' lengths are checked too, for a partial restore. |
+
+A backup that is taken and restored within one second is caught only by those lengths. A shim of 0.2.0 notices nothing.
+
+## Finding shims
+
+The hard `RLIMIT_LOCKS` of a task already named its folder's path, which a copy does not share. A mark made from the
+worker's address would make two live copies kill each other's tasks before either was fenced. The soft limit was free,
+and now names the supervisor, which each start in the journal names too. So the search happens after the election, and
+works on an empty disk. A shim of 0.2.0 is recognised by its slot's lock, through `/proc/PID/cwd`.
+
+Killing what is found would have been shorter, but a move to a larger disk would then spend a reagent. The new worker
+waits, and copies the job's output and then its handover, after which nothing is special. It kills only a shim whose own
+worker is still alive, since that shim will hand nothing over. With live shims of 0.2.0, the job succeeded whole in the
+same folder, in a copy and after a rename. A job that ends in the old folder before the new worker starts is not found,
+and is `interrupted`. Its output stays in the old folder.
+
+## Background processes
+
+The shim reaps every orphan, and so sees how it ended. Counting only those with a result file open missed a writer that
+was killed between two appends. Excusing whatever ends just after the task would miss a compressor that fails at once.
+So every failure counts, but for the signals by which scripts stop helpers. SIGKILL is excused if it was pending when
+the task exited. A helper that traps SIGTERM and exits with 1 fails its job, since nothing tells it from a writer.
+
+## Other jobs' arguments
+
+A `/proc` with `hidepid=ptraceable` shows a task only its own job. Root can mount one, and so can systemd. An ordinary
+account can only inside a PID namespace, which was not built: tasks could no longer signal an instrument's service, and
+lock files that hold process numbers, as for serial ports, would look stale to both sides.
+
+## The simulator
+
+It now runs the runner's `Queue`, `Claims`, `Slot`, `Verdict` and `Adoption` in place of stand-ins. The five faults
+were fixed before that, so it did not find them. Its mutants bring back all but the scratch files, which it does not
+model. It found one new fault by itself, in one seed of 2,000: a shim took a folder's fingerprint at its handover, and so
+vouched for a backup that had been restored since the job's end. The fingerprint is now taken at that end.
