@@ -10,6 +10,10 @@ const TASKS: &str = r#"
 command = ["sh", "-c", 'head -c 500000 "$0" > out.bam', "{reads}"]
 params.reads = { type = "file" }
 
+[tasks.grow]
+command = ["sh", "-c", 'head -c 1200000 /dev/urandom > out.bam', "{reads}"]
+params.reads = { type = "file" }
+
 [tasks.sequence]
 command = ["sh", "-c", 'head -c 30000000 /dev/zero > reads']
 require_key = true
@@ -46,6 +50,30 @@ fn drain_a_sheet(lab: &Lab) {
 #[test]
 fn a_sheet_larger_than_the_mirrors_quota_drains() {
     drain_a_sheet(&lab_with_mirror_quota("50MB"));
+}
+
+#[test]
+fn a_sheet_whose_results_pass_the_quota_delivers_what_fits_and_goes_on_after_a_delete() {
+    let lab = lab_with_mirror_quota("15MB");
+    lab.write("reads", vec![7; 1_000_000]);
+    let rows: String = (0..24).map(|row| format!("lab,grow,K{row},reads\n")).collect();
+    lab.write("sheet.csv", format!("worker,task,key,reads\n{rows}"));
+    let _batch = lab.spawn("batch sheet.csv");
+    let mut open = Vec::from_iter((0..24).map(|row| format!("lab/K{row}")));
+    let has_succeeded =
+        |job: &mut String| lab.run(&format!("status {job} --json")).stdout.contains("succeeded");
+    let mut ended = Vec::new();
+    eventually("half of the quota is delivered, and it says why it waits", || {
+        ended.extend(open.extract_if(.., has_succeeded));
+        let status = lab.run("worker status --dir lab --json").stdout;
+        ended.len() >= 6 && status.contains("room on the worker's mirrors")
+    });
+    assert!(ended.len() <= 12, "{ended:?}");
+    eventually("the rest follows the deletes", || {
+        ended.drain(..).for_each(|job| _ = lab.run(&format!("delete {job}")).exits(0));
+        ended.extend(open.extract_if(.., has_succeeded));
+        open.is_empty()
+    });
 }
 
 #[test]

@@ -6,6 +6,7 @@ use sealrun_protocol::{
     Secret,
     blob::id_of as blob_id,
     job::{Blob, Payload},
+    message::Stream,
 };
 use sealrun_worker::blobs::{BlobEvent, Call, JobOutput, opened_blobs};
 use std::{
@@ -98,4 +99,23 @@ async fn what_is_over_the_limit_is_named_and_stays_whole() {
     output.set_aside().unwrap();
     assert!(fs::read(world.path("kept/job/stdout")).unwrap() == noise(9000));
     assert!(fs::read(world.path("kept/job/out/data")).unwrap() == noise(20_000));
+}
+
+#[tokio::test]
+async fn a_log_with_holes_is_read_from_its_blob() {
+    let (world, log) = (World::new(), noise(LEN));
+    fs::create_dir_all(world.path("job/out")).unwrap();
+    fs::write(world.path("job/stdout"), &log).unwrap();
+    let (output, key) = (world.output(), Secret([7; 32]));
+    let len = output.survey(u64::MAX).unwrap().unwrap().len;
+    let blob = Blob { id: blob_id(&key), key, len, chunks: output.hash().unwrap() };
+    output.open(&blob, u64::MAX).unwrap();
+    assert!((0..2).all(|chunk| output.seal(chunk).unwrap()));
+    output.release(0..2).unwrap();
+    let read =
+        |offset: usize| world.output().read_log(&blob, Stream::Stdout, offset as u64, 300_000);
+    assert!(read(5).unwrap() == log[5..][..300_000]);
+    assert_eq!(read(8 * MIB - 1000), None, "a short answer would pass for its end");
+    assert!((2..6).all(|chunk| output.seal(chunk).unwrap()));
+    assert!(read(LEN - 7).unwrap() == log[LEN - 7..] && read(LEN + 7).unwrap().is_empty());
 }

@@ -7,6 +7,7 @@ use sealrun_protocol::{
     message::{ClientMessage, Wait, WorkerMessage},
     signed::Signed,
 };
+use sealrun_runner::SupervisorId;
 use sealrun_worker::{
     blobs::{BlobEvent, Purpose},
     machine::Effect,
@@ -134,6 +135,24 @@ fn an_upload_waits_for_a_run_whose_size_nobody_knows() {
     );
     bench.finish(run);
     assert!(running_upload(&bench, 1).is_some() && !is_forgotten(&bench, 1));
+}
+
+#[test]
+fn a_running_job_keeps_its_room_through_a_restart_whatever_its_task_now_says() {
+    let mut bench = with_disk(1000, "[tasks.big]\ncommand = ['/bin/true']\nreserve = '600MB'");
+    bench.supervisor = Some(SupervisorId(1));
+    bench.restart();
+    let run = bench.start(OWNER, "big");
+    bench.settings = bench.settings.replace("600MB", "1MB");
+    bench.add_tasks("");
+    bench.supervisor = Some(SupervisorId(2));
+    bench.restart();
+    let request = with_inputs(&mut bench, 1, 300);
+    bench.submit(OWNER, &request);
+    assert_eq!(running_upload(&bench, 1), None);
+    bench.running = vec![run];
+    bench.finish(run);
+    assert!(running_upload(&bench, 1).is_some());
 }
 
 #[test]

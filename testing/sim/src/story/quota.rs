@@ -3,7 +3,7 @@
 //! Once the faults stop, a queue must deliver what fits, name what it waits for, and go on after a
 //! `delete`. Room that a job was promised must stay its own.
 
-use super::{Story, TASKS, faults::Fault};
+use super::{DAY, Story, TASKS, faults::Fault};
 use crate::{
     Promise, Report, Violation,
     dice::Dice,
@@ -72,6 +72,36 @@ impl Lab {
             }
             let count = self.story.world.dice.pick(&[2, usize::MAX, usize::MAX]);
             owed.into_iter().take(count).for_each(|(job, _)| self.delete(job));
+        }
+        self.delete_the_rest(&jobs)
+    }
+
+    /// No mirror drops a blob unasked, and a crash may lose the worker's order to do so.
+    fn delete_the_rest(&mut self, jobs: &[JobId]) -> Result<(), Violation> {
+        self.owed(jobs).into_iter().for_each(|(job, _)| self.delete(job));
+        let world = &mut self.story.world;
+        let (node, time) = (world.dice.below(world.nodes.len()), world.dice.millis(1, 200));
+        world.nodes[node].deaf_until = world.now + time;
+        world.run_for(time)?;
+        world.stop(Who::Copy(0), Stop::Kill);
+        self.leave(0);
+        self.wait_while("a delete gets no answer", |world| world.clients[0].has_queries())?;
+        self.story.calm()?;
+        self.story.world.leap(DAY);
+        self.wait_while("a day after the last delete, a mirror still has a blob", |world| {
+            let worker = world.worker.address().to_string();
+            let mut folders = world.nodes.iter().map(|it| it.disk.folder("blobs").child(&worker));
+            folders.any(|folder| folder.list().is_ok_and(|files| !files.is_empty()))
+        })
+    }
+
+    fn wait_while(&mut self, what: &str, holds: fn(&World) -> bool) -> Result<(), Violation> {
+        let give_up_at = self.story.world.now + PATIENCE;
+        while holds(&self.story.world) {
+            if self.story.world.now > give_up_at {
+                return self.stall(what.into());
+            }
+            self.story.world.run_for(LOOK_EVERY)?;
         }
         Ok(())
     }
