@@ -21,6 +21,7 @@ is a shim.
 | [Going back to an older release](going-back.md) | How an older program is kept away from a newer folder. |
 | [A mirror that missed a rotation](replaced-identities.md) | How mirrors learn of a replaced identity while the worker is off. |
 | [Grants that change, expire or pass to a new laptop](grants-and-clocks.md) | Which clock ends a grant, what suspends a queue, and when two numbers are one key. |
+| [Small results stay in place](results-in-place.md) | Why compaction names a result again and never copies it, and how a deleted one goes. |
 | [The mirror's store](mirror-store.md) | Why all of a mirror's workers share one log. |
 | [Outcomes on mirrors](outcomes-on-mirrors.md) | When a mirror may hand out an outcome. |
 | [Deposits](deposits.md) | Where an outcome waits while its worker is off, and when it is left there. |
