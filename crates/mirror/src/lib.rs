@@ -67,8 +67,6 @@ pub struct Stats {
     pub rejected: u64,
     pub full_replies: u64,
     pub written_bytes: u64,
-    /// Entries copied forward so that an old file could be deleted.
-    pub moved_bytes: u64,
     pub syncs: u64,
 }
 

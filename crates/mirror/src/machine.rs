@@ -150,8 +150,7 @@ impl<D: Disk> Mirror<D> {
             self.maintain(now)?;
         }
         if self.clean_at.is_some_and(|at| at <= now.tick) {
-            let state = (now.tick, self.space.is_disk_short(&self.store));
-            let pause = self.cleaner.step(&mut self.store, &self.settings, state)?;
+            let pause = self.cleaner.step(&mut self.store, &self.settings, now.tick)?;
             self.clean_at = pause.map(|pause| now.tick + pause);
         }
         self.flush(now)
@@ -200,7 +199,7 @@ impl<D: Disk> Mirror<D> {
 
     /// The bytes kept for each worker.
     pub fn usage(&self) -> impl Iterator<Item = (Address, u64)> {
-        self.store.index.workers.iter().map(|(&address, worker)| (address, worker.bytes))
+        self.store.index.workers.iter().map(|(&address, worker)| (address, worker.used_bytes()))
     }
 
     /// Visits every worker, so call it for metrics and not for each message.
@@ -216,7 +215,6 @@ impl<D: Disk> Mirror<D> {
             disk_bytes: log.disk_bytes(),
             free_bytes: self.space.free_bytes(&self.store),
             written_bytes: log.written_bytes,
-            moved_bytes: self.cleaner.moved_bytes,
             ..self.stats
         }
     }

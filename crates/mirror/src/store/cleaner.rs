@@ -20,7 +20,6 @@ pub struct Cleaner {
     /// The segment that the running check looks at next.
     scrub_from: Option<u32>,
     scrub_at: Duration,
-    pub moved_bytes: u64,
 }
 
 impl Cleaner {
@@ -29,7 +28,7 @@ impl Cleaner {
         &mut self,
         store: &mut Store<D>,
         settings: &Settings,
-        (tick, _): (Duration, bool),
+        tick: Duration,
     ) -> Result<Option<Duration>, Error> {
         if store.log.punch(HOLES_PER_STEP)? {
             return Ok(Some(PUNCH_PAUSE));

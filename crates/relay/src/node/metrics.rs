@@ -148,7 +148,6 @@ fn register_mirror(mirror: &sealrun_mirror::Handle, registry: &mut Registry) {
         ("rejected", "Malformed, repeated or forged messages", stats.rejected),
         ("full_replies", "Appends refused for lack of room", stats.full_replies),
         ("written_bytes", "Written to the store", stats.written_bytes),
-        ("moved_bytes", "Copied forward to free old files", stats.moved_bytes),
         ("syncs", "Group commits", stats.syncs),
     ] {
         registry.register(name, help, ConstCounter::new(value));
