@@ -3,7 +3,6 @@
 //! The [`Manager`] decides what is kept, copied, served and deleted, with no I/O. Its `replicator`
 //! works out what each mirror needs. [`BlobStore`] is its shell.
 
-mod confirmations;
 mod dispatch;
 mod manager;
 mod operations;
@@ -54,6 +53,4 @@ pub enum BlobEvent {
     Strays(Vec<BlobId>),
     /// Whether a new result is waiting for room on the mirrors. It is sent when that changes.
     Full(bool),
-    /// Answers [`Call::ConfirmReaders`], with the mirrors that stayed silent.
-    ReadersConfirmed(u64, Vec<Address>),
 }

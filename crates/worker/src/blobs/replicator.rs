@@ -84,11 +84,6 @@ impl Replicator {
         self.mirrors.iter().map(|mirror| mirror.address)
     }
 
-    /// The blobs of which a mirror has yet to report, with their present readers.
-    pub fn questions(&self, mirror: Address) -> Option<&BTreeSet<BlobId>> {
-        self.mirrors.iter().find(|it| it.address == mirror).map(|it| &it.questions)
-    }
-
     pub fn set_mirrors(&mut self, members: &[Address], former: &[Address], now: Duration) {
         let list = |is_former| if is_former { former } else { members };
         let is_listed =

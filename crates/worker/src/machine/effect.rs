@@ -6,10 +6,11 @@ use sealrun_protocol::{
     Address, BlobId, JobId, PublicKeys, SessionId,
     job::{Blob, Payload},
     message::Stream,
+    policy::Readers,
     route::Route,
 };
 use sealrun_runner::Adoptee;
-use std::{collections::HashSet, path::PathBuf};
+use std::{collections::HashSet, path::PathBuf, sync::Arc};
 
 /// Work for the shell's runner and blob store. Some have an answer, named here.
 #[derive(Debug)]
@@ -50,10 +51,10 @@ pub enum Effect {
     Unpack(JobId, Payload),
     /// Stops an upload, and keeps its bytes.
     Park(BlobId),
-    /// Only these may download the blob from now on. The first is the job's user.
+    /// The audiences that may download the blob. The first is that of the job's user.
     SetReaders(BlobId, Vec<Address>),
-    /// Answer: [`crate::blobs::BlobEvent::ReadersConfirmed`], with this number.
-    ConfirmReaders(u64),
+    /// Who is in which audience from now on.
+    SetAccess(Arc<Readers>),
     /// A client waits there for a result that is about to be sealed.
     Push(BlobId, Route),
     Delivered(BlobId),

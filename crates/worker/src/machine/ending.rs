@@ -79,10 +79,6 @@ impl<D: Disk> Worker<D> {
                 self.journal.blobs_mirrored(mirrors);
                 Ok(())
             }
-            BlobEvent::ReadersConfirmed(number, silent) => {
-                self.readers_confirmed(*number, silent);
-                Ok(())
-            }
             BlobEvent::Strays(strays) => self.drop_strays(strays),
             BlobEvent::Full(full) => {
                 self.space.set_mirrors_full(*full);

@@ -111,9 +111,7 @@ impl<D: Disk> Worker<D> {
         let grant = self.state.jobs.get(&job).and_then(|known| self.state.grants.get(&known.grant));
         let Some(user) = grant.map(|grant| Reader::Person(grant.name.clone())) else { return };
         let readers = [&user].into_iter().chain(self.state.sharing.of(&job));
-        let named = self.state.live_grants().map(|it| it.address);
-        let named = named.filter(|it| self.state.may_read(*it, &job));
-        let audiences = named.chain(readers.map(|reader| self.audience(reader))).collect();
+        let audiences = readers.map(|reader| self.audience(reader)).collect();
         self.effects.push_back(Effect::SetReaders(blob, audiences));
     }
 
@@ -130,14 +128,7 @@ impl<D: Disk> Worker<D> {
         let (readers, holders) = (self.readers(), self.holders());
         if readers != *self.policy.readers {
             self.policy.readers = readers.into();
-            let storing =
-                self.scheduler.jobs().filter_map(|(job, it)| Some((job, it.result_blob()?)));
-            for (job, blob) in Vec::from_iter(storing.chain(self.state.blobs.clone())) {
-                self.name_readers(job, blob);
-            }
-            let all = self.state.grants.values().map(|it| it.address);
-            self.journal
-                .set_denylist(all.filter(|it| self.state.grant_of(*it).is_none()).collect());
+            self.effects.push_back(Effect::SetAccess(self.policy.readers.clone()));
         }
         if holders != self.policy.holders {
             self.policy.holders = holders;

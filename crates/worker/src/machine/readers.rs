@@ -32,8 +32,6 @@ impl<D: Disk> Worker<D> {
         }
     }
 
-    pub(super) fn readers_confirmed(&mut self, _: u64, _: &[Address]) {}
-
     pub(super) fn is_colleague(&self, user: Address, job: JobId) -> bool {
         self.state.job_of(user, &job).is_none() && self.state.is_shared_with(user, &job)
     }

@@ -47,7 +47,7 @@ impl Shell {
             Effect::Unpack(job, payload) => {
                 store.call(Call::Unpack(Unpack { job, payload, dest: runner.inputs_dir(job) }))
             }
-            Effect::ConfirmReaders(number) => store.call(Call::ConfirmReaders(number)),
+            Effect::SetAccess(access) => store.call(Call::SetAccess(access)),
             Effect::Park(blob) => store.call(Call::Park(blob)),
             Effect::SetReaders(blob, readers) => store.call(Call::SetReaders(blob, readers)),
             Effect::Push(blob, client) => store.call(Call::Push(blob, client)),

@@ -1,9 +1,9 @@
-//! A result is served only to the users whom its worker last named.
+//! A result is served only to the audiences that its worker last named.
 
 use crate::world::*;
 use sealrun_archive::Error;
 use sealrun_protocol::Address;
-use sealrun_worker::blobs::{BlobEvent::ReadersConfirmed, Call};
+use sealrun_worker::blobs::Call;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replaced_reader_gets_nothing_even_after_the_mirrors_restart() {
@@ -23,19 +23,17 @@ async fn a_replaced_reader_gets_nothing_even_after_the_mirrors_restart() {
     world.download(&blob, 300_000).await;
 }
 
-#[tokio::test]
-async fn a_new_reader_is_confirmed_by_every_mirror_but_a_frozen_one() {
+#[tokio::test(flavor = "multi_thread")]
+async fn the_worker_serves_an_audiences_member_until_the_policy_leaves_them_out() {
     let mut world = World::new();
-    world.store.call(Call::ConfirmReaders(1));
-    assert_eq!(world.event().await, ReadersConfirmed(1, vec![]));
-    let (blob, heir) = (world.mirrored(300_000).await, Address([7; 32]));
-    world.net.state().frozen.insert(world.mirror(2));
-    world.store.call(Call::SetReaders(blob.id, vec![heir]));
-    world.store.call(Call::ConfirmReaders(2));
-    let ReadersConfirmed(2, silent) = world.event().await else { panic!("another event") };
-    let noted = |mirror| world.copy(Some(mirror), &blob).with_extension(format!("for.{heir}"));
-    assert!(silent.contains(&world.mirror(2)));
-    assert!((0..3).all(|mirror| noted(mirror).exists() || silent.contains(&world.mirror(mirror))));
+    world.readers = vec![GROUP];
+    let blob = world.mirrored(300_000).await;
+    let (client, mut sources, dir) = (world.client(), world.sources(), world.path("denied"));
+    sources.mirrors.clear();
+    within(client.download(&blob, &sources, &world.path("got"), drop)).await.unwrap();
+    world.store.call(Call::SetAccess(Default::default()));
+    let denied = within(client.download(&blob, &sources, &dir, drop)).await;
+    assert!(matches!(denied, Err(Error::Nowhere)), "{denied:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -64,15 +62,9 @@ async fn mirrors_serve_the_last_of_many_readers_until_it_is_removed() {
 
     world.net.state().frozen.clear();
     world.store.call(Call::SetReaders(blobs[0].id, group(1)[..255].into()));
-    within(async {
-        loop {
-            world.store.call(Call::ConfirmReaders(1));
-            if world.event().await == ReadersConfirmed(1, vec![]) {
-                break;
-            }
-        }
-    })
-    .await;
+    let name = format!("for.{}", Address([1; 32]));
+    let others = |mirror| std::fs::read(world.copy(Some(mirror), &blobs[0]).with_extension(&name));
+    until(|| (0..3).all(|mirror| others(mirror).is_ok_and(|it| it.len() == 254 * 32))).await;
     let (client, sources, dir) = (world.client(), world.sources(), world.path("denied"));
     let denied = within(client.download(&blobs[0], &sources, &dir, drop)).await;
     assert!(matches!(denied, Err(Error::Nowhere)), "{denied:?}");

@@ -225,6 +225,7 @@ impl World {
         let keys =
             |mirrors: &[Mirror]| mirrors.iter().map(|m| m.identity.public().clone()).collect();
         self.store.call(Call::SetMirrors(keys(&self.mirrors), keys(&self.former)));
+        self.store.call(Call::SetAccess(listing(user().address()).into()));
     }
 
     fn start_mirror(&self, identity: Arc<Identity>) -> Mirror {
@@ -243,19 +244,27 @@ impl World {
     }
 }
 
-/// Stands in for the check of a policy that lists every reader, in no audience.
+/// Stands in for the check of a policy that lists every reader.
 async fn clear_everybody(server: &BlobServer) {
     loop {
         let now = sealrun_transfer::now();
         while let Some(download) = server.poll_question(now) {
-            let mut readers = sealrun_protocol::policy::Readers::default();
-            readers.insert(download.reader, Address::default());
+            let readers = listing(download.reader);
             server.handle_verdict((download, readers.clearance(download.reader)), now);
             server.wake();
         }
         tokio::time::sleep(std::time::Duration::from_millis(1)).await;
     }
 }
+
+/// A policy whose one reader is in [`GROUP`].
+fn listing(reader: Address) -> sealrun_protocol::policy::Readers {
+    let mut readers = sealrun_protocol::policy::Readers::default();
+    readers.insert(reader, GROUP);
+    readers
+}
+
+pub const GROUP: Address = Address(*b"the audience of a group of users");
 
 pub fn user() -> Arc<Identity> {
     Identity::from_seed(sealrun_protocol::Secret([1; 32])).into()

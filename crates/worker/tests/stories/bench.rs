@@ -359,11 +359,6 @@ impl Bench {
                         .handle_salvaged(job, Ok((output, self.spawned.contains(&job))))
                         .unwrap();
                 }
-                Some(Effect::ConfirmReaders(number)) => {
-                    let confirmed =
-                        sealrun_worker::blobs::BlobEvent::ReadersConfirmed(number, Vec::new());
-                    self.worker.handle_blob_event(confirmed, self.now).unwrap();
-                }
                 Some(other) => self.effects.push(other),
             }
             any = true;

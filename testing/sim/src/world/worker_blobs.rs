@@ -77,7 +77,7 @@ impl World {
             }
             Effect::Park(blob) => Call::Park(blob),
             Effect::SetReaders(blob, readers) => Call::SetReaders(blob, readers),
-            Effect::ConfirmReaders(number) => Call::ConfirmReaders(number),
+            Effect::SetAccess(access) => Call::SetAccess(access),
             Effect::Push(blob, client) => Call::Push(blob, client),
             Effect::Delivered(blob) => Call::Delivered(blob),
             Effect::Forget(blob) => {

@@ -5,6 +5,7 @@ use sealrun_archive::Error;
 use sealrun_protocol::{
     Address, BlobId, JobId, PublicKeys,
     job::{Blob, Payload},
+    policy::Readers,
     route::{LinkCommand, Route},
 };
 use sealrun_transfer::{answer::Answer, download::Batch, pieces::Pieces, stored::Stored};
@@ -25,12 +26,11 @@ pub enum Call {
     Unpack(Unpack),
     /// Stops an upload. The mirrors drop their copies, and this disk keeps its own.
     Park(BlobId),
-    /// This disk and the mirrors serve the blob to these from now on, and to no others. The first
-    /// is the job's own user, and must be there. Any beyond 256 are left out.
+    /// The audiences that may download the blob, from this disk and from the mirrors. The first is
+    /// that of the job's own user, and must be there.
     SetReaders(BlobId, Vec<Address>),
-    /// Answer: `ReadersConfirmed`, once each mirror has stored every reader that has been set so
-    /// far, or has confirmed none for 2 s.
-    ConfirmReaders(u64),
+    /// Who is in which audience from now on. The mirrors have that from the policy.
+    SetAccess(Arc<Readers>),
     /// A client waits there for a result that is about to be sealed. If that is small, the
     /// datagrams that take it to the mirrors take it to the client too.
     Push(BlobId, Route),

@@ -66,7 +66,7 @@ impl Manager {
     }
 
     fn readable(&self, id: BlobId, asker: Address) -> Option<Arc<dyn ReadPieces>> {
-        let is_reader = self.readers.get(&id)?.list().contains(&asker);
+        let is_reader = self.access.clearance(asker)?.covers(self.readers.get(&id)?.list());
         Some(self.shelf.get(id).filter(|_| is_reader)?)
     }
 

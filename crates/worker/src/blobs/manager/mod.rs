@@ -12,8 +12,8 @@ mod upkeep;
 pub use event::{Call, Event, Output, Unpack};
 
 use super::{
-    BlobEvent, Check, Operation, Outgoing, Purpose, Shelf, confirmations::Confirmation,
-    replicator::Replicator, sessions::Sessions,
+    BlobEvent, Check, Operation, Outgoing, Purpose, Shelf, replicator::Replicator,
+    sessions::Sessions,
 };
 use fills::Fills;
 use lru::LruCache;
@@ -49,6 +49,7 @@ pub struct Manager {
     entries: BTreeMap<BlobId, Entry>,
     /// They may be named before their blob has an entry.
     readers: BTreeMap<BlobId, Readers>,
+    access: Arc<sealrun_protocol::policy::Readers>,
     replicator: Replicator,
     sessions: Sessions,
     fills: Fills,
@@ -71,7 +72,6 @@ pub struct Manager {
     /// New results for which the mirrors have no room.
     refused: BTreeSet<BlobId>,
     said_full: bool,
-    confirmations: Vec<Confirmation>,
     outputs: VecDeque<Output>,
     rng: Rng,
     now: Duration,
@@ -115,6 +115,7 @@ impl Manager {
             checker,
             entries: BTreeMap::new(),
             readers: BTreeMap::new(),
+            access: Arc::default(),
             replicator: Replicator::default(),
             fills: Fills::new(rng.fork()),
             pulls: Pulls::default(),
@@ -129,7 +130,6 @@ impl Manager {
             unsettled: None,
             refused: BTreeSet::new(),
             said_full: false,
-            confirmations: Vec::new(),
             outputs: VecDeque::new(),
             rng,
             now,
@@ -193,8 +193,7 @@ impl Manager {
     pub fn poll_timeout(&self) -> Option<Duration> {
         let on_link = [self.replicator.poll_timeout(), self.fills.poll_timeout()];
         let on_link = on_link.into_iter().flatten().filter(|_| self.was_up);
-        let confirmations = self.confirmations.iter().map(Confirmation::deadline);
-        confirmations.chain(on_link).chain([self.upkeep_at()]).min()
+        on_link.chain([self.upkeep_at()]).min()
     }
 
     fn handle_call(&mut self, call: Call) {
@@ -218,9 +217,7 @@ impl Manager {
                 self.readers.insert(id, readers.clone());
                 self.replicator.set_readers(id, readers, self.now);
             }
-            Call::ConfirmReaders(number) => {
-                self.confirmations.push(Confirmation::new(number, &self.replicator, self.now));
-            }
+            Call::SetAccess(access) => self.access = access,
             Call::Push(id, client) => self.replicator.pushes.add(id, client, self.now),
             Call::Delivered(id) => self.replicator.pushes.remove(id),
             Call::Forget(id) => self.forget(id),

@@ -162,11 +162,6 @@ impl Manager {
     }
 
     pub(super) fn announce(&mut self) {
-        let Self { confirmations, replicator, outputs, now, .. } = self;
-        confirmations.retain_mut(|confirmation| {
-            let answer = confirmation.poll(replicator, *now);
-            answer.map(|event| outputs.push_back(Output::Worker(event))).is_none()
-        });
         if self.unsettled.take_if(|unsettled| unsettled.is_empty()).is_some() {
             self.emit(BlobEvent::Mirrored(self.members.clone()));
         }
