@@ -30,8 +30,8 @@ works on an empty disk. A shim of 0.2.0 is recognised by its slot's lock, throug
 Killing what is found would have been shorter, but a move to a larger disk would then spend a reagent. The new worker
 waits, and copies the job's output and then its handover, after which nothing is special. It kills only a shim whose own
 worker is still alive, since that shim will hand nothing over. With live shims of 0.2.0, the job succeeded whole in the
-same folder, in a copy and after a rename. A job that ends in the old folder before the new worker starts is not found,
-and is `interrupted`. Its output stays in the old folder.
+same folder, in a copy and after a rename. A job may also end in the old folder while the copy is being made, so each
+folder lists its former names, and the worker looks for handovers there too.
 
 ## Background processes
 

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::os::fd::OwnedFd;
+use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -22,8 +23,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub struct OtherFolder {
     supervisor: SupervisorId,
-    /// They are reached through that handle.
-    source: Arc<(Folders, OwnedFd)>,
+    /// With the handle through which it is reached, if its name is not known.
+    source: Arc<(Folders, Option<OwnedFd>)>,
     fetched: BTreeSet<String>,
     /// Output can be large. The thread returns the name of its handover.
     copying: Option<JoinHandle<io::Result<String>>>,
@@ -34,14 +35,19 @@ impl OtherFolder {
     pub fn of(pid: os::Pid, slot: u16) -> io::Result<Option<Self>> {
         let found = os::working_folder(pid).and_then(|(handle, path)| {
             let folders = Folders::at(path);
-            Ok(holder(&folders, slot)?.filter(|it| it.is(pid)).map(|it| Self {
-                supervisor: it.supervisor,
-                source: Arc::new((folders, handle)),
-                fetched: BTreeSet::new(),
-                copying: None,
-            }))
+            let shim = holder(&folders, slot)?.filter(|it| it.is(pid));
+            Ok(shim.map(|it| Self::new(it.supervisor, folders, Some(handle))))
         });
         found.or_else(|error| if os::is_shortage(&error) { Err(error) } else { Ok(None) })
+    }
+
+    /// `None` unless the supervisor has left a handover there.
+    pub fn at(name: &Path, supervisor: SupervisorId) -> Option<Self> {
+        Some(Self::new(supervisor, Folders::at(name.into()), None)).filter(Self::is_handing_over)
+    }
+
+    fn new(supervisor: SupervisorId, folders: Folders, handle: Option<OwnedFd>) -> Self {
+        Self { supervisor, source: Arc::new((folders, handle)), fetched: [].into(), copying: None }
     }
 
     pub fn supervisor(&self) -> SupervisorId {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use sealrun_protocol::{Hash, JobId};
 
@@ -17,8 +17,11 @@ use crate::{Finished, Output, Remarks, ShimId, SupervisorId};
 
 pub struct RealHost {
     folders: Folders,
+    former_names: Vec<PathBuf>,
     /// The shims that were found in this folder, whose slots no new one gets.
     here: BTreeSet<ShimId>,
+    /// Those that a search has found, in any folder.
+    found: BTreeSet<ShimId>,
     /// What each earlier shim's processes carry. It names the folder as it was called then.
     marks: BTreeMap<ShimId, Mark>,
     /// The supervisors that were not found in this folder, and their own if a shim is still in it.
@@ -36,7 +39,15 @@ impl RealHost {
         vacant.for_each(|slot| rescue(&folders, slot));
         let here = shims.iter().map(|(&slot, it)| it.id(slot)).collect();
         let marks = shims.iter().filter_map(|(&slot, it)| Some((it.id(slot), it.mark()?)));
-        Ok(Self { here, marks: marks.collect(), folders, elsewhere: [].into() })
+        let former_names = folders.note_name();
+        Ok(Self {
+            here,
+            marks: marks.collect(),
+            folders,
+            former_names,
+            found: [].into(),
+            elsewhere: [].into(),
+        })
     }
 
     pub fn shims(&self) -> Vec<ShimId> {
@@ -73,6 +84,20 @@ impl Host for RealHost {
             }
             self.marks.insert(shim, mark);
         }
+        // One whose shims have all left may have done so after its folder was copied.
+        for &supervisor in supervisors {
+            if self.here.iter().all(|it| it.supervisor != supervisor)
+                && self.elsewhere.get(&supervisor).is_none_or(Option::is_none)
+                && let Some(other) =
+                    self.former_names.iter().find_map(|it| OtherFolder::at(it, supervisor))
+            {
+                // From another container, only their locks show.
+                let slots = other.folders().slots()?.into_iter();
+                found.extend(slots.map(|slot| ShimId { supervisor, slot }));
+                self.elsewhere.insert(supervisor, Some(other));
+            }
+        }
+        self.found.extend(&found);
         Ok(found.into_iter().collect())
     }
 
@@ -98,7 +123,8 @@ impl Host for RealHost {
         slots.into_iter().for_each(|slot| rescue(&self.folders, slot));
         self.here.retain(|shim| !shims.contains(shim));
         self.marks.retain(|shim, _| !shims.contains(shim));
-        self.elsewhere.retain(|id, _| self.marks.keys().any(|shim| shim.supervisor == *id));
+        self.found.retain(|shim| !shims.contains(shim));
+        self.elsewhere.retain(|id, _| self.found.iter().any(|shim| shim.supervisor == *id));
         Ok(())
     }
 

@@ -18,7 +18,8 @@ pub use host::{RealHost, kill_tasks_in, salvage, shims_in};
 
 /// This machine's processes, and the runner's folder. An error may pass.
 pub trait Host: JobFiles {
-    /// The slots that still have a process under these supervisors, in any folder.
+    /// The slots that still have a process under these supervisors, in any folder. A supervisor
+    /// that has only left handovers in another folder is given with its dead shims.
     fn search(&mut self, supervisors: &BTreeSet<SupervisorId>) -> io::Result<Vec<ShimId>>;
     /// Whether the worker that started it is still there, so that it will hand nothing over.
     fn has_worker(&self, shim: ShimId) -> bool;

@@ -29,6 +29,7 @@ pub fn trials() -> Vec<Trial> {
         an_idle_runner_leaves_nothing,
         a_restore_under_a_live_shim_is_not_vouched_for,
         a_copy_of_the_folder_attaches_to_the_originals_shim,
+        a_job_that_ends_after_its_folder_was_copied_is_fetched,
         a_task_in_a_copied_or_moved_folder_can_be_cancelled_or_killed,
         a_copy_stops_a_shim_that_still_has_its_worker_or_is_dead,
     ]
@@ -284,6 +285,19 @@ fn a_copy_of_the_folder_attaches_to_the_originals_shim() {
     assert_eq!((&done.end, done.remarks.unvouched), (&End::Exited(3), false));
     assert!(rig::folder(&done.output).starts_with(rig.top()));
     assert_eq!(rig::logs(&done.output).0, "begun\nover\n");
+    assert_eq!(fs::read(rig::folder(&done.output).join("out/file")).unwrap(), b"data\n");
+}
+
+fn a_job_that_ends_after_its_folder_was_copied_is_fetched() {
+    let top = rig::new_lab();
+    let first = abandon(top.path(), "");
+    let copy = copy_of(top.path());
+    fs::write(top.path().join("lab/go"), "").unwrap();
+    await_shims(top.path());
+    let rig = Rig::within(copy, 1, true);
+    adopt(&rig, first, &[1]);
+    let done = rig.next();
+    assert_eq!((&done.end, done.remarks.unvouched), (&End::Exited(3), false));
     assert_eq!(fs::read(rig::folder(&done.output).join("out/file")).unwrap(), b"data\n");
 }
 

@@ -172,6 +172,7 @@ fn a_task_that_a_clone_has_called_interrupted_is_killed_at_the_next_start() {
     lab.worker.signal(Signal::STOP);
     lab.copy("lab", "clone");
     lab.worker.kill();
+    fs::remove_file(lab.path("clone/jobs/names")).unwrap();
     let setup = format!(r#"unset SEALRUN_PARENT_PID; exec {apart} "$0" "$@""#);
     let mut clone = lab.spawn_after(&setup, "worker run --dir clone");
     lab.run("wait lab/a").exits(12);

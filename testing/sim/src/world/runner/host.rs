@@ -43,17 +43,18 @@ impl machine::Host for Host<'_> {
         let (world, own) = (&mut *self.world, self.copy);
         let mut found = Vec::new();
         for copy in world.copies_beside(own) {
-            for shim in world.shims.of_copy(copy) {
-                if supervisors.contains(&shim.supervisor) {
-                    found.push(shim);
-                    if copy != own {
-                        world.report.count("job: a shim was found in another folder");
-                        world
-                            .supervisor(own)
-                            .expect("running")
-                            .elsewhere
-                            .insert(shim.supervisor, copy);
-                    }
+            let mut shims = world.shims.of_copy(copy);
+            let handovers = world.copy(copy).site.handovers.values().filter(|_| copy != own);
+            let left = BTreeSet::from_iter(handovers.map(|it| it.supervisor));
+            let is_gone = |id: &SupervisorId| !world.shims.has_any_of(*id);
+            shims.extend(
+                left.into_iter().filter(is_gone).map(|it| ShimId { supervisor: it, slot: 0 }),
+            );
+            for shim in shims.into_iter().filter(|it| supervisors.contains(&it.supervisor)) {
+                found.push(shim);
+                if copy != own {
+                    world.report.count("job: a shim was found in another folder");
+                    world.supervisor(own).expect("running").elsewhere.insert(shim.supervisor, copy);
                 }
             }
         }

@@ -70,6 +70,10 @@ impl Shims {
         self.all.contains_key(&shim)
     }
 
+    pub fn has_any_of(&self, supervisor: SupervisorId) -> bool {
+        self.all.keys().any(|it| it.supervisor == supervisor)
+    }
+
     pub fn has_worker(&self, shim: ShimId) -> bool {
         self.all.get(&shim).is_some_and(|it| it.has_worker)
     }

@@ -1,0 +1,84 @@
+//! Storing the output of a task whose processes are all gone.
+
+use std::io;
+
+use super::Watch;
+use crate::End;
+use crate::collect::{Collection, Scratch};
+use crate::folders::{self, OUT};
+use crate::shim::logs::MEMORY_BYTES;
+
+impl Watch<'_> {
+    /// Whether the job left nothing but a little in its logs, and its task's next job may follow.
+    pub(super) fn is_bare(&self) -> bool {
+        matches!(self.verdict.end(), Some(End::Exited(_)))
+            && self.workspace.sweep.is_some()
+            && self.offer.launch.outputs.is_empty()
+            && self.logs_fit_in_memory()
+            && self.workspace.is_untouched()
+    }
+
+    fn logs_fit_in_memory(&self) -> bool {
+        let most = self.offer.launch.max_output.min(MEMORY_BYTES as u64);
+        !self.logs.is_on_disk() && self.logs.total_bytes() <= most
+    }
+
+    /// Part of the output must never pass for all of it, so a fault is waited out. Returns false if
+    /// the job was given up first: its files then stay on the worker.
+    pub(super) fn store_output(&mut self) -> bool {
+        let (mut file_bytes, mut has_warned) = (None, false);
+        loop {
+            let Err(error) = self.try_to_store_output(&mut file_bytes) else { return true };
+            if !std::mem::replace(&mut has_warned, true) {
+                let job = self.offer.launch.job;
+                self.shim.warn(format!("job {job} waits to save its output: {error}"));
+            }
+            if let Some(order) = self.order.or_else(|| self.shim.wait_for_order(self.offer)) {
+                self.verdict.handle_given_up(order.end());
+                self.verdict.remarks().left_behind("all of its output", &error);
+                if self.logs.unsaved_bytes() > MEMORY_BYTES {
+                    (0..2).for_each(|index| self.logs.truncate_unsaved(index, MEMORY_BYTES / 2));
+                }
+                return false;
+            }
+        }
+    }
+
+    /// `file_bytes` is set once the files have been collected.
+    fn try_to_store_output(&mut self, file_bytes: &mut Option<u64>) -> io::Result<()> {
+        let (folders, launch) = (&self.shim.folders, &self.offer.launch);
+        let job = folders.job(launch.job);
+        // First, so that a fault in the job's own folder is not laid at the task's door.
+        if !self.logs_fit_in_memory() || job.try_exists()? {
+            self.logs.save(folders)?;
+        }
+        let bytes = match *file_bytes {
+            Some(bytes) => bytes,
+            None => {
+                // A task that has failed has no need to explain what is missing.
+                let outputs = if self.verdict.end() == Some(&End::Exited(0)) {
+                    &launch.outputs[..]
+                } else {
+                    &[]
+                };
+                let scratch = if launch.sweep.is_none() { Scratch::Keep } else { Scratch::Delete };
+                let path = &self.workspace.path;
+                *file_bytes.insert(
+                    Collection::new(folders, launch.job, path, self.verdict.remarks())
+                        .run(outputs, scratch)?,
+                )
+            }
+        };
+        if self.verdict.end() == Some(&End::OutputLimit)
+            || self.logs.total_bytes().saturating_add(bytes) > launch.max_output
+        {
+            let remarks = self.verdict.remarks();
+            (remarks.over_limit, remarks.incomplete) = (true, true);
+        }
+        if self.verdict.remarks().over_limit || job.try_exists()? {
+            self.logs.save(folders)?;
+            folders::make_dir(&job.join(OUT))?;
+        }
+        Ok(())
+    }
+}
