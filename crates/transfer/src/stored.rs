@@ -185,16 +185,22 @@ impl Stored {
         }
     }
 
-    /// For good: later writes fail.
     pub fn remove(&self) {
+        if let Err(error) = self.try_remove() {
+            tracing::warn!(blob = %self.id, %error, "cannot delete a blob");
+        }
+    }
+
+    /// For good: later writes fail. After an error, the files say what is left.
+    pub fn try_remove(&self) -> io::Result<()> {
         let mut state = self.lock();
-        *state = Some(State { held: Pieces::new(), place: Place::Removed, is_new: false });
+        *state = None;
         // Up to 0.2.0, a worker marked what had been delivered.
         for suffix in [".delivered", ".upload", &format!(".{ORIGIN}"), ".part", ""] {
-            if let Err(error) = unless_missing(self.folder.remove(&self.name(suffix))) {
-                tracing::warn!(blob = %self.id, %error, "cannot delete a blob");
-            }
+            unless_missing(self.folder.remove(&self.name(suffix)))?;
         }
+        *state = Some(State { held: Pieces::new(), place: Place::Removed, is_new: false });
+        Ok(())
     }
 
     /// Stops holding pieces that proved bad, so that they can be written again.

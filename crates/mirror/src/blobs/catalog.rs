@@ -181,9 +181,10 @@ impl Catalog {
 
 impl Held {
     /// It needs no room. It is durable once the folder has been synced.
-    pub fn remove(&self) {
-        self.stored.remove();
+    pub fn remove(&self) -> io::Result<()> {
+        self.stored.try_remove()?;
         self.readers.iter().for_each(|it| readers::remove(&*self.folder, self.blob, it));
+        Ok(())
     }
 }
 

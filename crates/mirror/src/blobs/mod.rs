@@ -103,7 +103,7 @@ impl Blobs {
     /// Drops all of a worker's blobs, for a [`Plan`](crate::Plan) that is confirmed. It blocks.
     pub fn reclaim(&self, worker: Address) -> io::Result<()> {
         let all = Vec::from_iter(self.catalog().list(worker, BlobId::default()));
-        all.into_iter().for_each(|blob| _ = self.remove(worker, blob));
+        all.into_iter().try_for_each(|blob| self.remove(worker, blob).map(drop))?;
         let folder = self.catalog().folder_of(worker);
         unless_missing(folder.sync_names()).map(drop)
     }
@@ -135,13 +135,11 @@ impl Blobs {
     }
 
     /// It blocks. Returns whether the blob was here.
-    fn remove(&self, worker: Address, blob: BlobId) -> bool {
-        let held = self.catalog().get(worker, blob);
-        held.iter().for_each(|held| {
-            held.remove();
-            self.catalog().remove(worker, blob);
-        });
-        held.is_some()
+    fn remove(&self, worker: Address, blob: BlobId) -> io::Result<bool> {
+        let Some(held) = self.catalog().get(worker, blob) else { return Ok(false) };
+        held.remove()?;
+        self.catalog().remove(worker, blob);
+        Ok(true)
     }
 
     fn catalog(&self) -> MutexGuard<'_, Catalog> {

@@ -164,7 +164,7 @@ impl Writer {
         let Change { item, readers, mut pieces } = change;
         let done = |held: &Pieces, full| Ok(Begun::Done(holding(item, held, full)));
         if item.retention == Retention::Drop {
-            return match self.blobs.remove(worker, item.blob) {
+            return match self.blobs.remove(worker, item.blob)? {
                 true => Ok(Begun::Dropped(item)),
                 false => done(&Pieces::new(), false),
             };

@@ -1,3 +1,4 @@
+mod blobs;
 mod calls;
 mod crashes;
 mod host;

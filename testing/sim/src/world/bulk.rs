@@ -1,6 +1,6 @@
 //! The bulk lane: a party's second connection, which opens at its first use, and what a piece is.
 
-use super::{Input, Who, World, mirror_blobs, net::WireId};
+use super::{Input, Who, World, downloads::Downloads, mirror_blobs, net::WireId};
 use bytes::Bytes;
 use sealrun_link::frame::Frame;
 use sealrun_protocol::{
@@ -14,12 +14,14 @@ use sealrun_transfer::seal::PieceKey;
 pub struct BulkLink {
     pub(super) wire: Option<WireId>,
     pub(super) is_open: bool,
+    pub(super) downloads: Option<Downloads>,
 }
 
 pub enum BulkInput {
     /// Comes from no connection: a replay, or what a router hands its own mirror.
     Event(LinkEvent),
     Mirror(mirror_blobs::Step),
+    DownloadTimer,
 }
 
 /// A simulated piece is short. It is really sealed, and holds the signed hash of its chunk.
@@ -56,6 +58,7 @@ impl World {
     pub(super) fn dispatch_bulk(&mut self, who: Who, input: BulkInput) {
         match (who, input) {
             (_, BulkInput::Event(event)) => self.handle_bulk(who, event),
+            (_, BulkInput::DownloadTimer) => self.advance_downloads(who),
             (Who::Node(node), BulkInput::Mirror(step)) => self.step_blobs(node, step),
             _ => {}
         }
@@ -65,7 +68,10 @@ impl World {
         match who {
             Who::Node(node) => self.call_blobs(node, event),
             Who::Copy(copy) => self.handle_store_link(copy, event),
-            Who::Client(client) => self.answer_pull(client, &event),
+            Who::Client(client) => {
+                self.answer_pull(client, &event);
+                self.feed_downloads(who, &event);
+            }
             Who::Finder => {}
         }
     }

@@ -7,23 +7,19 @@ use sealrun_mirror::{
     blobs::{Blobs, Call, Limits, Writer, Written},
 };
 use sealrun_protocol::{
-    Address, BlobId, Now, Rng,
+    Now, Rng,
     policy::Clearance,
     route::{Lane, LinkCommand, LinkEvent},
 };
-use sealrun_storage::{fake::FakeDisk, folder::Folder};
-use sealrun_transfer::{
-    answer::{Answer, ReadPieces},
-    pieces::Pieces,
-    stored::Stored,
-};
-use std::{collections::VecDeque, io, sync::Arc};
+use sealrun_storage::fake::FakeDisk;
+use sealrun_transfer::answer::Answer;
+use std::{collections::VecDeque, io};
 
-const FOLDER: &str = "blobs";
+pub(super) const FOLDER: &str = "blobs";
 
 /// What a running node has of it.
 pub struct BlobServer {
-    blobs: Blobs,
+    pub(super) blobs: Blobs,
     writer: Writer,
     calls: Vec<Call>,
     /// A batch is being written or synced.
@@ -62,25 +58,7 @@ impl BlobServer {
     }
 }
 
-/// One worker's blobs on a mirror's disk, as a loss of power would leave them.
-pub struct DurableBlobs(Arc<dyn Folder>);
-
-impl DurableBlobs {
-    pub fn of(disk: &FakeDisk, worker: Address) -> Self {
-        Self(disk.durable_folders().folder(FOLDER).child(&worker.to_string()))
-    }
-
-    pub fn get(&self, blob: BlobId) -> Arc<Stored> {
-        Stored::in_folder(self.0.clone(), blob, |_| {})
-    }
-}
-
 impl World {
-    /// The pieces that a node's mirror would still have after a loss of power.
-    pub fn held_by_mirror(&self, node: usize, blob: BlobId) -> Pieces {
-        DurableBlobs::of(&self.nodes[node].disk, self.worker.address()).get(blob).held()
-    }
-
     pub(super) fn call_blobs(&mut self, node: usize, event: LinkEvent) {
         let is_deaf = self.nodes[node].deaf_until > self.now;
         let (LinkEvent::Delivery(delivery), Some(server), false) =

@@ -1,13 +1,13 @@
 //! The machines, and the queue of events that moves them. Each submodule plays the shell of one
 //! production state machine, or fakes something that it needs.
 
-#[allow(dead_code)]
 pub mod bulk;
 mod client;
+mod downloads;
 mod liar;
 mod mailbox;
-#[allow(dead_code)]
-pub mod mirror_blobs;
+mod mirror_blobs;
+mod mirror_room;
 mod net;
 mod node;
 mod output;

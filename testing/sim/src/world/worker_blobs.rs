@@ -20,7 +20,7 @@ use std::{
     time::Duration,
 };
 
-const BLOBS: &str = "blobs";
+pub(super) const BLOBS: &str = "blobs";
 
 pub struct Store {
     manager: Manager,

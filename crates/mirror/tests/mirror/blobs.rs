@@ -1,0 +1,128 @@
+//! A blob store on a fake disk, and a worker that sends it orders by hand.
+
+use bytes::Bytes;
+use sealrun_mirror::blobs::{Blobs, Limits, Writer};
+use sealrun_protocol::{
+    BlobId, Envelope, Identity, Rng,
+    route::{Delivery, Route},
+    session::{DataDigest, Initiator},
+};
+use sealrun_storage::{fake::FakeDisk, is_failed_sync};
+use sealrun_transfer::{
+    piece_file::{MAX_SEALED_BYTES, SLOT_BYTES},
+    wire::{Holding, Item, MAX_ORDER_ITEMS, Order, Report, Retention},
+};
+use std::{io, sync::Arc, time::Duration};
+
+const SLOT: u64 = SLOT_BYTES as u64;
+
+struct Shelf {
+    blobs: Blobs,
+    writer: Writer,
+    worker: Identity,
+    session: Initiator,
+    rng: Rng,
+}
+
+impl Shelf {
+    fn open(disk: &FakeDisk) -> Self {
+        let mut rng = Rng::seeded(1);
+        let (mirror, worker) =
+            (Arc::new(Identity::generate(&mut rng)), Identity::generate(&mut rng));
+        let session = Initiator::new(&worker, mirror.public(), &mut rng).unwrap();
+        let limits = Limits { min_free_bytes: 0, ..Limits::default() };
+        let blobs = Blobs::open(disk.folder("blobs"), limits, mirror).unwrap();
+        Self { writer: Writer::new(blobs.clone(), rng.fork()), blobs, worker, session, rng }
+    }
+
+    fn order(
+        &mut self,
+        items: Vec<Item>,
+        piece: Option<u32>,
+        list: Option<BlobId>,
+    ) -> io::Result<Report> {
+        let data = Bytes::from(vec![7; piece.map_or(0, |_| MAX_SEALED_BYTES)]);
+        let order = Order { stamp: 1, items, piece, readers: Vec::new(), list };
+        let head = self.session.seal(&order, DataDigest::of(&data), &mut self.rng);
+        let delivery = Delivery { from: Route::bulk(self.worker.address()), head, data };
+        let calls = Vec::from_iter(self.blobs.handle_delivery(delivery));
+        let (written, mut replies) = (self.writer.write(calls, Duration::ZERO)?, Vec::new());
+        self.writer.sync(written, |reply| replies.push(reply))?;
+        let reply = Envelope::decode(&replies[0].to[0].1).unwrap();
+        Ok(self.session.receive(reply, DataDigest::NONE).unwrap())
+    }
+
+    fn write(&mut self, blob: u16, count: u32, piece: u32) -> Holding {
+        let items = vec![item(blob, count, Retention::Keep)];
+        self.order(items, Some(piece), None).unwrap().holdings.remove(0)
+    }
+
+    fn give_up(&mut self, blob: u16) -> Vec<Holding> {
+        self.order(vec![item(blob, 0, Retention::Drop)], None, None).unwrap().holdings
+    }
+
+    fn list(&mut self, from: u16) -> Vec<BlobId> {
+        self.order(Vec::new(), None, Some(id(from))).unwrap().listed.unwrap().1
+    }
+}
+
+fn id(number: u16) -> BlobId {
+    BlobId(u128::from(number).to_be_bytes())
+}
+
+fn item(blob: u16, count: u32, retention: Retention) -> Item {
+    Item { blob: id(blob), count, retention, readers: None }
+}
+
+#[test]
+fn room_that_was_promised_survives_a_loss_of_power() {
+    let disk = FakeDisk::new();
+    disk.set_capacity(Some(10 * SLOT));
+    assert!(!Shelf::open(&disk).write(1, 8, 0).full);
+    disk.power_loss(0);
+    let mut shelf = Shelf::open(&disk);
+    assert_eq!(shelf.blobs.room(shelf.worker.address(), Duration::ZERO), 2 * SLOT);
+    assert!(shelf.write(2, 3, 0).full);
+    let last = (1..8).map(|piece| shelf.write(1, 8, piece)).last().unwrap();
+    assert_eq!((last.pieces.0, last.full), (vec![(0, 8)], false));
+}
+
+#[test]
+fn a_full_disk_gives_up_only_what_it_is_told_to_and_for_good() {
+    let disk = FakeDisk::new();
+    disk.set_capacity(Some(2 * SLOT));
+    let mut shelf = Shelf::open(&disk);
+    assert_eq!([1, 2, 3].map(|blob| shelf.write(blob, 1, 0).full), [false, false, true]);
+    assert_eq!(shelf.give_up(1).len(), 1);
+    disk.power_loss(0);
+    let mut shelf = Shelf::open(&disk);
+    assert!(!shelf.write(3, 1, 0).full);
+    assert_eq!(shelf.list(0), [id(2), id(3)]);
+}
+
+#[test]
+fn a_deletion_that_failed_is_not_reported() {
+    let disk = FakeDisk::new();
+    let mut shelf = Shelf::open(&disk);
+    shelf.write(1, 1, 0);
+    disk.fail_after(0);
+    assert_eq!((shelf.give_up(1), shelf.list(0)), (vec![], vec![id(1)]));
+    disk.mend();
+    assert_eq!((shelf.give_up(1).len(), disk.used_bytes()), (1, 0));
+}
+
+#[test]
+fn a_failed_sync_is_an_error_and_no_report() {
+    let disk = FakeDisk::new();
+    disk.fail_next_file_sync();
+    let failed = Shelf::open(&disk).order(vec![item(1, 1, Retention::Keep)], Some(0), None);
+    assert!(is_failed_sync(&failed.unwrap_err()));
+}
+
+#[test]
+fn a_long_list_comes_in_pages() {
+    let (mut shelf, page) = (Shelf::open(&FakeDisk::new()), MAX_ORDER_ITEMS as u16);
+    (0..page + 2).for_each(|blob| _ = shelf.write(blob, 1, 0));
+    assert_eq!(shelf.list(0), Vec::from_iter((0..page).map(id)));
+    assert_eq!(shelf.list(page), [id(page), id(page + 1)]);
+}

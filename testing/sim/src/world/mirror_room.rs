@@ -1,0 +1,45 @@
+//! What a mirror has on its disk, and what its host may do about that.
+#![allow(dead_code)]
+
+use super::{Who, World, mirror_blobs::FOLDER, worker_blobs::BLOBS};
+use sealrun_mirror::{Reclaim, VANISHED_AFTER};
+use sealrun_protocol::BlobId;
+use sealrun_transfer::{
+    piece_file::{PieceFile, SLOT_BYTES},
+    stored::{self, Stored},
+};
+use std::{collections::BTreeMap, sync::Arc};
+
+impl World {
+    /// A blob as a loss of power would leave it.
+    pub fn durable_on_mirror(&self, node: usize, blob: BlobId) -> Arc<Stored> {
+        let folder = self.nodes[node].disk.durable_folders().folder(FOLDER);
+        Stored::in_folder(folder.child(&self.worker.address().to_string()), blob, |_| {})
+    }
+
+    /// A mirror that has a piece of a blob owes room for all of it. Returns what it has not counted.
+    pub fn forgotten_promises(&mut self, node: usize) -> Option<u64> {
+        let counted: u64 = self.nodes[node].blobs()?.blobs.usage().iter().map(|it| it.1).sum();
+        let sites = self.copies.iter().flatten().map(|copy| copy.site.disk.folder(BLOBS));
+        let files = sites.flat_map(|folder| stored::list_in(&*folder).unwrap_or_default());
+        let counts = BTreeMap::from_iter(files.map(|(id, file)| (id, PieceFile::count(file.len))));
+        let folder = self.nodes[node].disk.folder(FOLDER).child(&self.worker.address().to_string());
+        let begun = stored::list_in(&*folder).ok()?.into_iter().filter(|it| it.1.allocated > 0);
+        let pieces: u32 = begun.filter_map(|(id, _)| counts.get(&id)).sum();
+        (u64::from(pieces) * SLOT_BYTES as u64).checked_sub(counted).filter(|&bytes| bytes > 0)
+    }
+
+    /// The host confirms whatever `reclaim` shows.
+    pub fn reclaim(&mut self, node: usize) {
+        let Some(blobs) = self.nodes[node].blobs().map(|it| it.blobs.clone()) else { return };
+        if self.is_awake(Who::Node(node)) {
+            self.step_mirror(node, |mirror, now| {
+                let mut order =
+                    Reclaim { workers: Vec::new(), silent_for: VANISHED_AFTER, code: None };
+                order.code = Some(mirror.reclaim(&order, now)?.code);
+                let plan = mirror.reclaim(&order, now)?;
+                Ok(plan.tenants.iter().try_for_each(|tenant| blobs.reclaim(tenant.worker))?)
+            });
+        }
+    }
+}
