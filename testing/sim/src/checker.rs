@@ -131,6 +131,10 @@ impl Checker {
         Some(&self.jobs.get(&job)?.outcome.as_ref()?.1)
     }
 
+    pub fn has_run(&self, job: JobId) -> bool {
+        self.jobs.get(&job).is_some_and(|job| job.spawns > 0)
+    }
+
     pub fn worker_time_ms(&self) -> u64 {
         self.worker_time_ms
     }

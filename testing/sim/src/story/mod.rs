@@ -3,6 +3,7 @@
 mod calm;
 mod faults;
 mod folders;
+mod grants;
 mod losses;
 mod quota;
 #[cfg(test)]
@@ -94,6 +95,8 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
     story.audit()?;
     if !hostile && !story.may_have_few_members && story.world.dice.percent(30) {
         story.hide_the_latest_log()?;
+    } else if !hostile && story.world.dice.percent(15) {
+        story.tend_the_guests_grant()?;
     }
     story.world.report.counts.insert("run: virtual hours", story.world.now.as_secs() / 3600);
     Ok(story.world.report)

@@ -1,17 +1,18 @@
 //! Stories that chance would seldom tell in full.
 
-use super::{HOUR, Story, TASKS};
+use super::{DAY, HOUR, Story, TASKS};
 use crate::{
     Violation,
     dice::Dice,
     world::{Stop, Who, World},
 };
-use sealrun_client::core::Entry;
+use sealrun_client::core::{Draft, Entry};
 use sealrun_protocol::{
     JobId,
     job::{State, Verdict},
     message::ClientMessage,
 };
+use sealrun_worker::Command;
 use std::time::Duration;
 
 const WORKER: Who = Who::Copy(0);
@@ -86,6 +87,45 @@ fn a_worker_stopped_at_any_write_repeats_and_loses_nothing() -> Result<(), Viola
         }
         assert!(states.contains(&State::Succeeded));
         assert_eq!(states.contains(&State::Interrupted), survive == 0);
+    }
+    Ok(())
+}
+
+/// Once, such a worker dated its cards under its own floor, and so answered `unknown` for ever.
+#[test]
+fn a_worker_rolled_back_under_a_wrong_clock_takes_new_jobs() -> Result<(), Violation> {
+    const YEAR_MS: i64 = 365 * DAY.as_millis() as i64;
+    for (before_ms, after_ms) in [(0, -YEAR_MS), (YEAR_MS, 0)] {
+        let mut floors = Vec::new();
+        for events in 0..25 {
+            let mut story = Story::settled(2)?;
+            story.world[WORKER].skew_ms = before_ms;
+            story.calm()?;
+            let lifetime_ms = Some(6 * DAY.as_millis() as u64);
+            let draft = Draft { lifetime_ms, ..story.draft("quick") };
+            story.world.submit(0, vec![draft]);
+            for time in [Duration::ZERO, 2 * HOUR] {
+                story.world.leap(time);
+                story.world.run_for(Duration::from_secs(1))?;
+            }
+            // The second waits in an open batch for the first one's commit, while a week passes.
+            for command in
+                [Command::Pause { task: None }, Command::Resume { pause: None, task: None }]
+            {
+                story.world.command(0, command);
+            }
+            story.world.leap(8 * DAY);
+            for _ in 0..events {
+                story.world.run_through_event_at(WORKER)?;
+            }
+            floors.extend(story.world.status(0).map(|status| status.floor_ms));
+            story.world[WORKER].skew_ms = after_ms;
+            story.world.install(0, story.worker_backups[0].copy());
+            // A calm ends only with a new job that has run.
+            story.calm()?;
+            story.audit()?;
+        }
+        assert!(floors.iter().any(|&floor_ms| floor_ms > 0));
     }
     Ok(())
 }

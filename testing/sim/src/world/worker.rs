@@ -161,9 +161,12 @@ impl World {
     }
 
     pub fn declare_dead(&mut self, copy: usize, mirror: Address) {
-        self.step_worker(copy, |worker, now| {
-            worker.handle_command(0, Command::DeclareDead { mirror }, now)
-        });
+        self.command(copy, Command::DeclareDead { mirror });
+    }
+
+    /// Nobody waits for its answer.
+    pub fn command(&mut self, copy: usize, command: Command) {
+        self.step_worker(copy, |worker, now| worker.handle_command(0, command, now));
     }
 
     /// The owner looks at the instrument, and ends a pause that the status shows.
@@ -172,8 +175,7 @@ impl World {
         tracing::debug!("the owner ends {pause:?}");
         self.report.count("owner: resumed after an interruption");
         self.checker.note_instrument_clear(None);
-        let resume = Command::Resume { pause: Some(pause.id), task: None };
-        self.step_worker(copy, |worker, now| worker.handle_command(0, resume, now));
+        self.command(copy, Command::Resume { pause: Some(pause.id), task: None });
     }
 
     /// Allows the guest to run these tasks, or revokes it.
