@@ -297,9 +297,7 @@ class World:
         self.load.record.add("fault", name=name)
         yield
         if shutil.disk_usage(self.folder).free < SHORT_BYTES:
-            self.load.record.add(
-                "warning", what="the disk was nearly full, so work may have waited for room"
-            )
+            self.load.record.add("warning", what="the disk was nearly full, so work may have waited for room")
         time.sleep(1 + random.random())
 
     def _violation(self, promise: str, detail: str) -> None:
