@@ -28,6 +28,8 @@ const FIRST_PROBE_GAP: Duration = Duration::from_millis(250);
 const LONGEST_PROBE_GAP: Duration = Duration::from_secs(1);
 /// The least silence after which a peer's pieces are given to others.
 const SILENCE: Duration = Duration::from_secs(1);
+/// One answer counts as no more than so many usual trips.
+const MOST_SLOWING: u32 = 8;
 /// How long an overtaken piece may still arrive: at first, and after many have come late.
 const LEAST_PATIENCE: Duration = Duration::from_millis(30);
 const MOST_PATIENCE: Duration = Duration::from_secs(1);
@@ -138,10 +140,10 @@ impl<K: Copy + PartialEq> Window<K> {
     pub fn handle_answer(&mut self, stamp: u64, arrived: impl Fn(K) -> bool, now: Duration) {
         let Some(trip) = now.checked_sub(Duration::from_micros(stamp)) else { return };
 
-        // A probe that the relay held for an absent peer must not set the pace for long.
-        let is_steady = self.live && self.usual_trip().is_some() && !self.is_stalled();
-        let sample = if is_steady { trip } else { trip.min(SILENCE) };
-        self.rtt.update(sample);
+        // Neither a probe that the relay held for an absent peer, nor an answer that waited while
+        // this process was paused, may set the pace for long.
+        let steady = self.usual_trip().filter(|_| self.live && !self.is_stalled());
+        self.rtt.update(trip.min(SILENCE.max(steady.unwrap_or_default() * MOST_SLOWING)));
         (self.live, self.quiet_since, self.unanswered_probes) = (true, now, 0);
         self.probe_at = now + self.probe_gap();
 
@@ -284,6 +286,13 @@ mod tests {
         assert_eq!(window.poll_lost(ms(82)), None);
         assert_eq!(window.poll_timeout(false), Some(ms(111)));
         assert_eq!([(); 2].map(|()| window.poll_lost(ms(111))), [Some(0), None]);
+    }
+
+    #[test]
+    fn a_pause_of_hours_is_not_taken_for_the_path() {
+        let (mut window, later) = (three_in_flight(), Duration::from_secs(7 * 3600));
+        window.handle_answer(stamp(ms(41)), |piece| piece == 1, later);
+        assert_eq!(window.poll_lost(later + ms(100)), Some(0));
     }
 
     #[test]
