@@ -241,6 +241,11 @@ impl<D: Disk> Worker<D> {
         if !is_here || known.claim == Claim::GivenUp {
             return Ok(());
         }
+        // One entry carries a job only once.
+        if known.last_seq == UNWRITTEN {
+            self.append_batch()?;
+        }
+        let known = self.state.jobs[&job];
         let mut first = self.accepted(job, known)?;
         self.drop_forgotten_key(&mut first);
         let first = Record::Accepted(first);
