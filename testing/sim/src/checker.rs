@@ -40,6 +40,8 @@ pub enum Promise {
     Custody,
     /// What the worker says is true of what happened.
     Truth,
+    /// What was revoked or deleted, with confirmation, stays so.
+    Access,
     /// All work finishes once the faults stop.
     Progress,
 }

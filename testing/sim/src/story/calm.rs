@@ -97,7 +97,7 @@ impl Story {
         }
     }
 
-    fn end_faults(&mut self) {
+    pub(super) fn end_faults(&mut self) {
         let world = &mut self.world;
         (world.weather, world.trap) = (Weather::default(), None);
         world.mend_all();
@@ -148,7 +148,10 @@ impl Story {
     }
 
     /// `pending` says what is still not done.
-    fn wait_for(&mut self, pending: fn(&mut Self) -> Option<String>) -> Result<(), Violation> {
+    pub(super) fn wait_for(
+        &mut self,
+        pending: fn(&mut Self) -> Option<String>,
+    ) -> Result<(), Violation> {
         let (give_up_at, mut restarted) = (self.world.now + PATIENCE, false);
         while let Some(what) = pending(self) {
             if self.world.now > give_up_at {
@@ -180,8 +183,10 @@ impl Story {
         Ok(())
     }
 
+    /// In a fleet, only the roster says who is allowed.
     fn allow_a_waiting_guest(&mut self) {
         let status = self.world.status(self.only_copy());
+        let status = status.filter(|_| self.world.fleet.laptops.is_empty());
         if status.is_some_and(|it| it.state == Activity::Serving && it.users < 2) {
             self.world.report.count("owner: allowed a revoked guest to collect");
             self.world.change_grant(self.only_copy(), Some(Vec::new()));
@@ -200,7 +205,7 @@ impl Story {
         asked
     }
 
-    fn open_queries(&mut self) -> Option<String> {
+    pub(super) fn open_queries(&mut self) -> Option<String> {
         let waiting = self.world.clients.iter().position(|client| client.has_queries());
         waiting.map(|client| format!("client {client} gets no answer"))
     }

@@ -2,6 +2,7 @@
 
 mod calm;
 mod faults;
+mod fleet;
 mod folders;
 mod grants;
 mod losses;
@@ -49,6 +50,9 @@ struct Story {
 
 pub fn tell(seed: u64) -> Result<Report, Violation> {
     let mut dice = Dice::new(seed);
+    if seed % fleet::ONE_SEED_IN == fleet::ONE_SEED_IN - 1 {
+        return fleet::tell(dice);
+    }
     if seed % 10 == 9 {
         return quota::tell(dice);
     }

@@ -72,7 +72,7 @@ impl World {
                 self.answer_pull(client, &event);
                 self.feed_downloads(who, &event);
             }
-            Who::Finder => {}
+            Who::Laptop(_) | Who::Finder => {}
         }
     }
 }

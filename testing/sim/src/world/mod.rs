@@ -4,6 +4,7 @@
 pub mod bulk;
 mod client;
 mod downloads;
+mod fleet;
 mod liar;
 mod mailbox;
 mod mirror_blobs;
@@ -17,6 +18,7 @@ mod worker;
 mod worker_blobs;
 
 pub use client::Client;
+pub use fleet::{Confirmed, LAPTOPS, Laptop};
 pub use liar::Liar;
 pub use net::Weather;
 pub use output::Sizes;
@@ -43,7 +45,7 @@ pub const MAX_NODES: usize = 5;
 pub const COPIES: usize = 3;
 /// Two of the owner's, then a guest's.
 pub const CLIENTS: usize = 3;
-const MACHINES: usize = MAX_NODES + COPIES + CLIENTS + 1;
+const MACHINES: usize = MAX_NODES + COPIES + CLIENTS + LAPTOPS + 1;
 const WALL_ORIGIN_MS: u64 = 1_800_000_000_000;
 /// Far above what any run needs. A state machine that spins ends here.
 const MAX_EVENTS: u64 = 3_000_000;
@@ -68,6 +70,7 @@ pub struct World {
     pub nodes: Vec<node::Node>,
     pub copies: [Option<worker::Copy>; COPIES],
     pub clients: Vec<Client>,
+    pub fleet: fleet::Fleet,
     pub trap: Option<Trap>,
     /// How many tasks print so much that three of them fill a message.
     pub large_outputs_percent: usize,
@@ -101,6 +104,8 @@ pub enum Who {
     Node(usize),
     Copy(usize),
     Client(usize),
+    /// Runs the commands of a fleet.
+    Laptop(usize),
     /// The owner's `sealrun worker recover`.
     Finder,
 }
@@ -164,6 +169,7 @@ impl World {
             clients: [owner.clone(), owner, guest]
                 .map(|user| Client::new(user, worker.public()))
                 .into(),
+            fleet: Default::default(),
             trap: None,
             large_outputs_percent: 2,
             supervisors_survive_percent: 75,
@@ -196,7 +202,8 @@ impl World {
     pub fn everyone(&self) -> Vec<Who> {
         let copies = (0..COPIES).filter(|&copy| self.copies[copy].is_some()).map(Who::Copy);
         let nodes = (0..self.nodes.len()).map(Who::Node);
-        nodes.chain(copies).chain((0..CLIENTS).map(Who::Client)).collect()
+        let laptops = (0..self.fleet.laptops.len()).map(Who::Laptop);
+        nodes.chain(copies).chain((0..CLIENTS).map(Who::Client)).chain(laptops).collect()
     }
 
     pub fn run_for(&mut self, time: Duration) -> Result<(), Violation> {
@@ -264,6 +271,7 @@ impl World {
                 Who::Node(node) => self.nodes[node].stop(),
                 Who::Copy(copy) => self.stop_copy(copy, how),
                 Who::Client(client) => self.clients[client].stop(how, &mut self.dice),
+                Who::Laptop(laptop) => self.fleet.laptops[laptop].stop(),
                 Who::Finder => self.finder = None,
             }
             let seed = self.dice.u64();
@@ -294,7 +302,7 @@ impl World {
         match who {
             Who::Node(node) => Some(self.nodes[node].disk.clone()),
             Who::Copy(copy) => self.copies[copy].as_ref().map(|copy| copy.site.disk.clone()),
-            Who::Client(_) | Who::Finder => None,
+            Who::Client(_) | Who::Laptop(_) | Who::Finder => None,
         }
     }
 
@@ -348,6 +356,7 @@ impl World {
             Who::Node(node) => self.boot_node(node),
             Who::Copy(copy) => self.boot_worker(copy),
             Who::Client(client) => self.boot_client(client),
+            Who::Laptop(laptop) => self.boot_laptop(laptop),
             Who::Finder => self.boot_finder(),
         }
     }
@@ -356,7 +365,7 @@ impl World {
         match who {
             Who::Copy(copy) => self.copies[copy].as_ref().is_some_and(worker::Copy::may_boot),
             Who::Finder => self.copies.iter().flatten().any(|copy| !copy.site.has_keys),
-            Who::Node(_) | Who::Client(_) => true,
+            Who::Node(_) | Who::Client(_) | Who::Laptop(_) => true,
         }
     }
 
@@ -365,6 +374,7 @@ impl World {
             Who::Node(node) => self.tick_node(node),
             Who::Copy(copy) => self.advance_worker(copy),
             Who::Client(client) => self.step_client(client, |core, now| core.handle_timeout(now)),
+            Who::Laptop(laptop) => self.step_laptop(laptop, |it, now| it.handle_timeout(now)),
             Who::Finder => self.step_finder(|finder, now| finder.handle_timeout(now)),
         }
     }
@@ -383,6 +393,7 @@ impl World {
             Who::Client(client) => {
                 self.step_client(client, |core, now| core.handle_link(&event, now))
             }
+            Who::Laptop(laptop) => self.step_laptop(laptop, |it, now| it.handle_link(&event, now)),
             Who::Finder => self.step_finder(|finder, now| finder.handle_link(&event, now)),
         }
     }
@@ -456,6 +467,7 @@ impl Who {
             Self::Node(node) => node,
             Self::Copy(copy) => MAX_NODES + copy,
             Self::Client(client) => MAX_NODES + COPIES + client,
+            Self::Laptop(laptop) => MAX_NODES + COPIES + CLIENTS + laptop,
             Self::Finder => MACHINES - 1,
         }
     }

@@ -216,6 +216,7 @@ impl World {
         let (address, serve): (Address, _) = match who {
             Who::Copy(_) => (self.worker.address(), Some(lane)),
             Who::Client(client) => (self.clients[client].user.address(), None),
+            Who::Laptop(laptop) => (self.fleet.laptops[laptop].identity.address(), None),
             Who::Finder | Who::Node(_) => (self.clients[0].user.address(), None),
         };
         let wire = self.connect([who, Who::Node(node)]);

@@ -10,7 +10,10 @@ use sealrun_protocol::{
 };
 use sealrun_relay::{
     message::Message,
-    router::{ConnectionId, Dial, Membership, Output, Party, Router, Settings, State, TICK},
+    policy::Policy,
+    router::{
+        Access, ConnectionId, Dial, Membership, Output, Party, Router, Settings, State, TICK,
+    },
 };
 use sealrun_storage::fake::FakeDisk;
 use std::{collections::BTreeMap, time::Duration};
@@ -29,6 +32,8 @@ pub struct Node {
     /// The mirror's address when it last ran.
     pub address: Address,
     membership: Membership,
+    /// The host's rules, while the node is not running.
+    rules: Policy,
     process: Option<Process>,
 }
 
@@ -73,11 +78,21 @@ impl Node {
     pub(super) fn stop(&mut self) {
         if let Some(process) = self.process.take() {
             self.membership = process.router.membership();
+            self.rules = process.router.policy().clone();
         }
     }
 
     pub(super) fn blobs(&mut self) -> Option<&mut BlobServer> {
         Some(&mut self.process.as_mut()?.blobs)
+    }
+
+    pub fn rules(&self) -> &Policy {
+        self.process.as_ref().map_or(&self.rules, |process| process.router.policy())
+    }
+
+    /// What `sealrun relay status` would say.
+    pub fn may_lose_a_disk(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.mirror.stats().may_lose_a_disk)
     }
 
     pub(super) fn has(&self, wire: WireId) -> bool {
@@ -106,6 +121,14 @@ impl World {
         self.step_router(node, |process, _| process.router.set_draining(draining));
     }
 
+    /// A command of the host's, which works whether or not the node is running.
+    pub fn change_rules(&mut self, node: usize, change: impl FnOnce(&mut Policy)) {
+        let mut rules = self.nodes[node].rules().clone();
+        change(&mut rules);
+        self.step_router(node, |process, now| process.router.handle_rules(rules.entries(), now));
+        self.nodes[node].rules = rules;
+    }
+
     /// Gives the node another disk: an old copy of its own, or an empty one.
     pub fn swap_mirror_disk(&mut self, node: usize, disk: &FakeDisk) {
         self.stop(Who::Node(node), Stop::PowerLoss);
@@ -113,7 +136,7 @@ impl World {
         node.disk.restore(disk);
         (node.liar, node.is_damaged) = (None, false);
         if disk.used_bytes() == 0 {
-            node.membership = Membership::default();
+            (node.membership, node.rules) = Default::default();
             self.wiped_mirrors.push(node.address);
         }
     }
@@ -130,8 +153,9 @@ impl World {
         };
         let peers = (0..self.nodes.len()).filter(|&peer| peer != node).map(url_of).collect();
         let membership = self.nodes[node].membership.clone();
-        let mut router =
-            Router::new(Settings::new(url_of(node), peers), membership, self.dice.rng(), now);
+        let settings = Settings { access: Access::Open, ..Settings::new(url_of(node), peers) };
+        let mut router = Router::new(settings, membership, self.dice.rng(), now);
+        router.handle_rules(self.nodes[node].rules.entries(), now);
         router.set_draining(self.nodes[node].draining);
         let resident = [Lane::Control, Lane::Bulk]
             .map(|lane| router.attach_mirror(mirror.identity().public(), lane, now));

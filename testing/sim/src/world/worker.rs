@@ -151,7 +151,12 @@ impl World {
 
     /// Edits `worker.toml` to name [`World::own_mirrors`], if it does not, and reloads it.
     pub fn name_own_mirrors(&mut self, copy: usize) {
-        let text = format!("mirrors = {}\n{}", serde_json::json!(self.own_mirrors), self.settings);
+        self.add_setting(copy, &format!("mirrors = {}", serde_json::json!(self.own_mirrors)));
+    }
+
+    /// Makes `worker.toml` the usual settings and this line, and reloads it if that is a change.
+    pub fn add_setting(&mut self, copy: usize, line: &str) {
+        let text = format!("{line}\n{}", self.settings);
         let site = &mut self.copy(copy).site;
         if !site.settings.is_empty() && site.settings != text {
             let config = Config::parse(&text).expect("valid settings");

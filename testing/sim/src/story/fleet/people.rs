@@ -1,0 +1,123 @@
+//! What a fleet's administrators, its people and the finders of their laptops do.
+
+use super::{ADA, BOB, FleetStory, SHARED, terms};
+use crate::{
+    Violation,
+    world::{Confirmed, Stop, Who},
+};
+use sealrun_protocol::{
+    Identity, Secret,
+    fleet::{Edit, EditError, FactId, Kind, Terms},
+};
+use std::{collections::BTreeMap, time::Duration};
+
+#[derive(Default)]
+pub struct People {
+    invited: usize,
+    /// For each ticket that somebody has set out to use, the seeds of their first and second keys.
+    keys: BTreeMap<FactId, [Secret; 2]>,
+    /// Somebody has set out to revoke the guest.
+    pub is_guest_in_doubt: bool,
+    /// And to revoke Ada, who then makes no more edits of her own.
+    is_ada_out: bool,
+}
+
+impl FleetStory {
+    pub(super) fn let_somebody_act(&mut self) {
+        let world = &mut self.story.world;
+        let admin = if self.people.is_ada_out { BOB } else { world.dice.pick(&[ADA, BOB]) };
+        let someone = world.dice.any(&world.fleet.confirmed.limited).cloned();
+        match (world.dice.below(10), someone) {
+            (0, _) => {
+                self.people.is_guest_in_doubt = true;
+                world.edit_roster(admin, |edit| revoke(edit, "guest"));
+            }
+            (1 | 2, Some(name)) => world.edit_roster(admin, move |edit| revoke(edit, &name)),
+            (3, Some(name)) => world.edit_roster(admin, move |edit| {
+                let terms = Terms { groups: Vec::new(), replace: true, ..terms() };
+                let (ended, ticket) = (entries(edit, &name).collect(), edit.invite(&name, &terms)?);
+                Ok(Confirmed { ended, tickets: [(name, ticket)].into(), ..Confirmed::default() })
+            }),
+            (4..=7, Some(name)) => self.take_next_key(&name),
+            _ => self.invite(admin),
+        }
+    }
+
+    /// Bob revokes Ada while a node is cut off from the rest. Whoever has her laptop tries to
+    /// revoke him through that node, and then another node gets a new disk.
+    pub(super) fn steal_a_laptop(&mut self) -> Result<(), Violation> {
+        if std::mem::replace(&mut self.people.is_ada_out, true) {
+            return Ok(());
+        }
+        self.story.world.report.count("fleet: an administrator's laptop was stolen");
+        self.invite(ADA);
+        self.wait_for_laptops()?;
+        let world = &mut self.story.world;
+        let (away, time) =
+            (Who::Node(world.dice.below(world.nodes.len())), Duration::from_secs(99));
+        for who in world.everyone().into_iter().filter(|&who| who != away) {
+            if who != Who::Laptop(ADA) {
+                [(who, away), (away, who)]
+                    .into_iter()
+                    .for_each(|(from, to)| world.cut(from, to, time));
+            }
+            if matches!(who, Who::Node(_)) {
+                world.cut(Who::Laptop(ADA), who, time);
+            }
+        }
+        let ada = world.fleet.laptops[ADA].identity.address();
+        let spare = world.fleet.confirmed.tickets.iter().filter(|(name, ticket)| {
+            let is_unused = !self.people.keys.contains_key(&ticket.membership.party);
+            ticket.issuer == ada && is_unused && world.fleet.confirmed.limited.contains(*name)
+        });
+        let ended = spare.map(|(_, ticket)| ticket.membership.party).collect();
+        self.edit(BOB, move |edit| {
+            edit.revoke("ada")?;
+            Ok(Confirmed { ended, removed_admins: [ada].into(), ..Confirmed::default() })
+        })?;
+        let world = &mut self.story.world;
+        world.edit_blindly(ADA, |edit| drop(edit.revoke("bob")));
+        world.run_for(Duration::from_secs(4))?;
+        world.stop(Who::Laptop(ADA), Stop::Kill);
+        world.mend_all();
+        self.replace_a_disk();
+        self.wait_until("no node says that the next disk can go", Self::are_nodes_level)?;
+        self.read_afresh();
+        self.wait_for_laptops()
+    }
+
+    fn invite(&mut self, admin: usize) {
+        self.people.invited += 1;
+        let name = format!("p{}", self.people.invited);
+        self.story.world.edit_roster(admin, move |edit| {
+            let tickets = [(name.clone(), edit.invite(&name, &terms())?)].into();
+            Ok(Confirmed { tickets, limited: [name].into(), ..Confirmed::default() })
+        });
+    }
+
+    /// The person joins, or else changes keys, or else a thief tries to move their first key.
+    fn take_next_key(&mut self, name: &str) {
+        let ticket = self.ticket(name);
+        let (world, party) = (&mut self.story.world, ticket.membership.party);
+        let mut seed = || Secret(world.dice.rng().bytes());
+        let (keys, thief) = (*self.people.keys.entry(party).or_insert([seed(), seed()]), seed());
+        let [first, second] = keys.map(Identity::from_seed);
+        let has_moved =
+            |to: &Identity| world.fleet.confirmed.successors.contains(&(party, to.address()));
+        let (from, to) = match (has_moved(&first), has_moved(&second)) {
+            (false, _) => (Identity::from_seed(ticket.seed), first),
+            (true, false) => (first, second),
+            (true, true) => (first, Identity::from_seed(thief)),
+        };
+        world.hand_over(SHARED, &ticket, &from, &to);
+    }
+}
+
+fn entries<'a>(edit: &'a Edit, name: &'a str) -> impl Iterator<Item = FactId> + 'a {
+    edit.roster().parties(Kind::Person).filter(move |(_, it)| it.name == name).map(|(id, _)| id)
+}
+
+fn revoke(edit: &mut Edit, name: &str) -> Result<Confirmed, EditError> {
+    edit.revoke(name)?;
+    Ok(Confirmed { ended: entries(edit, name).collect(), ..Confirmed::default() })
+}
