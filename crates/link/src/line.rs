@@ -160,6 +160,7 @@ impl Line {
             {
                 self.round_trip = now.tick - *since;
                 self.phase = Phase::Open;
+                self.events.extend(self.node().map(LinkEvent::Node));
                 if !self.is_early {
                     self.events.push_front(LinkEvent::Up);
                 }

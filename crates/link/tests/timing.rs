@@ -313,6 +313,7 @@ fn an_early_line_is_up_with_its_login_and_again_only_if_frames_were_dropped() {
         nonces.iter().for_each(|&nonce| line.handle_frame(challenge(nonce), at(1)).unwrap());
         assert_eq!((line.may_send(), line.poll_event()), (!is_up_again, None));
         line.handle_frame(Frame::Welcome { attempt: ATTEMPT }, at(2)).unwrap();
-        assert_eq!(line.poll_event(), is_up_again.then_some(LinkEvent::Up));
+        let expected = is_up_again.then_some(LinkEvent::Up).into_iter().chain([LinkEvent::Node(4)]);
+        assert!(std::iter::from_fn(|| line.poll_event()).eq(expected));
     }
 }

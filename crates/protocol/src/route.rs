@@ -64,7 +64,7 @@ pub struct Delivery {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LinkCommand {
     Send(Datagram),
-    /// Answered by [`LinkEvent::Mirrors`].
+    /// Answered by [`LinkEvent::Mirrors`], now and whenever the list changes on this connection.
     ListMirrors,
     /// Puts one's own public keys in the relay's directory.
     Publish(PublicKeys),
@@ -79,6 +79,8 @@ pub enum LinkCommand {
 pub enum LinkEvent {
     /// Logged in. Whatever was sent before may be lost, and the return route is new.
     Up,
+    /// The ID of the node that the link is on. It follows each login.
+    Node(u64),
     /// Not connected, and why. The link keeps trying.
     Down(String),
     Delivery(Delivery),
@@ -106,6 +108,9 @@ pub struct MirrorInfo {
     /// Workers should move off it.
     #[n(3)]
     pub draining: bool,
+    /// The node's present ID, as in [`Route::Back`] and [`LinkEvent::Node`].
+    #[n(4)]
+    pub id: Option<u64>,
 }
 
 impl Route {

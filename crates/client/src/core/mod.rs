@@ -290,7 +290,7 @@ impl Core {
                 Err(_) => {}
             },
             LinkEvent::Mirrors(list) => self.search_listed(list, now),
-            LinkEvent::Forgotten(_) | LinkEvent::Keys(_) => {}
+            LinkEvent::Node(_) | LinkEvent::Forgotten(_) | LinkEvent::Keys(_) => {}
         }
     }
 

@@ -247,6 +247,7 @@ impl Net {
             keys: Some(mirror.identity().public().clone()),
             up: true,
             draining: false,
+            id: None,
         };
         LinkEvent::Mirrors(self.mirrors.iter().enumerate().map(info).collect())
     }

@@ -127,6 +127,7 @@ impl Cluster {
             keys: Some(rig.mirror.identity().public().clone()),
             up: self.up.contains(&node),
             draining: false,
+            id: None,
         };
         self.rigs.iter().enumerate().map(info).collect()
     }

@@ -99,6 +99,9 @@ impl Guest {
         let search = async {
             loop {
                 let event = self.link.recv().await;
+                if matches!(event, LinkEvent::Node(_)) {
+                    continue;
+                }
                 last = Some(format!("{event:?}"));
                 if let Some(found) = pick(event) {
                     return found;

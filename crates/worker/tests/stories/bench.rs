@@ -390,8 +390,13 @@ impl Bench {
             _ if self.relay_swallows => return,
             LinkCommand::Send(datagram) => datagram,
             LinkCommand::ListMirrors => {
-                let mirror =
-                    MirrorInfo { node: "a".into(), keys: Some(keys), up: true, draining: false };
+                let mirror = MirrorInfo {
+                    node: "a".into(),
+                    keys: Some(keys),
+                    up: true,
+                    draining: false,
+                    id: None,
+                };
                 return self
                     .worker
                     .handle_link(LinkEvent::Mirrors(vec![mirror]), self.now)

@@ -46,6 +46,7 @@ impl World {
     pub fn answer(&self, command: &LinkCommand) -> Option<LinkEvent> {
         let keys = |node: &Node| node.mirror.identity().public().clone();
         let info = |(index, node): (usize, &Node)| MirrorInfo {
+            id: None,
             node: format!("node{index}"),
             keys: Some(keys(node)),
             up: node.up && !node.shown_down,

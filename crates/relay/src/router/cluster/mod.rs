@@ -46,9 +46,9 @@ pub struct Cluster {
     load: Load,
     connectivity: Connectivity,
     peers: Peers,
-    /// Parties that have asked for the list of mirrors, and the version that they were last sent.
+    /// Parties that have asked for the list of mirrors, and the list that they were last sent.
     subscribers: BTreeSet<ConnectionId>,
-    published_version: u64,
+    published: Vec<MirrorInfo>,
     started: Duration,
     rng: Rng,
 }
@@ -73,7 +73,7 @@ impl Cluster {
             connectivity: Connectivity::default(),
             peers: Peers::new(settings, membership),
             subscribers: BTreeSet::new(),
-            published_version: 0,
+            published: Vec::new(),
             started: now.tick,
             rng,
         }
@@ -303,16 +303,18 @@ impl Cluster {
 
     pub fn mirrors(&self, connections: &Connections, now: Now) -> Vec<MirrorInfo> {
         let others = self.peers.by_url().map(|(url, peer)| {
-            (url, &peer.mirror, self.is_up(peer, connections, now), peer.draining)
+            (url, &peer.mirror, self.is_up(peer, connections, now), peer.draining, peer.node)
         });
-        let own = (&self.me.url, &self.mirror.keys, self.mirror.keys.is_some(), self.draining);
+        let (keys, id) = (&self.mirror.keys, Some(self.me.node));
+        let own = (&self.me.url, keys, keys.is_some(), self.draining, id);
         let mut all: Vec<_> = others.chain([own]).collect();
         all.sort_by_key(|(url, ..)| *url);
-        let mirrors = all.into_iter().map(|(url, keys, up, draining)| MirrorInfo {
+        let mirrors = all.into_iter().map(|(url, keys, up, draining, id)| MirrorInfo {
             node: url.clone(),
             keys: keys.clone(),
             up,
             draining,
+            id,
         });
         mirrors.collect()
     }
@@ -339,13 +341,14 @@ impl Cluster {
         self.subscribers.remove(&id);
     }
 
+    /// Also when a node goes down or comes up, so that thousands of workers need not poll for that.
     pub fn publish_mirrors(&mut self, connections: &mut Connections, now: Now) {
-        let version = self.peers.version();
-        if std::mem::replace(&mut self.published_version, version) != version {
-            let mirrors = self.mirrors(connections, now);
+        let mirrors = self.mirrors(connections, now);
+        if mirrors != self.published {
             for &id in &self.subscribers {
                 connections.hint(id, Frame::Mirrors(mirrors.clone()), now);
             }
+            self.published = mirrors;
         }
     }
 }
