@@ -155,14 +155,7 @@ pub fn run(command: Command) -> Result<(), Error> {
             set_rule(&folder.open()?, Rule::Key { address, blocked: true })
         }
         Command::Unblock { folder, address } => {
-            let store = folder.open()?;
-            if !store.policy()?.is_blocked(address) {
-                writeln!(
-                    io::stderr(),
-                    "this node knows of no block of that key, so it lifts none"
-                )?;
-            }
-            set_rule(&store, Rule::Key { address, blocked: false })
+            set_rule(&folder.open()?, Rule::Key { address, blocked: false })
         }
         Command::Drain { folder, undo } => folder.open()?.set_draining(!undo),
         Command::Forget { folder, url } => {

@@ -109,14 +109,16 @@ enum Subject {
 }
 
 impl Policy {
-    /// An unblocking lifts only the block that this node knows of, whatever its clock says.
+    /// An unblocking lifts the block that is held here, and no later one, whatever the clock says.
+    /// With none held it goes by the clock, since a running node saves a block after it applies it.
     pub fn set(&mut self, rule: Rule, wall_ms: u64) {
         let after = match &rule {
             Rule::Token(name, _) | Rule::End { institute: name, .. } => self.newest_stamp(name),
             _ => self.entries.get(&rule.subject()).map(|old| old.stamp),
         };
         let after = after.map_or(0, |stamp| stamp.saturating_add(1));
-        let is_unblocking = matches!(rule, Rule::Key { blocked: false, .. });
+        let is_unblocking =
+            matches!(rule, Rule::Key { address, blocked: false } if self.is_blocked(address));
         self.merge([Entry { stamp: if is_unblocking { after } else { wall_ms.max(after) }, rule }]);
     }
 

@@ -259,7 +259,7 @@ fn revoking_old_tokens_keeps_only_the_newest_though_the_clock_went_back() {
 }
 
 #[test]
-fn an_unblocking_lifts_no_block_that_its_node_had_not_seen() {
+fn lifting_one_block_does_not_lift_a_later_one() {
     let key = |blocked| Rule::Key { address: address(1), blocked };
     let mut here = Policy::default();
     here.set(key(true), 10);
@@ -269,4 +269,13 @@ fn an_unblocking_lifts_no_block_that_its_node_had_not_seen() {
     away.set(key(false), 40);
     here.merge(away.entries());
     assert!(here.is_blocked(address(1)));
+}
+
+#[test]
+fn an_unblocking_lifts_an_earlier_block_that_its_node_has_yet_to_save() {
+    let (mut running, mut folder) = (Policy::default(), Policy::default());
+    running.set(Rule::Key { address: address(1), blocked: true }, 10);
+    folder.set(Rule::Key { address: address(1), blocked: false }, 11);
+    running.merge(folder.entries());
+    assert!(!running.is_blocked(address(1)));
 }
