@@ -2,6 +2,10 @@
 //! inside a worker, a mirror or a disk.
 
 use crate::truth::Facts;
+mod owed;
+
+pub use owed::Owed;
+
 use sealrun_protocol::{
     Address, BlobId, Hash, JobId, KeyProof, codec,
     job::{KeyScope, Outcome, Payload, Request, State, Statement, Verdict},

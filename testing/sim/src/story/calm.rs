@@ -33,6 +33,7 @@ impl Story {
         self.wait_for(Self::open_work)?;
         self.run_a_new_job()?;
         self.wait_for(Self::lagging_mirrors)?;
+        self.restore_copies()?;
         self.world.epoch_may_change = self.hostile;
         self.back_up();
         if self.world.dice.percent(30) { self.audit() } else { Ok(()) }

@@ -127,10 +127,7 @@ impl Story {
             Fault::Leap => {
                 let time =
                     world.dice.pick(&[HOUR / 60, HOUR / 5, HOUR / 5, 2 * HOUR, 7 * HOUR, 4 * DAY]);
-                // Past three months in all, mirrors would rightly drop a worker that seems gone.
-                if world.now < 45 * DAY {
-                    world.leap(time);
-                }
+                world.leap(time);
             }
             Fault::Cluster if world.dice.percent(40) => world.add_node(),
             Fault::Cluster => {

@@ -28,6 +28,7 @@ impl Story {
 
     /// `earlier` is what this round has lost already. Returns the loss, if more may follow it.
     pub(super) fn lose_a_disk(&mut self, earlier: Option<Loss>) -> Option<Loss> {
+        self.has_lost_a_disk = true;
         let copy = self.only_copy();
         let node = self.world.dice.below(self.world.nodes.len());
         if let Some(Loss::Cloned { mirror_wiped_too }) = earlier {
@@ -69,6 +70,7 @@ impl Story {
     }
 
     pub(super) fn betray(&mut self) {
+        self.has_lost_a_disk = true;
         let all = 0..self.world.nodes.len();
         let node = self.world.dice.below(all.end);
         if self.world.dice.percent(30) {
@@ -133,6 +135,7 @@ impl Story {
         }
         self.drain_all_but(homes[0]);
         self.begin_to_fill(1)?;
+        self.has_lost_a_disk = true;
         let backup = self.world.dice.any(&self.worker_backups);
         self.world.install(self.only_copy(), backup.expect("every calm makes one").copy());
         self.world.run_for(Duration::from_secs(3))?;

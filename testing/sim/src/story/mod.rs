@@ -1,6 +1,7 @@
 //! One run: rounds of a storm, a calm in which all work must finish, and often a leap of days.
 
 mod calm;
+mod copies;
 mod faults;
 mod fleet;
 mod folders;
@@ -38,6 +39,8 @@ struct Story {
     /// The worker had fewer than three mirrors at the last calm, or a drain may have left it so.
     may_have_few_members: bool,
     worker_is_damaged: bool,
+    /// Until its large results have been copied again.
+    has_lost_a_disk: bool,
     /// Whether the lab has ever named mirrors of its own, and on which nodes they are now.
     names_mirrors: bool,
     own_nodes: Range<usize>,
@@ -88,6 +91,7 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
         }
         story.storm(true)?;
         story.calm()?;
+        story.tempt_mirrors()?;
         if !story.may_have_few_members && story.world.dice.percent(15) {
             story.work_with_a_node_down()?;
         }
@@ -113,6 +117,7 @@ impl Story {
             hostile,
             may_have_few_members: true,
             worker_is_damaged: false,
+            has_lost_a_disk: false,
             names_mirrors: false,
             own_nodes: 0..0,
             worker_backups: Vec::new(),
@@ -146,6 +151,7 @@ impl Story {
             }
             let gap = self.world.dice.millis(1, longest_gap_ms);
             self.world.run_for(gap)?;
+            self.watch_copies()?;
         }
         Ok(())
     }

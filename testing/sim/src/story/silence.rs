@@ -12,6 +12,7 @@ use std::time::Duration;
 impl Story {
     /// Needs three members, all level.
     pub(super) fn hide_the_latest_log(&mut self) -> Result<(), Violation> {
+        self.has_lost_a_disk = true;
         let nodes = self.world.nodes.len();
         let first = self.world.dice.below(nodes);
         let [survivor, lagging, wiped] = [0, 1, 2].map(|step| (first + step) % nodes);

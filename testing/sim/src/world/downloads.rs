@@ -1,5 +1,4 @@
 //! Clients that fetch large results with the production puller, and check each piece.
-#![allow(dead_code)]
 
 use super::{
     Input, Who, World,

@@ -1,5 +1,4 @@
 //! What a mirror has on its disk, and what its host may do about that.
-#![allow(dead_code)]
 
 use super::{Who, World, mirror_blobs::FOLDER, worker_blobs::BLOBS};
 use sealrun_mirror::{Reclaim, VANISHED_AFTER};
