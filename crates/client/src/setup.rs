@@ -60,8 +60,8 @@ pub async fn join(dir: &Path, invitation: &Invitation, name: &str) -> Result<Wor
 /// Spent keys and results move with it. If a worker cannot be reached, call this again: it goes on
 /// with the same new identity, and the old one stays the home's until every worker has moved.
 ///
-/// `away` is given a worker's name and each of its mirrors that has not heard of the change.
-pub async fn rotate(dir: &Path, mut away: impl FnMut(&str, Address)) -> Result<Address> {
+/// `unconfirmed` is given each worker of a fleet where the old identity may still read.
+pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Address> {
     let home = Home::open(dir)?;
     let old = Client::open_with(home.clone(), Options::default()).await?;
     for job in old.jobs(0).await?.iter().filter(|job| job.state == JobState::Pending) {
@@ -73,8 +73,9 @@ pub async fn rotate(dir: &Path, mut away: impl FnMut(&str, Address)) -> Result<A
     let (mut fleets, mut workers) = (Fleet::joined(&home).await?, old.workers());
     workers.retain(|it| !fleets.iter().flat_map(Fleet::workers).any(|(_, at)| at == it.address));
     // Nobody moves until all are within reach, so a rotation is seldom left half done.
+    let still = "the old identity may still read your results";
     for worker in &workers {
-        old.ask(worker.address, ClientMessage::Tasks).await?;
+        old.ask_to_confirm(worker.address, ClientMessage::Tasks, still).await?;
     }
     // Going on would report a new key that no worker knows, perhaps to the victim of a theft.
     if let Some(worker) = workers.first()
@@ -93,12 +94,10 @@ pub async fn rotate(dir: &Path, mut away: impl FnMut(&str, Address)) -> Result<A
         // With no grant, it has moved already or there is nothing to move.
         let Some(grant) = old.grant(worker.address) else { continue };
         let message = ClientMessage::Rotate(grant, next.identity().public().clone());
-        match old.ask(worker.address, message).await? {
-            WorkerMessage::Denied(why) => return Err(Error::Denied(worker.name.clone(), why)),
-            WorkerMessage::Rotated(_, mirrors) => {
-                mirrors.into_iter().for_each(|mirror| away(&worker.name, mirror))
-            }
-            _ => {}
+        if let WorkerMessage::Denied(why) =
+            old.ask_to_confirm(worker.address, message, still).await?
+        {
+            return Err(Error::Denied(worker.name.clone(), why));
         }
     }
     old.close().await?;
@@ -110,7 +109,7 @@ pub async fn rotate(dir: &Path, mut away: impl FnMut(&str, Address)) -> Result<A
     }
     publish(new.home().relays(), new.home().identity()).await;
     for fleet in &fleets {
-        new.greet_fleet(fleet).await?;
+        new.greet_fleet(fleet).await?.iter().for_each(|worker| unconfirmed(worker));
     }
     new.close().await.map(|()| new.address())
 }

@@ -5,15 +5,14 @@ mod report;
 
 use crate::{
     Attachments, Error, Phase, Repair, Result, Settings,
-    denylist::DenylistSender,
     election::Election,
     leader::Leader,
     log::Log,
-    manifest::{Manifest, Member, Recovery},
+    manifest::{Manifest, Member},
     mirrors::{Mirrors, Peers, has_majority},
 };
 use sealrun_protocol::{
-    Address, Epoch, Hash, Identity, Now, PublicKeys, Rng,
+    Address, Epoch, Identity, Now, PublicKeys, Rng,
     policy::Rules,
     quorum,
     route::{LinkCommand, LinkEvent},
@@ -28,10 +27,10 @@ pub struct Journal<D> {
     log: Log<D>,
     mirrors: Mirrors,
     role: Role,
-    denylist: DenylistSender,
     repair: Option<Repair>,
     committed: u64,
     first_seq: u64,
+    has_recovery: bool,
     /// The results for the next entry of releases.
     released: Vec<(u64, u16)>,
     space_retry_at: Duration,
@@ -70,7 +69,7 @@ impl<D: Disk> Journal<D> {
             false => Role::Candidate(Box::new(Election::at_start(settings.recovering))),
         };
         let worker = identity.address();
-        let peers = Peers::new(identity.clone(), settings.heartbeat, rng);
+        let peers = Peers::new(identity, settings.heartbeat, rng);
         let mut mirrors = Mirrors::new(peers, worker, settings.own_mirrors, log.dead(), now);
         mirrors.own_may_be_old = settings.own_may_be_old;
         let mut journal = Self {
@@ -78,9 +77,9 @@ impl<D: Disk> Journal<D> {
             first_seq: log.first_seq(),
             log,
             role,
-            denylist: DenylistSender::new(identity),
             repair,
             committed: 0,
+            has_recovery: false,
             released: Vec::new(),
             space_retry_at: Duration::ZERO,
         };
@@ -258,31 +257,9 @@ impl<D: Disk> Journal<D> {
         self.wake();
     }
 
-    /// Journals the worker's keys, sealed to its owner, and keeps them on every mirror from then
-    /// on. Ignored unless leading.
-    pub fn set_recovery(&mut self, owner: Address, envelope: Vec<u8>) {
-        let hash = Hash::of(&envelope);
-        let _ = self.amend(|manifest| manifest.recovery = Some(Recovery { owner, envelope, hash }));
-    }
-
-    /// Whether a majority of mirrors holds the journalled envelope.
+    /// Whether a committed policy holds the worker's keys, sealed to somebody.
     pub fn has_recovery(&self) -> bool {
-        let (Role::Leader(leader), Some(manifest)) = (&self.role, self.log.manifest()) else {
-            return false;
-        };
-        leader.has_recovery(manifest, &self.mirrors)
-    }
-
-    /// Has the mirrors serve these replaced identities nothing, most recent first. Call it after
-    /// every start and every change, once the change is committed.
-    pub fn set_denylist(&mut self, denied: Vec<Address>) {
-        self.denylist.set(denied);
-        self.wake();
-    }
-
-    /// The mirrors that have not stored the denylist. `None` while some are still expected to.
-    pub fn mirrors_without_denylist(&self) -> Option<&[Address]> {
-        self.denylist.unconfirmed()
+        self.has_recovery
     }
 
     /// Those of the newest policy, committed or not.

@@ -108,13 +108,6 @@ impl Leader {
         manifest.quorums().all(|set| has_majority(set, follows))
     }
 
-    pub fn has_recovery(&self, manifest: &Manifest, mirrors: &Mirrors) -> bool {
-        let Some(recovery) = &manifest.recovery else { return false };
-        let hash = Some(recovery.hash);
-        let holds = |m: &Member| mirrors.peers.state(m.address).is_some_and(|s| s.recovery == hash);
-        has_majority(&manifest.members, holds)
-    }
-
     pub fn handle_reply<D: Disk>(
         &mut self,
         reply: &Reply,
@@ -215,7 +208,7 @@ impl Leader {
             let progress = (self.ballot, self.matched(member, mirrors), log.last().seq);
             let level = self.restored.caught_up_call(member, progress, &mirrors.peers);
             let state = mirrors.peers.state(member.address);
-            if let Some(call) = level.or_else(|| self.maintenance_call(state?, &manifest)) {
+            if let Some(call) = level.or_else(|| self.trim_call(state?)) {
                 mirrors.peers.request(member, call);
             }
         }
@@ -262,14 +255,11 @@ impl Leader {
         entitled && follows && !self.is_lost(mirror, mirrors)
     }
 
-    fn maintenance_call(&self, state: &MirrorState, manifest: &Manifest) -> Option<ToMirror> {
+    fn trim_call(&self, state: &MirrorState) -> Option<ToMirror> {
         let (head, named) = self.head.filter(|(head, _)| self.held_in(state) >= head.seq)?;
         // An earlier trim would drop results that must then be sent again, but it may make the room.
         let is_time = self.held_in(state) >= named || state.short_of_space;
-        let trim =
-            (state.first_seq < head.seq && is_time).then_some(ToMirror::Trim(self.ballot, head));
-        let missing = manifest.recovery.as_ref().filter(|r| state.recovery != Some(r.hash));
-        trim.or(missing.map(|r| ToMirror::SetRecovery(self.ballot, r.owner, r.envelope.clone())))
+        (state.first_seq < head.seq && is_time).then_some(ToMirror::Trim(self.ballot, head))
     }
 
     fn claims_rival(&self, state: &MirrorState) -> bool {

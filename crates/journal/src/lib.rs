@@ -6,7 +6,6 @@
 
 mod attachments;
 mod clock;
-mod denylist;
 mod election;
 mod error;
 mod finder;

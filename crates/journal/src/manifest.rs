@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
-    Address, Epoch, Hash, PublicKeys,
+    Address, Epoch, PublicKeys,
     policy::{Policy, Rules, Seat, Version},
 };
 
@@ -23,8 +23,6 @@ pub(crate) struct Manifest {
     /// Mirrors that have left but still hold data, oldest first.
     #[n(4)]
     pub former: Vec<Member>,
-    #[n(5)]
-    pub recovery: Option<Recovery>,
     /// `None` until the worker has read its log for the first time.
     #[n(6)]
     pub rules: Option<Rules>,
@@ -48,18 +46,6 @@ pub(crate) struct Change {
     /// Whether a majority of `target` is needed too. Until then its newcomers are only filled.
     #[n(1)]
     pub joint: bool,
-}
-
-/// The worker's keys, sealed to its owner.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub(crate) struct Recovery {
-    #[n(0)]
-    pub owner: Address,
-    #[cbor(n(1), with = "minicbor::bytes")]
-    pub envelope: Vec<u8>,
-    /// Of the envelope, which is how mirrors name it.
-    #[n(2)]
-    pub hash: Hash,
 }
 
 impl Manifest {

@@ -1,22 +1,20 @@
 //! What each call of a worker does to the store.
 
 use crate::{
-    Denylists, Error,
+    Error,
     blobs::Gate,
     store::{Change, Placement, Record, Store, Worker},
 };
 use sealrun_parcel::Parcel;
 use sealrun_protocol::{
-    Address, Hash,
+    Address,
     limits::{MAX_DATAGRAM_BYTES, MAX_ENTRY_PAYLOAD_BYTES},
     mirror::{Answer, Ballot, Entry, MirrorState, ToMirror},
 };
 use sealrun_storage::Disk;
 use std::sync::LazyLock;
 
-/// These two stay in memory, and go into every checkpoint or reply. They count against no quota
-/// of bytes, and each of `max_workers` keys can leave them. A real envelope has about 1.2 KiB.
-const MAX_RECOVERY_BYTES: usize = 2 * 1024;
+/// They stay in memory, go into every checkpoint and reply, and count against no quota.
 const MAX_SUCCESSORS: usize = 64;
 
 static STRANGER: LazyLock<Worker> = LazyLock::new(Worker::default);
@@ -25,7 +23,6 @@ static STRANGER: LazyLock<Worker> = LazyLock::new(Worker::default);
 pub struct Call<'a, D> {
     pub store: &'a mut Store<D>,
     pub gate: &'a Gate,
-    pub denylists: &'a Denylists,
     pub caller: Address,
     pub number: u64,
     /// How many bytes of entries the caller may add. `None` if it may change nothing at all.
@@ -53,11 +50,7 @@ impl<D: Disk> Call<'_, D> {
         let answer = match call {
             ToMirror::Probe => Answer::Done,
             ToMirror::Read(from) => return Ok(Some((Answer::Done, self.read(from)?))),
-            ToMirror::GetRecovery(worker) => {
-                let recovery = self.store.worker(&worker).and_then(|found| found.recovery.as_ref());
-                let own = recovery.filter(|recovery| recovery.owner == self.caller);
-                Answer::Recovery(own.map(|recovery| recovery.envelope.clone()))
-            }
+            ToMirror::GetRecovery(_) => return Ok(None),
             ToMirror::Vote(ballot) if ballot.term <= self.worker().ballot.term => Answer::Done,
             ToMirror::Vote(ballot) => self.under(ballot, |_| Ok(Answer::Done))?,
             ToMirror::Append { ballot, restart, frees } => match parse_chain(data, ballot) {
@@ -70,16 +63,6 @@ impl<D: Disk> Call<'_, D> {
                 let is_news = first.seq > call.worker().first_seq();
                 if is_news && call.stored(first.seq, |entry| entry.position())? == Some(first) {
                     call.change(Change::Trim(first.seq))?;
-                }
-                Ok(Answer::Done)
-            })?,
-            ToMirror::SetRecovery(_, _, envelope) if envelope.len() > MAX_RECOVERY_BYTES => {
-                Answer::Full
-            }
-            ToMirror::SetRecovery(ballot, owner, envelope) => self.under(ballot, |call| {
-                let stored = call.worker().recovery.as_ref().map(|old| (old.owner, old.hash));
-                if stored != Some((owner, Hash::of(&envelope))) {
-                    call.change(Change::Recovery(owner, envelope))?;
                 }
                 Ok(Answer::Done)
             })?,
@@ -102,10 +85,6 @@ impl<D: Disk> Call<'_, D> {
                 }
                 Ok(Answer::Done)
             })?,
-            ToMirror::Deny(list) => {
-                self.denylists.adopt(list, self.store)?;
-                Answer::Done
-            }
         };
         Ok(Some((answer, Vec::new())))
     }
@@ -116,7 +95,6 @@ impl<D: Disk> Call<'_, D> {
             ballot: worker.ballot,
             first_seq: worker.first_seq(),
             last: worker.last,
-            recovery: worker.recovery.as_ref().map(|recovery| recovery.hash),
             successors: worker.successors.clone(),
             short_of_space,
             blob_room,
@@ -124,7 +102,6 @@ impl<D: Disk> Call<'_, D> {
             retired_at: worker.retired_in.and(worker.retired_at),
             restored: self.restored(),
             wall_ms: None,
-            denylist: worker.denylist.as_ref().map(|list| list.version()),
         }
     }
 

@@ -7,7 +7,6 @@
 pub mod blobs;
 mod calls;
 mod checks;
-mod denylists;
 mod host;
 mod machine;
 mod mailbox;
@@ -16,7 +15,6 @@ mod registers;
 mod space;
 mod store;
 
-use denylists::Denylists;
 pub use host::{Config, Handle, Host, reclaim, refuse_after_failed_sync, run};
 pub use machine::{Download, Mirror, Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
 

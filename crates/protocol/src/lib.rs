@@ -9,7 +9,6 @@ pub mod attachment;
 pub mod blob;
 pub mod cipher;
 pub mod codec;
-pub mod denylist;
 pub mod fleet;
 pub mod history;
 mod ids;

@@ -53,7 +53,7 @@ pub enum ClientMessage {
     /// Moves this grant's name, keys and jobs to a new identity. Answered by [`WorkerMessage::Rotated`].
     #[n(12)]
     Rotate(#[n(0)] GrantId, #[n(1)] PublicKeys),
-    /// The owner's public keys, for a worker whose card asks for them.
+    /// The public keys of somebody who may rebuild the worker, if its card asks for them.
     #[n(13)]
     Introduce(#[n(0)] PublicKeys),
     /// Gives up an ended job's result. Answered, once committed, by [`WorkerMessage::Deleted`].
@@ -112,9 +112,9 @@ pub enum WorkerMessage {
         #[n(2)] u64,
         #[cbor(n(3), with = "minicbor::bytes")] Vec<u8>,
     ),
-    /// The new address, and the mirrors that have not confirmed it.
+    /// The new address. No mirror serves the old one any more.
     #[n(10)]
-    Rotated(#[n(0)] Address, #[n(1)] Vec<Address>),
+    Rotated(#[n(0)] Address),
     /// A join or a rotation failed, and why.
     #[n(11)]
     Denied(#[n(0)] String),
@@ -158,7 +158,7 @@ pub struct Card {
     /// Where large results can be fetched, besides the worker.
     #[n(3)]
     pub mirrors: Vec<Address>,
-    /// This user is the owner, and should send [`ClientMessage::Introduce`].
+    /// This user may rebuild the worker, and should send [`ClientMessage::Introduce`].
     #[n(4)]
     pub wants_keys: bool,
     /// What the worker's jobs are waiting for, if that is anything but a slot.
@@ -190,7 +190,7 @@ pub enum Wait {
     #[error("the worker's keys are not backed up yet; its owner should run `sealrun add` for it")]
     NoRecovery,
     #[n(6)]
-    #[error("the worker does not know the grant that this request names")]
+    #[error("the grant that this request names has been revoked, or the worker does not know it")]
     NoGrant,
 }
 

@@ -7,10 +7,7 @@ mod entry;
 
 pub use entry::{Clear, Digest, Entry, Release, Tombstone};
 
-use crate::{
-    Address, Hash,
-    denylist::{self, Denylist},
-};
+use crate::{Address, Hash};
 use minicbor::{Decode, Encode};
 
 /// Where a log ends. Logs compare by term, then by sequence number. The default is an empty log.
@@ -71,10 +68,8 @@ pub enum ToMirror {
     /// Entries before this one are no longer needed. Ignored unless the mirror holds it.
     #[n(4)]
     Trim(#[n(0)] Ballot, #[n(1)] Position),
-    /// Stores the worker's keys, sealed to this owner.
-    #[n(5)]
-    SetRecovery(#[n(0)] Ballot, #[n(1)] Address, #[cbor(n(2), with = "minicbor::bytes")] Vec<u8>),
-    /// From an owner: asks for that worker's sealed keys.
+    /// Asks for that worker's keys, sealed to the caller. The reply waits for a check of the policy,
+    /// and its state is empty.
     #[n(6)]
     GetRecovery(#[n(0)] Address),
     /// The mirror is no longer a member. It drops the log, and keeps the ballot and these
@@ -85,9 +80,6 @@ pub enum ToMirror {
     /// The mirror again holds all that it may have lost in this [`MirrorState::restored`].
     #[n(8)]
     Level(#[n(0)] Ballot, #[n(1)] u64),
-    /// Stores the list, unless the mirror has a newer one.
-    #[n(12)]
-    Deny(#[n(0)] Denylist),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -110,9 +102,6 @@ pub struct MirrorState {
     pub first_seq: u64,
     #[n(2)]
     pub last: Position,
-    /// The hash of the recovery envelope.
-    #[n(3)]
-    pub recovery: Option<Hash>,
     /// Set once it is retired, or has dropped the log for age: it says "I don't know".
     #[n(4)]
     pub successors: Option<Vec<Address>>,
@@ -135,9 +124,6 @@ pub struct MirrorState {
     /// The mirror's clock, in the answer to a probe. A worker sees from it that it has been paused.
     #[n(9)]
     pub wall_ms: Option<u64>,
-    /// Of the list of replaced identities that it has stored.
-    #[n(11)]
-    pub denylist: Option<denylist::Version>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -41,8 +41,6 @@ pub enum Envelope {
     /// The data is a run of [attachments](crate::attachment).
     #[n(4)]
     Attachments,
-    #[n(10)]
-    Denylist(#[n(0)] crate::denylist::Message),
     #[n(11)]
     Policy(#[n(0)] Box<crate::policy::Message>),
     #[n(5)]

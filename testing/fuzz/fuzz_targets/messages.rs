@@ -3,7 +3,7 @@
 
 use sealrun_protocol::{
     Address, Envelope, Invitation, Secret, attachment, codec,
-    denylist::Denylist,
+    policy::{Policy, SignedPolicy},
     fleet::{Query, Registers},
     job::{Request, Statement},
     mailbox::{Letter, Slip},
@@ -31,7 +31,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         MirrorReply,
         Letter,
         Vec<Slip>,
-        Denylist,
+        Policy,
+        SignedPolicy,
         Query,
         Registers,
         wire::Message,

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
-use sealrun_client::{Client, Fleet, Home};
+use sealrun_client::{Fleet, Home};
 use sealrun_link::{LinkConfig, RelayUrl, UrlError};
 use sealrun_protocol::fleet::{Kind, Ticket};
 use sealrun_protocol::{Address, Invitation};
@@ -93,18 +93,14 @@ pub fn pasted(argument: String) -> Result<String> {
 
 pub async fn rotate(format: Format) -> Result<()> {
     let dir = Home::default_dir()?;
-    let warn = |worker: &str, mirror| {
+    let warn = |worker: &str| {
         output::note(format_args!(
-            "{}: the mirror {mirror} is away. Until it hears from the worker or from another of \
-             the relay's mirrors, it may still give the old identity the results that it holds",
+            "{} has not confirmed the new key. Until it has, the old one can still read its \
+             results there",
             text::word(worker)
         ))
     };
     let address = sealrun_client::rotate(&dir, warn).await?;
-    for worker in Client::open(&dir).await?.workers().iter().filter(|worker| !worker.allowed) {
-        let name = text::word(&worker.name);
-        output::note(format_args!("{name} has not confirmed the new key; see `sealrun workers`"));
-    }
     output::note("your key is replaced; copy it again to your other machines and your backup");
     print(address, format)
 }

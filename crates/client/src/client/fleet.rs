@@ -44,16 +44,18 @@ impl Client {
     }
 
     /// Names the workers, tells them of this identity, and saves the cards of those that answer.
-    pub(crate) async fn greet_fleet(&self, fleet: &Fleet) -> Result<()> {
+    /// Returns those that have not confirmed the roster.
+    pub(crate) async fn greet_fleet(&self, fleet: &Fleet) -> Result<Vec<String>> {
         self.name_workers(fleet).await?;
         let marks = fleet.roster().marks();
-        let greet = async |worker| {
-            if self.confirm(worker, &marks, None).await.is_some() {
+        let greet = async |(name, worker): (&str, Address)| {
+            let report = self.confirm(worker, &marks, None).await;
+            if report.is_some() {
                 self.briefly(worker, self.query(worker, ClientMessage::Tasks)).await;
             }
+            report.is_none_or(|report| !report.confirmed).then(|| name.to_owned())
         };
-        join_all(fleet.workers().map(|(_, worker)| greet(worker))).await;
-        Ok(())
+        Ok(join_all(fleet.workers().map(greet)).await.into_iter().flatten().collect())
     }
 
     /// A name is never moved to another worker, where its job keys would be unspent.

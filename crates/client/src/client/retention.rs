@@ -97,7 +97,9 @@ impl Client {
         } else if job.deleted {
             return Ok(job);
         }
-        match self.ask(job.worker_address, ClientMessage::Delete(job.job)).await? {
+        let still = "the result may still be served";
+        match self.ask_to_confirm(job.worker_address, ClientMessage::Delete(job.job), still).await?
+        {
             WorkerMessage::Denied(why) => Err(Error::Denied(job.worker, why)),
             WorkerMessage::Deleted(_) => self.job(id).await,
             _ => match self.patiently(job.worker_address, self.ask_if_kept(&job)).await?? {

@@ -115,6 +115,22 @@ impl Client {
         self.patiently(worker, self.query(worker, message)).await
     }
 
+    /// As [`Self::ask`], for a change that takes something away. `still` is what holds until then.
+    pub(crate) async fn ask_to_confirm(
+        &self,
+        worker: Address,
+        message: ClientMessage,
+        still: &str,
+    ) -> Result<WorkerMessage> {
+        let mut answer = self.ask(worker, message).await;
+        if let Err(Error::Unreachable { why, .. }) = &mut answer {
+            let cause = self.state().obstacle(worker);
+            let cause = cause.as_deref().unwrap_or("it, or a majority of its mirrors, is silent");
+            *why = format!("{cause}. Nothing is confirmed, and {still}; try again");
+        }
+        answer
+    }
+
     pub(crate) fn grant(&self, worker: Address) -> Option<GrantId> {
         self.state().core.book().worker(worker)?.card.as_ref()?.grant
     }

@@ -2,7 +2,7 @@
 
 use super::{Journal, Role};
 use crate::{
-    Phase, Result,
+    Result,
     election::{Election, Outcome, RIVAL_PATIENCE},
     leader::Standing,
     mirrors::REPLICATION_FACTOR,
@@ -33,9 +33,6 @@ impl<D: Disk> Journal<D> {
                 Outcome::Deposed => self.step_down()?,
             }
         }
-        if let (Phase::Leading, Some(manifest)) = (self.phase(), self.log.manifest()) {
-            self.denylist.advance(self.log.last().term, manifest, &mut self.mirrors);
-        }
         if let (Ok(term), false) = (self.writing_term(), self.released.is_empty()) {
             self.log.append_releases(term, std::mem::take(&mut self.released))?;
         }
@@ -61,6 +58,9 @@ impl<D: Disk> Journal<D> {
         leader.review_losses(manifest, &mut self.mirrors);
         let was_starting = self.committed == 0;
         self.committed = self.committed.max(leader.committed(manifest, &self.log, &self.mirrors));
+        if self.log.manifest_seq() <= self.committed {
+            self.has_recovery = manifest.rules.as_ref().is_some_and(|it| !it.backups.is_empty());
+        }
         // An earlier run's trim commits with the record of this term. It must take effect before
         // the caller replays, even if a change of members has been appended since.
         let needed = if was_starting { 1 } else { self.log.manifest_seq() };

@@ -317,9 +317,9 @@ fn only_the_owner_finds_the_envelope_and_new_members_get_it_too() {
     let mut world = World::running(3);
     let owner = Arc::new(Identity::generate(&mut world.rng));
     let backup = Backup { holder: owner.address(), fleet: None, envelope: b"sealed keys".to_vec() };
-    let seq = world.journal(0).set_rules(Rules { backups: vec![backup], ..Rules::default() }, 0);
-    let seq = seq.unwrap().unwrap();
-    world.run_until("a majority", |world| world.journal(0).committed() >= seq);
+    world.journal(0).set_rules(Rules { backups: vec![backup], ..Rules::default() }, 0).unwrap();
+    assert!(!world.journal(0).has_recovery());
+    world.run_until("a majority", |world| world.journal(0).has_recovery());
     world.wipe_node(0);
     world.run_for(60 * SECOND);
 

@@ -67,7 +67,6 @@ impl<D: Disk> Mirror<D> {
         let mut context = Call {
             store: &mut self.store,
             gate: &self.gate,
-            denylists: &crate::Denylists,
             caller,
             number,
             room,

@@ -8,8 +8,7 @@ use super::{
 use crate::Error;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
-    Address, Hash,
-    denylist::Denylist,
+    Address,
     mailbox::{ByteTag, Slip},
     mirror::{Ballot, Position, Release},
 };
@@ -52,6 +51,7 @@ pub struct Worker {
     /// Of those records. See [`Self::used_bytes`].
     #[n(4)]
     pub bytes: u64,
+    /// Only an earlier release stored it apart. It counts until the log has a policy.
     #[n(5)]
     pub recovery: Option<Recovery>,
     #[n(6)]
@@ -73,8 +73,6 @@ pub struct Worker {
     /// For each tag that has a deposit, the entry with its newest slip.
     #[n(12)]
     slips: Option<BTreeMap<ByteTag, u64>>,
-    #[n(13)]
-    pub denylist: Option<Box<Denylist>>,
     #[n(14)]
     pub results: Option<Box<Results>>,
     /// What it used when it went past its room in order to free some.
@@ -91,8 +89,6 @@ pub struct Recovery {
     pub owner: Address,
     #[cbor(n(1), with = "minicbor::bytes")]
     pub envelope: Vec<u8>,
-    #[n(2)]
-    pub hash: Hash,
 }
 
 impl Index {
@@ -148,12 +144,10 @@ impl Index {
                 (worker.last, worker.successors) = (Position::default(), Some(successors.clone()));
             }
             Record::Change(_, Change::Recovery(owner, envelope)) => {
-                let (envelope, hash) = (envelope.clone(), Hash::of(envelope));
-                worker.recovery = Some(Recovery { owner: *owner, envelope, hash });
+                worker.recovery = Some(Recovery { owner: *owner, envelope: envelope.clone() });
             }
             Record::Change(_, Change::Level(restore)) => worker.level_since = Some(*restore),
-            Record::Change(_, Change::Deny(list)) => worker.denylist = Some(list.clone().into()),
-            Record::End => {}
+            Record::Change(_, Change::Deny(_)) | Record::End => {}
         }
         self.dropped_bytes += used_bytes.saturating_sub(worker.used_bytes());
         (worker.changed_at, worker.heard_ms) = (at.place(), self.uptime_ms);

@@ -11,7 +11,6 @@ use minicbor::{Decode, Encode};
 use sealrun_parcel::{Cells, Row};
 use sealrun_protocol::{
     Address, codec,
-    denylist::Denylist,
     mirror::{Ballot, Entry},
 };
 use sealrun_storage::checksum::crc32;
@@ -70,15 +69,19 @@ pub enum Change {
     /// Drops the log, and names the successors.
     #[n(3)]
     Retire(#[n(0)] Vec<Address>, #[n(1)] Option<u64>),
-    /// The owner, and the keys sealed to it.
+    /// From an earlier release: the owner, and the keys sealed to it.
     #[n(4)]
     Recovery(#[n(0)] Address, #[cbor(n(1), with = "minicbor::bytes")] Vec<u8>),
     /// The worker has made good this restore of the store.
     #[n(5)]
     Level(#[n(0)] u64),
+    /// From an earlier release, and ignored.
     #[n(6)]
     Deny(#[n(0)] Denylist),
 }
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Denylist(#[n(1)] (u64, u64));
 
 impl Place {
     pub const MAX_SEGMENT: u32 = (1 << 24) - 1;

@@ -216,10 +216,13 @@ impl<D: Disk> Worker<D> {
                 Err("the owner cannot be revoked; allow `owner` with another address instead"
                     .into())
             }
-            Command::Revoke { name } => match self.revoke(&name)? {
-                true => Ok(json!({ "name": name, "revoked": true })),
-                false => Err(format!("no user or invitation has the name {name:?}")),
-            },
+            // One that was not confirmed in time is given again.
+            Command::Revoke { name } => {
+                match self.revoke(&name)? || self.state.holder(&name).is_some() {
+                    true => Ok(json!({ "name": name, "revoked": true })),
+                    false => Err(format!("no user or invitation has the name {name:?}")),
+                }
+            }
             Command::Invite { name, tasks, ttl } => {
                 let given = self.inherited_tasks(&name, tasks.clone());
                 let mut answer = self.effect_of(&name, &given, rival);

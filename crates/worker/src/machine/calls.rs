@@ -115,7 +115,13 @@ impl<D: Disk> Worker<D> {
 
     /// A card names a grant, so it waits until that is confirmed. The tasks must not overtake it.
     fn send_after_grant(&mut self, caller: Caller, message: WorkerMessage) {
+        // A rotation that was cut short takes a card with no grant to mean that it is over.
+        let successor = || {
+            let mut all = self.state.grants.values().filter(|it| it.address == caller.user);
+            all.find_map(|old| self.state.grant_named(&old.name))
+        };
         let grant = self.state.grant_of(caller.user);
+        let grant = grant.or_else(|| self.state.has_had_grant(caller.user).then(successor)?);
         let home = grant.and_then(|grant| self.state.homes.get(&Subject::Grant(grant.id)));
         if home.is_none_or(|&seq| self.policy.confirms(seq)) {
             self.sessions.send(caller.session, message);

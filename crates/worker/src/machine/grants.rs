@@ -152,8 +152,7 @@ impl<D: Disk> Worker<D> {
             }
             _ => Some("this identity has no such grant on the worker".into()),
         };
-        let message =
-            denial.map_or(WorkerMessage::Rotated(address, Vec::new()), WorkerMessage::Denied);
+        let message = denial.map_or(WorkerMessage::Rotated(address), WorkerMessage::Denied);
         self.after_policy(Step::Reply(caller.session, message));
         Ok(())
     }

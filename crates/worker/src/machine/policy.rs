@@ -156,9 +156,6 @@ impl<D: Disk> Worker<D> {
             recoveries: recoveries.clone(),
             ..Rules::default()
         };
-        if let Some(backup) = self.state.owner.as_ref().and_then(|it| rules.backup_of(it.address)) {
-            self.journal.set_recovery(backup.holder, backup.envelope.clone());
-        }
         if let Some(seq) = self.journal.set_rules(rules, self.state.last_deletion)? {
             self.policy.written = seq;
             // Steps wait for a batch, so there must be one after the policy.

@@ -34,6 +34,13 @@ const UNREADABLE: &str = "the worker cannot read the command";
 )]
 pub(super) struct OtherRelease;
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the command is not confirmed, so run it again. The worker already obeys a revocation or a \
+     deletion, but its mirrors may not, and a crash could undo it"
+)]
+struct Unconfirmed;
+
 #[derive(Serialize, Deserialize)]
 struct Call {
     version: u32,
@@ -45,7 +52,12 @@ struct Call {
 pub async fn admin(dir: &Path, command: Command) -> Result<Value> {
     let token = token(&setup::identity(dir)?);
     if !matches!(command, Command::Export) {
-        return call(dir, token, command).await;
+        return match call(dir, token, command).await {
+            Err(error) if error.is::<Unconfirmed>() => {
+                bail!("{error}. {}", outstanding(dir, token).await)
+            }
+            answer => answer,
+        };
     }
     let (mut rows, mut next) = (Vec::new(), Some(0));
     while let Some(entry) = next {
@@ -90,11 +102,18 @@ async fn call(dir: &Path, token: Hash, command: Command) -> Result<Value> {
             answer => answer.map_err(|why| anyhow!(why)),
         },
         Ok(_) => bail!("the worker stopped before it confirmed the command; run it again"),
-        Err(_) => bail!(
-            "the worker's mirrors have not confirmed the command, so it is not saved yet. A \
-             revocation already stops new starts. See `sealrun worker status`, and run it again"
-        ),
+        Err(_) => Err(Unconfirmed.into()),
     }
+}
+
+/// What a command that got no answer is waiting for.
+async fn outstanding(dir: &Path, token: Hash) -> String {
+    let journal = call(dir, token, Command::Status).await.unwrap_or_default()["journal"].take();
+    let mirrors = journal["mirrors"].as_array().into_iter().flatten();
+    let lagging = mirrors.filter(|it| it["role"] != "former" && it["lag"] != 0);
+    let names = lagging.filter_map(|it| it["node"].as_str().or(it["address"].as_str()));
+    let reason = journal["waiting_for"].as_str().unwrap_or("a majority of its mirrors");
+    format!("It waits for {reason}. Mirrors that lack it: {}", Vec::from_iter(names).join(", "))
 }
 
 async fn answer(

@@ -90,10 +90,7 @@ fn a_new_identity_keeps_its_keys_and_results() {
     bench.finish(job);
     let rotate =
         ClientMessage::Rotate(bench.card(OWNER).grant.unwrap(), bench.users[1].public().clone());
-    assert_eq!(
-        bench.ask(OWNER, rotate),
-        [WorkerMessage::Rotated(bench.users[1].address(), Vec::new())]
-    );
+    assert_eq!(bench.ask(OWNER, rotate), [WorkerMessage::Rotated(bench.users[1].address())]);
     bench.restart();
     assert_eq!(bench.card(OWNER).grant, None);
     let again = bench.request(1, "sequence", |request| request.key = Some("K".into()));
@@ -217,7 +214,7 @@ fn rotate(bench: &mut Bench, to: usize) {
         ClientMessage::Rotate(bench.card(OWNER).grant.unwrap(), bench.users[to].public().clone());
     assert_eq!(
         bench.ask(OWNER, rotate).pop(),
-        Some(WorkerMessage::Rotated(bench.users[to].address(), Vec::new()))
+        Some(WorkerMessage::Rotated(bench.users[to].address()))
     );
 }
 

@@ -76,7 +76,8 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
             format.print(&answer, || text::scalar(&answer["invitation"]))
         }
         Command::Revoke { at, name } => {
-            let done = format!("revoked {name}; jobs that are running carry on");
+            let done =
+                format!("revoked {name}, and the mirrors have confirmed it; running jobs carry on");
             order(at, Admin::Revoke { name }, &done).await
         }
         Command::Check(at) => {
@@ -142,16 +143,7 @@ pub async fn ask(dir: &Path, command: Admin) -> Result<Value> {
     let give_up_at = Instant::now() + Duration::from_secs(3);
     loop {
         let error = match sealrun_worker::admin(dir, command.clone()).await {
-            Ok(answer) => {
-                for mirror in answer["unconfirmed_mirrors"].as_array().into_iter().flatten() {
-                    output::note(format_args!(
-                        "the mirror {mirror} is away. Until it hears from the worker or from another \
-                         of the relay's mirrors, it may still give a replaced identity the results \
-                         that it holds"
-                    ));
-                }
-                return Ok(answer);
-            }
+            Ok(answer) => return Ok(answer),
             Err(error) => error,
         };
         match error.downcast_ref().map(io::Error::kind) {

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use indicatif::HumanBytes;
 use sealrun_protocol::Now;
-use sealrun_protocol::fleet::{Grant, Kind, Party};
+use sealrun_protocol::fleet::{Grant, Kind, Party, Roster};
 use serde_json::{Value, json};
 
 use super::{Admin, args::Patience, exit_code, warn_if_sole_admin};
@@ -36,6 +36,7 @@ impl Admin<'_> {
         let rows = Vec::from_iter(workers.iter().zip(statuses).map(row));
         let roster = self.fleet.roster();
         warn_if_sole_admin(roster);
+        rows.iter().for_each(|worker| note_recovery(worker, roster));
         let unused = self.unused_tickets();
         let all = json!({
             "fleet": self.fleet.name(),
@@ -77,6 +78,27 @@ impl Admin<'_> {
         crate::output::note("a grant with no worker or no tasks listed is for all of them");
         self.format.print(&all, || text::outline(&all))?;
         Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// Whoever rebuilds a worker has had its secret key, so the other administrators should know.
+fn note_recovery(worker: &Value, roster: &Roster) {
+    let name = text::scalar(&worker["name"]);
+    let person = |address: &Value| {
+        let is_theirs = |it: &&Party| it.addresses().iter().any(|it| json!(it) == *address);
+        let person = roster.parties(Kind::Person).map(|(_, it)| it).find(is_theirs);
+        person.map_or_else(|| text::scalar(address), |person| person.name.clone())
+    };
+    let note = |line: String| crate::output::note(text::line(&line));
+    for recovery in worker["recoveries"].as_array().into_iter().flatten() {
+        let (by, at) = (person(&recovery["by"]), text::scalar(&recovery["at"]));
+        note(format!("{name} was recovered by {by} at {at}"));
+    }
+    let Some(able) = worker["recoverable_by"].as_array() else { return };
+    let admins = roster.admins().filter(|admin| !admin.removed).map(|admin| json!(admin.address));
+    for admin in admins.filter(|admin| worker["confirmed"] == true && !able.contains(admin)) {
+        let admin = person(&admin);
+        note(format!("{admin} cannot recover {name} until they have run `sealrun fleet status`"));
     }
 }
 
