@@ -286,7 +286,10 @@ fn status(report: &Report) -> Result<(), Error> {
 
 pub(crate) fn disks_advice(may_lose_a_disk: bool) -> &'static str {
     match may_lose_a_disk {
-        true => "the next one can go: every node has merged the others' rosters and rules",
+        true => {
+            "the next one can go, with no roster or rule lost. Workers refill a new disk only \
+             while they run"
+        }
         false => "replace none yet: a node is away or still merging, or this is the only one",
     }
 }

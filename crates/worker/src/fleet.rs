@@ -52,6 +52,10 @@ pub struct Account {
     /// The address that the roster last showed.
     #[n(5)]
     address: Option<Address>,
+    /// The tasks to which the worker's own administrator had limited an identity that has ended.
+    /// The roster gives its replacement no others.
+    #[n(6)]
+    limit: Option<Vec<String>>,
 }
 
 #[derive(Default)]
@@ -167,7 +171,7 @@ impl State {
         let grant = self.grant_named(&account.name);
         let mut wanted = grant.map(|grant| grant.tasks.clone());
         if wanted == account.given {
-            wanted = union(account.earlier.clone(), tasks);
+            wanted = union(account.earlier.clone(), within(tasks, account.limit.as_deref()));
             account.given.clone_from(&wanted);
         }
         let is_free = |to: &Address| self.grant_of(*to).is_none_or(|it| it.name == account.name);
@@ -232,7 +236,12 @@ impl Planner<'_> {
             revoke.extend(now.filter(|it| !is_back(&it.address)).map(|it| it.name.clone()));
         }
         let name = revoke.first().cloned().unwrap_or_default();
-        let account = Account { name, ended: true, ..Account::default() };
+        let limit = account.and_then(|account| {
+            let present = self.state.grant_named(&account.name).map(|grant| grant.tasks.clone());
+            let is_local = present.is_some() && present != account.given;
+            if is_local { present } else { account.limit.clone() }
+        });
+        let account = Account { name, ended: true, limit, ..Account::default() };
         let first = Some(person.replaces.unwrap_or(id));
         let mut entries = self.roster.parties(Kind::Person);
         Some(match entries.any(|(_, next)| next.is_live() && next.replaces == first) {
@@ -269,8 +278,23 @@ impl Planner<'_> {
             }
         };
         let earlier = live.map(|grant| grant.tasks.clone());
-        Some(Account { name, given: earlier.clone(), earlier, ..Account::default() })
+        let first = person.replaces.unwrap_or(id);
+        let entries = self.roster.parties(Kind::Person);
+        let before = entries.filter(|(id, other)| other.replaces.unwrap_or(*id) == first);
+        let accounts = before.filter_map(|(id, other)| {
+            Some((other.ended_ms, state.fleet.account(membership.fleet, id)?))
+        });
+        let last = accounts.max_by_key(|(ended_ms, _)| *ended_ms);
+        let limit = last.and_then(|(_, account)| account.limit.clone());
+        Some(Account { name, given: earlier.clone(), earlier, limit, ..Account::default() })
     }
+}
+
+fn within(tasks: Tasks, limit: Option<&[String]>) -> Tasks {
+    let Some(limit) = limit.filter(|limit| !limit.is_empty()) else { return tasks };
+    let tasks = tasks?;
+    let allowed = limit.iter().filter(|task| tasks.is_empty() || tasks.contains(task));
+    Some(Vec::from_iter(allowed.cloned())).filter(|allowed| !allowed.is_empty())
 }
 
 fn union(first: Tasks, second: Tasks) -> Tasks {

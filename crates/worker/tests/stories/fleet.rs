@@ -344,3 +344,19 @@ fn a_replaced_persons_queue_waits_for_their_new_laptop() {
     assert_eq!((&bench.spawned[..], bench.worker.status().suspended), (&[first, second][..], 0));
     assert_eq!(bench.runs(third), 0);
 }
+
+#[test]
+fn a_new_laptop_keeps_the_limits_that_were_set_on_the_worker() {
+    let (mut bench, mut admin) = fleet();
+    let (address, tasks) = (bench.users[BOB].address(), vec!["echo".into()]);
+    bench.command(Command::Allow { name: "bob".into(), address, tasks }).unwrap().unwrap();
+    let terms = Terms { ttl_ms: 3 * DAY_MS, replace: true, ..Terms::default() };
+    let ticket = admin.edit(&mut bench, |edit| edit.invite("bob", &terms).unwrap());
+    admin
+        .successions
+        .push((0, Succession::new(&Identity::from_seed(ticket.seed), &bench.users[2])));
+    (0..2).for_each(|_| admin.edit(&mut bench, |_| ()));
+    admin.tell(&mut bench);
+    let [allowed, other] = ["echo", "single"].map(|task| bench.start(2, task));
+    assert_eq!((bench.runs(allowed), bench.runs(other)), (1, 0));
+}
