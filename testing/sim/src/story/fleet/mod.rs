@@ -1,14 +1,15 @@
 //! A run in which the worker is in a fleet, and the nodes are away or get new disks one at a time.
 //! What was revoked must stay so: in every roster that is read, on the worker, and among the tokens.
 
+mod expiry;
 mod host;
 mod people;
 
-use super::{Story, TASKS, faults::Fault};
+use super::{Story, TASKS, faults::Fault, grants::GUEST};
 use crate::{
     Promise, Report, Violation,
     dice::Dice,
-    world::{CLIENTS, Confirmed, LAPTOPS, Laptop, Stop, Who, World},
+    world::{Confirmed, LAPTOPS, Laptop, Stop, Who, World},
 };
 use sealrun_protocol::{
     Identity,
@@ -27,7 +28,6 @@ const BOB: usize = 1;
 const SHARED: usize = 2;
 const READER: usize = 3;
 
-const GUEST: usize = CLIENTS - 1;
 /// May run only `quick`.
 const GROUP: &str = "students";
 const WORKER: &str = "seq";
@@ -47,6 +47,9 @@ pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
     fleet.story.calm()?;
     fleet.set_up()?;
     fleet.check_guest()?;
+    if fleet.story.world.dice.percent(25) {
+        return fleet.expire_a_grant().map(|()| fleet.story.world.report);
+    }
     for _ in 0..2 {
         if fleet.story.world.dice.percent(25) {
             fleet.steal_a_laptop()?;
