@@ -5,7 +5,7 @@ use crate::{
     message::Message,
     router::{DropReason, State},
 };
-use sealrun_link::{FarEnd, Lane, frame::Frame, socket::Socket};
+use sealrun_link::{Alarm, FarEnd, Lane, frame::Frame, socket::Socket};
 use std::{
     future::poll_fn,
     io,
@@ -40,11 +40,12 @@ pub async fn pump(port: &mut impl Port, attached: Attached<'_>) -> io::Result<()
         false => 1,
     };
     attached.register(&poll_fn(|cx| Poll::Ready(cx.waker().clone())).await);
-    let mut state = State::Open;
+    let (mut state, mut alarm) = (State::Open, Alarm::default());
     loop {
         let mut again = true;
         for _ in 0..turns {
-            again = poll_fn(|cx| Poll::Ready(turn(port, &attached, &mut state, cx))).await?;
+            again = poll_fn(|cx| Poll::Ready(turn(port, &attached, &mut state, &mut alarm, cx)))
+                .await?;
             if state == State::Closed {
                 return Ok(());
             } else if !again {
@@ -79,6 +80,7 @@ fn turn(
     port: &mut impl Port,
     attached: &Attached<'_>,
     state: &mut State,
+    alarm: &mut Alarm,
     cx: &mut Context<'_>,
 ) -> io::Result<bool> {
     let before = *state;
@@ -100,21 +102,24 @@ fn turn(
     let drained = ended.and_then(|()| Ok(port.poll_drained(cx)?.is_ready()));
 
     let id = attached.id;
-    let after = attached.with(|router, now| {
+    let (after, linger) = attached.with(|router, now| {
         incoming.messages.into_iter().for_each(|message| router.handle_message(id, message, now));
         (0..malformed).for_each(|_| router.count_drop(DropReason::Malformed));
         if active {
             router.handle_activity(id, now);
         }
+        let linger = router.lingers_until(id, now);
         while matches!(drained, Ok(true))
+            && linger.is_none()
             && !outgoing.is_full()
             && let Some(message) = router.poll_message(id, now)
         {
             outgoing.push(message);
         }
-        router.state(id)
+        (router.state(id), linger)
     });
     drained?;
+    linger.into_iter().for_each(|until| alarm.set(cx, until));
 
     let mut again = more_to_read && after == State::Open;
     if !outgoing.messages.is_empty() {

@@ -7,7 +7,7 @@ use sealrun_protocol::{
     Address, Now,
     route::{Lane, MirrorInfo},
 };
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 #[derive(Clone, Debug, Default)]
 pub struct Counters {
@@ -113,6 +113,13 @@ impl Router {
     /// Whether writes should be gathered, at the price of a short wait.
     pub fn is_busy(&self) -> bool {
         self.cluster.is_busy()
+    }
+
+    /// A busy node lets a party's messages wait for others until then, to send fewer packets.
+    pub fn lingers_until(&self, id: ConnectionId, now: Now) -> Option<Duration> {
+        let until = self.connections.get(id)?.lingers_until(self.cluster.linger())?;
+        // Timers are no finer than this.
+        (until > now.tick + Duration::from_millis(1)).then_some(until)
     }
 
     /// Whether most other nodes, and at least two, find this one a straggler.

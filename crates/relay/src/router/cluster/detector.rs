@@ -15,6 +15,12 @@ const BUSY_LAG: Duration = Duration::from_millis(50);
 const CROWDED_TICKS: u32 = 5;
 const CROWDED_PATIENCE: Duration = Duration::from_millis(500);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
+/// A node pays more for a packet than for a short message. For each datagram beyond these in a tick,
+/// it lets a party's messages wait a little longer, so that they share one. See
+/// `journal/fewer-packets.md`.
+const QUIET_DATAGRAMS: u64 = 250;
+const LINGER_PER_DATAGRAM: Duration = Duration::from_micros(60);
+const LONGEST_LINGER: Duration = Duration::from_millis(100);
 /// Floods come in waves.
 const BUSY_FOR: Duration = Duration::from_secs(5);
 /// Ticks are counted rather than timed, so that a stall of this node accuses nobody.
@@ -34,6 +40,7 @@ pub struct Load {
     datagrams: u64,
     lag: Duration,
     crowded_ticks: u32,
+    linger: Duration,
 }
 
 /// How long another node has been silent.
@@ -54,6 +61,11 @@ impl Load {
         self.crowded_ticks > 0
     }
 
+    /// How long a message for a party waits for others.
+    pub fn linger(&self) -> Duration {
+        self.linger
+    }
+
     /// Beats come late if either end is busy, and that is no cut.
     pub fn patience_with(&self, asked_ms: u32) -> Duration {
         Duration::from_millis(asked_ms.into()).min(LONGEST_PATIENCE).max(self.patience)
@@ -66,6 +78,8 @@ impl Load {
         let lag = lag.min(std::mem::replace(&mut self.lag, lag));
         let received = datagrams - std::mem::replace(&mut self.datagrams, datagrams);
         self.crowded_ticks = if received < BUSY_DATAGRAMS { 0 } else { self.crowded_ticks + 1 };
+        let excess = u32::try_from(received.saturating_sub(QUIET_DATAGRAMS)).unwrap_or(u32::MAX);
+        self.linger = (self.linger + (LINGER_PER_DATAGRAM * excess).min(LONGEST_LINGER)) / 2;
         let is_crowded = self.crowded_ticks >= CROWDED_TICKS;
         if now.tick >= self.until {
             self.patience = Duration::ZERO;

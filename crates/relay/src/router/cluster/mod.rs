@@ -100,6 +100,10 @@ impl Cluster {
         self.load.is_crowded()
     }
 
+    pub fn linger(&self) -> Duration {
+        self.load.linger()
+    }
+
     pub fn is_slow(&self) -> bool {
         self.slow
     }

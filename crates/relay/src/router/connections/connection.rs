@@ -22,6 +22,8 @@ const STUCK: Duration = Duration::from_secs(60);
 const PONG_AFTER: Duration = Duration::from_millis(60);
 /// Less than this delays a ping by under a tenth of a second, even at 500 kbit/s.
 const PING_DELAYING_BYTES: usize = 6 << 10;
+/// More than this fills packets by itself.
+const FULL_PACKET_BYTES: usize = 64 << 10;
 const CONGESTED_BYTES: usize = 512 << 10;
 const ABSENT_HINT_GAP: Duration = Duration::from_millis(250);
 
@@ -148,6 +150,13 @@ impl Connection {
 
     pub fn last_heard(&self) -> Duration {
         self.last_heard
+    }
+
+    /// Until when a party's messages should wait for others. A welcome never does.
+    pub fn lingers_until(&self, linger: Duration) -> Option<Duration> {
+        let is_party = self.party().is_some_and(|party| !party.is_own_mirror());
+        let may_wait = !self.greeting_due && (1..FULL_PACKET_BYTES).contains(&self.queue.bytes());
+        (is_party && may_wait).then(|| self.last_progress + linger)
     }
 
     /// Whether its queue is long enough to delay what joins it.
