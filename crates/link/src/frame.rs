@@ -122,6 +122,8 @@ pub enum Frame {
     /// When the party's token stops working, in milliseconds since 1970.
     #[n(18)]
     TokenExpires(#[n(0)] u64),
+    #[n(19)]
+    InLine,
 }
 
 /// What a node says of itself.
@@ -207,6 +209,7 @@ impl Frame {
             Self::Deliver { from, head, data } => {
                 LinkEvent::Delivery(Delivery { from, head, data })
             }
+            Self::InLine => LinkEvent::InLine,
             Self::GoAhead => LinkEvent::GoAhead,
             Self::Absent(address) => LinkEvent::Absent(address),
             Self::Keys(keys) => LinkEvent::Keys(keys),

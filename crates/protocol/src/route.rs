@@ -90,6 +90,8 @@ pub enum LinkEvent {
     Keys(PublicKeys),
     /// Nobody serves this address just now.
     Absent(Address),
+    /// The backlog has a place in the node's line.
+    InLine,
     /// The backlog may be sent.
     GoAhead,
 }

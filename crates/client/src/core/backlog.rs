@@ -8,9 +8,11 @@ use std::{collections::BTreeSet, time::Duration};
 const LONGEST_HOLD: Duration = Duration::from_secs(300);
 /// Whoever asked a moment ago is probably still watching, and is held for less.
 const HOLD_PER_WAIT: u32 = 8;
-/// In case the question or the go-ahead was lost. Jitter may halve it.
+/// In case the question or its answer was lost. Jitter may halve it.
 const FIRST_REPEAT: Duration = Duration::from_millis(600);
 const LONGEST_REPEAT: Duration = Duration::from_secs(2);
+/// The node sends its go-ahead twice, so this is only for when both are lost.
+const REPEAT_IN_LINE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -47,6 +49,10 @@ impl Backlog {
     pub fn reconnected(&mut self) {
         (self.ask_at, self.attempts, self.has_place) = (Duration::ZERO, 0, false);
         self.awaited.clear();
+    }
+
+    pub fn handle_in_line(&mut self, now: Duration) {
+        self.ask_at = now + REPEAT_IN_LINE;
     }
 
     pub fn holds(&self, worker: Address) -> bool {

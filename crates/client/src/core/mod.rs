@@ -274,6 +274,7 @@ impl Core {
                 self.link_is_up = false;
                 self.lost_at.get_or_insert(now.tick);
             }
+            LinkEvent::InLine => self.backlog.handle_in_line(now.tick),
             LinkEvent::GoAhead => self.active.extend(self.backlog.release()),
             LinkEvent::Absent(worker) => {
                 if let Some(peer) = self.peers.get_mut(worker) {

@@ -77,3 +77,15 @@ fn a_cancel_from_during_the_outage_does_not_wait() {
     pair.run(1);
     assert!(pair.received.contains(&ClientMessage::CancelId(job)));
 }
+
+#[test]
+fn a_backlog_that_has_its_place_seldom_asks_again() {
+    let (mut pair, _) = after_outage(1, 1200);
+    pair.run(1);
+    pair.core.handle_link(&LinkEvent::InLine, pair.now);
+    pair.backlogs.clear();
+    pair.run(9);
+    assert!(pair.backlogs.is_empty());
+    pair.run(2);
+    assert_eq!(pair.backlogs.first(), Some(&14));
+}

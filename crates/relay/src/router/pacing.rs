@@ -8,6 +8,7 @@ use super::{
     ConnectionId,
     connections::{Connection, Connections},
 };
+use sealrun_link::frame::Frame;
 use sealrun_protocol::Now;
 use std::{collections::BTreeMap, time::Duration};
 
@@ -74,7 +75,7 @@ impl Pacer {
             Some(_) => connections.wake_with(id, Connection::go_ahead),
         }
         // The party takes silence after anything that it sends for a frozen node.
-        connections.pong(id);
+        connections.hint(id, Frame::InLine, now);
         self.release(connections, now);
     }
 

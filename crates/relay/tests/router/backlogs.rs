@@ -131,10 +131,29 @@ fn the_end_of_a_long_line_is_sent_to_a_node_that_has_none() {
         let clients = line_up(&mut net, 10, 1000);
         net.run(TICK);
         let advice: Vec<_> = clients.iter().map(|&it| last_advice(&mut net, it)).collect();
-        assert_eq!(advice[..8], [Some(false); 8], "under way, or within a window of it");
-        assert_eq!(advice[8..], [Some(!other_has_line); 2]);
+        assert_eq!(advice[..8], [None; 8], "under way, or within a window of it");
+        assert_eq!(advice[8..], [(!other_has_line).then_some(true); 2]);
         net.run(SECOND * 2);
         let withdrawn = (!other_has_line).then_some(false);
         assert_eq!(last_advice(&mut net, clients[9]), withdrawn, "it stayed, and has had its turn");
     }
+}
+
+#[test]
+fn only_a_busy_node_lets_messages_wait_for_each_other() {
+    let mut net = Net::new(1);
+    let (worker, client) = (net.serve(0, 0, Lane::Control), net.client(0));
+    let mut linger_after = |datagrams| {
+        for _ in 0..10 {
+            (0..datagrams).for_each(|_| net.send(client, Route::control(address(0)), vec![0]));
+            net.events(worker);
+            net.run(TICK);
+        }
+        net.send(client, Route::control(address(0)), vec![0]);
+        let now = net.now;
+        net.router(0).lingers_until(worker.1, now).map(|until| until - now.tick)
+    };
+    let [quiet, busy, flooded] = [200, 1000, 5000].map(&mut linger_after);
+    assert_eq!(quiet, None);
+    assert!(None < busy && busy < flooded && flooded <= Some(TICK), "{busy:?} {flooded:?}");
 }

@@ -42,7 +42,7 @@ pub struct Connection {
     /// The end of the handshake, kept in case it is asked for again.
     greeting: Option<Message>,
     greeting_due: bool,
-    go_ahead_due: bool,
+    go_aheads_due: u8,
     /// It is told that this node is draining, until its go-ahead.
     is_redirected: bool,
     is_straggler: bool,
@@ -109,7 +109,7 @@ impl Connection {
             greeting,
             greeting_due: true,
             pong_due: None,
-            go_ahead_due: false,
+            go_aheads_due: 0,
             is_redirected: false,
             awake: false,
             last_heard: now.tick,
@@ -155,7 +155,8 @@ impl Connection {
     /// Until when a party's messages should wait for others. A welcome never does.
     pub fn lingers_until(&self, linger: Duration) -> Option<Duration> {
         let is_party = self.party().is_some_and(|party| !party.is_own_mirror());
-        let may_wait = !self.greeting_due && (1..FULL_PACKET_BYTES).contains(&self.queue.bytes());
+        let is_urgent = self.greeting_due || self.go_aheads_due > 0;
+        let may_wait = !is_urgent && (1..FULL_PACKET_BYTES).contains(&self.queue.bytes());
         (is_party && may_wait).then(|| self.last_progress + linger)
     }
 
@@ -197,8 +198,9 @@ impl Connection {
         self.pong_due = Some(id);
     }
 
+    /// Said twice, in one packet, since a party that is in line seldom asks again.
     pub fn go_ahead(&mut self) {
-        self.go_ahead_due = true;
+        self.go_aheads_due = 2;
         self.set_redirected(false);
     }
 
@@ -218,7 +220,10 @@ impl Connection {
             return self.greeting.clone();
         }
         match &mut self.kind {
-            Kind::Party(_) if std::mem::take(&mut self.go_ahead_due) => Some(Frame::GoAhead.into()),
+            Kind::Party(_) if self.go_aheads_due > 0 => {
+                self.go_aheads_due -= 1;
+                Some(Frame::GoAhead.into())
+            }
             Kind::Party(_) => {
                 let id = self.pong_due.take()?;
                 self.told_patience = Duration::from_millis(status.patience_ms.into());
