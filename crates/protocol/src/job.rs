@@ -152,6 +152,9 @@ pub struct Outcome {
     /// The most bytes of logs and files that this may hold, if the task left more.
     #[n(9)]
     pub limit: Option<u64>,
+    /// The mirrors that had its blob when this was signed. Copies move, so it is only a hint.
+    #[n(10)]
+    pub holders: Option<Vec<Address>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -253,7 +256,7 @@ impl Outcome {
     /// With no exit code, note or output.
     pub fn new(state: State, started: Option<bool>) -> Self {
         let (exit_code, note, output, definition, key_scope, excerpt) = Default::default();
-        let (kept, limit) = (None, None);
+        let (kept, limit, holders) = Default::default();
         Self {
             state,
             started,
@@ -265,6 +268,7 @@ impl Outcome {
             excerpt,
             kept,
             limit,
+            holders,
         }
     }
 

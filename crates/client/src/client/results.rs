@@ -135,7 +135,12 @@ impl Client {
     }
 
     pub(super) fn sources(&self, job: &Job) -> Sources {
-        let worker = job.worker_address;
-        Sources { worker, mirrors: self.state().core.book().mirrors_of(worker) }
+        let (worker, state) = (job.worker_address, self.state());
+        let book = state.core.book();
+        let holders = match book.job(job.job).and_then(|entry| entry.verdict()) {
+            Some(Verdict::Ended(outcome)) => outcome.holders.clone().unwrap_or_default(),
+            _ => Vec::new(),
+        };
+        Sources { worker, mirrors: book.mirrors_of(worker), holders }
     }
 }

@@ -48,6 +48,8 @@ pub struct Transfers(Arc<Inner>);
 pub struct Sources {
     pub worker: Address,
     pub mirrors: Vec<Address>,
+    /// Those that the outcome names. The others are then asked only for what these do not give.
+    pub holders: Vec<Address>,
 }
 
 /// In bytes.
@@ -229,7 +231,10 @@ impl Transfers {
 
     fn fetch(&self, blob: &Blob, from: &Sources) -> Fetch {
         let mut fetch = Fetch::new(&self.0.exchange, from.worker, blob.id, blob.len);
-        from.mirrors.iter().for_each(|&mirror| fetch.add_source(mirror, false));
+        let is_named = from.mirrors.iter().any(|mirror| from.holders.contains(mirror));
+        for mirror in &from.mirrors {
+            fetch.add_source(*mirror, is_named && !from.holders.contains(mirror));
+        }
         fetch.add_source(from.worker, true);
         (fetch.gives_up, fetch.inbox) = (true, Some(self.0.inbox.clone()));
         fetch

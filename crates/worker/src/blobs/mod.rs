@@ -29,10 +29,14 @@ use sealrun_protocol::{Address, BlobId, JobId};
 pub enum Purpose {
     Inputs(JobId),
     Result(JobId),
+    /// A result whose outcome is signed. Nothing waits for it, so it gets no answer.
+    Retained,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum BlobEvent {
+    /// These mirrors have a job's result. `Kept` follows.
+    Holders(JobId, Vec<Address>),
     /// The blob is synced on a quorum of the mirrors.
     Kept(Purpose),
     /// Neither this disk nor the mirrors have the blob, or it does not match its own hashes.
@@ -47,7 +51,7 @@ pub enum BlobEvent {
     Received(BlobId, u64),
     /// The sweep has found an upload that no request names, with this many bytes. It stays.
     Parked(BlobId, u64),
-    /// Each of these mirrors has every blob. It follows the sweep, and each later change of mirrors.
+    /// These mirrors hold every blob between them. It follows the sweep, and each later change of mirrors.
     Mirrored(Vec<Address>),
     /// A mirror has these, and the manager does not. They may be another copy's of this worker.
     Strays(Vec<BlobId>),

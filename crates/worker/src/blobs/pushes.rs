@@ -44,6 +44,14 @@ impl Pushes {
         self.awaited.retain(|it| it.blob != blob);
     }
 
+    /// The node of the client that waits for it.
+    pub fn node_of(&self, blob: BlobId) -> Option<u64> {
+        match self.awaited.iter().find(|it| it.blob == blob)?.client {
+            Route::Back { node, .. } | Route::Part { node, .. } => Some(node),
+            Route::Service { .. } => None,
+        }
+    }
+
     /// Who else gets this run, which is about to leave, of a blob with `count` pieces.
     pub fn take(
         &mut self,

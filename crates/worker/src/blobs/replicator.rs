@@ -1,16 +1,16 @@
-//! Decides what to send to which mirrors, so that each holds every blob.
+//! Decides what to send to which mirrors, so that a quorum of them holds each blob.
 //!
-//! A piece goes to all the mirrors that want it in one datagram, and so crosses the uplink once.
-//! The smallest blob goes first, at the pace of the faster half. A mirror that falls well behind
-//! the quorum is skipped, and gets what it missed as soon as it has caught up.
+//! A piece goes to all its [`holders`] in one datagram, and so crosses the uplink once. The
+//! smallest blob goes first.
 
+mod holders;
 mod mirror;
 
 use super::pushes::Pushes;
 use mirror::Mirror;
 use sealrun_protocol::{Address, BlobId, blob::RUN_PIECES, quorum, route::Route};
 use sealrun_transfer::{
-    pieces::{Pieces, covers, pieces, subtract},
+    pieces::{Pieces, covers},
     window::stamp,
     wire::{Item, Order, Readers, Report, Retention},
 };
@@ -32,6 +32,11 @@ pub struct Replicator {
     pub pushes: Pushes,
     /// How many blobs have been tracked.
     arrivals: u64,
+    map: holders::Map,
+    /// Blobs that a quorum is not known to hold.
+    short: BTreeSet<BlobId>,
+    /// Blobs whose holders are to be chosen afresh.
+    to_place: BTreeSet<BlobId>,
 }
 
 /// Steps must leave in the order that they were polled.
@@ -61,8 +66,6 @@ struct Rank {
 pub struct CopyStatus {
     /// A quorum has all of it.
     pub kept: bool,
-    /// Every mirror has all of it.
-    pub everywhere: bool,
     /// So many mirrors have no room that no quorum can take it.
     pub refused: bool,
     /// The mirrors that have answered, and this disk, have each piece between them.
@@ -77,11 +80,20 @@ struct Tracked {
     readers: Option<Readers>,
     rank: Rank,
     local: Pieces,
+    /// A job waits for it.
+    is_awaited: bool,
+    /// The mirrors that are being filled, and those that were replaced for their pace.
+    chosen: Vec<Address>,
+    too_slow: Vec<Address>,
 }
 
 impl Replicator {
     pub fn mirrors(&self) -> impl Iterator<Item = Address> {
         self.mirrors.iter().map(|mirror| mirror.address)
+    }
+
+    fn members(&self) -> impl Iterator<Item = &Mirror> {
+        self.mirrors.iter().filter(|mirror| !mirror.former)
     }
 
     pub fn set_mirrors(&mut self, members: &[Address], former: &[Address], now: Duration) {
@@ -106,6 +118,7 @@ impl Replicator {
                 self.mirrors.push(Mirror::new(address, former, questions, now));
             }
         }
+        self.to_place.extend(self.blobs.keys());
     }
 
     /// Mirrors that have not answered for so long that their session may be to blame.
@@ -123,11 +136,21 @@ impl Replicator {
         self.arrivals += 1;
         let known = self.blobs.get(&blob).map(|tracked| tracked.rank);
         let rank = known.unwrap_or(Rank { count, arrival: self.arrivals, blob });
-        self.blobs.insert(blob, Tracked { item, readers: None, rank, local: Pieces::new() });
+        let (readers, local, chosen, too_slow) = Default::default();
+        let tracked = Tracked { item, readers, rank, local, is_awaited: new, chosen, too_slow };
+        self.blobs.insert(blob, tracked);
+        self.to_place.insert(blob);
         if new {
-            self.mirrors.iter_mut().for_each(|mirror| mirror.set_unsent(rank, pieces(0..count)));
+            self.mirrors.iter_mut().for_each(|it| _ = it.copies.insert(blob, Pieces::new()));
         } else {
             self.survey(blob, now);
+        }
+    }
+
+    pub fn set_awaited(&mut self, blob: BlobId, is_awaited: bool) {
+        if let Some(tracked) = self.blobs.get_mut(&blob).filter(|it| it.is_awaited != is_awaited) {
+            tracked.is_awaited = is_awaited;
+            self.to_place.insert(blob);
         }
     }
 
@@ -140,11 +163,10 @@ impl Replicator {
 
     /// Each mirror that may have any of the blob is told until it confirms.
     pub fn set_readers(&mut self, blob: BlobId, new: Readers, now: Duration) {
-        let Some(Tracked { item, readers, rank, .. }) = self.blobs.get_mut(&blob) else { return };
+        let Some(Tracked { item, readers, .. }) = self.blobs.get_mut(&blob) else { return };
         if readers.as_ref() != Some(&new) {
             (item.readers, *readers) = (Some(new.digest()), Some(new));
-            let all = 0..item.count;
-            let told = self.mirrors.iter_mut().filter(|mirror| !mirror.wants(*rank, &all));
+            let told = self.mirrors.iter_mut().filter(|mirror| mirror.may_hold(blob));
             told.for_each(|mirror| mirror.ask([blob], now));
         }
     }
@@ -162,6 +184,8 @@ impl Replicator {
     /// Has the mirrors drop a blob, tracked or not.
     pub fn forget(&mut self, blob: BlobId, now: Duration) {
         self.pushes.remove(blob);
+        self.short.remove(&blob);
+        self.to_place.remove(&blob);
         let tracked = self.blobs.remove(&blob);
         for mirror in &mut self.mirrors {
             mirror.copies.remove(&blob);
@@ -182,6 +206,7 @@ impl Replicator {
         for mirror in &mut self.mirrors {
             if restarted == Some(mirror.address) {
                 mirror.copies.clear();
+                self.to_place.extend(self.blobs.keys());
                 mirror.ask(self.blobs.keys().copied(), now);
                 mirror.list(BlobId::default(), now);
             }
@@ -189,6 +214,10 @@ impl Replicator {
                 mirror.window.handle_reset(now);
             }
         }
+    }
+
+    pub fn handle_absent(&mut self, address: Address) {
+        self.mirrors.iter_mut().for_each(|mirror| mirror.absent |= mirror.address == address);
     }
 
     /// Returns the blobs that it lists, and that are not tracked.
@@ -199,10 +228,11 @@ impl Replicator {
         // A report that was overtaken can add to what is known, but not take from it.
         let is_latest = report.stamp > mirror.latest_stamp;
         mirror.latest_stamp = mirror.latest_stamp.max(report.stamp);
+        (mirror.probed, mirror.absent) = (None, false);
         let mut answered = false;
         for holding in &report.holdings {
             let (blob, held) = (holding.blob, holding.pieces.pieces());
-            let Some(Tracked { item, rank, .. }) = self.blobs.get(&blob) else {
+            let Some(Tracked { item, .. }) = self.blobs.get(&blob) else {
                 answered |= held.is_empty() && mirror.questions.remove(&blob);
                 continue;
             };
@@ -212,16 +242,11 @@ impl Replicator {
                 copy.clear();
             }
             copy.extend(held);
-            let mut unsent = pieces(0..if holding.full { 0 } else { item.count });
-            subtract(&mut unsent, copy);
-            for (_, piece) in mirror.window.in_flight().filter(|key| key.0 == blob) {
-                unsent.remove(piece..piece + 1);
-            }
-            mirror.set_unsent(*rank, unsent);
+            self.to_place.insert(blob);
             if !holding.full || mirror.former {
                 mirror.refused.remove(&blob);
             } else if mirror.refused.insert(blob) {
-                tracing::warn!(mirror = %from, %blob, "a mirror has no room for a blob");
+                tracing::debug!(mirror = %from, %blob, "a mirror has no room for a blob");
                 mirror.retry_at = now + FULL_PAUSE;
             }
         }
@@ -248,8 +273,7 @@ impl Replicator {
         let members = |test: &dyn Fn(&Mirror) -> bool| {
             self.mirrors.iter().filter(|m| !m.former && test(m)).count()
         };
-        let is_whole =
-            |m: &Mirror| m.copies.get(&blob).is_some_and(|copy| covers(copy, 0..item.count));
+        let is_whole = |m: &Mirror| m.has_all(blob, item.count);
         let has_answered = |m: &Mirror| !m.questions.contains(&blob);
         let former_answered = self.mirrors.iter().filter(|m| m.former).all(has_answered);
         let (all, answered) = (members(&|_| true), members(&has_answered));
@@ -258,7 +282,6 @@ impl Replicator {
         let quorum = quorum::size(all);
         CopyStatus {
             kept: members(&is_whole) >= quorum,
-            everywhere: members(&is_whole) == all,
             refused: all > 0 && members(&|m| !m.refused.contains(&blob)) < quorum,
             recoverable: covers(&anywhere, 0..item.count),
             quorum_answered: former_answered && answered >= quorum,
@@ -269,13 +292,14 @@ impl Replicator {
     pub fn poll_step(&mut self, now: Duration) -> Option<Step> {
         self.mirrors
             .retain(|m| !(m.retired && (m.questions.is_empty() || m.window.is_unresponsive())));
+        for mirror in &mut self.mirrors {
+            while let Some((blob, _)) = mirror.window.poll_lost(now) {
+                self.to_place.extend(self.blobs.contains_key(&blob).then_some(blob));
+            }
+        }
+        self.place_blobs(now);
         let mut orders = Vec::new();
         for mirror in &mut self.mirrors {
-            while let Some((blob, piece)) = mirror.window.poll_lost(now) {
-                if let Some(tracked) = self.blobs.get(&blob) {
-                    mirror.unsent.entry(tracked.rank).or_default().insert(piece..piece + 1);
-                }
-            }
             if !mirror.refused.is_empty() && now >= mirror.retry_at {
                 mirror.retry_at = now + FULL_PAUSE;
                 mirror.ask(mirror.refused.clone(), now);
@@ -283,17 +307,19 @@ impl Replicator {
             if orders.len() < ORDERS_IN_A_DATAGRAM
                 && mirror.window.poll_probe(mirror.wants_answer(), now)
             {
+                mirror.probed.get_or_insert(stamp(now));
                 orders.push((mirror.address, mirror.probe(&self.blobs, now)));
             }
         }
         if !orders.is_empty() {
             return Some(Step::Probe(orders));
         }
-        let choices = self.mirrors.iter().filter_map(|mirror| self.choose(mirror, now));
+        let choices = self.mirrors.iter().filter_map(|mirror| self.choose(mirror));
         let (rank, run) = choices.min_by_key(|(rank, run)| (*rank, run.start))?;
         let Tracked { item, readers, .. } = &self.blobs[&rank.blob];
         let (item, readers, mut to) = (*item, readers.clone(), Vec::new());
-        for mirror in self.mirrors.iter_mut().filter(|m| m.wants(rank, &run) && m.keeps_up(now)) {
+        let can_take = |m: &Mirror| m.window.room() > 0 || m.counts();
+        for mirror in self.mirrors.iter_mut().filter(|m| m.wants(rank, &run) && can_take(m)) {
             let mut unsent = mirror.unsent.remove(&rank).unwrap_or_default();
             unsent.remove(run.clone());
             mirror.set_unsent(rank, unsent);
@@ -306,37 +332,31 @@ impl Replicator {
 
     pub fn poll_timeout(&self) -> Option<Duration> {
         let retry = |mirror: &Mirror| (!mirror.refused.is_empty()).then_some(mirror.retry_at);
-        let timeouts = |m: &Mirror| [m.window.poll_timeout(m.wants_answer()), retry(m)];
+        let timeouts =
+            |m: &Mirror| [m.window.poll_timeout(m.wants_answer()), retry(m), m.judge_at()];
         self.mirrors.iter().flat_map(timeouts).flatten().min()
     }
 
-    /// The next run for a mirror with room, if half of those who want it have room too.
-    fn choose(&self, mirror: &Mirror, now: Duration) -> Option<(Rank, Range<u32>)> {
+    /// The next run for a mirror with room, unless another holder lags too far to share it.
+    fn choose(&self, mirror: &Mirror) -> Option<(Rank, Range<u32>)> {
         let room = RUN_PIECES.min(mirror.window.room() as u32);
-        if room == 0 || !mirror.keeps_up(now) {
+        if room == 0 {
             return None;
         }
         mirror.unsent.iter().find_map(|(&rank, unsent)| {
             let first = unsent.intersection(&self.blobs.get(&rank.blob)?.local).next()?;
             let run = first.start..first.end.min(first.start + room);
-            let (mut wanting, mut ready) = (0, 0);
-            for other in self.mirrors.iter().filter(|m| m.wants(rank, &run) && m.keeps_up(now)) {
-                wanting += 1;
-                ready += usize::from(other.window.room() > 0);
-            }
-            (ready * 2 >= wanting).then_some((rank, run))
+            let mut sharing = self.mirrors.iter().filter(|m| m.wants(rank, &run) && m.counts());
+            sharing.all(Mirror::has_slack).then_some((rank, run))
         })
     }
 
-    /// Slowness is judged against the quorum, since a thin uplink makes all mirrors slow alike.
+    /// Slowness is judged against another member, since a thin uplink makes all mirrors slow alike.
     fn note_stragglers(&mut self, now: Duration) {
-        let members = self.mirrors.iter().filter(|mirror| !mirror.former);
-        let Some(quorum) = quorum::reached(members.map(|mirror| mirror.latest_stamp)) else {
-            return;
-        };
+        let Some(latest) = self.members().map(|mirror| mirror.latest_stamp).max() else { return };
         for mirror in &mut self.mirrors {
             let still = mirror.behind.filter(|&(stamp, _)| mirror.owes(stamp));
-            mirror.behind = still.or(mirror.owes(quorum).then_some((quorum, now)));
+            mirror.behind = still.or(mirror.owes(latest).then_some((latest, now)));
         }
     }
 }

@@ -62,7 +62,12 @@ impl<D: Disk> Worker<D> {
             &BlobEvent::Lost(Purpose::Inputs(job)) if is_uploading(job) => {
                 self.upload_ended(job, Inputs::Bad)
             }
-            BlobEvent::Kept(_) | BlobEvent::Lost(_) => Ok(()),
+            BlobEvent::Holders(job, holders) if has_exited(job) => {
+                let outcome = self.scheduler.job_mut(*job).outcome_mut().expect("it has exited");
+                outcome.holders = Some(holders.clone());
+                Ok(())
+            }
+            BlobEvent::Kept(_) | BlobEvent::Lost(_) | BlobEvent::Holders(..) => Ok(()),
             &BlobEvent::Received(blob, bytes) => {
                 self.uploads.note_received(blob, bytes, now.tick);
                 Ok(())

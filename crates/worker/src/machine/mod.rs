@@ -209,6 +209,9 @@ impl<D: Disk> Worker<D> {
                 self.publish_keys();
             }
             LinkEvent::Down(_) => self.unlisted = false,
+            LinkEvent::Mirrors(nodes) => {
+                self.effects.push_back(Effect::Blobs(crate::blobs::Call::SetNodes(nodes.clone())));
+            }
             LinkEvent::Keys(keys) if keys == self.identity.public() => self.unlisted = false,
             LinkEvent::Keys(keys) => self.introduce(keys),
             _ => {}

@@ -70,7 +70,7 @@ impl<D: Disk> Worker<D> {
             if let Verdict::Ended(Outcome { output: Some(Payload::Blob(blob)), .. }) =
                 self.last_verdict(job, self.state.jobs[&job])?.verdict
             {
-                self.effects.push_back(Effect::Keep(Purpose::Result(job), blob));
+                self.effects.push_back(Effect::Keep(Purpose::Retained, blob));
             }
         }
         for effect in &self.effects {

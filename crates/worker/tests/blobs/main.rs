@@ -37,7 +37,12 @@ async fn spliced_corrupted_truncated_and_reordered_pieces_are_never_accepted() {
     let blob = world.mirrored(20 * MIB).await;
     world.download(&blob, 20 * MIB).await;
     let original = fs::read(world.copy(None, &blob)).unwrap();
-    assert!((0..3).all(|n| fs::read(world.copy(Some(n), &blob)).unwrap() == original));
+    assert!(
+        world
+            .holders(&blob)
+            .into_iter()
+            .all(|n| fs::read(world.copy(Some(n), &blob)).unwrap() == original)
+    );
 }
 
 #[tokio::test]
@@ -167,15 +172,16 @@ async fn two_downloads_into_one_folder_both_succeed() {
 }
 
 #[tokio::test]
-async fn a_frozen_mirror_is_passed_over_and_filled_later_as_is_a_new_one() {
+async fn a_frozen_mirror_is_passed_over_and_a_lost_copy_is_made_again() {
     let mut world = World::new();
     world.net.state().frozen.insert(world.mirror(0));
     let blob = world.packed(9 * MIB).await;
     assert_eq!(world.event().await, Kept(RESULT));
     world.download(&blob, 9 * MIB).await;
     world.net.state().frozen.clear();
+    assert_eq!(world.holders(&blob), [1, 2]);
     world.restart_mirror(1, true);
-    until(|| (0..3).all(|mirror| world.copy(Some(mirror), &blob).exists())).await;
+    until(|| world.holders(&blob).len() == 2).await;
 }
 
 #[tokio::test]
@@ -212,7 +218,8 @@ async fn rot_in_every_copy_is_repaired_from_the_others() {
     let mut world = World::new();
     let blob = world.mirrored(12 * MIB).await;
     let original = fs::read(world.copy(None, &blob)).unwrap();
-    (0..3).for_each(|mirror| rot(&world.copy(Some(mirror), &blob), 2 * MIB));
+    let holders = world.holders(&blob);
+    holders.iter().for_each(|&mirror| rot(&world.copy(Some(mirror), &blob), 2 * MIB));
     rot(&world.copy(None, &blob), 9 * MIB);
     // Reading finds the damage: the download on the mirrors, and the unpacking on the worker.
     world.download(&blob, 12 * MIB).await;
@@ -223,7 +230,7 @@ async fn rot_in_every_copy_is_repaired_from_the_others() {
     }));
     assert_eq!(world.event().await, Unpacked { job: JOB, result: Ok(()) });
     let is_mended = |copy| fs::read(world.copy(copy, &blob)).is_ok_and(|bytes| bytes == original);
-    until(|| [None, Some(0), Some(1), Some(2)].into_iter().all(is_mended)).await;
+    until(|| holders.iter().copied().map(Some).chain([None]).all(is_mended)).await;
 }
 
 #[tokio::test]
@@ -252,7 +259,7 @@ async fn forgetting_and_sweeping_delete_every_copy_of_just_those_blobs() {
     world.store.call(Call::Forget(blobs[1].id));
     let copies = |blob| [None, Some(0), Some(1), Some(2)].map(|at| world.copy(at, blob).exists());
     until(|| blobs[1..].iter().all(|blob| copies(blob) == [false; 4])).await;
-    assert_eq!(copies(&blobs[0]), [true; 4]);
+    assert!(copies(&blobs[0])[0] && world.holders(&blobs[0]).len() == 2);
 }
 
 #[tokio::test]
@@ -268,23 +275,23 @@ async fn a_download_of_what_every_source_lacks_fails() {
 }
 
 #[tokio::test]
-async fn a_full_mirror_drops_only_what_its_worker_gives_up() {
+async fn a_full_mirror_is_passed_over_and_drops_only_what_its_worker_gives_up() {
     let mut world = World::with_servers(|config| config.quota_bytes = 10 * MIB as u64);
-    let (first, second) = (world.mirrored(4 * MIB).await, world.mirrored(4 * MIB).await);
-    world.store.call(Call::Delivered(first.id));
-    let third = world.packed(4 * MIB).await;
-    world.download(&third, 4 * MIB).await;
+    let mut blobs = vec![world.mirrored(6 * MIB).await];
+    blobs.push(world.mirrored(3 * MIB).await);
+    world.store.call(Call::Delivered(blobs[0].id));
+    let third = world.packed(6 * MIB).await;
+    world.download(&third, 6 * MIB).await;
     assert_eq!(world.event().await, Full(true));
     assert!(world.events.is_empty(), "it waits");
-    world.store.call(Call::Forget(second.id));
+    assert!(blobs.iter().all(|blob| world.holders(blob).len() == 2));
+    world.store.call(Call::Forget(blobs[0].id));
     let events = [world.event().await, world.event().await];
     assert!(events.contains(&Kept(RESULT)) && events.contains(&Full(false)), "{events:?}");
-    until(|| (0..3).all(|mirror| world.copy(Some(mirror), &third).exists())).await;
-    for mirror in 0..3 {
-        assert!(world.copy(Some(mirror), &first).exists());
-        assert!(!world.copy(Some(mirror), &second).exists());
-        assert!(world.mirrors[mirror].server.usage()[0].1 <= 10 * MIB as u64);
-    }
+    assert_eq!([&blobs[1], &third].map(|blob| world.holders(blob).len()), [2, 2]);
+    until(|| world.holders(&blobs[0]).is_empty()).await;
+    let mut usage = world.mirrors.iter().flat_map(|mirror| mirror.server.usage());
+    assert!(usage.all(|(_, bytes)| bytes <= 10 * MIB as u64));
 }
 
 #[tokio::test]
@@ -311,16 +318,17 @@ async fn a_disk_lost_just_after_a_move_is_refilled_from_the_former_mirrors() {
     assert_eq!(world.event().await, Mirrored(world.sources().mirrors));
     let former = world.retire_former_mirrors();
     until(|| former.iter().all(|mirror| mirror.server.usage().is_empty())).await;
-    assert!((0..3).all(|mirror| world.copy(Some(mirror), &blob).exists()));
+    assert_eq!(world.holders(&blob).len(), 2);
 }
 
 #[tokio::test]
 async fn a_mirror_that_was_rolled_back_is_refilled_unasked() {
     let mut world = World::new();
     let blob = world.mirrored(MIB).await;
-    fs::remove_file(world.copy(Some(0), &blob)).unwrap();
-    world.restart_mirror(0, false);
-    until(|| world.copy(Some(0), &blob).exists()).await;
+    let holder = world.holders(&blob)[0];
+    fs::remove_file(world.copy(Some(holder), &blob)).unwrap();
+    world.restart_mirror(holder, false);
+    until(|| world.holders(&blob).len() == 2).await;
 }
 
 fn spool(world: &World, len: usize) -> Blob {

@@ -12,7 +12,7 @@ async fn a_replaced_reader_gets_nothing_even_after_the_mirrors_restart() {
     let heir = Address([7; 32]);
     world.store.call(Call::SetReaders(blob.id, vec![heir]));
     let noted = |mirror| world.copy(Some(mirror), &blob).with_extension(format!("for.{heir}"));
-    until(|| (0..3).all(|mirror| noted(mirror).exists())).await;
+    until(|| world.holders(&blob).into_iter().all(|mirror| noted(mirror).exists())).await;
     (0..3).for_each(|mirror| world.restart_mirror(mirror, false));
 
     let (client, sources, dir) = (world.client(), world.sources(), world.path("got"));
@@ -53,7 +53,9 @@ async fn mirrors_serve_the_last_of_many_readers_until_it_is_removed() {
             let name = format!("for.{}", Address([first; 32]));
             world.copy(Some(mirror), blob).with_extension(name).exists()
         };
-        (0..3).all(|mirror| noted(mirror, &blobs[0], 1) && noted(mirror, &blobs[1], 2))
+        let is_noted =
+            |(blob, first)| world.holders(blob).into_iter().all(|it| noted(it, blob, first));
+        blobs.iter().zip([1, 2]).all(is_noted)
     })
     .await;
     world.net.state().frozen.insert(world.worker.address());
@@ -64,7 +66,8 @@ async fn mirrors_serve_the_last_of_many_readers_until_it_is_removed() {
     world.store.call(Call::SetReaders(blobs[0].id, group(1)[..255].into()));
     let name = format!("for.{}", Address([1; 32]));
     let others = |mirror| std::fs::read(world.copy(Some(mirror), &blobs[0]).with_extension(&name));
-    until(|| (0..3).all(|mirror| others(mirror).is_ok_and(|it| it.len() == 254 * 32))).await;
+    let is_removed = |mirror| others(mirror).is_ok_and(|it| it.len() == 254 * 32);
+    until(|| world.holders(&blobs[0]).into_iter().all(is_removed)).await;
     let (client, sources, dir) = (world.client(), world.sources(), world.path("denied"));
     let denied = within(client.download(&blobs[0], &sources, &dir, drop)).await;
     assert!(matches!(denied, Err(Error::Nowhere)), "{denied:?}");

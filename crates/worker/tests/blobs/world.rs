@@ -39,6 +39,8 @@ pub struct World {
     pub waiting: Option<Route>,
     /// Of new results.
     pub readers: Vec<Address>,
+    /// The holders of the last result, as its outcome would name them.
+    pub named: Vec<Address>,
     former: Vec<Mirror>,
     pub configure: fn(&mut BlobServerConfig),
     dir: TempDir,
@@ -96,6 +98,7 @@ impl World {
             preview: None,
             waiting: None,
             readers: vec![user().address()],
+            named: Vec::new(),
             former: Vec::new(),
             configure,
             dir,
@@ -117,6 +120,11 @@ impl World {
     pub fn copy(&self, mirror: Option<usize>, blob: &Blob) -> PathBuf {
         let on_mirror = |index| format!("{}/{}", self.mirror(index), self.worker.address());
         self.path(&mirror.map_or("store".into(), on_mirror)).join(blob.id.to_string())
+    }
+
+    /// The mirrors that have all of it.
+    pub fn holders(&self, blob: &Blob) -> Vec<usize> {
+        (0..3).filter(|&mirror| self.copy(Some(mirror), blob).exists()).collect()
     }
 
     pub fn sent(&self, party: Option<Address>) -> usize {
@@ -158,7 +166,11 @@ impl World {
     }
 
     pub fn sources(&self) -> Sources {
-        Sources { worker: self.worker.address(), mirrors: (0..3).map(|n| self.mirror(n)).collect() }
+        Sources {
+            worker: self.worker.address(),
+            mirrors: (0..3).map(|n| self.mirror(n)).collect(),
+            holders: self.named.clone(),
+        }
     }
 
     /// The next one that is not an upload's progress.
@@ -166,6 +178,7 @@ impl World {
         loop {
             match within(self.events.recv()).await.unwrap() {
                 BlobEvent::Received(..) => {}
+                BlobEvent::Holders(_, holders) => self.named = holders,
                 event => return event,
             }
         }
@@ -201,11 +214,11 @@ impl World {
         blob
     }
 
-    /// The same, once it is on every mirror.
+    /// The same, once it is on two mirrors.
     pub async fn mirrored(&mut self, len: usize) -> Blob {
         let blob = self.packed(len).await;
         assert_eq!(self.event().await, BlobEvent::Kept(RESULT));
-        until(|| (0..3).all(|mirror| self.copy(Some(mirror), &blob).exists())).await;
+        assert!(self.holders(&blob).len() >= 2);
         blob
     }
 

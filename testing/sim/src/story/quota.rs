@@ -134,10 +134,10 @@ impl Lab {
         world.submit(0, vec![run]);
         world.run_for(Duration::from_secs(2))?;
         world.stop(Who::Copy(0), Stop::Kill);
-        let job = world.submit(1, vec![upload]);
+        let job = world.submit(0, vec![upload]);
         world.run_for(Duration::from_secs(10))?;
         let is_running = world.status(0).is_some_and(|status| status.running > 0);
-        let entry = job.first().and_then(|&job| world.clients[1].book()?.job(job));
+        let entry = job.first().and_then(|&job| world.clients[0].book()?.job(job));
         if is_running && entry.is_some_and(|entry| entry.receipt.is_some()) {
             let what = "an upload took the room that a running job was promised".into();
             return Err(Violation { promise: Promise::Custody, what });

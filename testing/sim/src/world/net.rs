@@ -223,6 +223,9 @@ impl World {
         *self[who].wire(lane) = Some(wire);
         self.admit(node, wire, Party::new(address, serve, lane));
         self.handle_on(who, lane, LinkEvent::Up);
+        if let (Lane::Bulk, Some(id)) = (lane, self.nodes[node].id()) {
+            self.handle_on(who, lane, LinkEvent::Node(id));
+        }
     }
 
     /// Flips a bit, cuts the message short, or splices in a part of another.

@@ -95,6 +95,10 @@ impl Node {
         self.process.as_ref().is_some_and(|process| process.mirror.stats().may_lose_a_disk)
     }
 
+    pub(super) fn id(&self) -> Option<u64> {
+        Some(self.process.as_ref()?.router.member().node)
+    }
+
     pub(super) fn has(&self, wire: WireId) -> bool {
         self.connection(wire).is_some()
     }

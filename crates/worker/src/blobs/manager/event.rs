@@ -6,7 +6,7 @@ use sealrun_protocol::{
     Address, BlobId, JobId, PublicKeys,
     job::{Blob, Payload},
     policy::Readers,
-    route::{LinkCommand, Route},
+    route::{LinkCommand, MirrorInfo, Route},
 };
 use sealrun_transfer::{answer::Answer, download::Batch, pieces::Pieces, stored::Stored};
 use std::{collections::HashSet, path::PathBuf, sync::Arc};
@@ -16,7 +16,9 @@ use std::{collections::HashSet, path::PathBuf, sync::Arc};
 pub enum Call {
     /// The members, and those that have left the set. These are read from, and never written to.
     SetMirrors(Vec<PublicKeys>, Vec<PublicKeys>),
-    /// From now on the blob is kept whole on this disk and on the mirrors, new ones included. It
+    /// Where the relay says that its mirrors are, and which are up.
+    SetNodes(Vec<MirrorInfo>),
+    /// From now on the blob is kept whole on this disk and on a quorum of the mirrors. It
     /// is repeated after each start. Answer: `Kept` or `Lost`.
     Keep(Purpose, Blob),
     /// The same, for a blob that a client has yet to upload. Harmless to repeat. Whoever has the

@@ -23,7 +23,9 @@ impl Manager {
                 }
                 self.fills.handle(Arrival::Up, |_| true, now);
             }
+            LinkEvent::Node(node) => self.replicator.set_own_node(node),
             LinkEvent::Absent(address) => {
+                self.replicator.handle_absent(address);
                 self.fills.handle(Arrival::Absent(Route::bulk(address)), |_| true, now);
             }
             LinkEvent::Delivery(delivery) => match Envelope::decode(&delivery.head) {

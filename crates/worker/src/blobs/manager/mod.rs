@@ -202,6 +202,8 @@ impl Manager {
         }
         match call {
             Call::SetMirrors(members, former) => self.set_mirrors(members, former),
+            Call::SetNodes(nodes) => self.replicator.set_nodes(&nodes),
+            Call::Keep(Purpose::Retained, blob) => _ = self.adopt(blob, false),
             Call::Keep(purpose, blob) => self.keep(purpose, blob, false),
             Call::Expect(job, blob) => self.keep(Purpose::Inputs(job), blob, true),
             Call::Unpack(unpack) => match &unpack.payload {

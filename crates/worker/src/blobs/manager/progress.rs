@@ -1,6 +1,8 @@
 //! What a blob's state calls for: answering jobs, and filling the disk.
 
-use super::{BlobEvent, Call, Manager, Output, Unpack, not_unpacked, upkeep::REVIEW_EVERY};
+use super::{
+    BlobEvent, Call, Manager, Output, Purpose, Unpack, not_unpacked, upkeep::REVIEW_EVERY,
+};
 use bytes::Bytes;
 use sealrun_archive::Error;
 use sealrun_protocol::{BlobId, blob::Shape};
@@ -30,13 +32,20 @@ impl Manager {
         }
         let status = self.replicator.status(id);
         if status.kept && !entry.upload {
-            self.outputs.extend(entry.waiting.drain(..).map(BlobEvent::Kept).map(Output::Worker));
+            for purpose in entry.waiting.drain(..) {
+                if let Purpose::Result(job) = purpose {
+                    let holders = BlobEvent::Holders(job, self.replicator.holders(id));
+                    self.outputs.push_back(Output::Worker(holders));
+                }
+                self.outputs.push_back(Output::Worker(BlobEvent::Kept(purpose)));
+            }
         }
+        self.replicator.set_awaited(id, !entry.waiting.is_empty());
         match status.refused && !entry.is_input && !entry.waiting.is_empty() {
             true => self.refused.insert(id),
             false => self.refused.remove(&id),
         };
-        if let Some(unsettled) = self.unsettled.as_mut().filter(|_| status.everywhere) {
+        if let Some(unsettled) = self.unsettled.as_mut().filter(|_| status.kept) {
             unsettled.remove(&id);
         }
         let patience_over = entry.missed_at.is_some_and(|at| now >= at + REVIEW_EVERY);
@@ -167,6 +176,9 @@ impl Manager {
         }
         if self.said_full == self.refused.is_empty() {
             self.said_full ^= true;
+            if self.said_full {
+                tracing::warn!("the mirrors have no room for a result");
+            }
             self.emit(BlobEvent::Full(self.said_full));
         }
     }

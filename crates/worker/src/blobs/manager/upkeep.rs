@@ -1,6 +1,6 @@
 //! What the manager does unasked: it tries failed work again, and checks what the mirrors have.
 
-use super::{Entry, Manager, Operation, Output};
+use super::{Manager, Operation, Output};
 use sealrun_link::timing::backoff;
 use sealrun_protocol::BlobId;
 use std::time::Duration;
@@ -106,9 +106,10 @@ impl Manager {
             self.sessions.close(mirror);
             self.handle_restart(mirror);
         }
-        let is_awaited = |entry: &Entry| !entry.waiting.is_empty() || !entry.unpacks.is_empty();
+        // The others' answers show that a holder is silent, and not the line.
         let troubled = self.entries.iter().filter(|(id, entry)| {
-            entry.missed_at.is_some() && (is_awaited(entry) || self.fills.contains(**id))
+            let is_awaited = !entry.waiting.is_empty() || !entry.unpacks.is_empty();
+            !entry.upload && (is_awaited || self.fills.contains(**id))
         });
         for id in if audit { self.ids() } else { troubled.map(|(&id, _)| id).collect() } {
             self.go_on(id);

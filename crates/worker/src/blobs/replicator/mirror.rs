@@ -3,7 +3,7 @@
 use super::{Rank, Tracked};
 use sealrun_protocol::{Address, BlobId};
 use sealrun_transfer::{
-    pieces::{Pieces, covers},
+    pieces::{Pieces, covers, pieces, subtract},
     window::{Window, stamp},
     wire::{Item, MAX_ORDER_ITEMS, MAX_READERS, Order, Readers, Report, Retention},
 };
@@ -13,10 +13,26 @@ use std::{
     time::Duration,
 };
 
-/// How far beyond its window a mirror may lag and still share in what the others get.
+/// How far beyond its window a mirror may lag and still share in what another gets.
 const LAG_PIECES: usize = 192;
-/// And how long after a quorum it may answer.
-const LAG: Duration = Duration::from_secs(1);
+/// How long after the quickest member it may answer, before it has each of these healths. A busy
+/// relay holds back the pieces for all other nodes alike, so the second is long.
+const LAGS: [(Health, Duration); 3] = [
+    (Health::Slow, Duration::from_millis(400)),
+    (Health::Failing, Duration::from_secs(4)),
+    (Health::Gone, Duration::from_secs(15 * 60)),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Health {
+    Well,
+    /// It lags by as many pieces as it may, and so sets the pace.
+    Slow,
+    /// It is down, or answers far too late.
+    Failing,
+    /// Its copies count as lost.
+    Gone,
+}
 
 pub(super) struct Mirror {
     pub address: Address,
@@ -25,12 +41,17 @@ pub(super) struct Mirror {
     /// A former mirror that is no longer needed. Its questions are the blobs that it may drop.
     pub retired: bool,
     pub window: Window<(BlobId, u32)>,
-    /// As last reported.
+    /// As last reported. A blob is missing until that is known.
     pub copies: BTreeMap<BlobId, Pieces>,
     pub latest_stamp: u64,
-    /// A stamp that a quorum has answered while this mirror has not, and since when.
+    /// The first probe since its last report.
+    pub probed: Option<u64>,
+    /// The relay has not found it since then.
+    pub absent: bool,
+    pub health: Health,
+    /// A stamp that another member has answered while this one has not, and since when.
     pub behind: Option<(u64, Duration)>,
-    /// What it lacks and is not in flight. No set is empty.
+    /// What it lacks of the blobs that it is chosen for, and is not in flight. No set is empty.
     pub unsent: BTreeMap<Rank, Pieces>,
     /// Blobs to name in each probe until a report does. One that is not tracked is to be dropped.
     pub questions: BTreeSet<BlobId>,
@@ -48,6 +69,9 @@ impl Mirror {
             former,
             retired: false,
             window: Window::patient(now),
+            probed: None,
+            absent: false,
+            health: Health::Well,
             behind: None,
             copies: BTreeMap::new(),
             latest_stamp: 0,
@@ -130,18 +154,68 @@ impl Mirror {
         self.unsent.get(&rank).is_some_and(|unsent| covers(unsent, run.clone()))
     }
 
-    /// Whether it has yet to answer for a piece that was sent by then.
-    pub fn owes(&self, stamp: u64) -> bool {
-        self.latest_stamp < stamp
-            && self.window.oldest_stamp().is_some_and(|oldest| oldest <= stamp)
+    /// Works out what it is to be sent of a blob.
+    pub fn assign(&mut self, Tracked { item, rank, .. }: &Tracked, is_chosen: bool) {
+        let mut unsent = Pieces::new();
+        if let Some(copy) = self.copies.get(&item.blob)
+            && is_chosen
+            && !self.refused.contains(&item.blob)
+        {
+            unsent = pieces(0..item.count);
+            subtract(&mut unsent, copy);
+            for (_, piece) in self.window.in_flight().filter(|key| key.0 == item.blob) {
+                unsent.remove(piece..piece + 1);
+            }
+        }
+        self.set_unsent(*rank, unsent);
     }
 
-    /// Whether it may share in a run that others set the pace for.
-    pub fn keeps_up(&self, now: Duration) -> bool {
-        let is_late =
-            self.behind.is_some_and(|(stamp, since)| self.owes(stamp) && now >= since + LAG);
-        let (size, in_flight) = (self.window.size(), self.window.in_flight().len());
-        size > 0 && in_flight < size + LAG_PIECES && !is_late
+    pub fn has_all(&self, blob: BlobId, count: u32) -> bool {
+        self.copies.get(&blob).is_some_and(|copy| covers(copy, 0..count))
+    }
+
+    pub fn pieces_of(&self, blob: BlobId) -> usize {
+        self.copies.get(&blob).map_or(0, |copy| copy.iter().map(|range| range.len()).sum())
+    }
+
+    pub fn may_hold(&self, blob: BlobId) -> bool {
+        self.copies.get(&blob).is_none_or(|copy| !copy.is_empty())
+            || self.window.in_flight().any(|key| key.0 == blob)
+    }
+
+    /// Whether it has yet to answer for a piece or a probe that was sent by then.
+    pub fn owes(&self, stamp: u64) -> bool {
+        let oldest = self.window.oldest_stamp().into_iter().chain(self.probed).min();
+        self.latest_stamp < stamp && oldest.is_some_and(|oldest| oldest <= stamp)
+    }
+
+    /// Returns whether its health has changed.
+    pub fn judge(&mut self, is_up: bool, now: Duration) -> bool {
+        let lag = self.behind.map_or(Duration::ZERO, |(_, since)| now - since);
+        let by_lag = LAGS.iter().rev().find(|it| lag >= it.1).map_or(Health::Well, |it| it.0);
+        let health = match by_lag {
+            _ if self.absent || !is_up => by_lag.max(Health::Failing),
+            Health::Slow if self.has_slack() => Health::Well,
+            health => health,
+        };
+        std::mem::replace(&mut self.health, health) != health
+    }
+
+    /// When its health may next get worse, if nothing arrives.
+    pub fn judge_at(&self) -> Option<Duration> {
+        let is_next =
+            |health| health > self.health && (health != Health::Slow || !self.has_slack());
+        Some(self.behind?.1 + LAGS.iter().find(|it| is_next(it.0))?.1)
+    }
+
+    /// Whether it may share in a run that another sets the pace for.
+    pub fn has_slack(&self) -> bool {
+        self.window.in_flight().len() < self.window.size() + LAG_PIECES
+    }
+
+    /// Whether others wait for it.
+    pub fn counts(&self) -> bool {
+        self.window.size() > 0 && self.health < Health::Failing
     }
 
     pub fn wants_answer(&self) -> bool {

@@ -1,40 +1,51 @@
 use super::*;
 use sealrun_protocol::Rng;
-use sealrun_transfer::wire::{Holding, Spans};
+use sealrun_transfer::{
+    pieces::pieces,
+    wire::{Holding, Spans},
+};
 
 const COUNT: u32 = 4096;
 const BLOB: BlobId = BlobId([1; 16]);
 
 struct Run {
     kept_at: Duration,
-    /// Pieces that crossed the uplink by the time that every working mirror was filled.
+    /// Pieces that crossed the uplink.
     sent: u32,
+    /// Pieces that each mirror got.
+    held: [usize; 3],
+}
+
+/// The worker is on the node of mirror 0, and the client on that of mirror 1.
+fn replicator() -> Replicator {
+    let mut replicator = Replicator::default();
+    replicator.set_mirrors(&[0, 1, 2].map(|n| Address([n; 32])), &[], Duration::ZERO);
+    replicator.map.mirrors = (0..3).map(|n| (Address([n; 32]), (Some(n.into()), true))).collect();
+    replicator.set_own_node(0);
+    replicator.pushes.add(BLOB, Route::Back { node: 1, connection: 0 }, Duration::ZERO);
+    replicator
 }
 
 /// Sends 512 MiB up a 100 MB/s link.
 fn run(micros_to_store: [Option<u64>; 3], loss_percent: u64) -> Run {
-    send(COUNT, 1310, micros_to_store, loss_percent)
+    send(replicator(), COUNT, 1310, micros_to_store, loss_percent)
 }
 
 /// With a 40 ms round trip, in virtual time. Each mirror takes its own time to store a piece, and
 /// `None` is frozen.
 fn send(
+    mut replicator: Replicator,
     count: u32,
     micros_to_send: u64,
     micros_to_store: [Option<u64>; 3],
     loss_percent: u64,
 ) -> Run {
-    let (mut replicator, mut rng, mut now) =
-        (Replicator::default(), Rng::seeded(1), Duration::ZERO);
-    replicator.set_mirrors(&[0, 1, 2].map(|n| Address([n; 32])), &[], now);
+    let (mut rng, mut now) = (Rng::seeded(1), Duration::from_micros(1));
     replicator.track(BLOB, count, true, now);
     replicator.set_local(BLOB, pieces(0..count));
     let (mut held, mut busy_until) = ([(); 3].map(|()| Pieces::new()), [now; 3]);
     let (mut reports, mut uplink_free, mut sent, mut kept_at) = (BTreeMap::new(), now, 0, None);
-    let filled = |replicator: &Replicator, n: usize| {
-        replicator.mirrors[n].copies.get(&BLOB) == Some(&pieces(0..count))
-    };
-    while (0..3).any(|n| micros_to_store[n].is_some() && !filled(&replicator, n)) {
+    while kept_at.is_none() {
         while let Some(step) = replicator.poll_step(now) {
             let (to, stamp, datagrams): (_, _, Vec<_>) = match step {
                 Step::Write { to, stamp, run, .. } => (to, stamp, run.map(Some).collect()),
@@ -83,7 +94,9 @@ fn send(
             kept_at.get_or_insert(now);
         }
     }
-    Run { kept_at: kept_at.expect("kept"), sent }
+    assert!(replicator.poll_step(now).is_none_or(|step| matches!(step, Step::Probe(_))));
+    let held = held.map(|held| held.iter().map(|range| range.len()).sum());
+    Run { kept_at: kept_at.expect("kept"), sent, held }
 }
 
 #[test]
@@ -92,13 +105,14 @@ fn each_piece_crosses_the_uplink_about_once() {
         let run = run([Some(100), Some(200), Some(300)], loss_percent);
         assert!(run.sent < COUNT * 103 / 100, "{}", run.sent);
         assert!(run.kept_at < Duration::from_secs(6), "{:?}", run.kept_at);
+        assert_eq!(run.held, [COUNT as usize, COUNT as usize, 0]);
     }
 }
 
 #[test]
 fn a_frozen_or_slow_mirror_does_not_hold_up_the_majority() {
-    for third in [None, Some(13_000)] {
-        let run = run([Some(100), Some(100), third], 0);
+    for (bad, place) in [None, Some(13_000)].into_iter().flat_map(|it| [0, 1, 2].map(|n| (it, n))) {
+        let run = run(std::array::from_fn(|n| if n == place { bad } else { Some(100) }), 0);
         assert!(run.kept_at < Duration::from_millis(6500), "{:?}", run.kept_at);
     }
 }
@@ -106,15 +120,52 @@ fn a_frozen_or_slow_mirror_does_not_hold_up_the_majority() {
 #[test]
 fn a_thin_uplink_is_crossed_once() {
     for mbit_s in [1, 3, 5] {
-        let run = send(80, 1_048_576 / mbit_s, [Some(1000), Some(3000), Some(9000)], 0);
+        let run =
+            send(replicator(), 80, 1_048_576 / mbit_s, [Some(1000), Some(3000), Some(9000)], 0);
         assert_eq!(run.sent, 80, "at {mbit_s} Mbit/s");
     }
 }
 
 #[test]
 fn a_small_blob_is_kept_after_one_trip() {
-    let run = send(16, 100, [Some(100), Some(100), None], 0);
+    let run = send(replicator(), 16, 100, [Some(100), Some(100), None], 0);
     assert!(run.sent == 16 && run.kept_at < Duration::from_millis(45), "{:?}", run.kept_at);
+}
+
+#[test]
+fn a_holder_that_the_relay_has_lost_is_replaced_at_once_and_a_silent_one_soon() {
+    let (frozen, mut told) = ([Some(100), None, Some(100)], replicator());
+    told.handle_absent(Address([1; 32]));
+    let run = send(told, 16, 100, frozen, 0);
+    assert!(run.sent == 16 && run.kept_at < Duration::from_millis(45), "{:?}", run.kept_at);
+    let run = send(replicator(), 16, 100, frozen, 0);
+    assert!(run.sent == 32 && run.kept_at < Duration::from_millis(4100), "{:?}", run.kept_at);
+}
+
+#[test]
+fn two_slow_mirrors_do_not_take_turns() {
+    let run = run([Some(100), Some(5000), Some(5000)], 0);
+    assert!(run.held[1].min(run.held[2]) < COUNT as usize / 8, "{:?}", run.held);
+}
+
+#[test]
+fn a_retained_result_is_copied_again_only_once_its_holder_is_long_gone() {
+    let (mut replicator, second) = (replicator(), Duration::from_secs(1));
+    replicator.track(BLOB, 4, false, second);
+    replicator.set_local(BLOB, pieces(0..4));
+    let copies_at = (1..3600).map(|n| second * n).find(|&now| {
+        while let Some(step) = replicator.poll_step(now) {
+            let Step::Probe(orders) = step else { return true };
+            for (mirror, order) in orders.into_iter().filter(|it| it.0.0[0] != 1) {
+                let pieces = Spans::of(&pieces(0..if mirror.0[0] == 0 { 4 } else { 0 }));
+                let holdings = vec![Holding { blob: BLOB, pieces, full: false, readers: None }];
+                let report = Report { stamp: order.stamp, holdings, listed: None };
+                replicator.handle_report(mirror, &report, now);
+            }
+        }
+        false
+    });
+    assert_eq!(copies_at, Some(second * 901));
 }
 
 #[test]
@@ -126,7 +177,7 @@ fn the_smallest_blob_goes_first_and_equals_in_their_order() {
         replicator.set_local(BlobId([name; 16]), pieces(0..count));
     }
     let names = [(); 4].map(|()| match replicator.poll_step(now) {
-        Some(Step::Write { item, to, .. }) if to.len() == 3 => item.blob.0[0],
+        Some(Step::Write { item, to, .. }) if to.len() == 2 => item.blob.0[0],
         other => panic!("{other:?}"),
     });
     assert_eq!(names, [5, 4, 3, 1]);

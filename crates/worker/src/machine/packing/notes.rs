@@ -39,7 +39,7 @@ pub fn mention_kept(mut outcome: Outcome) -> Outcome {
 /// It keeps its exit code.
 pub fn interrupted(outcome: Outcome, why: &str) -> Outcome {
     let (state, note) = (State::Interrupted, why.into());
-    Outcome { state, note, output: None, excerpt: None, ..outcome }
+    Outcome { state, note, output: None, excerpt: None, holders: None, ..outcome }
 }
 
 /// Gives a stored outcome of 0.2.0 or earlier the fields that its note stood for.

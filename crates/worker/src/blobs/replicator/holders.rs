@@ -1,0 +1,103 @@
+//! Chooses the mirrors that hold a blob: a quorum and no more, which is two of three.
+//!
+//! The bytes reach the worker's own node anyway, and that of a client to which they are pushed. So
+//! the mirrors there come first. A holder that fails is replaced, and so is a copy that is lost.
+
+use super::{Replicator, mirror::Health};
+use sealrun_protocol::{Address, BlobId, Hash, quorum, route::MirrorInfo};
+use std::{cmp::Reverse, collections::BTreeMap, mem, time::Duration};
+
+/// What the relay says of where everybody is. It is only a hint.
+#[derive(Default)]
+pub struct Map {
+    own_node: Option<u64>,
+    /// Each mirror's node, and whether that is up.
+    pub(super) mirrors: BTreeMap<Address, (Option<u64>, bool)>,
+}
+
+impl Replicator {
+    pub fn set_own_node(&mut self, node: u64) {
+        self.map.own_node = Some(node);
+        self.reconsider();
+    }
+
+    pub fn set_nodes(&mut self, nodes: &[MirrorInfo]) {
+        let place = |it: &MirrorInfo| Some((it.keys.as_ref()?.address(), (it.id, it.up)));
+        self.map.mirrors = nodes.iter().filter_map(place).collect();
+    }
+
+    /// The members that have all of it.
+    pub fn holders(&self, blob: BlobId) -> Vec<Address> {
+        let count = self.blobs.get(&blob).map(|tracked| tracked.item.count);
+        let whole = self.members().filter(|it| count.is_some_and(|count| it.has_all(blob, count)));
+        whole.map(|mirror| mirror.address).collect()
+    }
+
+    pub(super) fn reconsider(&mut self) {
+        self.to_place.extend(&self.short);
+    }
+
+    /// Acts on all that has changed since the last call.
+    pub(super) fn place_blobs(&mut self, now: Duration) {
+        let mut has_changed = false;
+        for mirror in &mut self.mirrors {
+            let is_up = self.map.mirrors.get(&mirror.address).is_none_or(|&(_, is_up)| is_up);
+            has_changed |= mirror.judge(is_up, now);
+        }
+        if has_changed {
+            self.reconsider();
+        }
+        mem::take(&mut self.to_place).into_iter().for_each(|blob| self.place(blob));
+    }
+
+    fn place(&mut self, blob: BlobId) {
+        let lacking = quorum::size(self.members().count()).saturating_sub(self.holders(blob).len());
+        let chosen = if lacking > 0 { self.candidates(blob) } else { Vec::new() };
+        let chosen = &chosen[..lacking.min(chosen.len())];
+        let Some(tracked) = self.blobs.get_mut(&blob) else { return };
+        match lacking {
+            0 => self.short.remove(&blob),
+            _ => self.short.insert(blob),
+        };
+        for mirror in &mut self.mirrors {
+            let is_chosen = chosen.contains(&mirror.address);
+            let was_chosen = tracked.chosen.contains(&mirror.address);
+            if was_chosen && !is_chosen && mirror.health == Health::Slow {
+                tracked.too_slow.push(mirror.address);
+            }
+            mirror.assign(tracked, is_chosen);
+            if lacking == 0 {
+                mirror.refused.remove(&blob);
+            }
+        }
+        tracked.chosen = chosen.into();
+    }
+
+    /// The members that lack some of it, best first. None while one may yet say that it has it.
+    fn candidates(&self, blob: BlobId) -> Vec<Address> {
+        let Some(tracked) = self.blobs.get(&blob) else { return Vec::new() };
+        // No job waits for a retained result, and a node's restart must not move them all.
+        let written_off = if tracked.is_awaited { Health::Failing } else { Health::Gone };
+        if self.members().any(|it| !it.copies.contains_key(&blob) && it.health < written_off) {
+            return Vec::new();
+        }
+        let on_the_way = [self.map.own_node, self.pushes.node_of(blob)];
+        let mut members = Vec::from_iter(self.members());
+        members.retain(|mirror| !mirror.has_all(blob, tracked.item.count));
+        members.sort_by_cached_key(|mirror| {
+            let node = self.map.mirrors.get(&mirror.address).and_then(|&(node, _)| node);
+            (
+                mirror.refused.contains(&blob),
+                mirror.health >= Health::Failing,
+                // Two slow ones would otherwise take turns, and each get all of it.
+                mirror.health == Health::Slow || tracked.too_slow.contains(&mirror.address),
+                !(tracked.chosen.contains(&mirror.address) && mirror.may_hold(blob)),
+                Reverse(mirror.pieces_of(blob)),
+                on_the_way.map(|it| it.is_none() || it != node),
+                // Spreads the rest evenly.
+                Hash::labelled("holder", &[&blob.0, &mirror.address.0]),
+            )
+        });
+        members.into_iter().map(|mirror| mirror.address).collect()
+    }
+}
