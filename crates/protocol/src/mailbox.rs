@@ -19,7 +19,6 @@ use crate::{
     job_key::{Case, fold},
     signed::Signed,
 };
-use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 /// The most tags in one [`Search`].
@@ -61,7 +60,7 @@ pub struct Deposit {
     /// A sealed [`Letter`].
     #[cbor(n(2), with = "minicbor::bytes")]
     pub letter: Vec<u8>,
-    /// The entry, and the place among its attachments, of an outcome that is served with the letter.
+    /// The entry, and the place among its results, of an outcome that is served with the letter.
     #[n(3)]
     pub attached: Option<(u64, u32)>,
 }
@@ -175,17 +174,6 @@ impl Slip {
         let body = attachments.strip_prefix(&SLIPS).and_then(|rest| rest.get(4..));
         let slips = body.and_then(|body| codec::decode_prefix(body).ok());
         slips.map(|(slips, _)| slips).unwrap_or_default()
-    }
-}
-
-impl Deposit {
-    /// The data of a [`Message::Found`]. `attachments` are those of the entry that it names.
-    pub fn data(&self, attachments: &[u8]) -> Option<Bytes> {
-        let attached = match self.attached {
-            Some((_, start)) => attachment::first(attachments.get(start as usize..)?)?,
-            None => &[],
-        };
-        Some([&self.letter, attached].concat().into())
     }
 }
 

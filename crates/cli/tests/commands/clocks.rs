@@ -59,11 +59,15 @@ fn a_clock_that_is_minutes_off_costs_nothing_and_is_shown() {
     }
 }
 
-fn shifted(lab: &Lab, by: &str, line: &str) -> Process {
+pub fn libfaketime() -> String {
     let debian = format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH);
     let paths = [&debian, "/usr/lib64"].map(|dir| format!("{dir}/faketime/libfaketimeMT.so.1"));
-    let library = paths.iter().find(|path| Path::new(path).exists()).expect("install libfaketime");
+    paths.into_iter().find(|path| Path::new(path).exists()).expect("install libfaketime")
+}
+
+fn shifted(lab: &Lab, by: &str, line: &str) -> Process {
+    let library = libfaketime();
     let variables =
-        [("LD_PRELOAD", &**library), ("FAKETIME", by), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")];
+        [("LD_PRELOAD", &*library), ("FAKETIME", by), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")];
     lab.spawn_with("owner", line, &variables)
 }

@@ -89,6 +89,43 @@ fn a_request_that_a_release_left_unsent_is_sent_once() {
     }
 }
 
+/// Release 0.2.0 kept it inside its entry, so compaction must move it out.
+#[test]
+#[ignore = "needs libfaketime"]
+fn a_released_small_result_outlives_the_trim_of_its_entry() {
+    let (old, listen) = unpack(V0_2);
+    let _relay = start_relay(&old, listen);
+    old.write("clock", "+0");
+    let (library, clock) = (crate::clocks::libfaketime(), old.path("clock"));
+    let variables = [
+        ("LD_PRELOAD", &*library),
+        ("FAKETIME_TIMESTAMP_FILE", clock.to_str().unwrap()),
+        ("FAKETIME_NO_CACHE", "1"),
+    ];
+    let worker = old.spawn_with("owner", "worker run --dir lab", &variables);
+    old.run("wait lab/queued").exits(0);
+    let mut day = 0;
+    // The first trim moves the result, and the second leaves it in place.
+    eventually("two weeks' entries are trimmed", || {
+        day += 1;
+        old.write("next", format!("+{day}d"));
+        fs::rename(old.path("next"), &clock).unwrap();
+        old.run("worker status --dir lab");
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        let first = fs::read(old.path("lab/journal/000000000000.log")).unwrap_or_default();
+        day > 20 && !first.starts_with(b"SRJ1")
+    });
+    drop(worker);
+
+    fs::remove_dir_all(old.path("lab")).unwrap();
+    old.run(&format!("worker recover --dir lab {}", old.read("address"))).exits(0);
+    redirect(&old, "lab/worker.toml", listen);
+    let _worker = start_worker(&old);
+    second_laptop(&old, "ada");
+    old.run_as("laptop", "fetch lab/uncollected-small --out small").exits(0);
+    assert_eq!(fs::read(old.path("small/data")).unwrap().len(), 5000);
+}
+
 /// Each release reads these two files before the logs beside them, and stops at a later version.
 #[test]
 fn folders_keep_a_release_out_from_the_first_start() {

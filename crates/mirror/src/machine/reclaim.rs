@@ -121,7 +121,7 @@ impl<D: Disk> Mirror<D> {
         blob_bytes.into_iter().map(|(worker, blob_bytes)| {
             let log = index.workers.get(&worker);
             let silent_ms = index.uptime_ms.saturating_sub(log.map_or(0, |log| log.heard_ms));
-            let journal_bytes = log.map_or(0, |log| log.bytes);
+            let journal_bytes = log.map_or(0, |log| log.used_bytes());
             Tenant {
                 worker,
                 silent_for: Duration::from_millis(silent_ms),

@@ -25,12 +25,16 @@ const ENTRIES_PER_STEP: u64 = 16;
 /// Once this much has been appended again, the originals are trimmed before more is. So the
 /// journal's reserve is all the room that compaction needs.
 const CARRY_BYTES: u64 = 64 << 10;
+/// An idle worker writes so many in a day. A trim's own entry is larger, so it waits for them all.
+const IDLE_ENTRIES: u64 = 24;
 
 #[derive(Default)]
 pub struct Compaction {
     run: Option<Run>,
-    /// Entries before this one have been compacted, even if their trim is not committed yet.
+    /// Entries before this one have been compacted.
     done_to: u64,
+    /// Where the log begins once the last trim is committed.
+    trimmed_to: u64,
     /// Deletions that are not committed yet.
     deleting: HashSet<JobId>,
     has_begun: bool,
@@ -45,6 +49,7 @@ struct Run {
     /// Since the last trim.
     carried_bytes: u64,
     has_trimmed: bool,
+    has_met_jobs: bool,
 }
 
 impl<D: Disk> Worker<D> {
@@ -52,7 +57,7 @@ impl<D: Disk> Worker<D> {
         // What trims do not give back must not take the room that a deletion needs.
         let has_room = |run: &Run| !run.has_trimmed || self.journal.has_half_its_reserve();
         self.compaction.run.as_ref().is_some_and(has_room)
-            && self.journal.first_seq() >= self.compaction.done_to
+            && self.journal.first_seq() >= self.compaction.trimmed_to
             && !self.commits.is_backed_up()
     }
 
@@ -72,6 +77,7 @@ impl<D: Disk> Worker<D> {
         while step.contains(&run.next) && run.carried_bytes < CARRY_BYTES {
             let (seq, before) = (run.next, self.commits.written_bytes());
             for record in self.entry(seq)?.to_vec() {
+                run.has_met_jobs |= record.statement().is_some() || record.ended().is_some();
                 self.review(record, seq, &mut run)?;
             }
             run.next += 1;
@@ -81,12 +87,14 @@ impl<D: Disk> Worker<D> {
         if run.floor_ms > self.state.floor_ms {
             self.record(Record::Floor(run.floor_ms))?;
         }
-        if !step.is_empty() && (run.next == run.upto || run.carried_bytes >= CARRY_BYTES) {
+        self.compaction.done_to = run.next;
+        let is_worthwhile = run.has_met_jobs || run.next >= self.journal.first_seq() + IDLE_ENTRIES;
+        if run.next == run.upto && is_worthwhile || run.carried_bytes >= CARRY_BYTES {
             self.reserve(0)?;
             self.append_batch()?;
             self.journal.trim(run.next)?;
             self.state.accepted_in = self.state.accepted_in.split_off(&(run.next, None));
-            self.compaction.done_to = run.next;
+            self.compaction.trimmed_to = run.next;
             (run.carried_bytes, run.has_trimmed) = (0, true);
         }
         self.compaction.run = Some(run).filter(|run| run.next < run.upto);

@@ -66,7 +66,7 @@ pub struct Bench {
     pub registers: Option<sealrun_protocol::fleet::Registers>,
     pub identity: Arc<Identity>,
     mirror: Mirror<FakeDisk>,
-    mirror_disk: FakeDisk,
+    pub mirror_disk: FakeDisk,
     sessions: Vec<Initiator>,
     rng: Rng,
 }

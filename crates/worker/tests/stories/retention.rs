@@ -3,6 +3,7 @@ use sealrun_protocol::{
     job::{Reason, State, Verdict},
     message::{ClientMessage, WorkerMessage},
 };
+use sealrun_runner::{End, Output};
 use sealrun_worker::Command;
 
 const YEAR_MS: u64 = 365 * 24 * 3_600_000;
@@ -95,6 +96,46 @@ fn a_keyed_result_waits_until_it_is_collected_or_given_up() {
         assert!(matches!(bench.verdict(job), Some(Verdict::Expired(_))));
     }
     assert_eq!(bench.worker.status().kept, 0);
+}
+
+#[test]
+fn uncollected_results_outlast_weeks_on_full_disks_and_can_still_be_deleted() {
+    let mut bench = Bench::new();
+    bench.settings = bench.settings.replace("max_keys = 3", "");
+    bench.restart();
+    let leave = |row| {
+        let request = bench.keyed("single", &format!("row{row}"));
+        let (job, stdout) = (bench.submit(OWNER, &request), vec![row; 60_000]);
+        bench.pass(HOUR / 3600);
+        bench.finish_with(job, End::Exited(0), Output::Memory { stdout, stderr: Vec::new() });
+        job
+    };
+    let jobs = Vec::from_iter((0..100).map(leave));
+    let outcomes = Vec::from_iter(jobs.iter().map(|&job| bench.statements(job).pop().unwrap().1));
+    bench.pass(HOUR);
+    let disks = [bench.disk.clone(), bench.mirror_disk.clone()];
+    disks.iter().for_each(|disk| disk.set_capacity(Some(disk.used_bytes())));
+    bench.pass(17 * DAY);
+    for &job in &jobs[..50] {
+        bench.ask(OWNER, ClientMessage::Delete(job));
+        // A mirror that has refused entries is offered them again every 2 s.
+        bench.pass(HOUR / 1200);
+        assert!(bench.told.contains(&WorkerMessage::Deleted(job)));
+    }
+    bench.pass(DAY);
+    for disk in disks {
+        assert!(sealrun_storage::Disk::free_bytes(&disk).unwrap() > 2_000_000);
+    }
+
+    bench.restart();
+    bench.told.clear();
+    for (row, (job, outcome)) in jobs.into_iter().zip(outcomes).enumerate() {
+        bench.ask(OWNER, ClientMessage::Watch(job, true));
+        match bench.statements(job).pop().unwrap() {
+            (Verdict::Expired(it), _) => assert!(row < 50 && it.outcome_digest == outcome.digest()),
+            (_, signed) => assert!(row >= 50 && signed == outcome),
+        }
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@
 use anyhow::Result;
 use bytes::Bytes;
 use sealrun_link::{Link, LinkConfig};
+use sealrun_parcel::Parcel;
 use sealrun_protocol::{
     Envelope, Identity, Rng,
     mirror::{Answer, Entry, MirrorCall, MirrorReply, MirrorState, Position, ToMirror},
@@ -81,7 +82,7 @@ impl Past {
             self.state.ballot = *ballot;
         }
         let mut rest = &data[..];
-        while let Ok((entry, after)) = Entry::parse(rest) {
+        while let Some((Parcel { entry, .. }, after)) = Parcel::parse(rest) {
             (self.state.first_seq, self.state.last, rest) = (1, entry.position(), after);
             self.entries = data.clone();
         }
