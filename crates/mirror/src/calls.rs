@@ -49,7 +49,9 @@ impl<D: Disk> Call<'_, D> {
     ) -> Result<Option<(Answer, Vec<u8>)>, Error> {
         let answer = match call {
             ToMirror::Probe => Answer::Done,
-            ToMirror::Read(from) => return Ok(Some((Answer::Done, self.read(from)?))),
+            ToMirror::Read(from, held_from) => {
+                return Ok(Some((Answer::Done, self.read(from, held_from)?)));
+            }
             ToMirror::GetRecovery(_) => return Ok(None),
             ToMirror::Vote(ballot) if ballot.term <= self.worker().ballot.term => Answer::Done,
             ToMirror::Vote(ballot) => self.under(ballot, |_| Ok(Answer::Done))?,
@@ -204,12 +206,12 @@ impl<D: Disk> Call<'_, D> {
         Ok(Fit::After(entries.len()))
     }
 
-    fn read(&mut self, from: u64) -> Result<Vec<u8>, Error> {
+    fn read(&mut self, from: u64, held_from: Option<u64>) -> Result<Vec<u8>, Error> {
         let mut data = Vec::new();
         for seq in from..=u64::MAX {
             let Some(at) = self.worker().locate(seq) else { break };
             let before = data.len();
-            self.store.send(at, &mut data)?;
+            self.store.send(at, held_from, &mut data)?;
             if before > 0 && data.len() > MAX_ENTRY_PAYLOAD_BYTES {
                 data.truncate(before);
                 break;

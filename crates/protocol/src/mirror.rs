@@ -62,9 +62,10 @@ pub enum ToMirror {
         #[n(2)]
         frees: bool,
     },
-    /// Asks for as many entries from this sequence number as fit in a datagram.
+    /// Asks for as many entries from this sequence number as fit in a datagram. The second number says
+    /// that the caller has the results of the entries from there on.
     #[n(3)]
-    Read(#[n(0)] u64),
+    Read(#[n(0)] u64, #[n(1)] Option<u64>),
     /// Entries before this one are no longer needed. Ignored unless the mirror holds it.
     #[n(4)]
     Trim(#[n(0)] Ballot, #[n(1)] Position),

@@ -64,7 +64,8 @@ impl Fetch {
         }
         if let Some(source) = &self.source {
             let from = source.staging.unwrap_or(log.last().seq + 1);
-            mirrors.peers.request(&source.mirror, ToMirror::Read(from));
+            let held_from = source.staging.is_none().then(|| log.first_seq());
+            mirrors.peers.request(&source.mirror, ToMirror::Read(from, held_from));
         }
         Ok(())
     }

@@ -25,7 +25,7 @@ pub(crate) fn ask_for_proof<D: Disk>(
         let named = log.manifest().into_iter().flat_map(|manifest| manifest.active());
         let mirror = named.chain(mirrors.directory.all()).find(|m| m.address == address);
         if let Some(mirror) = mirror.filter(|_| !mirrors.dead.contains(&address)) {
-            mirrors.peers.request(mirror, ToMirror::Read(seq));
+            mirrors.peers.request(mirror, ToMirror::Read(seq, None));
         }
     }
 }

@@ -119,13 +119,12 @@ impl<D: Disk> Log<D> {
     /// Adds the entries' genuine, chained prefix.
     fn take_entries(&mut self, chain: &mut Chain, mut data: &[u8]) -> Result<Adopted> {
         let (mut outcome, mut scratch) = (Adopted::Rejected, Vec::new());
-        while let Some((parcel @ Parcel { entry, .. }, rest)) = Parcel::parse(data)
-            && self.has_all_parts(&parcel)
-        {
+        while let Some((parcel @ Parcel { entry, .. }, rest)) = Parcel::parse(data) {
             let Some((kind, body)) = self.sealer.open(&entry, &mut scratch) else { break };
             if !chain.segments.is_empty() && !follows(&entry, chain.last) {
                 return Ok(if outcome == Adopted::Rejected { Adopted::Diverged } else { outcome });
             }
+            let Some(kept) = self.check_parts(chain, &parcel)? else { break };
             if !self.note_behind()? {
                 return Ok(Adopted::Rejected);
             }
@@ -133,7 +132,7 @@ impl<D: Disk> Log<D> {
                 chain.manifest = Some((entry.seq, Arc::new(codec::decode_prefix(body)?.0)));
             }
             let new_segment = self.segment_for(chain.segments.back().map(|last| last.len()));
-            let cells = Cells::lay_out(&parcel, &[], &mut scratch);
+            let cells = Cells::lay_out(&parcel, &kept, &mut scratch);
             chain.push(Frame { kind, synced: 0, entry, cells }, new_segment);
             (outcome, data) = (Adopted::Improved, rest);
         }

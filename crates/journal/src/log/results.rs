@@ -6,7 +6,7 @@ use super::{
     frame::Kind,
 };
 use crate::{Attached, Attachments, Error, Result};
-use sealrun_parcel::{Parcel, Part, Row};
+use sealrun_parcel::{Extent, Parcel, Part, Row};
 use sealrun_protocol::{
     Hash,
     limits::MAX_ENTRY_PAYLOAD_BYTES,
@@ -95,13 +95,27 @@ impl<D: Disk> Log<D> {
         if is_whole { Ok(()) } else { Err(Error::Damaged(entry.seq)) }
     }
 
-    /// Whether a mirror has given each result that the entry names, or else proof that it is gone.
-    pub(super) fn has_all_parts(&self, parcel: &Parcel) -> bool {
-        parcel.parts.iter().zip(parcel.entry.digests()).all(|(part, named)| match part {
-            Part::Bytes(bytes) => digest(bytes) == *named,
-            Part::Released(tombstone) => *tombstone == self.sealer.tombstone(named),
-            Part::Kept(_) => false,
-        })
+    /// The cells that a mirror's parcel shares with `chain`. `None` unless each of its other parts
+    /// is the result that the entry names, or proof that this is gone.
+    pub(super) fn check_parts(
+        &mut self,
+        chain: &Chain,
+        parcel: &Parcel,
+    ) -> Result<Option<Vec<Extent>>> {
+        let (mut kept, buffer) = (Vec::new(), &mut Vec::new());
+        for (part, named) in parcel.parts.iter().zip(parcel.entry.digests()) {
+            match *part {
+                Part::Bytes(bytes) if digest(bytes) == *named => {}
+                Part::Released(tombstone) if tombstone == self.sealer.tombstone(named) => {}
+                Part::Kept(from) if (chain.first_seq()..=chain.last.seq).contains(&from) => {
+                    let mut rows = chain.read(&mut self.disk, from, 0, buffer)?[0].rows();
+                    let Some(row) = rows.find(|row| row.digest == *named) else { return Ok(None) };
+                    kept.push(row.at);
+                }
+                _ => return Ok(None),
+            }
+        }
+        Ok(Some(kept))
     }
 }
 

@@ -16,7 +16,7 @@ fn claim(world: &mut World, node: usize, term: u64, last: Position, data: Vec<u8
             ballot = vote;
         }
         let state = MirrorState { ballot, first_seq: 1, last, ..MirrorState::default() };
-        let data = if matches!(message, ToMirror::Read(_)) { data.clone() } else { Vec::new() };
+        let data = if matches!(message, ToMirror::Read(..)) { data.clone() } else { Vec::new() };
         (MirrorReply { call, state, answer: Answer::Done }, data)
     });
 }
@@ -25,7 +25,7 @@ fn claim(world: &mut World, node: usize, term: u64, last: Position, data: Vec<u8
 fn one_liar_can_neither_fence_a_worker_nor_stop_it_from_starting() {
     let mut world = World::running(3);
     world.commit(0, b"started");
-    let true_prefix = world.call(1, ToMirror::Read(1)).1;
+    let true_prefix = world.call(1, ToMirror::Read(1, None)).1;
     let endless = Position { term: u64::MAX, seq: u64::MAX, ..Position::default() };
     for term in [0, 1000, u64::MAX] {
         claim(&mut world, 0, term, endless, true_prefix.clone());
@@ -45,7 +45,7 @@ fn a_forged_spliced_or_headless_log_is_never_adopted() {
     (0..3).for_each(|_| _ = world.commit(0, b"entry"));
     world.cut_power(0, 0);
     world.lead(0);
-    let (reply, whole) = world.call(0, ToMirror::Read(1));
+    let (reply, whole) = world.call(0, ToMirror::Read(1, None));
     let mut entries = Vec::new();
     let mut rest = &whole[..];
     while let Ok((entry, after)) = Entry::parse(rest) {
@@ -70,7 +70,7 @@ fn random_lies_from_every_mirror_cost_an_intact_disk_no_entry() {
         let mut world = World::new(seed, 3);
         world.lead(0);
         let first = world.commit(0, b"accepted");
-        let data = [1, first].map(|from| world.call(0, ToMirror::Read(from)).1);
+        let data = [1, first].map(|from| world.call(0, ToMirror::Read(from, None)).1);
         world.commit(0, b"started");
         for node in 0..3 {
             let (mut rng, data, mut ballot) = (world.rng.fork(), data.clone(), Ballot::default());
@@ -111,7 +111,7 @@ fn all_mirrors_together_cannot_fence_a_worker_without_a_rivals_entry() {
     for (nodes, term) in [(1, 1000), (3, 1000), (3, u64::MAX)] {
         let mut world = World::running(nodes);
         world.commit(0, b"started");
-        let (reply, true_log) = world.call(0, ToMirror::Read(1));
+        let (reply, true_log) = world.call(0, ToMirror::Read(1, None));
         let honest = Vec::from_iter(world.nodes.iter().map(|node| node.disk.copy()));
         for last in [endless, Position::default(), reply.state.last] {
             (0..nodes).for_each(|node| claim(&mut world, node, term, last, true_log.clone()));

@@ -161,7 +161,7 @@ fn a_mirror_cannot_pass_off_a_result_as_released_or_alter_it() {
     for lie in [Part::Released([7; 16]), Part::Kept(1), Part::Bytes(&other)] {
         let mut world = World::running(1);
         commit(&mut world, vec![Attached::New(result(0))]);
-        let (reply, log) = world.call(0, ToMirror::Read(1));
+        let (reply, log) = world.call(0, ToMirror::Read(1, None));
         let (mut rest, mut data) = (&log[..], Vec::new());
         while let Some((mut parcel, after)) = Parcel::parse(rest) {
             parcel.parts.fill(lie);

@@ -42,7 +42,7 @@ impl Cleaner {
             && let Some((at, worker, seq)) = self.plan.pop()
         {
             if store.worker(&worker).and_then(|worker| worker.locate(seq)) == Some(at) {
-                store.send(at, &mut checked)?;
+                store.send(at, None, &mut checked)?;
             }
         }
         Ok(Some(SCRUB_PAUSE))

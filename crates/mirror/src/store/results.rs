@@ -74,11 +74,21 @@ impl<D: Disk> Store<D> {
         self.add(&Record::Parcel(worker, placement, entry, cells)).map(|()| true)
     }
 
-    /// Adds an entry and all its results to a datagram.
-    pub fn send(&mut self, at: Location, out: &mut Vec<u8>) -> Result<(), Error> {
+    /// Adds an entry to a datagram, with its results but for those of the entries from `held_from` on.
+    pub fn send(
+        &mut self,
+        at: Location,
+        held_from: Option<u64>,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Error> {
         let mut bytes = Vec::new();
         let (entry, rows) = self.rows(at, &mut bytes)?;
-        let is_whole = Row::send_all((entry, &rows), u64::MAX, |at| self.log.read_cell(at), out)?;
+        let is_whole = Row::send_all(
+            (entry, &rows),
+            held_from.unwrap_or(u64::MAX),
+            |at| self.log.read_cell(at),
+            out,
+        )?;
         if is_whole { Ok(()) } else { Err(damage_at(at.place())) }
     }
 

@@ -33,7 +33,7 @@ async fn a_host_serves_until_it_finds_damage_and_then_is_someone_else() {
 
     let segment = fs::File::options().write(true).open(dir.path().join("journals/00000000.log"));
     segment.unwrap().write_all_at(b"damage", 7000).unwrap();
-    relay.emit(caller.call(ToMirror::Read(1), &[]));
+    relay.emit(caller.call(ToMirror::Read(1, None), &[]));
     assert!(matches!(serving.await.unwrap(), Err(Error::Damaged(_))));
     assert_ne!(open().identity().address(), address);
 }

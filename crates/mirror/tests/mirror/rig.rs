@@ -116,7 +116,7 @@ impl Rig {
     pub fn read_all(&mut self, who: usize) -> Result<Vec<u8>, Error> {
         let (mut all, mut seq) = (Vec::new(), self.state(who).first_seq);
         loop {
-            let (_, data) = self.try_call(who, ToMirror::Read(seq), &[])?;
+            let (_, data) = self.try_call(who, ToMirror::Read(seq, None), &[])?;
             let mut rest = &data[..];
             while let Ok((entry, after)) = Entry::parse(rest) {
                 (seq, rest) = (entry.seq + 1, after);
