@@ -56,7 +56,7 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
     if seed % fleet::ONE_SEED_IN == fleet::ONE_SEED_IN - 1 {
         return fleet::tell(dice);
     }
-    if seed % 10 == 9 {
+    if seed % 10 == 8 {
         return quota::tell(dice);
     }
     let (nodes, hostile) = (dice.pick(&[1, 1, 2, 3, 3, 3, 3, 4]), dice.percent(25));
