@@ -74,7 +74,14 @@ fn a_new_laptop_sees_repeats_releases_and_cancels_the_old_ones_queue() {
     assert_eq!(lab.run("worker status --dir lab --json").json()["suspended"], 4);
 
     lab.run_as("new", "jobs --worker lab --open").prints("sealrun release");
-    assert_eq!(lab.run_as("new", "status lab/stolen --json").json()["suspended"], true);
+    for key in ["repeated", "stolen"] {
+        assert_eq!(
+            lab.run_as("new", &format!("status lab/{key} --json")).json()["suspended"],
+            true
+        );
+    }
+    // This saves its request in the new home too.
+    lab.run_as("new", "proof lab/repeated").exits(0);
     lab.run_as("new", "wait lab/stolen --wait 1s").exits(14).says("sealrun release");
     lab.run_as("lost", &format!("release {keyless}")).exits(1).says("no such grant");
     lab.run_as("new", "run lab use name=repeated --key repeated").exits(0);

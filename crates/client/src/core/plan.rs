@@ -1,7 +1,7 @@
 //! Decides whether what a user submits is a new job or one that exists, and signs the new ones.
 
 use super::{
-    Core, Fact, Record, key_tags,
+    Core, Entry, Fact, Record, key_tags,
     record::{likeness_tag, work_tag},
 };
 use sealrun_protocol::{
@@ -138,7 +138,7 @@ impl Core {
             // A key is a stronger name than an intent, and lets changed content show as a conflict.
             let name = if keyed { Some(work) } else { intent };
             if let Some(job) = name.and_then(|name| {
-                let known = || self.named(name, keyed && again).or_else(|| self.respelt(&request));
+                let known = || self.named(name, keyed, again).or_else(|| self.respelt(&request));
                 planned.get(&name).copied().or_else(known)
             }) {
                 self.check_readers(&request, job).map_err(fail)?;
@@ -183,16 +183,26 @@ impl Core {
     }
 
     /// The job that a key or an intent already stands for. One that was turned away never ran.
-    fn named(&self, name: Hash, only_open: bool) -> Option<JobId> {
+    fn named(&self, name: Hash, keyed: bool, again: bool) -> Option<JobId> {
         let mut jobs = self.book.tagged(name).filter(|(_, entry)| !entry.is_turned_away());
-        jobs.find(|(job, _)| !only_open || self.book.is_open(*job)).map(|(job, _)| job)
+        let serves = |&(job, entry): &(JobId, &Entry)| match self.book.is_open(job) {
+            true => entry.request.as_ref().is_none_or(|(body, _)| !keyed || self.is_own(body)),
+            false => !(keyed && again),
+        };
+        jobs.find(serves).map(|(job, _)| job)
+    }
+
+    /// An earlier identity's job may be suspended, and only a request of this one releases it.
+    fn is_own(&self, request: &Request) -> bool {
+        request.user == self.identity.address()
     }
 
     /// An open request for the same work, under another spelling of the key. One that has ended is
     /// left to the worker, where the two spellings may have been spent apart.
     fn respelt(&self, request: &Request) -> Option<JobId> {
         let mut jobs = self.book.keyed(request.worker, request.key.as_ref()?);
-        let is_same = |(own, _): &(Request, Signed)| own.content() == request.content();
+        let is_same =
+            |(own, _): &(Request, Signed)| self.is_own(own) && own.content() == request.content();
         jobs.find(|(job, entry)| {
             self.book.is_open(*job) && entry.request.as_ref().is_some_and(is_same)
         })
