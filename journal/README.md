@@ -20,6 +20,7 @@ is a shim.
 | [Failed rules](failed-rules.md) | Simpler rules that run a job twice, and the model that shows it. |
 | [Going back to an older release](going-back.md) | How an older program is kept away from a newer folder. |
 | [A mirror that missed a rotation](replaced-identities.md) | How mirrors learn of a replaced identity while the worker is off. |
+| [One policy](one-policy.md) | Why who may read and recover is in the journal, and checked with a majority for each read. |
 | [Grants that change, expire or pass to a new laptop](grants-and-clocks.md) | Which clock ends a grant, what suspends a queue, and when two numbers are one key. |
 | [Small results stay in place](results-in-place.md) | Why compaction names a result again and never copies it, and how a deleted one goes. |
 | [Room under a quota](room-and-quotas.md) | Why a sheet stood for good, what a restart and a runaway did to promises, and how strays go. |

@@ -1,5 +1,7 @@
 # A mirror that missed a rotation
 
+The denylists described here were replaced by [one policy](one-policy.md).
+
 **Problem.** A worker withdraws a replaced identity's deposits in its log, and names a new reader for each large result. A mirror that
 is away gets neither until the worker reaches it. With one of three nodes stopped during `rotate-key`, and started again after the worker
 was switched off, the old identity could collect both a small and a 300 KB result from it, as the test below shows when the new checks are
