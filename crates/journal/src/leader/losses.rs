@@ -62,7 +62,7 @@ impl Leader {
     pub(super) fn agreed_by_survivors(&self, set: &[Member], mirrors: &Mirrors) -> u64 {
         let Some(loss) = self.loss.as_ref().filter(|loss| loss.searched) else { return 0 };
         let is_given_up = |member: &Member| {
-            let peer = mirrors.peers.get(member.address);
+            let peer = mirrors.peers.get(member.address).filter(|peer| peer.is_silent());
             let silent_since = peer.and_then(|peer| peer.silent_since).filter(|_| !loss.paused);
             silent_since.is_some_and(|since| {
                 mirrors.peers.clock.reached(since.max(loss.since) + SURVIVOR_PATIENCE)

@@ -69,7 +69,11 @@ fn among_nodes(
     let leaving =
         |m: &Member| m.node.is_none() || mirrors.directory.node_of(m).is_some_and(|s| s.draining);
     let overdue = |m: &Member| {
-        let since = mirrors.peers.get(m.address).and_then(|peer| peer.silent_since);
+        let since = mirrors
+            .peers
+            .get(m.address)
+            .filter(|peer| peer.is_silent())
+            .and_then(|peer| peer.silent_since);
         since.is_some_and(|since| mirrors.peers.clock.reached(since + REPLACE_AFTER))
     };
     let rank = |m: &Member| mirrors.directory.node_of(m).map(|node| node.rank);

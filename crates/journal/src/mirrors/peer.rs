@@ -22,9 +22,9 @@ pub(super) const SILENT_STRIKES: u32 = 2;
 #[derive(Default)]
 pub(crate) struct Peer {
     pub state: Option<MirrorState>,
-    /// Timeouts since its last reply.
+    /// Timeouts on this link since its last reply.
     pub strikes: u32,
-    /// When the first of those was.
+    /// When its first timeout since then was, leaving out any time without a link.
     pub silent_since: Option<Duration>,
     pub heard_at: Duration,
     /// How far its wall clock was ahead of this process's tick, at its last answer to a probe.
@@ -65,7 +65,7 @@ impl Peer {
     }
 
     pub(super) fn expect_rush(&mut self, now: Duration) {
-        self.rush_ends_at = now + RUSH;
+        (self.rush_ends_at, self.silent_since) = (now + RUSH, None);
     }
 
     pub(super) fn note_call(&mut self, call: u64, now: Duration, heartbeat: Duration) {

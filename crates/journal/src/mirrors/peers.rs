@@ -107,7 +107,12 @@ impl Peers {
         match event {
             LinkEvent::Up => {
                 self.link = Ok(self.clock.now());
-                if self.lost_at.take().is_some_and(|at| self.clock.now() >= at + OUTAGE) {
+                let away = self.lost_at.take().map_or(Duration::ZERO, |at| self.clock.now() - at);
+                // Time without a link says nothing about a mirror, but the silence before it counts.
+                let now = self.clock.now();
+                let silences = self.peers.values_mut().filter_map(|it| it.silent_since.as_mut());
+                silences.for_each(|since| *since = now.min(*since + away));
+                if away >= OUTAGE {
                     for peer in self.peers.values_mut() {
                         peer.session = None;
                         peer.expect_rush(self.clock.now());
@@ -248,11 +253,11 @@ impl Peers {
         self.calls
     }
 
-    /// Time without a link says nothing about a mirror.
+    /// Each mirror gets a new hearing, since the fault may have been the node's.
     fn reset_timeouts(&mut self) {
         for peer in self.peers.values_mut() {
             peer.abandon_calls();
-            (peer.strikes, peer.silent_since) = (0, None);
+            peer.strikes = 0;
         }
     }
 
