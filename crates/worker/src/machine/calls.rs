@@ -47,6 +47,11 @@ impl<D: Disk> Worker<D> {
         self.sessions.send(to, WorkerMessage::Log(at.0, at.1, at.2, bytes));
     }
 
+    /// The link that clients' calls come by is new, so calls and replies may have been lost.
+    pub fn handle_reconnected(&mut self) {
+        self.sessions.wake_watchers();
+    }
+
     /// Commands go first, since a revocation that waited must come before any start.
     pub(super) fn replay_backlog(&mut self) -> Result {
         let Backlog { commands, calls, .. } = mem::take(&mut self.backlog);

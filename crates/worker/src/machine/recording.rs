@@ -86,7 +86,8 @@ impl<D: Disk> Worker<D> {
         if self.commits.is_open() {
             let Self { commits, journal, state, sessions, rng, .. } = self;
             let waiting = |job| sessions.waiting_client(job);
-            let batch = commits.append(journal, &state.clock, waiting, rng, self.now)?;
+            let (batch, keys) = commits.append(journal, &state.clock, waiting, rng, self.now)?;
+            sessions.note_ahead(keys);
             batch.records.iter().for_each(|record| state.apply(record, batch.seq));
             batch.starts().for_each(|job| self.scheduler.note_start_appended(job, batch.seq));
         }
@@ -104,7 +105,7 @@ impl<D: Disk> Worker<D> {
                 }
             }
             for (job, statement, last) in batch.records.iter().filter_map(Record::statement) {
-                self.sessions.publish(job, statement, last, batch.keys.get(&job).filter(|_| last));
+                self.sessions.publish(job, statement, last);
             }
         }
     }

@@ -44,6 +44,8 @@ pub struct Sessions {
     watchers: HashMap<JobId, Vec<SessionId>>,
     waiting: HashMap<SessionId, VecDeque<Item>>,
     waiting_bytes: usize,
+    /// The keys of the outcomes that went ahead of their commits, by a way that still stands.
+    ahead: HashMap<JobId, (SessionId, Secret)>,
     tidy_at: Duration,
 }
 
@@ -108,6 +110,7 @@ impl Sessions {
             watchers: HashMap::new(),
             waiting: HashMap::new(),
             waiting_bytes: 0,
+            ahead: HashMap::new(),
             tidy_at: Duration::ZERO,
         }
     }
@@ -120,7 +123,9 @@ impl Sessions {
     ) -> Result<(Caller, Vec<ClientMessage>), SessionError> {
         let (id, peer) = (call.0.session, |key: &_| Peer::new(from, Verifier::new(*key)));
         let (session, messages) = self.open.open(call, DataDigest::NONE, rng, peer)?;
-        session.state.route = from;
+        if mem::replace(&mut session.state.route, from) != from {
+            self.ahead.retain(|_, (to, _)| *to != id);
+        }
         Ok((Caller { session: id, user: session.address() }, messages))
     }
 
@@ -181,6 +186,12 @@ impl Sessions {
         }
     }
 
+    /// Has every client that waits for a job look for what was lost.
+    pub fn wake_watchers(&mut self) {
+        let all = BTreeSet::from_iter(self.watchers.values().flatten().copied());
+        all.into_iter().for_each(|session| self.wake(session));
+    }
+
     /// Sends a reply even if there is nothing to say.
     pub fn wake(&mut self, session: SessionId) {
         self.queue_of(session);
@@ -230,19 +241,23 @@ impl Sessions {
         Some((session, self.open.peek(&session)?.state.route))
     }
 
-    /// Sends a statement that has just been committed. A client that was sent it `ahead` gets its key.
-    pub fn publish(
-        &mut self,
-        job: JobId,
-        statement: &Signed,
-        last: bool,
-        ahead: Option<&(SessionId, Secret)>,
-    ) {
+    pub fn note_ahead(&mut self, keys: HashMap<JobId, (SessionId, Secret)>) {
+        self.ahead.extend(keys);
+    }
+
+    /// What went ahead on a connection that has ended may be lost, so its commit sends it whole.
+    pub fn forget_ahead(&mut self) {
+        self.ahead.clear();
+    }
+
+    /// Sends a statement that has just been committed. A client that was sent it ahead gets its key.
+    pub fn publish(&mut self, job: JobId, statement: &Signed, last: bool) {
+        let ahead = last.then(|| self.ahead.remove(&job)).flatten();
         let watchers =
             if last { self.watchers.remove(&job) } else { self.watchers.get(&job).cloned() };
         for session in watchers.unwrap_or_default() {
             let item = match (self.waiting_bytes < MAX_WAITING_BYTES, last) {
-                _ if let Some(&(_, key)) = ahead.filter(|(to, _)| *to == session) => {
+                _ if let Some((_, key)) = ahead.filter(|(to, _)| *to == session) => {
                     Item::Ready(WorkerMessage::Attached(job, key), Some(job))
                 }
                 (true, _) => Item::Ready(WorkerMessage::Statement(statement.clone()), Some(job)),

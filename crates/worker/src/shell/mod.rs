@@ -365,6 +365,7 @@ impl Shell {
             LinkEvent::Up => {
                 tracing::info!("connected to the relay");
                 self.worker.set_offline(None);
+                self.worker.handle_reconnected();
                 self.mirror_link.retry_now();
             }
             LinkEvent::Down(why) if self.worker.set_offline(Some(why.clone())) => {

@@ -59,8 +59,6 @@ pub struct Batch {
     pub seq: u64,
     pub records: Vec<Record>,
     pub steps: Vec<Step>,
-    /// Of the outcomes that have gone ahead to their clients.
-    pub keys: HashMap<JobId, (SessionId, Secret)>,
     slips: Vec<Slip>,
     bytes: usize,
     appended_at: Duration,
@@ -170,7 +168,7 @@ impl Commits {
     }
 
     /// Signs the open batch's statements, and makes it an entry. `waiting` names a client that is
-    /// waiting for a job.
+    /// waiting for a job. Also returns the keys of the outcomes that go ahead to those clients.
     pub fn append<D: Disk>(
         &mut self,
         journal: &mut Journal<D>,
@@ -178,7 +176,7 @@ impl Commits {
         waiting: impl Fn(JobId) -> Option<(SessionId, Route)>,
         rng: &mut Rng,
         now: Now,
-    ) -> Result<&Batch> {
+    ) -> Result<(&Batch, HashMap<JobId, (SessionId, Secret)>)> {
         let mut batch = mem::take(&mut self.open);
         // Whoever reads this entry must not go on from a time before that of its statements.
         if let Some(Record::Clock(reading)) = batch.records.first_mut() {
@@ -196,12 +194,12 @@ impl Commits {
         let entry::Entry { payload, attachments, keys } =
             entry::encode(contents, waiting, &self.identity, rng)?;
         batch.seq = journal.append_with(&payload, attachments)?;
-        (batch.keys, batch.appended_at) = (keys, now.tick);
+        batch.appended_at = now.tick;
         self.pending_bytes += batch.bytes;
         batch.in_flight_bytes = self.pending_bytes;
         self.pending.push_back(batch);
         self.unflushed = true;
-        Ok(self.pending.back().expect("just added"))
+        Ok((self.pending.back().expect("just added"), keys))
     }
 
     /// When the next commit may begin. `is_busy` says that the slots have work in hand.
