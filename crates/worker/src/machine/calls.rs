@@ -8,7 +8,7 @@ use super::{
 use crate::state::{Phase, Subject};
 use sealrun_protocol::{
     Envelope, JobId, SessionId,
-    limits::MAX_NAME_BYTES,
+    limits::{BATCH_BYTES, MAX_NAME_BYTES},
     message::{Card, ClientMessage, Stream, WorkerMessage},
     route::{Datagram, LinkCommand, Route},
     session::SessionError,
@@ -68,7 +68,8 @@ impl<D: Disk> Worker<D> {
         }
         // A grant may have expired since the last advance.
         self.update_grants()?;
-        let id = call.0.session;
+        // A client sizes its window by how soon its large calls are acknowledged.
+        let (id, is_small) = (call.0.session, call.0.ciphertext.len() < BATCH_BYTES / 4);
         match self.sessions.open_call(from, call, &mut self.rng) {
             Ok((caller, mut messages)) => {
                 if !self.state.has_had_grant(caller.user) {
@@ -88,9 +89,18 @@ impl<D: Disk> Worker<D> {
                         ClientMessage::Card(_) | ClientMessage::Tasks | ClientMessage::Mailbox(_)
                     )
                 });
-                messages
-                    .into_iter()
-                    .try_for_each(|message| self.handle_message(caller, message))?;
+                // Every request gets an answer, at once or at its commit.
+                let has_request = messages.iter().any(|it| matches!(it, ClientMessage::Submit(_)));
+                messages.into_iter().try_for_each(|message| match message {
+                    ClientMessage::Card(number)
+                        if has_request && is_small && self.may_name_grant(caller) =>
+                    {
+                        self.sessions
+                            .send_with_next(id, WorkerMessage::Card(number, self.card(caller)));
+                        Ok(())
+                    }
+                    message => self.handle_message(caller, message),
+                })?;
                 self.keep_mailbox_key(caller, is_greeting)?;
                 if self.state.grant_of(caller.user).is_none() {
                     self.sessions.demote(id);
@@ -106,20 +116,31 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn send_card(&mut self, caller: Caller, number: u64) {
+        self.send_after_grant(caller, WorkerMessage::Card(number, self.card(caller)));
+    }
+
+    fn card(&self, caller: Caller) -> Card {
         let grant = self.state.grant_of(caller.user).map(|grant| grant.id);
-        let card = Card {
+        Card {
             epoch: self.journal.epoch(),
             time_ms: self.state.clock.time_ms(),
             grant,
             mirrors: self.readers.mirrors().to_vec(),
             wants_keys: self.policy.keys_wanted().any(|holder| holder == caller.user),
             waiting: grant.and_then(|_| self.waiting()),
-        };
-        self.send_after_grant(caller, WorkerMessage::Card(number, card));
+        }
     }
 
     /// A card names a grant, so it waits until that is confirmed. The tasks must not overtake it.
     fn send_after_grant(&mut self, caller: Caller, message: WorkerMessage) {
+        if self.may_name_grant(caller) {
+            self.sessions.send(caller.session, message);
+        } else {
+            self.after_policy(Step::Reply(caller.session, message));
+        }
+    }
+
+    fn may_name_grant(&self, caller: Caller) -> bool {
         // A rotation that was cut short takes a card with no grant to mean that it is over.
         let successor = || {
             let mut all = self.state.grants.values().filter(|it| it.address == caller.user);
@@ -128,11 +149,7 @@ impl<D: Disk> Worker<D> {
         let grant = self.state.grant_of(caller.user);
         let grant = grant.or_else(|| self.state.has_had_grant(caller.user).then(successor)?);
         let home = grant.and_then(|grant| self.state.homes.get(&Subject::Grant(grant.id)));
-        if home.is_none_or(|&seq| self.policy.confirms(seq)) {
-            self.sessions.send(caller.session, message);
-        } else {
-            self.after_policy(Step::Reply(caller.session, message));
-        }
+        home.is_none_or(|&seq| self.policy.confirms(seq))
     }
 
     fn handle_message(&mut self, caller: Caller, message: ClientMessage) -> Result {

@@ -4,7 +4,7 @@
 //! large outcomes at once costs no memory and delays nobody else.
 
 use sealrun_protocol::{
-    Address, Identity, JobId, Rng, Secret, SessionId,
+    Address, Identity, JobId, Rng, Secret, SessionId, codec,
     limits::BATCH_BYTES,
     mailbox::MailboxKey,
     message::{ClientMessage, WorkerMessage},
@@ -26,6 +26,7 @@ const MAX_SENT: usize = 2048;
 const SENT_LIFETIME: Duration = Duration::from_secs(60);
 const MAX_WAITING_ITEMS: usize = 16_384;
 const MAX_WAITING_BYTES: usize = 32 << 20;
+const MAX_RIDERS: usize = 64;
 const MAX_WATCHERS: usize = 32;
 
 pub type Call = (Sealed, Option<Opening>);
@@ -54,6 +55,8 @@ struct Peer {
     verifier: Verifier,
     /// Offered, and not yet needed.
     mailbox: Option<MailboxKey>,
+    /// Messages that are not worth a datagram of their own, and go first in the next.
+    riders: Vec<WorkerMessage>,
     sent: VecDeque<(u64, JobId)>,
     /// What replies with lower counters held is forgotten.
     sent_from: u64,
@@ -87,6 +90,7 @@ impl Peer {
             route,
             verifier,
             mailbox: None,
+            riders: Vec::new(),
             sent: VecDeque::new(),
             sent_from: 0,
             sent_lately: false,
@@ -186,6 +190,23 @@ impl Sessions {
         }
     }
 
+    /// Leaves a message for the next reply. A client that waits for a job soon causes one.
+    pub fn send_with_next(&mut self, session: SessionId, message: WorkerMessage) {
+        let Some(open) = self.open.get_mut(&session) else { return };
+        open.state.riders.push(message);
+        if open.state.riders.len() >= MAX_RIDERS {
+            for rider in mem::take(&mut open.state.riders) {
+                self.send(session, rider);
+            }
+        }
+    }
+
+    pub fn tell_watchers_later(&mut self, job: JobId, message: &WorkerMessage) {
+        for session in self.watchers.get(&job).cloned().unwrap_or_default() {
+            self.send_with_next(session, message.clone());
+        }
+    }
+
     /// Has every client that waits for a job look for what was lost.
     pub fn wake_watchers(&mut self) {
         let all = BTreeSet::from_iter(self.watchers.values().flatten().copied());
@@ -278,7 +299,10 @@ impl Sessions {
     /// For the session whose turn it is. Fill it from [`Self::next_item`], then seal it.
     pub fn begin_reply(&mut self) -> Option<Reply> {
         let session = self.turns.pop_front()?;
-        Some(Reply { session, messages: Vec::new(), jobs: Vec::new(), bytes: 0 })
+        let riders = self.open.get_mut(&session).map(|open| mem::take(&mut open.state.riders));
+        let messages = riders.unwrap_or_default();
+        let bytes = messages.iter().map(message_bytes).sum();
+        Some(Reply { session, messages, jobs: Vec::new(), bytes })
     }
 
     pub fn recipient(&self, reply: &Reply) -> Option<Address> {
@@ -361,7 +385,7 @@ fn message_bytes(message: &WorkerMessage) -> usize {
             signed.body.len() + 384
         }
         WorkerMessage::Log(.., bytes) => bytes.len() + 64,
-        WorkerMessage::Tasks(_) | WorkerMessage::History(..) => BATCH_BYTES,
+        WorkerMessage::Tasks(_) | WorkerMessage::History(..) => codec::encoded_len(message),
         WorkerMessage::SharedBy(_, name) => 64 + name.as_ref().map_or(0, String::len),
         WorkerMessage::Card(_, card) => 128 + 34 * card.mirrors.len(),
         WorkerMessage::Found(text, _)

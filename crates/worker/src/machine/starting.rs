@@ -149,7 +149,7 @@ impl<D: Disk> Worker<D> {
         self.scheduler.watch_mirrors(|| self.journal.can_commit(now), times, now.tick);
         for job in self.scheduler.watch_slots(times, now.tick) {
             self.sessions
-                .send_to_watchers(job, &WorkerMessage::Progress(job, Progress::Running, None));
+                .tell_watchers_later(job, &WorkerMessage::Progress(job, Progress::Running, None));
         }
     }
 
