@@ -206,6 +206,7 @@ impl<D: Disk> Worker<D> {
             },
             LinkEvent::Up => {
                 self.unlisted = true;
+                self.sessions.forget_ahead();
                 self.publish_keys();
             }
             LinkEvent::Down(_) => self.unlisted = false,

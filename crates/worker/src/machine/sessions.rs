@@ -3,8 +3,9 @@
 //! A stored statement waits as a reference and is read when its turn comes, so asking for many
 //! large outcomes at once costs no memory and delays nobody else.
 
+use super::commits::entry::Keys;
 use sealrun_protocol::{
-    Address, Identity, JobId, Rng, Secret, SessionId, codec,
+    Address, Identity, JobId, Rng, SessionId, codec,
     limits::BATCH_BYTES,
     mailbox::MailboxKey,
     message::{ClientMessage, WorkerMessage},
@@ -46,7 +47,7 @@ pub struct Sessions {
     waiting: HashMap<SessionId, VecDeque<Item>>,
     waiting_bytes: usize,
     /// The keys of the outcomes that went ahead of their commits, by a way that still stands.
-    ahead: HashMap<JobId, (SessionId, Secret)>,
+    ahead: Keys,
     tidy_at: Duration,
 }
 
@@ -262,7 +263,7 @@ impl Sessions {
         Some((session, self.open.peek(&session)?.state.route))
     }
 
-    pub fn note_ahead(&mut self, keys: HashMap<JobId, (SessionId, Secret)>) {
+    pub fn note_ahead(&mut self, keys: Keys) {
         self.ahead.extend(keys);
     }
 

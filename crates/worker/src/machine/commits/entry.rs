@@ -26,11 +26,13 @@ const WITH_SLIPS: u8 = 2;
 /// A shorter outcome costs less to send to its client again than its key does.
 const LEAST_FORWARDED_BYTES: usize = 768;
 
+/// Who is sent each attached outcome, and the key that they get at the commit.
+pub type Keys = HashMap<JobId, (SessionId, Secret)>;
+
 pub struct Entry {
     pub payload: Vec<u8>,
     pub attachments: Attachments,
-    /// Who is sent each attached outcome, and the key that they get at the commit.
-    pub keys: HashMap<JobId, (SessionId, Secret)>,
+    pub keys: Keys,
 }
 
 /// Makes entry `seq`. `waiting` names a client that is waiting for a job.

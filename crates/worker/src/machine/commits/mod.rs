@@ -14,17 +14,12 @@ use crate::state::{
 };
 use sealrun_journal::Journal;
 use sealrun_protocol::{
-    Identity, JobId, Label, Now, Rng, Secret, SessionId, Signature, codec, job::Statement,
+    Identity, JobId, Label, Now, Rng, SessionId, Signature, codec, job::Statement,
     limits::MAX_ENTRY_PAYLOAD_BYTES, mailbox::Slip, message::WorkerMessage, route::Route,
     signed::Signed,
 };
 use sealrun_storage::Disk;
-use std::{
-    collections::{HashMap, VecDeque},
-    mem,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 use window::Window;
 
 /// Leaves room for the version byte and the clock's record.
@@ -176,7 +171,7 @@ impl Commits {
         waiting: impl Fn(JobId) -> Option<(SessionId, Route)>,
         rng: &mut Rng,
         now: Now,
-    ) -> Result<(&Batch, HashMap<JobId, (SessionId, Secret)>)> {
+    ) -> Result<(&Batch, entry::Keys)> {
         let mut batch = mem::take(&mut self.open);
         // Whoever reads this entry must not go on from a time before that of its statements.
         if let Some(Record::Clock(reading)) = batch.records.first_mut() {
