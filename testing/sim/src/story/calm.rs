@@ -239,7 +239,7 @@ impl Story {
             .map(|job| format!("job {job:?} has no outcome"))
     }
 
-    fn lagging_mirrors(&mut self) -> Option<String> {
+    pub(super) fn lagging_mirrors(&mut self) -> Option<String> {
         let Some(status) = self.world.status(self.only_copy()) else {
             return Some("the worker is not running".into());
         };

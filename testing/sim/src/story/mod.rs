@@ -6,6 +6,7 @@ mod faults;
 mod fleet;
 mod folders;
 mod grants;
+mod hoard;
 mod losses;
 mod quota;
 #[cfg(test)]
@@ -58,6 +59,8 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
     }
     if seed % 10 == 8 {
         return quota::tell(dice);
+    } else if seed % 20 == 7 {
+        return hoard::tell(dice);
     }
     let (nodes, hostile) = (dice.pick(&[1, 1, 2, 3, 3, 3, 3, 4]), dice.percent(25));
     let settings = format!("slots = {}\n{TASKS}", dice.pick(&[1, 2, 4]));

@@ -4,9 +4,10 @@ use super::node::Node;
 use crate::dice::Dice;
 use bytes::Bytes;
 use sealrun_mirror::Mirror;
+use sealrun_parcel::Parcel;
 use sealrun_protocol::{
     Envelope, Identity, Now, Rng,
-    mirror::{Answer, Entry, MirrorCall, MirrorReply, MirrorState, Position, ToMirror},
+    mirror::{Answer, MirrorCall, MirrorReply, MirrorState, Position, ToMirror},
     route::{Datagram, Delivery, LinkCommand, LinkEvent},
     session::{DataDigest, Initiator, Responder, SessionError},
 };
@@ -131,8 +132,8 @@ impl Liar {
             }
             8 => *data = dice.any(self.old_data.iter().cloned()).unwrap_or_default(),
             9 => {
-                *data = Entry::parse(data)
-                    .map_or(Bytes::new(), |(first, _)| data.slice_ref(first.bytes))
+                *data = Parcel::parse(data)
+                    .map_or(Bytes::new(), |(first, _)| data.slice(..first.wire_len()))
             }
             _ => {
                 let (mut bytes, at) = (data.to_vec(), dice.below(data.len()));
@@ -148,7 +149,7 @@ fn flatter(call: &ToMirror, mut data: &[u8], reply: &mut MirrorReply) {
     if let ToMirror::Vote(ballot) | ToMirror::Append { ballot, .. } = call {
         reply.state.ballot = *ballot;
     }
-    while let Ok((entry, rest)) = Entry::parse(data) {
+    while let Some((Parcel { entry, .. }, rest)) = Parcel::parse(data) {
         (reply.state.last, reply.answer, data) =
             (entry.position(), Answer::Appended(entry.position()), rest);
     }

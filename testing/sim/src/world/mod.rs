@@ -83,6 +83,8 @@ pub struct World {
     pub wiped_mirrors: Vec<Address>,
     /// The bytes of blobs that each mirror takes, from its next start.
     pub blob_quota: u64,
+    /// What each mirror keeps free, from its next start. The worker's reserve grows with it.
+    pub margin_bytes: u64,
     /// The text of `worker.toml`, but for those mirrors.
     settings: String,
     finder: Option<sealrun_journal::Finder>,
@@ -177,6 +179,7 @@ impl World {
             own_mirrors: Vec::new(),
             wiped_mirrors: Vec::new(),
             blob_quota: sealrun_mirror::blobs::Limits::default().quota_bytes,
+            margin_bytes: node::Node::mirror_settings().min_free_bytes,
             finder: None,
             epoch: None,
             output_sizes: Sizes::default(),

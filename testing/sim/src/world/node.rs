@@ -149,7 +149,9 @@ impl World {
         let now = self.clock(Who::Node(node));
         let disk = self.nodes[node].disk.clone();
         let (mut rng, quota) = (self.dice.rng(), self.blob_quota);
-        let opened = Mirror::open(disk.clone(), Node::mirror_settings(), rng.fork(), now)
+        let min_free_bytes = self.margin_bytes;
+        let settings = sealrun_mirror::Settings { min_free_bytes, ..Node::mirror_settings() };
+        let opened = Mirror::open(disk.clone(), settings, rng.fork(), now)
             .and_then(|mut it| Ok((BlobServer::open(&mut it, &disk, quota, rng)?, it)));
         let (blobs, mirror) = match opened {
             Ok(opened) => opened,

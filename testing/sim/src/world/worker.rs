@@ -223,6 +223,7 @@ impl World {
 
     pub(super) fn boot_worker(&mut self, copy: usize) {
         let (mirrors, id) = (self.own_mirrors.clone(), SupervisorId(self.dice.u64()));
+        let reserve_bytes = (self.margin_bytes / 2).min(256 << 10);
         let site = &self.copy(copy).site;
         let recovering = site.settings.is_empty();
         let mut config = match recovering {
@@ -231,8 +232,7 @@ impl World {
         };
         let slots = config.slots;
         config.edited = site.edited;
-        let journal =
-            Settings { reserve_bytes: 16 << 10, segment_bytes: 16 << 10, ..Settings::default() };
+        let journal = Settings { reserve_bytes, segment_bytes: 16 << 10, ..Settings::default() };
         let (disk, now) = (site.disk.clone(), self.clock(Who::Copy(copy)));
         let owner = (self.clients[0].user.address(), Some(self.clients[0].user.public().clone()));
         let store = Store::new(self.worker.clone(), &disk, &mut self.dice, now.tick);
