@@ -1,0 +1,137 @@
+//! Whatever a peer's pages and anybody's queries hold, a mirror keeps serving, and its store opens
+//! again. The host's rules add up to the same in any order.
+#![no_main]
+
+use arbitrary::Arbitrary;
+use sealrun_mirror::{Mirror, Settings};
+use sealrun_protocol::{
+    Envelope, Hash, Identity, Now, Rng, Secret, codec,
+    fleet::{Cursor, Exchange, Put, Query, Replica, Succession, Value},
+    route::{Delivery, LinkCommand, LinkEvent, MirrorInfo, Route},
+};
+use sealrun_relay::policy::{Entry, Institute, Policy, Quota, Rule};
+use sealrun_storage::fake::FakeDisk;
+use std::sync::{Arc, LazyLock};
+
+static PEER: LazyLock<Identity> = LazyLock::new(|| Identity::from_seed(Secret([1; 32])));
+/// Genuine writes: more rosters than a mirror keeps side by side, and rival successions.
+static WRITES: LazyLock<Vec<Query>> = LazyLock::new(|| {
+    let admin = Arc::new(Identity::from_seed(Secret([2; 32])));
+    let mut replica = Replica::found("f".into(), ("a".into(), admin.address()), Rng::seeded(0));
+    replica.handle_link(&list(&[&PEER]), Now::default());
+    let write = |number: u8| {
+        let edit = replica.edit(admin.clone(), Now::default()).unwrap();
+        let successor = Identity::from_seed(Secret([number; 32]));
+        match number {
+            ..12 => replica.publish(edit, Now::default()),
+            _ => replica.hand_over(Succession::new(&admin, &successor), Now::default()),
+        }
+        let Some(LinkCommand::Send(datagram)) = replica.poll_command() else { unreachable!() };
+        codec::decode(&datagram.data).unwrap()
+    };
+    (0..16).map(write).collect()
+});
+
+/// Bytes to overwrite, and where.
+type Damage = Vec<(u16, u8)>;
+
+#[derive(Arbitrary, Debug)]
+enum Step {
+    /// Some of the writes with their times, then whether it is the last page and has a vote.
+    Page(Vec<(u8, u64)>, Damage, bool, bool),
+    Query(u8, Damage),
+    Poll(u64, u64, Damage),
+    Restart,
+}
+
+libfuzzer_sys::fuzz_target!(|input: (Vec<Step>, Vec<([u8; 4], Damage)>)| {
+    drive_a_mirror(input.0);
+    merge_rules(input.1);
+});
+
+fn drive_a_mirror(steps: Vec<Step>) {
+    let (disk, mut now, mut nonce) = (FakeDisk::new(), Now::default(), 0);
+    let settings = Settings { min_free_bytes: 0, preallocate_bytes: 0, ..Settings::default() };
+    let open = |now| Mirror::open(disk.clone(), settings.clone(), Rng::seeded(1), now).unwrap();
+    let (mut mirror, write) = (open(now), |at: u8| &WRITES[usize::from(at) % WRITES.len()]);
+    let deliver = |head: Vec<u8>, data: Vec<u8>| {
+        let from = Route::control(PEER.address());
+        LinkEvent::Delivery(Delivery { from, head: head.into(), data: data.into() })
+    };
+    for step in [Step::Restart].into_iter().chain(steps).chain([Step::Restart]) {
+        let event = match step {
+            Step::Page(values, damage, is_last, has_vote) => {
+                let value = |(at, time_ms)| match write(at).put.clone().unwrap() {
+                    Put::Roster(roster) => Value::Roster(roster),
+                    Put::Succession(succession) => Value::Succession(time_ms, succession),
+                };
+                let page = Exchange::Page { nonce, cursor: Cursor::default(), is_last, has_vote };
+                let data = codec::encode(&Vec::from_iter(values.into_iter().map(value)));
+                deliver(Envelope::Registers(page).encode().into(), damaged(data, &damage))
+            }
+            Step::Query(at, damage) => {
+                let head = Envelope::FleetQuery(1).encode();
+                deliver(head.into(), damaged(codec::encode(write(at)), &damage))
+            }
+            Step::Poll(run, next, damage) => {
+                let cursor = Cursor { run, next };
+                let poll =
+                    Envelope::Registers(Exchange::Poll { mirror: PEER.address(), nonce, cursor });
+                deliver(damaged(poll.encode().into(), &damage), Vec::new())
+            }
+            Step::Restart => {
+                disk.power_loss(nonce);
+                mirror = open(now);
+                list(&[mirror.identity(), &PEER])
+            }
+        };
+        now.tick += std::time::Duration::from_millis(200);
+        mirror.handle_link(&event, now).and_then(|()| mirror.flush(now)).unwrap();
+        disk.finish_syncs();
+        mirror.handle_synced(now).and_then(|()| mirror.flush(now)).unwrap();
+        while let Some(command) = mirror.poll_command() {
+            if let LinkCommand::Send(datagram) = command
+                && let Ok(Envelope::Registers(Exchange::Poll { nonce: open, .. })) =
+                    Envelope::decode(&datagram.to[0].1)
+            {
+                nonce = open;
+            }
+        }
+    }
+}
+
+fn merge_rules(rules: Vec<([u8; 4], Damage)>) {
+    let entry = |([kind, stamp, name, value], damage): ([u8; 4], Damage)| {
+        let (name, token) = ((name % 2).to_string(), Hash([value % 8; 32]));
+        let rule = match kind % 4 {
+            0 => Rule::Institute(Institute { name, tokens: vec![token], ..Institute::default() }),
+            1 => Rule::Token(name, token),
+            2 => Rule::End { institute: name, expires_ms: (value % 4).into() },
+            _ => Rule::Quota(name, Quota::Rate, Some(value.into())),
+        };
+        let bytes = damaged(codec::encode(&Entry { stamp: stamp.into(), rule }), &damage);
+        codec::decode::<Entry>(&bytes).ok()
+    };
+    let entries = Vec::from_iter(rules.into_iter().filter_map(entry));
+    let (mut forwards, mut backwards) = (Policy::default(), Policy::default());
+    forwards.merge(entries.clone());
+    entries.into_iter().rev().for_each(|entry| drop(backwards.merge([entry])));
+    assert_eq!(forwards, backwards);
+}
+
+fn damaged(mut bytes: Vec<u8>, damage: &Damage) -> Vec<u8> {
+    let len = bytes.len();
+    damage.iter().for_each(|&(at, byte)| bytes[usize::from(at) % len] = byte);
+    bytes
+}
+
+fn list(mirrors: &[&Identity]) -> LinkEvent {
+    let info = |mirror: &&Identity| MirrorInfo {
+        node: mirror.address().to_string(),
+        keys: Some(mirror.public().clone()),
+        up: true,
+        draining: false,
+        id: None,
+    };
+    LinkEvent::Mirrors(mirrors.iter().map(info).collect())
+}
