@@ -42,6 +42,10 @@ replace. A further kind of register needs a variant of `Value` and its merge in 
 
 ## The simulator
 
+It catches each mutant of `mutants/fleets.toml`, most within 100 seeds, and the refill from a majority at seed 1,579.
+One more, in which a mirror trusts a removed administrator, survived 3,000 seeds and was left out. The simulated thief
+runs the honest program, whose roster does not name the one that removed her, so the mirror refuses it anyway.
+
 Its other failures, 6 in 1,500 runs, were all in storms that alter messages. Queries and answers are not authenticated,
 so a relay that alters them can withhold a roster, as the spec says. A read that begins in such a storm is not judged,
 and the read after it is.
