@@ -244,7 +244,8 @@ impl<D: Disk> Log<D> {
             self.written = written;
             self.syncing.push_back((self.disk.start_sync(), written));
         }
-        if self.stalled { Ok(()) } else { self.erase_released() }
+        // A tombstone that outlived its release would make a restart think the work was done.
+        if self.stalled || self.synced < self.last_release { Ok(()) } else { self.erase_released() }
     }
 
     pub fn handle_synced(&mut self) -> Result<()> {
