@@ -1,5 +1,6 @@
 //! One run: rounds of a storm, a calm in which all work must finish, and often a leap of days.
 
+mod access;
 mod calm;
 mod copies;
 mod faults;
@@ -108,6 +109,8 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
         story.hide_the_latest_log()?;
     } else if !hostile && story.world.dice.percent(15) {
         story.tend_the_guests_grant()?;
+    } else if !hostile && !story.may_have_few_members {
+        story.take_away()?;
     }
     story.world.report.counts.insert("run: virtual hours", story.world.now.as_secs() / 3600);
     Ok(story.world.report)

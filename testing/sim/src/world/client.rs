@@ -3,7 +3,7 @@
 mod forgery;
 mod home;
 
-use super::{Stop, Who, World};
+use super::{Stop, Taken, Who, World};
 use crate::{Promise, dice::Dice};
 use home::Home;
 use sealrun_client::core::{
@@ -12,7 +12,7 @@ use sealrun_client::core::{
 use sealrun_protocol::{
     Identity, JobId, Now, PublicKeys,
     job::{State, Verdict},
-    message::ClientMessage,
+    message::{ClientMessage, WorkerMessage},
     signed::Signed,
 };
 use std::{
@@ -190,7 +190,12 @@ impl World {
         while let Some(event) = core.poll_event() {
             match event {
                 Event::Save(record) => home.append(&[record]),
-                Event::Answer(query, _) => _ = queries.remove(&query),
+                Event::Answer(query, answer) => {
+                    queries.remove(&query);
+                    if let WorkerMessage::Deleted(job) = answer {
+                        self.access.confirm(Taken::Result(job));
+                    }
+                }
                 Event::Changed(job) => {
                     home::check_job(core.book(), job, &mut self.checker);
                     // As a wait would, for a job that an answer has opened again.

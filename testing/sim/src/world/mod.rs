@@ -1,12 +1,12 @@
 //! The machines, and the queue of events that moves them. Each submodule plays the shell of one
 //! production state machine, or fakes something that it needs.
 
+mod access;
 pub mod bulk;
 mod client;
 mod downloads;
 mod fleet;
 mod liar;
-mod mailbox;
 mod mirror_blobs;
 mod mirror_room;
 mod net;
@@ -17,6 +17,7 @@ mod uploads;
 mod worker;
 mod worker_blobs;
 
+pub use access::{Served, Taken};
 pub use client::Client;
 pub use fleet::{Confirmed, LAPTOPS, Laptop};
 pub use liar::Liar;
@@ -64,6 +65,7 @@ pub struct World {
     pub now: Duration,
     pub dice: Dice,
     pub checker: Checker,
+    pub access: access::Access,
     pub report: Report,
     pub weather: Weather,
     pub worker: Arc<Identity>,
@@ -185,6 +187,7 @@ impl World {
             output_sizes: Sizes::default(),
             uploads: Default::default(),
             grant_changes: 0,
+            access: Default::default(),
             machines: Default::default(),
             net: Default::default(),
             shims: Default::default(),

@@ -5,7 +5,7 @@ use crate::Promise;
 use sealrun_link::frame::Frame;
 use sealrun_mirror::{Error, Mirror};
 use sealrun_protocol::{
-    Address, Now, Rng,
+    Address, Now, PublicKeys, Rng,
     route::{Lane, LinkCommand, LinkEvent},
 };
 use sealrun_relay::{
@@ -99,6 +99,10 @@ impl Node {
         Some(self.process.as_ref()?.router.member().node)
     }
 
+    pub(super) fn mirror_keys(&self) -> Option<PublicKeys> {
+        Some(self.process.as_ref()?.mirror.identity().public().clone())
+    }
+
     pub(super) fn has(&self, wire: WireId) -> bool {
         self.connection(wire).is_some()
     }
@@ -136,6 +140,7 @@ impl World {
     /// Gives the node another disk: an old copy of its own, or an empty one.
     pub fn swap_mirror_disk(&mut self, node: usize, disk: &FakeDisk) {
         self.stop(Who::Node(node), Stop::PowerLoss);
+        self.access.has_snapshot |= disk.used_bytes() > 0;
         let node = &mut self.nodes[node];
         node.disk.restore(disk);
         (node.liar, node.is_damaged) = (None, false);
@@ -280,6 +285,7 @@ impl World {
         lane: Lane,
         mut commands: Vec<LinkCommand>,
     ) {
+        commands.retain(|it| !matches!(it, LinkCommand::Send(it) if self.note_answer(it)));
         if self.nodes[node].mute_until > self.now {
             commands.retain(|command| !matches!(command, LinkCommand::Send(_)));
         }

@@ -1,7 +1,8 @@
 //! Copies of the one worker, each the production core on its own disk, and the way to recover it.
 
 use super::{
-    Input, Stop, Who, World,
+    Input, Stop, Taken, Who, World,
+    access::Access,
     output::Outputs,
     runner::{Handovers, Supervisor},
     worker_blobs::Store,
@@ -187,6 +188,7 @@ impl World {
     pub fn change_grant(&mut self, copy: usize, tasks: Option<Vec<String>>) {
         let (name, address) = ("guest".into(), self.guest());
         self.checker.note_revocation(address, None);
+        self.access.give_back(&Taken::Grant(address));
         self.grant_changes += 1;
         let (number, command) = match tasks {
             Some(tasks) => (0, Command::Allow { name, address, tasks }),
@@ -362,6 +364,7 @@ impl World {
         let epoch = journal.epoch;
         if self.epoch.replace(epoch).is_some_and(|old| old != epoch) {
             self.report.count("state: a new epoch");
+            self.access.excuse();
             if !self.epoch_may_change {
                 self.checker.fail(
                     Promise::P6,
@@ -379,9 +382,11 @@ impl World {
                     let site = &mut self.copy(copy).site;
                     (site.settings, site.edited) = (text, false);
                 }
+                Effect::Answer(Access::COMMAND, Ok(_)) => self.access.is_answered = true,
                 Effect::Answer(number, Ok(_)) if number != 0 && number == self.grant_changes => {
                     // With other copies about, one of them may yet take an earlier `allow`.
                     if self.copies.iter().flatten().count() == 1 {
+                        self.access.confirm(Taken::Grant(self.guest()));
                         let (process, from_process) =
                             (self[Who::Copy(copy)].process, self.processes + 1);
                         self.checker.note_revocation(

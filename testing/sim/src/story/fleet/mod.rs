@@ -1,6 +1,7 @@
 //! A run in which the worker is in a fleet, and the nodes are away or get new disks one at a time.
 //! What was revoked must stay so: in every roster that is read, on the worker, and among the tokens.
 
+mod backups;
 mod expiry;
 mod host;
 mod people;
@@ -47,6 +48,9 @@ pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
     fleet.story.calm()?;
     fleet.set_up()?;
     fleet.check_guest()?;
+    if fleet.story.world.dice.percent(10) {
+        return fleet.remove_an_administrator().map(|()| fleet.story.world.report);
+    }
     if fleet.story.world.dice.percent(25) {
         return fleet.expire_a_grant().map(|()| fleet.story.world.report);
     }

@@ -1,0 +1,185 @@
+//! The last chapter: something is taken away behind one mirror's back, the worker goes off, and
+//! every mirror is asked for it. They must refuse that, and still serve the rest.
+
+use super::{HOUR, Story};
+use crate::{
+    Promise, Violation,
+    world::{CLIENTS, Served, Stop, Taken, Who},
+};
+use sealrun_client::core::Draft;
+use sealrun_journal::MirrorRole;
+use sealrun_protocol::{Identity, JobId, mailbox::Name, message::ClientMessage};
+use sealrun_storage::fake::FakeDisk;
+use sealrun_worker::Command;
+use std::{sync::Arc, time::Duration};
+
+const GUEST: usize = CLIENTS - 1;
+/// Far more than a commit, a deposit or a check takes in a calm.
+const A_WHILE: Duration = Duration::from_secs(3);
+const PATIENCE: Duration = Duration::from_secs(30);
+
+impl Story {
+    /// Needs three members, all level.
+    pub(super) fn take_away(&mut self) -> Result<(), Violation> {
+        let (owner, guest) =
+            (self.world.clients[0].user.clone(), self.world.clients[GUEST].user.clone());
+        self.world.change_grant(self.only_copy(), Some(Vec::new()));
+        self.world.run_for(A_WHILE)?;
+        self.world.query(GUEST, ClientMessage::Tasks);
+        self.world.run_for(A_WHILE)?;
+        let (owners, guests) = (self.run_keyed(0)?, self.run_keyed(GUEST)?);
+        let blob = owners.iter().find(|(job, _)| self.world.blob_of_job(*job).is_some());
+        let victim = blob.filter(|_| self.world.dice.percent(70)).or(owners.first()).cloned();
+        let (Some((job, key)), Some(&(other, _))) = (victim, guests.first()) else { return Ok(()) };
+
+        let away = self.leave_a_member_out()?;
+        let (mut witness, mut holder) = (other, owner.clone());
+        match self.world.dice.below(4) {
+            0 => {
+                self.revoke_a_waiting_guest()?;
+                witness = job;
+            }
+            1 => {
+                self.take(Command::GiveUp { job }, Taken::Result(job))?;
+                self.world.query(1, ClientMessage::Find(key.clone()));
+                self.world.run_for(A_WHILE)?;
+                self.world.check_worker_has_kept(1, job);
+            }
+            2 => {
+                let forget = Command::ForgetKeys { name: "owner".into(), keys: vec![key.clone()] };
+                self.take(forget, Taken::Key(job))?;
+            }
+            _ => {
+                holder = Arc::new(Identity::generate(&mut self.world.dice.rng()));
+                let (name, address) = ("owner".into(), holder.address());
+                let allow = Command::Allow { name, address, tasks: Vec::new() };
+                self.take(Command::Replacing(allow.into()), Taken::Backup(owner.address()))?;
+                self.world.access.confirm(Taken::Grant(owner.address()));
+                self.world.introduce(self.only_copy(), holder.public());
+                self.world.run_for(A_WHILE)?;
+            }
+        }
+
+        let is_servable = self.turn_the_worker_off(away)?;
+        self.world.access.served.clear();
+        self.world.search_mirrors();
+        self.world.search_for(&owner, vec![(Name::Key(key), job)]);
+        self.world.pull_from_all(&owner, job);
+        guests.iter().for_each(|(job, _)| self.world.pull_from_all(&guest, *job));
+        [&owner, &holder].into_iter().for_each(|it| self.world.ask_for_backups(it));
+        self.world.run_for(A_WHILE)?;
+        let owed = [Served::Deposit(witness), Served::Backup(holder.address())];
+        match owed.iter().find(|it| is_servable && !self.world.access.served.contains(it)) {
+            Some(it) => Err(stall(format!("no mirror serves {it:?} while the worker is off"))),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the jobs that have a result, with their keys.
+    fn run_keyed(&mut self, client: usize) -> Result<Vec<(JobId, String)>, Violation> {
+        let drafts = Vec::from_iter((0..4).map(|_| {
+            let draft = self.draft("quick");
+            Draft { key: Some(format!("last-{}", self.drafts)), ..draft }
+        }));
+        let keys = Vec::from_iter(drafts.iter().filter_map(|draft| draft.key.clone()));
+        let jobs = self.world.submit(client, drafts);
+        self.world.run_for(2 * A_WHILE)?;
+        let has_result =
+            |job| self.world.checker.outcome(job).is_some_and(|it| it.output.is_some());
+        Ok(jobs.into_iter().zip(keys).filter(|(job, _)| has_result(*job)).collect())
+    }
+
+    /// The member is cut off, or the worker moves away from it, or both.
+    fn leave_a_member_out(&mut self) -> Result<usize, Violation> {
+        let members = self.members();
+        let away = self.world.dice.pick(&members);
+        if self.world.nodes.len() > members.len() && self.world.dice.percent(50) {
+            self.world.report.count("access: the worker leaves a member");
+            self.world.set_draining(away, true);
+            self.world.run_for(4 * A_WHILE)?;
+        }
+        self.world.nodes[away].deaf_until = self.world.now + HOUR;
+        Ok(away)
+    }
+
+    /// The job may end before the revocation or after it. The guest asks only afterwards.
+    fn revoke_a_waiting_guest(&mut self) -> Result<(), Violation> {
+        let (draft, who) = (self.draft("slow"), Who::Client(GUEST));
+        let job = self.world.submit(GUEST, vec![draft]).pop();
+        self.world.run_for(Duration::from_millis(50))?;
+        let job =
+            job.filter(|&job| self.world.clients[GUEST].book().is_some_and(|it| it.is_open(job)));
+        self.world.stop(who, Stop::Kill);
+        self.world[who].paused_until = self.world.now + HOUR;
+        let guest = self.world.clients[GUEST].user.address();
+        self.take(Command::Revoke { name: "guest".into() }, Taken::Grant(guest))?;
+        self.world.resume(who);
+        self.world.run_for(2 * A_WHILE)?;
+        job.into_iter().for_each(|job| self.world.check_worker_has_kept(GUEST, job));
+        Ok(())
+    }
+
+    /// Gives a command, and reads from the mirrors the moment that it is confirmed.
+    fn take(&mut self, command: Command, taken: Taken) -> Result<(), Violation> {
+        let (copy, give_up_at) = (self.only_copy(), self.world.now + PATIENCE);
+        let deleted = if let Taken::Result(job) = taken { Some(job) } else { None };
+        deleted.into_iter().for_each(|job| self.world.checker.note_release(job, true));
+        // So that the mirrors still have a deleted blob, or lack the policy, for a moment.
+        if self.world.dice.percent(50) {
+            for node in 0..self.world.nodes.len() {
+                self.world[Who::Node(node)].slow_disk_until = self.world.now + A_WHILE / 2;
+            }
+        }
+        self.world.command_to_confirm(copy, command);
+        while !self.world.access.is_answered {
+            if self.world.now > give_up_at {
+                return Err(stall(format!("{taken:?} is not confirmed with one member away")));
+            }
+            self.world.run_for(Duration::from_micros(500))?;
+        }
+        self.world.report.count("access: something was taken away behind a mirror's back");
+        self.world.access.confirm(taken);
+        self.world.search_mirrors();
+        let owner = self.world.clients[0].user.clone();
+        self.world.ask_for_backups(&owner);
+        deleted.into_iter().for_each(|job| self.world.pull_from_all(&owner, job));
+        Ok(())
+    }
+
+    /// Brings back the mirror that was away, and may take others. Returns whether enough are left
+    /// that a reader must be served.
+    fn turn_the_worker_off(&mut self, away: usize) -> Result<bool, Violation> {
+        let (copy, mut holders) = (Who::Copy(self.only_copy()), self.members());
+        holders.retain(|&node| node != away);
+        let world = &mut self.world;
+        let (holder, never) = (world.dice.pick(&holders), world.now + HOUR);
+        world.stop(copy, Stop::PowerLoss);
+        world[copy].paused_until = never;
+        world.run_for(A_WHILE)?;
+        world.nodes[away].deaf_until = Duration::ZERO;
+        let plot = world.dice.below(4);
+        match plot {
+            0 => {}
+            1 => world[Who::Node(holder)].paused_until = never,
+            2 => {
+                world.report.count("access: the last member is left");
+                let others = holders.iter().chain([&away]).filter(|&&node| node != holder);
+                others.for_each(|&node| world.swap_mirror_disk(node, &FakeDisk::new()));
+            }
+            _ => holders.iter().for_each(|&node| world.nodes[node].deaf_until = never),
+        }
+        world.run_for(3 * A_WHILE)?;
+        Ok(plot < 2 || plot == 2 && !self.names_mirrors)
+    }
+
+    fn members(&self) -> Vec<usize> {
+        let mirrors = self.world.status(self.only_copy()).map(|it| it.journal.mirrors);
+        let members = mirrors.iter().flatten().filter(|it| it.role == MirrorRole::Member);
+        let node = |address| self.world.nodes.iter().position(|node| node.address == address);
+        members.filter_map(|member| node(member.address)).collect()
+    }
+}
+
+fn stall(what: String) -> Violation {
+    Violation { promise: Promise::Progress, what }
+}
