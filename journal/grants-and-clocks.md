@@ -58,3 +58,15 @@ the fold could not change, and each spelling is looked up instead. Keys are usua
 
 That also joins `v1.0` with `v1`. A false join costs a conflict, whereas a missed one costs a reagent. `1.00` stays
 apart, as `1.10` does, since no data frame writes it.
+
+## What the simulator shows
+
+The fixes came before these plots, so the simulator found none of the faults by itself. Each is a mutant in
+`testing/sim/mutants/grants.toml`, and all 12 were caught by seed 139.
+
+One seed in 400 first failed the new check that no suspended job starts. Its job had its slot before the replacement,
+and was slow to begin. Such a job counts as running, as it does for a revocation, so the check was wrong. But it showed
+that a job whose program a full disk keeps back could start hours after either. That job is now cancelled.
+
+A reading of the client found one more. A home that had looked a suspended job up took it for the repeat, and sent
+nothing that could release it.

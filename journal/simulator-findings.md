@@ -75,3 +75,6 @@ Seeds 0 to 100,007 gave three failures. No job started twice in any.
 
 Any change shifts the seeds, so each has a directed test that fails without its fix: `retention.rs` and `packing.rs` in `crates/worker/tests/stories`,
 and `worker_time_is_never_under_the_floor`. At ae27897 seeds 0 to 99,999 pass.
+
+65314 is also a scripted story, `a_worker_rolled_back_under_a_wrong_clock_takes_new_jobs`, which rolls the worker back after each event of that
+leap. With both fixes taken out it fails as the seed did, with "the worker takes no new job". With them it passes.
