@@ -99,8 +99,12 @@ impl Driver {
     }
 
     pub async fn run(mut self) {
-        let mut was_suspect = false;
+        let (mut was_suspect, mut was_outage) = (false, false);
         loop {
+            let is_outage = self.current.is_none() && self.redial.is_outage();
+            if !std::mem::replace(&mut was_outage, is_outage) && is_outage {
+                self.far.emit(LinkEvent::Outage);
+            }
             let suspect = self.current.as_ref().is_some_and(|current| current.line.is_suspect());
             if !std::mem::replace(&mut was_suspect, suspect) && suspect {
                 self.redial.handle_suspicion(Now::system());

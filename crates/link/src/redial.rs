@@ -130,6 +130,10 @@ impl Redial {
         target.declined_until = now.tick + self.rng.jitter(wait);
     }
 
+    pub fn is_outage(&self) -> bool {
+        self.is_outage
+    }
+
     /// Whether the present node answers. Otherwise even one that was declined will do.
     pub fn set_content(&mut self, content: bool) {
         self.content = content;

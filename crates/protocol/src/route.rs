@@ -83,6 +83,9 @@ pub enum LinkEvent {
     Node(u64),
     /// Not connected, and why. The link keeps trying.
     Down(String),
+    /// No node can be had, so everybody will come back at once, to mirrors that have restarted.
+    /// A mere change of node is no outage, however long it takes.
+    Outage,
     Delivery(Delivery),
     Mirrors(Vec<MirrorInfo>),
     /// The nodes that the host has given up for good. It comes with the list, if there are any.

@@ -49,9 +49,6 @@ use std::{
     time::Duration,
 };
 
-/// Moving to another node is quicker than this, so the whole relay was away.
-const OUTAGE: Duration = Duration::from_millis(500);
-
 pub struct Core {
     identity: Arc<Identity>,
     observer: Option<Arc<dyn Observer>>,
@@ -65,6 +62,7 @@ pub struct Core {
     /// Whether the user has done more than ask questions.
     has_acted: bool,
     lost_at: Option<Duration>,
+    had_outage: bool,
     /// When the user last asked for something. `None` from then until the time is next known.
     asked_at: Option<Duration>,
     backlog: Backlog,
@@ -128,6 +126,7 @@ impl Core {
             link_is_up: false,
             has_acted: false,
             lost_at: None,
+            had_outage: false,
             asked_at: None,
             backlog: Backlog::default(),
             attachments: Default::default(),
@@ -254,7 +253,7 @@ impl Core {
             LinkEvent::Up => {
                 self.link_is_up = true;
                 let away = self.lost_at.take().map_or(Duration::ZERO, |at| now.tick - at);
-                if away >= OUTAGE {
+                if std::mem::take(&mut self.had_outage) {
                     let waited = away.min(now.tick - self.asked_at.unwrap_or(now.tick));
                     let parts = self
                         .peers
@@ -274,6 +273,7 @@ impl Core {
                 self.link_is_up = false;
                 self.lost_at.get_or_insert(now.tick);
             }
+            LinkEvent::Outage => self.had_outage = true,
             LinkEvent::InLine => self.backlog.handle_in_line(now.tick),
             LinkEvent::GoAhead => self.active.extend(self.backlog.release()),
             LinkEvent::Absent(worker) => {
@@ -301,7 +301,7 @@ impl Core {
         }
         let mut due = Vec::new();
         for (worker, peer) in &mut self.peers {
-            if peer.timeout().is_some_and(|at| at <= now.tick) {
+            if !self.backlog.holds(*worker) && peer.timeout().is_some_and(|at| at <= now.tick) {
                 peer.handle_timeout(now.tick, &self.book, &mut self.rng);
                 self.active.insert(*worker);
                 due.push(*worker);
@@ -329,7 +329,9 @@ impl Core {
 
     /// An absolute [`Now::tick`]. Valid once [`Core::poll_command`] has returned `None`.
     pub fn poll_timeout(&self) -> Option<Duration> {
-        let timeouts = self.peers.values().filter_map(Peer::timeout).chain(self.backlog.timeout());
+        // Nothing is sent to a worker that is held, so its timers would stay due.
+        let free = self.peers.iter().filter(|(worker, _)| !self.backlog.holds(**worker));
+        let timeouts = free.filter_map(|(_, peer)| peer.timeout()).chain(self.backlog.timeout());
         timeouts.min().filter(|_| self.link_is_up)
     }
 

@@ -1,16 +1,17 @@
 //! What piled up during an outage waits for the relay's go-ahead, but not for long.
 
-use crate::pair::Pair;
+use crate::pair::{Pair, ended};
 use sealrun_client::{
     JobState,
     core::{Fact, Record},
 };
-use sealrun_protocol::{JobId, message::ClientMessage, route::LinkEvent};
+use sealrun_protocol::{JobId, job::State, message::ClientMessage, route::LinkEvent};
 
 /// Ten jobs have waited for this long when the relay returns.
 fn after_outage(seed: u64, seconds: u64) -> (Pair, JobId) {
     let mut pair = Pair::new(seed);
     pair.core.handle_link(&LinkEvent::Down("lost".into()), pair.now);
+    pair.core.handle_link(&LinkEvent::Outage, pair.now);
     let job = pair.submit_many(10)[0];
     pair.run(seconds);
     pair.core.handle_link(&LinkEvent::Up, pair.now);
@@ -71,6 +72,7 @@ fn a_cancel_from_during_the_outage_does_not_wait() {
     let job = pair.submit_many(1)[0];
     pair.run(1);
     pair.core.handle_link(&LinkEvent::Down("lost".into()), pair.now);
+    pair.core.handle_link(&LinkEvent::Outage, pair.now);
     pair.commit(vec![Record::Job(job, Fact::Cancel)]);
     pair.run(1200);
     pair.core.handle_link(&LinkEvent::Up, pair.now);
@@ -88,4 +90,30 @@ fn a_backlog_that_has_its_place_seldom_asks_again() {
     assert!(pair.backlogs.is_empty());
     pair.run(2);
     assert_eq!(pair.backlogs.first(), Some(&14));
+}
+
+#[test]
+fn a_slow_change_of_node_holds_nothing_back() {
+    let mut pair = Pair::new(1);
+    pair.core.handle_link(&LinkEvent::Down("lost".into()), pair.now);
+    pair.submit_many(10);
+    pair.run(5);
+    pair.core.handle_link(&LinkEvent::Up, pair.now);
+    pair.run(1);
+    assert_eq!((pair.submits(), pair.backlogs.len()), (10, 0));
+}
+
+#[test]
+fn a_client_that_is_held_back_sleeps() {
+    let mut pair = Pair::new(1);
+    let jobs = pair.submit_many(2);
+    pair.run(1);
+    pair.say(jobs[0], ended(State::Succeeded));
+    pair.core.handle_link(&LinkEvent::Down("lost".into()), pair.now);
+    pair.core.handle_link(&LinkEvent::Outage, pair.now);
+    pair.run(60);
+    pair.core.handle_link(&LinkEvent::Up, pair.now);
+    pair.core.handle_timeout(pair.now);
+    while pair.core.poll_command(pair.now).is_some() {}
+    assert!(pair.core.poll_timeout() > Some(pair.now.tick));
 }

@@ -40,6 +40,9 @@ fn an_outage_delays_the_first_probe_and_a_move_to_another_node_does_not() {
     for (away_s, found_within_a_second) in [(0, true), (1, false)] {
         let mut pair = Pair::new(1);
         pair.core.handle_link(&LinkEvent::Down("lost".into()), pair.now);
+        if away_s > 0 {
+            pair.core.handle_link(&LinkEvent::Outage, pair.now);
+        }
         pair.run(away_s);
         let job = pair.submit_many(1)[0];
         pair.core.handle_link(&LinkEvent::Up, pair.now);

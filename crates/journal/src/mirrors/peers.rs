@@ -20,9 +20,6 @@ use std::{
 
 /// The wait before a request that was answered, but had no effect, is put again.
 const FIRST_BACKOFF: Duration = Duration::from_millis(500);
-/// With no node to be had for this long, their mirrors have probably restarted. New sessions cost
-/// less than finding that out, which takes two round trips and every entry sent meanwhile.
-const OUTAGE: Duration = Duration::from_secs(1);
 const MAX_REQUEST_COPIES: usize = 8;
 
 pub(crate) struct Peers {
@@ -34,6 +31,7 @@ pub(crate) struct Peers {
     /// When the link came up, or why it is down.
     pub link: Result<Duration, String>,
     lost_at: Option<Duration>,
+    had_outage: bool,
     identity: Arc<Identity>,
     peers: BTreeMap<Address, Peer>,
     /// One series for all sessions, so that a mirror can tell a delayed call from a newer one.
@@ -59,6 +57,7 @@ impl Peers {
             unsent: Unsent::default(),
             link: Err("not connected yet".into()),
             lost_at: None,
+            had_outage: false,
             identity,
             peers: BTreeMap::new(),
             calls: 0,
@@ -112,7 +111,8 @@ impl Peers {
                 let now = self.clock.now();
                 let silences = self.peers.values_mut().filter_map(|it| it.silent_since.as_mut());
                 silences.for_each(|since| *since = now.min(*since + away));
-                if away >= OUTAGE {
+                // New sessions cost less than finding out that the mirrors have restarted.
+                if std::mem::take(&mut self.had_outage) {
                     for peer in self.peers.values_mut() {
                         peer.session = None;
                         peer.expect_rush(self.clock.now());
@@ -125,6 +125,7 @@ impl Peers {
                 self.link = Err(reason.clone());
                 self.reset_timeouts();
             }
+            LinkEvent::Outage => self.had_outage = true,
             LinkEvent::Absent(address) => {
                 if let Some(peer) = self.peers.get_mut(address).filter(|peer| peer.is_waiting()) {
                     peer.strikes = peer.strikes.max(SILENT_STRIKES);

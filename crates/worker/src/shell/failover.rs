@@ -23,7 +23,7 @@ impl Failover {
     pub fn handle_mirror_link(&mut self, event: LinkEvent) -> Option<LinkEvent> {
         match event {
             LinkEvent::Up => (self.is_mirror_link_up, self.is_active) = (true, false),
-            LinkEvent::Down(_) if self.is_active => return None,
+            LinkEvent::Down(_) | LinkEvent::Outage if self.is_active => return None,
             LinkEvent::Down(_) => {
                 self.is_active =
                     std::mem::take(&mut self.is_mirror_link_up) && self.is_serving_link_up;

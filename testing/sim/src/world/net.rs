@@ -211,6 +211,9 @@ impl World {
     fn dial(&mut self, who: Who, lane: Lane) {
         let node = self.dice.below(self.nodes.len());
         if !self.can_talk(who, Who::Node(node)) {
+            if self.dice.percent(20) {
+                self.handle_on(who, lane, LinkEvent::Outage);
+            }
             return;
         }
         let (address, serve): (Address, _) = match who {
