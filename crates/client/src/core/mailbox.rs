@@ -20,6 +20,8 @@ use std::{
 const FIRST_SILENCE: Duration = Duration::from_millis(700);
 /// A worker that has answered before is more likely busy than off.
 const SILENCE: Duration = Duration::from_secs(10);
+/// When a node dies, all its workers are absent for a moment. Only a user's question then starts a search.
+const RECONNECTING: Duration = Duration::from_secs(3);
 /// The wait for a mirror, and the rest before the same names are sought again. Both double each time.
 const PATIENCE: Duration = Duration::from_millis(500);
 const REST: Duration = Duration::from_secs(2);
@@ -179,7 +181,10 @@ impl Core {
     fn start_search(&mut self, worker: Address, now: Now) -> Option<()> {
         let (peer, started_ms) = (self.peers.get(&worker)?, self.started_ms.unwrap_or(u64::MAX));
         let silence = peer.silent_since().map_or(Duration::ZERO, |at| now.tick.saturating_sub(at));
-        let is_doubted = peer.absent || peer.heard_at.is_none() && silence >= FIRST_SILENCE;
+        let is_doubted = match peer.heard_at {
+            None => peer.absent || silence >= FIRST_SILENCE,
+            Some(_) => peer.absent && (peer.is_asked || silence >= RECONNECTING),
+        };
         if !is_doubted && silence < SILENCE {
             return None;
         }

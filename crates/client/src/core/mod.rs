@@ -172,7 +172,9 @@ impl Core {
     pub fn observe(&mut self, job: JobId) {
         let worker = self.book.job(job).filter(|_| self.book.is_open(job)).map(|it| it.worker);
         // The relay says it again if it still holds, and that starts a search of the mirrors.
-        worker.and_then(|to| self.peers.get_mut(&to)).into_iter().for_each(|it| it.absent = false);
+        if let Some(peer) = worker.and_then(|to| self.peers.get_mut(&to)) {
+            (peer.absent, peer.is_asked) = (false, true);
+        }
         self.ask_about(job, false);
     }
 
@@ -203,7 +205,7 @@ impl Core {
         self.backlog.exempt(worker);
         let id = QueryId(self.last_query, worker);
         if let Some(peer) = self.activate(worker) {
-            peer.absent = false;
+            (peer.absent, peer.is_asked) = (false, true);
             peer.queries
                 .insert(id, Query { message, due_at: None, attempts: 0, first_number: None });
         }
@@ -423,6 +425,10 @@ impl Core {
                 let before = peer.unanswered();
                 peer.heard(counter, &self.book);
                 peer.heard_at = Some(now.tick);
+                // A worker that has reconnected sends an empty reply.
+                if messages.is_empty() {
+                    peer.probe_if_unacknowledged();
+                }
                 self.active.insert(worker);
                 messages.into_iter().for_each(|it| self.handle_message(worker, it, now));
                 // A receipt takes a commit, so it says more about the queues than a card does.

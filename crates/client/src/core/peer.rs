@@ -42,6 +42,8 @@ pub(super) struct Peer {
     /// The wall clock when a card was last saved.
     pub card_saved_ms: Option<u64>,
     pub absent: bool,
+    /// Whether the user has asked it something since it last spoke.
+    pub is_asked: bool,
     /// What its newest card said that its jobs are waiting for.
     pub waiting: Option<String>,
     pub introduced: bool,
@@ -124,6 +126,7 @@ impl Peer {
             card: None,
             card_saved_ms: None,
             absent: false,
+            is_asked: false,
             waiting: None,
             introduced: false,
             queries: BTreeMap::new(),
@@ -225,7 +228,7 @@ impl Peer {
 
     /// Notes an authentic reply, and the gap before it.
     pub fn heard(&mut self, counter: u64, book: &Book) {
-        (self.absent, self.probes, self.probe_at) = (false, 0, None);
+        (self.absent, self.is_asked, self.probes, self.probe_at) = (false, false, 0, None);
         self.missed.remove(&counter);
         match counter.checked_sub(self.next_reply) {
             None => return,
@@ -234,6 +237,10 @@ impl Peer {
             Some(_) => self.ask_about_all(book),
         }
         self.next_reply = counter.saturating_add(1);
+    }
+
+    pub fn probe_if_unacknowledged(&mut self) {
+        self.probe |= !self.flights.is_empty();
     }
 
     /// A large answer has come, so those that were asked for after it are on their way, not lost.

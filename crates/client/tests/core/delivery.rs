@@ -220,3 +220,27 @@ fn lost_attachments_are_asked_for_as_soon_as_a_later_one_is_opened() {
         100
     );
 }
+
+#[test]
+fn a_lost_call_is_sent_again_as_soon_as_the_worker_is_back() {
+    let mut pair = Pair::new(14);
+    pair.loss_percent = 100;
+    let job = pair.submit_many(1)[0];
+    pair.run(60);
+    pair.loss_percent = 0;
+    pair.reply(Vec::new());
+    pair.run_for(Duration::from_millis(60));
+    assert_eq!(pair.view(job).state, JobState::Accepted);
+}
+
+#[test]
+fn a_worker_that_is_absent_for_a_moment_starts_no_search() {
+    let mut pair = Pair::new(15);
+    let (worker, job) = (pair.draft(0).worker, pair.submit_many(1)[0]);
+    pair.run(1);
+    pair.core.handle_link(&LinkEvent::Absent(worker), pair.now);
+    assert!(!pair.core.is_searching(worker));
+    pair.core.observe(job);
+    pair.core.handle_link(&LinkEvent::Absent(worker), pair.now);
+    assert!(pair.core.is_searching(worker), "unless the user asks");
+}

@@ -160,7 +160,11 @@ impl Pair {
     }
 
     pub fn run(&mut self, seconds: u64) {
-        let end = self.now.tick + Duration::from_secs(seconds);
+        self.run_for(Duration::from_secs(seconds));
+    }
+
+    pub fn run_for(&mut self, time: Duration) {
+        let end = self.now.tick + time;
         while self.now.tick < end {
             while let Some(command) = self.core.poll_command(self.now) {
                 match command {

@@ -14,7 +14,7 @@ use sealrun_protocol::{
     signed::{Signed, Verifier},
 };
 use std::{
-    collections::{BTreeSet, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     mem,
     sync::Arc,
     time::Duration,
@@ -162,10 +162,10 @@ impl Sessions {
     pub fn missed(&mut self, session: SessionId, mut counters: Vec<u64>) -> Option<Vec<JobId>> {
         let peer = &self.open.get_mut(&session)?.state;
         counters.sort_unstable();
-        let lost = peer.sent.iter().filter(|(counter, _)| counters.binary_search(counter).is_ok());
-        let mut jobs: Vec<_> = lost.map(|&(_, job)| job).collect();
-        jobs.sort_unstable();
-        jobs.dedup();
+        // A job that was spoken of again since need not be a third time.
+        let last = BTreeMap::from_iter(peer.sent.iter().map(|&(counter, job)| (job, counter)));
+        let lost = last.into_iter().filter(|(_, counter)| counters.binary_search(counter).is_ok());
+        let jobs = lost.map(|(job, _)| job).collect();
         counters.first().is_none_or(|&oldest| oldest >= peer.sent_from).then_some(jobs)
     }
 
