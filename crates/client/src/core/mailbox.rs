@@ -27,7 +27,7 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const REST: Duration = Duration::from_secs(2);
 const MOST_GROWTH: u32 = 16;
 /// How long the word that an outcome came waits for a message to share. The worker waits longer.
-const RECEIVED_DELAY: Duration = Duration::from_secs(1);
+const RECEIVED_DELAY: Duration = Duration::from_secs(3);
 const MAX_RECEIVED: usize = 1024;
 const MAX_LISTED: usize = 64;
 

@@ -8,7 +8,8 @@ const FIRST_GUESS: Duration = Duration::from_millis(250);
 /// After an outage, everybody's backlog is ahead of the first answer.
 const GUESS_IN_A_RUSH: Duration = Duration::from_millis(1500);
 const SHORTEST: Duration = Duration::from_millis(100);
-/// Bounds how long a worker's return, or the loss of its last message, can go unnoticed.
+/// Bounds how long a worker's return, or the loss of its last message, can go unnoticed,
+/// unless answers themselves take about as long.
 const LONGEST: Duration = Duration::from_secs(4);
 const FIRST_POLL: Duration = Duration::from_millis(800);
 /// What may be sent and not acknowledged. Only requests with inputs in them fill it.
@@ -52,13 +53,20 @@ impl PathEstimate {
     /// The wait for an answer that is due, after this many waits in vain.
     pub fn retry(&self, attempts: u32, rng: &mut Rng) -> Duration {
         // Jitter may halve it.
-        rng.jitter((self.timeout() * 2).mul_f64(1.5f64.powi(attempts.min(16) as i32)).min(LONGEST))
+        rng.jitter(
+            (self.timeout() * 2).mul_f64(1.5f64.powi(attempts.min(16) as i32)).min(self.longest()),
+        )
     }
 
     /// The wait before a check that nothing was lost, after this many checks.
     pub fn poll(&self, polls: u32, rng: &mut Rng) -> Duration {
         let first = (self.timeout() * 4).max(FIRST_POLL);
-        rng.jitter(backoff(first, polls, first * 16)).min(LONGEST)
+        rng.jitter(backoff(first, polls, first * 16)).min(self.longest())
+    }
+
+    /// A probe costs the relay as much as an outcome's key, just when it is slow.
+    fn longest(&self) -> Duration {
+        LONGEST.max(self.timeout() * 2)
     }
 
     fn timeout(&self) -> Duration {

@@ -24,7 +24,7 @@ use std::{
 };
 
 /// How long a client has to say that an outcome came.
-const GRACE: Duration = Duration::from_secs(2);
+const GRACE: Duration = Duration::from_secs(4);
 /// How long a keyed job's deposit waits for a commit to share.
 const SHARING: Duration = Duration::from_millis(250);
 /// Both waits grow by this many commits. Slow ones show that clients' words are slow too, and that
@@ -231,7 +231,7 @@ impl<D: Disk> Worker<D> {
                 mailbox.is_catching_up = false;
                 return Ok(());
             };
-            mailbox.rest_until = self.now.tick + GRACE / 2;
+            mailbox.rest_until = self.now.tick + GRACE / 4;
             self.deposit(job, &mut last_read)?;
         }
         self.mailbox.rest_until = self.now.tick;
