@@ -13,13 +13,14 @@ impl Story {
     pub(super) fn move_or_restore_folder(&mut self) -> Result<(), Violation> {
         let copy = self.only_copy();
         let jobs = ["slow", "single", "slow", "quick"].map(|task| self.draft(task));
-        self.world.submit(0, jobs.into());
+        let jobs = self.world.submit(0, jobs.into());
         for _ in 0..2 {
             self.back_up();
             let time = self.world.dice.millis(20, 300);
             self.world.run_for(time)?;
         }
         let world = &mut self.world;
+        world.dice.any(jobs).into_iter().for_each(|job| world.cancel(0, job));
         let backup = world.dice.any(self.worker_backups.iter().rev().take(3));
         let backup = backup.expect("one was just made").copy();
         if world.dice.percent(35) {

@@ -107,8 +107,11 @@ impl World {
         }
         // Usually it goes straight on, which keeps a run cheap.
         while self.advance_shim(id) {
+            let is_offered =
+                self.shim(id).job.as_ref().is_some_and(|it| it.phase == Phase::Offered);
             if self.dice.percent(10) {
-                return self.step_soon(id, 200);
+                // One that has lost its core here may outlast its worker, and the next one's start.
+                return self.step_soon(id, if is_offered { 100_000 } else { 200 });
             }
         }
     }
