@@ -46,14 +46,26 @@ fn start_ahead_of_a_slow_commit(bench: &mut Bench, took: Duration) -> Vec<JobId>
 }
 
 #[test]
-fn starts_made_ahead_outlast_a_slow_commit_but_not_an_outage() {
-    let mut bench = Bench::new();
-    let jobs = start_ahead_of_a_slow_commit(&mut bench, Duration::from_secs(1));
-    assert_eq!([&bench.running[..], &bench.waiting_jobs()].concat(), jobs);
+fn starts_made_ahead_outlast_a_slow_commit() {
+    for seconds in [1, 3] {
+        let mut bench = Bench::new();
+        let jobs = start_ahead_of_a_slow_commit(&mut bench, Duration::from_secs(seconds));
+        assert_eq!([&bench.running[..], &bench.waiting_jobs()].concat(), jobs);
+    }
+}
 
+#[test]
+fn a_long_job_in_one_slot_recalls_no_start_that_awaits_its_commit() {
     let mut bench = Bench::new();
-    start_ahead_of_a_slow_commit(&mut bench, Duration::from_secs(3));
-    assert_eq!((bench.running.len(), bench.waiting.len()), (2, 0));
+    let ahead = start_one_ahead(&mut bench);
+    bench.finish(bench.running[0]);
+    bench.syncs = false;
+    let jobs = [(); 4].map(|()| bench.start(OWNER, "echo"));
+    bench.finish(ahead);
+    bench.pass(Duration::from_secs(1));
+    bench.syncs = true;
+    bench.pass(Duration::from_millis(100));
+    assert_eq!([&bench.running[1..], &bench.waiting_jobs()].concat(), jobs);
 }
 
 #[test]

@@ -32,7 +32,7 @@ pub struct Scheduler {
     packing_by_task: Tally,
     launched: usize,
     suspended: usize,
-    /// When `launched` last rose from zero.
+    /// When a launch last found a slot free.
     in_use_since: Duration,
     runs: runs::RecentRuns,
     faults: faults::Faults,

@@ -10,9 +10,6 @@ use sealrun_protocol::JobId;
 use sealrun_runner::{End, Finished, Tasks};
 use std::{mem, time::Duration};
 
-/// How long empty slots wait for starts that were made ahead. Taking those back would only put the
-/// next ones behind another slow commit, but a power cut meanwhile interrupts them all.
-const SLOW_COMMIT: Duration = Duration::from_secs(2);
 /// How long the mirrors may be out of reach before the starts that wait for them are taken back.
 const OUT_OF_REACH: Duration = Duration::from_secs(1);
 /// A result up to this size is hardly more than the job's records.
@@ -79,7 +76,7 @@ impl Scheduler {
     }
 
     pub fn note_launch(&mut self, tick: Duration) {
-        if self.launched == 1 {
+        if self.launched <= self.slots {
             self.in_use_since = tick;
         }
         self.watch_at.get_or_insert(tick + SHORT);
@@ -166,14 +163,14 @@ impl Scheduler {
         }
     }
 
-    /// Takes back starts that are stuck behind long jobs. Returns the jobs that are now known to be
-    /// running.
-    pub fn watch_slots(&mut self, times: CommitTimes, tick: Duration) -> Vec<JobId> {
+    /// Takes back starts that are stuck behind long jobs. One that only awaits its commit is not
+    /// stuck: its successor would need another. Returns the jobs that are now known to be running.
+    pub fn watch_slots(&mut self, _: CommitTimes, tick: Duration) -> Vec<JobId> {
         if self.watch_at.take_if(|at| *at <= tick).is_none() {
             return Vec::new();
         }
-        if self.started.values().any(|start| start.ahead) {
-            self.wants_recall |= tick >= self.stuck_at(times);
+        if self.launched > self.slots {
+            self.wants_recall |= tick >= self.runs.flowed_at().max(self.in_use_since) + SHORT;
             self.watch_at = Some(tick + SHORT / 2);
             return Vec::new();
         }
@@ -186,14 +183,6 @@ impl Scheduler {
     pub fn poll_timeout(&self, tick: Duration) -> Option<Duration> {
         let starts_from = Some(self.starts_from).filter(|&at| at > tick);
         [self.watch_at, self.give_up_at, starts_from].into_iter().flatten().min()
-    }
-
-    /// When starts that were made ahead have no slot in sight.
-    fn stuck_at(&self, times: CommitTimes) -> Duration {
-        match self.launched {
-            0 => self.runs.flowed_at() + SLOW_COMMIT.max(2 * times.last),
-            _ => self.runs.flowed_at().max(self.in_use_since) + SHORT,
-        }
     }
 
     /// Whether another result of this task would overfill the window.
