@@ -69,6 +69,19 @@ fn a_long_job_in_one_slot_recalls_no_start_that_awaits_its_commit() {
 }
 
 #[test]
+fn an_idle_worker_starts_a_sweep_of_a_short_task_in_the_commit_that_accepts_it() {
+    let mut bench = Bench::new();
+    for _ in 0..4 {
+        let job = bench.start(OWNER, "echo");
+        bench.finish(job);
+    }
+    bench.pass(Duration::from_secs(60));
+    let requests: Vec<_> = (0..10).map(|_| bench.request(OWNER, "echo", |_| ())).collect();
+    bench.ask_all(OWNER, requests.into_iter().map(ClientMessage::Submit).collect());
+    assert_eq!((bench.running.len(), bench.waiting.len()), (2, 8));
+}
+
+#[test]
 fn fewer_jobs_start_ahead_when_their_results_are_large() {
     let ahead_with = |bytes| {
         let mut bench = Bench::new();

@@ -19,7 +19,7 @@ impl Scheduler {
     /// Whether a job is queued, and has a slot or may be started ahead of one.
     pub fn wants_to_start(&self, times: CommitTimes, tick: Duration) -> bool {
         let may_look_ahead = || {
-            self.runs.is_flowing(times, tick)
+            (self.runs.is_flowing(times, tick) || self.awaits_only_short_jobs())
                 && self.started.len() < self.slots + self.runs.lookahead(times, self.slots)
         };
         tick >= self.starts_from
@@ -183,6 +183,12 @@ impl Scheduler {
     pub fn poll_timeout(&self, tick: Duration) -> Option<Duration> {
         let starts_from = Some(self.starts_from).filter(|&at| at > tick);
         [self.watch_at, self.give_up_at, starts_from].into_iter().flatten().min()
+    }
+
+    /// Nothing runs yet, and the slots will be free again just after the next commit.
+    fn awaits_only_short_jobs(&self) -> bool {
+        let mut tasks = self.started_by_task.iter();
+        self.launched == 0 && tasks.all(|(task, count)| count == 0 || self.runs.is_short(task))
     }
 
     /// Whether another result of this task would overfill the window.
