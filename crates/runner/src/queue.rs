@@ -41,6 +41,8 @@ pub struct Queue<W> {
     /// Ends that the supervisor has yet to deliver.
     finished: Vec<Finished>,
     closed: bool,
+    /// The supervisor keeps no watch on its shims until it is woken.
+    is_resting: bool,
 }
 
 impl<W: Wires> Queue<W> {
@@ -57,6 +59,7 @@ impl<W: Wires> Queue<W> {
             is_killing: false,
             finished: Vec::new(),
             closed: false,
+            is_resting: false,
         }
     }
 
@@ -67,7 +70,16 @@ impl<W: Wires> Queue<W> {
     }
 
     pub fn needs_supervisor(&self) -> bool {
-        self.closed || !self.finished.is_empty() || self.wanted_slot().is_some()
+        self.closed
+            || !self.finished.is_empty()
+            || self.wanted_slot().is_some()
+            || self.is_resting && !self.offered.is_empty()
+    }
+
+    /// Returns whether the supervisor may sleep until it is needed.
+    pub fn rest(&mut self) -> bool {
+        self.is_resting = self.is_idle();
+        self.is_resting
     }
 
     pub fn push(&mut self, launch: Launch) {

@@ -16,7 +16,9 @@ use crate::{End, Finished, shim};
 
 /// How often earlier shims are looked at, for as long as there are any.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
-/// An idle runner keeps one shim, so that its next job need not wait for one.
+/// A shim costs as much to start as several short jobs, so this many are kept ready.
+const WARM_SHIMS: usize = 8;
+/// How long an idle runner keeps the others.
 const RETIRE_AFTER: Duration = Duration::from_secs(60);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// A shim that was stopped, as its own task can do, enforces no cancel, timeout or limit.
@@ -109,7 +111,13 @@ impl Supervisor {
             if self.queue.with(|queue| queue.is_deep()) {
                 os::wait_readable(&[self.queue.bell.as_fd()], Some(GATHER));
             }
-            let usual = if self.retry_at.is_some() { RETRY_AFTER } else { RESUME_EVERY };
+            let usual = match self.retry_at {
+                Some(_) => RETRY_AFTER,
+                None if self.lost.is_empty() && self.queue.with(|queue| queue.rest()) => {
+                    RETIRE_AFTER
+                }
+                None => RESUME_EVERY,
+            };
             self.wait_for_reports(if is_adopting { LOOK_EVERY } else { usual });
         }
     }
@@ -125,7 +133,7 @@ impl Supervisor {
         }
         if ready.contains(&true) {
             self.heard_at = now;
-        } else if self.shims.len() > 1 && now >= self.heard_at + RETIRE_AFTER {
+        } else if self.shims.len() > WARM_SHIMS && now >= self.heard_at + RETIRE_AFTER {
             return self.retire_spare_shims();
         }
         if ready.pop() == Some(true) {
@@ -163,9 +171,13 @@ impl Supervisor {
     }
 
     fn start_wanted_shims(&mut self) {
+        // Only while shims work, or one that cannot would be tried for ever.
+        let warm = if self.shims.is_empty() { 0 } else { WARM_SHIMS };
         self.retry_at.take_if(|at| *at <= Instant::now());
         while self.retry_at.is_none()
-            && let Some(slot) = self.queue.with(|queue| queue.wanted_slot())
+            && let Some(slot) = self.queue.with(|queue| {
+                queue.wanted_slot().or(queue.free_slot().filter(|_| self.shims.len() < warm))
+            })
         {
             if let Err(error) = self.start_shim(slot) {
                 self.back_off(format!("cannot start a shim: {error}"), os::is_shortage(&error));
@@ -202,7 +214,7 @@ impl Supervisor {
         // Under the lock, so that none of them can be given a launch.
         self.queue.with(|queue| {
             if queue.is_idle() {
-                for mut shim in self.shims.drain(1..) {
+                for mut shim in self.shims.drain(WARM_SHIMS..) {
                     let _ = shim.process.kill();
                     let _ = shim.process.wait();
                     queue.wires.shims.remove(&shim.slot);
