@@ -8,6 +8,8 @@ use std::time::Duration;
 use std::{mem, thread};
 
 const MAX_WAITING_BYTES: usize = 1 << 20;
+/// After a write, lines gather for this long, so that a busy daemon wakes the thread rarely.
+const GATHER: Duration = Duration::from_millis(20);
 /// How long a process that ends waits for its last lines to be read.
 const LAST_LINES_WAIT: Duration = Duration::from_secs(2);
 
@@ -94,5 +96,6 @@ fn write_lines() {
                 "lines were left out of this log, since nothing was reading it"
             );
         }
+        thread::sleep(GATHER);
     }
 }
