@@ -10,15 +10,16 @@
 //! jobs/JOB.stop      tells an earlier worker's shim to cancel the job
 //! handovers/         what shims wrote down when their worker had gone
 //! names              where this folder, or one that it was copied from, has been
+//! supervisors        the latest ones, each with a hash of the machine and folder that it ran in
 //! incoming/          jobs' folders on their way from another copy of this one
 //! left/JOB.scratch/  what a job left in home/ and tmp/, if that may be all that a reagent gave
 //! left/              what was found in a slot and is in no result. Only the owner deletes it
 //! ```
 
-use std::ffi::OsStr;
+use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::ffi::OsStrExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -31,7 +32,7 @@ use crate::{Finished, Output, Remarks, os};
 /// Holds the slots. Release 0.1.0 kills the tasks in its own such folder, and empties it, before it
 /// finds that the journal is too new for it. So this has another name, and its tasks another mark.
 pub const SLOTS: &str = "work";
-const MAX_FORMER_NAMES: usize = 4;
+const MAX_NOTED: usize = 4;
 const HANDOVERS: &str = "handovers";
 const RELEASED_SLOTS: &str = "slots";
 
@@ -72,17 +73,22 @@ impl Folders {
 
     /// Adds this folder's name to its list of the latest ones, and returns the others.
     pub fn note_name(&self) -> Vec<PathBuf> {
-        let path = self.root.join("names");
-        let list = fs::read(&path).unwrap_or_default();
-        let all = list.split(|&byte| byte == 0).filter(|name| !name.is_empty());
-        let own = self.name.as_os_str().as_bytes();
-        let others = Vec::from_iter(all.filter(|&name| name != own).take(MAX_FORMER_NAMES));
-        let new = [&[own][..], &others].concat().join(&0);
-        if new != list {
-            // Without it, a copy finds only the shims that are still alive.
+        let others = self.note("names", self.name.as_os_str().as_bytes());
+        others.into_iter().map(|name| OsString::from_vec(name).into()).collect()
+    }
+
+    /// Puts `item` first in a list of the latest few, and returns the others. The list is not
+    /// synced, and may be lost.
+    pub fn note(&self, list: &str, item: &[u8]) -> Vec<Vec<u8>> {
+        let path = self.root.join(list);
+        let old = fs::read(&path).unwrap_or_default();
+        let all = old.split(|&byte| byte == 0).filter(|it| !it.is_empty());
+        let others = Vec::from_iter(all.filter(|&it| it != item).take(MAX_NOTED));
+        let new = [&[item][..], &others].concat().join(&0);
+        if new != old {
             let _ = fs::write(path, new);
         }
-        others.into_iter().map(|name| OsStr::from_bytes(name).into()).collect()
+        others.into_iter().map(Vec::from).collect()
     }
 
     pub fn full_name(&self, path: &Path) -> PathBuf {

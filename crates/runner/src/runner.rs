@@ -54,9 +54,9 @@ impl Runner {
         let slots =
             slots.ok_or_else(|| io::Error::other(format!("`slots` must be 1 to {MAX_SLOTS}")))?;
         let folders = Folders::create(&config.dir)?;
-        let host = RealHost::open(folders.clone())?;
         // In the range of a lock's length.
         let id = SupervisorId(1 + Rng::system().below(1 << 62));
+        let host = RealHost::open(folders.clone(), id)?;
 
         let mut private = vec![folders.name.clone()];
         for path in &config.private {

@@ -18,6 +18,9 @@ use crate::{Finished, Output, Remarks, ShimId, SupervisorId};
 pub struct RealHost {
     folders: Folders,
     former_names: Vec<PathBuf>,
+    place: Hash,
+    /// The [`proof`]s of earlier supervisors.
+    proofs: Vec<Vec<u8>>,
     /// The shims that were found in this folder, whose slots no new one gets.
     here: BTreeSet<ShimId>,
     /// Those that a search has found, in any folder.
@@ -30,7 +33,7 @@ pub struct RealHost {
 
 impl RealHost {
     /// Kills every task of this folder that has no shim, and saves what it left.
-    pub fn open(folders: Folders) -> io::Result<Self> {
+    pub fn open(folders: Folders, supervisor: SupervisorId) -> io::Result<Self> {
         let shims = holders(&folders)?;
         let (ours, released) = (folders.mark(), folders.released_mark());
         let is_vacant = |slot| !shims.contains_key(&slot);
@@ -39,12 +42,15 @@ impl RealHost {
         vacant.for_each(|slot| rescue(&folders, slot));
         let here = shims.iter().map(|(&slot, it)| it.id(slot)).collect();
         let marks = shims.iter().filter_map(|(&slot, it)| Some((it.id(slot), it.mark()?)));
-        let former_names = folders.note_name();
+        let (former_names, place) = (folders.note_name(), os::place_of(&folders.name)?);
+        let proofs = folders.note("supervisors", &proof(place, supervisor));
         Ok(Self {
             here,
             marks: marks.collect(),
             folders,
             former_names,
+            place,
+            proofs,
             found: [].into(),
             elsewhere: [].into(),
         })
@@ -105,6 +111,10 @@ impl Host for RealHost {
         let other = self.elsewhere.get(&shim.supervisor).and_then(Option::as_ref);
         other.is_some_and(|it| !it.is_handing_over())
             && self.holder(shim).is_ok_and(|it| it.is_some_and(|it| it.has_worker()))
+    }
+
+    fn is_own(&self, supervisor: SupervisorId) -> bool {
+        self.proofs.contains(&proof(self.place, supervisor))
     }
 
     fn is_alive(&mut self, shim: ShimId) -> io::Result<bool> {
@@ -186,6 +196,10 @@ pub fn kill_tasks_in(dir: &Path) -> io::Result<()> {
         (Vec::from_iter(shims.values().filter_map(SlotHolder::mark)), folders.mark());
     shims.values().for_each(SlotHolder::kill);
     os::kill_marked(|it| it.is_of(ours) || marks.contains(&it))
+}
+
+fn proof(place: Hash, supervisor: SupervisorId) -> Vec<u8> {
+    format!("{supervisor} {place}").into()
 }
 
 fn holders(folders: &Folders) -> io::Result<BTreeMap<u16, SlotHolder>> {

@@ -23,6 +23,8 @@ pub trait Host: JobFiles {
     fn search(&mut self, supervisors: &BTreeSet<SupervisorId>) -> io::Result<Vec<ShimId>>;
     /// Whether the worker that started it is still there, so that it will hand nothing over.
     fn has_worker(&self, shim: ShimId) -> bool;
+    /// Whether that supervisor is known to have run in this very folder, on this very machine.
+    fn is_own(&self, supervisor: SupervisorId) -> bool;
     fn is_alive(&mut self, shim: ShimId) -> io::Result<bool>;
     /// Leaves no process in these slots, and saves what was in them.
     fn stop(&mut self, shims: &[ShimId]) -> io::Result<()>;
@@ -138,7 +140,13 @@ impl Adoption {
         let (mut open, mut needed) = (Vec::new(), BTreeSet::new());
         for adoptee in awaited {
             match self.fate(adoptee) {
-                Fate::Over(end) => ends.push(Finished::unstarted(adoptee.job, end)),
+                Fate::Over(end) => {
+                    let mut finished = Finished::unstarted(adoptee.job, end);
+                    // Where a start is in doubt, the supervisor may have a twin.
+                    finished.remarks.is_gone =
+                        adoptee.may_requeue && adoptee.supervisor.is_some_and(|it| host.is_own(it));
+                    ends.push(finished);
+                }
                 Fate::Exited(id) => ends.extend(self.take_exit(host, id, adoptee.job)),
                 Fate::Open(shims) => {
                     needed.extend(shims);

@@ -23,6 +23,7 @@ pub fn trials() -> Vec<Trial> {
         only_the_named_supervisor_hands_a_start_back,
         a_damaged_handover_or_a_dead_shim_hands_nothing_back,
         a_killed_workers_task_runs_on_until_nobody_adopts_it,
+        only_the_folder_that_ran_a_task_knows_that_it_is_gone,
         limits_hold_without_a_worker,
         an_adopted_job_can_be_cancelled_or_killed,
         a_deleted_folder_takes_its_tasks_along,
@@ -180,6 +181,18 @@ fn a_killed_workers_task_runs_on_until_nobody_adopts_it() {
     assert!(rig::folder(&output).join("out/partial").exists());
     assert!(!rig.runner.has_started(job(2)) && !rig.lab().join("ran").exists());
     assert_eq!(rig.stdout(3, "echo next"), "next\n");
+}
+
+fn only_the_folder_that_ran_a_task_knows_that_it_is_gone() {
+    let top = rig::new_lab();
+    let first = abandon(top.path(), "");
+    kill_tasks_in(&run_dir(top.path())).unwrap();
+    for (top, is_original) in [(copy_of(top.path()), false), (top, true)] {
+        let rig = Rig::within(top, 1, true);
+        adopt(&rig, first, &[1]);
+        let done = rig.next();
+        assert_eq!((done.end, done.remarks.is_gone), (End::Lost, is_original));
+    }
 }
 
 fn limits_hold_without_a_worker() {

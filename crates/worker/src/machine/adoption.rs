@@ -112,7 +112,7 @@ impl<D: Disk> Worker<D> {
         if let Some(start) = Unspent::handed_back(finished) {
             self.requeue(start)?;
         } else if finished.end == End::Lost {
-            if otherwise.started.is_none() {
+            if otherwise.started.is_none() && !finished.remarks.is_gone {
                 // It may be running under the copy that this one has just fenced.
                 self.scheduler.start_nothing_before(self.now.tick + FENCE_WAIT);
             }

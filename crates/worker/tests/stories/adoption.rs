@@ -2,7 +2,7 @@
 
 use crate::bench::*;
 use sealrun_protocol::{JobId, job::State};
-use sealrun_runner::{Adoptee, End, Output, SupervisorId};
+use sealrun_runner::{Adoptee, End, Finished, Output, SupervisorId};
 use sealrun_worker::machine::Effect;
 use std::time::Duration;
 
@@ -81,6 +81,19 @@ fn a_lost_job_is_interrupted_and_its_slot_rests_while_a_fenced_copy_stops() {
     bench.pass(Duration::from_secs(3));
     assert_eq!(bench.runs(next), 0);
     bench.pass(Duration::from_secs(2));
+    assert_eq!([bench.runs(job), bench.runs(next)], [1, 1]);
+}
+
+#[test]
+fn the_slot_of_a_job_that_is_known_to_be_gone_does_not_rest() {
+    let mut bench = supervised();
+    let [job, next] = [(); 2].map(|()| bench.start(OWNER, "single"));
+    restart(&mut bench);
+    bench.running.clear();
+    let mut lost = Finished::unstarted(job, End::Lost);
+    lost.remarks.is_gone = true;
+    bench.worker.handle_finished(lost, bench.now).unwrap();
+    bench.pass(Duration::from_millis(100));
     assert_eq!([bench.runs(job), bench.runs(next)], [1, 1]);
 }
 

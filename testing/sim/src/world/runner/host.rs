@@ -65,6 +65,10 @@ impl machine::Host for Host<'_> {
         self.world.shims.has_worker(shim)
     }
 
+    fn is_own(&self, supervisor: SupervisorId) -> bool {
+        self.world.shims.places.get(&supervisor) == Some(&self.copy)
+    }
+
     fn is_alive(&mut self, shim: ShimId) -> io::Result<bool> {
         self.try_io()?;
         Ok(self.world.shims.is_alive(shim))

@@ -7,6 +7,7 @@ pub use host::Handovers;
 pub use shim::Shims;
 
 use super::{Input, Who, World};
+use crate::Promise;
 use host::Host;
 use sealrun_protocol::JobId;
 use sealrun_runner::{
@@ -64,7 +65,13 @@ impl Wires for Sockets {
 }
 
 impl World {
-    pub(super) fn new_supervisor(&self, copy: usize, id: SupervisorId, slots: usize) -> Supervisor {
+    pub(super) fn new_supervisor(
+        &mut self,
+        copy: usize,
+        id: SupervisorId,
+        slots: usize,
+    ) -> Supervisor {
+        self.shims.places.insert(id, copy);
         let words = iter::repeat_with(AtomicU64::default).take(Claims::words_for(CELLS));
         let table: Words = Arc::new(Vec::from_iter(words));
         let adoption = Adoption::new(self.shims.of_copy(copy));
@@ -185,7 +192,10 @@ impl World {
 
     fn look_at_adopted(&mut self, copy: usize) {
         let ends = self.with_host(copy, |adoption, host| adoption.look(host)).unwrap_or_default();
-        for Finished { end, remarks, .. } in &ends {
+        for Finished { job, end, remarks, .. } in &ends {
+            if remarks.is_gone && *end == End::Lost && self.shims.is_running(*job) {
+                self.checker.fail(Promise::Truth, format!("job {job:?} is called gone, and runs"));
+            }
             self.report.count(match end {
                 End::HandedBack => "job: handed back",
                 End::Lost => "job: lost with its supervisor",

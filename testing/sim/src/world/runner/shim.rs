@@ -23,6 +23,8 @@ const SIGTERM: i32 = 15;
 #[derive(Default)]
 pub struct Shims {
     all: BTreeMap<ShimId, Shim>,
+    /// The copy in which each supervisor ran.
+    pub(super) places: BTreeMap<SupervisorId, usize>,
     /// Numbers steps, so that only a shim's latest counts.
     steps: u64,
 }
@@ -68,6 +70,14 @@ impl Shims {
 
     pub fn is_alive(&self, shim: ShimId) -> bool {
         self.all.contains_key(&shim)
+    }
+
+    /// On any computer.
+    pub fn is_running(&self, job: JobId) -> bool {
+        self.all
+            .values()
+            .flat_map(|it| &it.job)
+            .any(|it| it.id == job && it.phase == Phase::Running)
     }
 
     pub fn has_any_of(&self, supervisor: SupervisorId) -> bool {
