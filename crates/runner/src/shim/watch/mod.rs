@@ -33,6 +33,8 @@ const KILL_EVERY: Duration = Duration::from_millis(20);
 /// Logs are kept this far past `max_output`, which is all that two pipes hold. The rest is read
 /// and dropped, since a task that blocked on its log could not park its instrument.
 const LOG_SLACK_BYTES: u64 = 128 * 1024;
+/// A program that has not begun by then is stuck, as on a share that does not answer.
+const LONGEST_EXEC: Duration = Duration::from_secs(60);
 const MAX_NAMED_PROCESSES: usize = 8;
 
 /// With `may_retry`, fails if the program did not run for a reason that may pass. The workspace is
@@ -51,6 +53,7 @@ pub fn watch(
         process,
         logs,
         workspace,
+        began,
         verdict: Verdict::default(),
         doomed: None,
         cpu_time: Duration::ZERO,
@@ -109,6 +112,7 @@ struct Watch<'a> {
     process: os::Process,
     logs: Logs,
     workspace: Workspace,
+    began: Instant,
     verdict: Verdict,
     /// Once the task has exited: the processes that had been sent SIGKILL by then.
     doomed: Option<Vec<os::Pid>>,
@@ -248,6 +252,14 @@ impl Watch<'_> {
             self.mark_started();
             let order = self.shim.look_for_order(self.offer.launch.job, self.disk_failing);
             order.filter(|_| order != self.order).into_iter().for_each(|order| self.obey(order));
+        }
+        if let Some((at, End::TimedOut)) = &mut self.term_at
+            && *at <= now
+            && now < self.began + LONGEST_EXEC
+            && !self.process.has_started()
+        {
+            // On a crowded machine it has yet to get a core, and has used none of its time.
+            *at = now + self.offer.launch.timeout.unwrap_or_default();
         }
         if let Some((_, cause)) = self.term_at.take_if(|(at, _)| *at <= now) {
             self.terminate(now, Some(cause));
