@@ -216,7 +216,7 @@ impl Commits {
         let batch = self.pending.pop_front_if(|batch| batch.seq <= journal.committed())?;
         self.pending_bytes -= batch.bytes;
         let took = now.tick - batch.appended_at;
-        self.times.note(took);
+        self.times.note(batch.appended_at, now.tick);
         self.window.note_commit(took, batch.bytes, batch.in_flight_bytes);
         Some(batch)
     }
