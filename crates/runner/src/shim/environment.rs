@@ -10,7 +10,7 @@ use crate::task::INPUTS_TOKEN;
 
 /// All that a task takes from the worker's environment, which may hold a proxy's password.
 const INHERITED: [&str; 2] = ["LOGNAME", "USER"];
-const OWN_VARIABLES: usize = 6 + INHERITED.len();
+const OWN_VARIABLES: usize = 7 + INHERITED.len();
 
 pub struct Environment {
     inherited: Vec<(&'static str, String)>,
@@ -23,7 +23,12 @@ impl Environment {
     }
 
     /// The arguments, and the variables as `NAME=value`.
-    pub fn fill(&self, launch: &Launch, workspace: &Path) -> (Vec<String>, Vec<String>) {
+    pub fn fill(
+        &self,
+        launch: &Launch,
+        workspace: &Path,
+        number: u16,
+    ) -> (Vec<String>, Vec<String>) {
         let (links, workspace) = (folder_links(launch, workspace), workspace.to_string_lossy());
         let fill = |text: &String| {
             if !text.contains(INPUTS_TOKEN) {
@@ -46,6 +51,7 @@ impl Environment {
             }
         };
         set("SEALRUN_JOB_ID", &[&launch.job.to_string()]);
+        set("SEALRUN_SLOT", &[&number.to_string()]);
         // No variable can hold a zero byte.
         set("SEALRUN_USER", &[&launch.user.replace('\0', "")]);
         set("SEALRUN_KEY", &[&launch.key.as_deref().unwrap_or_default().replace('\0', "")]);

@@ -21,7 +21,9 @@ use std::time::{Duration, Instant};
 
 use crate::claims::Claims;
 use crate::folders::{self, Folders, INPUTS, OUT};
-use crate::os::{self, Channel, Children, Command, Process, Sandbox, SharedWords, SlotLock};
+use crate::os::{
+    self, Channel, Children, Command, Number, Process, Sandbox, SharedWords, SlotLock,
+};
 use crate::slot::Slot;
 use crate::wire::{self, MAX_MESSAGE_BYTES, Offer, Report, Setup, Stop};
 use crate::{End, Finished, Launch, ShimId, collect, inputs};
@@ -84,6 +86,7 @@ struct Running {
     logs: Logs,
     workspace: Workspace,
     began: Instant,
+    number: Number,
 }
 
 impl<'a> Shim<'a> {
@@ -228,8 +231,9 @@ impl<'a> Shim<'a> {
         // What happened to the folder between jobs harms none.
         self.lock.renew();
         let began = Instant::now();
-        let (process, logs) = self.spawn_in(&workspace.path, launch)?;
-        Ok(Running { process, logs, workspace, began })
+        let number = Number::take(launch.pool)?;
+        let (process, logs) = self.spawn_in(&workspace.path, launch, number.value)?;
+        Ok(Running { process, logs, workspace, began, number })
     }
 
     /// From the workspace of an attempt that failed.
@@ -244,9 +248,14 @@ impl<'a> Shim<'a> {
         Ok(())
     }
 
-    fn spawn_in(&mut self, workspace: &Path, launch: &Launch) -> io::Result<(Process, Logs)> {
+    fn spawn_in(
+        &mut self,
+        workspace: &Path,
+        launch: &Launch,
+        number: u16,
+    ) -> io::Result<(Process, Logs)> {
         let workspace = self.folders.full_name(workspace);
-        let (args, env) = self.environment.fill(launch, &workspace);
+        let (args, env) = self.environment.fill(launch, &workspace, number);
         let (logs, outputs) = Logs::new(launch.job)?;
         let rules = self.sandbox.as_mut().map(Sandbox::rules).transpose()?.flatten();
         let dir = &workspace.join(OUT);

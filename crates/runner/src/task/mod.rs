@@ -99,6 +99,9 @@ pub struct Launch {
     /// The task's digest, unless it consumes something. Its quick jobs may hand on an empty workspace.
     #[n(12)]
     pub(crate) sweep: Option<Hash>,
+    /// Running jobs with the same one get different numbers. The caller fills it in.
+    #[n(13)]
+    pub pool: Hash,
 }
 
 /// Why a job's parameters do not fit its task.
@@ -214,6 +217,7 @@ impl Task {
             stop_grace: self.stop_grace,
             max_output: self.max_output,
             user: String::new(),
+            pool: Hash::default(),
             key: None,
             outputs,
             linger: self.linger,

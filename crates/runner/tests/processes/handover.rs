@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use libtest_mimic::Trial;
-use sealrun_protocol::message::Stream;
-use sealrun_runner::{Adoptee, End, SupervisorId, kill_tasks_in, shims_in};
+use sealrun_protocol::{Hash, message::Stream};
+use sealrun_runner::{Adoptee, End, SupervisorId, Task, kill_tasks_in, shims_in};
 
 use crate::rig::{self, Rig, STUBBORN, alive, job, until};
 use crate::trials;
@@ -24,6 +24,7 @@ pub fn trials() -> Vec<Trial> {
         a_damaged_handover_or_a_dead_shim_hands_nothing_back,
         a_killed_workers_task_runs_on_until_nobody_adopts_it,
         only_the_folder_that_ran_a_task_knows_that_it_is_gone,
+        a_tasks_running_jobs_have_its_lowest_numbers_across_a_restart,
         limits_hold_without_a_worker,
         an_adopted_job_can_be_cancelled_or_killed,
         a_deleted_folder_takes_its_tasks_along,
@@ -193,6 +194,30 @@ fn only_the_folder_that_ran_a_task_knows_that_it_is_gone() {
         let done = rig.next();
         assert_eq!((done.end, done.remarks.is_gone), (End::Lost, is_original));
     }
+}
+
+fn a_tasks_running_jobs_have_its_lowest_numbers_across_a_restart() {
+    let top = rig::new_lab();
+    let number_of = |rig: &Rig, n: u32, name: &str| {
+        let script = "echo $SEALRUN_SLOT; exec sleep 600";
+        let task: Task = toml::from_str(&format!("command = ['sh', '-c', '{script}']")).unwrap();
+        let mut launch = task.launch(job(n), &[].into()).unwrap();
+        launch.pool = Hash::of(format!("{:?} {name}", rig.top()).as_bytes());
+        rig.runner.launch(launch);
+        let log = || rig.runner.read_log(job(n), Stream::Stdout, 0, 9);
+        until(|| !log().is_empty());
+        log()[0] - b'0'
+    };
+    let rig = runner(top.path(), 4);
+    let numbers = [(1, "other"), (2, "a"), (3, "a")].map(|(n, task)| number_of(&rig, n, task));
+    assert_eq!(numbers, [0, 0, 1]);
+    let first = rig.runner.id();
+    drop(rig);
+    let rig = runner(top.path(), 4);
+    adopt(&rig, first, &[1, 2, 3]);
+    rig.runner.cancel(job(2));
+    assert_eq!(rig.next().job, job(2));
+    assert_eq!([4, 5].map(|n| number_of(&rig, n, "a")), [0, 2]);
 }
 
 fn limits_hold_without_a_worker() {

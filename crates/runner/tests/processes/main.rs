@@ -91,7 +91,8 @@ fn the_environment_is_clean() {
     let (env, _) = rig::logs(&rig.next().output);
     let names = env.lines().map(|line| line.split('=').next().unwrap());
     let names: Vec<_> = names.filter(|name| !["LOGNAME", "USER"].contains(name)).collect();
-    let own = ["SEALRUN_JOB_ID", "SEALRUN_USER", "SEALRUN_KEY", "SEALRUN_OUT", "TMPDIR"];
+    let own =
+        ["SEALRUN_JOB_ID", "SEALRUN_SLOT", "SEALRUN_USER", "SEALRUN_KEY", "SEALRUN_OUT", "TMPDIR"];
     assert_eq!(names, [&["A", "HOME", "PATH"][..], &own].concat());
     assert!(env.contains(&format!("SEALRUN_JOB_ID={}\n", job(1))) && env.contains("HOME=/lab\n"));
     // `ls` itself opens the fourth.

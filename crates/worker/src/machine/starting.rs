@@ -7,7 +7,7 @@ use super::{
 };
 use crate::state::record::Record;
 use sealrun_protocol::{
-    JobId,
+    Hash, JobId,
     job::{Payload, State},
     message::{Progress, WorkerMessage},
 };
@@ -118,10 +118,12 @@ impl<D: Disk> Worker<D> {
         if let Some(why) = active.cancelled.or((!self.is_allowed(active)).then_some(REVOKED)) {
             return self.end(job, unstarted(State::Cancelled, why));
         }
-        let (launch, definition) = match active.launch_under(&self.config.tasks, job) {
+        let (mut launch, definition) = match active.launch_under(&self.config.tasks, job) {
             Ok(approved) => approved,
             Err(why) => return self.end(job, unstarted(State::Failed, &why)),
         };
+        let pool = [&self.identity.address().0[..], active.task().as_bytes()];
+        launch.pool = Hash::labelled("sealrun/1/slots", &pool);
         let definition = self.scheduler.job_mut(job).start_under(Some(definition));
         let promise = Some(self.scheduler[&job].promise).filter(|it| *it != Default::default());
         let supervisor = self.supervision.id();

@@ -46,7 +46,7 @@ pub fn watch(
     is_delayed: bool,
     may_retry: bool,
 ) -> io::Result<Finished> {
-    let Running { process, logs, workspace, began } = running;
+    let Running { process, logs, workspace, began, number } = running;
     let mut watch = Watch {
         shim,
         offer,
@@ -70,6 +70,7 @@ pub fn watch(
         order: None,
     };
     watch.until_all_are_gone();
+    drop(number);
     if may_retry
         && watch.order.is_none()
         && let Some(error) = watch.process.passing_error()
