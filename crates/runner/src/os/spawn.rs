@@ -19,6 +19,8 @@ use syscalls::{Errno, Sysno, syscall};
 use super::{Channel, check, procfs, program};
 use crate::verdict::Status;
 
+/// At this, some seventy tasks together weigh as much as one thread of a worker.
+const YIELDING_NICE: i32 = 19;
 const STACK_BYTES: usize = 16 * 1024;
 
 /// Runs this very executable again, even if an upgrade has replaced its file.
@@ -62,6 +64,7 @@ pub struct Command<'a> {
     pub outputs: [OwnedFd; 2],
     /// The Landlock rules that the task is put under.
     pub rules: Option<BorrowedFd<'a>>,
+    pub yields: bool,
 }
 
 /// A task's own process.
@@ -86,6 +89,7 @@ struct Plan {
     /// Open in the child's own table of descriptors.
     outputs: [RawFd; 2],
     rules: Option<RawFd>,
+    nice: Option<i32>,
     shim: Pid,
     errno: AtomicI32,
     /// Whether an error is the program's own.
@@ -109,6 +113,7 @@ impl Process {
             dir: CString::new(command.dir.as_os_str().as_bytes())?,
             outputs: command.outputs.each_ref().map(AsRawFd::as_raw_fd),
             rules: command.rules.map(|rules| rules.as_raw_fd()),
+            nice: command.yields.then_some(YIELDING_NICE),
             shim: process::getpid(),
             errno: AtomicI32::new(0),
             is_prepared: AtomicBool::new(false),
@@ -206,6 +211,10 @@ fn exec(plan: &Plan) -> Result<usize, Errno> {
         syscall!(Sysno::prctl, libc::PR_SET_PDEATHSIG, libc::SIGKILL)?;
         if syscall!(Sysno::getppid)? != plan.shim.as_raw_pid() as usize {
             return Err(Errno::ESRCH);
+        }
+        if let Some(nice) = plan.nice {
+            // If this is refused, the task only keeps the shim's priority.
+            let _ = syscall!(Sysno::setpriority, libc::PRIO_PROCESS, 0, nice);
         }
         // A script's `kill 0` must not reach the shim.
         syscall!(Sysno::setpgid, 0, 0)?;

@@ -259,7 +259,10 @@ impl<'a> Shim<'a> {
         let (logs, outputs) = Logs::new(launch.job)?;
         let rules = self.sandbox.as_mut().map(Sandbox::rules).transpose()?.flatten();
         let dir = &workspace.join(OUT);
-        Ok((Process::spawn(Command { args, env, dir, outputs, rules })?, logs))
+        Ok((
+            Process::spawn(Command { args, env, dir, outputs, rules, yields: launch.yields })?,
+            logs,
+        ))
     }
 
     fn workspace_for(&mut self, launch: &Launch) -> io::Result<Workspace> {

@@ -102,6 +102,9 @@ pub struct Launch {
     /// Running jobs with the same one get different numbers. The caller fills it in.
     #[n(13)]
     pub pool: Hash,
+    /// Whether it gives way to other programs that want a core.
+    #[n(14)]
+    pub yields: bool,
 }
 
 /// Why a job's parameters do not fit its task.
@@ -218,6 +221,7 @@ impl Task {
             max_output: self.max_output,
             user: String::new(),
             pool: Hash::default(),
+            yields: false,
             key: None,
             outputs,
             linger: self.linger,

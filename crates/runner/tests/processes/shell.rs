@@ -14,6 +14,7 @@ const CONTAINER: &str = "unshare --user --map-root-user --mount";
 pub fn trials() -> Vec<libtest_mimic::Trial> {
     let mut trials = crate::trials![
         a_task_knows_its_user_and_key,
+        only_a_launch_that_yields_has_a_lower_priority,
         huge_pages_are_allowed_again,
         a_task_that_cannot_start_says_why,
         a_program_that_is_being_replaced_is_waited_for,
@@ -45,6 +46,17 @@ fn a_task_knows_its_user_and_key() {
         (launch.user, launch.key) = ("zoë".into(), key.map(String::from));
         rig.runner.launch(launch);
         assert_eq!(rig::logs(&rig.next().output).0, seen);
+    }
+}
+
+fn only_a_launch_that_yields_has_a_lower_priority() {
+    let (rig, ours) = (Rig::new(1), rustix::process::getpriority_process(None).unwrap());
+    let task: Task = toml::from_str("command = ['nice']").unwrap();
+    for (n, yields, nice) in [(1, true, 19), (2, false, ours)] {
+        let mut launch = task.launch(job(n), &[].into()).unwrap();
+        launch.yields = yields;
+        rig.runner.launch(launch);
+        assert_eq!(rig::logs(&rig.next().output).0, format!("{nice}\n"));
     }
 }
 

@@ -40,19 +40,6 @@ impl<D: Disk> Worker<D> {
         self.sessions.send_to_watchers(job, &WorkerMessage::Progress(job, progress, None));
     }
 
-    /// How many short, busy jobs are queued or started, unless long jobs or a full disk stop them.
-    pub fn busy_jobs(&self) -> usize {
-        if self.is_halted() || !self.journal.has_room() {
-            return 0;
-        }
-        self.scheduler.busy_jobs(self.commits.times(), self.now.tick)
-    }
-
-    /// While held, no short, busy job starts, unless its task needs a key.
-    pub fn hold_busy_jobs(&mut self, holding: bool) {
-        self.scheduler.hold_busy_jobs(holding);
-    }
-
     /// How many of the jobs that have not started would fail under these tasks, and why one would.
     pub fn misfits(&self, tasks: &Tasks) -> Option<(usize, String)> {
         let jobs = self.scheduler.jobs();
@@ -124,6 +111,8 @@ impl<D: Disk> Worker<D> {
         };
         let pool = [&self.identity.address().0[..], active.task().as_bytes()];
         launch.pool = Hash::labelled("sealrun/1/slots", &pool);
+        // A sweep can fill every core, and must not keep any worker on this machine from answering.
+        launch.yields = ahead;
         let definition = self.scheduler.job_mut(job).start_under(Some(definition));
         let promise = Some(self.scheduler[&job].promise).filter(|it| *it != Default::default());
         let supervisor = self.supervision.id();
@@ -149,7 +138,7 @@ impl<D: Disk> Worker<D> {
     pub(super) fn watch_starts(&mut self) {
         let (times, now) = (self.commits.times(), self.now);
         self.scheduler.watch_mirrors(|| self.journal.can_commit(now), times, now.tick);
-        for job in self.scheduler.watch_slots(times, now.tick) {
+        for job in self.scheduler.watch_slots(now.tick) {
             self.sessions
                 .tell_watchers_later(job, &WorkerMessage::Progress(job, Progress::Running, None));
         }

@@ -6,7 +6,6 @@ mod failover;
 mod headroom;
 mod launcher;
 mod metrics;
-mod neighbours;
 mod outputs;
 mod privacy;
 mod restore;
@@ -25,7 +24,6 @@ use crate::{
     setup,
 };
 use anyhow::{Context as _, Result, bail};
-use neighbours::Neighbours;
 use sealrun_journal::Settings;
 use sealrun_link::{Alarm, Link, LinkConfig, LinkEvent};
 use sealrun_protocol::{JobId, Now, Rng, SessionId, message::Stream};
@@ -76,7 +74,6 @@ struct Shell {
     /// The journal has a connection of its own, so that no flood of calls delays a commit.
     mirror_link: Link,
     failover: failover::Failover,
-    neighbours: Option<Neighbours>,
     launcher: Arc<dyn Launcher>,
     outputs: outputs::Outputs,
     store: BlobStore,
@@ -189,7 +186,6 @@ pub async fn serve<L: Launcher + 'static>(
         link,
         mirror_link,
         failover: Default::default(),
-        neighbours: launcher.supervisor().map(|_| Neighbours::default()),
         launcher,
         outputs,
         store,
@@ -242,10 +238,6 @@ impl Shell {
             }
         }
         let now = Now::system();
-        if let Some(neighbours) = &mut self.neighbours {
-            let (waiting, slots) = (self.worker.busy_jobs(), self.started_with.slots);
-            self.worker.hold_busy_jobs(neighbours.must_wait(waiting, slots, now));
-        }
         self.expect_starts();
         self.worker.advance(now)?;
         self.expect_starts();
@@ -256,9 +248,8 @@ impl Shell {
         if self.is_done(now) {
             return Poll::Ready(Ok(()));
         }
-        let turn = self.neighbours.as_ref().and_then(Neighbours::check_at);
         if let Some(at) =
-            [self.worker.poll_timeout(), backlog, self.stopping.and_then(Stopping::deadline), turn]
+            [self.worker.poll_timeout(), backlog, self.stopping.and_then(Stopping::deadline)]
                 .into_iter()
                 .flatten()
                 .min()

@@ -172,23 +172,3 @@ fn stopping_finishes_running_jobs_and_keeps_the_rest() {
     bench.restart();
     assert_eq!((bench.ending(running[0]).0, bench.runs(ahead)), (State::Succeeded, 1));
 }
-
-#[test]
-fn only_short_busy_jobs_are_held_for_neighbours() {
-    let mut bench = Bench::new();
-    for _ in 0..4 {
-        let job = bench.start(OWNER, "echo");
-        bench.finish(job);
-    }
-    bench.worker.hold_busy_jobs(true);
-    let sleepy = bench.start(OWNER, "echo");
-    assert_eq!((bench.runs(sleepy), bench.worker.busy_jobs()), (1, 0));
-    bench.cpu_time = Duration::from_millis(1);
-    bench.finish(sleepy);
-    let (short, other) = (bench.start(OWNER, "echo"), bench.start(OWNER, "single"));
-    assert_eq!((bench.runs(short), bench.runs(other)), (0, 1));
-    assert_eq!(bench.worker.busy_jobs(), 1);
-    bench.worker.hold_busy_jobs(false);
-    bench.pass(Duration::from_millis(30));
-    assert_eq!(bench.runs(short), 1);
-}

@@ -38,8 +38,6 @@ pub struct Scheduler {
     faults: faults::Faults,
     /// Before this, a fenced copy's tasks may still be using the slots' instruments.
     starts_from: Duration,
-    /// Other workers on this machine have their turn.
-    holding: bool,
     /// When to look for starts that are stuck, and jobs that have run for a moment.
     watch_at: Option<Duration>,
     /// When to take back the starts that wait for mirrors which are out of reach.

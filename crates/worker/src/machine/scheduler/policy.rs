@@ -42,10 +42,7 @@ impl Scheduler {
         let below_limit =
             |task: &str| limit(task).is_none_or(|it| self.started_by_task.of(task) < it);
         let consumes = |task: &str| tasks.get(task).is_none_or(|task| task.require_key);
-        let held = |task: &str| {
-            (self.holding && self.runs.is_busy(task) || self.fills_window(task, window_left))
-                && !consumes(task)
-        };
+        let held = |task: &str| self.fills_window(task, window_left) && !consumes(task);
         let job = self.queue.peek(|task| {
             below_limit(task) && !held(task) && self.fault_of(task).is_none() && may_start(task)
         })?;
@@ -87,9 +84,9 @@ impl Scheduler {
     }
 
     pub fn note_run(&mut self, finished: &Finished, tick: Duration) {
-        let Finished { job, ref end, ran_for, cpu_time, .. } = *finished;
+        let Finished { job, ref end, ran_for, .. } = *finished;
         if matches!(end, End::Exited(_) | End::Signalled(_)) || ran_for >= SHORT {
-            self.runs.note_run(self.jobs[&job].task(), ran_for, cpu_time, tick);
+            self.runs.note_run(self.jobs[&job].task(), ran_for, tick);
         }
     }
 
@@ -100,20 +97,6 @@ impl Scheduler {
 
     pub fn start_nothing_before(&mut self, tick: Duration) {
         self.starts_from = self.starts_from.max(tick);
-    }
-
-    /// While held, no short, busy job starts, unless its task needs a key.
-    pub fn hold_busy_jobs(&mut self, holding: bool) {
-        self.holding = holding;
-    }
-
-    /// How many short, busy jobs are queued or started, unless long jobs stop them.
-    pub fn busy_jobs(&self, times: CommitTimes, tick: Duration) -> usize {
-        if self.launched >= self.slots && !self.runs.is_flowing(times, tick) {
-            return 0;
-        }
-        let all = self.queue.by_task().chain(self.started_by_task.iter());
-        all.filter(|(task, _)| self.runs.is_busy(task)).map(|(_, count)| count).sum()
     }
 
     /// The slots would not idle if the next commit came a little later.
@@ -165,7 +148,7 @@ impl Scheduler {
 
     /// Takes back starts that are stuck behind long jobs. One that only awaits its commit is not
     /// stuck: its successor would need another. Returns the jobs that are now known to be running.
-    pub fn watch_slots(&mut self, _: CommitTimes, tick: Duration) -> Vec<JobId> {
+    pub fn watch_slots(&mut self, tick: Duration) -> Vec<JobId> {
         if self.watch_at.take_if(|at| *at <= tick).is_none() {
             return Vec::new();
         }

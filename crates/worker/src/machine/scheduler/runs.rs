@@ -28,16 +28,13 @@ pub struct RecentRuns {
 struct Recent {
     short: u16,
     long: u16,
-    /// Set if it kept a core busy. On a crowded machine few do, so one is enough.
-    busy: u32,
     /// What a result takes of the journal, as a moving average.
     result_bytes: Option<usize>,
 }
 
 impl RecentRuns {
-    pub fn note_run(&mut self, task: &str, ran_for: Duration, cpu_time: Duration, tick: Duration) {
+    pub fn note_run(&mut self, task: &str, ran_for: Duration, tick: Duration) {
         let (recent, is_short) = (entry_for(&mut self.tasks, task), ran_for < SHORT);
-        recent.busy = recent.busy << 1 | u32::from(cpu_time >= ran_for / 2);
         recent.short = recent.short << 1 | u16::from(is_short);
         recent.long = recent.long << 1 | u16::from(!is_short);
         if is_short {
@@ -55,11 +52,6 @@ impl RecentRuns {
         self.tasks.get(task).is_some_and(|recent| {
             recent.short.count_ones() >= FEWEST_RUNS.max(3 * recent.long.count_ones())
         })
-    }
-
-    /// Short, and computing rather than waiting for an instrument, a disk or a timer.
-    pub fn is_busy(&self, task: &str) -> bool {
-        self.is_short(task) && self.tasks[task].busy != 0
     }
 
     pub fn is_light(&self, task: &str) -> bool {
