@@ -12,6 +12,8 @@ use std::{mem, time::Duration};
 
 /// How long the mirrors may be out of reach before the starts that wait for them are taken back.
 const OUT_OF_REACH: Duration = Duration::from_secs(1);
+/// Inputs are unpacked before their start is recorded, so larger ones wait for a slot.
+const MAX_AHEAD_INPUT_BYTES: u64 = 2 << 20;
 /// A result up to this size is hardly more than the job's records.
 const TINY_RESULT_BYTES: usize = 1024;
 
@@ -52,7 +54,7 @@ impl Scheduler {
                 && !consumes(task)
                 && tasks.get(task).is_some_and(|task| task.pause_on_interrupt.is_none())
                 && limit(task).is_none()
-                && active.upload.is_none()
+                && active.inputs.as_ref().is_none_or(|it| it.size() <= MAX_AHEAD_INPUT_BYTES)
         };
         (self.started.len() < self.slots || may_go_ahead()).then_some(job)
     }
