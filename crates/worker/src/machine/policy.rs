@@ -100,6 +100,7 @@ impl<D: Disk> Worker<D> {
 
     /// Takes the step once all that is recorded so far is confirmed.
     pub(super) fn after_policy(&mut self, step: Step) {
+        self.obey_policy();
         if !self.policy.is_unwritten {
             self.after_commit(step);
         } else if matches!(step, Step::Effect(_)) || self.policy.held.len() < MAX_HELD {

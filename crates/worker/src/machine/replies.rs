@@ -76,17 +76,9 @@ impl<D: Disk> Worker<D> {
         Ok(None)
     }
 
-    fn has_lost(&self, reply: &Reply, job: JobId) -> bool {
-        let is_barred =
-            |user| self.state.jobs.contains_key(&job) && !self.state.may_read(user, &job);
-        self.sessions.recipient(reply).is_some_and(is_barred)
-    }
-
     fn fill(&mut self, reply: &mut Reply) -> Result {
         while let Some(item) = self.sessions.next_item(reply) {
             match item {
-                // It has waited for room on the link, and its reader has been revoked meanwhile.
-                Item::Ready(_, Some(job)) | Item::Stored(job, _) if self.has_lost(reply, job) => {}
                 Item::Ready(message, job) => self.sessions.add(reply, message, job),
                 // Compaction may have dropped or moved the job while the item waited.
                 Item::Stored(job, what) => {

@@ -246,13 +246,24 @@ impl Sessions {
         self.watchers.remove(job);
     }
 
-    /// The others are told to ask again, and so learn that they may not.
+    /// The others lose what waits to be sent to them. They are told to ask again, and so learn why.
     pub fn retain_watchers(&mut self, may_read: impl Fn(Address, &JobId) -> bool) {
         let mut dropped = BTreeSet::new();
         for (job, watchers) in &mut self.watchers {
             let is_barred =
                 |id: &mut _| self.open.peek(id).is_none_or(|it| !may_read(it.address(), job));
             dropped.extend(watchers.extract_if(.., is_barred));
+        }
+        for (id, queue) in &mut self.waiting {
+            let Some(user) = self.open.peek(id).map(|it| it.address()) else { continue };
+            queue.retain(|item| match item {
+                Item::Ready(_, Some(job)) | Item::Stored(job, _) if !may_read(user, job) => {
+                    self.waiting_bytes -= item.bytes();
+                    dropped.insert(*id);
+                    false
+                }
+                _ => true,
+            });
         }
         dropped.into_iter().for_each(|session| self.send(session, WorkerMessage::Resync));
     }
@@ -304,10 +315,6 @@ impl Sessions {
         let messages = riders.unwrap_or_default();
         let bytes = messages.iter().map(message_bytes).sum();
         Some(Reply { session, messages, jobs: Vec::new(), bytes })
-    }
-
-    pub fn recipient(&self, reply: &Reply) -> Option<Address> {
-        Some(self.open.peek(&reply.session)?.address())
     }
 
     /// `None` once the reply is full.
