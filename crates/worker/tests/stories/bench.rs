@@ -56,8 +56,6 @@ pub struct Bench {
     /// Outcomes that have come ahead of their keys.
     pub attachments: std::collections::HashMap<attachment::Tag, Bytes>,
     pub settings: String,
-    /// What each job uses, of the millisecond that it takes.
-    pub cpu_time: Duration,
     /// What the worker is told at its next restart.
     pub supervisor: Option<SupervisorId>,
     /// What is found of a job that an earlier run left.
@@ -93,7 +91,6 @@ impl Bench {
             told: Vec::new(),
             attachments: Default::default(),
             settings: SETTINGS.into(),
-            cpu_time: Duration::ZERO,
             supervisor: None,
             salvaged: || Output::Memory { stdout: b"so far".into(), stderr: Vec::new() },
             registers: None,
@@ -236,7 +233,7 @@ impl Bench {
             job,
             end,
             ran_for,
-            cpu_time: self.cpu_time,
+            cpu_time: Duration::ZERO,
             output,
             remarks: Default::default(),
         };
