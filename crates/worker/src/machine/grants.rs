@@ -170,7 +170,7 @@ impl<D: Disk> Worker<D> {
         self.scheduler.recall();
     }
 
-    /// Suspends or ends the jobs that have not been launched, and that no grant allows any longer.
+    /// Suspends or ends the jobs that have not begun, and that no grant allows any longer.
     pub(super) fn review_queue(&mut self) -> Result {
         if !mem::take(&mut self.grants_narrowed) {
             return Ok(());
@@ -180,6 +180,10 @@ impl<D: Disk> Worker<D> {
             match (self.scheduler[&job].stage(), self.is_suspended(job)) {
                 (Stage::Queued | Stage::Starting(_), true) => self.suspend(job)?,
                 (Stage::Queued | Stage::Starting(_) | Stage::Staging, false) => {
+                    self.cancel(job, REVOKED)?
+                }
+                // A fault has kept its program back, and it cannot be recalled.
+                (Stage::Launched, _) if self.scheduler[&job].waiting.is_some() => {
                     self.cancel(job, REVOKED)?
                 }
                 _ => {}

@@ -35,6 +35,9 @@ impl<D: Disk> Worker<D> {
         };
         active.waiting =
             why.map(|why| format!("a fault to pass before its program can start: {why}"));
+        if active.waiting.is_some() && !self.may_start(job) {
+            self.narrow();
+        }
         self.scheduler.note_announced(job);
         let progress = self.scheduler.progress(&job).expect("it is unfinished");
         self.sessions.send_to_watchers(job, &WorkerMessage::Progress(job, progress, None));

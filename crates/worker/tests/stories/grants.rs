@@ -4,7 +4,7 @@ use sealrun_protocol::{
     job::{Reason, Request, State, Verdict},
     message::{ClientMessage, Wait, WorkerMessage},
 };
-use sealrun_worker::Command;
+use sealrun_worker::{Command, machine::Effect};
 
 #[test]
 fn a_revocation_stops_starts_even_when_nothing_commits() {
@@ -33,6 +33,23 @@ fn a_revocation_stops_starts_even_when_nothing_commits() {
     let held = bench.submit(1, &held);
     assert!(matches!(bench.verdict(held), Some(Verdict::Refused(Reason::NotAllowed, _))));
     assert_eq!(bench.spawned, [running]);
+}
+
+#[test]
+fn a_revocation_stops_a_job_whose_program_a_fault_keeps_back() {
+    let mut bench = Bench::new();
+    bench.allow("bob", 1);
+    let [early, late] = [(); 2].map(|()| bench.start(1, "echo"));
+    let cancelled = |bench: &Bench| {
+        let job = |it: &Effect| if let Effect::Cancel(job) = it { Some(*job) } else { None };
+        Vec::from_iter(bench.effects.iter().filter_map(job))
+    };
+    bench.worker.handle_delayed(early, Some("the disk is full".into()));
+    bench.command(Command::Revoke { name: "bob".into() }).unwrap().unwrap();
+    assert_eq!(cancelled(&bench), [early]);
+    bench.worker.handle_delayed(late, Some("the disk is full".into()));
+    bench.pass(HOUR);
+    assert_eq!(cancelled(&bench), [early, late]);
 }
 
 #[test]
