@@ -124,6 +124,8 @@ pub enum Frame {
     TokenExpires(#[n(0)] u64),
     #[n(19)]
     InLine,
+    #[n(20)]
+    Rush(#[n(0)] bool),
 }
 
 /// What a node says of itself.
@@ -210,6 +212,7 @@ impl Frame {
                 LinkEvent::Delivery(Delivery { from, head, data })
             }
             Self::InLine => LinkEvent::InLine,
+            Self::Rush(is_on) => LinkEvent::Rush(is_on),
             Self::GoAhead => LinkEvent::GoAhead,
             Self::Absent(address) => LinkEvent::Absent(address),
             Self::Keys(keys) => LinkEvent::Keys(keys),

@@ -201,7 +201,7 @@ impl FarEnd {
             LinkEvent::Forgotten(nodes) => nodes.iter().map(String::len).sum(),
             LinkEvent::Down(reason) => reason.len(),
             LinkEvent::Up | LinkEvent::Node(_) | LinkEvent::Absent(_) => 0,
-            LinkEvent::Outage | LinkEvent::InLine | LinkEvent::GoAhead => 0,
+            LinkEvent::Outage | LinkEvent::Rush(_) | LinkEvent::InLine | LinkEvent::GoAhead => 0,
         };
         self.0.events.push(event, bytes, 2 * EVENT_BYTES);
     }

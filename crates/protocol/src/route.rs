@@ -97,6 +97,9 @@ pub enum LinkEvent {
     InLine,
     /// The backlog may be sent.
     GoAhead,
+    /// Whether clients wait in line at any node. Only workers are told, so that they keep their large
+    /// results until the small ones have passed.
+    Rush(bool),
 }
 
 /// A relay node's mirror.

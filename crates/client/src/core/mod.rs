@@ -293,7 +293,10 @@ impl Core {
                 Err(_) => {}
             },
             LinkEvent::Mirrors(list) => self.search_listed(list, now),
-            LinkEvent::Node(_) | LinkEvent::Forgotten(_) | LinkEvent::Keys(_) => {}
+            LinkEvent::Node(_)
+            | LinkEvent::Rush(_)
+            | LinkEvent::Forgotten(_)
+            | LinkEvent::Keys(_) => {}
         }
     }
 

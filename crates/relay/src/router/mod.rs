@@ -118,6 +118,7 @@ impl Router {
         self.connections.count().logins += 1;
         let id = self.attach(login, party.lane, party.attempt, now);
         expiry.into_iter().for_each(|at| self.connections.hint(id, Frame::TokenExpires(at), now));
+        self.pacer.welcome(id, &mut self.connections, now);
         Ok(id)
     }
 
@@ -237,6 +238,8 @@ impl Router {
         self.connections.review_pauses(now);
         let is_congested = self.cluster.is_congested(&self.connections);
         self.pacer.handle_tick(is_congested, &mut self.connections, now);
+        let is_any_peer_pacing = self.cluster.is_any_peer_pacing(&self.connections, now);
+        self.pacer.review_rush(is_any_peer_pacing, &mut self.connections, now);
         if self.pacer.is_pacing() && self.cluster.has_peer_with_room(&self.connections, now) {
             self.pacer.redirect_tail(&mut self.connections);
         }
@@ -270,10 +273,9 @@ impl Router {
     /// The next message to write. Take one only when the connection has room for it: what stays
     /// here is bounded and shared fairly.
     pub fn poll_message(&mut self, id: ConnectionId, now: Now) -> Option<Message> {
-        let (leaving, status, is_pacing) =
-            (self.is_leaving(), self.status(), self.pacer.is_pacing());
+        let (leaving, status) = (self.is_leaving(), self.status());
         let urgent = self.connections.get_mut(id)?.pop_urgent(leaving, status);
-        let message = urgent.or_else(|| self.forwarder(now).dequeue(id, is_pacing));
+        let message = urgent.or_else(|| self.forwarder(now).dequeue(id));
         let connection = self.connections.get_mut(id)?;
         connection.note_poll(message.is_some(), now);
         if let (Some(party), Some(Message::Party(frame))) = (connection.party(), &message) {

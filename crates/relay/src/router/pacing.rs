@@ -9,7 +9,7 @@ use super::{
     connections::{Connection, Connections},
 };
 use sealrun_link::frame::Frame;
-use sealrun_protocol::Now;
+use sealrun_protocol::{Now, route::Lane};
 use std::{collections::BTreeMap, time::Duration};
 
 /// In requests.
@@ -22,6 +22,8 @@ const PROMPT: Duration = Duration::from_millis(300);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// While a peer link is congested, answers are late because of the backlogs, and more would add to it.
 const PATIENCE_IN_A_QUEUE: Duration = Duration::from_secs(3);
+/// A line that is empty for less has not ended.
+const RUSH_OUTLASTS: Duration = Duration::from_millis(500);
 /// How many at the end of a long line are asked to try another node at a time.
 const REDIRECTED: usize = 32;
 
@@ -30,6 +32,7 @@ pub struct Pacer {
     /// A connection gets only one place in the line, however often it asks.
     places: BTreeMap<ConnectionId, u64>,
     window: Window,
+    rush_until: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -49,9 +52,35 @@ struct Window {
 }
 
 impl Pacer {
-    /// Whether clients wait for their turn. Large results then give way to small ones.
+    /// Whether clients wait for their turn.
     pub fn is_pacing(&self) -> bool {
         !self.window.waiting.is_empty()
+    }
+
+    /// Tells the workers when a rush begins and ends. Their large results would otherwise take a
+    /// fifth of the network, only to wait in this node's memory.
+    pub fn review_rush(
+        &mut self,
+        is_any_peer_pacing: bool,
+        connections: &mut Connections,
+        now: Now,
+    ) {
+        let was_rush = self.rush_until.is_some();
+        if self.is_pacing() || is_any_peer_pacing {
+            self.rush_until = Some(now.tick + RUSH_OUTLASTS);
+        }
+        self.rush_until.take_if(|until| *until <= now.tick);
+        if was_rush != self.rush_until.is_some() {
+            for id in connections.parties().map(|(id, _)| id).collect::<Vec<_>>() {
+                tell_of_rush(id, !was_rush, connections, now);
+            }
+        }
+    }
+
+    pub fn welcome(&self, id: ConnectionId, connections: &mut Connections, now: Now) {
+        if self.rush_until.is_some() {
+            tell_of_rush(id, true, connections, now);
+        }
     }
 
     /// See [`sealrun_protocol::route::LinkCommand::Backlog`].
@@ -104,6 +133,14 @@ impl Pacer {
         while let Some(id) = self.window.next(now) {
             connections.wake_with(id, Connection::go_ahead);
         }
+    }
+}
+
+/// Twice, in one packet, since a worker that misses the end keeps its results waiting.
+fn tell_of_rush(id: ConnectionId, is_on: bool, connections: &mut Connections, now: Now) {
+    let party = connections.get(id).and_then(Connection::party);
+    if party.is_some_and(|it| !it.is_own_mirror() && it.login().serve == Some(Lane::Control)) {
+        (0..2).for_each(|_| connections.hint(id, Frame::Rush(is_on), now));
     }
 }
 

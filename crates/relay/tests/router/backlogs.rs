@@ -157,3 +157,20 @@ fn only_a_busy_node_lets_messages_wait_for_each_other() {
     assert_eq!(quiet, None);
     assert!(None < busy && busy < flooded && flooded <= Some(TICK), "{busy:?} {flooded:?}");
 }
+
+#[test]
+fn workers_at_every_node_hear_when_a_rush_begins_and_ends() {
+    let mut net = Net::new(2);
+    let early = net.serve(1, 0, Lane::Control);
+    let clients = line_up(&mut net, 20, 1000);
+    net.run(TICK * 3);
+    let late = net.serve(0, 1, Lane::Control);
+    for is_on in [true, false] {
+        for worker in [early, late] {
+            assert_eq!(net.events(worker), [LinkEvent::Rush(is_on), LinkEvent::Rush(is_on)]);
+        }
+        clients.iter().for_each(|&client| name(&mut net, client, 0));
+        net.run(SECOND);
+    }
+    assert!(!net.events(clients[19]).contains(&LinkEvent::Rush(true)));
+}

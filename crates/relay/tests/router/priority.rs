@@ -66,23 +66,6 @@ fn blobs_give_way_to_entries_between_nodes_but_are_not_starved() {
     assert_eq!((net.heads(sink).len(), net.heads(mirror).len()), (16, 37));
 }
 
-#[test]
-fn blobs_give_way_while_any_node_paces_its_clients() {
-    let mut net = Net::new(2);
-    let [uploader, mirror] = [0, 1].map(|node| net.serve(node, node as u8, Lane::Bulk));
-    let clients: Vec<_> = (0..7).map(|_| net.client(1)).collect();
-    clients.iter().for_each(|&client| net.command(client, Frame::Backlog(1000)));
-    net.run(TICK);
-    (0..40)
-        .for_each(|_| ship(&mut net, uploader, &[Route::bulk(address(1))], "piece", PIECE.len()));
-    net.run(TICK * 3);
-    let early = net.heads(mirror).len();
-    assert!((3..=4).contains(&early), "{early}");
-    clients.iter().for_each(|&client| net.command(client, Frame::Backlog(0)));
-    net.run(TICK * 3);
-    assert_eq!(early + net.heads(mirror).len(), 40);
-}
-
 /// A worker at each node sends 20 pieces a tick to both others, and each node takes what `budgets`
 /// allows. Returns which nodes then ask their parties to leave, and whether a worker is paused.
 fn flood(budgets: [usize; 3]) -> ([bool; 3], bool) {

@@ -94,10 +94,9 @@ impl<'a> Forwarder<'a> {
         self.route(Packet { from, stream, lane, to, data, bytes });
     }
 
-    /// The next message in the connection's queue. `is_pacing` says that clients here wait for a
-    /// go-ahead.
-    pub fn dequeue(&mut self, id: ConnectionId, is_pacing: bool) -> Option<Message> {
-        if self.gives_way(id, is_pacing) == Some(true) {
+    /// The next message in the connection's queue.
+    pub fn dequeue(&mut self, id: ConnectionId) -> Option<Message> {
+        if self.gives_way(id) == Some(true) {
             return None;
         }
         let (message, resumed) = self.connections.dequeue(id)?;
@@ -253,16 +252,15 @@ impl<'a> Forwarder<'a> {
         }
     }
 
-    /// A bulk link gives way while the control link beside it is congested, or while clients are
-    /// being paced at any node. The two would otherwise get half of the network each.
-    fn gives_way(&mut self, id: ConnectionId, is_pacing: bool) -> Option<bool> {
+    /// A bulk link gives way while the control link beside it is congested. The two would otherwise
+    /// get half of the network each.
+    fn gives_way(&mut self, id: ConnectionId) -> Option<bool> {
         let bulk = self.connections.get(id).filter(|it| it.lane() == Lane::Bulk)?;
         let Kind::Outbound(link) = bulk.kind() else { return None };
         let control = self.cluster.control_link_beside(link);
         let control = control.filter(|_| bulk.next_bytes() > SHORT_BYTES)?;
-        let is_pacing = is_pacing || self.cluster.is_any_peer_pacing(self.connections, self.now);
         let control = self.connections.get_mut(control)?;
-        let is_behind = control.is_congested() || is_pacing;
+        let is_behind = control.is_congested();
         Some(control.outbound()?.defers(id, is_behind))
     }
 
