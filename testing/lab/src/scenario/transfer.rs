@@ -42,6 +42,9 @@ pub struct Options {
     /// Lose and damage no messages, so that small jobs' slowest times are not those of retries.
     #[arg(long)]
     no_loss: bool,
+    /// Round-trip time added between each party and the relay.
+    #[arg(long, default_value_t = 0)]
+    rtt_ms: u64,
     /// Do not judge how long small jobs take, as on a busy machine.
     #[arg(long)]
     untimed: bool,
@@ -57,9 +60,9 @@ enum Victim {
 }
 
 pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
-    let &Options { mib, nodes, seed, .. } = options;
+    let &Options { mib, nodes, rtt_ms, seed, .. } = options;
     let harm = Faults { corrupt: 0.001, splice: 0.001, truncate: 0.001, ..Faults::unreliable() };
-    let faults = Some(if options.no_loss { Faults::default() } else { harm });
+    let faults = Some(Faults { rtt_ms, ..if options.no_loss { Faults::default() } else { harm } });
     let shape = Shape { nodes, workers: 1, faults, seed, ..Shape::default() };
     let mut cluster = Cluster::start(&stage.programs, &stage.dir, shape).await?;
     let mut crowd = Crowd::enrol(&cluster, Habits::new(2, 2), &[(0, 0), (1, 0)]).await?;
