@@ -83,19 +83,24 @@ struct StopOnDrop(Arc<Shared>);
 
 /// Runs a mirror that dials the relay, as a lab's own does. It ends only if its disk fails.
 ///
-/// `on_open` is called again whenever a damaged store has been replaced.
-pub async fn run(config: Config, link: LinkConfig, on_open: impl Fn(Handle)) -> Result<(), Error> {
+/// `host` was opened with `config`. `on_reopen` is called when a damaged store has been replaced.
+pub async fn run(
+    mut host: Host,
+    config: Config,
+    link: LinkConfig,
+    on_reopen: impl Fn(Handle),
+) -> Result<(), Error> {
     loop {
-        let config = config.clone();
-        let host = on_thread(|| Host::open(config)).await?;
         tracing::info!(address = %host.identity().address(), "the mirror is open");
-        on_open(host.handle());
         let dial = |lane| Link::connect(link.clone(), host.identity(), Some(lane), lane);
         let (control, bulk) = (dial(Lane::Control), dial(Lane::Bulk));
         match host.serve(control, bulk).await {
             Err(Error::Damaged(_)) => {}
             other => return other,
         }
+        let config = config.clone();
+        host = on_thread(|| Host::open(config)).await?;
+        on_reopen(host.handle());
     }
 }
 

@@ -61,14 +61,14 @@ pub async fn mirror(args: Mirror, format: Format) -> Result<()> {
     let host = Host::open(config.clone())
         .with_context(|| format!("cannot open {}", config.dir.display()))?;
     let (address, (opened, handle)) = (host.identity().address(), watch::channel(host.handle()));
-    drop(host);
     if let Some(metrics) = args.metrics {
         let render = move || std::future::ready(Ok(node::render_mirror(&handle.borrow())));
         let serving = sealrun_worker::serve_metrics(metrics, render).await;
         tokio::spawn(serving.with_context(|| format!("cannot serve metrics on {metrics}"))?);
     }
     identity::print(address, format)?;
-    let running = sealrun_mirror::run(config, args.relays.into(), |it| _ = opened.send_replace(it));
+    let running =
+        sealrun_mirror::run(host, config, args.relays.into(), |it| _ = opened.send_replace(it));
     Ok(Stop::after(None)?.unless_interrupted(running).await.unwrap_or(Ok(()))?)
 }
 

@@ -63,7 +63,14 @@ pub(super) async fn listen(dir: PathBuf, handle: Handle) -> Infallible {
 
 fn ask(dir: &Path, order: &Reclaim) -> io::Result<Plan> {
     let folder = File::open(dir)?;
-    let mut stream = std::os::unix::net::UnixStream::connect(socket_path(&folder))?;
+    // A mirror listens only once it has read its store.
+    let give_up_at = Now::system().tick + 3 * PATIENCE;
+    let mut stream = loop {
+        match std::os::unix::net::UnixStream::connect(socket_path(&folder)) {
+            Err(_) if Now::system().tick < give_up_at => thread::sleep(PAUSE),
+            connected => break connected?,
+        }
+    };
     stream.write_all(&codec::encode(order))?;
     stream.shutdown(Shutdown::Write)?;
     let mut bytes = Vec::new();
