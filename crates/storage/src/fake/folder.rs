@@ -30,6 +30,7 @@ pub(super) struct Tree {
     inodes: Inode,
     pub(super) used_bytes: u64,
     fail_next_sync: bool,
+    fail_next_removal: bool,
 }
 
 type Inode = u64;
@@ -66,6 +67,11 @@ impl FakeDisk {
     /// The next sync of a file in a folder fails, and loses what it should have saved.
     pub fn fail_next_file_sync(&self) {
         self.state().tree.fail_next_sync = true;
+    }
+
+    /// The next removal of a file in a folder fails.
+    pub fn fail_next_removal(&self) {
+        self.state().tree.fail_next_removal = true;
     }
 }
 
@@ -230,6 +236,9 @@ impl Folder for FakeFolder {
     fn remove(&self, name: &str) -> io::Result<()> {
         self.change(|State { tree, .. }| {
             tree.find(&self.1.join(name))?;
+            if std::mem::take(&mut tree.fail_next_removal) {
+                return Err(io::Error::other("an I/O error"));
+            }
             tree.change_names(vec![(self.1.join(name), None)]);
             Ok(())
         })

@@ -74,6 +74,7 @@ impl Story {
                 (0..self.world.nodes.len()).for_each(|node| self.world.reclaim(node));
                 self.check_all_copies()
             }
+            5 => self.work_on_full_mirrors(),
             _ => Ok(()),
         }
     }
@@ -106,11 +107,29 @@ impl Story {
     }
 
     /// The disks have room for a few entries, and for no blob.
-    fn give_up_on_full_mirrors(&mut self, owed: &Owed) -> Result<(), Violation> {
-        self.world.report.count("fault: a result given up on full mirrors");
+    fn fill_mirrors(&self) {
         for node in &self.world.nodes {
             node.disk.set_capacity(Some(node.disk.used_bytes() + 120_000));
         }
+    }
+
+    fn work_on_full_mirrors(&mut self) -> Result<(), Violation> {
+        self.world.report.count("fault: mirrors fill under running jobs");
+        let burst = (0..12).map(|_| self.draft("quick")).collect();
+        self.world.submit(0, burst);
+        let moment = self.world.dice.millis(5, 60);
+        self.world.run_for(moment)?;
+        self.fill_mirrors();
+        self.world.run_for(Duration::from_secs(3))?;
+        self.check_all_copies()?;
+        self.calm()
+    }
+
+    fn give_up_on_full_mirrors(&mut self, owed: &Owed) -> Result<(), Violation> {
+        self.world.report.count("fault: a result given up on full mirrors");
+        self.fill_mirrors();
+        let node = self.world.dice.below(self.world.nodes.len());
+        self.world.nodes[node].disk.fail_next_removal();
         let members = self.mirrors(true);
         self.world.checker.note_release(owed.job, true);
         self.world.query(0, ClientMessage::Delete(owed.job));
