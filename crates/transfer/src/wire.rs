@@ -100,6 +100,9 @@ pub struct Order {
     /// Asks which of the worker's blobs the mirror has, from this ID on.
     #[n(4)]
     pub list: Option<BlobId>,
+    /// Another piece follows at once, so this order may wait for the next and share its sync.
+    #[n(5)]
+    pub more: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

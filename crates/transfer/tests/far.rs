@@ -37,7 +37,8 @@ fn download(line: Line, seed: u64) -> (Duration, u32) {
         for command in download.poll_commands(&mut shared, now) {
             let pull = pull_in(command);
             let asked = pull.pieces.pieces().into_iter().flatten();
-            let piece = |index| (Arrival::Piece(pull.ticket, index, Bytes::from_static(b"x")), piece_time);
+            let piece =
+                |index| (Arrival::Piece(pull.ticket, index, Bytes::from_static(b"x")), piece_time);
             let mut answers = Vec::from_iter(asked.map(piece));
             if answers.is_empty() {
                 let has = Arrival::Has(pull.ticket, Spans::of(&pieces(0..COUNT)));

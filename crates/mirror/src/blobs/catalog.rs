@@ -142,8 +142,8 @@ impl Catalog {
         self.free.iter_mut().for_each(|(free, _)| *free = free.saturating_sub(added));
     }
 
-    pub fn set_readers(&mut self, worker: Address, blob: BlobId, readers: Readers) {
-        self.change((worker, blob), |entry| entry.held.readers = Some(readers));
+    pub fn set_readers(&mut self, worker: Address, blob: BlobId, readers: Option<Readers>) {
+        self.change((worker, blob), |entry| entry.held.readers = readers);
     }
 
     /// Call it once the blob's files are gone, so that nothing is promised their room too soon.

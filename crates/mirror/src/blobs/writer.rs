@@ -19,6 +19,10 @@ use sealrun_transfer::{
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 const SESSIONS: usize = 4096;
+/// Orders that wait for their session's next one. Beyond this many, 6 MiB, none waits.
+const MAX_WAITING: usize = 48;
+/// By then a worker that is still there has sent a probe. It sends again what is dropped.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 pub struct Call {
     pub from: Route,
@@ -31,7 +35,15 @@ pub struct Call {
 pub struct Writer {
     blobs: Blobs,
     sessions: Responder<()>,
+    waiting: Vec<Waiting>,
     rng: Rng,
+}
+
+struct Waiting {
+    session: SessionId,
+    since: Duration,
+    order: Order,
+    data: Bytes,
 }
 
 /// A batch of calls that waits for [`Writer::sync`].
@@ -70,12 +82,18 @@ enum Begun {
 
 impl Writer {
     pub fn new(blobs: Blobs, rng: Rng) -> Self {
-        Self { sessions: Responder::new(blobs.identity.clone(), SESSIONS), blobs, rng }
+        Self {
+            sessions: Responder::new(blobs.identity.clone(), SESSIONS),
+            waiting: Vec::new(),
+            blobs,
+            rng,
+        }
     }
 
     pub fn write(&mut self, calls: Vec<Call>, now: Duration) -> io::Result<Written> {
         let mut batch = Written::default();
-        calls.into_iter().for_each(|call| self.read(call, &mut batch));
+        calls.into_iter().for_each(|call| self.read(call, &mut batch, now));
+        self.waiting.retain(|waiting| now < waiting.since + LONGEST_WAIT);
         for Work { worker, changes, begun, .. } in batch.sessions.values_mut() {
             // Room that a batch frees serves the rest of it.
             let is_drop = |change: &Change| change.item.retention == Retention::Drop;
@@ -128,7 +146,7 @@ impl Writer {
         Ok(())
     }
 
-    fn read(&mut self, call: Call, batch: &mut Written) {
+    fn read(&mut self, call: Call, batch: &mut Written, now: Duration) {
         let Call { from, sealed, opening, data } = call;
         let (id, digest) = (sealed.session, DataDigest::of(&data));
         let (worker, order) =
@@ -141,23 +159,16 @@ impl Writer {
                 }
                 Err(error) => return tracing::debug!(%error, "dropped an order"),
             };
+        if order.more && self.waiting.len() < MAX_WAITING {
+            return self.waiting.push(Waiting { session: id, since: now, order, data });
+        }
         let (stamp, list, changes, begun) = Default::default();
         let new = Work { from, worker, stamp, list, changes, begun };
         let work = batch.sessions.entry(id).or_insert(new);
-        work.list = order.list.or(work.list);
-        (work.from, work.stamp) = (from, work.stamp.max(order.stamp));
-        let mut piece = order.piece.filter(|_| data.len() <= MAX_SEALED_BYTES).zip(Some(data));
-        let lists =
-            order.readers.iter().take(MAX_ORDER_ITEMS).filter_map(|list| Readers::new(list));
-        let lists = BTreeMap::from_iter(lists.map(|readers| (readers.digest(), readers)));
-        for item in order.items.into_iter().take(MAX_ORDER_ITEMS) {
-            let new = Change { item, readers: None, pieces: Vec::new() };
-            let change = work.changes.entry(item.blob).or_insert(new);
-            let named = item.readers.and_then(|digest| lists.get(&digest)).cloned();
-            change.readers = named.or(change.readers.take());
-            change.item = Item { readers: change.readers.as_ref().map(Readers::digest), ..item };
-            change.pieces.extend(piece.take());
-        }
+        work.from = from;
+        let earlier = self.waiting.extract_if(.., |waiting| waiting.session == id);
+        earlier.for_each(|waiting| work.add(waiting.order, waiting.data));
+        work.add(order, data);
     }
 
     fn begin(&self, worker: Address, change: Change, now: Duration) -> io::Result<Begun> {
@@ -201,10 +212,31 @@ impl Writer {
     }
 
     fn change_readers(&self, worker: Address, held: &Held, new: Readers) -> io::Result<()> {
-        readers::replace(held, &new)?;
-        self.blobs.catalog().set_readers(worker, held.blob, new);
+        // A reader who is left out loses access at once, and not after the disk's syncs.
+        let set = |readers| self.blobs.catalog().set_readers(worker, held.blob, readers);
+        set(Some(new.clone()));
+        readers::replace(held, &new).inspect_err(|_| set(held.readers.clone()))?;
         // A new blob's first write syncs the folder anyway.
         if held.stored.try_held()?.is_empty() { Ok(()) } else { held.folder.sync_names() }
+    }
+}
+
+impl Work {
+    fn add(&mut self, order: Order, data: Bytes) {
+        self.list = order.list.or(self.list);
+        self.stamp = self.stamp.max(order.stamp);
+        let mut piece = order.piece.filter(|_| data.len() <= MAX_SEALED_BYTES).zip(Some(data));
+        let lists =
+            order.readers.iter().take(MAX_ORDER_ITEMS).filter_map(|list| Readers::new(list));
+        let lists = BTreeMap::from_iter(lists.map(|readers| (readers.digest(), readers)));
+        for item in order.items.into_iter().take(MAX_ORDER_ITEMS) {
+            let new = Change { item, readers: None, pieces: Vec::new() };
+            let change = self.changes.entry(item.blob).or_insert(new);
+            let named = item.readers.and_then(|digest| lists.get(&digest)).cloned();
+            change.readers = named.or(change.readers.take());
+            change.item = Item { readers: change.readers.as_ref().map(Readers::digest), ..item };
+            change.pieces.extend(piece.take());
+        }
     }
 }
 

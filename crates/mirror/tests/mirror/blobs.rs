@@ -4,7 +4,7 @@ use bytes::Bytes;
 use sealrun_mirror::blobs::{Blobs, Limits, Writer};
 use sealrun_protocol::{
     BlobId, Envelope, Identity, Rng,
-    route::{Delivery, Route},
+    route::{Datagram, Delivery, Route},
     session::{DataDigest, Initiator},
 };
 use sealrun_storage::{fake::FakeDisk, is_failed_sync};
@@ -41,15 +41,19 @@ impl Shelf {
         piece: Option<u32>,
         list: Option<BlobId>,
     ) -> io::Result<Report> {
-        let data = Bytes::from(vec![7; piece.map_or(0, |_| MAX_SEALED_BYTES)]);
-        let order = Order { stamp: 1, items, piece, readers: Vec::new(), list };
-        let head = self.session.seal(&order, DataDigest::of(&data), &mut self.rng);
+        let order = Order { stamp: 1, items, piece, readers: Vec::new(), list, more: false };
+        let replies = self.send(&order)?;
+        let reply = Envelope::decode(&replies[0].to[0].1).unwrap();
+        Ok(self.session.receive(reply, DataDigest::NONE).unwrap())
+    }
+
+    fn send(&mut self, order: &Order) -> io::Result<Vec<Datagram>> {
+        let data = Bytes::from(vec![7; order.piece.map_or(0, |_| MAX_SEALED_BYTES)]);
+        let head = self.session.seal(order, DataDigest::of(&data), &mut self.rng);
         let delivery = Delivery { from: Route::bulk(self.worker.address()), head, data };
         let calls = Vec::from_iter(self.blobs.handle_delivery(delivery));
         let (written, mut replies) = (self.writer.write(calls, Duration::ZERO)?, Vec::new());
-        self.writer.sync(written, |reply| replies.push(reply))?;
-        let reply = Envelope::decode(&replies[0].to[0].1).unwrap();
-        Ok(self.session.receive(reply, DataDigest::NONE).unwrap())
+        self.writer.sync(written, |reply| replies.push(reply)).map(|()| replies)
     }
 
     fn write(&mut self, blob: u16, count: u32, piece: u32) -> Holding {
@@ -125,4 +129,17 @@ fn a_long_list_comes_in_pages() {
     (0..page + 2).for_each(|blob| _ = shelf.write(blob, 1, 0));
     assert_eq!(shelf.list(0), Vec::from_iter((0..page).map(id)));
     assert_eq!(shelf.list(page), [id(page), id(page + 1)]);
+}
+
+#[test]
+fn a_run_of_pieces_gets_one_report_even_if_its_last_is_lost() {
+    let disk = FakeDisk::new();
+    let mut shelf = Shelf::open(&disk);
+    for piece in [Some(0), Some(1)] {
+        let items = vec![item(1, 3, Retention::Keep)];
+        let order = Order { stamp: 1, items, piece, readers: Vec::new(), list: None, more: true };
+        assert!(shelf.send(&order).unwrap().is_empty() && disk.used_bytes() == 0);
+    }
+    let answer = shelf.order(Vec::new(), None, None).unwrap();
+    assert_eq!(answer.holdings[0].pieces.0, [(0, 2)]);
 }

@@ -11,7 +11,7 @@ use sealrun_transfer::{
     answer::ReadPieces,
     pieces::Piece,
     stored::Stored,
-    wire::{Message, Order, Readers},
+    wire::{MAX_PUSHED_PIECES, Message, Order, Readers},
 };
 use std::sync::Arc;
 
@@ -53,19 +53,22 @@ impl Outgoing {
                 vec![Prepared { orders, push: None, data, digest, sessions }]
             }
             Step::Write { to, client, stamp, item, readers, run } => {
+                let pieces = stored.map(|stored| stored.read(run)).unwrap_or_default();
+                // A large blob's pieces come fast enough to share syncs by themselves.
+                let joined = if item.count <= MAX_PUSHED_PIECES { pieces.len() } else { 0 };
                 let datagram = |(position, (index, data)): (usize, Piece)| {
                     // A group may be long, so only the first piece of a run carries it.
                     let lists = readers.iter().map(Readers::list);
                     let lists = lists.filter(|it| it.len() == 1 || position == 0);
                     let (readers, piece) = (lists.map(<[_]>::to_vec).collect(), Some(index));
-                    let order = Order { stamp, items: vec![item], piece, readers, list: None };
+                    let (items, more) = (vec![item], position + 1 < joined);
+                    let order = Order { stamp, items, piece, readers, list: None, more };
                     let orders = to.iter().map(|&mirror| (mirror, order.clone())).collect();
                     let push = client.map(|to| (to, Message::Push(item.blob, index).head()));
                     let (digest, sessions) = (DataDigest::of(&data), sessions.clone());
                     Prepared { orders, push, digest, data, sessions }
                 };
-                let pieces = stored.map(|stored| stored.read(run));
-                pieces.into_iter().flatten().enumerate().map(datagram).collect()
+                pieces.into_iter().enumerate().map(datagram).collect()
             }
         }
     }

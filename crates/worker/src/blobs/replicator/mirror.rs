@@ -135,6 +135,7 @@ impl Mirror {
             }
         }
         Order {
+            more: false,
             stamp: stamp(now),
             items,
             piece: None,
