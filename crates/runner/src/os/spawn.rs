@@ -19,8 +19,9 @@ use syscalls::{Errno, Sysno, syscall};
 use super::{Channel, check, procfs, program};
 use crate::verdict::Status;
 
-/// At this, some seventy tasks together weigh as much as one thread of a worker.
-const YIELDING_NICE: i32 = 19;
+/// Nine such tasks weigh as much as one thread of a worker. With more, a sweep would all but stop
+/// beside a long job that uses every core.
+const YIELDING_NICE: i32 = 10;
 const STACK_BYTES: usize = 16 * 1024;
 
 /// Runs this very executable again, even if an upgrade has replaced its file.
@@ -113,7 +114,9 @@ impl Process {
             dir: CString::new(command.dir.as_os_str().as_bytes())?,
             outputs: command.outputs.each_ref().map(AsRawFd::as_raw_fd),
             rules: command.rules.map(|rules| rules.as_raw_fd()),
-            nice: command.yields.then_some(YIELDING_NICE),
+            nice: command
+                .yields
+                .then(|| process::getpriority_process(None).unwrap_or(0) + YIELDING_NICE),
             shim: process::getpid(),
             errno: AtomicI32::new(0),
             is_prepared: AtomicBool::new(false),

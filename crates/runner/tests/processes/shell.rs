@@ -52,7 +52,7 @@ fn a_task_knows_its_user_and_key() {
 fn only_a_launch_that_yields_has_a_lower_priority() {
     let (rig, ours) = (Rig::new(1), rustix::process::getpriority_process(None).unwrap());
     let task: Task = toml::from_str("command = ['nice']").unwrap();
-    for (n, yields, nice) in [(1, true, 19), (2, false, ours)] {
+    for (n, yields, nice) in [(1, true, 19.min(ours + 10)), (2, false, ours)] {
         let mut launch = task.launch(job(n), &[].into()).unwrap();
         launch.yields = yields;
         rig.runner.launch(launch);
