@@ -17,7 +17,7 @@ mod unpack;
 pub use dispatch::Outgoing;
 pub use manager::{Call, Event, Manager, Output, Unpack};
 pub use operations::{Check, Operation, check_hashes};
-pub use output::{JobOutput, Opened, Survey, opened_blobs};
+pub use output::{JobOutput, LARGE_BYTES, Opened, Survey, opened_blobs};
 pub use shelf::Shelf;
 pub use store::{BlobStore, BlobStoreConfig};
 pub use unpack::save_stored;

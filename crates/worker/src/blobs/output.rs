@@ -5,8 +5,8 @@
 use super::BlobStore;
 use sealrun_archive::{At, Error, Header, Manifest, Source, hash_chunk};
 use sealrun_protocol::{
-    Hash, JobId, Secret,
-    blob::{Shape, id_of, runs},
+    Hash, JobId,
+    blob::{Shape, runs},
     codec,
     job::{Blob, Excerpt, Part, Payload},
     limits::{CHUNK_BYTES, PIECE_BYTES},
@@ -28,6 +28,8 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
+/// A result over this is sealed in place, and may be fetched meanwhile.
+pub const LARGE_BYTES: u64 = 4 * CHUNK_BYTES as u64;
 /// Nothing else of the job can go on meanwhile.
 const HASHING_THREADS: u32 = 8;
 const SMALL_FILE_BYTES: u64 = 1 << 20;
@@ -76,7 +78,7 @@ struct State {
     open: Option<Arc<(Blob, Arc<Stored>)>>,
 }
 
-/// The blobs that were opened and not closed, and so may have bytes that their jobs' folders lack.
+/// The blobs that may have bytes that their jobs' folders have given back.
 pub fn opened_blobs(store: &BlobStore) -> io::Result<Vec<(JobId, Blob)>> {
     let mut blobs = Vec::new();
     for entry in fs::read_dir(store.dir())? {
@@ -105,15 +107,9 @@ impl JobOutput {
         Ok(Some(survey))
     }
 
-    /// Mirroring starts meanwhile, as it does after [`Self::open`].
-    pub fn seal_all(&self, key: Secret) -> Result<Blob, Error> {
-        let source = self.surveyed();
-        let (len, dir) = (source.manifest.len(), self.store.dir());
-        let count = Shape { len }.pieces();
-        self.need_room(u64::from(count) * SLOT_BYTES as u64)?;
-        let stored = self.store.shelf.to_seal(id_of(&key), count);
-        let read = |bytes: &mut [u8], at| source.read_at(bytes, at);
-        pack::seal(len, &read, key, |pieces| stored.write(count, pieces).map(drop).at(dir))
+    /// False until its size is known.
+    pub fn is_large(&self) -> bool {
+        self.state().source.as_ref().is_some_and(|source| source.manifest.len() > LARGE_BYTES)
     }
 
     pub fn hash(&self) -> Result<Vec<Hash>, Error> {
@@ -147,11 +143,6 @@ impl JobOutput {
             let padding = to_seal / PIECE_BYTES as u64 * (SLOT_BYTES - PIECE_BYTES) as u64;
             self.need_room(pinned.min(to_seal) + padding)?;
         }
-        // Another copy of the worker may take the blob out of the journal, but not off this disk.
-        let origin = stored.origin();
-        if !origin.try_exists().at(&origin)? {
-            sealrun_storage::replace_file(&origin, &codec::encode(&(self.job, blob))).at(origin)?;
-        }
         let listing = source.as_ref().map_or(blob.len, |it| it.manifest.streams()[0].start);
         *self.state() = State { source, open: Some((blob.clone(), stored).into()) };
         Ok(Opened { missing, listing_chunks: Shape { len: listing }.chunks() })
@@ -175,6 +166,12 @@ impl JobOutput {
 
     pub fn release(&self, chunks: Range<u32>) -> Result<(), Error> {
         let Some(source) = self.state().source.clone() else { return Ok(()) };
+        // Another copy of the worker may take the blob out of the journal, but not off this disk.
+        let (blob, stored) = &*self.opened();
+        let origin = stored.origin();
+        if !origin.try_exists().at(&origin)? {
+            sealrun_storage::replace_file(&origin, &codec::encode(&(self.job, blob))).at(origin)?;
+        }
         let offset = |chunk| source.manifest.len().min(u64::from(chunk) * CHUNK_BYTES as u64);
         // A hole in a small file costs more than sealing it does, so those wait if there is room.
         let is_roomy = self.need_room(source.manifest.len() * AMPLE_ROOM).is_ok();

@@ -9,7 +9,7 @@ use crate::{
 use anyhow::Context;
 use sealrun_archive::{Error, Inline};
 use sealrun_protocol::{
-    BlobId, Hash, JobId, Secret, SessionId,
+    BlobId, Hash, JobId, SessionId,
     job::{Blob, Payload},
     limits::BATCH_BYTES,
     message::Stream,
@@ -30,7 +30,7 @@ use tokio::{
     time::timeout,
 };
 
-/// Of each sort. Short disk operations have their own limit, and never wait for long ones.
+/// Of each sort. Small results have their own limit, and never wait for large ones.
 const OPS_AT_ONCE: usize = 4;
 const SWEEP_AT_ONCE: usize = 64;
 const LAST_SWEEP_WAIT: Duration = Duration::from_secs(5);
@@ -89,7 +89,7 @@ impl Outputs {
         let output =
             self.open.entry(job).or_insert_with(|| self.folders.output(job, folder).into());
         let (output, events) = (output.clone(), self.events.clone());
-        let permits = self.permits[usize::from(op.is_long())].clone();
+        let permits = self.permits[usize::from(output.is_large())].clone();
         tokio::spawn(async move {
             let _permit = permits.acquire().await;
             let work = move || drop(events.send(Event::Tried(job, op.perform(&*output).into())));
@@ -181,10 +181,6 @@ impl Folders {
 impl OutputDisk for JobOutput {
     fn survey(&self, limit: u64) -> io::Result<Option<Survey>> {
         self.survey(limit).map_err(to_io)
-    }
-
-    fn seal_all(&self, key: Secret) -> io::Result<Blob> {
-        self.seal_all(key).map_err(to_io)
     }
 
     fn hash(&self) -> io::Result<Vec<Hash>> {

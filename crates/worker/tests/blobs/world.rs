@@ -196,7 +196,13 @@ impl World {
             self.store.call(Call::Push(sealrun_protocol::blob::id_of(&key), client))
         });
         let seal = on_thread(move || {
-            inline.unwrap_or_else(|| Payload::Blob(output.seal_all(key).unwrap()))
+            inline.unwrap_or_else(|| {
+                let id = sealrun_protocol::blob::id_of(&key);
+                let blob = Blob { id, key, len, chunks: output.hash().unwrap() };
+                let missing = output.open(&blob, u64::MAX).unwrap().missing;
+                assert!(missing.into_iter().all(|chunk| output.seal(chunk).unwrap()));
+                Payload::Blob(blob)
+            })
         });
         (seal.await, note)
     }

@@ -1,7 +1,7 @@
 //! Output is deleted only once a committed result holds it.
 
 use crate::bench::*;
-use sealrun_protocol::{Hash, Secret, job::Blob, limits::CHUNK_BYTES};
+use sealrun_protocol::{Hash, job::Blob, limits::CHUNK_BYTES};
 use sealrun_runner::{End, Output};
 use sealrun_worker::{
     blobs::{BlobEvent, Opened, Purpose, Survey},
@@ -33,10 +33,6 @@ impl OutputDisk for Folder {
     fn survey(&self, _: u64) -> io::Result<Option<Survey>> {
         let (len, note) = (u64::from(CHUNKS) * CHUNK_BYTES as u64, Some("a FIFO".into()));
         Ok(Some(Survey { len, inline: None, excerpt: None, note, is_whole: false }))
-    }
-
-    fn seal_all(&self, _: Secret) -> io::Result<Blob> {
-        panic!("it is too large for one pass")
     }
 
     fn hash(&self) -> io::Result<Vec<Hash>> {

@@ -3,7 +3,7 @@
 use crate::bench::*;
 use sealrun_archive::Inline;
 use sealrun_protocol::{
-    BlobId, Hash, JobId, Secret,
+    Hash, JobId,
     job::{Blob, Payload, State, Verdict},
     message::ClientMessage,
 };
@@ -51,7 +51,7 @@ fn exited_gets_its_true_outcome_once_its_blob_is_mirrored() {
     bench.worker.handle_blob_event(BlobEvent::Kept(Purpose::Result(job)), bench.now).unwrap();
     let outcome = bench.outcome(OWNER, job);
     assert_eq!((outcome.state, outcome.exit_code), (State::Failed, Some(3)));
-    assert_eq!(outcome.output, Some(Payload::Blob(blob())));
+    assert_eq!(outcome.output, Some(Payload::Blob(blob(&bench))));
 }
 
 #[test]
@@ -78,8 +78,19 @@ fn exited_with_no_blob_yet_is_interrupted_with_its_exit_code() {
     let outcome = bench.outcome(OWNER, job);
     assert_eq!(
         (outcome.state, outcome.exit_code, outcome.output),
-        (State::Interrupted, Some(0), Some(Payload::Blob(blob())))
+        (State::Interrupted, Some(0), Some(Payload::Blob(blob(&bench))))
     );
+}
+
+#[test]
+fn output_that_never_holds_still_is_kept_for_the_owner() {
+    let mut bench = Bench::new();
+    let job = bench.start(OWNER, "echo");
+    bench.finish_with(job, End::Exited(0), Output::Folder("out".into()));
+    serve_disk(&mut bench, &Folder::Changed);
+    let outcome = bench.outcome(OWNER, job);
+    assert_eq!((outcome.state, outcome.exit_code), (State::Interrupted, Some(0)));
+    assert!(outcome.output.is_none() && outcome.kept.is_some(), "{outcome:?}");
 }
 
 #[test]
@@ -119,12 +130,16 @@ fn a_result_that_the_mirrors_refuse_holds_up_no_small_job_and_can_be_cancelled()
     let outcome = bench.outcome(OWNER, job);
     assert_eq!((outcome.state, outcome.exit_code), (State::Cancelled, Some(0)));
     assert!(outcome.note.contains("sealrun worker kept"), "{}", outcome.note);
-    assert!(bench.effects.iter().any(|it| matches!(it, Effect::Forget(id) if *id == blob().id)));
+    assert!(
+        bench.effects.iter().any(|it| matches!(it, Effect::Forget(id) if *id == blob(&bench).id))
+    );
 }
 
 /// What a job's folder is like. The simulator has one with contents.
 pub enum Folder {
     Small,
+    /// No longer what it was when it was hashed.
+    Changed,
     Failing,
     Gone,
 }
@@ -132,8 +147,8 @@ pub enum Folder {
 impl OutputDisk for Folder {
     fn survey(&self, _: u64) -> io::Result<Option<Survey>> {
         match self {
-            Self::Small => Ok(Some(Survey {
-                len: blob().len,
+            Self::Small | Self::Changed => Ok(Some(Survey {
+                len: 1 << 20,
                 inline: None,
                 excerpt: None,
                 note: None,
@@ -144,12 +159,8 @@ impl OutputDisk for Folder {
         }
     }
 
-    fn seal_all(&self, _: Secret) -> io::Result<Blob> {
-        Ok(blob())
-    }
-
     fn hash(&self) -> io::Result<Vec<Hash>> {
-        unreachable!("it is small")
+        Ok(vec![Hash([3; 32])])
     }
 
     fn open(&self, _: &Blob, _: u64) -> io::Result<Opened> {
@@ -157,11 +168,11 @@ impl OutputDisk for Folder {
     }
 
     fn seal(&self, _: u32) -> io::Result<bool> {
-        Ok(false)
+        Ok(matches!(self, Self::Small))
     }
 
     fn release(&self, _: Range<u32>) -> io::Result<()> {
-        unreachable!("nothing is sealed")
+        unreachable!("it is small")
     }
 
     fn restore(&self, _: &Blob) -> io::Result<()> {
@@ -187,8 +198,10 @@ pub fn serve_disk(bench: &mut Bench, folder: &Folder) {
     }
 }
 
-fn blob() -> Blob {
-    Blob { id: BlobId([1; 16]), key: Secret([2; 32]), len: 1 << 20, chunks: vec![Hash([3; 32])] }
+/// The last one that the blob store was told to keep.
+fn blob(bench: &Bench) -> Blob {
+    let kept = |it: &Effect| if let Effect::Keep(_, blob) = it { Some(blob.clone()) } else { None };
+    bench.effects.iter().rev().find_map(kept).unwrap()
 }
 
 fn exited_then_restarted() -> (Bench, JobId) {

@@ -81,7 +81,7 @@ impl Default for Sizes {
 }
 
 impl Sizes {
-    /// Some are too large to be sealed in one pass. Each of those costs as much as a whole run.
+    /// Some are so large that they are sealed in place. Each of those costs as much as a whole run.
     pub fn large() -> Self {
         Self { percent: 15, pieces: vec![0, 1, 2, 33, 129, 129, 161, 321] }
     }
@@ -273,14 +273,6 @@ impl OutputDisk for JobDisk<'_> {
         self.read(|disk| Some(disk.folders.get(&self.job).map(survey)))
     }
 
-    fn seal_all(&self, key: Secret) -> io::Result<Blob> {
-        self.write(|disk| {
-            let blob = disk.folders.get(&self.job)?.payload(key).blob()?.clone();
-            let mut chunks = 0..blob.chunks.len() as u32;
-            Some(chunks.try_for_each(|chunk| seal_chunk(&blob, chunk, self.shelf)).map(|()| blob))
-        })?
-    }
-
     fn hash(&self) -> io::Result<Vec<Hash>> {
         self.read(|disk| Some(disk.folders.get(&self.job)?.chunks.clone()))
     }
@@ -355,7 +347,8 @@ impl World {
             Effect::RestoreStrays(live) => {
                 let mut restored = Vec::new();
                 for (job, blobs) in outputs.open.clone() {
-                    for blob in blobs.iter().filter(|blob| !live.contains(&blob.id)) {
+                    let has_holes = outputs.released.contains(&job);
+                    for blob in blobs.iter().filter(|it| has_holes && !live.contains(&it.id)) {
                         let result = outputs.restore(job, blob, &process.store.shelf);
                         restored.extend(result.map(|()| blob.id));
                     }

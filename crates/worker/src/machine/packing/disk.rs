@@ -2,7 +2,7 @@
 
 use super::{Sealed, Stored};
 use crate::blobs::{Opened, Survey};
-use sealrun_protocol::{Hash, Secret, job::Blob};
+use sealrun_protocol::{Hash, job::Blob};
 use std::{io, ops::Range};
 
 /// One job's output, and the blob that it is sealed into. Any call may block, fail part-way and
@@ -11,9 +11,6 @@ pub trait OutputDisk {
     /// Lists what fits in an archive, with at most `limit` bytes of contents. `None` if the folder
     /// is gone.
     fn survey(&self, limit: u64) -> io::Result<Option<Survey>>;
-
-    /// Seals and syncs all that was surveyed, in one pass.
-    fn seal_all(&self, key: Secret) -> io::Result<Blob>;
 
     /// The hash of each chunk of what was surveyed.
     fn hash(&self) -> io::Result<Vec<Hash>>;
@@ -42,7 +39,6 @@ pub trait OutputDisk {
 #[derive(Clone, Debug)]
 pub enum DiskOp {
     Survey { limit: u64 },
-    SealAll(Secret),
     Hash,
     Open { blob: Blob, limit: u64 },
     Seal(u32),
@@ -62,7 +58,6 @@ pub struct Tried {
 #[derive(Debug)]
 pub(super) enum Done {
     Surveyed(Option<Survey>),
-    SealedAll(Blob),
     Hashed(Vec<Hash>),
     Opened(Opened),
     Sealed(u32),
@@ -77,7 +72,6 @@ impl DiskOp {
     pub fn perform(self, disk: &impl OutputDisk) -> Tried {
         let result = match &self {
             &Self::Survey { limit } => disk.survey(limit).map(Done::Surveyed),
-            &Self::SealAll(key) => disk.seal_all(key).map(Done::SealedAll),
             Self::Hash => disk.hash().map(Done::Hashed),
             Self::Open { blob, limit } => disk.open(blob, *limit).map(Done::Opened),
             &Self::Seal(chunk) => disk
@@ -91,10 +85,5 @@ impl DiskOp {
             Self::SetAside => disk.set_aside().map(|()| Done::SetAside),
         };
         Tried { op: self, result }
-    }
-
-    /// Whether it may take long, and so should not stand before a small result.
-    pub fn is_long(&self) -> bool {
-        !matches!(self, Self::Survey { .. } | Self::SealAll(_) | Self::Release(_))
     }
 }

@@ -11,11 +11,13 @@ use crate::{
 };
 use sealrun_protocol::{
     JobId,
-    blob::id_of as blob_id,
     job::{Kept, Outcome, State},
 };
 use sealrun_storage::Disk;
 use std::{io, mem};
+
+/// Output that has changed this often may never hold still for two passes, and is kept instead.
+const MAX_CHANGES: u32 = 3;
 
 impl<D: Disk> Worker<D> {
     /// A user need not wait for a fault to pass. The output is then kept instead of delivered.
@@ -59,9 +61,9 @@ impl<D: Disk> Worker<D> {
             state => {
                 let failed = mem::take(failed);
                 match (state, *given_up) {
-                    (Packing::Surveying | Packing::Reading(_), true) => self.keep_instead(job),
+                    (Packing::Surveying | Packing::Hashing(_), true) => self.keep_instead(job),
                     // The files may not be as they were surveyed.
-                    (Packing::Reading(_), false) => self.survey(job),
+                    (Packing::Hashing(_), false) => self.survey(job),
                     (Packing::Opening, true) => self.restore(job),
                     _ => failed.into_iter().for_each(|op| self.assign(job, op)),
                 }
@@ -71,12 +73,11 @@ impl<D: Disk> Worker<D> {
 
     pub(super) fn wait_out(&mut self, job: JobId, op: DiskOp, error: &io::Error) -> Result {
         self.note_fault(job, error);
-        // A key seals in one pass only once.
-        if let DiskOp::SealAll(key) = &op {
-            self.packer(job).needs_releases = true;
-            self.effects.push_back(Effect::Forget(blob_id(key)));
+        let packer = self.packer(job);
+        packer.failed.push(op);
+        if packer.sealing().is_some() {
+            self.go_on_sealing(job, |sealing| sealing.in_place |= sealrun_storage::is_full(error));
         }
-        self.packer(job).failed.push(op);
         // Its user has asked already, while the task ran, and room may never come.
         if self.scheduler[&job].cancelled.is_some() && sealrun_storage::is_full(error) {
             self.cancel_packing(job)?;
@@ -100,13 +101,15 @@ impl<D: Disk> Worker<D> {
         let (blob, outcome) = (self.blob(job).id, self.outcome_so_far(job).clone());
         let packer = self.packer(job);
         (packer.changes, packer.may_have_holes) = (packer.changes + 1, false);
-        let outcome = interrupted(outcome, CHANGED);
+        let kept = outcome.kept.or((packer.changes >= MAX_CHANGES).then_some(Kept::LeftOut));
+        let outcome = Outcome { kept, ..interrupted(outcome, CHANGED) };
         self.record(Record::Exited(job, outcome.clone()))?;
         self.set_stage(job, Stage::Packing(Box::new(outcome)));
         self.after_commit(Step::Effect(Effect::Forget(blob)));
-        match self.packers[&job].given_up {
-            true => self.keep_instead(job),
-            false => self.survey(job),
+        match self.packers[&job] {
+            Packer { given_up: true, .. } => self.keep_instead(job),
+            Packer { changes: MAX_CHANGES.., .. } => self.set_aside(job),
+            _ => self.survey(job),
         }
         Ok(())
     }

@@ -2,15 +2,15 @@
 //! is made here.
 //!
 //! ```text
-//! survey ─► inline ───────────────────────────────────────────────┐
-//!    ├────► small: seal all ─► record ─────────────────► mirrored ─┴─► set aside any rest ─► end
-//!    └────► large: hash ─► commit ─► seal, release, … ─┘   │ lost
-//!    ▲                                 │ changed   ▲       │
-//!    └──────────── restore ◄───────────┘           └ open ◄┘
+//! survey ─► inline ─────────────────────────────────────────────────┐
+//!    └────► hash ─► record ─► open ─► seal, release, … ─► mirrored ─┴─► set aside any rest ─► end
+//!    ▲                          ▲       │ changed            │ lost
+//!    └──────────── restore ◄────┼───────┘                    │
+//!                               └────────────────────────────┘
 //! ```
 //!
-//! A large result's key and hashes are committed before a piece is sealed, and only bytes that
-//! have those hashes are sealed. So any start, of any copy of the worker, can go on under that key.
+//! Only bytes that have a blob's hashes are sealed under its key, and the files give no block back
+//! until both are committed. So any start, of any copy of the worker, can go on under that key.
 //! A disk operation that fails is tried again for as long as it takes.
 
 mod disk;
@@ -28,7 +28,7 @@ pub use state::Packer;
 
 use super::{Effect, Result, Worker, commits::Step, scheduler::Stage};
 use crate::{
-    blobs::{Purpose, Survey},
+    blobs::{LARGE_BYTES, Purpose, Survey},
     state::record::Record,
 };
 use disk::Done;
@@ -36,22 +36,17 @@ use notes::{LOST, TOO_LARGE, interrupted, mention_kept};
 use sealing::Sealing;
 use sealrun_archive as archive;
 use sealrun_protocol::{
-    JobId, Now, Secret,
+    Hash, JobId, Now, Secret,
     blob::id_of as blob_id,
     codec,
     job::{Blob, Kept, Outcome, Payload},
-    limits::{CHUNK_BYTES, MAX_INLINE_BYTES},
+    limits::MAX_INLINE_BYTES,
     message::{Preview, Progress, WorkerMessage},
 };
 use sealrun_runner::Output;
 use sealrun_storage::Disk;
 use state::Packing;
 use std::mem;
-
-/// Up to this, a second copy costs less than the commit that would spare it.
-const SMALL_BYTES: u64 = 4 * CHUNK_BYTES as u64;
-/// Output that has changed this often may never hold still for two passes.
-const MAX_CHANGES: u32 = 2;
 
 /// Proof that a blob is synced on a majority of the mirrors.
 #[derive(Clone, Debug)]
@@ -86,19 +81,14 @@ impl<D: Disk> Worker<D> {
                 self.finish(job, Outcome { kept: None, ..outcome })?
             }
             Done::Surveyed(Some(survey)) => self.surveyed(job, survey)?,
-            Done::SealedAll(blob) => {
-                self.record_blob(job, |_| blob)?;
-                self.mirror(job);
-            }
             Done::Hashed(chunks) => {
-                let key = Secret(self.rng.bytes());
-                self.record_blob(job, |len| Blob { id: blob_id(&key), key, len, chunks })?;
-                self.reopen(job);
+                self.record_blob(job, chunks)?;
+                self.open_blob(job);
             }
             Done::Opened(opened) => {
                 let blob = self.blob(job);
                 self.preview(job, Preview { key: blob.key, len: blob.len });
-                let sealing = Sealing::new(blob.chunks.len() as u32, opened);
+                let sealing = Sealing::new(&blob, opened);
                 self.packer(job).state = Packing::Sealing(sealing);
                 self.go_on_sealing(job, |_| {});
             }
@@ -156,7 +146,8 @@ impl<D: Disk> Worker<D> {
                 // shows that none did.
                 self.reserve(0)?;
                 let prune = DiskOp::Prune(Stored(self.blob(job)));
-                self.enter_after_commit(job, Packing::SettingAside, prune);
+                self.packer(job).state = Packing::SettingAside;
+                self.assign_after_commit(job, prune);
             }
         }
         Ok(())
@@ -165,7 +156,7 @@ impl<D: Disk> Worker<D> {
     /// Neither this disk nor the mirrors have all of it, but the folder may have the rest.
     pub(super) fn blob_lost(&mut self, job: JobId) -> Result {
         if self.packer(job).is_mirroring() {
-            self.reopen(job);
+            self.open_blob(job);
         }
         Ok(())
     }
@@ -199,7 +190,7 @@ impl<D: Disk> Worker<D> {
 
     fn surveyed(&mut self, job: JobId, mut survey: Survey) -> Result {
         let (inline, len) = (survey.inline.take(), survey.len);
-        if len > SMALL_BYTES && self.can_never_store(len) {
+        if len > LARGE_BYTES && self.can_never_store(len) {
             let limit = (self.room_left().disk / 2).max(MAX_INLINE_BYTES as u64 / 2);
             if limit < self.limit(job) {
                 let outcome = self.scheduler.job_mut(job).outcome_mut().expect("it is packing");
@@ -219,24 +210,11 @@ impl<D: Disk> Worker<D> {
             self.set_aside(job);
             return Ok(());
         }
-        let packer = self.packer(job);
-        let is_small = len <= SMALL_BYTES && !packer.needs_releases;
-        let in_one_pass = is_small || packer.changes >= MAX_CHANGES;
-        if !is_small {
+        if len > LARGE_BYTES {
             self.record_exit(job)?;
         }
-        let op = if in_one_pass { DiskOp::SealAll(self.announce_key(job)) } else { DiskOp::Hash };
-        self.enter(job, Packing::Reading(survey), op);
+        self.enter(job, Packing::Hashing(survey), DiskOp::Hash);
         Ok(())
-    }
-
-    /// Pieces leave as they are sealed, and so take their reader's name with them.
-    fn announce_key(&mut self, job: JobId) -> Secret {
-        let key = Secret(self.rng.bytes());
-        self.name_readers(job, blob_id(&key));
-        let client = self.sessions.waiting_client(job);
-        self.effects.extend(client.map(|(_, route)| Effect::Push(blob_id(&key), route)));
-        key
     }
 
     /// The outcome of a job whose survey made this payload.
@@ -265,13 +243,15 @@ impl<D: Disk> Worker<D> {
         }
     }
 
-    /// `blob` is given the length that was surveyed.
-    fn record_blob(&mut self, job: JobId, blob: impl FnOnce(u64) -> Blob) -> Result {
-        let Packing::Reading(survey) = mem::replace(&mut self.packer(job).state, Packing::Opening)
+    fn record_blob(&mut self, job: JobId, chunks: Vec<Hash>) -> Result {
+        let Packing::Hashing(survey) = mem::replace(&mut self.packer(job).state, Packing::Opening)
         else {
-            unreachable!("only reading makes a blob")
+            unreachable!("only hashing makes a blob")
         };
-        let payload = Payload::Blob(blob(survey.len));
+        let key = Secret(self.rng.bytes());
+        let payload = Payload::Blob(Blob { id: blob_id(&key), key, len: survey.len, chunks });
+        let client = self.sessions.waiting_client(job);
+        self.effects.extend(client.map(|(_, route)| Effect::Push(blob_id(&key), route)));
         let outcome = self.with_output(job, survey, payload);
         self.record(Record::Exited(job, outcome.clone()))?;
         self.set_stage(job, Stage::Exited(Box::new(outcome)));
@@ -283,17 +263,20 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    /// Sealing waits for the commit, so that a later start goes on with the blob and need not undo it.
-    fn reopen(&mut self, job: JobId) {
+    fn open_blob(&mut self, job: JobId) {
         let open = DiskOp::Open { blob: self.blob(job), limit: self.limit(job) };
-        self.enter_after_commit(job, Packing::Opening, open);
+        self.enter(job, Packing::Opening, open);
     }
 
     fn go_on_sealing(&mut self, job: JobId, change: impl FnOnce(&mut Sealing)) {
         change(self.packer(job).sealing().expect("only sealing has such disk operations"));
         while let Some(op) = self.packer(job).sealing().and_then(Sealing::poll_op) {
-            self.packer(job).may_have_holes |= matches!(op, DiskOp::Release(_));
-            self.assign(job, op);
+            let is_release = matches!(op, DiskOp::Release(_));
+            // A later start knows only the committed blob, and needs it to make sense of holes.
+            match is_release && !mem::replace(&mut self.packer(job).may_have_holes, true) {
+                true => self.assign_after_commit(job, op),
+                false => self.assign(job, op),
+            }
         }
         let Packer { state: Packing::Sealing(sealing), failed, .. } = self.packer(job) else {
             unreachable!("it is still sealing")
@@ -322,7 +305,7 @@ impl<D: Disk> Worker<D> {
     }
 
     fn preview(&mut self, job: JobId, preview: Preview) {
-        if preview.len > SMALL_BYTES {
+        if preview.len > LARGE_BYTES {
             self.scheduler.job_mut(job).preview = Some(preview.into());
             self.sessions.send_to_watchers(
                 job,
@@ -336,10 +319,8 @@ impl<D: Disk> Worker<D> {
         self.assign(job, op);
     }
 
-    fn enter_after_commit(&mut self, job: JobId, state: Packing, op: DiskOp) {
-        let packer = self.packer(job);
-        packer.state = state;
-        let folder = packer.folder.clone();
+    fn assign_after_commit(&mut self, job: JobId, op: DiskOp) {
+        let folder = self.packer(job).folder.clone();
         self.after_commit(Step::Effect(Effect::Pack { job, folder, op }));
     }
 

@@ -1,7 +1,8 @@
 //! The order in which a blob's chunks are sealed, and their source is given back.
 
 use super::DiskOp;
-use crate::blobs::Opened;
+use crate::blobs::{LARGE_BYTES, Opened};
+use sealrun_protocol::job::Blob;
 use std::{
     collections::{BTreeSet, VecDeque},
     ops::Range,
@@ -24,15 +25,27 @@ pub struct Sealing {
     under_way: BTreeSet<u32>,
     released: u32,
     releasing: bool,
+    /// Whether to give blocks back. For a small blob, a second copy costs less while it fits.
+    pub in_place: bool,
     /// No more is sealed or released.
     pub abandoned: bool,
 }
 
 impl Sealing {
-    pub fn new(chunks: u32, Opened { missing, listing_chunks }: Opened) -> Self {
+    pub fn new(blob: &Blob, Opened { missing, listing_chunks }: Opened) -> Self {
         let (under_way, released, releasing, abandoned) = Default::default();
-        let missing = missing.into();
-        Self { chunks, listing_chunks, missing, under_way, released, releasing, abandoned }
+        let (chunks, missing) = (blob.chunks.len() as u32, missing.into());
+        let in_place = blob.len > LARGE_BYTES;
+        Self {
+            chunks,
+            listing_chunks,
+            missing,
+            under_way,
+            released,
+            releasing,
+            in_place,
+            abandoned,
+        }
     }
 
     pub fn handle_sealed(&mut self, chunk: u32) {
@@ -58,7 +71,11 @@ impl Sealing {
         }
         let first_unsealed = self.under_way.first().or(self.missing.front());
         let sealed = first_unsealed.copied().unwrap_or(self.chunks);
-        if !self.releasing && sealed > self.released && sealed >= self.listing_chunks {
+        if self.in_place
+            && !self.releasing
+            && sealed > self.released
+            && sealed >= self.listing_chunks
+        {
             self.releasing = true;
             return Some(DiskOp::Release(Sealed(self.released..sealed)));
         }

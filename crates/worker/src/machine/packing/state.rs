@@ -14,8 +14,6 @@ pub struct Packer {
     pub(super) exit_recorded: bool,
     /// Its files may have given blocks back, so only its blob can say what they held.
     pub(super) may_have_holes: bool,
-    /// Sealing in one pass has failed, perhaps for lack of room.
-    pub(super) needs_releases: bool,
     /// How often its output has changed under a blob.
     pub(super) changes: u32,
     /// Its user cancelled it during a fault.
@@ -29,9 +27,9 @@ pub(super) enum Packing {
         failed: bool,
     },
     Surveying,
-    /// The hashes of what was surveyed, or its blob if that is sealed in one pass.
-    Reading(Survey),
-    /// The commit of its blob, and then which chunks the disk lacks.
+    /// The hashes of what was surveyed.
+    Hashing(Survey),
+    /// Which chunks of its blob the disk lacks.
     Opening,
     Sealing(Sealing),
     /// The blob store's word on its blob.
@@ -51,7 +49,6 @@ impl Packer {
             failed: Vec::new(),
             exit_recorded: false,
             may_have_holes: false,
-            needs_releases: false,
             changes: 0,
             given_up: false,
         }
