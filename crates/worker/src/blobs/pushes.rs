@@ -3,6 +3,7 @@
 //! A client confirms nothing but the collection of a result, and may have a thin line or no use
 //! for the files. So little is pushed to it that it has not collected. It pulls whatever it lacks.
 
+use super::replicator::LONGEST_HOLD;
 use sealrun_protocol::{BlobId, route::Route};
 use sealrun_transfer::{
     pieces::{Pieces, covers},
@@ -10,19 +11,18 @@ use sealrun_transfer::{
 };
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
-/// After this a result is not pushed, and no longer counts.
+/// So long after its first piece, a result is not pushed, and no longer counts.
 const LIFETIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Pushes {
-    /// Oldest first.
     awaited: VecDeque<Awaited>,
 }
 
 struct Awaited {
     blob: BlobId,
     client: Route,
-    since: Duration,
+    until: Duration,
     /// The blob's size, once it is being pushed.
     count: u32,
     pushed: Pieces,
@@ -34,7 +34,7 @@ impl Pushes {
         self.awaited.push_back(Awaited {
             blob,
             client,
-            since: now,
+            until: now + LONGEST_HOLD + LIFETIME,
             count: 0,
             pushed: Pieces::new(),
         });
@@ -71,13 +71,13 @@ impl Pushes {
         }
         let awaited = &mut self.awaited[index];
         let is_new = !covers(&awaited.pushed, run.clone());
-        awaited.count = count;
+        (awaited.count, awaited.until) = (count, awaited.until.min(now + LIFETIME));
         awaited.pushed.insert(run);
         is_new.then_some(client)
     }
 
     fn expire(&mut self, now: Duration) {
-        while self.awaited.pop_front_if(|it| now >= it.since + LIFETIME).is_some() {}
+        self.awaited.retain(|it| now < it.until);
     }
 }
 

@@ -5,6 +5,9 @@
 
 mod holders;
 mod mirror;
+mod rush;
+
+pub use rush::LONGEST_HOLD;
 
 use super::pushes::Pushes;
 use mirror::Mirror;
@@ -30,6 +33,7 @@ pub struct Replicator {
     mirrors: Vec<Mirror>,
     blobs: BTreeMap<BlobId, Tracked>,
     pub pushes: Pushes,
+    pub rush: rush::Rush,
     /// How many blobs have been tracked.
     arrivals: u64,
     map: holders::Map,
@@ -141,6 +145,7 @@ impl Replicator {
         self.blobs.insert(blob, tracked);
         self.to_place.insert(blob);
         if new {
+            self.rush.hold(blob, now);
             self.mirrors.iter_mut().for_each(|it| _ = it.copies.insert(blob, Pieces::new()));
         } else {
             self.survey(blob, now);
@@ -184,6 +189,7 @@ impl Replicator {
     /// Has the mirrors drop a blob, tracked or not.
     pub fn forget(&mut self, blob: BlobId, now: Duration) {
         self.pushes.remove(blob);
+        self.rush.release(blob);
         self.short.remove(&blob);
         self.to_place.remove(&blob);
         let tracked = self.blobs.remove(&blob);
@@ -197,7 +203,9 @@ impl Replicator {
 
     /// Asks every mirror afresh what it has.
     pub fn survey(&mut self, blob: BlobId, now: Duration) {
-        self.mirrors.iter_mut().for_each(|mirror| mirror.ask([blob], now));
+        if !self.rush.holds(blob) {
+            self.mirrors.iter_mut().for_each(|mirror| mirror.ask([blob], now));
+        }
     }
 
     /// What is under way to this mirror, or to all, is lost. If the mirror `restarted`, it may

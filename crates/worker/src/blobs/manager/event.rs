@@ -18,6 +18,8 @@ pub enum Call {
     SetMirrors(Vec<PublicKeys>, Vec<PublicKeys>),
     /// Where the relay says that its mirrors are, and which are up.
     SetNodes(Vec<MirrorInfo>),
+    /// Whether the relay is working off an outage. New results then wait here for a while.
+    SetRush(bool),
     /// From now on the blob is kept whole on this disk and on a quorum of the mirrors. It
     /// is repeated after each start. Answer: `Kept` or `Lost`.
     Keep(Purpose, Blob),

@@ -169,6 +169,7 @@ impl Manager {
 
     pub fn advance(&mut self, now: Duration) {
         self.now = now;
+        self.replicator.end_holds(now);
         self.keep_up();
         self.announce();
         self.start_repairs();
@@ -179,7 +180,8 @@ impl Manager {
 
     /// Whether the shell must open the link, if it has not yet.
     pub fn needs_link(&self) -> bool {
-        !self.entries.is_empty() || self.replicator.poll_timeout().is_some()
+        self.entries.len() > self.replicator.rush.count()
+            || self.replicator.poll_timeout().is_some()
     }
 
     /// Each order is stamped with `now`, which tells later ones from earlier ones.
@@ -193,7 +195,7 @@ impl Manager {
     pub fn poll_timeout(&self) -> Option<Duration> {
         let on_link = [self.replicator.poll_timeout(), self.fills.poll_timeout()];
         let on_link = on_link.into_iter().flatten().filter(|_| self.was_up);
-        on_link.chain([self.upkeep_at()]).min()
+        on_link.chain([self.upkeep_at()]).chain(self.replicator.rush.poll_timeout()).min()
     }
 
     fn handle_call(&mut self, call: Call) {
@@ -202,6 +204,7 @@ impl Manager {
         }
         match call {
             Call::SetMirrors(members, former) => self.set_mirrors(members, former),
+            Call::SetRush(is_on) => self.replicator.set_rush(is_on),
             Call::SetNodes(nodes) => self.replicator.set_nodes(&nodes),
             Call::Keep(Purpose::Retained, blob) => _ = self.adopt(blob, false),
             Call::Keep(purpose, blob) => self.keep(purpose, blob, false),

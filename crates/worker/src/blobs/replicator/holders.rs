@@ -52,7 +52,8 @@ impl Replicator {
 
     fn place(&mut self, blob: BlobId) {
         let lacking = quorum::size(self.members().count()).saturating_sub(self.holders(blob).len());
-        let chosen = if lacking > 0 { self.candidates(blob) } else { Vec::new() };
+        let is_due = lacking > 0 && !self.rush.holds(blob);
+        let chosen = if is_due { self.candidates(blob) } else { Vec::new() };
         let chosen = &chosen[..lacking.min(chosen.len())];
         let Some(tracked) = self.blobs.get_mut(&blob) else { return };
         match lacking {

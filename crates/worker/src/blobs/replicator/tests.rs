@@ -169,6 +169,27 @@ fn a_retained_result_is_copied_again_only_once_its_holder_is_long_gone() {
 }
 
 #[test]
+fn new_results_wait_for_the_end_of_a_rush_but_not_for_ever() {
+    let (mut replicator, second) = (replicator(), Duration::from_secs(1));
+    replicator.set_rush(true);
+    for (name, count, at) in [(1, 3, 0), (2, 2, 10), (3, 1, 20)] {
+        replicator.track(BlobId([name; 16]), count, true, second * at);
+        replicator.set_local(BlobId([name; 16]), pieces(0..count));
+        replicator.survey(BlobId([name; 16]), second * at);
+    }
+    let sent_at = |replicator: &mut Replicator, at| {
+        replicator.end_holds(second * at);
+        let steps = std::iter::from_fn(|| replicator.poll_step(second * at));
+        let name = |step| if let Step::Write { item, .. } = step { item.blob.0[0] } else { 0 };
+        Vec::from_iter(steps.map(name))
+    };
+    assert_eq!((sent_at(&mut replicator, 29), replicator.poll_timeout()), (vec![], None));
+    assert_eq!(sent_at(&mut replicator, 30), [1]);
+    replicator.set_rush(false);
+    assert_eq!(sent_at(&mut replicator, 30), [3, 2]);
+}
+
+#[test]
 fn the_smallest_blob_goes_first_and_equals_in_their_order() {
     let (mut replicator, now) = (Replicator::default(), Duration::ZERO);
     replicator.set_mirrors(&[0, 1, 2].map(|n| Address([n; 32])), &[], now);
