@@ -72,7 +72,7 @@ pub struct JobOutput {
     state: Mutex<State>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct State {
     source: Option<Arc<Source>>,
     open: Option<Arc<(Blob, Arc<Stored>)>>,
@@ -165,9 +165,11 @@ impl JobOutput {
     }
 
     pub fn release(&self, chunks: Range<u32>) -> Result<(), Error> {
-        let Some(source) = self.state().source.clone() else { return Ok(()) };
+        let State { source: Some(source), open: Some(open) } = self.state().clone() else {
+            return Ok(());
+        };
         // Another copy of the worker may take the blob out of the journal, but not off this disk.
-        let (blob, stored) = &*self.opened();
+        let (blob, stored) = &*open;
         let origin = stored.origin();
         if !origin.try_exists().at(&origin)? {
             sealrun_storage::replace_file(&origin, &codec::encode(&(self.job, blob))).at(origin)?;
