@@ -196,6 +196,7 @@ impl<D: Disk> Worker<D> {
     pub fn handle_link(&mut self, event: LinkEvent, now: Now) -> Result {
         self.set_time(now);
         self.handle_fleet_link(&event);
+        self.effects.extend(crate::blobs::Call::for_hint(&event).map(Effect::Blobs));
         match &event {
             LinkEvent::Delivery(delivery) => match Envelope::decode(&delivery.head) {
                 Ok(Envelope::Call(call, opening)) => {
@@ -210,9 +211,6 @@ impl<D: Disk> Worker<D> {
                 self.publish_keys();
             }
             LinkEvent::Down(_) => self.unlisted = false,
-            LinkEvent::Mirrors(nodes) => {
-                self.effects.push_back(Effect::Blobs(crate::blobs::Call::SetNodes(nodes.clone())));
-            }
             LinkEvent::Keys(keys) if keys == self.identity.public() => self.unlisted = false,
             LinkEvent::Keys(keys) => self.introduce(keys),
             _ => {}

@@ -6,7 +6,7 @@ use sealrun_protocol::{
     Address, BlobId, JobId, PublicKeys,
     job::{Blob, Payload},
     policy::Readers,
-    route::{LinkCommand, MirrorInfo, Route},
+    route::{LinkCommand, LinkEvent, MirrorInfo, Route},
 };
 use sealrun_transfer::{answer::Answer, download::Batch, pieces::Pieces, stored::Stored};
 use std::{collections::HashSet, path::PathBuf, sync::Arc};
@@ -93,6 +93,16 @@ pub enum Output {
 }
 
 impl Call {
+    /// What the manager needs to know of an event on the worker's control links.
+    pub fn for_hint(event: &LinkEvent) -> Option<Self> {
+        match event {
+            LinkEvent::Mirrors(nodes) => Some(Self::SetNodes(nodes.clone())),
+            LinkEvent::Rush(is_on) => Some(Self::SetRush(*is_on)),
+            LinkEvent::Up | LinkEvent::Down(_) => Some(Self::SetRush(false)),
+            _ => None,
+        }
+    }
+
     /// The blob whose files it needs.
     pub(super) fn blob(&self) -> Option<BlobId> {
         match self {
