@@ -24,6 +24,7 @@ pub mod param;
 pub mod policy;
 pub mod quorum;
 mod reader;
+pub mod repeats;
 mod rng;
 pub mod route;
 pub mod session;

@@ -16,6 +16,7 @@ use crate::{
     cipher::{Cipher, OpenError},
     codec::{self, DecodeError},
     keys::KeyError,
+    repeats,
 };
 use bytes::Bytes;
 use lru::LruCache;
@@ -210,7 +211,7 @@ impl Initiator {
         }
         self.opening = None;
         self.channel.seen.insert(counter)?;
-        Ok(codec::decode(&plain)?)
+        Ok(codec::decode(&repeats::restore(&plain)?)?)
     }
 }
 
@@ -246,7 +247,7 @@ impl<S> Responder<S> {
         session.channel.seen.check(counter)?;
         let plain = session.channel.decrypt(call, data)?;
         session.channel.seen.insert(counter)?;
-        let message = codec::decode(&plain)?;
+        let message = codec::decode(&repeats::restore(&plain)?)?;
         // Only a good call counts as a use.
         Ok((self.sessions.get_mut(&id).expect("as above"), message))
     }
@@ -339,7 +340,7 @@ impl Channel {
     ) -> Sealed {
         let counter = self.sent;
         self.sent += 1;
-        let mut ciphertext = codec::encode(message);
+        let mut ciphertext = repeats::shorten(codec::encode(message));
         self.cipher.seal(&aad(instance, counter, data), &mut ciphertext, 0, rng);
         Sealed { session: self.id, instance, counter, ciphertext }
     }

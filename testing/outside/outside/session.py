@@ -69,7 +69,17 @@ class Session:
 def open_reply(key: bytes, sealed: list[Any]) -> list[Any]:
     """The messages in a reply. Raises `InvalidTag` if it was altered."""
     _, instance, counter, text = sealed[:4]
-    return list(wire.decode(AESGCM(key).decrypt(text[-12:], text[:-12], _associated(instance, counter))))
+    return list(wire.decode(_restore(AESGCM(key).decrypt(text[-12:], text[:-12], _associated(instance, counter)))))
+
+
+def _restore(plain: bytes) -> bytes:
+    """Follows the back-references, if it has any."""
+    if plain[:1] != b"\xff":
+        return plain
+    message, *rest = wire.decode(b"\x01\x9f" + plain[1:] + b"\xff")
+    for start, length, literal in zip(rest[::3], rest[1::3], rest[2::3], strict=True):
+        message += message[start : start + length] + literal
+    return bytes(message)
 
 
 def from_text(text: str) -> bytes:

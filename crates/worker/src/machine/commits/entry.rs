@@ -4,6 +4,8 @@
 //! the mirrors, a client that is waiting, and a later deposit. [`Record::Stored`] stands for it.
 //! Release 0.2.0 put it among the slips, inside the entry. Reading puts that kind back.
 //!
+//! The records' [`repeats`] are written once.
+//!
 //! ```text
 //! version 1 | records
 //! version 2 | length of the records u32 | records | slips
@@ -16,6 +18,7 @@ use sealrun_protocol::{
     Hash, Identity, JobId, Rng, Secret, SessionId, attachment,
     codec::{self, DecodeError},
     mailbox::Slip,
+    repeats,
     route::Route,
 };
 use std::collections::{BTreeMap, HashMap};
@@ -67,20 +70,20 @@ pub fn encode(
     }
 
     let frees = records.iter().any(|record| matches!(record, Record::Claim(_, Claim::GivenUp)));
-    let mut payload =
-        if slips.is_empty() { vec![codec::VERSION] } else { vec![WITH_SLIPS, 0, 0, 0, 0] };
+    let mut encoded = Vec::new();
     for record in records {
         if let Record::Stored(Stored { entry, index: Some(index), .. }) = record {
             results.push(Attached::Kept(*entry, *index));
             (*entry, *index) = (seq, results.len() as u16 - 1);
         }
         let stand_in = if let Record::Ended(job, ..) = record { stand_ins.get(job) } else { None };
-        codec::append(stand_in.unwrap_or(record), &mut payload);
+        codec::append(stand_in.unwrap_or(record), &mut encoded);
     }
-    if !slips.is_empty() {
-        let len = payload.len() as u32 - 5;
-        payload[1..5].copy_from_slice(&len.to_be_bytes());
-    }
+    let encoded = repeats::shorten(encoded);
+    let payload = match slips {
+        [] => [&[codec::VERSION], &encoded[..]].concat(),
+        _ => [&[WITH_SLIPS], &(encoded.len() as u32).to_be_bytes()[..], &encoded].concat(),
+    };
     let attachments = Attachments { bytes: Slip::attach(slips), results, recipients, frees };
     Ok(Entry { payload, attachments, keys })
 }
@@ -128,7 +131,8 @@ fn split(bytes: &[u8]) -> Result<(Vec<Record>, &[u8]), DecodeError> {
         }
         _ => (codec::versioned(bytes)?, &[][..]),
     };
-    let (mut decoder, mut decoded) = (Decoder::new(records), Vec::new());
+    let records = repeats::restore(records)?;
+    let (mut decoder, mut decoded) = (Decoder::new(&records), Vec::new());
     while decoder.position() < records.len() {
         decoded.push(decoder.decode()?);
     }
