@@ -24,7 +24,6 @@ impl<D: Disk> Worker<D> {
             }
         }
         starts.into_iter().try_for_each(|start| self.requeue(start))?;
-        self.scheduler.note_recalled();
         self.review_queue()
     }
 
@@ -141,7 +140,7 @@ impl<D: Disk> Worker<D> {
     pub(super) fn watch_starts(&mut self) {
         let (times, now) = (self.commits.times(), self.now);
         self.scheduler.watch_mirrors(|| self.journal.can_commit(now), times, now.tick);
-        for job in self.scheduler.watch_slots(now.tick) {
+        for job in self.scheduler.watch_slots(times, now.tick) {
             self.sessions
                 .tell_watchers_later(job, &WorkerMessage::Progress(job, Progress::Running, None));
         }

@@ -124,12 +124,6 @@ impl Scheduler {
         starts.map(|(&job, _)| job).collect()
     }
 
-    /// Whatever the runner has kept after a recall is running.
-    pub fn note_recalled(&mut self) {
-        let running = self.started.iter_mut().filter(|(job, _)| self.jobs[job].is_launched());
-        running.for_each(|(_, start)| start.ahead = false);
-    }
-
     /// Takes back starts that cannot commit. After a slow commit it waits longer, or none might
     /// ever be left standing for long enough.
     pub fn watch_mirrors(
@@ -150,12 +144,14 @@ impl Scheduler {
 
     /// Takes back starts that are stuck behind long jobs. One that only awaits its commit is not
     /// stuck: its successor would need another. Returns the jobs that are now known to be running.
-    pub fn watch_slots(&mut self, tick: Duration) -> Vec<JobId> {
+    pub fn watch_slots(&mut self, times: CommitTimes, tick: Duration) -> Vec<JobId> {
         if self.watch_at.take_if(|at| *at <= tick).is_none() {
             return Vec::new();
         }
         if self.launched > self.slots {
-            self.wants_recall |= tick >= self.runs.flowed_at().max(self.in_use_since) + SHORT;
+            // A recall leaves the slots idle for a commit once they are free, so it waits as long.
+            let patience = SHORT + 2 * times.average;
+            self.wants_recall |= tick >= self.runs.flowed_at().max(self.in_use_since) + patience;
             self.watch_at = Some(tick + SHORT / 2);
             return Vec::new();
         }
