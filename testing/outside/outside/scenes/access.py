@@ -22,12 +22,15 @@ def revocation(rig: Rig) -> None:
     leaver.call("cancel", "w0/running", "--wait=2s")
     leaver.run("later", "--wait=2s")
     gate.open()
-    running = leaver.wait("w0/running")
-    rig.expect_job(40, "a revoked user's running job carries on, uncancelled", running, state="succeeded")
     queued = leaver.wait("w0/queued")
     rig.expect_job(
         40, "a revocation in an outage ends a queued job", queued, state="cancelled", started=False
     )
+    unread = leaver.call("wait", "w0/running", "--wait=3s")
+    rig.expect_job(40, "a revoked user gets no result", unread, code=14)
+    rig.must("allow", "u1", rig.site.users["u1"])
+    running = leaver.wait("w0/running")
+    rig.expect_job(40, "a revoked user's running job carries on, uncancelled", running, state="succeeded")
 
     stranger = rig.person("stranger")
     told = stranger.lines("tasks", "w0")
