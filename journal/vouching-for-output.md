@@ -16,9 +16,11 @@
 |---|---|
 | Hash the logs as they are written | Says nothing of the task's own files, which the shim never sees written. |
 | Watch the lock file's change time | `chown -R` or a backup by hard links would interrupt a two-day run. |
-| **Move the lock file's modification time on each second** | Chosen. Any restore sets it back, and `rsync` cannot skip the file. The logs' lengths are checked too, for a partial restore. |
+| Move the lock file's modification time on each second | Built first. The outside check then took a backup and restored it within one second, and got `succeeded` with two thirds of a file. |
+| **Also reserve a block past that file's end** | Chosen. No copy has it, and `cp` frees it when it overwrites the file. The time now changes at random, each second and ten times a second without a worker, so `rsync` cannot skip the file. The logs' lengths are checked too, for a partial restore. |
 
-A backup that is taken and restored within one second is caught only by those lengths. A shim of 0.2.0 notices nothing.
+A backup that `rsync` restores before that time has changed is caught only by those lengths. A shim of 0.2.0 notices
+nothing.
 
 ## Finding shims
 

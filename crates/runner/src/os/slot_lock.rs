@@ -3,8 +3,9 @@
 //! The lock's length is the ID of the shim's supervisor. So it needs no room on the disk, no copy
 //! of the folder has it, and it ends with the shim.
 //!
-//! The file also shows the shim that a backup was restored over it. While a job runs, the shim
-//! keeps moving the file's time on, so any restore of the folder sets it back.
+//! The file also shows the shim that a backup was restored over it. It has a block reserved past
+//! its end, which no copy carries, and which writing a copy over it frees. And while a job runs the
+//! shim keeps changing its time, so that `rsync` cannot pass it over.
 
 use std::cell::{Cell, RefCell};
 use std::fs::{self, File};
@@ -12,20 +13,29 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
+use rustix::fs::FallocateFlags;
 use rustix::process::{self, Pid, Signal};
+use sealrun_protocol::Rng;
 
 use super::{Mark, check, procfs};
 use crate::{ShimId, SupervisorId, folders};
+
+/// Between short jobs, the time is changed only this often.
+const RENEW_EVERY: Duration = Duration::from_millis(100);
+/// The times are drawn from this many past seconds: too many to meet a backup's again, and too
+/// few for a cleaner of old files.
+const STAMP_SECONDS: u64 = 1 << 15;
 
 /// The shim's side. Closing any handle of the file in its process gives the slot up.
 pub struct SlotLock {
     path: PathBuf,
     supervisor: SupervisorId,
     file: RefCell<File>,
-    /// The time that the shim gave the file, in the whole seconds that backups keep.
-    stamp: Cell<i64>,
+    /// The file's time, in the whole seconds that backups keep, and its blocks, as the shim left them.
+    stamp: Cell<(i64, u64)>,
+    renewed_at: Cell<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -40,29 +50,52 @@ impl SlotLock {
     pub fn acquire(path: PathBuf, supervisor: SupervisorId) -> io::Result<Self> {
         let file = folders::open_private(&path)?;
         lock(&file, libc::F_SETLKW, supervisor.0 as i64)?;
-        Ok(Self { stamp: file.metadata()?.mtime().into(), path, supervisor, file: file.into() })
+        let (stamp, renewed_at) = (Cell::default(), Instant::now().into());
+        let this = Self { path, supervisor, file: file.into(), stamp, renewed_at };
+        this.renew();
+        Ok(this)
     }
 
-    /// Moves the file's time on. Returns whether something else has set it, or replaced the file,
-    /// since the last call.
+    /// Whether something has overwritten or replaced the file since the last call. Cheap.
+    pub fn check(&self) -> bool {
+        let was_overwritten = self.is_overwritten();
+        if was_overwritten || self.renewed_at.get().elapsed() >= RENEW_EVERY {
+            self.set_stamp();
+        }
+        was_overwritten
+    }
+
+    /// As [`Self::check`], and always makes the file differ from its earlier copies.
     pub fn renew(&self) -> bool {
-        let Ok(mut found) = self.file.borrow().metadata() else { return false };
-        let is_replaced = found.nlink() == 0;
-        let was_overwritten = is_replaced || found.mtime() != self.stamp.get();
-        if is_replaced
+        let was_overwritten = self.is_overwritten();
+        self.set_stamp();
+        was_overwritten
+    }
+
+    fn is_overwritten(&self) -> bool {
+        let Ok(found) = self.file.borrow().metadata() else { return false };
+        if found.nlink() == 0
             && let Ok(file) = File::options().write(true).open(&self.path)
             && lock(&file, libc::F_SETLK, self.supervisor.0 as i64).is_ok()
         {
             self.file.replace(file);
         }
-        let (file, now) = (self.file.borrow(), SystemTime::now());
-        let second = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
-        if (was_overwritten || second as i64 != found.mtime()) && file.set_modified(now).is_ok() {
-            // Some file systems round it.
-            found = file.metadata().unwrap_or(found);
+        let (time, blocks) = self.stamp.get();
+        found.nlink() == 0 || found.mtime() != time || found.blocks() < blocks
+    }
+
+    /// On a full disk, or one that reserves nothing, the time alone must do.
+    fn set_stamp(&self) {
+        let file = self.file.borrow();
+        if file.metadata().is_ok_and(|meta| meta.blocks() == 0) {
+            let _ = rustix::fs::fallocate(&*file, FallocateFlags::KEEP_SIZE, 0, 1);
         }
-        self.stamp.set(found.mtime());
-        was_overwritten
+        let age = Duration::from_secs(Rng::system().below(STAMP_SECONDS));
+        let _ = file.set_modified(SystemTime::now() - age);
+        if let Ok(meta) = file.metadata() {
+            self.stamp.set((meta.mtime(), meta.blocks()));
+        }
+        self.renewed_at.set(Instant::now());
     }
 
     /// Whether the worker's folder has been deleted.

@@ -229,7 +229,7 @@ impl<'a> Shim<'a> {
             fs::rename(&waiting, &inputs)?;
         }
         // What happened to the folder between jobs harms none.
-        self.lock.renew();
+        self.lock.check();
         let began = Instant::now();
         let number = Number::take(launch.pool)?;
         let (process, logs) = self.spawn_in(&workspace.path, launch, number.value)?;

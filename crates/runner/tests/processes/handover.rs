@@ -30,6 +30,7 @@ pub fn trials() -> Vec<Trial> {
         a_deleted_folder_takes_its_tasks_along,
         an_idle_runner_leaves_nothing,
         a_restore_under_a_live_shim_is_not_vouched_for,
+        a_restore_just_after_its_backup_is_noticed,
         a_copy_of_the_folder_attaches_to_the_originals_shim,
         a_job_that_ends_after_its_folder_was_copied_is_fetched,
         a_task_in_a_copied_or_moved_folder_can_be_cancelled_or_killed,
@@ -298,8 +299,9 @@ fn a_restore_under_a_live_shim_is_not_vouched_for() {
         let log_len = || rig.runner.read_log(job(1), Stream::Stdout, 0, 1 << 20).len();
         until(|| log_len() > 0);
         let (backup, first) = (copy_of(top.path()), rig.runner.id());
-        let stamp = |top: &Path| run_dir(top).join("work/0.job").metadata().unwrap().mtime();
-        until(|| stamp(top.path()) > stamp(backup.path()) + 1);
+        let (stamp, len) =
+            (|top: &Path| run_dir(top).join("work/0.job").metadata().unwrap().mtime(), log_len());
+        until(|| stamp(top.path()) != stamp(backup.path()) && log_len() > len);
         drop(rig);
         shell(top.path(), &format!("BACKUP={}; {restore}; touch lab/go", backup.path().display()));
         until(|| handovers(top.path()).iter().any(|path| path.extension().unwrap() == "last"));
@@ -308,6 +310,24 @@ fn a_restore_under_a_live_shim_is_not_vouched_for() {
         let done = rig.next();
         assert_eq!((done.end, done.remarks.unvouched), (End::Exited(0), true), "{restore}");
     }
+}
+
+fn a_restore_just_after_its_backup_is_noticed() {
+    let rig = Rig::new(1);
+    let script =
+        "echo 1 >>data; touch $LAB/1; until [ -e $LAB/go ]; do sleep 0.01; done; echo 3 >>data";
+    rig.script(1, script, "");
+    until(|| rig.lab().join("1").exists());
+    shell(rig.top(), "cp -a worker lab/old; cp -aT lab/old worker; touch lab/go");
+    assert!(rig.next().remarks.unvouched);
+    // What changes no content is no restore.
+    rig.script(2, &script.replace("/1", "/2").replace("/go", "/on"), "");
+    until(|| rig.lab().join("2").exists());
+    shell(
+        rig.top(),
+        "chmod -R go-rwx worker; cp -al worker lab/links; cp -a worker lab/new; touch lab/on",
+    );
+    assert!(!rig.next().remarks.unvouched);
 }
 
 fn a_copy_of_the_folder_attaches_to_the_originals_shim() {

@@ -81,7 +81,7 @@ pub fn watch(
     watch.drain_pipes(watch.offer.launch.max_output + os::MAX_PIPE_BYTES);
     let is_reusable = watch.is_bare() && ran_for < HAND_ON_WITHIN;
     let is_given_up = !is_reusable && !watch.store_output();
-    if !is_reusable && (watch.shim.lock.renew() || watch.logs.are_overwritten(&watch.shim.folders))
+    if !is_reusable && (watch.shim.lock.check() || watch.logs.are_overwritten(&watch.shim.folders))
     {
         watch.verdict.handle_overwritten();
     }
