@@ -49,22 +49,20 @@ def check(site: Site, events: Iterable[Json], starts: set[Start], never_crashed:
             histories[start.tag].starts.append(start)
         else:
             report.violations.append(("9 forbidden work", f"nobody asked for {start}"))
-    working: dict[str, set[int]] = defaultdict(set)
-    for history in histories.values():
-        working[history.intent.worker].update(int(start.at) for start in history.starts)
+    revoked = {(h.intent.user, h.intent.worker) for h in histories.values() if h.intent.kind == Kind.REVOKED}
     for tag, history in histories.items():
         intent = history.intent
         parties = site.users[intent.user], site.workers[intent.worker]
-        unstored = rules.lost_unstored(history, losses[intent.worker], working[intent.worker], *parties)
+        unstored = rules.lost_unstored(history, losses[intent.worker], *parties)
         report.tally["large results lost with a disk before they were stored"] += unstored
-        is_cut = rules.lost_unsynced(history, timeline.cuts[intent.worker], working[intent.worker])
+        is_cut = rules.lost_unsynced(history, timeline.cuts[intent.worker])
         report.tally["jobs that exited, and then met a power cut"] += (
             is_cut and history.ended[0]["exit_code"] is not None
         )
         report.tally["late writers that found the disk full"] += history.found_no_room
         found = {
             *rules.at_most_once(history),
-            *rules.ends_once(history),
+            *rules.ends_once(history, (intent.user, intent.worker) in revoked),
             *rules.truthful(history),
             *rules.started_is_true(history),
             *rules.waits_its_turn(history),

@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from .disks import copy_folder
 from .site import CommandFailed, sealrun
 
 PATIENCE_SECONDS = 90
@@ -67,9 +68,8 @@ class Daemon:
 
     def back_up(self) -> None:
         """Copies the disk as a crash would leave it, but for the files of tasks that carry on."""
-        copy = self.folder.with_suffix(".old")
         with self.paused():
-            subprocess.run(["cp", "-a", self.folder, copy], stderr=subprocess.DEVNULL)
+            copy_folder(self.folder, self.folder.with_suffix(".old"))
 
     def wipe(self) -> None:
         self.kill()

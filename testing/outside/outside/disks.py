@@ -20,9 +20,14 @@ def small_disk(place: Path, mib: int) -> Iterator[bool]:
     try:
         yield True
     finally:
-        subprocess.run(["cp", "-a", place, place.with_suffix(".copy")], stderr=subprocess.DEVNULL)
+        copy_folder(place, place.with_suffix(".copy"))
         subprocess.run(["umount", "--lazy", place])
         place.with_suffix(".copy").replace(place)
+
+
+def copy_folder(source: Path, target: Path) -> None:
+    """As a backup tool would, into a folder that may exist. Files that vanish meanwhile are left out."""
+    subprocess.run(["cp", "-aT", source, target], stderr=subprocess.DEVNULL)
 
 
 @contextmanager

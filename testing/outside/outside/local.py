@@ -102,8 +102,11 @@ class World:
             until("forgeries to have a path", partial(self.load.probes.forge, USERS[0], "w2"))
             until("a request to be left pending", Stories(client, client, self.load.sheets, 0).abandoned)
 
+        def steal() -> None:
+            Trials(*self._apart(*STOLEN_FROM)).steal(going)
+
         pry = partial(privacy.pry, self.load, REPLACED_USER, "w2", self.folder / "w2", going)
-        return [pack, cramp, insist, pry, lambda: Absence(*self._apart(*OUTLIVED)).outlive(going)]
+        return [pack, cramp, insist, pry, steal, lambda: Absence(*self._apart(*OUTLIVED)).outlive(going)]
 
     def attempt(self, story: Callable[[], None]) -> None:
         """A story that gets stuck fails the check, and the rest of the record is still judged."""
@@ -116,9 +119,8 @@ class World:
         """Every kind of fault, with one lost disk at a time. Worker w2 is paused, but never crashes."""
         outcast = self.load.client(REVOKED_USER)
         until("a user to add a worker", partial(outcast.add, "w0"))
-        until(
-            "that user's own client to hold a card", lambda: {"w0", "w2"} <= self.load.probes.granted.keys()
-        )
+        served = {(REVOKED_USER, worker) for worker in ("w0", "w2")}
+        until("that user's own client to have run a job", lambda: served <= self.load.probes.replayed)
         try_again = partial(Stories(outcast, outcast, self.load.sheets, 0).revoked, "w0")
         for turn in range(rounds):
             old, lost = self.workers[:2] if turn % 2 == 0 else self.workers[1::-1]
@@ -143,7 +145,7 @@ class World:
             self._outage("kill a worker", old)
             self._strike_sweeps(lost)
             self._strand_queue(old)
-            self._switch_off(lost, [self._steal] if turn == 0 else [])
+            self._switch_off(lost)
             self._strand_outcomes(old, wipe=turn % 2 == 1)
             self._await_mirrors()
             try_again()
@@ -206,18 +208,9 @@ class World:
             for daemon in [*self.relays, worker]:
                 daemon.start()
 
-    def _switch_off(self, worker: Daemon, beside: list[Callable[[], None]]) -> None:
-        """Users collect from the mirrors, after a worker's clean stop and after the loss of its disk.
-
-        No relay node fails meanwhile, so the stories `beside` it have a whole relay.
-        """
+    def _switch_off(self, worker: Daemon) -> None:
+        """Users collect from the mirrors, after a worker's clean stop and after the loss of its disk."""
         self._await_mirrors()
-        with ThreadPoolExecutor() as pool:
-            stories = pool.map(self.attempt, beside)
-            self._collect_while_off(worker)
-            list(stories)
-
-    def _collect_while_off(self, worker: Daemon) -> None:
         absence = Absence(self.load, worker, self.folder / "starts")
         off = partial(self.load.record.span, "off", of=absence.name)
         earlier = absence.finish_some()
@@ -264,9 +257,6 @@ class World:
             worker.start()
             until("a worker to serve with two mirrors", partial(worker.is_mirrored, 2))
             witness.start()
-
-    def _steal(self) -> None:
-        Trials(*self._apart(*STOLEN_FROM)).steal()
 
     def _apart(self, worker: str, user: str) -> tuple[Load, Daemon, Path]:
         load = Load(self._only(worker), [user], self.folder / "homes", self.folder / f"record-{user}", 60)

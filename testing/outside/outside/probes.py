@@ -55,6 +55,7 @@ class Probes:
     wait: int
     captures: list[Capture] = field(default_factory=list)
     granted: dict[str, Card] = field(default_factory=dict)
+    replayed: set[tuple[str, str]] = field(default_factory=set)  # Users and workers.
     _revoked: set[str] = field(default_factory=set)
 
     def forge(self, user: str, worker: str) -> bool:
@@ -83,9 +84,13 @@ class Probes:
             job = bytes.fromhex(capture.probes[-1].job)
             try:
                 caller.listen(lambda: any(seen["state"] not in OPEN for seen in caller.sightings(job)))
+            except TimeoutError:
+                if caller.card().grant:  # Otherwise silence is the answer.
+                    raise
             finally:
                 self._note(caller, capture, final)
             self.record.add("replayed", tags=[probe.tag for probe in capture.probes])
+            self.replayed.add((capture.user, capture.worker))
 
         self.persist(capture.user, capture.worker, step)
 

@@ -15,8 +15,7 @@ Findings = Iterator[tuple[str, str]]
 EXIT_CODES = {"succeeded": 0, "failed": 10, "cancelled": 11, "interrupted": 12, "refused": 13}
 EXIT_CODES |= {"unknown": 15, "conflict": 16} | dict.fromkeys(OPEN, 14)
 SLOTS = 8  # Of the workers that get guarded sheets.
-UNSTORED_SECONDS = 10  # The most seconds of work from a start to a loss of its disk that may take the result.
-OUTAGE_SECONDS = 15  # The most that faults may add to those, so that a worker which hangs has no excuse.
+UNSTORED_SECONDS = 10  # The longest time from a start to a loss of its disk that may take the result.
 PART_OF_SUM = "[0-9a-f]{0,64}|[0-9a-f]{64} ( (-\n?)?)?"
 ENDINGS = {
     Kind.FAILING: {"failed", "interrupted"},
@@ -80,8 +79,11 @@ def at_most_once(h: History) -> Findings:
             yield "2 receipt", f"{job['state']} with no receipt"
 
 
-def ends_once(h: History) -> Findings:
-    last = [job for job in h.seen if job.get("final") and job["state"] not in OPEN]
+def ends_once(h: History, is_revoked: bool) -> Findings:
+    """A user who is revoked by the end must have had the answer earlier, and may not get it again."""
+    last = [job for job in h.seen if (job.get("final") or is_revoked) and job["state"] not in OPEN]
+    if is_revoked and any(job.get("final") and job["started"] is not False for job in h.ended):
+        yield "18 revoked", "its outcome was given to a revoked user"
     if not last and h.intent.kind not in UNAUTHORISED:
         yield "3 ends", f"no answer after the faults; last seen as {h.seen[-1:]}"
     if any(job["receipt_digest"] for job in h.seen) and any(job["state"] not in ENDED for job in last):
@@ -160,7 +162,7 @@ def exit_codes(h: History) -> Findings:
                 yield "14 exit codes", f"{job['verb']} exited {job['code']} for {job['state']}"
 
 
-def lost_unstored(h: History, losses: Iterable[float], working: set[int], user: str, worker: str) -> bool:
+def lost_unstored(h: History, losses: Iterable[float], user: str, worker: str) -> bool:
     """Whether a large result went with its worker's disk, after the task's exit and before any outcome.
 
     Until the mirrors have it, that is its only copy. `losses` are the times when this worker lost its disk.
@@ -180,11 +182,11 @@ def lost_unstored(h: History, losses: Iterable[float], working: set[int], user: 
     # A sighting from before the start was timed by a clock that is set back.
     sightings = [job["at"] for job in h.ended if job["at"] >= began]
     return bool(signings) and any(
-        _is_soon(began, loss, working) and loss < min(signings + sightings) for loss in losses
+        _is_soon(began, loss) and loss < min(signings + sightings) for loss in losses
     )
 
 
-def lost_unsynced(h: History, cuts: Iterable[float], working: set[int]) -> bool:
+def lost_unsynced(h: History, cuts: Iterable[float]) -> bool:
     """Whether a power cut came soon after the start and before any outcome, which then has a note."""
     if (
         len(h.starts) != 1
@@ -193,14 +195,12 @@ def lost_unsynced(h: History, cuts: Iterable[float], working: set[int]) -> bool:
     ):
         return False
     began = h.starts[0].at
-    soon = (cut for cut in cuts if _is_soon(began, cut, working))
+    soon = (cut for cut in cuts if _is_soon(began, cut))
     return any(not any(began <= job["at"] <= cut for job in h.ended) for cut in soon)
 
 
-def _is_soon(began: float, then: float, working: set[int]) -> bool:
-    """`working` are the seconds in which the worker started some job: an outage or a stall stores nothing."""
-    worked = sum(began < second <= then for second in working)
-    return began <= then <= began + UNSTORED_SECONDS + OUTAGE_SECONDS and worked <= UNSTORED_SECONDS
+def _is_soon(began: float, then: float) -> bool:
+    return began <= then <= began + UNSTORED_SECONDS
 
 
 def _is_start_of(head: str, text: str) -> bool:

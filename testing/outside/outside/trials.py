@@ -56,10 +56,10 @@ class Trials:
         self.client.accept(intent)
         self._account_for(intent)
 
-    def steal(self) -> None:
+    def steal(self, going: Callable[[], bool]) -> None:
         """A copy of the home is taken, and its identity replaced. Ends with the user's new identity.
 
-        The relay must be whole meanwhile: a mirror that reaches nobody who knows may serve the old identity.
+        The thief goes on trying for as long as the faults last.
         """
         user, intent = self.client.user, self.stories.plan(Kind.SHAPED, shapes.BULK, 1 << 20)
         self.client.finish(intent)
@@ -82,10 +82,12 @@ class Trials:
         download("a copy of the home", replace(thief, wait=self.client.wait), allowed=True)
         until("a new identity", lambda: self.client.call(["rotate-key"])[0] == 0)
         shutil.copy(self.client.home / "identity", self.load.site.folder / "users" / user)
-        until("every mirror to answer", self.worker.is_mirrored)
-        download("a replaced identity", thief)
-        with self.worker.paused():
-            download("a replaced identity, from the mirrors", thief)
+        while True:
+            download("a replaced identity", thief)
+            with self.worker.paused():
+                download("a replaced identity, from the mirrors", thief)
+            if not going():
+                break
         download("its successor", self.client, allowed=True)
 
     def fill_disk(self) -> None:

@@ -127,13 +127,6 @@ def emptied(
         run.more.append({"event": "lost disk", "of": lost[0], "at": lost[1]})
 
 
-def unstored(run: Run, working: int) -> None:
-    """The disk is lost 20 s after the start. The worker started other jobs in some of those seconds."""
-    emptied(run, lost=("w", 120), signed=121, seen=122)
-    run.more.append({"event": "intent", **asdict(Intent("other", Kind.SLOW, "u", "w", "other"))})
-    run.starts |= {Start("00", "other", str(second), 101 + second) for second in range(working)}
-
-
 def cut(
     run: Run, at: int = 101, state: str = "interrupted", note: str | None = "it changed", stdout: str = STDOUT
 ) -> None:
@@ -174,7 +167,7 @@ LIES: dict[str, tuple[int, Callable[[Run], object]]] = {
     "output lost in a crash after a wipe": (12, lambda run: emptied(run, lost=("w", 99))),
     "output lost in a crash before a wipe": (12, lambda run: emptied(run, lost=("w", 102), signed=101)),
     "output seen to be lost before a wipe": (12, lambda run: emptied(run, seen=100)),
-    "output left unstored for long": (12, lambda run: unstored(run, working=11)),
+    "output left unstored for long": (12, lambda run: emptied(run, ("w", 111), 112, 113)),
     "output lost, yet succeeded": (12, lambda run: emptied(run, state="succeeded")),
     "output lost before a power cut": (12, lambda run: cut(run, at=104)),
     "output lost after a power cut": (12, lambda run: cut(run, at=99)),
@@ -182,7 +175,6 @@ LIES: dict[str, tuple[int, Callable[[Run], object]]] = {
     "output lost in a power cut, yet succeeded": (12, lambda run: cut(run, state="succeeded")),
     "another job's output after a power cut": (12, lambda run: cut(run, stdout="tag 43\n")),
     "more than a sum after a power cut": (12, lambda run: cut(run, stdout=STDOUT + "other 7\n")),
-    "output left unstored by a worker that hangs": (12, lambda run: emptied(run, ("w", 126), 127, 128)),
     "output lost in part": (12, lambda run: emptied(run, stdout=STDOUT)),
     "a forged outcome": (13, lambda run: run.proof.update(outcome=statement(SUCCESS, signer="user"))),
     "a spliced receipt": (13, lambda run: run.proof.update(receipt=statement([0], job=bytes(32)))),
@@ -197,6 +189,12 @@ LIES: dict[str, tuple[int, Callable[[Run], object]]] = {
         lambda run: run.more.append({"event": "left", "tag": "tag", "sha256": "00"}),
     ),
     "a hang": (14, lambda run: run.command.update(code=None, hung=True)),
+    "an outcome for a revoked user": (
+        18,
+        lambda run: run.more.append(
+            {"event": "intent", **asdict(Intent("late", Kind.REVOKED, "u", "w", None))}
+        ),
+    ),
     "a forgery ran": (16, lambda run: unauthorised(run, "forged", ran=True)),
     "a forgery was accepted": (16, lambda run: unauthorised(run, "forged", ran=False)),
     "a replay ran": (
@@ -286,12 +284,6 @@ def test_a_result_may_go_with_its_only_disk() -> None:
 def test_a_power_cut_may_take_unsynced_output(left: str) -> None:
     run = honest()
     cut(run, stdout=left)
-    assert 12 not in run.broken_promises()
-
-
-def test_an_outage_does_not_count_against_storing_a_result() -> None:
-    run = honest()
-    unstored(run, working=10)
     assert 12 not in run.broken_promises()
 
 

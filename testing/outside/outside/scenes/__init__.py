@@ -9,15 +9,28 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from .. import checker, record
-from . import access, copies, fleet, homes, machine, readers, retention, room, transfers
+from . import (
+    access,
+    copies,
+    custody,
+    fleet,
+    homes,
+    machine,
+    moves,
+    readers,
+    retention,
+    room,
+    transfers,
+    weeks,
+    withdrawals,
+)
 from .rig import Rig
 
 Scene = Callable[[Rig], None]
-SCENES: dict[str, Scene] = {
-    scene.__name__: scene
-    for module in (access, copies, fleet, homes, machine, readers, retention, room, transfers)
-    for scene in module.SCENES
-}
+# The longest come first.
+MODULES = [weeks, withdrawals, custody, transfers, fleet, moves, access, copies, homes, machine, readers]
+MODULES += [retention, room]
+SCENES: dict[str, Scene] = {scene.__name__: scene for module in MODULES for scene in module.SCENES}
 AT_ONCE = 6
 
 

@@ -2,13 +2,13 @@
 
 import itertools
 import re
-import shutil
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 from ..daemon import Daemon, free_ports, until
+from ..disks import copy_folder
 from ..record import ENDED, Json
 from ..session import from_text
 from ..site import sealrun
@@ -103,7 +103,7 @@ def lying_mirrors(rig: Rig) -> None:
     def go_back(turn: int = 0) -> None:
         for n, relay in enumerate(rig.relays):
             relay.wipe()
-            shutil.copytree(rig.relays[(n + turn) % 3].folder.with_suffix(".old"), relay.folder)
+            copy_folder(rig.relays[(n + turn) % 3].folder.with_suffix(".old"), relay.folder)
 
     def alter() -> None:
         for relay in rig.relays:
@@ -134,18 +134,19 @@ def lying_about_results(rig: Rig) -> None:
     worker, user = rig.set_up(), rig.person()
     past = Past(rig, "altered")
     first = user.run("altered-large", f"bytes={1 << 20}")
-    until("every mirror to have the result", lambda: all(blobs(relay.folder) for relay in rig.relays))
     worker.stop()
+    holding = holders(rig.relays)
+    rig.expect(75, "two mirrors hold a result whose outcome was shown", len(holding) >= 2, holding)
     name = f"{rig.site.workers['w0']}/altered-large"
 
     def collect(seconds: int) -> tuple[Json, bytes | None]:
         return rig.person(adds=[]).fetch(name, seconds)
 
-    for liars, relay in enumerate(rig.relays, 1):
+    for liars, relay in enumerate(holding, 1):
         for blob in blobs(relay.folder):
             _alter(blob, range(1000, blob.stat().st_size - 1000, PIECE_SLOT))
-        said, data = collect(90 if liars < 3 else 5)
-        if liars < 3:
+        said, data = collect(90 if liars < len(holding) else 5)
+        if liars < len(holding):
             rig.expect(39, "one honest mirror is enough for a result", data == past.data, said)
         else:
             rig.expect(39, "no altered piece is accepted", data is None and said["code"], said)
@@ -170,13 +171,13 @@ def damage(rig: Rig) -> None:
     worker.start()
     past.expect(50, "after damage to the worker's disk")
     until("every mirror to be level", lambda: worker.is_mirrored(level=True))
-    relay = rig.relays[0]
+    relay = holders(rig.relays)[0]
     relay.kill()
     _alter_entries(relay.folder, rig.site.workers["w0"], b"\xff")
     for path in blobs(relay.folder):
         _alter(path, [1000], b"\xff")
     relay.start()
-    _lose_and_recover(rig, worker)
+    rig.recover()
     past.expect(50, "after damage to a mirror, and the loss of the worker's disk")
 
 
@@ -188,13 +189,13 @@ def own_mirrors(rig: Rig) -> None:
     addresses = {(mirror.folder / "address").read_text().strip() for mirror in mirrors}
     rig.must("mirrors", *(f"--use={address}" for address in addresses))
     until("the move", lambda: _members(worker) == addresses and worker.is_mirrored(level=True))
-    until("the results to move", lambda: all(blobs(mirror.folder) for mirror in mirrors))
+    until("the results to move", lambda: len(holders(mirrors)) >= 2)
     later = Past(rig, "later")
     for relay in rig.relays:
         relay.wipe()
     for relay in rig.relays:
         relay.start()
-    _lose_and_recover(rig, worker, *(f"--mirror={address}" for address in addresses))
+    rig.recover(*(f"--mirror={address}" for address in addresses))
     for past in (earlier, later):
         past.expect(41, "from a lab's own mirrors, when the relay and the worker lose their disks")
 
@@ -214,8 +215,8 @@ def rebuilt_relay(rig: Rig) -> None:
     past.expect(60, "on a rebuilt relay")
     rig.relays[2].start()
     until("three mirrors", lambda: worker.is_mirrored(level=True))
-    until("the results to be copied", lambda: sum(bool(blobs(relay.folder)) for relay in rig.relays) > 1)
-    _lose_and_recover(rig, worker)
+    until("the results to be copied", lambda: len(holders(rig.relays)) >= 2)
+    rig.recover()
     past.expect(60, "on a rebuilt relay, after the loss of the worker's disk")
 
 
@@ -240,17 +241,18 @@ def new_epoch(rig: Rig) -> None:
 
 def retired_node(rig: Rig) -> None:
     worker = rig.set_up()
-    past, old = Past(rig, "before"), rig.relays[0]
+    past, old = Past(rig, "before"), holders(rig.relays)[0]
+    url, others = f"ws://{rig.nodes[rig.relays.index(old)]}", [r for r in rig.relays if r is not old]
     former = (old.folder / "mirror" / "address").read_text().strip()
     (port,) = free_ports(1)
-    new = rig.serve(rig.folder / "r3", "relay", f"--listen=127.0.0.1:{port}", f"--peer=ws://{rig.nodes[1]}")
+    new = rig.serve(rig.folder / "r3", "relay", f"--listen=127.0.0.1:{port}", f"--peer={url}")
     until("the new node to join", lambda: str(port) in sealrun("relay", "status", f"--dir={old.folder}"))
     sealrun("relay", "drain", f"--dir={old.folder}")
     until("the move", lambda: former not in _members(worker) and worker.is_mirrored(level=True))
-    until("the results to move", lambda: bool(blobs(new.folder)))
+    until("the results to move", lambda: len(holders([*others, new])) >= 2)
     old.wipe()
-    sealrun("relay", "forget", f"--dir={new.folder}", f"ws://{rig.nodes[0]}")
-    _lose_and_recover(rig, worker)
+    sealrun("relay", "forget", f"--dir={new.folder}", url)
+    rig.recover()
     past.expect(41, "after a node is retired, and the worker loses its disk")
 
 
@@ -269,12 +271,6 @@ def dead_mirrors(rig: Rig) -> None:
     rig.expect_job(41, "new work then runs", rig.person().run("new"), state="succeeded")
 
 
-def _lose_and_recover(rig: Rig, worker: Daemon, *options: str) -> None:
-    worker.wipe()
-    rig.must("recover", "w0", *options)
-    worker.start()
-
-
 def _members(worker: Daemon) -> set[str]:
     mirrors = worker.status()["journal"]["mirrors"]
     return {mirror["address"] for mirror in mirrors if mirror["role"] == "member"}
@@ -283,6 +279,11 @@ def _members(worker: Daemon) -> set[str]:
 def blobs(folder: Path) -> list[Path]:
     paths = (path for store in folder.rglob("blobs") for path in store.rglob("*"))
     return [path for path in paths if not path.suffix and path.is_file() and path.stat().st_size > 1 << 20]
+
+
+def holders(mirrors: Iterable[Daemon]) -> list[Daemon]:
+    """Those that have some large result."""
+    return [mirror for mirror in mirrors if blobs(mirror.folder)]
 
 
 def _alter_entries(relay: Path, worker: str, pattern: bytes = UNSEEN_BY_CRC) -> None:

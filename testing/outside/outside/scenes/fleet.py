@@ -93,8 +93,11 @@ def fleet_revocation(rig: Rig) -> None:
     for name in ("w0", "w1"):
         job = leaver.wait(f"{name}/queued-{name}")
         rig.expect_job(66, "a leaver's queued job is cancelled", job, state="cancelled", started=False)
-        job = leaver.wait(f"{name}/running-{name}")
+        until("a leaver's running job to end", partial(rig.is_idle, name))
+        (job,) = (job for job in rig.exported(name) if job["key"] == f"running-{name}")
         rig.expect_job(66, "a leaver's running job carries on", job, state="succeeded")
+        job = leaver.wait(f"{name}/running-{name}", seconds=2)
+        rig.expect_job(66, "a leaver is not given its result", job, outcome_digest=None)
 
     def expect_out(after: str) -> None:
         for name, worker in rig.workers.items():

@@ -7,7 +7,7 @@ from ..daemon import until
 from ..probes import Probes
 from ..record import Json
 from ..site import tasks
-from .copies import blobs
+from .copies import holders
 from .fleet import Fleet
 from .rig import WAIT_SECONDS, Person, Rig
 
@@ -88,9 +88,8 @@ def mirror_that_was_away(rig: Rig) -> None:
     worker, user = rig.set_up(), rig.person()
     job, thief = user.run("secret", LARGE), rig.person()
     thief.wait("w0/secret")
-    until("every mirror to have the result", lambda: all(blobs(relay.folder) for relay in rig.relays))
     until("every mirror to be level", partial(worker.is_mirrored, level=True))
-    away = rig.relays[0]
+    away = holders(rig.relays)[0]
     away.kill()
     rig.expect_job(30, "`rotate-key` works with a mirror away", user.call("rotate-key"), code=0)
     worker.stop()

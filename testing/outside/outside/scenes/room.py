@@ -6,10 +6,10 @@ import re
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from pathlib import Path
 
 from ..daemon import until
-from ..disks import filled, small_disk
+from ..disks import filled
+from ..record import Json
 from ..site import sealrun
 from .rig import Rig
 
@@ -20,7 +20,7 @@ def tokens_and_quotas(rig: Rig) -> None:
     def host(*args: str) -> str:
         return sealrun("relay", *args, f"--dir={rig.relays[0].folder}")
 
-    _start_with_token(rig, "--storage=24MiB", "--workers=1")
+    start_with_token(rig, "--storage=24MiB", "--workers=1")
     rig.prepare(workers=2)
     rig.start_worker("w0")
     rig.enrol("w0")
@@ -46,10 +46,10 @@ def tokens_and_quotas(rig: Rig) -> None:
 
     blocked = rig.person("u2", adds=["w0"])
     host("block", rig.site.users["u2"])
-    until("every node to block the key", lambda: _reaches_no_node(rig, "u2"))
+    until("every node to block the key", lambda: reaches_no_node(rig, "u2"))
     blocked.run("blocked", "--wait=2s")
     host("token", "revoke", "lab")
-    until("every node to drop the token", lambda: _reaches_no_node(rig, "u0"))
+    until("every node to drop the token", lambda: reaches_no_node(rig, "u0"))
     user.run("revoked", "--wait=2s")
     rig.expect_unstarted(46, "a bad token or a blocked key sends nothing", "no-token", "blocked", "revoked")
 
@@ -64,7 +64,7 @@ def token_rotation(rig: Rig) -> None:
         series = r'^sealrun_institute_received_bytes_total{[^}]*"lab"[^}]*} (\d+)'
         return sum(int(count) for page in pages for count in re.findall(series, page, re.MULTILINE))
 
-    old = _start_with_token(rig)
+    old = start_with_token(rig)
     worker, user, gate = rig.set_up(), rig.person(), rig.gate()
     user.run("large", f"bytes={16 * MIB}")
     before = downloaded()
@@ -85,14 +85,14 @@ def token_rotation(rig: Rig) -> None:
     config.write_text(config.read_text().replace(old, new))
     sealrun("init", f"--token={new}", home=user.client.home)
     host("token", "revoke", "lab", "--old")
-    until("every node to drop the old token", lambda: _reaches_no_node(rig, "u1"))
+    until("every node to drop the old token", lambda: reaches_no_node(rig, "u1"))
     gate.open()
     rig.expect_job(
         74, "a worker takes a new token with no restart", user.wait("w0/running"), state="succeeded"
     )
 
 
-def _start_with_token(rig: Rig, *quotas: str) -> str:
+def start_with_token(rig: Rig, *quotas: str) -> str:
     sealrun("relay", "secret", secret := rig.folder / "secret")
     rig.start_relay(f"--cluster-secret={secret}")
     until("a node's folder", (rig.relays[0].folder / "rules").exists)
@@ -101,7 +101,7 @@ def _start_with_token(rig: Rig, *quotas: str) -> str:
     return token
 
 
-def _reaches_no_node(rig: Rig, user: str) -> bool:
+def reaches_no_node(rig: Rig, user: str) -> bool:
     def reaches(node: str) -> bool:
         person = rig.person(user, adds=[])
         sealrun("init", f"--relay=ws://{node}", home=person.client.home)
@@ -123,9 +123,9 @@ def sheet_over_quota(rig: Rig) -> None:
 
 
 def full_mirrors(rig: Rig) -> None:
-    if not (disk := _mount(rig, 1400)):
+    if not (disk := rig.mount(1400)):
         return
-    rig.start_relay(disk=disk)
+    rig.start_relay(disks=[disk] * 3)
     worker, user, gate = rig.set_up(), rig.person(), rig.gate()
     earlier = user.run("earlier", f"bytes={MIB}")
     user.submit("running", f"gate={gate.param}", f"bytes={8 * MIB}", task="single")
@@ -155,18 +155,19 @@ def full_mirrors(rig: Rig) -> None:
 def kept_at_quota(rig: Rig) -> None:
     """The mirrors are short of room, and then the worker loses its disk. Nothing may go."""
     rig.start_relay("--result-quota=30MiB")
-    worker, user = rig.set_up(), rig.person()
+    rig.set_up()
+    user = rig.person()
     sizes = {"uncollected": 8 * MIB, "collected": 8 * MIB}
     first = {tag: user.run(tag, f"bytes={size}") for tag, size in sizes.items()}
     user.run("spare", f"bytes={8 * MIB}")
     user.fetch("w0/collected")
-    waiting = user.run("next", f"bytes={10 * MIB}", "--wait=3s")
+    # A mirror has room for three and each result needs two mirrors, so a fifth cannot fit.
+    more = (user.run(f"next-{n}", f"bytes={8 * MIB}", "--wait=3s") for n in range(2))
+    waiting: Json = next((job for job in more if job["code"]), {"code": 0})
     rig.expect(31, "a result that does not fit waits", waiting["code"] == 14, waiting)
     user.call("delete", "w0/spare")
-    rig.expect_job(31, "it goes on after a `delete`", user.wait("w0/next"), state="succeeded")
-    worker.wipe()
-    rig.must("recover", "w0")
-    worker.start()
+    rig.expect_job(31, "it goes on after a `delete`", user.wait(waiting["job"]), state="succeeded")
+    rig.recover()
     for tag, job in first.items():
         said, got = rig.person().fetch(f"w0/{tag}")
         rig.expect_same(31, "an outcome outlasts full mirrors and a lost disk", said, job)
@@ -174,7 +175,7 @@ def kept_at_quota(rig: Rig) -> None:
 
 
 def full_client(rig: Rig) -> None:
-    if not (disk := _mount(rig, 4)):
+    if not (disk := rig.mount(4)):
         return
     rig.set_up()
     user, size = rig.person(), f"{8 * MIB}"
@@ -191,13 +192,6 @@ def full_client(rig: Rig) -> None:
     rows = user.lines("batch", sheet, f"--out={rig.folder / 'out'}")
     sizes = [str(path.stat().st_size) for path in (rig.folder / "out").rglob("data")]
     rig.expect(62, "the sheet saves them where there is room", sizes == [size] * 2, rows)
-
-
-def _mount(rig: Rig, mib: int) -> Path | None:
-    if rig.stack.enter_context(small_disk(rig.folder / "disk", mib)):
-        return rig.folder / "disk"
-    rig.record.add("skipped", what=f"{rig.folder.name}, since no tmpfs may be mounted")
-    return None
 
 
 SCENES = [tokens_and_quotas, token_rotation, sheet_over_quota, full_mirrors, kept_at_quota, full_client]

@@ -1,0 +1,149 @@
+"""A worker's folder is moved, copied or restored while a task writes into it."""
+
+import fcntl
+import json
+import shutil
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from ..daemon import until
+from ..disks import copy_folder
+from ..site import OWNER, TASK
+from .rig import Rig
+
+PARTS, PART_BYTES = 3, 200_000
+# It holds the instrument's lock throughout, and waits for leave after each part of its output.
+SCRIPT = f"""
+exec 9>>"$1/instrument"; flock -n 9 || touch "$1/clash"
+"$0" "$3" "$2" 0 0 0 >/dev/null
+for part in $(seq {PARTS}); do
+  yes "$2 $part" | head -c {PART_BYTES} >>data; echo "$2 $part"; touch "$1/$2-wrote-$part"
+  until [ -e "$1/$2-go-$part" ] || ((SECONDS > 300)); do sleep 0.02; done
+done
+"""
+
+
+@dataclass
+class Run:
+    """A reagent's job that has written its first part, with a second one queued for its instrument."""
+
+    rig: Rig
+    tag: str
+
+    def __post_init__(self) -> None:
+        self._steps, self._user = self.rig.folder / "steps", self.rig.person(OWNER)
+        self._next = f"{self.tag}-next"
+        self._let_go(self._next)
+        self._user.submit(self.tag, task="staged")
+        self._await(1)
+        self._user.submit(self._next, task="staged")
+
+    def write_part(self, part: int) -> None:
+        (self._steps / f"{self.tag}-go-{part - 1}").touch()
+        self._await(part)
+
+    def exit(self) -> None:
+        self._let_go(self.tag)
+        until(f"{self.tag} to exit", self._is_instrument_free)
+
+    def finish(self, must_succeed: bool) -> None:
+        rig = self.rig
+        until("the worker to serve", rig.workers["w0"].is_mirrored)
+        self._user.wait(f"w0/{self.tag}", seconds=5)  # For a start that should not come.
+        self._let_go(self.tag)
+        for tag in (self.tag, self._next):
+            said, data = rig.person(OWNER).fetch(f"w0/{tag}")
+            lines = [f"{tag} {part}\n" for part in range(1, PARTS + 1)]
+            due = "".join((line * PART_BYTES)[:PART_BYTES] for line in lines).encode()
+            if must_succeed or tag == self._next or said["state"] == "succeeded":
+                is_whole = (said["state"], said.get("stdout"), data) == ("succeeded", "".join(lines), due)
+                rig.expect(77, f"{tag} succeeds with all that it wrote", is_whole, (len(data or b""), said))
+            else:
+                rig.expect_job(77, f"{tag} is otherwise interrupted", said, state="interrupted")
+                rig.expect(77, f"{tag} is not said to be unstarted", said.get("started") is not False, said)
+        rig.expect(77, f"{self.tag} has its instrument to itself", not (self._steps / "clash").exists())
+        rig.expect(77, f"no process of {self.tag} outlives its outcome", self._is_instrument_free())
+
+    def _let_go(self, tag: str) -> None:
+        for part in range(1, PARTS + 1):
+            (self._steps / f"{tag}-go-{part}").touch()
+
+    def _await(self, part: int) -> None:
+        until(f"part {part} of {self.tag}", (self._steps / f"{self.tag}-wrote-{part}").exists, step=0.02)
+
+    def _is_instrument_free(self) -> bool:
+        with (self._steps / "instrument").open() as lock:
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return False
+        return True
+
+
+def _set_up(rig: Rig) -> None:
+    rig.set_up()
+    (steps := rig.folder / "steps").mkdir()
+    command = ["bash", "-c", SCRIPT, str(TASK), str(steps), "{tag}", rig.counter.replace(":", "/")]
+    rig.configure(
+        f"[tasks.staged]\ncommand = {json.dumps(command)}\n"
+        'params.tag = { type = "string" }\nrequire_key = true\nslots = 1\n'
+    )
+
+
+def moved_folders(rig: Rig) -> None:
+    _set_up(rig)
+    for how in ("renamed", "copied", "copied-and-removed"):
+        run, old = Run(rig, how), rig.workers["w0"]
+        old.stop()
+        place = rig.folder / how
+        old.folder.rename(place) if how == "renamed" else copy_folder(old.folder, place)
+        run.write_part(2)
+        if how == "copied-and-removed":
+            shutil.rmtree(old.folder)
+        rig.workers["w0"] = rig.serve(place, "worker", "run")
+        run.finish(must_succeed=how != "copied-and-removed")
+
+
+def restored_folders(rig: Rig) -> None:
+    """Each backup is from before the job, or from after its first part. It is restored after the second."""
+    _set_up(rig)
+    worker = rig.workers["w0"]
+    backup = worker.folder.with_suffix(".old")
+
+    def swap() -> None:
+        shutil.rmtree(worker.folder)
+        copy_folder(backup, worker.folder)
+
+    restores: dict[str, Callable[[], None]] = {
+        "swapped": swap,
+        "overwritten": lambda: copy_folder(backup, worker.folder),
+    }
+    for how, restore in restores.items():
+        for when in ("before", "during"):
+            if when == "before":
+                worker.back_up()
+            run = Run(rig, f"{how}-{when}")
+            if when == "during":
+                worker.back_up()
+            run.write_part(2)
+            worker.kill(shims=False)
+            restore()
+            shutil.rmtree(backup)
+            worker.start()
+            run.finish(must_succeed=False)
+            rig.await_level()
+
+
+def restored_after_the_exit(rig: Rig) -> None:
+    """The task ends while no worker runs, and then a backup from its middle is written over the folder."""
+    _set_up(rig)
+    worker, run = rig.workers["w0"], Run(rig, "exited")
+    worker.back_up()
+    worker.stop()
+    run.exit()
+    copy_folder(worker.folder.with_suffix(".old"), worker.folder)
+    worker.start()
+    run.finish(must_succeed=False)
+
+
+SCENES = [restored_folders, moved_folders, restored_after_the_exit]
