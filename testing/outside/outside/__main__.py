@@ -26,10 +26,10 @@ def main() -> int:
             print(f"seed {args.seed}", file=sys.stderr)
             random.seed(args.seed)
             check = partial(local.run, rate=args.rate, rounds=args.rounds)
-            if args.scenes is not None:
-                names = args.scenes or list(scenes.SCENES)
-                check = partial(scenes.run, names=names, large_bytes=args.large_mib << 20)
-            return _local(args.dir, check, args.keep)
+            names = args.scenes or list(scenes.SCENES)
+            play = partial(scenes.run, names=names, large_bytes=args.large_mib << 20)
+            checks = [check, play] if args.all else [check if args.scenes is None else play]
+            return max(_local(args.dir, each, args.keep) for each in checks)
         case "prepare":
             link = [f"--relay={url}" for url in args.relay] + ([f"--ca={args.ca}"] if args.ca else [])
             Site.prepare(args.site, link, args.users, args.workers, args.counter, "\n".join(args.setting))
@@ -101,6 +101,7 @@ def _parser() -> argparse.ArgumentParser:
     sub.add_argument("--keep", action="store_true", help="keep the data even if the check passes")
     about = "play these scenes instead, or all of them: " + ", ".join(scenes.SCENES)
     sub.add_argument("--scenes", nargs="*", choices=scenes.SCENES, metavar="SCENE", help=about)
+    sub.add_argument("--all", action="store_true", help="play the scenes after the load")
     sub.add_argument("--large-mib", type=int, default=2048, help="the size of the scenes' large transfers")
 
     sub = command("prepare", "Make the users and workers, to be copied to each machine", "site")

@@ -69,7 +69,9 @@ class Session:
 def open_reply(key: bytes, sealed: list[Any]) -> list[Any]:
     """The messages in a reply. Raises `InvalidTag` if it was altered."""
     _, instance, counter, text = sealed[:4]
-    return list(wire.decode(_restore(AESGCM(key).decrypt(text[-12:], text[:-12], _associated(instance, counter)))))
+    return list(
+        wire.decode(_restore(AESGCM(key).decrypt(text[-12:], text[:-12], _associated(instance, counter))))
+    )
 
 
 def _restore(plain: bytes) -> bytes:

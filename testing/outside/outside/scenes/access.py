@@ -48,9 +48,13 @@ def revocation(rig: Rig) -> None:
     old.call("cancel", "w0/inherited", "--wait=2s")
     old.run("replaced", "--wait=2s")
     rig.must("resume")
-    job = successor.wait("w0/inherited")
-    rig.expect_job(40, "a replaced key cancels nothing", job, cancel_requested=False)
-    rig.expect(40, "its successor is told how its job ended", job.get("outcome_digest"), job)
+    job = successor.wait("w0/inherited", seconds=3)
+    rig.expect_job(
+        40, "a replaced key's queued job is suspended", job, suspended=True, cancel_requested=False
+    )
+    rig.expect_unstarted(40, "it does not start by itself", "inherited")
+    job = successor.run("inherited")
+    rig.expect_job(40, "it runs when the successor repeats it, uncancelled", job, state="succeeded")
     rig.person().run("last", task="single")
     rig.expect_unstarted(40, "none of them starts anything", "queued", "later", "strange", "replaced")
 

@@ -47,7 +47,7 @@ def holder_lost_while_off(rig: Rig) -> None:
     for n, relay in enumerate(rig.relays):
         owed.add(user, f"before-{n}")
         worker.stop()
-        relay.wipe()
+        relay.kill()
         owed.expect(75, f"with the worker off and node {n} gone")
         rig.replace_disk(relay)
         owed.expect(75, f"with the worker off and node {n} empty")

@@ -99,7 +99,7 @@ def moved_folders(rig: Rig) -> None:
         old.folder.rename(place) if how == "renamed" else copy_folder(old.folder, place)
         run.write_part(2)
         if how == "copied-and-removed":
-            shutil.rmtree(old.folder)
+            old.wipe()
         rig.workers["w0"] = rig.serve(place, "worker", "run")
         run.finish(must_succeed=how != "copied-and-removed")
 
@@ -111,7 +111,7 @@ def restored_folders(rig: Rig) -> None:
     backup = worker.folder.with_suffix(".old")
 
     def swap() -> None:
-        shutil.rmtree(worker.folder)
+        worker.wipe()
         copy_folder(backup, worker.folder)
 
     restores: dict[str, Callable[[], None]] = {

@@ -5,24 +5,25 @@ from pathlib import Path
 
 from ..daemon import until
 from ..disks import filled
+from ..record import Json
 from .custody import KIB, MIB, Owed
 from .retention import DAY, Clock
 from .rig import Rig
 
 DAYS = 35
-MIRROR_RESERVE_MIB = 1024  # What transfers.md says that a mirror keeps free of blobs.
+SIZES = [10, 60 * KIB, 90 * KIB, 12 * MIB]
 
 
 def weeks_on_a_small_worker(rig: Rig) -> None:
-    _weeks(rig, worker_mib=200, mirror_mib=MIRROR_RESERVE_MIB + 2000)
+    _weeks(rig, worker_mib=200, mirror_mib=3000)
 
 
 def weeks_on_small_mirrors(rig: Rig) -> None:
-    _weeks(rig, worker_mib=2000, mirror_mib=MIRROR_RESERVE_MIB + 100)
+    _weeks(rig, worker_mib=2000, mirror_mib=256)
 
 
 def _weeks(rig: Rig, worker_mib: int, mirror_mib: int) -> None:
-    """Each day brings 12 MiB until work waits. Some days, another program takes all the room that is left."""
+    """Each day brings results until work waits. Some days, another program takes all the room left."""
     sizes = {"disk": worker_mib} | {f"disk{n}": mirror_mib for n in range(3)}
     disks = [disk for name, mib in sizes.items() if (disk := rig.mount(mib, name))]
     if len(disks) < len(sizes):
@@ -33,15 +34,24 @@ def _weeks(rig: Rig, worker_mib: int, mirror_mib: int) -> None:
     worker = rig.start_worker("w0", disks[0])
     rig.enrol("w0")
     user, owed, held = rig.person(), Owed(rig), None
+
+    def run(key: str, *options: str) -> Json:
+        size = key.split("-")[1]
+        job = user.run(key, f"bytes={size}", *options, task="needs-key")
+        if job["state"] == "succeeded":
+            owed.jobs[key] = job
+        return job
+
+    def is_run(key: str) -> bool:
+        def is_settled() -> bool:
+            return run(key, "--wait=3s")["code"] != 14 or bool(worker.status().get("waiting_for"))
+
+        until(f"{key} to end, or the worker to say what it lacks", is_settled)
+        return key in owed.jobs
+
     for day in range(DAYS):
         clock.set(day * DAY)
-        if not held:
-            owed.add(user, f"day{day}", [10, 60 * KIB, 90 * KIB])
-            job = user.run(f"day{day}-large", f"bytes={12 * MIB}", "--wait=5s")
-            if job["state"] == "succeeded":
-                owed.jobs[job["key"]] = job
-            else:
-                held = job["key"]
+        held = held or next((key for size in SIZES if not is_run(key := f"day{day}-{size}")), None)
         if day % 10 == 9:
             with _all_filled(small):
                 clock.set(day * DAY + DAY // 2)
@@ -51,19 +61,19 @@ def _weeks(rig: Rig, worker_mib: int, mirror_mib: int) -> None:
                 until("a worker on full disks to answer", lambda: bool(worker.status()))
         user.call("tasks", "w0")  # So that the worker has run on this day.
     rig.expect(80, "the disks fill, and work then waits", held, len(owed.jobs))
-    user.run(str(held), f"bytes={12 * MIB}", "--wait=1s")
     rig.expect(80, "the job that waits says why", user.reason(f"w0/{held}"))
 
-    spare = [key for key in owed.jobs if key.endswith("large")][:6]
+    spare = [key for key in owed.jobs if key.endswith(str(SIZES[-1]))][:6]
     with _all_filled(small):
         said = user.call("delete", f"w0/{spare[0]}")
         rig.expect_job(80, "`delete` works with no byte free", said, code=0)
     for key in spare:
         rig.expect_job(80, "`delete` gives a result up", user.call("delete", f"w0/{key}"), code=0)
         del owed.jobs[key]
-    job = user.run(str(held), f"bytes={12 * MIB}")
+    job = run(str(held))
+    if job.get("reason") == "expired":  # It was never accepted, and its key is still free.
+        job = run(str(held))
     rig.expect_job(80, "the job that waited then ends", job, state="succeeded")
-    owed.jobs[job["key"]] = job
 
     rig.await_level()
     worker.stop()
