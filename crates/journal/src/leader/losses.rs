@@ -15,8 +15,8 @@ const SEARCH_PATIENCE: Duration = Duration::from_secs(1);
 /// A time in which lost members make a majority impossible.
 pub(super) struct Loss {
     since: Duration,
-    /// The last call before that.
-    call: u64,
+    /// The last call before it was last shown. `None` while a new link has yet to show it.
+    call: Option<u64>,
     /// Every listed mirror has had its chance to show that another copy has taken over.
     searched: bool,
     paused: bool,
@@ -29,13 +29,21 @@ impl Leader {
         let follows = |m: &Member| peers.state(m.address).is_some_and(|s| self.held_in(s) > 0);
         pauses.note_followers(manifest, peers, follows);
         if manifest.quorums().all(|set| has_majority(set, |m| !self.is_lost(m, mirrors))) {
-            self.loss = None;
+            // A change of node hides a loss for a moment. Only a majority that answers ends it.
+            let answers = |m: &Member| {
+                !self.is_lost(m, mirrors)
+                    && mirrors.peers.is_reachable(m.address, mirrors.peers.clock.now())
+            };
+            let since = self.loss.as_ref().map(|loss| loss.since);
+            let since = since.filter(|_| !manifest.quorums().all(|set| has_majority(set, answers)));
+            self.loss =
+                since.map(|since| Loss { since, call: None, searched: false, paused: false });
             return;
         }
-        let begun = self.loss.as_ref().map(|loss| (loss.since, loss.call));
-        let (since, call) = begun.unwrap_or_else(|| {
+        let since = self.loss.as_ref().map_or(mirrors.peers.clock.now(), |loss| loss.since);
+        let call = self.loss.as_ref().and_then(|loss| loss.call).unwrap_or_else(|| {
             mirrors.peers.retry_silent();
-            (mirrors.peers.clock.now(), mirrors.peers.last_call())
+            mirrors.peers.last_call()
         });
         mirrors.peers.probe_if_stale(call);
         mirrors.watch_all();
@@ -50,7 +58,7 @@ impl Leader {
         };
         let searched = mirrors.directory.all().all(is_cleared);
         let paused = mirrors.pauses.has_paused(&mirrors.peers);
-        self.loss = Some(Loss { since, call, searched, paused });
+        self.loss = Some(Loss { since, call: Some(call), searched, paused });
     }
 
     /// Whether a majority is lost, and only the host or the owner can end the wait for the rest.

@@ -43,6 +43,20 @@ fn a_worker_that_never_paused_waits_ten_seconds_and_keeps_its_epoch() {
 }
 
 #[test]
+fn a_change_of_node_does_not_begin_the_wait_again() {
+    let mut world = World::running(3);
+    rebuild(&mut world);
+    let seq = world.write(0, b"after");
+    for _ in 0..2 {
+        world.run_for(4 * SECOND);
+        world.tell(0, LinkEvent::Down("the node hangs".into()));
+        world.tell(0, LinkEvent::Up);
+    }
+    assert!(world.journal(0).committed() < seq);
+    assert!(world.reaches(5 * SECOND, |world| world.journal(0).committed() >= seq));
+}
+
+#[test]
 fn a_paused_worker_waits_for_the_silent_member_and_says_why() {
     for pause in PAUSES {
         let mut world = World::running(3);
