@@ -34,6 +34,12 @@ impl PathEstimate {
         *self = Self { rush: true, ..Self::default() };
     }
 
+    /// Requests are acknowledged only with their commit. And where they go before anything has been
+    /// measured, the worker has been out of reach, probably for others too.
+    pub fn expect_commit(&mut self) {
+        self.rush = true;
+    }
+
     pub fn window_bytes(&self) -> usize {
         LEAST_WINDOW_BYTES + self.extra_bytes
     }

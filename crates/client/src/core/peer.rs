@@ -385,6 +385,9 @@ impl Peer {
         if self.flights.is_empty() {
             self.probe_at = None;
         }
+        if !flight.submits.is_empty() {
+            self.path.expect_commit();
+        }
         self.last_number = number;
         self.remember(number, flight);
         Some(batch)
