@@ -185,9 +185,14 @@ def cancel(self: BaseClient, job: Reference, *, timeout: Seconds | None = None) 
     return One(self._native.cancel(_reference(job), _duration(timeout)), read)
 
 
-def logs(self: BaseClient, job: Reference, *, follow: bool = False) -> Many[LogChunk]:
-    """Gives the job's output so far or, with `follow`, as it comes until the job is over."""
-    return Many(self._native.logs(_reference(job), follow), LogChunk._make)
+def logs(
+    self: BaseClient, job: Reference, *, follow: bool = False, tail: int | None = None
+) -> Many[LogChunk]:
+    """Gives the job's output so far or, with `follow`, as it comes until the job is over.
+
+    With `tail`, it begins with that many lines from the end of each stream.
+    """
+    return Many(self._native.logs(_reference(job), follow, tail), LogChunk._make)
 
 
 def fetch(self: BaseClient, job: Reference, folder: Folder) -> One[list[Path]]:

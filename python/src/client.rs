@@ -175,7 +175,7 @@ impl Client {
         }))
     }
 
-    fn logs(&self, job: String, follow: bool) -> PyResult<Feed> {
+    fn logs(&self, job: String, follow: bool, tail: Option<u64>) -> PyResult<Feed> {
         let (client, runtime) = self.parts()?;
         Ok(Feed::start(&runtime, |items| async move {
             let sink = |stream, bytes: &[u8]| {
@@ -183,7 +183,11 @@ impl Client {
                 let sent = block_in_place(|| items.blocking_send(Item::Log(name, bytes.into())));
                 sent.map_err(|_| io::ErrorKind::BrokenPipe.into())
             };
-            client.logs(client.resolve(&job).await?, follow, sink).await
+            let id = client.resolve(&job).await?;
+            match tail {
+                Some(lines) => client.tail(id, lines, follow, sink).await,
+                None => client.logs(id, follow, sink).await,
+            }
         }))
     }
 }

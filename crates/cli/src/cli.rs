@@ -142,6 +142,9 @@ A sheet is CSV or TSV with a column for each parameter, or JSON lines:
         /// Keep printing until the job ends
         #[arg(short, long)]
         follow: bool,
+        /// Begin with the last N lines of each stream, and leave the rest where it is
+        #[arg(long, value_name = "N")]
+        tail: Option<u64>,
     },
     /// List the jobs that this machine knows of, or that a worker has for you
     #[command(
@@ -275,8 +278,10 @@ impl Cli {
             Command::Delete(job) => {
                 with_client(async |c| jobs::delete(c, job, format).await).await.map(done)
             }
-            Command::Logs { job, follow } => {
-                with_client(async |c| jobs::logs(c, job, follow, format).await).await.map(done)
+            Command::Logs { job, follow, tail } => {
+                with_client(async |c| jobs::logs(c, job, follow, tail, format).await)
+                    .await
+                    .map(done)
             }
             Command::Jobs { worker, shared, limit, all, open } => {
                 let limit = if all { usize::MAX } else { limit };

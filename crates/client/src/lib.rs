@@ -24,6 +24,7 @@ mod fleet;
 mod folders;
 mod home;
 mod job;
+mod last_lines;
 mod listing;
 mod outbox;
 mod proof;

@@ -171,14 +171,24 @@ pub async fn fetch(
     Ok(exit_code(&job))
 }
 
-pub async fn logs(client: &Client, job: Reference, follow: bool, format: Format) -> Result<()> {
+pub async fn logs(
+    client: &Client,
+    job: Reference,
+    follow: bool,
+    tail: Option<u64>,
+    format: Format,
+) -> Result<()> {
     let id = client.resolve(&job.job).await?;
     let mut plain = TaskOutput::default();
     let sink = |stream, bytes: &[u8]| match format {
         Format::Text => plain.write(stream, bytes),
         Format::Json => plain.write_json(stream, bytes),
     };
-    match client.logs(id, follow, sink).await {
+    let printed = match tail {
+        Some(lines) => client.tail(id, lines, follow, sink).await,
+        None => client.logs(id, follow, sink).await,
+    };
+    match printed {
         // The reader, such as `head`, has seen enough.
         Err(Error::Output(error)) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         result => about(client, id, result.map_err(Into::into)).await,

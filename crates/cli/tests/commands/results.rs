@@ -96,3 +96,27 @@ fn the_log_has_each_jobs_start_and_end() {
         Vec::from_iter(log.lines().filter(|line| line.contains(job["job"].as_str().unwrap())));
     assert!(lines[0].contains("starting") && lines[1].contains("exit_code=3"), "{log}");
 }
+
+#[test]
+fn the_end_of_a_log_is_read_while_it_grows_and_once_it_is_stored() {
+    let lab = Lab::start();
+    for lines in [9, 2_000_000] {
+        let [written, gate] = ["written", "gate"].map(|it| lab.path(&format!("{it}{lines}")));
+        let (written_name, gate_name) = (written.display(), gate.display());
+        let text = format!(
+            "seq {lines}; seq 3 >&2; touch {written_name}; \
+             until [ -e {gate_name} ]; do sleep 0.05; done; printf end"
+        );
+        lab.run(&format!("submit lab script 'text={text}' --key {lines}")).exits(0);
+        let tail = |rest| lab.run(&format!("logs lab/{lines} --tail {rest}")).exits(0);
+        let last = format!("{}\n{lines}\n", lines - 1);
+        eventually("all is written", || written.exists() && tail(2).stderr == "2\n3\n");
+        eventually("all is logged", || tail(2).stdout == last);
+        assert_eq!(tail(30_000).stdout.lines().count(), lines.min(30_000));
+        let mut follower = lab.spawn(&format!("logs lab/{lines} --tail 2 -f"));
+        eventually("it follows", || follower.stdout() == last);
+        std::fs::write(gate, "").unwrap();
+        assert_eq!(follower.finish().exits(0).stdout, last.clone() + "end");
+        assert_eq!([tail(3).stdout, tail(0).stdout], [last + "end", String::new()]);
+    }
+}

@@ -1,7 +1,10 @@
 //! A task's standard output and error, while it runs and afterwards.
 
 use super::{Client, State, updates::Goal};
-use crate::{Error, Job, JobState, Result};
+use crate::{
+    Error, Job, JobState, Result,
+    last_lines::{Search, Start},
+};
 use futures_util::{StreamExt, stream::FuturesOrdered};
 use sealrun_archive::Inline;
 use sealrun_protocol::{
@@ -10,11 +13,7 @@ use sealrun_protocol::{
     limits::BATCH_BYTES,
     message::{ClientMessage, Stream, WorkerMessage},
 };
-use std::{
-    io::{self, Write},
-    sync::Mutex,
-    time::Duration,
-};
+use std::{io, time::Duration};
 use tokio::time::{Instant, sleep};
 
 const LOG_POLL: Duration = Duration::from_millis(200);
@@ -26,15 +25,7 @@ const QUEUEING: Duration = Duration::from_millis(500);
 /// Passes on each stream from where the last call left off.
 struct Tail<F> {
     sink: F,
-    passed: [u64; 2],
-    failure: Option<io::Error>,
-}
-
-/// One whole stream, on its way into a [`Tail`].
-struct Replay<'a, F> {
-    tail: &'a Mutex<Tail<F>>,
-    stream: Stream,
-    offset: u64,
+    next: [Start; 2],
 }
 
 impl Client {
@@ -47,7 +38,28 @@ impl Client {
         follow: bool,
         sink: impl FnMut(Stream, &[u8]) -> io::Result<()> + Send,
     ) -> Result<()> {
-        let mut tail = Tail { sink, passed: [0; 2], failure: None };
+        self.logs_from(id, Start::Offset(0), follow, sink).await
+    }
+
+    /// Like [`Client::logs`], but begins with the last `lines` of each stream, and fetches little else.
+    pub async fn tail(
+        &self,
+        id: JobId,
+        lines: u64,
+        follow: bool,
+        sink: impl FnMut(Stream, &[u8]) -> io::Result<()> + Send,
+    ) -> Result<()> {
+        self.logs_from(id, Start::LastLines(lines), follow, sink).await
+    }
+
+    async fn logs_from(
+        &self,
+        id: JobId,
+        start: Start,
+        follow: bool,
+        sink: impl FnMut(Stream, &[u8]) -> io::Result<()> + Send,
+    ) -> Result<()> {
+        let mut tail = Tail { sink, next: [start; 2] };
         if let Some(bytes) = self.with_jobs(vec![id], move |state| small_result(state, id)).await? {
             return tail.pass_all(&bytes);
         }
@@ -71,11 +83,12 @@ impl Client {
             Some(Payload::Blob(blob)) => blob,
             None => return Ok(()),
         };
-        let (tail, sources) = (Mutex::new(tail), self.sources(&job));
-        let replay = |stream| Replay { tail: &tail, stream, offset: 0 };
-        let (stdout, stderr) = (replay(Stream::Stdout), replay(Stream::Stderr));
-        let outcome = self.0.transfers.streams(&blob, &sources, stdout, stderr).await;
-        match (tail.into_inner().ok().and_then(|tail| tail.failure), outcome) {
+        let (starts, sources, mut failure) = (tail.next, self.sources(&job), None);
+        let pass = |stream, offset, bytes: &[u8]| {
+            tail.pass(stream, offset, bytes).map_err(|error| failure.insert(error).kind().into())
+        };
+        let outcome = self.0.transfers.streams(&blob, &sources, starts, pass).await;
+        match (failure, outcome) {
             (Some(failure), _) => Err(Error::Output(failure)),
             (None, Err(error)) => Err(self.why_unreadable(&job, error).await),
             (None, Ok(())) => Ok(()),
@@ -117,7 +130,12 @@ impl Client {
                 asked_at.elapsed(),
             )
         };
-        let (mut parts, mut next_offset) = (FuturesOrdered::new(), tail.passed[stream as usize]);
+        let mut next_offset = match tail.next[stream as usize] {
+            Start::Offset(offset) => offset,
+            start => self.find_start(job, stream, start, follow).await?,
+        };
+        tail.next[stream as usize] = Start::Offset(next_offset);
+        let mut parts = FuturesOrdered::new();
         let (mut window, mut quickest) = (1, Duration::MAX);
         loop {
             while parts.len() < window {
@@ -138,34 +156,64 @@ impl Client {
             window = window.clamp(1, MAX_WINDOW);
         }
     }
+
+    /// A worker does not say how long a live log is, so its last part is found by bisection.
+    async fn find_start(
+        &self,
+        job: &Job,
+        stream: Stream,
+        start: Start,
+        follow: bool,
+    ) -> Result<u64> {
+        const PART: u64 = BATCH_BYTES as u64;
+        let worker = job.worker_address;
+        let read = |offset| async move {
+            let part = self.query(worker, ClientMessage::Log(job.job, stream, offset));
+            let part = if follow { part.await } else { self.patiently(worker, part).await? };
+            Ok::<_, Error>(if let WorkerMessage::Log(.., bytes) = part {
+                bytes
+            } else {
+                Vec::new()
+            })
+        };
+        // The parts before `full` are full, and the one at `empty` was not there. It may be by now.
+        let (mut full, mut empty) = (0u64, None);
+        let (last, bytes) = loop {
+            let number = empty.map_or(full * 4, |empty| full.midpoint(empty));
+            let bytes = read(number * PART).await?;
+            match bytes.len() as u64 {
+                PART if empty != Some(number) => full = number + 1,
+                0 if number > full => empty = Some(number),
+                _ => break (number * PART, bytes),
+            }
+        };
+        let mut search = Search::new(start, last + bytes.len() as u64);
+        while let Some(span) = search.wanted(PART) {
+            match span.start == last {
+                true => search.take(span, &bytes),
+                false => search.take(span.clone(), &read(span.start).await?),
+            }
+        }
+        Ok(search.start)
+    }
 }
 
 impl<F: FnMut(Stream, &[u8]) -> io::Result<()>> Tail<F> {
     fn pass_all(&mut self, archive: &[u8]) -> Result<()> {
         let all = Inline::read(archive)?;
-        self.pass(Stream::Stdout, 0, all.stdout).map_err(Error::Output)?;
-        self.pass(Stream::Stderr, 0, all.stderr).map_err(Error::Output)
-    }
-
-    fn pass(&mut self, stream: Stream, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let passed = &mut self.passed[stream as usize];
-        let new = &bytes[passed.saturating_sub(offset).min(bytes.len() as u64) as usize..];
-        *passed += new.len() as u64;
-        if new.is_empty() { Ok(()) } else { (self.sink)(stream, new) }
-    }
-}
-
-impl<F: FnMut(Stream, &[u8]) -> io::Result<()>> Write for Replay<'_, F> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let mut tail = self.tail.lock().map_err(|_| io::ErrorKind::Other)?;
-        tail.pass(self.stream, self.offset, bytes)
-            .map_err(|error| tail.failure.insert(error).kind())?;
-        self.offset += bytes.len() as u64;
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
+        for (stream, bytes) in [(Stream::Stdout, all.stdout), (Stream::Stderr, all.stderr)] {
+            let mut search = Search::new(self.next[stream as usize], bytes.len() as u64);
+            search.wanted(u64::MAX).into_iter().for_each(|span| search.take(span, bytes));
+            self.pass(stream, search.start, &bytes[search.start as usize..])
+                .map_err(Error::Output)?;
+        }
         Ok(())
+    }
+
+    /// `offset` is where the stream was to go on.
+    fn pass(&mut self, stream: Stream, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.next[stream as usize] = Start::Offset(offset + bytes.len() as u64);
+        if bytes.is_empty() { Ok(()) } else { (self.sink)(stream, bytes) }
     }
 }
 

@@ -6,6 +6,9 @@ pub mod packing;
 mod reader;
 mod upload;
 
+pub use crate::last_lines::Start;
+
+use crate::last_lines::Search;
 use early::Early;
 use reader::Reader;
 use sealrun_archive::{At, Error, Manifest, Saved, Summary};
@@ -15,7 +18,8 @@ use sealrun_protocol::{
     blob::{Shape, id_of},
     codec,
     job::{Blob, Excerpt, Part},
-    message::Preview,
+    limits::PIECE_BYTES,
+    message::{Preview, Stream},
     route::{Delivery, Lane},
 };
 use sealrun_transfer::{
@@ -31,7 +35,8 @@ use std::{
     collections::HashMap,
     convert::Infallible,
     future::pending,
-    io::Write,
+    io,
+    ops::Range,
     path::Path,
     sync::{Arc, Mutex, MutexGuard, Weak},
 };
@@ -182,20 +187,32 @@ impl Transfers {
         Ok(Summary { stdout, stderr, stdout_len, stderr_len, files: manifest.into_files() })
     }
 
-    /// Writes both streams, however long, without fetching the files. All that is written has been
-    /// verified. Calling again starts from the beginning.
+    /// Passes on both streams, however long, with the offset of each part, and without fetching the
+    /// files. All that is passed on has been verified.
     pub async fn streams(
         &self,
         blob: &Blob,
         from: &Sources,
-        mut stdout: impl Write + Send,
-        mut stderr: impl Write + Send,
+        starts: [Start; 2],
+        mut sink: impl FnMut(Stream, u64, &[u8]) -> io::Result<()> + Send,
     ) -> Result<(), Error> {
         let _permit = reserve_reader(blob.len).await;
         let mut reader = Reader::new(self.fetch(blob, from), blob)?;
-        let [out, err] = reader.manifest().await?.streams();
-        reader.read(out, |bytes| stdout.write_all(bytes).at("standard output")).await?;
-        reader.read(err, |bytes| stderr.write_all(bytes).at("standard error")).await?;
+        let spans = reader.manifest().await?.streams();
+        for stream in [Stream::Stdout, Stream::Stderr] {
+            let Range { start, end } = spans[stream as usize];
+            let mut search = Search::new(starts[stream as usize], end - start);
+            while let Some(span) = search.wanted(PIECE_BYTES as u64) {
+                let bytes = reader.bytes(start + span.start..start + span.end).await?;
+                search.take(span, &bytes);
+            }
+            let mut offset = search.start;
+            let pass = |bytes: &[u8]| {
+                offset += bytes.len() as u64;
+                sink(stream, offset - bytes.len() as u64, bytes).at("the job's output")
+            };
+            reader.read(start + search.start..end, pass).await?;
+        }
         self.0.inbox.remove(blob.id);
         Ok(())
     }

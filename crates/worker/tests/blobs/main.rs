@@ -67,7 +67,12 @@ async fn many_files_and_streams_arrive_and_what_cannot_be_packed_is_named() {
     let summary = within(client.summary(blob, None, &sources, 64 << 10)).await.unwrap();
     assert_eq!((summary.stdout, summary.stderr.unwrap()), (None, b"warning".to_vec()));
     let (mut stdout, mut stderr) = (Vec::new(), Vec::new());
-    within(client.streams(blob, &sources, &mut stdout, &mut stderr)).await.unwrap();
+    let sink = |stream, _, bytes: &[u8]| {
+        [&mut stdout, &mut stderr][stream as usize].extend_from_slice(bytes);
+        Ok(())
+    };
+    let starts = [sealrun_client::transfers::Start::Offset(0); 2];
+    within(client.streams(blob, &sources, starts, sink)).await.unwrap();
     assert!(stdout == noise(5 * MIB) && stderr == b"warning");
     assert!(world.sent_by_mirrors() < 20 * MIB, "the large file was not fetched");
 
