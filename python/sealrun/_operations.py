@@ -8,7 +8,7 @@ import warnings
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from datetime import timedelta
-from numbers import Real
+from numbers import Integral, Real
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
@@ -292,21 +292,29 @@ def _spec(
     spec: Spec,
 ) -> tuple[str, str, dict[str, str], str | None, timedelta | None, bool, list[str] | None]:
     params = {name: _text(name, value) for name, value in spec.params.items()}
-    return spec.worker, spec.task, params, spec.key, _duration(spec.ttl), spec.again, spec.readers
+    # A data frame holds numeric barcodes as numbers, but a float has lost its spelling.
+    if isinstance(spec.key, bool) or not isinstance(spec.key, str | Integral | None):
+        raise TypeError(f"a key must be text or an integer: {spec.key!r}")
+    key = None if spec.key is None else str(spec.key)
+    return spec.worker, spec.task, params, key, _duration(spec.ttl), spec.again, spec.readers
 
 
 def _text(name: str, value: object) -> str:
-    if isinstance(value, bool):
+    # NumPy's bool is no Python bool. Its numbers are `Real`, and print as they were typed.
+    kind = type(value)
+    if kind is bool or (kind.__module__ == "numpy" and kind.__name__ in ("bool", "bool_")):
         return "true" if value else "false"
     if isinstance(value, os.PathLike):
         return os.fsdecode(value)
+    if isinstance(value, str):
+        return value
     # Anything else, such as None, would reach the instrument as a word that nobody meant.
-    if not isinstance(value, str | Real):
+    if not isinstance(value, Real):
         raise TypeError(f"parameter {name!r} must be text, a number, a bool or a path: {value!r}")
     # So would an empty cell of a data frame, as "nan".
     if value != value:
         raise ValueError(f"parameter {name!r} is NaN; leave it out, or give a value")
-    return value if isinstance(value, str) else str(value)
+    return str(value)
 
 
 def _duration(seconds: Seconds | None) -> timedelta | None:

@@ -27,6 +27,11 @@ params.text = { type = "string" }
 [tasks.copy]
 command = ["/bin/sh", "-c", 'echo copied; cp -r "$1" "$SEALRUN_OUT"', "sh", "{input}"]
 params.input = { type = "file" }
+
+[tasks.typed]
+command = ["echo", "{cycles}", "{paired}"]
+params.cycles = { type = "int" }
+params.paired = { type = "bool" }
 """
 
 

@@ -203,3 +203,12 @@ def test_a_timeout_limits_the_wait_for_a_locked_home(
             client.run("lab", "script", script("true"), timeout=0.1)
     assert client.jobs() == []
     assert script.starts == 0
+
+
+def test_values_from_a_data_frame(client: sealrun.Client) -> None:
+    numpy = pytest.importorskip("numpy")
+    params = {"cycles": numpy.float64(151), "paired": numpy.bool_(True)}
+    job = client.run("lab", "typed", params, key=numpy.int64(40117))
+    assert (job.stdout, job.key) == ("151 true\n", "40117")
+    with pytest.raises(TypeError, match="key"):
+        client.run("lab", "typed", params, key=numpy.float64(1.10))

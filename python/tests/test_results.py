@@ -133,3 +133,8 @@ def test_workers_are_asked_whether_they_are_online(client: sealrun.Client, home:
     assert [worker.online for worker in client.workers()] == [True]
     with cut_off(home) as offline:
         assert [worker.online for worker in offline.workers()] == [False]
+
+
+def test_the_last_lines_of_a_log(client: sealrun.Client, script: Script) -> None:
+    job = client.run("lab", "script", script("seq 5"))
+    assert list(client.logs(job, tail=2)) == [("stdout", b"4\n5\n")]

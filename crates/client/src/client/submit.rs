@@ -225,7 +225,12 @@ impl Client {
     fn outline(&self, worker: Address, spec: Spec) -> Result<(Draft, BTreeMap<String, PathBuf>)> {
         let Spec { task, mut params, dir, key, readers, ttl, again, intent, .. } = spec;
         let mut files = BTreeMap::new();
-        for name in self.file_params(worker, &task) {
+        for name in self.params_of_kind(worker, &task, "int") {
+            // A data frame turns a column of whole numbers into floats if it has a blank cell.
+            let whole = params.get(&name).and_then(|value| value.strip_suffix(".0"));
+            params.extend(whole.map(|whole| (name, whole.to_owned())));
+        }
+        for name in self.params_of_kind(worker, &task, "file") {
             // An empty value leaves a parameter out.
             let Some(value) = params.get_mut(&name).filter(|value| !value.is_empty()) else {
                 continue;
@@ -265,11 +270,11 @@ impl Client {
         .await
     }
 
-    fn file_params(&self, worker: Address, task: &str) -> Vec<String> {
+    fn params_of_kind(&self, worker: Address, task: &str, kind: &str) -> Vec<String> {
         let state = self.state();
         let tasks = state.core.book().worker(worker).into_iter().flat_map(|pinned| &pinned.tasks);
         let params = tasks.filter(|info| info.name == task).flat_map(|info| &info.params);
-        params.filter(|param| param.kind == "file").map(|param| param.name.clone()).collect()
+        params.filter(|param| param.kind == kind).map(|param| param.name.clone()).collect()
     }
 }
 
