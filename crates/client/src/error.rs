@@ -91,6 +91,11 @@ pub enum Error {
          let it go on or end it, and try again"
     )]
     Locked(PathBuf),
+    #[error(
+        "{path:?} is on a file system without locks ({cause}), which a home needs; set SEALRUN_HOME \
+         to a folder on another disk and move the home there, or mount this one with locks (`flock`)"
+    )]
+    NoLocks { path: PathBuf, cause: io::Error },
     #[error("the proof is not valid: {0}")]
     BadProof(String),
     #[error(transparent)]
@@ -130,6 +135,7 @@ impl Error {
             Self::Contradiction(_) => "contradiction",
             Self::Damaged { .. } => "damaged_outbox",
             Self::Locked(_) => "home_locked",
+            Self::NoLocks { .. } => "no_locks",
             Self::BadProof(_) => "bad_proof",
             Self::Files(error) => files_code(error),
             Self::Output(_) => "output",
@@ -189,10 +195,17 @@ fn files_code(error: &sealrun_archive::Error) -> &'static str {
 /// Names the path that an I/O error is about.
 pub(crate) trait At<T> {
     fn at(self, path: &Path) -> Result<T>;
+
+    /// The same for the taking of a lock.
+    fn locking(self, path: &Path) -> Result<T>;
 }
 
 impl<T> At<T> for io::Result<T> {
     fn at(self, path: &Path) -> Result<T> {
         self.map_err(|cause| Error::Io { path: path.into(), cause })
+    }
+
+    fn locking(self, path: &Path) -> Result<T> {
+        self.map_err(|cause| Error::NoLocks { path: path.into(), cause })
     }
 }

@@ -120,7 +120,7 @@ impl Home {
                     std::thread::sleep(Duration::from_millis(10))
                 }
                 Err(TryLockError::WouldBlock) => return Err(Error::Locked(self.dir.clone())),
-                result => return result.map(|()| handle).map_err(Into::into).at(&self.dir),
+                result => return result.map(|()| handle).map_err(Into::into).locking(&self.dir),
             }
         }
     }
@@ -164,7 +164,8 @@ impl Home {
 
 /// Waits until no other process is changing the folder's files.
 pub(crate) fn lock(dir: &Path) -> Result<File> {
-    os::dir_lock_file(dir).and_then(|handle| os::lock(&handle).map(|()| handle)).at(dir)
+    let handle = os::dir_lock_file(dir).at(dir)?;
+    os::lock(&handle).map(|()| handle).locking(dir)
 }
 
 fn create_identity(path: &Path) -> Result<Identity> {

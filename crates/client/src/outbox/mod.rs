@@ -89,7 +89,7 @@ impl Outbox {
                 Err(TryLockError::WouldBlock) => locked.outbox.contention.during(|| os::lock(file)),
                 result => result.map_err(Into::into),
             }
-            .at(path)?;
+            .locking(path)?;
             let header = locked.outbox.segment.header();
             // A segment that was repaired has been replaced too, whatever its header says.
             if !header.as_ref().is_ok_and(|header| !header.closed) {
@@ -245,7 +245,7 @@ pub fn repair(dir: &Path) -> Result<u64> {
     for number in numbers(dir)? {
         let path = &segment_path(dir, number);
         let segment = Segment::open(path.clone())?;
-        os::lock(&segment.file).at(path)?;
+        os::lock(&segment.file).locking(path)?;
         match segment.header().and_then(|header| segment.scan(HEADER_BYTES, header)) {
             Err(Error::Damaged { .. }) => {}
             other => {
