@@ -185,7 +185,8 @@ impl Client {
         let now = Now::system();
         let age = self.state().core.card_age(worker, now);
         let is_recent = age.is_some_and(|age| age < self.0.options.card_max_age);
-        if !(is_recent && self.knows(worker, tasks) || *serves_until > Some(called_at)) {
+        let will_do = is_recent || self.state().core.is_absent_now(worker, now);
+        if !(will_do && self.knows(worker, tasks) || *serves_until > Some(called_at)) {
             // An answer is as old as its question, but silence lasts until the wait is over.
             let has_answered = self.refresh_card(worker, tasks).await?;
             *serves_until = Some(if has_answered { now } else { Now::system() }.tick);

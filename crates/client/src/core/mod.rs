@@ -49,6 +49,9 @@ use std::{
     time::Duration,
 };
 
+/// A node says that a worker is absent no more often than this.
+const ABSENT_GAP: Duration = Duration::from_millis(250);
+
 pub struct Core {
     identity: Arc<Identity>,
     observer: Option<Arc<dyn Observer>>,
@@ -231,6 +234,11 @@ impl Core {
         self.peers.get(&worker).is_some_and(|peer| peer.absent)
     }
 
+    /// Whether that was so lately that the relay would not say it again.
+    pub fn is_absent_now(&self, worker: Address, now: Now) -> bool {
+        self.peers.get(&worker).is_some_and(|it| it.absent && now.tick < it.absent_at + ABSENT_GAP)
+    }
+
     /// What the worker last said that its jobs are waiting for, if that is anything but a slot.
     pub fn waiting(&self, worker: Address) -> Option<&str> {
         self.peers.get(&worker)?.waiting.as_deref()
@@ -280,7 +288,7 @@ impl Core {
             LinkEvent::GoAhead => self.active.extend(self.backlog.release()),
             LinkEvent::Absent(worker) => {
                 if let Some(peer) = self.peers.get_mut(worker) {
-                    peer.absent = true;
+                    (peer.absent, peer.absent_at) = (true, now.tick);
                 }
                 self.search_without(*worker, now);
             }

@@ -42,6 +42,8 @@ pub(super) struct Peer {
     /// The wall clock when a card was last saved.
     pub card_saved_ms: Option<u64>,
     pub absent: bool,
+    /// When the relay last said so.
+    pub absent_at: Duration,
     /// Whether the user has asked it something since it last spoke.
     pub is_asked: bool,
     /// What its newest card said that its jobs are waiting for.
@@ -126,6 +128,7 @@ impl Peer {
             card: None,
             card_saved_ms: None,
             absent: false,
+            absent_at: Duration::ZERO,
             is_asked: false,
             waiting: None,
             introduced: false,
