@@ -87,7 +87,7 @@ def worker_lost_with_a_node_down(rig: Rig) -> None:
 def every_disk_in_turn(rig: Rig) -> None:
     """Each disk goes as soon as the worker's status and the host's say that the last loss is made good."""
     worker, owed = rig.set_up(), Owed(rig)
-    owed.add(rig.person(), "old", [*SIZES, 100 * MIB])
+    owed.add(rig.person(), "old", [*SIZES, rig.large_bytes])
     for turn in range(2):
         for relay in random.sample(rig.relays, 3):
             rig.replace_disk(relay)
