@@ -52,3 +52,16 @@ Reasoning found these cases, before the simulator ran:
   reach in that time, and let everybody whom 0.2.0 had revoked read theirs.
 - A revoked user first heard nothing more at all, and so could never learn that a queued job had been cancelled before it
   used its reagent. They are now told of a job that never started, which has no result.
+- It is not less code. The crates' sources gained about 1,500 lines and lost about 1,090. The check with lost members,
+  the roster's consent, backups for every administrator and 0.2.0's backups had no counterpart before.
+- A blob that only a former member has cannot be collected while the worker is off.
+
+## What the simulator shows
+
+It found no fault in the policy by itself in 4,000 seeds. The mutants of `access.toml` were caught within 250 seeds,
+after two changes:
+
+- A former member that serves went unnoticed in 1,295 seeds, since it was always told that it had left. The story now
+  often cuts it off before the move.
+- A mutant that confirms at the commit of the record, and not of the policy after it, survived 2,000 seeds: the two
+  entries share a datagram and a sync. One that waits for no commit took its place.

@@ -80,6 +80,8 @@ impl Story {
     }
 
     fn fetch_without_the_worker(&mut self, owed: &Owed, away: Duration) -> Result<(), Violation> {
+        // The members may have changed since the calm, and a former one serves only its worker.
+        self.wait_for(Self::lacks_copies)?;
         let (worker, members) = (Who::Copy(self.only_copy()), self.mirrors(true));
         self.world[worker].paused_until = self.world.now + away + 2 * PATIENCE;
         self.world.leap(away);

@@ -176,10 +176,12 @@ impl World {
         });
     }
 
-    /// For a calm, in which no statement is held up on its way.
+    /// For a calm, in which no statement is held up on its way. That a job never started is no secret.
     pub fn check_worker_has_kept(&mut self, client: usize, job: JobId) {
         let entry = self.clients[client].book().and_then(|book| book.job(job));
-        if let Some(Verdict::Ended(_)) = entry.and_then(|entry| entry.verdict()) {
+        if let Some(Verdict::Ended(outcome)) = entry.and_then(|entry| entry.verdict())
+            && outcome.started != Some(false)
+        {
             self.checker.fail(Promise::Access, format!("the worker sent the outcome of {job:?}"));
         }
     }
