@@ -118,7 +118,6 @@ impl Router {
         self.connections.count().logins += 1;
         let id = self.attach(login, party.lane, party.attempt, now);
         expiry.into_iter().for_each(|at| self.connections.hint(id, Frame::TokenExpires(at), now));
-        self.pacer.welcome(id, &mut self.connections, now);
         Ok(id)
     }
 
@@ -236,10 +235,14 @@ impl Router {
         }
         self.cluster.detect_failures(last_tick, &mut self.connections, now);
         self.connections.review_pauses(now);
-        let is_congested = self.cluster.is_congested(&self.connections);
-        self.pacer.handle_tick(is_congested, &mut self.connections, now);
+        let queue_bytes = self.cluster.longest_queue_bytes(&self.connections);
+        self.pacer.handle_tick(queue_bytes, &mut self.connections, now);
         let is_any_peer_pacing = self.cluster.is_any_peer_pacing(&self.connections, now);
-        self.pacer.review_rush(is_any_peer_pacing, &mut self.connections, now);
+        if self.pacer.review_rush(is_any_peer_pacing, now) {
+            for id in self.cluster.subscribers() {
+                self.pacer.tell_of_rush(id, &mut self.connections, now);
+            }
+        }
         if self.pacer.is_pacing() && self.cluster.has_peer_with_room(&self.connections, now) {
             self.pacer.redirect_tail(&mut self.connections);
         }
@@ -346,7 +349,12 @@ impl Router {
                 let from = Sender { node: cluster.node(), connection: id };
                 self.forwarder(now).handle_datagram(from, lane, to, data);
             }
-            Frame::ListMirrors => cluster.subscribe(id, admission.policy(), connections, now),
+            Frame::ListMirrors => {
+                cluster.subscribe(id, admission.policy(), connections, now);
+                if pacer.is_rush() {
+                    pacer.tell_of_rush(id, connections, now);
+                }
+            }
             Frame::Publish(keys) if keys.address() == address => {
                 directory.publish(keys, &cluster.control_links(), connections, now);
             }

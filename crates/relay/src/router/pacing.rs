@@ -9,7 +9,7 @@ use super::{
     connections::{Connection, Connections},
 };
 use sealrun_link::frame::Frame;
-use sealrun_protocol::{Now, route::Lane};
+use sealrun_protocol::Now;
 use std::{collections::BTreeMap, time::Duration};
 
 /// In requests.
@@ -20,8 +20,8 @@ const LARGEST_BACKLOG: u32 = 1000;
 const PROMPT: Duration = Duration::from_millis(300);
 /// A backlog that has had no answer by then loses its place. Its worker may be away.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// While a peer link is congested, answers are late because of the backlogs, and more would add to it.
-const PATIENCE_IN_A_QUEUE: Duration = Duration::from_secs(3);
+/// While a peer link has this much waiting, nobody is let go. More would only lengthen that queue.
+const FULL_QUEUE_BYTES: usize = 2 << 20;
 /// A line that is empty for less has not ended.
 const RUSH_OUTLASTS: Duration = Duration::from_millis(500);
 /// How many at the end of a long line are asked to try another node at a time.
@@ -33,6 +33,7 @@ pub struct Pacer {
     places: BTreeMap<ConnectionId, u64>,
     window: Window,
     rush_until: Option<Duration>,
+    is_full: bool,
 }
 
 #[derive(Default)]
@@ -57,30 +58,24 @@ impl Pacer {
         !self.window.waiting.is_empty()
     }
 
-    /// Tells the workers when a rush begins and ends. Their large results would otherwise take a
-    /// fifth of the network, only to wait in this node's memory.
-    pub fn review_rush(
-        &mut self,
-        is_any_peer_pacing: bool,
-        connections: &mut Connections,
-        now: Now,
-    ) {
-        let was_rush = self.rush_until.is_some();
+    /// Returns whether a rush has begun or ended. Workers are told, since their large results would
+    /// otherwise take a fifth of the network, only to wait in this node's memory.
+    pub fn review_rush(&mut self, is_any_peer_pacing: bool, now: Now) -> bool {
+        let was_rush = self.is_rush();
         if self.is_pacing() || is_any_peer_pacing {
             self.rush_until = Some(now.tick + RUSH_OUTLASTS);
         }
         self.rush_until.take_if(|until| *until <= now.tick);
-        if was_rush != self.rush_until.is_some() {
-            for id in connections.parties().map(|(id, _)| id).collect::<Vec<_>>() {
-                tell_of_rush(id, !was_rush, connections, now);
-            }
-        }
+        was_rush != self.is_rush()
     }
 
-    pub fn welcome(&self, id: ConnectionId, connections: &mut Connections, now: Now) {
-        if self.rush_until.is_some() {
-            tell_of_rush(id, true, connections, now);
-        }
+    pub fn is_rush(&self) -> bool {
+        self.rush_until.is_some()
+    }
+
+    /// Twice, in one packet, since a worker that misses the end keeps its results waiting.
+    pub fn tell_of_rush(&self, id: ConnectionId, connections: &mut Connections, now: Now) {
+        (0..2).for_each(|_| connections.hint(id, Frame::Rush(self.is_rush()), now));
     }
 
     /// See [`sealrun_protocol::route::LinkCommand::Backlog`].
@@ -112,8 +107,9 @@ impl Pacer {
         self.window.remove(id, self.places.remove(&id), now);
     }
 
-    pub fn handle_tick(&mut self, is_congested: bool, connections: &mut Connections, now: Now) {
-        self.window.expire(if is_congested { PATIENCE_IN_A_QUEUE } else { PATIENCE }, now);
+    pub fn handle_tick(&mut self, queue_bytes: usize, connections: &mut Connections, now: Now) {
+        self.is_full = queue_bytes >= FULL_QUEUE_BYTES;
+        self.window.expire(now);
         self.release(connections, now);
     }
 
@@ -130,17 +126,11 @@ impl Pacer {
     }
 
     fn release(&mut self, connections: &mut Connections, now: Now) {
-        while let Some(id) = self.window.next(now) {
+        while !self.is_full
+            && let Some(id) = self.window.next(now)
+        {
             connections.wake_with(id, Connection::go_ahead);
         }
-    }
-}
-
-/// Twice, in one packet, since a worker that misses the end keeps its results waiting.
-fn tell_of_rush(id: ConnectionId, is_on: bool, connections: &mut Connections, now: Now) {
-    let party = connections.get(id).and_then(Connection::party);
-    if party.is_some_and(|it| !it.is_own_mirror() && it.login().serve == Some(Lane::Control)) {
-        (0..2).for_each(|_| connections.hint(id, Frame::Rush(is_on), now));
     }
 }
 
@@ -173,8 +163,8 @@ impl Window {
         }
     }
 
-    fn expire(&mut self, patience: Duration, now: Now) {
-        let late = self.under_way.iter().filter(|(_, (_, since))| now.tick >= *since + patience);
+    fn expire(&mut self, now: Now) {
+        let late = self.under_way.iter().filter(|(_, (_, since))| now.tick >= *since + PATIENCE);
         for id in late.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.finish(id, now);
         }

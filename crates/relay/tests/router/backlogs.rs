@@ -47,18 +47,21 @@ fn prompt_answers_widen_the_window_and_late_ones_narrow_it() {
 }
 
 #[test]
-fn places_last_longer_while_a_peer_link_has_a_queue() {
+fn nobody_is_let_go_while_a_peer_link_has_a_long_queue() {
     let mut net = Net::new(2);
     let [worker, _] = [0, 1].map(|node| net.serve(node, node as u8, Lane::Control));
     let clients = line_up(&mut net, 5, 1000);
     assert!(released(&mut net, &clients) == clients[..4]);
     net.budgets.insert(1, 0);
     (0..40).for_each(|_| net.send(worker, Route::control(address(1)), vec![0; 100_000]));
-    for tick in 1..=30 {
+    for _ in 0..15 {
         net.budgets.insert(1, 1);
         net.run(TICK);
-        assert_eq!(released(&mut net, &clients).len(), usize::from(tick == 30));
+        assert_eq!(released(&mut net, &clients).len(), 0);
     }
+    net.budgets.clear();
+    net.run(TICK * 2);
+    assert!(released(&mut net, &clients) == clients[4..]);
 }
 
 #[test]
@@ -161,10 +164,16 @@ fn only_a_busy_node_lets_messages_wait_for_each_other() {
 #[test]
 fn workers_at_every_node_hear_when_a_rush_begins_and_ends() {
     let mut net = Net::new(2);
-    let early = net.serve(1, 0, Lane::Control);
+    let follow = |net: &mut Net, node| {
+        let worker = net.client(node);
+        net.command(worker, Frame::ListMirrors);
+        assert!(matches!(net.take(worker), Some(Message::Party(Frame::Mirrors(_)))));
+        worker
+    };
+    let early = follow(&mut net, 1);
     let clients = line_up(&mut net, 20, 1000);
     net.run(TICK * 3);
-    let late = net.serve(0, 1, Lane::Control);
+    let late = follow(&mut net, 0);
     for is_on in [true, false] {
         for worker in [early, late] {
             assert_eq!(net.events(worker), [LinkEvent::Rush(is_on), LinkEvent::Rush(is_on)]);

@@ -36,8 +36,7 @@ impl Failover {
 
     /// Returns the event for the worker.
     pub fn handle_serving_link(&mut self, event: LinkEvent) -> Option<LinkEvent> {
-        let is_wanted =
-            self.is_active || matches!(event, LinkEvent::Delivery(_) | LinkEvent::Rush(_));
+        let is_wanted = self.is_active || matches!(event, LinkEvent::Delivery(_));
         match event {
             LinkEvent::Up => self.is_serving_link_up = true,
             LinkEvent::Down(_) => (self.is_serving_link_up, self.is_active) = (false, false),

@@ -3,12 +3,14 @@
 //! Nodes beat at every tick, so they notice a freeze for a few frames, where thousands of idle
 //! workers would each have to ping. A busy node says that it is, and is then given more time.
 
-use crate::router::TICK;
+use crate::router::{Counters, TICK};
 use sealrun_protocol::Now;
 use std::time::Duration;
 
 /// Received in one tick. A ping for each would take a tenth of a core.
 const BUSY_DATAGRAMS: u64 = 1000;
+/// A login and its handshakes cost about as much as this many datagrams.
+const LOGIN_DATAGRAMS: u64 = 10;
 /// A node that runs this late twice in a row is short of CPU. One late tick may be a mere stall.
 const BUSY_LAG: Duration = Duration::from_millis(50);
 /// A burst must not slow failover.
@@ -71,9 +73,10 @@ impl Load {
         Duration::from_millis(asked_ms.into()).min(LONGEST_PATIENCE).max(self.patience)
     }
 
-    /// `datagrams` counts all that were ever received. Returns whether the parties must be told:
-    /// one whose answers come on time never pings, and so would never learn of a change.
-    pub fn handle_tick(&mut self, datagrams: u64, last_tick: Duration, now: Now) -> bool {
+    /// Returns whether the parties must be told: one whose answers come on time never pings, and so
+    /// would never learn of a change.
+    pub fn handle_tick(&mut self, counters: &Counters, last_tick: Duration, now: Now) -> bool {
+        let datagrams = counters.received_datagrams + LOGIN_DATAGRAMS * counters.logins;
         let lag = now.tick.saturating_sub(last_tick + TICK);
         let lag = lag.min(std::mem::replace(&mut self.lag, lag));
         let received = datagrams - std::mem::replace(&mut self.datagrams, datagrams);

@@ -341,6 +341,10 @@ impl Cluster {
         connections.hint(id, Frame::Mirrors(self.mirrors(connections, now)), now);
     }
 
+    pub fn subscribers(&self) -> impl Iterator<Item = ConnectionId> {
+        self.subscribers.iter().copied()
+    }
+
     pub fn unsubscribe(&mut self, id: ConnectionId) {
         self.subscribers.remove(&id);
     }
@@ -376,10 +380,10 @@ impl Cluster {
         self.up(connections, now).any(|peer| is_healthy(peer) && !peer.report.is_pacing)
     }
 
-    /// Whether control traffic is queueing for a node that is no straggler.
-    pub fn is_congested(&self, connections: &Connections) -> bool {
-        let mut links = self.control_links().into_iter().filter_map(|id| connections.get(id));
-        links.any(|link| !link.is_straggler() && link.is_congested())
+    /// The most control traffic that waits for a node that is no straggler.
+    pub fn longest_queue_bytes(&self, connections: &Connections) -> usize {
+        let links = self.control_links().into_iter().filter_map(|id| connections.get(id));
+        links.filter(|link| !link.is_straggler()).map(Connection::queued_bytes).max().unwrap_or(0)
     }
 
     pub fn handle_beat(&mut self, url: &str, reaches: u32, report: Report) {
@@ -411,7 +415,7 @@ impl Cluster {
         connections: &mut Connections,
         now: Now,
     ) {
-        if self.load.handle_tick(connections.counters().received_datagrams, last_tick, now) {
+        if self.load.handle_tick(connections.counters(), last_tick, now) {
             connections.pong_parties();
         }
         let mut doubted = Vec::new();

@@ -165,6 +165,10 @@ impl Connection {
         self.queue.bytes() > CONGESTED_BYTES
     }
 
+    pub fn queued_bytes(&self) -> usize {
+        self.queue.bytes()
+    }
+
     /// The size of the message whose turn is next.
     pub fn next_bytes(&self) -> usize {
         self.queue.next_bytes()
