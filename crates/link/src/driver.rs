@@ -23,6 +23,7 @@ use std::{
 const FAREWELL: Duration = Duration::from_secs(1);
 /// For the round trip, from a dial that may have been slow for other reasons.
 const LONGEST_GUESS: Duration = Duration::from_millis(500);
+const PLAIN_EVERY: usize = 8;
 /// Messages in one direction before the other gets a turn.
 const TURN: usize = 64;
 
@@ -42,11 +43,14 @@ pub struct Driver {
     reported: Option<String>,
     /// Cleared by the first connection, so that a refusal is not announced as `Up` again and again.
     early: bool,
+    /// A login has got through by the [shortcut](crate::shortcut).
+    has_shortcut: bool,
     has_warned: bool,
 }
 
 struct Connection {
     url: usize,
+    took_shortcut: bool,
     socket: Socket,
     line: Line,
     parting: Parting,
@@ -93,6 +97,7 @@ impl Driver {
             turns: vec![0; urls.len()],
             reported: None,
             early,
+            has_shortcut: false,
             has_warned: false,
             urls,
         }
@@ -163,7 +168,15 @@ impl Driver {
             let old = self.current.as_ref().map(|current| &current.line);
             let is_failover = old.is_some_and(|old| old.is_open() && old.is_suspect());
             let early = is_failover || (self.early && turn == 0);
-            let open = Connection::open(index, url, turn, early, config, self.credentials.clone());
+            // A firewall on the way may object to the shortcut, so some dials are always plain. And
+            // only a plain one learns, before it logs in, whether its node is better than the last.
+            let is_promising = turn == 0 || (self.has_shortcut && turn % PLAIN_EVERY != 1);
+            let purpose = match is_promising && (early || old.is_none()) {
+                true => Purpose::EarlyLink,
+                false => Purpose::Link,
+            };
+            let credentials = self.credentials.clone();
+            let open = Connection::open(index, url, turn, (early, purpose), config, credentials);
             self.dials.push(open.map(move |dialled| (index, dialled)).boxed());
         }
         self.redial.poll_timeout()
@@ -176,7 +189,8 @@ impl Driver {
     }
 
     fn handle_change(&mut self, token_expiry: Option<u64>) {
-        if self.current.as_ref().is_some_and(|current| current.line.is_open()) {
+        if let Some(current) = self.current.as_ref().filter(|current| current.line.is_open()) {
+            self.has_shortcut |= current.took_shortcut;
             self.failures.fill(None);
             self.reported = None;
         }
@@ -276,13 +290,11 @@ impl Connection {
         index: usize,
         url: RelayUrl,
         turn: usize,
-        early: bool,
+        (early, purpose): (bool, Purpose),
         config: Arc<LinkConfig>,
         credentials: Arc<Credentials>,
     ) -> Result<Self, Failure> {
         let began = Now::system();
-        // Later dials are plain, in case a firewall on the way objects to the shortcut.
-        let purpose = if early && turn == 0 { Purpose::EarlyLink } else { Purpose::Link };
         let (socket, nonce) = dial(&url, &config, turn, purpose).await?;
         let now = Now::system();
         let mut line = Line::new(credentials, Rng::system().u64(), now);
@@ -295,8 +307,14 @@ impl Connection {
         if let Some(nonce) = nonce {
             line.handle_nonce(nonce, now);
         }
-        let mut new =
-            Self { url: index, socket, line, parting: Parting::default(), alarm: Alarm::default() };
+        let mut new = Self {
+            url: index,
+            took_shortcut: nonce.is_some(),
+            socket,
+            line,
+            parting: Parting::default(),
+            alarm: Alarm::default(),
+        };
         let challenged = poll_fn(|cx| {
             new.poll(cx, None)?;
             if new.line.is_challenged() { Poll::Ready(Ok::<_, Failure>(())) } else { Poll::Pending }
