@@ -5,6 +5,7 @@ import json
 import shutil
 from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 
 from ..daemon import until
 from ..disks import copy_folder
@@ -114,8 +115,17 @@ def restored_folders(rig: Rig) -> None:
         worker.wipe()
         copy_folder(backup, worker.folder)
 
+    def sync() -> None:
+        """As `rsync -a` does: each file whose size or time differs is replaced by a new one."""
+        for old in (path for path in backup.rglob("*") if path.is_file()):
+            new = worker.folder / old.relative_to(backup)
+            if not (new.exists() and _stamp(new) == _stamp(old)):
+                new.parent.mkdir(parents=True, exist_ok=True)
+                Path(shutil.copy2(old, rig.folder / "syncing")).replace(new)
+
     restores: dict[str, Callable[[], None]] = {
         "swapped": swap,
+        "synced": sync,
         "overwritten": lambda: copy_folder(backup, worker.folder),
     }
     for how, restore in restores.items():
@@ -132,6 +142,10 @@ def restored_folders(rig: Rig) -> None:
             worker.start()
             run.finish(must_succeed=False)
             rig.await_level()
+
+
+def _stamp(path: Path) -> tuple[int, int]:
+    return path.stat().st_size, int(path.stat().st_mtime)
 
 
 def restored_after_the_exit(rig: Rig) -> None:
