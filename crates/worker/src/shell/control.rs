@@ -111,7 +111,7 @@ async fn outstanding(dir: &Path, token: Hash) -> String {
     let journal = call(dir, token, Command::Status).await.unwrap_or_default()["journal"].take();
     let mirrors = journal["mirrors"].as_array().into_iter().flatten();
     let lagging = mirrors.filter(|it| it["role"] != "former" && it["lag"] != 0);
-    let names = lagging.filter_map(|it| it["node"].as_str().or(it["address"].as_str()));
+    let names = lagging.filter_map(|it| it["seat"].as_str().or(it["address"].as_str()));
     let reason = journal["waiting_for"].as_str().unwrap_or("a majority of its mirrors");
     format!("It waits for {reason}. Mirrors that lack it: {}", Vec::from_iter(names).join(", "))
 }
