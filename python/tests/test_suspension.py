@@ -23,6 +23,6 @@ def test_a_replaced_identitys_job_waits_for_its_release(
     finally:
         cluster.cli("worker", "resume", *folder)
     with sealrun.Client(new) as client:
-        assert (client.status("lab/K").suspended, script.starts) == (True, 0)
+        assert (client.attach("lab/K").suspended, script.starts) == (True, 0)
         assert not client.release("lab/K").suspended
         assert (client.wait("lab/K").state, script.starts) == ("succeeded", 1)
