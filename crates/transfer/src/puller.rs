@@ -134,7 +134,8 @@ impl Puller {
 
     /// Returns whether the piece was missing. If it proves bad, call [`Self::handle_bad`].
     pub fn handle_piece(&mut self, source: u32, stamp: u64, piece: u32, now: Duration) -> bool {
-        let Some(source) = self.sources.get_mut(source as usize) else { return false };
+        let at = source as usize;
+        let Some(source) = self.sources.get_mut(at) else { return false };
         let fresh = self.missing.contains(&piece);
         if !source.window.in_flight().any(|asked| asked == piece) {
             source.window.handle_late();
@@ -148,6 +149,7 @@ impl Puller {
         if now >= source.review_at {
             source.spoiled.clear();
         }
+        self.tell_others(at, stamp, now);
         if fresh {
             self.missing.remove(piece..piece + 1);
             self.unasked.remove(piece..piece + 1);
@@ -170,6 +172,7 @@ impl Puller {
     }
 
     pub fn handle_has(&mut self, source: u32, stamp: u64, has: Pieces, now: Duration) {
+        self.tell_others(source as usize, stamp, now);
         let Some(source) = self.sources.get_mut(source as usize) else { return };
         source.window.handle_answer(stamp, |_| false, now);
         let lacked = source.window.withdraw(stamp, |piece| !has.contains(&piece));
@@ -262,7 +265,14 @@ impl Puller {
                 || !self.unasked.is_empty()
                 || self.sources.iter().any(|other| other.window.is_stalled())
         };
-        !self.is_done() && ((source.window.size() == 0 && is_needed()) || may_have_more())
+        let is_witness = || self.sources.iter().any(|other| other.window.needs_witness());
+        !self.is_done()
+            && ((source.window.size() == 0 && is_needed()) || may_have_more() || is_witness())
+    }
+
+    fn tell_others(&mut self, answered: usize, stamp: u64, now: Duration) {
+        let others = self.sources.iter_mut().enumerate().filter(|(at, _)| *at != answered);
+        others.for_each(|(_, other)| other.window.handle_other(stamp, now));
     }
 
     fn ask_again(&mut self, piece: u32) {

@@ -2,7 +2,8 @@
 //!
 //! Every request carries a stamp, its time of sending, which the answer repeats. A peer answers in
 //! order, so a piece is lost once a later request has been answered. Silence alone never repeats
-//! a piece: it brings a small probe, whose answer settles the matter.
+//! a piece: it brings a small probe, whose answer settles the matter. A silent peer's pieces go to
+//! others only once one of those has shown that the line itself is moving.
 
 use sealrun_link::timing::{RttEstimator, SendWindow, WindowLimits, backoff};
 use sealrun_protocol::limits::PIECE_BYTES;
@@ -41,8 +42,8 @@ pub struct Window<K> {
     size: SendWindow,
     /// Whether the peer is presumed to be there, or has answered since it last fell silent.
     live: bool,
-    /// The least silence after which its pieces count as lost.
-    silence: Duration,
+    /// Another peer has answered a request from after `quiet_since`. This one's answer was due then.
+    overtaken: Option<Duration>,
     shortest_trip: Duration,
     /// Pieces in a row that were slow at the least size.
     slow_pieces: usize,
@@ -70,7 +71,7 @@ impl<K: Copy + PartialEq> Window<K> {
             flights: VecDeque::new(),
             size: SendWindow::new(&LIMITS),
             live: false,
-            silence: SILENCE,
+            overtaken: None,
             slow_pieces: 0,
             shortest_trip: Duration::MAX,
             rtt: RttEstimator::default(),
@@ -81,9 +82,9 @@ impl<K: Copy + PartialEq> Window<K> {
         }
     }
 
-    /// For pieces that no other peer can take. Only an answer or a reset shows them to be lost.
+    /// For a peer that is presumed to be there.
     pub fn patient(now: Duration) -> Self {
-        Self { silence: Duration::MAX, live: true, ..Self::new(now) }
+        Self { live: true, ..Self::new(now) }
     }
 
     /// Lets pieces go without a probe.
@@ -130,7 +131,7 @@ impl<K: Copy + PartialEq> Window<K> {
             if now >= self.quiet_since + IDLE {
                 self.shortest_trip = Duration::MAX;
             }
-            self.quiet_since = now;
+            self.handle_heard(now);
             self.probe_at = self.probe_at.max(now + self.probe_gap());
         }
         self.flights.push_back(Flight { key, stamp: stamp(now), lost_at: None });
@@ -144,7 +145,8 @@ impl<K: Copy + PartialEq> Window<K> {
         // this process was paused, may set the pace for long.
         let steady = self.usual_trip().filter(|_| self.live && !self.is_stalled());
         self.rtt.update(trip.min(SILENCE.max(steady.unwrap_or_default() * MOST_SLOWING)));
-        (self.live, self.quiet_since, self.unanswered_probes) = (true, now, 0);
+        (self.live, self.unanswered_probes) = (true, 0);
+        self.handle_heard(now);
         self.probe_at = now + self.probe_gap();
 
         let before = self.flights.len();
@@ -183,7 +185,23 @@ impl<K: Copy + PartialEq> Window<K> {
 
     /// The peer answered another window on the same line, so its silence here is only a queue.
     pub fn handle_heard(&mut self, at: Duration) {
-        self.quiet_since = self.quiet_since.max(at);
+        if at > self.quiet_since {
+            (self.quiet_since, self.overtaken) = (at, None);
+        }
+    }
+
+    /// Another peer on the same line has answered. If that was slow, the line has stalled, and this
+    /// peer's answers get as long again to follow.
+    pub fn handle_other(&mut self, stamp: u64, now: Duration) {
+        let asked_at = Duration::from_micros(stamp);
+        if (self.quiet_since..=now).contains(&asked_at) {
+            self.overtaken.get_or_insert(now + (now - asked_at));
+        }
+    }
+
+    /// Whether only another peer's answer can tell its silence from the line's.
+    pub fn needs_witness(&self) -> bool {
+        self.live && self.is_stalled() && !self.flights.is_empty() && self.overtaken.is_none()
     }
 
     /// The relay says that the peer is not there. That is believed only of one that never answered.
@@ -213,7 +231,7 @@ impl<K: Copy + PartialEq> Window<K> {
     }
 
     pub fn poll_lost(&mut self, now: Duration) -> Option<K> {
-        if self.live && !self.flights.is_empty() && now >= self.silent_at() {
+        if !self.flights.is_empty() && self.give_up_at().is_some_and(|at| at <= now) {
             self.give_up(now);
         }
         let lost =
@@ -237,7 +255,9 @@ impl<K: Copy + PartialEq> Window<K> {
 
     pub fn poll_timeout(&self, wants_answer: bool) -> Option<Duration> {
         match self.flights.front() {
-            Some(first) => Some(first.lost_at.unwrap_or(self.silent_at()).min(self.probe_at)),
+            Some(first) => {
+                [first.lost_at, self.give_up_at(), Some(self.probe_at)].into_iter().flatten().min()
+            }
             None => wants_answer.then_some(self.probe_at),
         }
     }
@@ -253,12 +273,16 @@ impl<K: Copy + PartialEq> Window<K> {
     }
 
     fn silent_at(&self) -> Duration {
-        self.quiet_since.saturating_add(self.silence.max(self.usual_trip().unwrap_or_default() * 4))
+        self.quiet_since + SILENCE.max(self.usual_trip().unwrap_or_default() * 4)
+    }
+
+    fn give_up_at(&self) -> Option<Duration> {
+        self.overtaken.filter(|_| self.live).map(|at| at.max(self.silent_at()))
     }
 
     fn probe_gap(&self) -> Duration {
         let gap = self.usual_trip().map_or(FIRST_PROBE_GAP, |trip| trip * 2 + LEAST_PROBE_GAP);
-        backoff(gap, self.unanswered_probes, LONGEST_PROBE_GAP)
+        backoff(gap, self.unanswered_probes, LONGEST_PROBE_GAP.max(gap))
     }
 }
 
@@ -322,8 +346,11 @@ mod tests {
     }
 
     #[test]
-    fn a_silent_peer_loses_its_pieces_and_gets_no_more() {
+    fn a_silent_peer_loses_its_pieces_to_one_that_answers_and_gets_no_more() {
         let mut window = three_in_flight();
+        assert_eq!(window.poll_lost(ms(60_000)), None);
+        window.handle_other(stamp(ms(500)), ms(540));
+        assert_eq!(window.poll_lost(ms(1039)), None);
         assert_eq!(std::iter::from_fn(|| window.poll_lost(ms(1040))).count(), 3);
         assert!(window.is_silent(ms(1040)) && window.room() == 0);
     }

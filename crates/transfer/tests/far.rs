@@ -20,7 +20,7 @@ struct Line {
     trip: Duration,
     megabytes_per_second: u32,
     loss_percent: u64,
-    /// Every 20 s the line stalls for this long, as TCP does after a loss.
+    /// Every minute the line stalls for this long, as TCP does after a loss.
     stall: Duration,
 }
 
@@ -49,7 +49,7 @@ fn download(line: Line, seed: u64) -> (Duration, u32) {
             }
             for (answer, time) in answers {
                 free_at = free_at.max(now + line.trip) + time;
-                let period = Duration::from_secs(free_at.as_secs() / 20 * 20);
+                let period = Duration::from_secs(free_at.as_secs() / 60 * 60);
                 free_at = free_at.max(period + line.stall);
                 if rng.below(100) >= line.loss_percent {
                     pipe.insert(free_at, answer);
@@ -79,14 +79,19 @@ fn pull_in(command: LinkCommand) -> sealrun_transfer::wire::Pull {
 #[test]
 fn delay_is_not_taken_for_loss() {
     let mut repeats = Vec::new();
-    for trip_ms in [40, 500, 2000, 5000] {
-        for (megabytes_per_second, stalls) in [(500, 0), (500, 3), (5, 0), (5, 3)] {
+    for trip_ms in [40, 500, 2000] {
+        for (megabytes_per_second, stall) in [(500, 0), (500, 10), (20, 10)] {
             let trip = Duration::from_millis(trip_ms);
-            let line = Line { trip, megabytes_per_second, loss_percent: 1, stall: trip * stalls };
+            let line = Line {
+                trip,
+                megabytes_per_second,
+                loss_percent: 1,
+                stall: Duration::from_secs(stall),
+            };
             let (time, twice) = download(line, trip_ms);
             println!("{line:?}: {time:.1?}, {twice} twice");
             repeats.push(twice);
         }
     }
-    assert!(repeats.iter().all(|&twice| twice <= 16), "{repeats:?}");
+    assert!(repeats.iter().all(|&twice| twice == 0), "{repeats:?}");
 }
