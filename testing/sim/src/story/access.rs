@@ -18,6 +18,16 @@ const GUEST: usize = CLIENTS - 1;
 const A_WHILE: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(30);
 
+/// The members, while the worker is off.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Plot {
+    AllUp,
+    OneDown,
+    TwoWiped,
+    /// The one that was away hears from no other.
+    Alone,
+}
+
 impl Story {
     /// Needs three members, all level.
     pub(super) fn take_away(&mut self) -> Result<(), Violation> {
@@ -34,7 +44,8 @@ impl Story {
 
         let away = self.leave_a_member_out()?;
         let (mut witness, mut holder) = (other, owner.clone());
-        match self.world.dice.below(4) {
+        let deed = self.world.dice.below(4);
+        match deed {
             0 => {
                 self.revoke_a_waiting_guest()?;
                 witness = job;
@@ -60,7 +71,7 @@ impl Story {
             }
         }
 
-        let is_servable = self.turn_the_worker_off(away)?;
+        let plot = self.turn_the_worker_off(away)?;
         self.world.access.served.clear();
         self.world.search_mirrors();
         self.world.search_for(&owner, vec![(Name::Key(key), job)]);
@@ -68,8 +79,14 @@ impl Story {
         guests.iter().for_each(|(job, _)| self.world.pull_from_all(&guest, *job));
         [&owner, &holder].into_iter().for_each(|it| self.world.ask_for_backups(it));
         self.world.run_for(A_WHILE)?;
-        let owed = [Served::Deposit(witness), Served::Backup(holder.address())];
-        match owed.iter().find(|it| is_servable && !self.world.access.served.contains(it)) {
+        // Two members may be all that hold a result, and one that is behind a deletion serves nothing.
+        let has_holder = plot == Plot::AllUp || plot == Plot::OneDown && !matches!(deed, 1 | 2);
+        let has_backup = plot != Plot::Alone && (plot != Plot::TwoWiped || !self.names_mirrors);
+        let owed = [
+            has_holder.then_some(Served::Deposit(witness)),
+            has_backup.then_some(Served::Backup(holder.address())),
+        ];
+        match owed.iter().flatten().find(|it| !self.world.access.served.contains(it)) {
             Some(it) => Err(stall(format!("no mirror serves {it:?} while the worker is off"))),
             None => Ok(()),
         }
@@ -89,11 +106,14 @@ impl Story {
         Ok(jobs.into_iter().zip(keys).filter(|(job, _)| has_result(*job)).collect())
     }
 
-    /// The member is cut off, or the worker moves away from it, or both.
+    /// The member is cut off. The worker may move away from it, before or after that.
     fn leave_a_member_out(&mut self) -> Result<usize, Violation> {
         let members = self.members();
         let away = self.world.dice.pick(&members);
-        if self.world.nodes.len() > members.len() && self.world.dice.percent(50) {
+        if self.world.nodes.len() > members.len() && self.world.dice.percent(70) {
+            if self.world.dice.percent(60) {
+                self.world.nodes[away].deaf_until = self.world.now + HOUR;
+            }
             self.world.report.count("access: the worker leaves a member");
             self.world.set_draining(away, true);
             self.world.run_for(4 * A_WHILE)?;
@@ -146,9 +166,8 @@ impl Story {
         Ok(())
     }
 
-    /// Brings back the mirror that was away, and may take others. Returns whether enough are left
-    /// that a reader must be served.
-    fn turn_the_worker_off(&mut self, away: usize) -> Result<bool, Violation> {
+    /// Brings back the mirror that was away, and may take others.
+    fn turn_the_worker_off(&mut self, away: usize) -> Result<Plot, Violation> {
         let (copy, mut holders) = (Who::Copy(self.only_copy()), self.members());
         holders.retain(|&node| node != away);
         let world = &mut self.world;
@@ -157,19 +176,19 @@ impl Story {
         world[copy].paused_until = never;
         world.run_for(A_WHILE)?;
         world.nodes[away].deaf_until = Duration::ZERO;
-        let plot = world.dice.below(4);
+        let plot = world.dice.pick(&[Plot::AllUp, Plot::OneDown, Plot::TwoWiped, Plot::Alone]);
         match plot {
-            0 => {}
-            1 => world[Who::Node(holder)].paused_until = never,
-            2 => {
+            Plot::AllUp => {}
+            Plot::OneDown => world[Who::Node(holder)].paused_until = never,
+            Plot::TwoWiped => {
                 world.report.count("access: the last member is left");
                 let others = holders.iter().chain([&away]).filter(|&&node| node != holder);
                 others.for_each(|&node| world.swap_mirror_disk(node, &FakeDisk::new()));
             }
-            _ => holders.iter().for_each(|&node| world.nodes[node].deaf_until = never),
+            Plot::Alone => holders.iter().for_each(|&node| world.nodes[node].deaf_until = never),
         }
         world.run_for(3 * A_WHILE)?;
-        Ok(plot < 2 || plot == 2 && !self.names_mirrors)
+        Ok(plot)
     }
 
     fn members(&self) -> Vec<usize> {
