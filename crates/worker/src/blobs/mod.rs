@@ -55,6 +55,8 @@ pub enum BlobEvent {
     Mirrored(Vec<Address>),
     /// A mirror has these, and the manager does not. They may be another copy's of this worker.
     Strays(Vec<BlobId>),
+    /// How many blobs these members are not known to hold in a quorum. It is sent when that changes.
+    Short(Vec<Address>, usize),
     /// Whether a new result is waiting for room on the mirrors. It is sent when that changes.
     Full(bool),
 }

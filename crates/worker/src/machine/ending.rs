@@ -85,6 +85,10 @@ impl<D: Disk> Worker<D> {
                 Ok(())
             }
             BlobEvent::Strays(strays) => self.drop_strays(strays),
+            BlobEvent::Short(members, count) => {
+                self.space.short_of_copies = Some((members.clone(), *count));
+                Ok(())
+            }
             BlobEvent::Full(full) => {
                 self.space.set_mirrors_full(*full);
                 Ok(())

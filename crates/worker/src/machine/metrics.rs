@@ -70,6 +70,11 @@ impl<D: Disk> Worker<D> {
             ),
             ("slots", "Jobs that may run at once", status.slots),
             ("kept_results", "Uncollected results past their retention", status.kept),
+            (
+                "short_of_copies",
+                "Large results and inputs that lack a copy",
+                status.short_of_copies,
+            ),
             ("keys", "Spent idempotency keys", status.keys),
             ("keys_limit", "The most keys that it will hold", status.max_keys),
         ] {

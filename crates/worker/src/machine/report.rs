@@ -52,6 +52,8 @@ pub struct Status {
     pub disk_free_bytes: u64,
     pub waiting_for: Option<String>,
     pub mirrors_full: bool,
+    /// Large results and inputs that have yet to be copied to a mirror.
+    pub short_of_copies: usize,
     pub clock_offset_ms: u64,
     pub floor_ms: u64,
     pub longest_commit_ms: u64,
@@ -102,6 +104,7 @@ impl<D: Disk> Worker<D> {
             disk_free_bytes: self.journal.capacity().map_or(0, |disk| disk.free),
             waiting_for: self.waiting(),
             mirrors_full: self.space.are_mirrors_full(),
+            short_of_copies: self.short_of_copies(),
             clock_offset_ms: self.state.clock.reading(0).offset_ms,
             floor_ms: self.state.floor_ms,
             longest_commit_ms: self.commits.times().longest.as_millis() as u64,

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::blobs::Call;
 use sealrun_protocol::{
-    BlobId, JobId,
+    BlobId, JobId, PublicKeys,
     job::Blob,
     message::{Wait, WorkerMessage},
 };
@@ -40,6 +40,16 @@ impl<D: Disk> Worker<D> {
         self.uploads.has_rival(job, blob.id, self.state.clock.time_ms())
             || self.state.blobs.values().any(|&id| id == blob.id)
             || self.scheduler.jobs().any(|(_, active)| active.holds(blob.id))
+    }
+
+    /// Blobs that are not known to have all their copies. After a start or a change of members,
+    /// that is every result until the mirrors have reported.
+    pub(super) fn short_of_copies(&self) -> usize {
+        let members = self.journal.mirrors().map(PublicKeys::address);
+        match &self.space.short_of_copies {
+            Some((counted, count)) if members.eq(counted.iter().copied()) => *count,
+            _ => self.state.blobs.len(),
+        }
     }
 
     /// A mirror has listed these. They may belong to a copy that has taken over from this one,

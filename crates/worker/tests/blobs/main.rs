@@ -11,7 +11,7 @@ use sealrun_archive::{self as archive, Error, Inline};
 use sealrun_mirror::blobs::Gate;
 use sealrun_protocol::job::{Blob, Part, Payload};
 use sealrun_worker::blobs::{
-    BlobEvent::{Full, Kept, Lost, Mirrored, Unpacked},
+    BlobEvent::{Full, Kept, Lost, Mirrored, Short, Unpacked},
     Call, Unpack,
 };
 use std::{fs, os::unix::fs::symlink};
@@ -187,6 +187,25 @@ async fn a_frozen_mirror_is_passed_over_and_a_lost_copy_is_made_again() {
     assert_eq!(world.holders(&blob), [1, 2]);
     world.restart_mirror(1, true);
     until(|| world.holders(&blob).len() == 2).await;
+}
+
+async fn next_count(world: &mut World) -> usize {
+    loop {
+        if let Short(_, count) = within(world.events.recv()).await.unwrap() {
+            return count;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_blob_is_short_of_copies_until_a_lost_one_has_been_made_again() {
+    let mut world = World::new();
+    let blob = world.mirrored(MIB).await;
+    world.store.call(Call::Sweep([blob.id].into()));
+    assert_eq!(next_count(&mut world).await, 0);
+    world.restart_mirror(world.holders(&blob)[0], true);
+    assert_eq!([next_count(&mut world).await, next_count(&mut world).await], [1, 0]);
+    assert_eq!(world.holders(&blob).len(), 2);
 }
 
 #[tokio::test]

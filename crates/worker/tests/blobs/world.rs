@@ -177,7 +177,7 @@ impl World {
     pub async fn event(&mut self) -> BlobEvent {
         loop {
             match within(self.events.recv()).await.unwrap() {
-                BlobEvent::Received(..) => {}
+                BlobEvent::Received(..) | BlobEvent::Short(..) => {}
                 BlobEvent::Holders(_, holders) => self.named = holders,
                 event => return event,
             }

@@ -72,6 +72,8 @@ pub struct Manager {
     /// New results for which the mirrors have no room.
     refused: BTreeSet<BlobId>,
     said_full: bool,
+    /// `None` until the present members have been counted.
+    said_short: Option<usize>,
     outputs: VecDeque<Output>,
     rng: Rng,
     now: Duration,
@@ -130,6 +132,7 @@ impl Manager {
             unsettled: None,
             refused: BTreeSet::new(),
             said_full: false,
+            said_short: None,
             outputs: VecDeque::new(),
             rng,
             now,
@@ -171,6 +174,7 @@ impl Manager {
         self.now = now;
         self.replicator.end_holds(now);
         self.keep_up();
+        self.replicator.place_blobs(now);
         self.announce();
         self.start_repairs();
         if self.was_up {
@@ -239,7 +243,7 @@ impl Manager {
     fn set_mirrors(&mut self, members: Vec<PublicKeys>, former: Vec<PublicKeys>) {
         let addresses =
             |keys: &[PublicKeys]| keys.iter().map(PublicKeys::address).collect::<Vec<_>>();
-        self.members = addresses(&members);
+        (self.members, self.said_short) = (addresses(&members), None);
         self.replicator.set_mirrors(&self.members, &addresses(&former), self.now);
         let in_use: Vec<_> = self.replicator.mirrors().collect();
         self.sessions.set_mirrors([members, former].concat(), &in_use);

@@ -174,6 +174,10 @@ impl Manager {
         if self.unsettled.take_if(|unsettled| unsettled.is_empty()).is_some() {
             self.emit(BlobEvent::Mirrored(self.members.clone()));
         }
+        let short = self.replicator.short_count();
+        if self.swept && self.said_short.replace(short) != Some(short) {
+            self.emit(BlobEvent::Short(self.members.clone(), short));
+        }
         if self.said_full == self.refused.is_empty() {
             self.said_full ^= true;
             if self.said_full {

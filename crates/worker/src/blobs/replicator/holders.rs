@@ -33,12 +33,17 @@ impl Replicator {
         whole.map(|mirror| mirror.address).collect()
     }
 
+    /// How many blobs lacked a holder at the last [`Self::place_blobs`].
+    pub fn short_count(&self) -> usize {
+        self.short.len()
+    }
+
     pub(super) fn reconsider(&mut self) {
         self.to_place.extend(&self.short);
     }
 
     /// Acts on all that has changed since the last call.
-    pub(super) fn place_blobs(&mut self, now: Duration) {
+    pub fn place_blobs(&mut self, now: Duration) {
         let mut has_changed = false;
         for mirror in &mut self.mirrors {
             let is_up = self.map.mirrors.get(&mirror.address).is_none_or(|&(_, is_up)| is_up);

@@ -13,7 +13,7 @@ pub use uploads::{Spare, Upload, Uploads, behind_inputs};
 
 use super::entry_for;
 use estimate::{Recent, Share};
-use sealrun_protocol::JobId;
+use sealrun_protocol::{Address, JobId};
 use sealrun_runner::Tasks;
 use std::collections::{BTreeMap, HashMap};
 
@@ -33,6 +33,8 @@ pub struct Space {
     shortages: BTreeMap<String, String>,
     /// A result is waiting for room on the mirrors.
     mirrors_full: bool,
+    /// The members of which the blob store last spoke, and how many blobs lacked a copy on them.
+    pub short_of_copies: Option<(Vec<Address>, usize)>,
 }
 
 impl Space {
