@@ -126,4 +126,5 @@ is a shim.
 | [Ablations](ablations.md) | The flood without starts committed ahead, batched signatures or taking turns. |
 | [The flood's roofline](flood-roofline.md) | What separate machines allow for the realistic flood, and where its time went. |
 | [What binds the flood](what-binds-the-flood.md) | Where the rest of its time goes, and what was tried against that. |
+| [Datagrams between a client and a worker](client-datagrams.md) | What each job costs there, the client's share of the storm after a node dies, and each of its throttles. |
 | [The flood on NATS](flood-on-nats.md) | The fairest form of the same flood on NATS JetStream. |
