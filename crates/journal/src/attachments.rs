@@ -48,6 +48,14 @@ impl Unsent {
         self.0.extend(recipients.into_iter().map(|recipient| (seq, recipient)));
     }
 
+    /// The node of the first.
+    pub fn first_node(&self) -> Option<u64> {
+        let (_, Recipient { route: Route::Back { node, .. }, .. }) = self.0.front()? else {
+            return None;
+        };
+        Some(*node)
+    }
+
     /// The last entry that can share a datagram with all the unsent ones before it.
     pub fn last_that_fits(&self) -> u64 {
         self.0.get(Attachments::MAX_RECIPIENTS).map_or(u64::MAX, |&(seq, _)| seq - 1)

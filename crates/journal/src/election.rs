@@ -1,5 +1,6 @@
 //! Winning a term, and with it the certainty that the log held has every committed entry.
 
+mod detour;
 mod fetch;
 mod founding;
 mod rival;

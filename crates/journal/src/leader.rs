@@ -5,13 +5,14 @@ mod losses;
 mod membership;
 mod placement;
 mod restored;
+mod witness;
 
 use crate::{
     Result,
     election::{RIVAL_PATIENCE, ask_for_proof},
     log::Log,
     manifest::{Manifest, Member, contains},
-    mirrors::{Mirrors, Reply, has_majority, is_believable, knows},
+    mirrors::{Mirrors, REPLICATION_FACTOR, Reply, has_majority, is_believable, knows},
 };
 use feed::Feed;
 use losses::Loss;
@@ -193,13 +194,19 @@ impl Leader {
         } else {
             quorum::size(manifest.members.len())
         };
-        self.feed.pump(
-            &followers,
-            (self.ballot, first_seq, committed),
-            quorum,
-            log,
-            &mut mirrors.peers,
-        )?;
+        let is_sound =
+            |m: &&Member| mirrors.peers.state(m.address).is_some_and(|s| s.restored.is_none());
+        let is_steady = manifest.change.is_none()
+            && manifest.members.len() == REPLICATION_FACTOR
+            && manifest.members.iter().all(|m| followers.contains(&m) && is_sound(&m));
+        if !is_steady || committed == 0 {
+            self.feed.whole_through = log.last().seq;
+        }
+        self.feed.pump(&followers, (self.ballot, first_seq, committed), quorum, log, mirrors)?;
+        // A smaller set has no copy to spare.
+        if manifest.members.len() < REPLICATION_FACTOR {
+            self.feed.complete(&followers, (self.ballot, first_seq), log, &mut mirrors.peers)?;
+        }
         if self.head.is_none_or(|(head, _)| head.seq != first_seq) {
             self.head = Some((log.position(first_seq)?, log.manifest_seq()));
         }

@@ -15,7 +15,7 @@ use chain::{Chain, file_name};
 use frame::{Frame, Kind, Sealer};
 use marks::Marks;
 use scan::Scan;
-use sealrun_parcel::{Cells, Eraser, Extent, Parcel, Part};
+use sealrun_parcel::{Cells, Eraser, Extent, Parcel, Part, Wanted};
 use sealrun_protocol::{
     Address, Identity, Rng, codec,
     mailbox::Slip,
@@ -59,6 +59,8 @@ pub(crate) struct Log<D> {
     /// The last entry whose commit frees room, and the last that erases results.
     last_freeing: u64,
     last_release: u64,
+    /// The last entry whose results are worth withholding from a witness.
+    pub last_bulky: u64,
 }
 
 impl<D: Disk> Log<D> {
@@ -103,6 +105,7 @@ impl<D: Disk> Log<D> {
             term_start: u64::MAX,
             last_freeing: 0,
             last_release: 0,
+            last_bulky: 0,
         };
         if matches!(repair, Some(Repair::Damage { .. })) {
             // The evidence is about to be removed.
@@ -124,6 +127,11 @@ impl<D: Disk> Log<D> {
     /// The oldest entry on disk.
     pub fn first_seq(&self) -> u64 {
         self.chain.first_seq()
+    }
+
+    /// From this entry on, it has every result.
+    pub fn whole_from(&self) -> u64 {
+        self.first_seq().max(self.chain.last_lacking + 1)
     }
 
     pub fn last(&self) -> Position {
@@ -261,26 +269,32 @@ impl<D: Disk> Log<D> {
         self.chain.drop_before(&mut self.disk, seq)
     }
 
-    /// One parcel and as many more as fit in about `max_bytes`, and where they end. They are for
-    /// mirrors that have the entries from `held_from` on.
+    /// One parcel and as many more as fit in about `max_bytes`, and where they end.
     pub fn data(
         &mut self,
         seqs: RangeInclusive<u64>,
-        held_from: u64,
+        wanted: Wanted,
         max_bytes: usize,
     ) -> Result<(Vec<u8>, u64)> {
-        let (mut data, buffer, mut last) = (Vec::new(), &mut Vec::new(), *seqs.start());
-        let frames = self.chain.read(&mut self.disk, last, max_bytes, buffer)?;
-        for placed in frames.into_iter().take_while(|it| seqs.contains(&it.frame.entry.seq)) {
-            let before = data.len();
-            self.send(placed, held_from, &mut data)?;
-            if before > 0 && data.len() > max_bytes {
-                data.truncate(before);
-                break;
+        let (mut data, buffer, (mut next, through)) =
+            (Vec::new(), &mut Vec::new(), seqs.into_inner());
+        loop {
+            for placed in self.chain.read(&mut self.disk, next, max_bytes, buffer)? {
+                let before = data.len();
+                self.send(placed, wanted, &mut data)?;
+                if before > 0 && data.len() > max_bytes {
+                    data.truncate(before);
+                    return Ok((data, next - 1));
+                } else if next == through {
+                    return Ok((data, next));
+                }
+                next += 1;
             }
-            last = placed.frame.entry.seq;
+            // Without its results, far more fits than was read.
+            if !wanted.is_witness || next > self.last().seq {
+                return Ok((data, next - 1));
+            }
         }
-        Ok((data, last))
     }
 
     pub fn position(&mut self, seq: u64) -> Result<Position> {

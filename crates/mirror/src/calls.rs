@@ -103,6 +103,7 @@ impl<D: Disk> Call<'_, D> {
             retired_in: worker.retired_in,
             retired_at: worker.retired_in.and(worker.retired_at),
             restored: self.restored(),
+            lacks_from: worker.lacks_from(),
             wall_ms: None,
         }
     }
@@ -159,6 +160,9 @@ impl<D: Disk> Call<'_, D> {
         let fits = Some(bytes.saturating_sub(freed)) <= self.room;
         if !(fits || frees && self.store.overdraw(&self.caller, bytes)?) {
             return Ok(Answer::Full);
+        }
+        if known > 0 && self.room > Some(0) {
+            self.store.complete(self.caller, &parcels[..known])?;
         }
         if placement == Placement::First {
             self.change(Change::Call(self.number))?;

@@ -5,6 +5,7 @@
 //! row   length of the cell u32, whose top bit adds: earlier entry u64 | file u64 | offset u32
 //! cell  tombstone [16] | its checksum [4] | checksum of the bytes [4] | bytes
 //! ```
+//! A result that was withheld has the length 0.
 //! The first 20 bytes of a cell are zeros until it is erased, and from then on the rest is ignored.
 //! Both checksums are CRC-32s that begin with the result's digest, so another result's cell fails.
 
@@ -47,6 +48,19 @@ pub struct Row<'a> {
     cell: &'a [u8],
 }
 
+/// Which results the receiver of an entry needs.
+#[derive(Clone, Copy)]
+pub struct Wanted {
+    /// It has those of the entries from this one on.
+    pub held_from: u64,
+    /// It goes without those that are new in the entry.
+    pub is_witness: bool,
+}
+
+impl Wanted {
+    pub const ALL: Self = Self { held_from: u64::MAX, is_witness: false };
+}
+
 impl<'a> Cells<'a> {
     /// Lays a parcel's results out in `buffer`. `kept` has the cell of each [`Part::Kept`], in order.
     pub fn lay_out(parcel: &Parcel<'a>, kept: &[Extent], buffer: &'a mut Vec<u8>) -> Self {
@@ -57,6 +71,7 @@ impl<'a> Cells<'a> {
             match part {
                 Part::Bytes(it) => buffer.extend(((HEADER_BYTES + it.len()) as u32).to_be_bytes()),
                 Part::Released(_) => buffer.extend((HEADER_BYTES as u32).to_be_bytes()),
+                Part::Withheld => buffer.extend([0; 4]),
                 Part::Kept(from) => {
                     let at = kept.next().expect("one for each");
                     buffer.extend((at.len | ELSEWHERE).to_be_bytes());
@@ -77,7 +92,7 @@ impl<'a> Cells<'a> {
                     buffer.extend(grave(digest, tombstone));
                     buffer.extend([0; 4]);
                 }
-                Part::Kept(_) => {}
+                Part::Kept(_) | Part::Withheld => {}
             }
         }
         let (table, cells) = buffer.split_at(table_len);
@@ -122,9 +137,21 @@ impl<'a> Cells<'a> {
 }
 
 impl<'a> Row<'a> {
+    pub fn is_withheld(&self) -> bool {
+        self.at.len == 0
+    }
+
+    /// The cell that it shares with an earlier entry, if there is one.
+    pub fn shared(&self) -> Option<Extent> {
+        self.from.filter(|_| !self.is_withheld()).map(|_| self.at)
+    }
+
     /// Its bytes or its tombstone, or `None` if it is damaged. `shared` is what lies at [`Self::at`],
-    /// and is needed only if [`Self::from`] is set.
+    /// and is needed only if it is [`Self::shared`].
     pub fn open(&self, shared: &'a [u8]) -> Option<Part<'a>> {
+        if self.is_withheld() {
+            return Some(Part::Withheld);
+        }
         let cell = if self.from.is_some() { shared } else { self.cell };
         let (tombstone, rest) = cell.split_first_chunk()?;
         let (sums, bytes) = rest.split_first_chunk::<8>()?;
@@ -135,21 +162,22 @@ impl<'a> Row<'a> {
             .then_some(Part::Bytes(bytes))
     }
 
-    /// Adds a stored entry to a datagram, for somebody who has the entries from `held_from` on.
-    /// `read` fetches a shared cell. False means that one of the cells is damaged.
+    /// Adds a stored entry to a datagram, with the results that `wanted` names. `read` fetches a
+    /// shared cell. False means that one of the cells is damaged.
     pub fn send_all<E>(
         (entry, rows): (Entry, &[Self]),
-        held_from: u64,
+        Wanted { held_from, is_witness }: Wanted,
         mut read: impl FnMut(Extent) -> Result<Vec<u8>, E>,
         out: &mut Vec<u8>,
     ) -> Result<bool, E> {
         let fetch = |row: &Self| match row.from {
-            Some(from) if from < held_from => read(row.at),
+            Some(from) if from < held_from && !row.is_withheld() => read(row.at),
             _ => Ok(Vec::new()),
         };
         let shared: Vec<_> = rows.iter().map(fetch).collect::<Result<_, E>>()?;
         let parts = rows.iter().zip(&shared).map(|(row, shared)| match row.from {
             Some(from) if from >= held_from => Some(Part::Kept(from)),
+            None if is_witness => Some(Part::Withheld),
             _ => row.open(shared),
         });
         let parts = parts.collect::<Option<_>>();

@@ -22,6 +22,9 @@ impl Eraser {
         row: &Row,
         tombstone: &Tombstone,
     ) -> io::Result<()> {
+        if row.is_withheld() {
+            return Ok(());
+        }
         disk.write_at(file, row.at.offset.into(), &grave(&row.digest, tombstone))?;
         self.marked.push_back((None, file.into(), row.at.body()));
         Ok(())

@@ -8,6 +8,6 @@ mod cells;
 mod holes;
 mod wire;
 
-pub use cells::{Cells, Extent, Row};
+pub use cells::{Cells, Extent, Row, Wanted};
 pub use holes::{Eraser, gaps};
 pub use wire::{Parcel, Part};

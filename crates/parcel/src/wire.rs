@@ -10,6 +10,7 @@ use std::ops::Range;
 
 const RELEASED: u32 = 0;
 const KEPT: u32 = u32::MAX;
+const WITHHELD: u32 = u32::MAX - 1;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Parcel<'a> {
@@ -26,6 +27,8 @@ pub enum Part<'a> {
     Released(Tombstone),
     /// The receiver has it already, with this earlier entry.
     Kept(u64),
+    /// Two other mirrors have it.
+    Withheld,
 }
 
 impl<'a> Parcel<'a> {
@@ -44,6 +47,7 @@ impl<'a> Parcel<'a> {
             Some(match u32::from_be_bytes(form) {
                 RELEASED => Part::Released(take(size_of::<Tombstone>())?.try_into().ok()?),
                 KEPT => Part::Kept(u64::from_be_bytes(take(8)?.try_into().ok()?)),
+                WITHHELD => Part::Withheld,
                 len => Part::Bytes(take(len as usize)?),
             })
         });
@@ -57,12 +61,14 @@ impl<'a> Parcel<'a> {
             Part::Bytes(bytes) => (bytes.len() as u32).to_be_bytes(),
             Part::Released(_) => RELEASED.to_be_bytes(),
             Part::Kept(_) => KEPT.to_be_bytes(),
+            Part::Withheld => WITHHELD.to_be_bytes(),
         }));
         for part in &self.parts {
             match part {
                 Part::Bytes(bytes) => out.extend_from_slice(bytes),
                 Part::Released(tombstone) => out.extend_from_slice(tombstone),
                 Part::Kept(from) => out.extend_from_slice(&from.to_be_bytes()),
+                Part::Withheld => {}
             }
         }
     }
@@ -81,6 +87,7 @@ impl<'a> Parcel<'a> {
             Part::Bytes(bytes) => bytes.len(),
             Part::Released(tombstone) => tombstone.len(),
             Part::Kept(_) => 8,
+            Part::Withheld => 0,
         };
         let before: usize = self.parts.iter().take(index).map(len).sum();
         self.entry.bytes.len() + 4 * self.parts.len() + before

@@ -51,6 +51,7 @@ pub enum ToMirror {
     /// Entries that the mirror has already are skipped, and one that conflicts replaces its whole
     /// suffix. If it lacks the entry before the first, it answers [`Answer::Gap`], unless `restart`
     /// says that the worker has nothing older: then it drops its log and begins with these.
+    /// An entry that it has without its results gains those that come with it.
     /// A log that ends in the ballot's own term is never contradicted: that too gets a gap.
     #[n(2)]
     Append {
@@ -122,6 +123,9 @@ pub struct MirrorState {
     /// How many more bytes of results and inputs it can take from the worker, if there is a limit.
     #[n(8)]
     pub blob_room: Option<u64>,
+    /// The first entry whose results it may lack, because they were withheld.
+    #[n(13)]
+    pub lacks_from: Option<u64>,
     /// The mirror's clock, in the answer to a probe. A worker sees from it that it has been paused.
     #[n(9)]
     pub wall_ms: Option<u64>,

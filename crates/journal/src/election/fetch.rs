@@ -1,5 +1,6 @@
 //! Copies a better log from whichever mirror claims one. Entries prove themselves.
 
+use super::detour::Detour;
 use crate::{
     Result,
     log::{Adopted, Log},
@@ -30,6 +31,17 @@ struct Source {
     /// The next entry of a log that does not continue ours.
     staging: Option<u64>,
     asked_at: Duration,
+    detour: Option<Detour>,
+}
+
+impl Source {
+    fn asked(&self) -> &Member {
+        self.detour.as_ref().and_then(|detour| detour.holder.as_ref()).unwrap_or(&self.mirror)
+    }
+
+    fn next<D: Disk>(&self, log: &Log<D>) -> u64 {
+        self.staging.unwrap_or(log.last().seq + 1)
+    }
 }
 
 impl Fetch {
@@ -62,10 +74,10 @@ impl Fetch {
             log.drop_staged()?;
             self.source = self.choose(log, mirrors);
         }
-        if let Some(source) = &self.source {
-            let from = source.staging.unwrap_or(log.last().seq + 1);
-            let held_from = source.staging.is_none().then(|| log.first_seq());
-            mirrors.peers.request(&source.mirror, ToMirror::Read(from, held_from));
+        if let Some(source) = &mut self.source {
+            source.detour.iter_mut().for_each(|detour| detour.choose_holder(log, mirrors));
+            let held_from = source.staging.is_none().then(|| log.whole_from());
+            mirrors.peers.request(source.asked(), ToMirror::Read(source.next(log), held_from));
         }
         Ok(())
     }
@@ -77,21 +89,40 @@ impl Fetch {
         mirrors: &Mirrors,
     ) -> Result<()> {
         let Some(source) = &mut self.source else { return Ok(()) };
-        if reply.from != source.mirror.address || !reply.to_request {
+        if reply.from != source.asked().address || !reply.to_request {
             return Ok(());
         }
         source.asked_at = mirrors.peers.clock.now();
         let staging = source.staging.is_some();
-        let adopted = if staging { log.stage(&reply.data)? } else { log.extend(&reply.data)? };
+        let is_holder = reply.from != source.mirror.address;
+        let (data, lost_through) = match &source.detour {
+            Some(detour) if is_holder => (detour.agreed(&reply.data), 0),
+            Some(detour) => (&reply.data[..], detour.lost_through(log, mirrors)),
+            None => (&reply.data[..], 0),
+        };
+        let before = source.next(log);
+        let adopted = match staging {
+            true => log.stage(data, lost_through)?,
+            false => log.extend(data, lost_through)?,
+        };
         let staged = if let Adopted::Staged(next) = adopted { next } else { 0 };
         if adopted == Adopted::Improved || staged > self.furthest_staged {
             self.gained_at = source.asked_at;
             self.furthest_staged = self.furthest_staged.max(staged);
         }
+        let next = if staging { staged.max(before) } else { source.next(log) };
+        source.detour.take_if(|detour| match is_holder {
+            true => !detour.note_answer(&reply.data, &reply.body.state, next),
+            false => adopted != Adopted::Withheld,
+        });
         match adopted {
             Adopted::Improved if staging => self.source = None,
             Adopted::Improved => {}
             Adopted::Staged(next) => source.staging = Some(next),
+            _ if is_holder => {}
+            Adopted::Withheld => {
+                _ = source.detour.get_or_insert_with(|| Detour::new(reply.from, data))
+            }
             Adopted::Diverged if !staging => source.staging = Some(reply.body.state.first_seq),
             Adopted::Diverged | Adopted::Rejected => self.give_up(mirrors),
         }
@@ -100,7 +131,7 @@ impl Fetch {
 
     /// Whether the answer to this mirror's request is awaited here.
     pub fn is_reading(&self, address: Address) -> bool {
-        self.source.as_ref().is_some_and(|source| source.mirror.address == address)
+        self.source.as_ref().is_some_and(|source| source.asked().address == address)
     }
 
     fn give_up(&mut self, mirrors: &Mirrors) {
@@ -123,7 +154,12 @@ impl Fetch {
         let next = log.last().seq + 1;
         let may_continue = next > 1 && (state.first_seq..=state.last.seq).contains(&next);
         let staging = (!may_continue).then_some(state.first_seq);
-        Some(Source { mirror: mirror.clone(), staging, asked_at: mirrors.peers.clock.now() })
+        Some(Source {
+            mirror: mirror.clone(),
+            staging,
+            asked_at: mirrors.peers.clock.now(),
+            detour: None,
+        })
     }
 }
 

@@ -1,12 +1,14 @@
 //! Sends entries to mirrors. Those that are level with each other share one datagram.
 
+use super::witness;
 use crate::{
     Result,
     log::Log,
     manifest::Member,
-    mirrors::{Peers, Reply},
+    mirrors::{Mirrors, Peers, Reply},
 };
 use sealrun_link::timing::backoff;
+use sealrun_parcel::Wanted;
 use sealrun_protocol::{
     Address,
     mirror::{Answer, Ballot, ToMirror},
@@ -14,6 +16,7 @@ use sealrun_protocol::{
 use sealrun_storage::Disk;
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
     time::Duration,
 };
 
@@ -36,14 +39,17 @@ const FREE_SETBACKS: u32 = 3;
 const FIRST_REST: Duration = Duration::from_millis(10);
 const ROLLBACK_REST: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(2);
-/// A mirror that confirms an entry this long after its commit is a straggler. What it is sent would
-/// only lengthen its queue, be dropped, and be sent again.
-const STRAGGLING: Duration = Duration::from_secs(2);
-/// For this long, a straggler is sent nothing unless a commit needs it.
-const LEFT_OUT: Duration = Duration::from_secs(20);
+/// A witness is sent what it lacks this long after the commit, so that many entries share a datagram.
+const WITNESS_LAG: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct Feed(BTreeMap<Address, Follower>);
+pub(super) struct Feed {
+    followers: BTreeMap<Address, Follower>,
+    witness: Option<Address>,
+    /// Entries up to this one keep their results. Only later ones were committed by two of the
+    /// present three members, which are not known to have lost anything since.
+    pub whole_through: u64,
+}
 
 /// Holds no entries: whatever must be sent again is read from the log.
 #[derive(Default)]
@@ -57,7 +63,10 @@ struct Follower {
     highest_sent: u64,
     setbacks: u32,
     rest_until: Duration,
-    left_out_until: Duration,
+    /// Since when it has lacked committed entries that it was never sent.
+    owed_since: Option<Duration>,
+    /// The last entry that [`Feed::complete`] began with, and when to try that again.
+    completing: (u64, Duration),
 }
 
 struct Flight {
@@ -66,14 +75,13 @@ struct Flight {
     last: u64,
     bytes: usize,
     sent_at: Duration,
-    /// When the others had committed all of it.
-    committed_at: Option<Duration>,
 }
 
 impl Feed {
     /// `lacks` is an entry that the mirror is known not to have, however long its log is.
     pub fn handle_reply(&mut self, reply: &Reply, (matched, lacks): (u64, u64), peers: &Peers) {
-        let (Some(follower), Some(state)) = (self.0.get_mut(&reply.from), peers.state(reply.from))
+        let (Some(follower), Some(state)) =
+            (self.followers.get_mut(&reply.from), peers.state(reply.from))
         else {
             return;
         };
@@ -83,9 +91,6 @@ impl Feed {
         };
         let now = peers.clock.now();
         while let Some(flight) = follower.flights.pop_front_if(|flight| flight.last <= held) {
-            if flight.committed_at.is_some_and(|at| now >= at + STRAGGLING) {
-                follower.left_out_until = now + LEFT_OUT;
-            }
             follower.bytes -= flight.bytes;
             (follower.acknowledged, follower.setbacks) = (flight.last, 0);
         }
@@ -115,7 +120,7 @@ impl Feed {
         }
         // It was one datagram, so those that have yet to confirm it have most likely lost it too.
         if let Some(call) = lost {
-            self.0.values_mut().for_each(|follower| follower.take_back(call));
+            self.followers.values_mut().for_each(|follower| follower.take_back(call));
         }
     }
 
@@ -127,17 +132,18 @@ impl Feed {
         (ballot, first_seq, committed): (Ballot, u64, u64),
         quorum: usize,
         log: &mut Log<D>,
-        peers: &mut Peers,
+        mirrors: &mut Mirrors,
     ) -> Result<()> {
+        let peers = &mirrors.peers;
         // One that is not fed just now keeps its window, or it could get a new one at will.
-        self.0.retain(|&address, _| peers.get(address).is_some());
+        self.followers.retain(|&address, _| peers.get(address).is_some());
         let Ok(up_since) = peers.link else { return Ok(()) };
         let end = log.last().seq;
         for member in to {
             let Some(peer) = peers.get(member.address) else { continue };
             let held = peer.state.as_ref().map_or(0, |state| state.last.seq);
             let new = || Follower { next: held.min(end - 1) + 1, ..Follower::default() };
-            let follower = self.0.entry(member.address).or_insert_with(new);
+            let follower = self.followers.entry(member.address).or_insert_with(new);
             let small = follower.bytes <= BLIND_RESEND_BYTES && !follower.resent_blindly;
             let seems_lost = |oldest: &&Flight| peer.strikes == 1 || oldest.sent_at < up_since;
             if let Some(oldest) = follower.flights.front().filter(|it| small && seems_lost(it)) {
@@ -145,42 +151,29 @@ impl Feed {
                 follower.resent_blindly = true;
             }
             follower.next = follower.next.max(first_seq);
-            for flight in follower.flights.iter_mut().take_while(|it| it.last <= committed) {
-                flight.committed_at.get_or_insert(peers.clock.now());
+        }
+        let resting = self.resting_witness(to, (committed, log.last_bulky), mirrors);
+        let peers = &mut mirrors.peers;
+        let mut send = |feed: &mut Self, group: &[&Member], seqs, is_witness, peers: &mut Peers| {
+            feed.send(group, (seqs, is_witness), (ballot, first_seq, committed), log, peers)
+        };
+        for member in to {
+            let is_resting = resting == Some(member.address);
+            while let Some(first) = self.next_to_witness(member, is_resting, committed, peers) {
+                send(self, &[member], first..=committed, true, peers)?;
             }
         }
-        let to = self.without_stragglers(to, quorum, peers);
-        let (now, mut resent_to) = (peers.clock.now(), BTreeMap::new());
+        let to = Vec::from_iter(to.iter().copied().filter(|member| {
+            let follower = self.followers.get(&member.address);
+            resting != Some(member.address) || follower.is_some_and(|it| it.next <= it.highest_sent)
+        }));
+        let mut resent_to = BTreeMap::new();
         while let Some((first, group)) = self.next_group(&to, (committed, end), quorum, peers) {
-            let restart = first == first_seq;
-            // One whose log ends before `first_seq` is about to drop it.
-            let held_from = |member: &&Member| match peers.state(member.address) {
-                Some(state) if state.last.seq >= first_seq && !restart => state.first_seq,
-                _ => first_seq,
-            };
-            let held_from = group.iter().map(held_from).max().unwrap_or(first_seq);
+            let has_had = |member: &&Member| first <= self.followers[&member.address].highest_sent;
+            let again = Vec::from_iter(group.iter().copied().filter(has_had));
             let seqs = first..=peers.unsent.last_that_fits().max(first);
-            let (data, last) = log.data(seqs, held_from, DATA_BYTES)?;
-            let bytes = data.len();
-            let frees = log.is_needed_for_room(first, committed);
-            let call =
-                peers.send(&group, &ToMirror::Append { ballot, restart, frees }, data.into());
-            for member in group {
-                let follower = self.0.entry(member.address).or_default();
-                if first <= follower.highest_sent && last > committed {
-                    resent_to.insert(member.address, member);
-                }
-                follower.highest_sent = follower.highest_sent.max(last);
-                let committed_at = (last <= committed).then_some(now);
-                follower.flights.push_back(Flight {
-                    call,
-                    first,
-                    last,
-                    bytes,
-                    sent_at: now,
-                    committed_at,
-                });
-                (follower.next, follower.bytes) = (last + 1, follower.bytes + bytes);
+            if send(self, &group, seqs, false, peers)? > committed {
+                resent_to.extend(again.into_iter().map(|member| (member.address, member)));
             }
         }
         // A commit has waited for one loss already. Replies come in order, so the probe's shows a
@@ -195,19 +188,106 @@ impl Feed {
         Ok(())
     }
 
-    /// Leaves them out only while a quorum of the others answers on time.
-    fn without_stragglers<'a>(
-        &self,
-        to: &[&'a Member],
-        quorum: usize,
-        peers: &Peers,
-    ) -> Vec<&'a Member> {
-        let keeps_up = |member: &&Member| {
-            self.0.get(&member.address).is_none_or(|it| peers.clock.reached(it.left_out_until))
+    /// Sends again the entries whose results a mirror was not given, one datagram at a time.
+    pub fn complete<D: Disk>(
+        &mut self,
+        to: &[&Member],
+        (ballot, first_seq): (Ballot, u64),
+        log: &mut Log<D>,
+        peers: &mut Peers,
+    ) -> Result<()> {
+        for member in to {
+            let Some(peer) = peers.get(member.address).filter(|it| !it.is_silent()) else {
+                continue;
+            };
+            let Some(follower) = self.followers.get_mut(&member.address) else { continue };
+            let held = first_seq.max(log.whole_from())..=follower.acknowledged;
+            let lacks = peer.state.as_ref().and_then(|state| state.lacks_from);
+            let Some(first) = lacks.filter(|first| held.contains(first)) else { continue };
+            let (last_first, retry_at) = follower.completing;
+            if peers.link.is_ok() && (first > last_first || peers.clock.reached(retry_at)) {
+                let (data, _) = log.data(first..=*held.end(), Wanted::ALL, DATA_BYTES)?;
+                let call = ToMirror::Append { ballot, restart: false, frees: false };
+                peers.send(&[member], &call, data.into());
+                follower.completing = (first, peers.clock.now() + LONGEST_REST);
+            }
+        }
+        Ok(())
+    }
+
+    /// The witness, if it is to be left out of commits just now.
+    fn resting_witness(
+        &mut self,
+        to: &[&Member],
+        (committed, last_bulky): (u64, u64),
+        mirrors: &Mirrors,
+    ) -> Option<Address> {
+        if last_bulky <= self.whole_through {
+            return None;
+        }
+        let can_hold = |member: &Member| {
+            let is_refusing = |it: &Follower| it.setbacks >= FREE_SETBACKS;
+            witness::can_hold(member, mirrors)
+                && !self.followers.get(&member.address).is_some_and(is_refusing)
         };
-        let others: Vec<_> = to.iter().copied().filter(keeps_up).collect();
-        let answering = others.iter().filter(|member| !peers.is_silent(member.address));
-        if answering.count() >= quorum { others } else { to.to_vec() }
+        let holds =
+            |witness| to.iter().filter(|it| Some(it.address) != witness).all(|it| can_hold(it));
+        // A new choice in the middle of a commit would have its entries sent to all three.
+        let is_between_commits = self.followers.values().all(|it| it.highest_sent <= committed);
+        if is_between_commits || !holds(self.witness) {
+            self.witness = witness::choose(to, self.witness, mirrors);
+        }
+        let next = self.followers.get(&self.witness?)?.next;
+        self.witness.filter(|_| next <= last_bulky && holds(self.witness))
+    }
+
+    /// The first committed entry that a mirror has never been sent, if it is time to send it.
+    fn next_to_witness(
+        &mut self,
+        member: &Member,
+        is_resting: bool,
+        committed: u64,
+        peers: &Peers,
+    ) -> Option<u64> {
+        let follower = self.followers.get_mut(&member.address)?;
+        if !(self.whole_through.max(follower.highest_sent) + 1..=committed).contains(&follower.next)
+        {
+            follower.owed_since = None;
+            return None;
+        }
+        let since = *follower.owed_since.get_or_insert(peers.clock.now());
+        let is_due = !is_resting || peers.clock.reached(since + WITNESS_LAG);
+        (is_due && !peers.is_silent(member.address) && follower.has_window(committed, 100))
+            .then_some(follower.next)
+    }
+
+    /// Sends one datagram of these entries. Returns the last that fitted.
+    fn send<D: Disk>(
+        &mut self,
+        group: &[&Member],
+        (seqs, is_witness): (RangeInclusive<u64>, bool),
+        (ballot, first_seq, committed): (Ballot, u64, u64),
+        log: &mut Log<D>,
+        peers: &mut Peers,
+    ) -> Result<u64> {
+        let (first, sent_at) = (*seqs.start(), peers.clock.now());
+        let (restart, frees) = (first == first_seq, log.is_needed_for_room(first, committed));
+        // One whose log ends before `first_seq` is about to drop it.
+        let held_from = |member: &&Member| match peers.state(member.address) {
+            Some(state) if state.last.seq >= first_seq && !restart => state.first_seq,
+            _ => first_seq,
+        };
+        let held_from = group.iter().map(held_from).max().unwrap_or(first_seq);
+        let (data, last) = log.data(seqs, Wanted { held_from, is_witness }, DATA_BYTES)?;
+        let bytes = data.len();
+        let call = peers.send(group, &ToMirror::Append { ballot, restart, frees }, data.into());
+        for member in group {
+            let follower = self.followers.entry(member.address).or_default();
+            follower.highest_sent = follower.highest_sent.max(last);
+            follower.flights.push_back(Flight { call, first, last, bytes, sent_at });
+            (follower.next, follower.bytes) = (last + 1, follower.bytes + bytes);
+        }
+        Ok(last)
     }
 
     /// The entry to send next, and the mirrors that share its datagram.
@@ -218,9 +298,9 @@ impl Feed {
         quorum: usize,
         peers: &Peers,
     ) -> Option<(u64, Vec<&'a Member>)> {
-        let next = |member: &Member| self.0.get(&member.address).map(|it| it.next);
+        let next = |member: &Member| self.followers.get(&member.address).map(|it| it.next);
         let ready = |member: &Member, percent| {
-            let follower = self.0.get(&member.address)?;
+            let follower = self.followers.get(&member.address)?;
             let has_work = follower.next <= end && follower.has_window(committed, percent);
             (has_work && peers.clock.reached(follower.rest_until)).then_some(follower.next)
         };

@@ -9,7 +9,7 @@ use super::{
 use crate::{
     log::Log,
     manifest::{Change, Manifest, Member, contains},
-    mirrors::{Mirrors, has_majority, knows},
+    mirrors::{Mirrors, REPLICATION_FACTOR, has_majority, knows},
 };
 use sealrun_link::timing::backoff;
 use sealrun_protocol::{Address, mirror::ToMirror};
@@ -215,7 +215,11 @@ impl Leader {
         log: &Log<D>,
         mirrors: &mut Mirrors,
     ) -> Option<Manifest> {
-        let level = |m: &Member| self.matched(m, mirrors) >= log.manifest_seq();
+        let has_results = |m: &Member| {
+            manifest.members.len() >= REPLICATION_FACTOR
+                || mirrors.peers.state(m.address).is_some_and(|state| state.lacks_from.is_none())
+        };
+        let level = |m: &Member| self.matched(m, mirrors) >= log.manifest_seq() && has_results(m);
         // Every member must know the present set, so that an old disk finds it through any of them.
         if manifest.former.is_empty()
             || !results_are_copied(manifest, mirrors)

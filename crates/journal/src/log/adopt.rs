@@ -6,7 +6,7 @@ use super::{
     frame::{Frame, Kind, follows},
 };
 use crate::Result;
-use sealrun_parcel::{Cells, Parcel};
+use sealrun_parcel::{Cells, Parcel, Part, Wanted};
 use sealrun_protocol::{
     codec,
     mirror::{Entry, Position},
@@ -22,23 +22,25 @@ pub(crate) enum Adopted {
     Staged(u64),
     /// They are this worker's, but do not follow what is held.
     Diverged,
+    /// The mirror lacks a result of the next entry.
+    Withheld,
     /// They are missing, or not this worker's, or the disk has no room to note the copy.
     Rejected,
 }
 
 impl<D: Disk> Log<D> {
-    /// Appends entries that continue this log.
-    pub fn extend(&mut self, data: &[u8]) -> Result<Adopted> {
+    /// Appends entries that continue this log. Up to `lost_through`, they may lack results.
+    pub fn extend(&mut self, data: &[u8], lost_through: u64) -> Result<Adopted> {
         let mut chain = mem::take(&mut self.chain);
-        let taken = self.take_entries(&mut chain, data);
+        let taken = self.take_entries(&mut chain, data, lost_through);
         self.chain = chain;
         taken
     }
 
     /// Copies another log beside this one, and swaps them once it is both complete and better.
-    pub fn stage(&mut self, data: &[u8]) -> Result<Adopted> {
+    pub fn stage(&mut self, data: &[u8], lost_through: u64) -> Result<Adopted> {
         let mut staged = mem::take(&mut self.staged);
-        let taken = self.take_entries(&mut staged, data);
+        let taken = self.take_entries(&mut staged, data, lost_through);
         self.staged = staged;
         match taken? {
             Adopted::Improved => self.resume_staged(),
@@ -117,14 +119,31 @@ impl<D: Disk> Log<D> {
     }
 
     /// Adds the entries' genuine, chained prefix.
-    fn take_entries(&mut self, chain: &mut Chain, mut data: &[u8]) -> Result<Adopted> {
+    fn take_entries(
+        &mut self,
+        chain: &mut Chain,
+        mut data: &[u8],
+        lost_through: u64,
+    ) -> Result<Adopted> {
         let (mut outcome, mut scratch) = (Adopted::Rejected, Vec::new());
         while let Some((parcel @ Parcel { entry, .. }, rest)) = Parcel::parse(data) {
             let Some((kind, body)) = self.sealer.open(&entry, &mut scratch) else { break };
             if !chain.segments.is_empty() && !follows(&entry, chain.last) {
                 return Ok(if outcome == Adopted::Rejected { Adopted::Diverged } else { outcome });
             }
+            // A log that is being replaced may have the results that a witness lacks.
+            let is_own = parcel.parts.contains(&Part::Withheld)
+                && entry.seq >= self.first_seq()
+                && self.includes(entry.position())?;
+            let own =
+                is_own.then(|| self.data(entry.seq..=entry.seq, Wanted::ALL, 0)).transpose()?;
+            let parcel =
+                own.as_ref().and_then(|(own, _)| Parcel::parse(own)).map_or(parcel, |it| it.0);
             let Some(kept) = self.check_parts(chain, &parcel)? else { break };
+            if parcel.parts.contains(&Part::Withheld) && entry.seq > lost_through {
+                let is_first = outcome == Adopted::Rejected;
+                return Ok(if is_first { Adopted::Withheld } else { outcome });
+            }
             if !self.note_behind()? {
                 return Ok(Adopted::Rejected);
             }

@@ -27,6 +27,8 @@ pub(super) struct Chain {
     pub manifest: Option<(u64, Arc<Manifest>)>,
     /// The cells that entries share with earlier ones, by entry. They outlive the earlier ones.
     kept: VecDeque<(u64, Extent)>,
+    /// The last entry with a result that no mirror could give.
+    pub last_lacking: u64,
     /// Still to be carried out.
     pub releases: Vec<Release>,
 }
@@ -85,7 +87,10 @@ impl Chain {
         let entry = placed.frame.entry;
         self.segments.back_mut().expect("it lies in one").ends.push(placed.end as u32);
         self.last = entry.position();
-        self.kept.extend(placed.rows().filter_map(|row| row.from.map(|_| (entry.seq, row.at))));
+        self.kept.extend(placed.rows().filter_map(|row| Some((entry.seq, row.shared()?))));
+        if placed.rows().any(|row| row.is_withheld()) {
+            self.last_lacking = entry.seq;
+        }
         self.releases.extend(entry.releases());
     }
 

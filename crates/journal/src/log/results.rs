@@ -6,13 +6,16 @@ use super::{
     frame::Kind,
 };
 use crate::{Attached, Attachments, Error, Result};
-use sealrun_parcel::{Extent, Parcel, Part, Row};
+use sealrun_parcel::{Extent, Parcel, Part, Row, Wanted};
 use sealrun_protocol::{
     Hash,
     limits::MAX_ENTRY_PAYLOAD_BYTES,
     mirror::{Clear, Digest, Release},
 };
 use sealrun_storage::Disk;
+
+/// Results of fewer bytes cost less to send to a third mirror than a datagram of its own does later.
+const BULKY_BYTES: usize = 1024;
 
 impl<D: Disk> Log<D> {
     pub fn append(&mut self, term: u64, payload: &[u8], attachments: &Attachments) -> Result<u64> {
@@ -37,16 +40,19 @@ impl<D: Disk> Log<D> {
             return Err(Error::TooLarge(bytes));
         }
         let clear = Clear { digests: &digests, attachments: &attachments.bytes, releases: &[] };
+        let new = parts.iter().map(|part| if let Part::Bytes(it) = part { it.len() } else { 0 });
+        let is_bulky = new.sum::<usize>() >= BULKY_BYTES;
         let seq = self.seal(term, (Kind::Payload, payload), clear, (parts, &kept));
         self.last_freeing = if attachments.frees { seq } else { self.last_freeing };
+        self.last_bulky = if is_bulky { seq } else { self.last_bulky };
         Ok(seq)
     }
 
-    /// `None` once it has been erased.
+    /// `None` once it has been erased, or if every copy was lost.
     pub fn result(&mut self, seq: u64, index: u16) -> Result<Option<Vec<u8>>> {
         let buffer = &mut Vec::new();
         let row = row(&self.chain, &mut self.disk, (seq, index), buffer)?;
-        let shared = row.from.map(|_| self.chain.read_cell(&mut self.disk, row.at)).transpose()?;
+        let shared = row.shared().map(|at| self.chain.read_cell(&mut self.disk, at)).transpose()?;
         match row.open(shared.as_deref().unwrap_or_default()).ok_or(Error::Damaged(seq))? {
             Part::Bytes(bytes) => Ok(Some(bytes.into())),
             _ => Ok(None),
@@ -87,16 +93,16 @@ impl<D: Disk> Log<D> {
         Ok(self.eraser.advance(&mut self.disk)?)
     }
 
-    /// Adds an entry to a datagram, for mirrors that have the entries from `held_from` on.
-    pub(super) fn send(&mut self, placed: Placed, held_from: u64, out: &mut Vec<u8>) -> Result<()> {
+    /// Adds an entry to a datagram.
+    pub(super) fn send(&mut self, placed: Placed, wanted: Wanted, out: &mut Vec<u8>) -> Result<()> {
         let (entry, rows) = (placed.frame.entry, Vec::from_iter(placed.rows()));
         let read = |at| self.chain.read_cell(&mut self.disk, at);
-        let is_whole = Row::send_all((entry, &rows), held_from, read, out)?;
+        let is_whole = Row::send_all((entry, &rows), wanted, read, out)?;
         if is_whole { Ok(()) } else { Err(Error::Damaged(entry.seq)) }
     }
 
     /// The cells that a mirror's parcel shares with `chain`. `None` unless each of its other parts
-    /// is the result that the entry names, or proof that this is gone.
+    /// is the result that the entry names, proof that this is gone, or withheld.
     pub(super) fn check_parts(
         &mut self,
         chain: &Chain,
@@ -106,6 +112,7 @@ impl<D: Disk> Log<D> {
         for (part, named) in parcel.parts.iter().zip(parcel.entry.digests()) {
             match *part {
                 Part::Bytes(bytes) if digest(bytes) == *named => {}
+                Part::Withheld => {}
                 Part::Released(tombstone) if tombstone == self.sealer.tombstone(named) => {}
                 Part::Kept(from) if (chain.first_seq()..=chain.last.seq).contains(&from) => {
                     let mut rows = chain.read(&mut self.disk, from, 0, buffer)?[0].rows();

@@ -95,7 +95,7 @@ impl Run {
 
 fn has_its_results(disk: &mut impl Disk, placed: Placed) -> Result<bool> {
     for row in placed.rows() {
-        let shared = row.from.map(|_| Chain::default().read_cell(disk, row.at)).transpose()?;
+        let shared = row.shared().map(|at| Chain::default().read_cell(disk, at)).transpose()?;
         if row.open(shared.as_deref().unwrap_or_default()).is_none() {
             return Ok(false);
         }

@@ -16,6 +16,8 @@ const MAX_NODE_NAME_BYTES: usize = 512;
 
 pub(crate) struct Directory {
     worker: Address,
+    /// The ID of the node that the link is on.
+    pub here: Option<u64>,
     /// In this worker's order of preference. `None` until the relay has answered.
     nodes: Option<Vec<Node>>,
     /// Nodes that the host has given up. That one is missing from a list proves nothing, since
@@ -31,6 +33,7 @@ pub(crate) struct Directory {
 #[derive(PartialEq, Eq)]
 pub(crate) struct Node {
     pub name: String,
+    pub id: Option<u64>,
     pub rank: Hash,
     pub mirror: Option<Member>,
     pub up: bool,
@@ -47,6 +50,7 @@ impl Directory {
     pub fn new(worker: Address) -> Self {
         Self {
             worker,
+            here: None,
             nodes: None,
             forgotten: Vec::new(),
             named: BTreeMap::new(),
@@ -98,6 +102,7 @@ impl Directory {
     pub fn handle_link(&mut self, event: &LinkEvent) -> bool {
         match event {
             LinkEvent::Up => (self.asked_at, self.eager_since) = (None, None),
+            LinkEvent::Node(id) => self.here = Some(*id),
             LinkEvent::Keys(keys) => {
                 if let Some(slot) = self.named.get_mut(&keys.address()) {
                     *slot = Some(Member::new(keys.clone(), None));
@@ -149,8 +154,8 @@ impl Directory {
             {
                 let rank =
                     Hash::labelled("sealrun/1/seat", &[&self.worker.0, info.node.as_bytes()]);
-                let MirrorInfo { up, draining, .. } = *info;
-                nodes.push(Node { name: info.node.clone(), rank, mirror, up, draining });
+                let MirrorInfo { up, draining, id, .. } = *info;
+                nodes.push(Node { name: info.node.clone(), id, rank, mirror, up, draining });
             }
         }
         nodes.sort_by_key(|node| node.rank);

@@ -61,7 +61,15 @@ impl Peer {
     }
 
     pub fn is_silent(&self) -> bool {
-        self.strikes >= SILENT_STRIKES && !self.is_excused
+        self.is_overdue() && !self.is_excused
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.strikes >= SILENT_STRIKES
+    }
+
+    pub fn round_trip(&self) -> Option<Duration> {
+        Some(self.round_trip.get()?.mean)
     }
 
     pub(super) fn expect_rush(&mut self, now: Duration) {

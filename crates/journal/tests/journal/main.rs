@@ -9,4 +9,5 @@ mod recovery;
 mod replication;
 mod restores;
 mod results;
+mod witnesses;
 mod world;

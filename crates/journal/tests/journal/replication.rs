@@ -69,14 +69,6 @@ fn with_a_straggler() -> World {
 }
 
 #[test]
-fn a_straggler_is_left_out_for_a_while_and_then_catches_up() {
-    let mut world = with_a_straggler();
-    assert_eq!(waits(&mut world, 100, 10 * MS, 4000)[99], 40 * MS);
-    assert_eq!(world.entries_on(0), 2);
-    assert!(world.reaches(20 * SECOND, |world| world.entries_on(0) == 102));
-}
-
-#[test]
 fn a_straggler_is_fed_as_soon_as_a_commit_needs_it() {
     let mut world = with_a_straggler();
     world.commit(0, b"without it");

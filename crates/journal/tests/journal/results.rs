@@ -6,28 +6,29 @@ use sealrun_parcel::{Parcel, Part};
 use sealrun_protocol::mirror::{MirrorCall, MirrorReply, ToMirror};
 use sealrun_storage::{Disk, fake::FakeDisk};
 
-const BYTES: usize = 40_000;
-const COUNT: u8 = 20;
+pub const BYTES: usize = 40_000;
+pub const COUNT: u8 = 20;
 
-fn result(number: u8) -> Vec<u8> {
+pub fn result(number: u8) -> Vec<u8> {
     vec![number | 0x80; BYTES]
 }
 
-fn commit(world: &mut World, results: Vec<Attached>) -> u64 {
+pub fn commit(world: &mut World, results: Vec<Attached>) -> u64 {
     let attachments = Attachments { results, ..Attachments::default() };
     let seq = world.journal(0).append_with(b"payload", attachments).unwrap();
     world.commit(0, b"");
     seq
 }
 
-fn with_results(nodes: usize) -> (World, Vec<u64>) {
+pub fn with_results(nodes: usize) -> (World, Vec<u64>) {
     let mut world = World::running(nodes);
     let seqs = (0..COUNT).map(|it| commit(&mut world, vec![Attached::New(result(it))])).collect();
+    world.run_for(2 * SECOND);
     (world, seqs)
 }
 
 /// Names the results of these entries again, and trims all that came before.
-fn carry(world: &mut World, seqs: &[u64]) -> Vec<u64> {
+pub fn carry(world: &mut World, seqs: &[u64]) -> Vec<u64> {
     let again = Vec::from_iter(seqs.iter().map(|&it| commit(world, vec![Attached::Kept(it, 0)])));
     world.journal(0).trim(again[0]).unwrap();
     world.commit(0, b"");
@@ -42,11 +43,11 @@ fn carry(world: &mut World, seqs: &[u64]) -> Vec<u64> {
     again
 }
 
-fn results(world: &mut World, seqs: &[u64]) -> Vec<Option<Vec<u8>>> {
+pub fn results(world: &mut World, seqs: &[u64]) -> Vec<Option<Vec<u8>>> {
     seqs.iter().map(|&seq| world.journal(0).result(seq, 0).unwrap()).collect()
 }
 
-fn all() -> Vec<Option<Vec<u8>>> {
+pub fn all() -> Vec<Option<Vec<u8>>> {
     (0..COUNT).map(|number| Some(result(number))).collect()
 }
 
@@ -56,7 +57,7 @@ fn disks(world: &World) -> Vec<FakeDisk> {
 }
 
 /// How many of the disks have any of the result's bytes.
-fn copies_of(world: &World, number: u8) -> usize {
+pub fn copies_of(world: &World, number: u8) -> usize {
     let has = |mut disk: FakeDisk| {
         let mut files = disk.list().unwrap().into_iter().map(|name| disk.read(&name).unwrap());
         files.any(|bytes| bytes.windows(32).any(|part| *part == [number | 0x80; 32]))
@@ -64,7 +65,7 @@ fn copies_of(world: &World, number: u8) -> usize {
     disks(world).into_iter().filter(|disk| has(disk.clone())).count()
 }
 
-fn rebuild(world: &mut World) {
+pub fn rebuild(world: &mut World) {
     world.restore(0, &FakeDisk::new());
     world.lead(0);
 }
@@ -84,8 +85,8 @@ fn a_trim_copies_no_result_and_frees_those_that_are_not_named_again() {
     assert_eq!((results(&mut world, &seqs), world.journal(0).status().repair), (all(), None));
 
     carry(&mut world, &seqs[..1]);
-    assert_eq!([0, 1].map(|number| copies_of(&world, number)), [4, 0]);
-    assert!(used(&world).iter().zip(&before).all(|(now, before)| *now < before / 4));
+    assert_eq!([0, 1].map(|number| copies_of(&world, number)), [3, 0]);
+    assert!(used(&world).iter().all(|now| *now < 64 * 1024 + 4 * BYTES as u64));
 }
 
 #[test]
@@ -113,7 +114,7 @@ fn a_mirror_that_was_away_during_a_trim_is_sent_what_it_lacks() {
         world.commit(0, b"");
         world.nodes[0].up = true;
         world.run_for(60 * SECOND);
-        assert_eq!(copies_of(&world, COUNT - 1), 4);
+        assert!(copies_of(&world, COUNT - 1) >= 3);
         assert!(world.journal(0).status().mirrors.iter().all(|mirror| mirror.lag == 0));
     }
 }
@@ -130,7 +131,7 @@ fn a_released_result_leaves_every_disk_whenever_the_power_is_cut() {
         assert!(!matches!(world.journal(0).status().repair, Some(Repair::Damage { .. })));
         world.journal(0).release(seqs[3], 0);
         world.run_for(SECOND);
-        assert_eq!([3, 4].map(|number| copies_of(&world, number)), [0, 4]);
+        assert_eq!([3, 4].map(|number| copies_of(&world, number)), [0, 3]);
 
         world.wipe_node(0);
         world.run_for(60 * SECOND);

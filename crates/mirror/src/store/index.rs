@@ -102,9 +102,13 @@ impl Index {
         let used_bytes = worker.used_bytes();
         let index_of = |seq| worker.index_of(seq).ok_or_else(|| damage_at(at.place()));
         match record {
-            Record::Entry(_, Placement::Moved, entry) => {
+            Record::Entry(_, Placement::Moved, entry)
+            | Record::Parcel(_, Placement::Moved, entry, _) => {
                 let index = index_of(entry.seq)?;
-                release(live, std::mem::replace(&mut worker.entries[index], at));
+                let old = std::mem::replace(&mut worker.entries[index], at);
+                (worker.bytes, worker.changed_at) =
+                    (worker.bytes - old.bytes() + at.bytes(), at.place());
+                release(live, old);
                 *live.entry(at.place().segment).or_default() += at.bytes();
                 return Ok(());
             }
@@ -119,8 +123,12 @@ impl Index {
                 }
                 worker.push(at, entry.position());
                 for row in record.rows(at.place()) {
-                    let Some(from) = row.from else { continue };
-                    worker.results.get_or_insert_default().kept.push((entry.seq, from, row.at));
+                    if row.is_withheld() {
+                        let lacks = &mut worker.results.get_or_insert_default().lacks;
+                        *lacks = Some((lacks.map_or(entry.seq, |(first, _)| first), entry.seq));
+                    } else if let Some(from) = row.from {
+                        worker.results.get_or_insert_default().kept.push((entry.seq, from, row.at));
+                    }
                 }
                 self.releases.extend(entry.releases().map(|release| (*address, release)));
                 worker.file(Slip::all_in(entry.attachments()), entry.seq);
@@ -182,6 +190,10 @@ impl Worker {
     /// With the results that have outlived their records, and without those that were erased.
     pub fn used_bytes(&self) -> u64 {
         self.results.as_ref().map_or(self.bytes, |results| results.added_to(self.bytes))
+    }
+
+    pub fn lacks_from(&self) -> Option<u64> {
+        Some(self.results.as_ref()?.lacks?.0)
     }
 
     /// The oldest entry, or 0.

@@ -51,7 +51,7 @@ pub enum Placement {
     Next = 1,
     /// Replaces the whole log. One record does both, so that no crash leaves the log empty.
     First = 2,
-    /// A copy of an entry in an older segment. Only releases up to 0.2.0 wrote it.
+    /// Replaces the record of the same entry.
     Moved = 3,
 }
 

@@ -4,7 +4,7 @@
 use super::{Placement, Record, Store, log::damage_at, record::Location};
 use crate::Error;
 use minicbor::{Decode, Encode};
-use sealrun_parcel::{Cells, Extent, Parcel, Part, Row};
+use sealrun_parcel::{Cells, Extent, Parcel, Part, Row, Wanted};
 use sealrun_protocol::{
     Address, attachment,
     limits::MAX_DATAGRAM_BYTES,
@@ -27,6 +27,9 @@ pub struct Results {
     kept_bytes: u64,
     #[n(3)]
     erased_bytes: u64,
+    /// The first and the last entry whose results may have been withheld.
+    #[n(4)]
+    pub lacks: Option<(u64, u64)>,
 }
 
 impl Results {
@@ -39,6 +42,11 @@ impl Results {
     pub fn narrow_to(&mut self, seqs: Range<u64>) {
         self.kept.retain(|(seq, ..)| seqs.contains(seq));
         self.erased.retain(|(seq, _), _| seqs.contains(seq));
+        let within = |(first, last): (u64, u64)| {
+            (first.max(seqs.start), last.min(seqs.end.saturating_sub(1)))
+        };
+        self.lacks =
+            self.lacks.map(within).filter(|(first, last)| first <= last && !seqs.is_empty());
         let alone = self.kept.iter().filter(|(_, from, _)| *from < seqs.start);
         self.kept_bytes = alone.map(|(.., at)| u64::from(at.len)).sum();
         self.erased_bytes = self.erased.values().sum();
@@ -59,7 +67,7 @@ impl<D: Disk> Store<D> {
         }
         for (part, digest) in parcel.parts.iter().zip(entry.digests()) {
             let &Part::Kept(from) = part else { continue };
-            let stays = placement == Placement::Next && from < entry.seq;
+            let stays = placement != Placement::First && from < entry.seq;
             let Some(at) = self.locate(&worker, from).filter(|_| stays) else { return Ok(false) };
             let (_, rows) = self.rows(at, &mut bytes)?;
             let Some(row) = rows.iter().find(|row| row.digest == *digest) else { return Ok(false) };
@@ -74,6 +82,27 @@ impl<D: Disk> Store<D> {
         self.add(&Record::Parcel(worker, placement, entry, cells)).map(|()| true)
     }
 
+    /// Takes the results that were withheld from these entries, which the log has.
+    pub fn complete(&mut self, worker: Address, parcels: &[Parcel]) -> Result<(), Error> {
+        let mut bytes = Vec::new();
+        for parcel in parcels {
+            let seq = parcel.entry.seq;
+            let is_next = self.worker(&worker).and_then(|it| it.lacks_from()) == Some(seq);
+            let is_whole =
+                !parcel.parts.iter().any(|it| matches!(it, Part::Kept(_) | Part::Withheld));
+            let Some(at) = self.locate(&worker, seq).filter(|_| is_next && is_whole) else {
+                continue;
+            };
+            if self.rows(at, &mut bytes)?.1.iter().any(Row::is_withheld) {
+                self.add_parcel(worker, Placement::Moved, parcel)?;
+            }
+            let log = self.index.workers.get_mut(&worker).expect("it has an entry");
+            let lacks = &mut log.results.get_or_insert_default().lacks;
+            *lacks = lacks.filter(|&(_, last)| seq < last).map(|(_, last)| (seq + 1, last));
+        }
+        Ok(())
+    }
+
     /// Adds an entry to a datagram, with its results but for those of the entries from `held_from` on.
     pub fn send(
         &mut self,
@@ -85,7 +114,7 @@ impl<D: Disk> Store<D> {
         let (entry, rows) = self.rows(at, &mut bytes)?;
         let is_whole = Row::send_all(
             (entry, &rows),
-            held_from.unwrap_or(u64::MAX),
+            Wanted { held_from: held_from.unwrap_or(u64::MAX), is_witness: false },
             |at| self.log.read_cell(at),
             out,
         )?;
@@ -105,7 +134,7 @@ impl<D: Disk> Store<D> {
             let attached = entry.attachments().get(place as usize..).filter(|_| rows.is_empty());
             return Ok(attached.and_then(attachment::first).map(Vec::from));
         };
-        let shared = row.from.map(|_| self.log.read_cell(row.at)).transpose()?.unwrap_or_default();
+        let shared = row.shared().map(|at| self.log.read_cell(at)).transpose()?.unwrap_or_default();
         match row.open(&shared).ok_or_else(|| damage_at(at.place()))? {
             Part::Bytes(bytes) => Ok(Some(bytes.into())),
             _ => Ok(None),

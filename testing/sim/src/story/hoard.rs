@@ -86,7 +86,7 @@ impl Story {
             self.world.run_for(SETTLE)?;
         }
         match self.data_bytes() {
-            now if exceeds(&now, &before, WEEKLY_BYTES + RESULT_BYTES, 0) => {
+            now if has_grown(&now, &before) => {
                 stall(format!("an idle week took the disks from {before:?} to {now:?} bytes"))
             }
             _ => Ok(()),
@@ -118,7 +118,7 @@ impl Story {
         self.world.run_for(SETTLE)?;
         let freed = RESULT_BYTES * doomed.len() as u64;
         match self.data_bytes() {
-            now if exceeds(&now, &before, WEEKLY_BYTES, freed) => Err(Violation {
+            now if !has_freed(&now, &before, freed) => Err(Violation {
                 promise: Promise::Custody,
                 what: format!("{freed} deleted bytes took the disks from {before:?} to {now:?}"),
             }),
@@ -157,12 +157,22 @@ impl Story {
     }
 }
 
-/// Whether the worker's disk, which comes last, or a majority of the mirrors' has more than it should.
-/// Any other may lag, and be filled afresh.
-fn exceeds(now: &[u64], before: &[u64], allowed: u64, freed: u64) -> bool {
-    let over = now.iter().zip(before).map(|(now, before)| now + freed > before + allowed);
-    let mut over = Vec::from_iter(over);
-    over.pop() == Some(true) || over.iter().filter(|&&it| it).count() > over.len() / 2
+/// Whether the worker's disk, which comes last, or most of the mirrors' have grown by a result.
+/// Another may lag, and be filled afresh.
+fn has_grown(now: &[u64], before: &[u64]) -> bool {
+    let grown =
+        now.iter().zip(before).map(|(now, before)| *now > before + WEEKLY_BYTES + RESULT_BYTES);
+    let mut grown = Vec::from_iter(grown);
+    grown.pop() == Some(true) || grown.iter().filter(|&&it| it).count() > grown.len() / 2
+}
+
+/// Whether the worker's disk has lost a copy of these bytes, and the mirrors' have too. Of a
+/// result's two holders, one may be full and lag.
+fn has_freed(now: &[u64], before: &[u64], bytes: u64) -> bool {
+    let freed = now.iter().zip(before).map(|(now, before)| before.saturating_sub(*now));
+    let mut freed = Vec::from_iter(freed);
+    freed.pop().is_some_and(|freed| freed + WEEKLY_BYTES >= bytes)
+        && freed.iter().sum::<u64>() + WEEKLY_BYTES >= bytes
 }
 
 fn stall(what: String) -> Result<(), Violation> {

@@ -1,0 +1,108 @@
+//! Small results go to two of the three members.
+
+use crate::{
+    results::{
+        BYTES, COUNT, all, carry, commit, copies_of, rebuild, result, results, with_results,
+    },
+    world::{MS, SECOND, World},
+};
+use sealrun_journal::{Attached, Phase};
+use sealrun_storage::fake::FakeDisk;
+
+fn by_size(world: &World) -> Vec<usize> {
+    let mut nodes = world.members(0);
+    nodes.sort_by_key(|&node| world.nodes[node].disk.used_bytes());
+    nodes
+}
+
+fn has_copies(world: &World, count: usize) -> bool {
+    (0..COUNT).all(|number| copies_of(world, number) == count)
+}
+
+#[test]
+fn the_witness_gets_every_entry_and_no_result() {
+    let (mut world, _) = with_results(3);
+    assert!(has_copies(&world, 3));
+    assert!(world.uplink_bytes < (COUNT as usize + 1) * BYTES, "each left the worker once");
+    assert!(world.journal(0).status().mirrors.iter().all(|mirror| mirror.lag == 0));
+}
+
+#[test]
+fn the_witness_stands_in_for_a_silent_holder_with_the_bytes() {
+    let (mut world, mut seqs) = with_results(3);
+    let [_, silent, holder] = by_size(&world)[..] else { panic!() };
+    world.confine(0, &Vec::from_iter((0..3).filter(|&node| node != silent)));
+    let began = world.now;
+    seqs.push(commit(&mut world, vec![Attached::New(result(COUNT))]));
+    assert!(world.now - began < 200 * MS, "{:?}", world.now - began);
+
+    // The worker's disk dies while the other holder is away.
+    world.confine(0, &Vec::from_iter((0..3).filter(|&node| node != holder)));
+    rebuild(&mut world);
+    assert_eq!(results(&mut world, &seqs), [all(), vec![Some(result(COUNT))]].concat());
+}
+
+#[test]
+fn a_slow_member_becomes_the_witness() {
+    for slow in 0..3 {
+        let mut world = World::running(3);
+        world.nodes[slow].queueing = 300 * MS;
+        world.run_for(100 * SECOND);
+        let began = world.now;
+        (0..COUNT).for_each(|it| _ = commit(&mut world, vec![Attached::New(result(it))]));
+        assert!(world.now - began < SECOND, "{:?}", world.now - began);
+        world.run_for(10 * SECOND);
+        assert!(has_copies(&world, 3) && by_size(&world)[0] == slow);
+        assert!(world.journal(0).status().mirrors.iter().all(|mirror| mirror.lag == 0));
+    }
+}
+
+#[test]
+fn a_lost_copy_is_made_again() {
+    let (mut world, seqs) = with_results(3);
+    let seqs = carry(&mut world, &seqs);
+    world.wipe_node(by_size(&world)[2]);
+    world.run_for(60 * SECOND);
+    assert!(has_copies(&world, 3));
+    rebuild(&mut world);
+    assert_eq!(results(&mut world, &seqs), all());
+}
+
+#[test]
+fn a_witness_that_is_left_alone_is_given_the_results_before_the_holders_are_retired() {
+    for is_carried in [false, true] {
+        let (mut world, seqs) = with_results(3);
+        let seqs = if is_carried { carry(&mut world, &seqs) } else { seqs };
+        let nodes = by_size(&world);
+        nodes[1..].iter().for_each(|&node| world.nodes[node].draining = true);
+        world.run_until("one member", |world| world.members(0) == nodes[..1]);
+        let witness = world.address(nodes[0]);
+        world.journal(0).blobs_mirrored(&[witness]);
+        world.run_until("retirement", |world| {
+            world.entries_on(nodes[1]) + world.entries_on(nodes[2]) == 0
+        });
+        let disk = world.nodes[nodes[0]].disk.clone();
+        disk.power_loss(0);
+        world.restore_node(nodes[0], &disk);
+        rebuild(&mut world);
+        assert_eq!(results(&mut world, &seqs), all());
+    }
+}
+
+#[test]
+fn a_rebuilt_worker_waits_for_a_holder_and_does_without_only_once_both_are_lost() {
+    let (mut world, seqs) = with_results(3);
+    let nodes = by_size(&world);
+    world.wipe_node(nodes[1]);
+    world.nodes[nodes[2]].up = false;
+    world.restore(0, &FakeDisk::new());
+    world.start(0);
+    world.run_for(300 * SECOND);
+    assert!(world.journal(0).last_seq() < seqs[0]);
+
+    world.wipe_node(nodes[2]);
+    world.nodes[nodes[2]].up = true;
+    world.run_until("a new epoch", |world| world.phase(0) == Some(Phase::Leading));
+    assert_eq!(world.payloads(0).iter().filter(|it| *it == "payload").count(), seqs.len());
+    assert!(results(&mut world, &seqs).iter().all(Option::is_none));
+}
