@@ -289,7 +289,7 @@ impl<D: Disk> Journal<D> {
         former.map(|member| &member.keys)
     }
 
-    /// Reports that these mirrors each hold every result. Once that covers [`Self::mirrors`],
+    /// Reports that a quorum of these mirrors holds each result. Once they are [`Self::mirrors`],
     /// the former ones are retired.
     pub fn blobs_mirrored(&mut self, mirrors: &[Address]) {
         self.mirrors.filled = mirrors.to_vec();

@@ -26,7 +26,7 @@ pub(crate) struct Mirrors {
     pub pauses: Pauses,
     /// By the owner's word.
     pub dead: BTreeSet<Address>,
-    /// Those that hold every result, as last reported.
+    /// A set of which a quorum holds each result, as last reported.
     pub filled: Vec<Address>,
     /// See [`crate::Settings::own_may_be_old`].
     pub own_may_be_old: bool,

@@ -5,6 +5,7 @@ use crate::{
     Result,
     election::{Election, Outcome, RIVAL_PATIENCE},
     leader::Standing,
+    manifest::contains,
     mirrors::REPLICATION_FACTOR,
 };
 use sealrun_protocol::Now;
@@ -56,6 +57,11 @@ impl<D: Disk> Journal<D> {
             Standing::Blocked => return self.stand_again(RIVAL_PATIENCE),
         }
         leader.review_losses(manifest, &mut self.mirrors);
+        // What was said of a set is not true of a part of it, which may hold none of a blob.
+        let holding = manifest.quorums().last().unwrap_or_default();
+        if !self.mirrors.filled.iter().all(|&mirror| contains(holding, mirror)) {
+            self.mirrors.filled.clear();
+        }
         let was_starting = self.committed == 0;
         self.committed = self.committed.max(leader.committed(manifest, &self.log, &self.mirrors));
         if self.log.manifest_seq() <= self.committed {

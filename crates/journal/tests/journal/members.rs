@@ -393,3 +393,16 @@ fn a_wiped_mirror_is_replaced_at_once_although_the_list_still_shows_its_node_as_
     settle_on(&mut world, &[0, 1, 2]);
     assert!(world.now - began < 3 * SECOND, "{:?}", world.now - began);
 }
+
+#[test]
+fn a_set_that_shrinks_keeps_its_holders_until_results_are_copied_again() {
+    let mut world = World::running(3);
+    report_results_copied(&mut world);
+    (0..2).for_each(|node| world.nodes[node].draining = true);
+    settle_on(&mut world, &[2]);
+    world.run_for(60 * SECOND);
+    assert_eq!(world.journal(0).former_mirrors().count(), 2);
+    report_results_copied(&mut world);
+    world.run_for(SECOND);
+    assert_eq!(world.journal(0).former_mirrors().count(), 0);
+}
