@@ -31,9 +31,10 @@ const WINDOW_CALLS: usize = 100;
 /// Replies never come together, so a mirror may go this far past its window to share another's
 /// datagram. Otherwise each would get a copy of its own just when the uplink is full.
 const SHARING_PERCENT: usize = 125;
-/// After a timeout or a change of link, this much is sent again at once. For more, the mirror is
-/// asked what it lacks.
+/// After a change of link, this much is sent again at once. For more, the mirror is asked what it lacks.
 const BLIND_RESEND_BYTES: usize = 32 * 1024;
+/// A timeout may be only a delay, so the limit then is one packet, which the question would take too.
+const PACKET_BYTES: usize = 1200;
 /// Setbacks in a row after which a mirror is sent entries ever less often.
 const FREE_SETBACKS: u32 = 3;
 const FIRST_REST: Duration = Duration::from_millis(10);
@@ -145,7 +146,8 @@ impl Feed {
             let new = || Follower { next: held.min(end - 1) + 1, ..Follower::default() };
             let follower = self.followers.entry(member.address).or_insert_with(new);
             let small = follower.bytes <= BLIND_RESEND_BYTES && !follower.resent_blindly;
-            let seems_lost = |oldest: &&Flight| peer.strikes == 1 || oldest.sent_at < up_since;
+            let is_late = peer.strikes == 1 && follower.bytes <= PACKET_BYTES;
+            let seems_lost = |oldest: &&Flight| is_late || oldest.sent_at < up_since;
             if let Some(oldest) = follower.flights.front().filter(|it| small && seems_lost(it)) {
                 follower.rewind(oldest.first);
                 follower.resent_blindly = true;

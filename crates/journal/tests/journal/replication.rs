@@ -78,6 +78,16 @@ fn a_straggler_is_fed_as_soon_as_a_commit_needs_it() {
 }
 
 #[test]
+fn an_entry_that_is_only_late_is_sent_once() {
+    let mut world = distant();
+    world.nodes.iter_mut().for_each(|node| node.queueing = 2 * SECOND);
+    let before = world.uplink_bytes;
+    world.commit(0, &[7; 10_000]);
+    world.run_for(10 * SECOND);
+    assert!(world.uplink_bytes - before < 11_000, "{}", world.uplink_bytes - before);
+}
+
+#[test]
 fn one_percent_loss_costs_little() {
     for gap in [5 * MS, 500 * MS] {
         let mut world = distant();
