@@ -91,6 +91,7 @@ fn a_worker_that_is_killed_while_sealing_goes_on_and_the_job_succeeds() {
 fn the_log_has_each_jobs_start_and_end() {
     let lab = Lab::start();
     let job = lab.run("run lab use name=a code=3 --json").exits(10).json();
+    eventually("the log is written", || lab.worker.stderr().contains("exit_code"));
     let log = lab.worker.stderr();
     let lines =
         Vec::from_iter(log.lines().filter(|line| line.contains(job["job"].as_str().unwrap())));
