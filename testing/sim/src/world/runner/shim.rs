@@ -120,6 +120,10 @@ impl World {
             let is_offered =
                 self.shim(id).job.as_ref().is_some_and(|it| it.phase == Phase::Offered);
             if self.dice.percent(10) {
+                if is_offered {
+                    let copy = self.shim(id).copy;
+                    self.spring(copy, Trap::Spawn);
+                }
                 // One that has lost its core here may outlast its worker, and the next one's start.
                 return self.step_soon(id, if is_offered { 100_000 } else { 200 });
             }
