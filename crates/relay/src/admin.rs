@@ -1,5 +1,6 @@
 //! The host's commands. They change files in a node's folder, so they work whether or not it is
-//! running. A running node notices at once, and tells the rest of its cluster.
+//! running. A running node notices at once, and tells the rest of its cluster. A change of
+//! rules succeeds only once most nodes have saved it.
 
 use crate::{
     Error,
@@ -14,11 +15,12 @@ use std::{
     io::{self, Write},
     os::unix::fs::OpenOptionsExt,
     path::PathBuf,
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 /// More are most likely a script's mistake, and each is a way in.
 const MAX_TOKENS: usize = 32;
+const CONFIRMATION_WAIT: Duration = Duration::from_secs(10);
 const LONGEST_OVERLAP: Duration = Duration::from_secs(366 * 24 * 3600);
 
 #[derive(Debug, clap::Subcommand)]
@@ -216,7 +218,8 @@ fn issue_token(
     prepare: impl FnOnce(&mut Policy, u64) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let token = format!("srt_{}", hex::encode(Rng::system().bytes::<24>()));
-    change(store, |policy, wall_ms| {
+    store.change_policy(|policy| {
+        let wall_ms = Now::system().wall_ms;
         prepare(policy, wall_ms)?;
         let mut institute = find(policy, name).unwrap_or_default();
         institute.drop_expired_tokens(wall_ms);
@@ -226,7 +229,8 @@ fn issue_token(
         policy.set(Rule::Token(name.into(), token_digest(&token)), wall_ms);
         Ok(())
     })?;
-    Ok(writeln!(io::stdout(), "{token}")?)
+    writeln!(io::stdout(), "{token}")?;
+    confirm(store)
 }
 
 fn usage(report: &Report) -> Result<(), Error> {
@@ -347,7 +351,24 @@ fn change(
     store: &Store,
     edit: impl FnOnce(&mut Policy, u64) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    store.change_policy(|policy| edit(policy, Now::system().wall_ms)).map(drop)
+    store.change_policy(|policy| edit(policy, Now::system().wall_ms))?;
+    confirm(store)
+}
+
+/// Waits until most nodes have saved the folder's rules, unless it knows of no other node.
+fn confirm(store: &Store) -> Result<(), Error> {
+    let give_up_at = Instant::now() + CONFIRMATION_WAIT;
+    loop {
+        let (copies, peers) = (store.rule_copies(), store.membership().peers);
+        let is_current = copies.digest == store.policy()?.digest();
+        if is_current && copies.are_a_majority() || copies.peers == 0 && peers.is_empty() {
+            return Ok(());
+        } else if Instant::now() > give_up_at {
+            let all = peers.into_iter().map(|known| known.url).collect();
+            return Err(Error::Unconfirmed(if is_current { copies.lacking } else { all }));
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
 }
 
 fn overlap(text: &str) -> Result<Duration, &'static str> {

@@ -30,6 +30,12 @@ pub enum Error {
         path = .0.display()
     )]
     Damaged(PathBuf, String),
+    #[error(
+        "the change is saved, but not yet on most nodes, and would be lost with this disk. It \
+         spreads by itself once this node runs and reaches the others. Not confirmed by: {}",
+        .0.join(", ")
+    )]
+    Unconfirmed(Vec<String>),
     #[error("there is no institute named {0:?}: `sealrun relay token list` shows them")]
     NoInstitute(String),
     #[error("{0:?} already has many tokens: revoke some with `sealrun relay token revoke --old`")]

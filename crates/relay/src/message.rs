@@ -118,6 +118,9 @@ pub struct Report {
     /// It has clients that wait for a go-ahead.
     #[n(3)]
     pub is_pacing: bool,
+    /// The digest of the rules on its disk.
+    #[n(4)]
+    pub saved_rules: u64,
 }
 
 /// One run of one node.

@@ -5,7 +5,7 @@
 //! is a subject of its own, so no edit overwrites a revocation. No rule has any power over a job.
 
 use minicbor::{Decode, Encode};
-use sealrun_protocol::{Address, Hash};
+use sealrun_protocol::{Address, Hash, codec};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A tenth of a mirror's places, so that no one token can take them all.
@@ -152,6 +152,12 @@ impl Policy {
         let mut entries = Vec::from_iter(self.entries.values().cloned());
         entries.sort_by_key(|entry| matches!(entry.rule, Rule::Token(..) | Rule::Institute(_)));
         entries
+    }
+
+    /// Equal on nodes that have the same rules.
+    pub fn digest(&self) -> u64 {
+        let hash = Hash::of(&codec::encode(&self.entries()));
+        u64::from_be_bytes(*hash.0.first_chunk().expect("a hash is longer"))
     }
 
     pub fn institutes(&self) -> impl Iterator<Item = &Institute> {

@@ -8,6 +8,7 @@
 //! | `roster`       | the other nodes                                                 |
 //! | `keys`         | the directory: a version byte, then public keys in fixed slots  |
 //! | `accounts`     | the institute of each worker that the mirror serves             |
+//! | `copies`       | which other nodes have saved the same rules                     |
 //! | `draining`     | there while the node is being drained                           |
 //! | `level`        | touched while the running node finds that any one disk can go   |
 //! | `no-secret`    | there if the node last started without a cluster secret         |
@@ -16,7 +17,7 @@ use crate::{
     Error,
     policy::{Entry, Policy},
     quota::Accounts,
-    router::{Membership, SEALING_KEY_BYTES, Usage},
+    router::{Membership, RuleCopies, SEALING_KEY_BYTES, Usage},
 };
 use minicbor::{Decode, Encode};
 use sealrun_link::frame;
@@ -100,6 +101,14 @@ impl Store {
 
     pub fn save_membership(&self, membership: &Membership) -> Result<(), Error> {
         self.write("roster", membership)
+    }
+
+    pub fn rule_copies(&self) -> RuleCopies {
+        self.read_or_forget("copies")
+    }
+
+    pub fn save_rule_copies(&self, copies: &RuleCopies) -> Result<(), Error> {
+        self.write("copies", copies)
     }
 
     pub fn accounts(&self) -> Accounts {

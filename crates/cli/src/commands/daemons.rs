@@ -20,6 +20,8 @@ use crate::stop::Stop;
 
 /// `EX_IOERR` of sysexits.h. The relay's unit does not start a node again after it.
 const FAILED_SYNC: u8 = 74;
+/// As for a wait that has timed out.
+const UNCONFIRMED: u8 = 14;
 
 #[derive(Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -72,14 +74,18 @@ pub async fn mirror(args: Mirror, format: Format) -> Result<()> {
     Ok(Stop::after(None)?.unless_interrupted(running).await.unwrap_or(Ok(()))?)
 }
 
-/// For an error after which a service manager must not start the daemon again.
+/// For an error after which a service manager must not start the daemon again, and for a change
+/// that the other nodes have yet to confirm.
 pub fn exit_code(error: &anyhow::Error) -> Option<ExitCode> {
     use sealrun_mirror::Error::FailedSync;
     let is_failed_sync = error.chain().any(|cause| {
         matches!(cause.downcast_ref(), Some(FailedSync(_)))
             || matches!(cause.downcast_ref(), Some(sealrun_relay::Error::Mirror(FailedSync(_))))
     });
-    is_failed_sync.then(|| FAILED_SYNC.into())
+    let is_unconfirmed = error
+        .chain()
+        .any(|cause| matches!(cause.downcast_ref(), Some(sealrun_relay::Error::Unconfirmed(_))));
+    is_failed_sync.then_some(FAILED_SYNC).or(is_unconfirmed.then_some(UNCONFIRMED)).map(Into::into)
 }
 
 /// Logs to standard error, at the level in `SEALRUN_LOG`.

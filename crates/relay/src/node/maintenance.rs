@@ -3,7 +3,12 @@
 //! A failure here, such as a full disk, is logged and tried again. Routing goes on.
 
 use super::{Shared, lock};
-use crate::{Error, policy::Policy, router::TICK, store::Store};
+use crate::{
+    Error,
+    policy::Policy,
+    router::{RuleCopies, TICK},
+    store::Store,
+};
 use sealrun_protocol::PublicKeys;
 use sealrun_storage::on_thread;
 use std::{
@@ -32,6 +37,7 @@ struct Persister {
     store: Store,
     policy: Policy,
     policy_mark: Option<(u64, i64, i64)>,
+    copies: Option<RuleCopies>,
     membership_version: Option<u64>,
     unsaved_keys: BTreeMap<usize, PublicKeys>,
     accounts_version: u64,
@@ -47,6 +53,7 @@ impl Maintenance {
             store,
             policy: Policy::default(),
             policy_mark: None,
+            copies: None,
             membership_version: None,
             unsaved_keys: BTreeMap::new(),
         };
@@ -73,6 +80,7 @@ impl Persister {
                 self.store.set_no_secret(self.shared.key.is_none()),
                 self.sync_policy(),
                 self.save_membership(),
+                self.save_rule_copies(),
                 self.save_keys(),
                 if round % ROUNDS_PER_AUDIT == 0 || last { self.audit_storage() } else { Ok(()) },
                 if round % ROUNDS_PER_AUDIT == 0 || last { self.mark_level(last) } else { Ok(()) },
@@ -106,6 +114,17 @@ impl Persister {
             Ok(())
         })?;
         self.policy_mark = mark;
+        let digest = self.policy.digest();
+        hub.with(|router, _| router.handle_rules_saved(digest));
+        Ok(())
+    }
+
+    fn save_rule_copies(&mut self) -> Result<(), Error> {
+        let copies = self.shared.hub.with(|router, now| router.rule_copies(now));
+        if self.copies.as_ref() != Some(&copies) {
+            self.store.save_rule_copies(&copies)?;
+            self.copies = Some(copies);
+        }
         Ok(())
     }
 

@@ -25,7 +25,7 @@ mod pacing;
 mod status;
 
 pub use admission::{Access, Party, Refusal, Traffic, Usage};
-pub use cluster::{Dial, Membership, Reach};
+pub use cluster::{Dial, Membership, Reach, RuleCopies};
 pub use directory::{DIRECTORY_SLOTS, SEALING_KEY_BYTES};
 pub use status::{Counters, DropReason, Gauges};
 
@@ -226,6 +226,11 @@ impl Router {
             self.cluster.broadcast(&News::Rules(rules.to_vec()), &mut self.connections);
         }
         self.cluster.forget_peers(self.admission.policy());
+    }
+
+    /// The rules with this digest are on the node's disk.
+    pub fn handle_rules_saved(&mut self, digest: u64) {
+        self.cluster.set_saved_rules(digest);
     }
 
     pub fn handle_tick(&mut self, now: Now) {

@@ -1,6 +1,8 @@
 //! What the router can be asked. Nothing here decides anything.
 
-use super::{ConnectionId, Membership, Reach, Refusal, Router, State, Usage, connections::Kind};
+use super::{
+    ConnectionId, Membership, Reach, Refusal, Router, RuleCopies, State, Usage, connections::Kind,
+};
 use crate::{message::Member, policy::Policy};
 use sealrun_link::frame::Status;
 use sealrun_protocol::{
@@ -143,6 +145,10 @@ impl Router {
 
     pub fn policy(&self) -> &Policy {
         self.admission.policy()
+    }
+
+    pub fn rule_copies(&self, now: Now) -> RuleCopies {
+        self.cluster.rule_copies(&self.connections, now)
     }
 
     /// Whether anybody who can connect is let in.

@@ -120,3 +120,30 @@ async fn the_host_is_told_when_the_next_disk_can_go() {
     until_shown(&new, "/metrics", "sealrun_relay_peers_up 2").await;
     until_shown(&new, "/metrics", "sealrun_mirror_has_vote 0").await;
 }
+
+#[tokio::test]
+async fn a_change_of_rules_succeeds_only_once_most_nodes_have_saved_it() {
+    use sealrun_relay::{Error, store::Store};
+    #[derive(clap::Parser)]
+    struct Line {
+        #[command(flatten)]
+        args: sealrun_relay::Args,
+    }
+    let [first, second, third] = cluster::<3>().await;
+    let block = async |key| {
+        let (dir, key) = (first.dir.path().to_str().unwrap(), sealrun_protocol::Address([key; 32]));
+        let line: Line = clap::Parser::parse_from(["", "block", "--dir", dir, &key.to_string()]);
+        (key, sealrun_relay::run(line.args).await)
+    };
+    until(|| Store::open(first.dir.path()).unwrap().membership().peers.len() == 2).await;
+    drop(third);
+    let (key, done) = block(1).await;
+    assert!(
+        done.is_ok() && Store::open(second.dir.path()).unwrap().policy().unwrap().is_blocked(key)
+    );
+
+    drop(second);
+    let (key, done) = block(2).await;
+    assert!(matches!(done, Err(Error::Unconfirmed(nodes)) if nodes.len() == 2));
+    assert!(Store::open(first.dir.path()).unwrap().policy().unwrap().is_blocked(key));
+}

@@ -39,6 +39,7 @@ pub struct Node {
 
 struct Process {
     router: Router,
+    saved_rules: Policy,
     mirror: Mirror<FakeDisk>,
     blobs: BlobServer,
     /// The mirror's connections, on the control lane and the bulk lane.
@@ -137,6 +138,14 @@ impl World {
         self.nodes[node].rules = rules;
     }
 
+    /// Whether a command that has changed this node's rules would now succeed.
+    pub fn are_rules_confirmed(&self, node: usize) -> bool {
+        let (who, process) = (Who::Node(node), self.nodes[node].process.as_ref());
+        let copies = process.map(|it| it.router.rule_copies(self.clock(who)));
+        let digest = self.nodes[node].rules().digest();
+        self.is_awake(who) && copies.is_some_and(|it| it.digest == digest && it.are_a_majority())
+    }
+
     /// Gives the node another disk: an old copy of its own, or an empty one.
     pub fn swap_mirror_disk(&mut self, node: usize, disk: &FakeDisk) {
         self.stop(Who::Node(node), Stop::PowerLoss);
@@ -173,8 +182,15 @@ impl World {
         tracing::debug!("its mirror is {:?}", mirror.identity().address());
         self.nodes[node].address = mirror.identity().address();
         let (wires, next_tick) = (BTreeMap::new(), now.tick);
-        self.nodes[node].process =
-            Some(Process { router, mirror, blobs, resident, wires, next_tick });
+        self.nodes[node].process = Some(Process {
+            router,
+            saved_rules: Policy::default(),
+            mirror,
+            blobs,
+            resident,
+            wires,
+            next_tick,
+        });
         self.step_mirror(node, |mirror, now| mirror.handle_link(&LinkEvent::Up, now));
         self.tick_node(node);
     }
@@ -313,6 +329,11 @@ impl World {
         let (who, now) = (Who::Node(node), self.clock(Who::Node(node)));
         let Some(process) = &mut self.nodes[node].process else { return };
         act(process, now);
+        // Its rules are saved as soon as it has them.
+        if process.saved_rules != *process.router.policy() {
+            process.saved_rules.clone_from(process.router.policy());
+            process.router.handle_rules_saved(process.saved_rules.digest());
+        }
         let (mut sent, mut closed, mut dials) = (Vec::new(), Vec::new(), Vec::new());
         while let Some(output) = process.router.poll_output() {
             match output {

@@ -3,10 +3,12 @@
 mod detector;
 mod peers;
 mod reach;
+mod rules;
 mod stragglers;
 
 pub use peers::{Dial, Membership};
 pub use reach::Reach;
+pub use rules::RuleCopies;
 
 use super::{
     ConnectionId, Output, Refusal, Settings,
@@ -49,6 +51,8 @@ pub struct Cluster {
     /// Parties that have asked for the list of mirrors, and the list that they were last sent.
     subscribers: BTreeSet<ConnectionId>,
     published: Vec<MirrorInfo>,
+    /// The digest of the rules on this node's disk.
+    saved_rules: u64,
     started: Duration,
     rng: Rng,
 }
@@ -74,6 +78,7 @@ impl Cluster {
             peers: Peers::new(settings, membership),
             subscribers: BTreeSet::new(),
             published: Vec::new(),
+            saved_rules: 0,
             started: now.tick,
             rng,
         }
@@ -400,7 +405,9 @@ impl Cluster {
             connections.wake_with(id, |connection| {
                 let is_straggler = connection.is_straggler();
                 let Some(link) = connection.outbound() else { return };
-                let report = Report { patience_ms, mirror_rate, is_straggler, is_pacing };
+                let saved_rules = self.saved_rules;
+                let report =
+                    Report { patience_ms, mirror_rate, is_straggler, is_pacing, saved_rules };
                 link.beat(self.connectivity.nodes(), report);
                 stuck.extend(link.is_stuck().then_some(id));
             });

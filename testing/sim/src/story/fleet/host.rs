@@ -3,7 +3,7 @@
 
 use super::FleetStory;
 use crate::{Promise, Violation, world::Who};
-use sealrun_protocol::{Address, Hash, quorum};
+use sealrun_protocol::{Address, Hash};
 use sealrun_relay::policy::{Policy, Quota, Rule};
 use sealrun_storage::fake::FakeDisk;
 
@@ -13,7 +13,7 @@ const INSTITUTE: &str = "oxford";
 pub struct Host {
     /// The node whose new disk has yet to say that the next can go.
     refilling: Option<usize>,
-    /// Each with whether a majority of the nodes has held it, which confirms it.
+    /// Each with whether a node that holds it has said that most nodes do.
     bans: Vec<(Ban, bool)>,
 }
 
@@ -87,10 +87,10 @@ impl FleetStory {
     pub(super) fn watch_nodes(&mut self) {
         let world = &mut self.story.world;
         self.host.refilling.take_if(|node| world.nodes[*node].may_lose_a_disk());
-        let policies = Vec::from_iter(world.nodes.iter().map(|node| node.rules()));
+        let confirming = (0..world.nodes.len()).filter(|&node| world.are_rules_confirmed(node));
+        let policies = Vec::from_iter(confirming.map(|node| world.nodes[node].rules()));
         for (ban, is_confirmed) in &mut self.host.bans {
-            let holders = policies.iter().filter(|policy| ban.is_held_by(policy)).count();
-            *is_confirmed |= holders >= quorum::size(policies.len());
+            *is_confirmed |= policies.iter().any(|policy| ban.is_held_by(policy));
         }
     }
 
