@@ -27,7 +27,7 @@ pub struct Args {
 /// The node has threads of its own, so the caller's runtime may be of any kind.
 pub async fn run(args: Args) -> Result<(), Error> {
     let config = match (args.command, args.node) {
-        (Some(command), _) => return admin::run(command),
+        (Some(command), _) => return sealrun_storage::on_thread(|| admin::run(command)).await,
         (None, Some(config)) => config,
         (None, None) => return Err(io::Error::other("give --listen HOST:PORT and --dir D").into()),
     };

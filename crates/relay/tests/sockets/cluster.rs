@@ -124,16 +124,10 @@ async fn the_host_is_told_when_the_next_disk_can_go() {
 #[tokio::test]
 async fn a_change_of_rules_succeeds_only_once_most_nodes_have_saved_it() {
     use sealrun_relay::{Error, store::Store};
-    #[derive(clap::Parser)]
-    struct Line {
-        #[command(flatten)]
-        args: sealrun_relay::Args,
-    }
     let [first, second, third] = cluster::<3>().await;
     let block = async |key| {
-        let (dir, key) = (first.dir.path().to_str().unwrap(), sealrun_protocol::Address([key; 32]));
-        let line: Line = clap::Parser::parse_from(["", "block", "--dir", dir, &key.to_string()]);
-        (key, sealrun_relay::run(line.args).await)
+        let key = sealrun_protocol::Address([key; 32]);
+        (key, admin(&first.dir, &format!("block {key}")).await)
     };
     until(|| Store::open(first.dir.path()).unwrap().membership().peers.len() == 2).await;
     drop(third);
