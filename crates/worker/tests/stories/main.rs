@@ -10,6 +10,7 @@ mod mailbox;
 mod packing;
 mod pauses;
 mod recovery;
+mod replies;
 mod retention;
 mod scheduling;
 mod sharing;

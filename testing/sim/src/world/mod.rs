@@ -395,7 +395,12 @@ impl World {
     fn handle_event(&mut self, who: Who, event: LinkEvent) {
         match who {
             Who::Node(node) => self.call_mirror(node, event),
-            Who::Copy(copy) => self.step_worker(copy, |worker, now| worker.handle_link(event, now)),
+            Who::Copy(copy) => self.step_worker(copy, |worker, now| {
+                if event == LinkEvent::Up {
+                    worker.handle_reconnected();
+                }
+                worker.handle_link(event, now)
+            }),
             Who::Client(client) => {
                 self.step_client(client, |core, now| core.handle_link(&event, now))
             }
