@@ -52,9 +52,10 @@ every start would have opened a connection for each worker that has no blobs.
 
 ## What the simulator found
 
-It found the stalled sheet by itself, and one new fault. A worker that was paused for seven hours took its next answer
+It found the stalled sheet by itself, and two new faults. A worker that was paused for seven hours took its next answer
 for a round trip of seven hours, and waited a quarter of that before it sent a lost piece again. One answer now counts
-for at most eight usual trips.
+for at most eight usual trips. And an upload that the mirrors turned away, after the worker had judged that it fitted,
+waited without a word. It now gives way or says why. That took about 1 seed in 2,400, and has a test but no mutant.
 
 The forgotten room, the runaway, and `logs` reading a file whose blocks had been given back were known before it could
 reach them. Each has a story or a check, and a mutant. It does not count a task's own files against the disk, so only

@@ -57,6 +57,8 @@ pub enum BlobEvent {
     Strays(Vec<BlobId>),
     /// How many blobs these members are not known to hold in a quorum. It is sent when that changes.
     Short(Vec<Address>, usize),
+    /// The mirrors have no room for this upload after all.
+    Refused(BlobId),
     /// Whether a new result is waiting for room on the mirrors. It is sent when that changes.
     Full(bool),
 }

@@ -89,6 +89,10 @@ impl<D: Disk> Worker<D> {
                 self.space.short_of_copies = Some((members.clone(), *count));
                 Ok(())
             }
+            &BlobEvent::Refused(blob) => {
+                self.uploads.note_refused(blob);
+                Ok(())
+            }
             BlobEvent::Full(full) => {
                 self.space.set_mirrors_full(*full);
                 Ok(())

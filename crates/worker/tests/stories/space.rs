@@ -170,6 +170,17 @@ fn an_upload_that_cannot_fit_or_is_abandoned_blocks_no_other() {
 }
 
 #[test]
+fn an_upload_that_the_mirrors_turn_away_says_so() {
+    let mut bench = with_disk(1000, "");
+    let request = with_inputs(&mut bench, 1, 10);
+    bench.submit(OWNER, &request);
+    bench.worker.handle_blob_event(BlobEvent::Refused(BlobId([1; 16])), bench.now).unwrap();
+    bench.pass(Duration::from_secs(2));
+    let why = reason(&mut bench, ClientMessage::Submit(request));
+    assert!(why.starts_with("room on the worker's mirrors"), "{why}");
+}
+
+#[test]
 fn uploaded_bytes_outlive_their_request() {
     let mut bench = with_disk(1000, "");
     let request = with_inputs(&mut bench, 1, 100);

@@ -41,6 +41,9 @@ impl Manager {
             }
         }
         self.replicator.set_awaited(id, !entry.waiting.is_empty());
+        if status.refused && entry.is_input && !entry.waiting.is_empty() {
+            self.outputs.push_back(Output::Worker(BlobEvent::Refused(id)));
+        }
         match status.refused && !entry.is_input && !entry.waiting.is_empty() {
             true => self.refused.insert(id),
             false => self.refused.remove(&id),

@@ -3,7 +3,7 @@
 //! An upload runs only while it fits in the room that accepted jobs leave. Its bytes outlive its
 //! request: they are parked, for a later request to name again, until their room is needed.
 
-use super::{Room, sealed};
+use super::{MIRRORS, Room, sealed};
 use crate::machine::{Effect, sessions::Caller};
 use sealrun_protocol::{
     BlobId, JobId,
@@ -48,7 +48,9 @@ struct Open {
     upload: Upload,
     received: u64,
     running: bool,
-    /// Why it is not running.
+    /// The mirrors have turned it away since it began to run.
+    refused: bool,
+    /// Why it is not running, or gets no further.
     reason: Option<String>,
     heard_at: Duration,
 }
@@ -89,6 +91,12 @@ impl Uploads {
         match self.open.iter_mut().find(|open| open.upload.blob.id == blob) {
             Some(open) => (open.received, open.heard_at) = (bytes, tick),
             None => drop(self.parked.entry(blob).and_modify(|parked| parked.0 = bytes)),
+        }
+    }
+
+    pub fn note_refused(&mut self, blob: BlobId) {
+        for open in self.open.iter_mut().filter(|it| it.running && it.upload.blob.id == blob) {
+            self.changed |= !mem::replace(&mut open.refused, true);
         }
     }
 
@@ -152,6 +160,7 @@ impl Uploads {
             upload,
             received,
             running: false,
+            refused: false,
             reason: None,
             heard_at: tick,
         });
@@ -207,7 +216,7 @@ impl Uploads {
     ) {
         let Spare { mut left, mut next_start, mut is_alone, jobs_lack_mirrors } = spare;
         let mut reclaim = false;
-        for Open { job, upload, received, running, reason, .. } in &mut self.open {
+        for Open { job, upload, received, running, refused, reason, .. } in &mut self.open {
             let (blob, whole) = (&upload.blob, sealed(upload.blob.len));
             let with_it = next_start.max(Room::on_disk(whole));
             let rest = Room { disk: whole.saturating_sub(*received), mirrors: whole };
@@ -216,7 +225,7 @@ impl Uploads {
             // A lone upload may take more than half, or it would never run.
             let mut needed = with_it + if is_alone { rest + result } else { own };
             // Mirrors promise a blob all its room at its first piece, so this one may have had it.
-            if *running && !jobs_lack_mirrors {
+            if *running && !*refused && !jobs_lack_mirrors {
                 needed.mirrors = 0;
             }
             *reason = { left }.take(needed).err();
@@ -226,10 +235,14 @@ impl Uploads {
                 let parked: u64 = self.parked.values().map(|parked| parked.0).sum();
                 reclaim |= (left + Room::on_disk(parked)).take(needed).is_ok();
             }
-            match (mem::replace(running, reason.is_none()), reason) {
+            match (mem::replace(running, reason.is_none()), &reason) {
                 (false, None) => effects.push_back(Effect::Expect(*job, blob.clone())),
                 (true, Some(_)) => effects.push_back(Effect::Park(blob.id)),
                 _ => {}
+            }
+            *refused &= *running;
+            if *refused {
+                *reason = Some(format!("room on {MIRRORS}, which have turned its inputs away"));
             }
         }
         if reclaim {
