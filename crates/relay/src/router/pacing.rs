@@ -16,12 +16,10 @@ use std::{collections::BTreeMap, time::Duration};
 const LEAST_WINDOW: u64 = 4000;
 /// No backlog counts for more, so a false size leaves most of the window to others.
 const LARGEST_BACKLOG: u32 = 1000;
-/// An answer that takes longer is a sign of queues.
-const PROMPT: Duration = Duration::from_millis(300);
-/// A backlog that has had no answer by then loses its place. Its worker may be away.
+/// A backlog that has had no answer by then loses its place, and narrows the window.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// While a peer link has this much waiting, nobody is let go. More would only lengthen that queue.
-const FULL_QUEUE_BYTES: usize = 2 << 20;
+const FULL_QUEUE_BYTES: usize = 768 << 10;
 /// A line that is empty for less has not ended.
 const RUSH_OUTLASTS: Duration = Duration::from_millis(500);
 /// How many at the end of a long line are asked to try another node at a time.
@@ -88,7 +86,7 @@ impl Pacer {
     ) {
         let Some(party) = connections.get(id).and_then(Connection::party) else { return };
         match self.places.get(&id).copied() {
-            place if requests == 0 => self.window.remove(id, place, now),
+            place if requests == 0 => self.window.handle_answer(id, place),
             None => {
                 let (institute, requests) =
                     (party.login().institute.clone(), requests.min(LARGEST_BACKLOG));
@@ -103,8 +101,8 @@ impl Pacer {
         self.release(connections, now);
     }
 
-    pub fn remove(&mut self, id: ConnectionId, now: Now) {
-        self.window.remove(id, self.places.remove(&id), now);
+    pub fn remove(&mut self, id: ConnectionId) {
+        self.window.remove(id, self.places.remove(&id));
     }
 
     pub fn handle_tick(&mut self, queue_bytes: usize, connections: &mut Connections, now: Now) {
@@ -144,21 +142,20 @@ impl Window {
         place
     }
 
-    /// It has been answered, or has left.
-    fn remove(&mut self, id: ConnectionId, place: Option<u64>, now: Now) {
+    /// Returns its size if it was under way.
+    fn remove(&mut self, id: ConnectionId, place: Option<u64>) -> u64 {
         if let Some(place) = place {
             self.waiting.remove(&(place, id));
         }
-        self.finish(id, now);
+        let requests = self.under_way.remove(&id).map_or(0, |(requests, _)| requests);
+        self.under_way_requests -= requests;
+        requests
     }
 
-    fn finish(&mut self, id: ConnectionId, now: Now) {
-        let Some((requests, since)) = self.under_way.remove(&id) else { return };
-        self.under_way_requests -= requests;
-        if now.tick >= since + PROMPT {
-            self.growth = self.growth.saturating_sub(requests / 2);
-        } else if !self.waiting.is_empty() {
-            // Only a window that holds somebody back has shown that a larger one would do.
+    fn handle_answer(&mut self, id: ConnectionId, place: Option<u64>) {
+        let requests = self.remove(id, place);
+        // Only a window that holds somebody back has shown that a larger one would do.
+        if !self.waiting.is_empty() {
             self.growth += requests / 2;
         }
     }
@@ -166,7 +163,8 @@ impl Window {
     fn expire(&mut self, now: Now) {
         let late = self.under_way.iter().filter(|(_, (_, since))| now.tick >= *since + PATIENCE);
         for id in late.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.finish(id, now);
+            let requests = self.remove(id, None);
+            self.growth = self.growth.saturating_sub(requests / 2);
         }
         if self.under_way.is_empty() && self.waiting.is_empty() {
             *self = Self::default();
