@@ -120,23 +120,28 @@ impl Directory {
         false
     }
 
-    /// Asks the relay again when that is due: often at first and when `eager`, then ever less so.
+    /// Asks the relay again when that is due. It tells of changes unasked, so once it has answered,
+    /// this is only for a notice that was lost, which matters more when `eager`.
     pub fn refresh(&mut self, peers: &mut Peers, eager: bool) {
         let (Ok(up_since), now) = (peers.link.as_ref().copied(), peers.clock.now()) else { return };
         self.eager_since = eager.then(|| self.eager_since.unwrap_or(now));
+        let unknown = self.named.keys().filter(|&&address| self.find(address).is_none());
+        let lookups: Vec<_> = unknown.copied().map(LinkCommand::Lookup).collect();
+        let is_settled = self.answered && lookups.is_empty();
         let due = self.asked_at.is_none_or(|asked| {
-            let pause = match self.eager_since {
-                Some(since) => (asked.saturating_sub(since) / 4).min(peers.heartbeat),
-                None if !self.answered => (asked.saturating_sub(up_since) / 4).min(peers.heartbeat),
-                None => asked.saturating_sub(up_since).min(peers.heartbeat.saturating_mul(3)),
+            let waited = asked.saturating_sub(self.eager_since.unwrap_or(up_since));
+            let pause = match (is_settled, eager) {
+                (true, false) => peers.heartbeat.saturating_mul(3),
+                // The list explains the trouble already.
+                (true, true) if self.nodes().iter().any(|node| !node.up) => peers.heartbeat / 2,
+                _ => (waited / 4).min(peers.heartbeat),
             };
             peers.clock.reached(asked + pause.max(SHORTEST_PAUSE))
         });
         if due {
             (self.asked_at, self.answered) = (Some(now), false);
             peers.commands.push_back(LinkCommand::ListMirrors);
-            let unknown = self.named.keys().filter(|&&address| self.find(address).is_none());
-            peers.commands.extend(unknown.copied().map(LinkCommand::Lookup));
+            peers.commands.extend(lookups);
             peers.clock.wake_at(now + SHORTEST_PAUSE);
         }
     }

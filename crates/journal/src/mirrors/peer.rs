@@ -44,6 +44,8 @@ pub(crate) struct Peer {
     rush_ends_at: Duration,
     /// Its timeouts are put down to a rush.
     pub is_excused: bool,
+    /// By the relay's word.
+    is_down: bool,
 }
 
 /// The last call other than a probe or an append, which is repeated until it has its effect.
@@ -116,6 +118,12 @@ impl Peer {
         (self.deadline, self.current) = (None, false);
     }
 
+    pub(super) fn set_down(&mut self, is_down: bool) {
+        if std::mem::replace(&mut self.is_down, is_down) && !is_down && self.is_silent() {
+            self.abandon_calls();
+        }
+    }
+
     /// Whatever is unanswered never will be, through no fault of the mirror's.
     pub(super) fn abandon_calls(&mut self) {
         self.unanswered.clear();
@@ -123,6 +131,10 @@ impl Peer {
     }
 
     fn timeout(&self, now: Duration, heartbeat: Duration) -> Duration {
+        // The relay says when it is back. Thousands of workers that each asked would be a flood.
+        if self.is_down && self.is_silent() {
+            return heartbeat / 2;
+        }
         // One slow reply inflates the spread, and a loss just after it would stall commits.
         let margin = |spread: Duration| (spread * 4).clamp(TIMEOUT_MARGIN, LONGEST_MARGIN);
         let expected = |rtt: Rtt| rtt.mean + margin(rtt.deviation);

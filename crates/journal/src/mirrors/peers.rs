@@ -133,6 +133,14 @@ impl Peers {
                     peer.silent_since.get_or_insert(self.clock.now());
                 }
             }
+            LinkEvent::Mirrors(list) => {
+                for info in list {
+                    let address = info.keys.as_ref().map(|keys| keys.address());
+                    if let Some(peer) = address.and_then(|it| self.peers.get_mut(&it)) {
+                        peer.set_down(!info.up);
+                    }
+                }
+            }
             LinkEvent::Delivery(delivery) => return self.open(delivery),
             _ => {}
         }

@@ -151,6 +151,7 @@ fn forget(world: &mut World, nodes: &[usize]) {
     nodes
         .iter()
         .for_each(|&node| (world.nodes[node].up, world.nodes[node].listed) = (false, false));
+    nodes.iter().for_each(|&node| world.nodes[node].forgotten = true);
     world.tell(0, LinkEvent::Forgotten(nodes.iter().map(|node| format!("node{node}")).collect()));
 }
 

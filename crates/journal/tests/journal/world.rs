@@ -64,6 +64,7 @@ pub struct Node {
     pub mirror: Mirror<FakeDisk>,
     pub up: bool,
     pub listed: bool,
+    pub forgotten: bool,
     /// How long what is sent to it waits in a queue.
     pub queueing: Duration,
     /// The relay's list is out of date, and says that it is down.
@@ -129,6 +130,7 @@ impl World {
             mirror,
             up: true,
             listed: true,
+            forgotten: false,
             queueing: Duration::ZERO,
             shown_down: false,
             draining: false,

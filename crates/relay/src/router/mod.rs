@@ -198,7 +198,7 @@ impl Router {
         let Some((kind, lane, queued)) = self.connections.remove(id) else { return };
         match kind {
             Kind::Party(party) => {
-                self.pacer.remove(id, now);
+                self.pacer.remove(id);
                 self.cluster.unsubscribe(id);
                 self.forwarder(now).remove_party(id, party.login());
             }
@@ -257,7 +257,7 @@ impl Router {
         for stuck in self.cluster.beat(self.pacer.is_pacing(), &mut self.connections) {
             self.handle_closed(stuck, now);
         }
-        self.cluster.publish_mirrors(&mut self.connections, now);
+        self.cluster.publish_mirrors(self.admission.policy(), &mut self.connections, now);
         self.cluster.start_dials(&mut self.connections, now);
         if now.tick >= self.next_sweep {
             self.next_sweep = now.tick + SWEEP;

@@ -155,8 +155,14 @@ impl World {
     fn drain_copy(&mut self, copy: usize) {
         while let Some(command) = self.journal(copy).poll_command() {
             let LinkCommand::Send(Datagram { to, data }) = command else {
-                self.answer(&command)
+                // As on a real node, the forgotten are named with every list.
+                let forgotten = (0..self.nodes.len()).filter(|&node| self.nodes[node].forgotten);
+                let names: Vec<_> = forgotten.map(|node| format!("node{node}")).collect();
+                let is_due = command == LinkCommand::ListMirrors && !names.is_empty();
+                is_due
+                    .then_some(LinkEvent::Forgotten(names))
                     .into_iter()
+                    .chain(self.answer(&command))
                     .for_each(|e| self.transmit(Event::ToCopy(copy, e)));
                 continue;
             };

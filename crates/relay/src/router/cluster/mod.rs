@@ -337,13 +337,24 @@ impl Cluster {
         now: Now,
     ) {
         self.subscribers.insert(id);
+        self.send_list(id, self.mirrors(connections, now), policy, connections, now);
+    }
+
+    fn send_list(
+        &self,
+        id: ConnectionId,
+        mirrors: Vec<MirrorInfo>,
+        policy: &Policy,
+        connections: &mut Connections,
+        now: Now,
+    ) {
         let is_unused = |url: &&str| *url != self.me.url && self.peers.get(url).is_none();
         let forgotten = policy.forgotten_nodes().filter(is_unused).take(MAX_FORGOTTEN);
         let forgotten: Vec<String> = forgotten.map(String::from).collect();
         if !forgotten.is_empty() {
             connections.hint(id, Frame::Forgotten(forgotten), now);
         }
-        connections.hint(id, Frame::Mirrors(self.mirrors(connections, now)), now);
+        connections.hint(id, Frame::Mirrors(mirrors), now);
     }
 
     pub fn subscribers(&self) -> impl Iterator<Item = ConnectionId> {
@@ -355,11 +366,11 @@ impl Cluster {
     }
 
     /// Also when a node goes down or comes up, so that thousands of workers need not poll for that.
-    pub fn publish_mirrors(&mut self, connections: &mut Connections, now: Now) {
+    pub fn publish_mirrors(&mut self, policy: &Policy, connections: &mut Connections, now: Now) {
         let mirrors = self.mirrors(connections, now);
         if mirrors != self.published {
             for &id in &self.subscribers {
-                connections.hint(id, Frame::Mirrors(mirrors.clone()), now);
+                self.send_list(id, mirrors.clone(), policy, connections, now);
             }
             self.published = mirrors;
         }
@@ -385,9 +396,11 @@ impl Cluster {
         self.up(connections, now).any(|peer| is_healthy(peer) && !peer.report.is_pacing)
     }
 
-    /// The most control traffic that waits for a node that is no straggler.
+    /// The most control traffic that waits for a node or mirror that is no straggler.
     pub fn longest_queue_bytes(&self, connections: &Connections) -> usize {
-        let links = self.control_links().into_iter().filter_map(|id| connections.get(id));
+        let own_mirror = self.mirror.lanes[Lane::Control as usize];
+        let ids = self.control_links().into_iter().chain(own_mirror);
+        let links = ids.filter_map(|id| connections.get(id));
         links.filter(|link| !link.is_straggler()).map(Connection::queued_bytes).max().unwrap_or(0)
     }
 
