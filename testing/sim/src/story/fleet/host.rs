@@ -6,6 +6,7 @@ use crate::{Promise, Violation, world::Who};
 use sealrun_protocol::{Address, Hash};
 use sealrun_relay::policy::{Policy, Quota, Rule};
 use sealrun_storage::fake::FakeDisk;
+use std::time::Duration;
 
 const INSTITUTE: &str = "oxford";
 
@@ -30,7 +31,8 @@ impl FleetStory {
         let (away, up): (Vec<_>, Vec<_>) =
             nodes.partition(|&it| world[it].paused_until > world.now);
         match (world.dice.below(5), world.dice.any(away.iter().copied()), world.dice.any(up)) {
-            (0 | 1, ..) => self.replace_a_disk(),
+            (0, ..) => self.replace_a_disk(),
+            (1, ..) => self.block_and_lose_the_disk(),
             (2, Some(back), Some(next)) => {
                 world.resume(back);
                 self.turn_off(next);
@@ -81,6 +83,20 @@ impl FleetStory {
                 _ => policy.set(Rule::Token(name(), Hash(random)), wall_ms),
             }
         });
+    }
+
+    /// A key is blocked on a node that reaches no other, and then that node's disk is lost.
+    fn block_and_lose_the_disk(&mut self) {
+        let world = &mut self.story.world;
+        let node = *self.host.refilling.get_or_insert(world.dice.below(world.nodes.len()));
+        for other in (0..world.nodes.len()).filter(|&other| other != node) {
+            world.cut(Who::Node(node), Who::Node(other), Duration::from_millis(100));
+        }
+        let address = Address(world.dice.rng().bytes());
+        let wall_ms = world.clock(Who::Node(node)).wall_ms;
+        world.change_rules(node, |it| it.set(Rule::Key { address, blocked: true }, wall_ms));
+        self.host.bans.push((Ban::Key(address), world.are_rules_confirmed(node)));
+        self.replace_a_disk();
     }
 
     /// The host looks at the nodes' status.
