@@ -32,3 +32,21 @@ changelog's steps were followed. Each worker had a long job running, three reque
 | SIGKILL | 4,000 | 8 | 0 |
 
 The new `batch` resumed both sheets with the same jobs and digests, and the old proofs verified what it fetched.
+
+## Upgrading to 0.3.0
+
+That check is now `testing/upgrade/check.py`. At 5d36ec6, as a debug build, it ran with two sheets of 500 rows on three nodes. Under 0.2.0 there was a
+fleet, with a revocation that waited for a worker that was off, and four jobs whose shims outlived their workers.
+
+| From | The old programs got | Succeeded | Interrupted | Ran twice |
+|---|---|---|---|---|
+| 0.2.0 | SIGTERM | 1,008 | 0 | 0 |
+| 0.2.0 | SIGKILL | 1,008 | 0 | 0 |
+| 0.1.0 | SIGTERM | 1,004 | 0 | 0 |
+| 0.1.0 | SIGKILL | 1,000 | 4 | 0 |
+
+In each run the old proofs verified what was fetched, and nobody who had been revoked ran or read anything, also once the workers had been rebuilt from
+their mirrors. Nodes ran without TLS or tokens, and not under systemd.
+
+At 7b1d7d2, before the version changed, a fresh clone's program was installed from its crates' packages and from a git URL, as debug builds, and each ran
+the demo. The Python package was installed from a git URL, and through its source package and wheel.
