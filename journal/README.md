@@ -24,6 +24,7 @@ is a shim.
 | [Grants that change, expire or pass to a new laptop](grants-and-clocks.md) | Which clock ends a grant, what suspends a queue, and when two numbers are one key. |
 | [Small results stay in place](results-in-place.md) | Why compaction names a result again and never copies it, and how a deleted one goes. |
 | [Room under a quota](room-and-quotas.md) | Why a sheet stood for good, what a restart and a runaway did to promises, and how strays go. |
+| [Two holders for small results](two-holders.md) | Why a witness is only a member that lags, and when a late entry is sent again. |
 | [The mirror's store](mirror-store.md) | Why all of a mirror's workers share one log. |
 | [Outcomes on mirrors](outcomes-on-mirrors.md) | When a mirror may hand out an outcome. |
 | [Deposits](deposits.md) | Where an outcome waits while its worker is off, and when it is left there. |

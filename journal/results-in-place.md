@@ -40,3 +40,10 @@ exceptions, which are results that were named again or erased.
 Results that 0.2.0 wrote lie under their entry's seal, and so are copied once. Copying each with its job's first record
 would have doubled them all again, since a sheet's jobs are accepted in a few entries and end in many. The carried job
 now points back at the old entry, and the copy waits until compaction reaches that.
+
+## What tests found
+
+The simulator's runs with full disks found two faults by themselves. A worker that lost power in a compaction copied
+its last entries back from a mirror with every result that they named. And a power cut could keep a tombstone and lose
+its release, so that the bytes stayed on every disk. A test on the folders of 0.2.0 found that moving an old result in
+the same entry as its job's first carry stopped the worker.
