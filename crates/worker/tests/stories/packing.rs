@@ -15,6 +15,8 @@ const CHUNKS: u32 = 5;
 #[derive(Default)]
 struct Folder {
     is_pruned: Cell<bool>,
+    sealed: Cell<u32>,
+    has_holes: Cell<bool>,
 }
 
 impl Folder {
@@ -44,10 +46,12 @@ impl OutputDisk for Folder {
     }
 
     fn seal(&self, _: u32) -> io::Result<bool> {
+        self.sealed.update(|count| count + 1);
         Ok(true)
     }
 
     fn release(&self, _: Range<u32>) -> io::Result<()> {
+        self.has_holes.set(true);
         Ok(())
     }
 
@@ -63,6 +67,20 @@ impl OutputDisk for Folder {
     fn set_aside(&self) -> io::Result<()> {
         Ok(())
     }
+}
+
+#[test]
+fn sealing_begins_at_once_but_no_block_is_given_back_before_the_blob_is_committed() {
+    let (mut bench, folder) = (Bench::new(), Folder::default());
+    let job = bench.start(OWNER, "echo");
+    bench.relay_swallows = true;
+    bench.finish_with(job, End::Exited(0), Output::Folder("out".into()));
+    folder.serve(&mut bench);
+    assert_eq!((folder.sealed.get(), folder.has_holes.get()), (CHUNKS, false));
+    bench.relay_swallows = false;
+    bench.pass(Duration::from_secs(30));
+    folder.serve(&mut bench);
+    assert!(folder.has_holes.get());
 }
 
 /// Another copy may have taken over while the blob was stored, and signed an outcome without it.

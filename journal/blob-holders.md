@@ -1,0 +1,64 @@
+# Two holders for a blob
+
+**Problem.** Results over 96 KiB are 1.2% of the flood's jobs and 42% of its bytes, and the bytes into the relay's nodes
+bind. Each blob went to all three mirrors, although its outcome waited for only two.
+
+**Choice.** A blob goes to two members. First come the mirror on the node of the worker's bulk link, and then the one on
+the node of a client to which the pieces are pushed, since the bytes reach those nodes anyway. The outcome names the
+holders, so a reader's first pull goes to one of them.
+
+Nine workers and three nodes on one machine, one run each. The figure is the nodes' `received_bytes` for each byte of
+result. It counts what a mirror hands to its own node, which crosses no network.
+
+| Results | 0.2.0 | Two holders |
+|---|---|---|
+| 108 of 300 KB, pushed | 3.08 | 2.07 |
+| 54 of 8 MB, pulled | 4.57 | 3.71 |
+
+Learning each mirror's node from its first report would have cost a round trip, on the first blob of each connection,
+which in a flood is nearly every blob. The relay's list now has the nodes' IDs instead.
+
+## When a holder is replaced
+
+The third mirror gets no pieces, so nothing shows that it would be faster. These limits come from reasoning and from
+tests in virtual time, and were not tuned on a flood.
+
+| Sign | Wait | Why |
+|---|---|---|
+| It is full, or the relay says that it is down | None | |
+| It is 24 MiB behind the other holder | 0.4 s | A holder that is only a little slower sets the pace. Starting again would cost more. |
+| It answers later than another member | 4 s | A busy relay holds back pieces for all other nodes alike, and a shorter wait would bring the third copy back. |
+| The same, for a result that no job waits for | 15 minutes | A node's restart must not send two thirds of a week's results up the lab's line again. |
+
+A holder that was replaced for its pace is not chosen again for that reason, or two slow ones would take turns. What it
+had stays until the blob is deleted. While the relay works off an outage, a new result waits on its worker for up to 30 s.
+
+**What went wrong.** The journal took "these mirrors have every blob" to hold for any subset of them. When three members
+shrank to one, it retired both holders at once. The simulator found that. An outside check also found that nothing told
+a host when a replaced disk's blobs had been copied again, which `short_of_copies` now does.
+
+## The ways of a blob
+
+A throwaway change to 0608ef6 switched off each head start. The machine was busy with other work, so the round trip was
+set to 200 ms, which the load disturbs least. Times are in seconds, as the median of three runs.
+
+| Without | One of 200 KB | One of 8 MB | 200 of 200 KB | 40 of 3 MB |
+|---|---|---|---|---|
+| Nothing | 1.87 | 2.81 | 3.52 | 3.34 |
+| Pushes | 2.08 | 2.82 | 3.49 | 3.18 |
+| Sealing in one pass, so that each blob waits for a commit and is not pushed | 2.29 | 2.93 | 4.27 | 3.73 |
+| Reading ahead | 1.87 | 2.76 | 3.46 | 3.37 |
+
+- **Sealing in one pass is deleted.** Its gain was the commit that it did not wait for, and only giving blocks back needs
+  that commit. So every blob is now hashed and then sealed at once. Output that changes three times under that is kept
+  for the owner, where one pass used to deliver a snapshot of it. The new way was not timed against the old.
+- **Pushes stay.** They save a round trip, and a byte into the nodes for each byte of result.
+- **Previews stay.** A result of 100 MB over two lines of 12 MB/s took 9.8, 11.5 and 24.5 s with them, and 17.4, 19.9 and
+  24.2 s without.
+- **Reading ahead stays, and was not measured again where it matters.** It does nothing for the command line, or for a
+  Rust loop that takes one ending at a time. It is for Python's loop, which it [once made eight times faster](a-far-relay.md).
+- **There are still two caches** for bytes that come before their key: the core's for small outcomes, and the inbox for
+  pushed pieces. They were not joined.
+
+A 2 GB result on loopback took 14.3, 15.8 and 19.3 s at 0608ef6, and 12.9, 14.6 and 21.8 s with 0.2.0, from the request to
+the saved file. The load on the machine hides any difference.
