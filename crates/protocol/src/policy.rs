@@ -54,7 +54,7 @@ pub struct Rules {
 }
 
 /// The identities with a live grant, and the audiences that each is in. An audience stands for a
-/// user's name or a group. A blob names audiences, so its own list never has to change.
+/// user's name or a group. A blob names audiences, so its own list need not follow their changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Readers(#[n(0)] BTreeMap<ByteArray<16>, Vec<ByteArray<8>>>);
@@ -64,6 +64,8 @@ pub struct Readers(#[n(0)] BTreeMap<ByteArray<16>, Vec<ByteArray<8>>>);
 pub struct Clearance {
     reader: Address,
     audiences: Vec<ByteArray<8>>,
+    /// The tombstones before this entry have been trimmed from the server's log.
+    log_start: u64,
 }
 
 /// The worker's keys, sealed to somebody who may rebuild it.
@@ -200,15 +202,36 @@ impl Readers {
 
     /// `None` for an identity that may read nothing.
     pub fn clearance(&self, reader: Address) -> Option<Clearance> {
-        Some(Clearance { reader, audiences: self.0.get(&prefix(&reader.0))?.clone() })
+        Some(Clearance { reader, audiences: self.0.get(&prefix(&reader.0))?.clone(), log_start: 0 })
     }
 }
 
 impl Clearance {
-    /// Whether it may read a blob with this list. One that 0.2.0 stored names identities.
-    pub fn covers(&self, audiences: &[Address]) -> bool {
-        audiences.iter().any(|it| *it == self.reader || self.audiences.contains(&prefix(&it.0)))
+    /// For a mirror, which knows of deletions only from its log.
+    pub fn with_log_start(self, log_start: u64) -> Self {
+        Self { log_start, ..self }
     }
+
+    /// Whether it may read a blob with this list, of audiences or identities.
+    pub fn covers(&self, list: &[Address]) -> bool {
+        list.first().is_some_and(|first| date_of(first) >= self.log_start)
+            && list.iter().any(|it| *it == self.reader || self.audiences.contains(&prefix(&it.0)))
+    }
+}
+
+/// An audience for the head of a blob's list, which also says that the blob had not been deleted by
+/// entry `seq`. A log that begins later may have lost its tombstone, and so cannot vouch for it.
+pub fn dated(audience: Address, seq: u64) -> Address {
+    let mut bytes = [0; 32];
+    bytes[..8].copy_from_slice(&audience.0[..8]);
+    bytes[24..].copy_from_slice(&seq.to_be_bytes());
+    Address(bytes)
+}
+
+/// Before every entry, for the lists that 0.2.0 stored.
+fn date_of(head: &Address) -> u64 {
+    let seq = u64::from_be_bytes(*prefix(&head.0[24..]));
+    if dated(*head, seq) == *head { seq } else { 0 }
 }
 
 impl Word {

@@ -111,6 +111,8 @@ impl<D: Disk> Mirror<D> {
                     (self.store.worker(&download.worker), policy::tombstone_tag(download.blob));
                 let is_deleted = log.is_some_and(|log| log.slip_entry(&tag).is_some());
                 let clearance = clearance(download.reader).filter(|_| !is_deleted);
+                let clearance =
+                    clearance.zip(log).map(|(it, log)| it.with_log_start(log.first_seq()));
                 self.downloads.push_back((download, clearance));
             }
             Read::Backup { worker, holder, session, call, from } => {

@@ -6,7 +6,7 @@ use sealrun_protocol::{
     Address, BlobId, Envelope, Identity, Rng,
     mailbox::{Deposit, Message, Search, Slip},
     mirror::{Answer, Entry, Position, ToMirror},
-    policy::{Backup, Policy, Rules, Seat, tombstone},
+    policy::{Backup, Policy, Rules, Seat, dated, tombstone},
     route::{Datagram, Delivery, LinkCommand, LinkEvent, MirrorInfo, Route},
 };
 use std::time::Duration;
@@ -146,13 +146,17 @@ impl Cluster {
     }
 
     fn serves_blob(&mut self, node: usize) -> bool {
+        self.serves_blob_for(node, dated(AUDIENCE, 1))
+    }
+
+    fn serves_blob_for(&mut self, node: usize, audience: Address) -> bool {
         let rig = &mut self.rigs[node];
         let (worker, reader) = (rig.address(0), rig.address(USER));
         let download = Download { worker, blob: BLOB, reader, transfer: 1 };
         rig.mirror.handle_download(download, rig.now).unwrap();
         self.run(node);
         let clearance = self.rigs[node].mirror.poll_download().and_then(|(_, it)| it);
-        clearance.is_some_and(|clearance| clearance.covers(&[AUDIENCE]))
+        clearance.is_some_and(|clearance| clearance.covers(&[audience]))
     }
 
     fn serves_backup(&mut self, node: usize) -> bool {
@@ -209,6 +213,19 @@ fn a_mirror_that_is_behind_a_deletion_serves_nothing_and_then_all_but_the_delete
     assert!(!cluster.serves(2));
     cluster.publish(&ALL);
     assert!(cluster.serves_deposit(2) && !cluster.serves_blob(2));
+}
+
+#[test]
+fn a_mirror_that_returns_after_a_tombstone_was_trimmed_serves_only_blobs_that_were_named_since() {
+    let mut cluster = Cluster::new();
+    assert!(cluster.serves_blob(2) && !cluster.serves_blob_for(2, AUDIENCE));
+    cluster.append(&[tombstone(BLOB)]);
+    cluster.policy.rules.last_deletion = (1, 4);
+    cluster.publish(&[0, 1]);
+    let rest = cluster.log[3].clone();
+    assert!(matches!(cluster.rigs[2].call(0, append(1, true), &rest), Answer::Appended(_)));
+    assert!(!cluster.serves_blob(2) && !cluster.serves_blob_for(2, dated(AUDIENCE, 3)));
+    assert!(cluster.serves_blob_for(2, dated(AUDIENCE, 4)));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use super::{Effect, Result, Worker, commits::Step, grants::OWNER};
 use crate::{setup::seal_recovery, state::record::Record};
 use sealrun_protocol::{
     Address, BlobId, Hash, JobId, PublicKeys, Reader,
-    policy::{Backup, Readers, Rules},
+    policy::{Backup, Readers, Rules, dated},
     route::LinkCommand,
 };
 use sealrun_storage::Disk;
@@ -109,11 +109,13 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn name_readers(&mut self, job: JobId, blob: BlobId) {
-        let grant = self.state.jobs.get(&job).and_then(|known| self.state.grants.get(&known.grant));
-        let Some(user) = grant.map(|grant| Reader::Person(grant.name.clone())) else { return };
-        let readers = [&user].into_iter().chain(self.state.sharing.of(&job));
-        let audiences = readers.map(|reader| self.audience(reader)).collect();
-        self.effects.push_back(Effect::SetReaders(blob, audiences));
+        let Some(known) = self.state.jobs.get(&job) else { return };
+        let Some(grant) = self.state.grants.get(&known.grant) else { return };
+        let user = self.audience(&Reader::Person(grant.name.clone()));
+        let user = dated(user, known.first_seq.min(self.journal.committed()));
+        let others = self.state.sharing.of(&job).iter().map(|reader| self.audience(reader));
+        let list = [user].into_iter().chain(others).collect();
+        self.effects.push_back(Effect::SetReaders(blob, list));
     }
 
     /// A revoked identity loses the results at once, whether or not that can be committed.

@@ -103,6 +103,12 @@ impl<D: Disk> Worker<D> {
                 if let Record::Stored(stored) = record {
                     self.sessions.publish_stored(stored.job);
                 }
+                // A blob's list is dated by its job's first entry, which compaction moves.
+                if let Some(job) = record.ended()
+                    && let Some(&blob) = self.state.blobs.get(&job)
+                {
+                    self.name_readers(job, blob);
+                }
             }
             for (job, statement, last) in batch.records.iter().filter_map(Record::statement) {
                 self.sessions.publish(job, statement, last);

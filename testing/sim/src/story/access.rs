@@ -1,7 +1,7 @@
 //! The last chapter: something is taken away behind one mirror's back, the worker goes off, and
 //! every mirror is asked for it. They must refuse that, and still serve the rest.
 
-use super::{HOUR, Story};
+use super::{DAY, HOUR, Story};
 use crate::{
     Promise, Violation,
     world::{CLIENTS, Served, Stop, Taken, Who},
@@ -42,6 +42,8 @@ impl Story {
         let victim = blob.filter(|_| self.world.dice.percent(70)).or(owners.first()).cloned();
         let (Some((job, key)), Some(&(other, _))) = (victim, guests.first()) else { return Ok(()) };
 
+        self.world.search_mirrors();
+        self.world.run_for(A_WHILE)?;
         let away = self.leave_a_member_out()?;
         let (mut witness, mut holder) = (other, owner.clone());
         let deed = self.world.dice.below(4);
@@ -55,6 +57,9 @@ impl Story {
                 self.world.query(1, ClientMessage::Find(key.clone()));
                 self.world.run_for(A_WHILE)?;
                 self.world.check_worker_has_kept(1, job);
+                if self.world.dice.percent(40) {
+                    return self.return_after_weeks(away, job);
+                }
             }
             2 => {
                 let forget = Command::ForgetKeys { name: "owner".into(), keys: vec![key.clone()] };
@@ -71,7 +76,7 @@ impl Story {
             }
         }
 
-        let plot = self.turn_the_worker_off(away)?;
+        let (plot, mut able) = self.turn_the_worker_off(away)?;
         self.world.access.served.clear();
         self.world.search_mirrors();
         self.world.search_for(&owner, vec![(Name::Key(key), job)]);
@@ -80,8 +85,11 @@ impl Story {
         [&owner, &holder].into_iter().for_each(|it| self.world.ask_for_backups(it));
         self.world.run_for(A_WHILE)?;
         // Two members may be all that hold a result, and one that is behind a deletion serves nothing.
-        let has_holder = plot == Plot::AllUp || plot == Plot::OneDown && !matches!(deed, 1 | 2);
         let has_backup = plot != Plot::Alone && (plot != Plot::TwoWiped || !self.names_mirrors);
+        able.retain(|&node| has_backup && self.world.access.holders.contains(&(witness, node)));
+        let has_holder = plot == Plot::AllUp
+            || plot == Plot::OneDown && !matches!(deed, 1 | 2)
+            || !able.is_empty();
         let owed = [
             has_holder.then_some(Served::Deposit(witness)),
             has_backup.then_some(Served::Backup(holder.address())),
@@ -90,6 +98,23 @@ impl Story {
             Some(it) => Err(stall(format!("no mirror serves {it:?} while the worker is off"))),
             None => Ok(()),
         }
+    }
+
+    /// The log no longer has the deletion when the mirror catches up. It is asked all the while.
+    fn return_after_weeks(&mut self, away: usize, job: JobId) -> Result<(), Violation> {
+        self.world.report.count("access: a mirror returns weeks after a deletion");
+        self.world.nodes[away].deaf_until = self.world.now + 30 * DAY;
+        for _ in 0..3 {
+            self.world.leap(5 * DAY);
+            self.world.run_for(A_WHILE)?;
+        }
+        self.world.nodes[away].deaf_until = Duration::ZERO;
+        let owner = self.world.clients[0].user.clone();
+        for _ in 0..100 {
+            self.world.pull_from_all(&owner, job);
+            self.world.run_for(A_WHILE / 20)?;
+        }
+        Ok(())
     }
 
     /// Returns the jobs that have a result, with their keys.
@@ -166,8 +191,9 @@ impl Story {
         Ok(())
     }
 
-    /// Brings back the mirror that was away, and may take others.
-    fn turn_the_worker_off(&mut self, away: usize) -> Result<Plot, Violation> {
+    /// Brings back the mirror that was away, and may take others. Also returns the members that have
+    /// missed nothing, and are left.
+    fn turn_the_worker_off(&mut self, away: usize) -> Result<(Plot, Vec<usize>), Violation> {
         let (copy, mut holders) = (Who::Copy(self.only_copy()), self.members());
         holders.retain(|&node| node != away);
         let world = &mut self.world;
@@ -188,7 +214,8 @@ impl Story {
             Plot::Alone => holders.iter().for_each(|&node| world.nodes[node].deaf_until = never),
         }
         world.run_for(3 * A_WHILE)?;
-        Ok(plot)
+        holders.retain(|&node| plot == Plot::AllUp || (node == holder) == (plot == Plot::TwoWiped));
+        Ok((plot, holders))
     }
 
     fn members(&self) -> Vec<usize> {

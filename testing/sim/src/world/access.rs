@@ -13,7 +13,10 @@ use sealrun_protocol::{
 };
 use sealrun_transfer::wire::{self, Pass, Pull, Spans, Ticket};
 use sealrun_worker::Command;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// In a return route, it marks the answer to a probe.
 const PROBES: u64 = u64::MAX;
@@ -39,6 +42,8 @@ pub struct Access {
     pub is_answered: bool,
     /// What mirrors have served since this was last emptied.
     pub served: Vec<Served>,
+    /// Each node that has ever served a job's deposit, and so has its bytes.
+    pub holders: BTreeSet<(JobId, usize)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,7 +54,7 @@ pub enum Served {
 }
 
 enum Probe {
-    Search(Address, MailboxKey, Vec<(Name, JobId)>),
+    Search(usize, Address, MailboxKey, Vec<(Name, JobId)>),
     Download(Address, JobId),
     Backup(Address, Box<Initiator>),
 }
@@ -94,9 +99,13 @@ impl World {
         let key = MailboxKey::new(user, worker);
         let search = Search::new(user, worker, 0, names.iter().map(|it| key.tag(&it.0)).collect());
         let head = Envelope::Mailbox(Message::Search(search)).encode();
-        let from = self.add_probe(Probe::Search(user.address(), key, names));
-        let event = LinkEvent::Delivery(Delivery { from, head, data: Default::default() });
         for node in self.awake_nodes() {
+            let from = self.add_probe(Probe::Search(node, user.address(), key, names.clone()));
+            let event = LinkEvent::Delivery(Delivery {
+                from,
+                head: head.clone(),
+                data: Default::default(),
+            });
             self.step_mirror(node, |mirror, now| mirror.handle_link(&event, now));
         }
     }
@@ -134,9 +143,13 @@ impl World {
         };
         let probe = *connection as usize;
         match (&mut self.access.probes[probe], Envelope::decode(head)) {
-            (Probe::Search(user, key, names), Ok(Envelope::Mailbox(Message::Found(_, len)))) => {
+            (
+                Probe::Search(node, user, key, names),
+                Ok(Envelope::Mailbox(Message::Found(_, len))),
+            ) => {
                 let letter = key.open(&datagram.data, len).expect("the mirror is honest");
                 let job = letter.job;
+                self.access.holders.insert((job, *node));
                 let by_key =
                     names.iter().any(|it| matches!(it, (Name::Key(_), old) if *old == job));
                 let rights = [Taken::Grant(*user), Taken::Result(job)];
