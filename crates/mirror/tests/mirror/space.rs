@@ -59,18 +59,30 @@ fn a_disk_that_others_fill_holds_the_reply_until_there_is_room() {
 
 #[test]
 fn space_comes_back_although_another_worker_pins_every_segment() {
+    assert!(
+        pinned_by_entries_of(28).0 < 200 * 1024,
+        "each record that stays pins two sectors at most"
+    );
+    let (used, live) = pinned_by_entries_of(256);
+    assert!(used < 3 * live, "{used} {live}");
+}
+
+/// The bytes that are used and that are live, once the busy worker has trimmed its log.
+fn pinned_by_entries_of(bytes: usize) -> (u64, u64) {
     let mut rig = Rig::new(small());
-    let (busy, quiet) = (Chain::default().grown(1, 200, 4000), Chain::default().grown(1, 200, 28));
+    let (busy, quiet) =
+        (Chain::default().grown(1, 200, 4000), Chain::default().grown(1, 200, bytes));
     for seq in 1..=200 {
         rig.call(0, append(1, false), &busy.data(seq, seq));
         rig.call(1, append(1, false), &quiet.data(seq, seq));
     }
     rig.call(0, ToMirror::Trim(ballot(1), busy.at(200)), &[]);
     rig.pass(HOUR).unwrap();
-    assert!(rig.disk.used_bytes() < 200 * 1024, "each record that stays pins two sectors at most");
+    let sizes = (rig.disk.used_bytes(), rig.mirror.stats().live_bytes);
     rig.disk.power_loss(0);
     rig.reopen().unwrap();
     assert_eq!(rig.read_all(1).unwrap(), quiet.data(1, 200));
+    sizes
 }
 
 #[test]
