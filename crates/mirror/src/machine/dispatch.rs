@@ -28,7 +28,10 @@ impl<D: Disk> Mirror<D> {
                 let has_room = self.space.room_for(&self.store, &self.identity.address()) > Some(0);
                 let (message, store) = ((message, &*delivery.data), &mut self.store);
                 let answer = self.registers.handle_exchange(message, store, has_room, now)?;
-                self.commands.extend(answer.map(LinkCommand::Send));
+                // A peer counts the votes in a page, so no power cut may take one back.
+                let newest = self.registers.newest_slot().unwrap_or_default();
+                let answer = answer.filter(|_| self.held_bytes <= 2 * MAX_PENDING_BYTES);
+                answer.into_iter().for_each(|page| self.reply(newest, page));
                 return Ok(());
             }
             _ => return self.reject(),

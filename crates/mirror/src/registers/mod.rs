@@ -1,12 +1,14 @@
 //! Keeps the registers: what the relay's mirrors hold in common for others, and merge only forwards.
 //!
-//! A value is confirmed once a majority of the mirrors holds it. Three rules keep it so:
+//! A value is confirmed once a majority of the mirrors holds it. Four rules keep it so:
 //!
 //! - A new or restored disk answers no query until it has merged from every other listed node.
 //! - A mirror ignores a query that counts on a disk whose successor has read it. Otherwise a late
 //!   write could complete a majority with the lost disk's answer, after the refill.
 //! - Before it answers, a mirror merges from a majority. So one that was away shows every confirmed
 //!   value, and takes nothing that one forbids, such as a removed administrator's roster.
+//! - A succession is shown only once the mirror has stored that a majority voted for it. So where two
+//!   raced, a new disk learns from the others which one won.
 
 mod peers;
 mod standing;
@@ -20,7 +22,7 @@ use sealrun_protocol::{
     Address, Envelope, Now, Rng, codec,
     fleet::{
         Cursor, Exchange, MAX_ROSTER_BYTES, MAX_SUCCESSIONS, Put, Query, Registers, SealedRoster,
-        Value,
+        Succession, Value,
     },
     route::{Datagram, LinkCommand, LinkEvent, Route},
 };
@@ -45,6 +47,8 @@ pub struct Keeper {
     restore: Option<u64>,
     peers: Peers,
     changes: Changes,
+    /// For each key with no chosen succession, the successor that each peer has voted for.
+    votes: BTreeMap<Address, BTreeMap<Address, Address>>,
     waiting: VecDeque<Waiting>,
     waiting_bytes: usize,
 }
@@ -75,8 +79,9 @@ impl Keeper {
         // The file is saved before any register, so registers without it are an earlier release's.
         let has_merged = changes.newest().is_some();
         let standing = saved.clone().unwrap_or(Standing { has_merged, ..Standing::default() });
-        let (peers, waiting) = (Peers::new(own, rng), VecDeque::new());
-        Ok(Self { standing, saved, restore: None, peers, changes, waiting, waiting_bytes: 0 })
+        let (peers, (restore, votes, waiting, waiting_bytes)) =
+            (Peers::new(own, rng), Default::default());
+        Ok(Self { standing, saved, restore, peers, changes, votes, waiting, waiting_bytes })
     }
 
     pub fn set_restore(&mut self, restore: Option<u64>) {
@@ -129,20 +134,28 @@ impl Keeper {
         has_room: bool,
         now: Now,
     ) -> Result<Option<Datagram>, Error> {
-        let nonce = match message {
+        let (nonce, has_vote) = match message {
             Exchange::Poll { mirror, nonce, cursor } => {
                 return self.page(mirror, nonce, cursor, store);
             }
-            Exchange::Page { nonce, .. } => nonce,
+            Exchange::Page { nonce, has_vote, .. } => (nonce, has_vote),
         };
-        let page = self.peers.awaits(nonce).then(|| codec::decode::<Vec<Value>>(data));
-        let Some(Ok(page)) = page else { return Ok(None) };
+        let Some(peer) = self.peers.awaited(nonce) else { return Ok(None) };
+        let Ok(page) = codec::decode::<Vec<Value>>(data) else { return Ok(None) };
         let source = if self.standing.has_merged { Source::Peer } else { Source::Refill };
         for value in page.into_iter().take(VALUES_PER_PAGE) {
+            let key = value.key();
+            let vote = if let Value::Succession(_, it) = &value { Some(it.to()) } else { None };
             let writes = values::merge(store, value, source, now.wall_ms)?;
             let is_held = writes.is_empty() || has_room && self.write(writes, store)?;
             if !is_held {
                 return Ok(None);
+            }
+            let Some(key) = key else { continue };
+            if !matches!(values::held(store, key)?, Some(Value::Succession(..))) {
+                self.votes.remove(&key);
+            } else if let Some(to) = vote.filter(|_| has_vote) {
+                self.votes.entry(key).or_default().insert(peer, to);
             }
         }
         self.peers.handle_page(&message, now.tick);
@@ -159,6 +172,8 @@ impl Keeper {
         let is_synced = newest.is_none_or(|log| log.changed_at < store.log.durable());
         if !self.has_merged() && is_synced && self.peers.are_all_read() && !self.peers.is_alone() {
             (self.standing.has_merged, self.standing.restore) = (true, self.restore);
+            // Its peers did not count what they have read of it so far.
+            self.changes.run = self.changes.run.wrapping_add(1);
             tracing::info!("the mirror has merged the other nodes' registers, and has a vote");
             self.save(store)?;
         }
@@ -185,6 +200,8 @@ impl Keeper {
         if query.voters.iter().any(|voter| self.standing.replaced.contains(voter)) {
             return Ok(Some(Vec::new()));
         }
+        let put_key =
+            if let Some(Put::Succession(it)) = &query.put { Some(it.from()) } else { None };
         let value = query.put.take().map(|put| match put {
             Put::Roster(roster) => Value::Roster(roster),
             Put::Succession(succession) => Value::Succession(0, succession),
@@ -195,13 +212,49 @@ impl Keeper {
                 self.write(writes, store)?;
             }
         }
+        let mut bare = Registers::default();
+        for &key in &query.successors_of {
+            if bare.successions.len() < MAX_SUCCESSIONS {
+                bare.successions.extend(self.chosen(store, key)?);
+            }
+        }
+        if let Some(key) = put_key
+            && let Some(Value::Succession(_, it) | Value::Chosen(_, it)) = values::held(store, key)?
+        {
+            bare.vote = Some(it.to());
+        }
         let head = (reply_to.0, Envelope::FleetAnswer(reply_to.1).encode());
         let datagram = |part| Datagram { to: vec![head.clone()], data: codec::encode(part).into() };
-        Ok(Some(answer(store, &query)?.iter().map(datagram).collect()))
+        Ok(Some(answer(store, &query, bare)?.iter().map(datagram).collect()))
     }
 
     pub fn poll_timeout(&self) -> Option<Duration> {
         self.peers.poll_timeout()
+    }
+
+    /// The key's succession, if this mirror has stored that it is chosen, or can do so now.
+    fn chosen<D: Disk>(
+        &mut self,
+        store: &mut Store<D>,
+        key: Address,
+    ) -> Result<Option<(u64, Succession)>, Error> {
+        let (time_ms, own) = match values::held(store, key)? {
+            Some(Value::Chosen(time_ms, chosen)) => return Ok(Some((time_ms, chosen))),
+            Some(Value::Succession(time_ms, own)) => (time_ms, own),
+            _ => return Ok(None),
+        };
+        let vote_of = |(_, peer)| self.votes.get(&key)?.get(&peer);
+        let agreeing = self.peers.mirrors().filter_map(vote_of).filter(|&&to| to == own.to());
+        if !self.peers.is_majority(agreeing.count()) {
+            return Ok(None);
+        }
+        let writes =
+            values::merge(store, Value::Chosen(time_ms, own.clone()), Source::Peer, time_ms)?;
+        if !self.write(writes, store)? {
+            return Ok(None);
+        }
+        self.votes.remove(&key);
+        Ok(Some((time_ms, own)))
     }
 
     fn has_merged(&self) -> bool {
@@ -285,17 +338,16 @@ impl Changes {
     }
 }
 
-fn answer<D: Disk>(store: &mut Store<D>, query: &Query) -> Result<Vec<Registers>, Error> {
-    let mut successions = Vec::new();
-    for &key in &query.successors_of {
-        if successions.len() < MAX_SUCCESSIONS {
-            successions.extend(values::succession(store, key)?);
-        }
-    }
+/// Adds the rosters to an answer.
+fn answer<D: Disk>(
+    store: &mut Store<D>,
+    query: &Query,
+    bare: Registers,
+) -> Result<Vec<Registers>, Error> {
     let rosters = Vec::from_iter(values::rosters(store, query.fleet)?.into_iter().map(|it| it.1));
     let mut digests = rosters.iter().map(SealedRoster::digest);
     let (digest, others) = (digests.next(), digests.collect());
-    let bare = Registers { digest, others, roster: None, successions };
+    let bare = Registers { digest, others, ..bare };
     let unknown = rosters.into_iter().filter(|roster| !query.known.contains(&roster.digest()));
     let parts = Vec::from_iter(unknown.map(|it| Registers { roster: Some(it), ..bare.clone() }));
     Ok(if parts.is_empty() { vec![bare] } else { parts })

@@ -82,8 +82,9 @@ impl Peers {
         self.newest_read
     }
 
-    pub fn awaits(&self, nonce: u64) -> bool {
-        self.iter().any(|peer| peer.poll.is_some_and(|(open, _)| open == nonce))
+    /// The mirror that has this poll to answer.
+    pub fn awaited(&self, nonce: u64) -> Option<Address> {
+        self.iter().find(|peer| peer.poll.is_some_and(|(open, _)| open == nonce))?.mirror
     }
 
     /// Call it once the page's values are stored.
@@ -149,8 +150,12 @@ impl Peers {
 
     /// This mirror counts as one.
     pub fn is_majority_read(&self, read: u64) -> bool {
-        let readers = self.iter().filter(|peer| peer.has_vote && peer.read_for >= read).count();
-        self.peers.as_ref().is_some_and(|peers| readers + 1 >= quorum::size(peers.len() + 1))
+        self.is_majority(self.iter().filter(|peer| peer.has_vote && peer.read_for >= read).count())
+    }
+
+    /// Whether so many peers make a majority with this mirror.
+    pub fn is_majority(&self, others: usize) -> bool {
+        self.peers.as_ref().is_some_and(|peers| others + 1 >= quorum::size(peers.len() + 1))
     }
 
     /// Whether each answers, and has a vote.

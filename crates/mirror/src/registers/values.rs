@@ -9,7 +9,7 @@ use crate::{
 };
 use sealrun_protocol::{
     Address, Hash, codec,
-    fleet::{MAX_COPIES, MAX_ROSTER_BYTES, SealedRoster, Succession, Value},
+    fleet::{MAX_COPIES, MAX_ROSTER_BYTES, SealedRoster, Value},
     mirror::Entry,
 };
 use sealrun_storage::Disk;
@@ -58,15 +58,10 @@ pub fn rosters<D: Disk>(
     Ok(held)
 }
 
-pub fn succession<D: Disk>(
-    store: &mut Store<D>,
-    key: Address,
-) -> Result<Option<(u64, Succession)>, Error> {
+/// What the key's first slot holds.
+pub fn held<D: Disk>(store: &mut Store<D>, key: Address) -> Result<Option<Value>, Error> {
     let Some(slot) = slots(store, key).next() else { return Ok(None) };
-    Ok(match read(store, slot)? {
-        Some(Value::Succession(time_ms, succession)) => Some((time_ms, succession)),
-        _ => None,
-    })
+    read(store, slot)
 }
 
 pub fn read<D: Disk>(store: &mut Store<D>, slot: Address) -> Result<Option<Value>, Error> {
@@ -75,7 +70,7 @@ pub fn read<D: Disk>(store: &mut Store<D>, slot: Address) -> Result<Option<Value
     let mut buffer = Vec::new();
     let bytes = &store.read(at, &mut buffer)?.bytes[Entry::HEADER_BYTES..];
     let succession = |_| codec::decode(bytes).map(|(time_ms, it)| Value::Succession(time_ms, it));
-    Ok(codec::decode(bytes).map(Value::Roster).or_else(succession).ok())
+    Ok(codec::decode(bytes).map(Value::Roster).or_else(succession).or(codec::decode(bytes)).ok())
 }
 
 pub fn write<D: Disk>(store: &mut Store<D>, slot: Address, value: &[u8]) -> Result<(), Error> {
@@ -105,7 +100,7 @@ pub fn merge<D: Disk>(
             merge_roster(&roster, &held, &Vec::from_iter(slots(store, key)), from)
         }
         (Value::Succession(time_ms, succession), held) => {
-            // If its peers disagree, a new disk takes the first, since a thief would come later.
+            // Of two that are not chosen, a new disk takes the first, since a thief would come later.
             let is_taken = held.is_none_or(|held| {
                 from == Source::Refill && matches!(held, Value::Succession(at, _) if time_ms < at)
             });
@@ -113,6 +108,16 @@ pub fn merge<D: Disk>(
             let time_ms = if from == Source::Refill { time_ms } else { wall_ms };
             let write = (first, codec::encode(&(time_ms, &succession)));
             Writes::from_iter((is_taken && succession.is_genuine()).then_some(write))
+        }
+        (Value::Chosen(time_ms, chosen), held @ (None | Some(Value::Succession(..)))) => {
+            let time_ms = match held {
+                Some(Value::Succession(at, vote)) if vote.to() == chosen.to() => at,
+                _ if from == Source::Refill => time_ms,
+                _ => wall_ms,
+            };
+            let is_genuine = chosen.is_genuine();
+            let write = (first, codec::encode(&Value::Chosen(time_ms, chosen)));
+            Writes::from_iter(is_genuine.then_some(write))
         }
         _ => Writes::new(),
     })

@@ -121,3 +121,39 @@ fn a_change_of_key_is_read_through_a_mirror_that_missed_it() {
     eve.identity = next;
     assert!(worker.knows(&eve));
 }
+
+#[test]
+fn a_confirmed_succession_outlives_an_earlier_rival_and_any_disk() {
+    for (seed, lost) in (0..6).zip([0, 1, 2, 0, 1, 2]) {
+        let (mut net, [mut ada, mut worker, eve]) = lab(seed);
+        let ticket = net.invite(&mut ada, "bob");
+        let (mut bob, thief) = (net.holder(&ticket), net.holder(&ticket));
+        net.read(&mut bob);
+        let (mut eve, is_rotation) = (eve, seed >= 3);
+        let (winner, own, rival) = if is_rotation {
+            let rival = Succession::new(&eve.identity, &thief.identity);
+            let old = std::mem::replace(&mut eve.identity, net.identity());
+            let own = Succession::new(&old, &eve.identity);
+            (&mut eve, own, rival)
+        } else {
+            let own = claim(&ticket, &bob);
+            (&mut bob, own, claim(&ticket, &thief))
+        };
+        // The rival reaches one mirror, which is cut off before the others have read it.
+        assert!(net.try_ask(2, &ada, Some(Put::Succession(rival)), Vec::new()).is_some());
+        net.up[2] = false;
+        net.now.wall_ms += 1000;
+        winner.replica.hand_over(own, net.now);
+        net.settle(&mut [winner]);
+        assert!(winner.knows(winner), "seed {seed}");
+
+        net.up[2] = true;
+        net.replace_disk(lost);
+        net.cut_power();
+        for down in (0..3).rev() {
+            net.up = [0, 1, 2].map(|mirror| mirror != down);
+            net.read(&mut worker);
+            assert!(worker.knows(winner) && !worker.knows(&thief), "seed {seed}");
+        }
+    }
+}

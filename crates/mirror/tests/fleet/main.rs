@@ -148,6 +148,20 @@ fn a_lost_laptop_cannot_strike_back_through_a_mirror_that_missed_its_revocation(
 }
 
 #[test]
+fn a_removed_administrators_roster_is_refused_though_it_names_the_one_that_removed_them() {
+    let (mut net, mut ada) = Net::new(1);
+    let mut bob = net.add_admin(&mut ada, "bob");
+    let mut revenge = ada.replica.edit(ada.identity.clone(), net.now).unwrap();
+    revenge.revoke("bob").unwrap();
+    net.edit(&mut bob, |edit| edit.revoke("ada"));
+    let before = net.ask(0, &bob, None);
+    net.read(&mut ada);
+    ada.replica.publish(revenge, net.now);
+    net.settle(&mut [&mut ada]);
+    assert!((0..3).all(|mirror| net.ask(mirror, &bob, None) == before));
+}
+
+#[test]
 fn an_invitation_goes_to_one_identity_however_two_race_for_it() {
     for seed in 0..40 {
         let (mut net, mut ada) = Net::new(seed);

@@ -49,12 +49,15 @@ pub struct Registers {
     pub digest: Option<Hash>,
     #[n(1)]
     pub roster: Option<SealedRoster>,
-    /// Each with the time at which the mirror got it.
+    /// Those that the mirror knows to be chosen, each with the time at which it got it.
     #[n(2)]
     pub successions: Vec<(u64, Succession)>,
     /// Of further rosters that it has from its peers, any of which may have been confirmed.
     #[n(3)]
     pub others: Vec<Hash>,
+    /// If the query put a succession: the successor of that key which the mirror votes for.
+    #[n(4)]
+    pub vote: Option<Address>,
 }
 
 /// How one mirror reads another's registers.
@@ -100,9 +103,12 @@ pub struct Cursor {
 pub enum Value {
     #[n(0)]
     Roster(#[n(0)] SealedRoster),
-    /// With the time at which the mirror got it.
+    /// The mirror's vote, with the time at which it got it.
     #[n(1)]
     Succession(#[n(0)] u64, #[n(1)] Succession),
+    /// Likewise, once a majority is known to have voted for it. It replaces any vote.
+    #[n(2)]
+    Chosen(#[n(0)] u64, #[n(1)] Succession),
 }
 
 /// One key hands its place in a fleet to another. Both sign, or anyone could name a colleague's
@@ -115,7 +121,7 @@ impl Value {
     pub fn key(&self) -> Option<Address> {
         match self {
             Self::Roster(roster) => roster.fleet(),
-            Self::Succession(_, succession) => Some(succession.from()),
+            Self::Succession(_, it) | Self::Chosen(_, it) => Some(it.from()),
         }
     }
 }

@@ -310,7 +310,11 @@ impl Replica {
             (Some(Put::Succession(own)), _) => {
                 let has =
                     |it: &&Registers| it.successions.iter().any(|it| it.1.from() == own.from());
+                let votes = Vec::from_iter(answers.iter().filter_map(|it| it.vote));
+                let wins = |to| votes.iter().filter(|&it| it == to).count() >= self.quorum();
+                // A winner is shown once the mirrors have read each other's votes. A split has none.
                 answers.iter().filter(has).count() >= self.quorum()
+                    || votes.len() >= self.quorum() && !votes.iter().any(wins)
             }
             _ => true,
         };
@@ -385,7 +389,7 @@ impl Replica {
         }
     }
 
-    /// Each mirror keeps the first succession of a key, so only one can have a majority.
+    /// One that a majority shows as chosen outlasts any one disk, whatever the others voted for.
     fn follow_successions(&mut self, answers: &[Registers]) {
         let mut votes = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (mirror, answer) in answers.iter().enumerate() {

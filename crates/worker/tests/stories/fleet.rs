@@ -57,7 +57,7 @@ impl Admin {
                     digest,
                     roster: Some(roster),
                     successions,
-                    others: Vec::new(),
+                    ..Registers::default()
                 });
             }
             let (from, head) = datagram.to.remove(0);

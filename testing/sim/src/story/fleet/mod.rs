@@ -58,6 +58,9 @@ pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
         if fleet.story.world.dice.percent(25) {
             fleet.steal_a_laptop()?;
         }
+        if fleet.story.world.dice.percent(15) {
+            fleet.race_for_a_ticket()?;
+        }
         fleet.storm()?;
         fleet.calm()?;
     }

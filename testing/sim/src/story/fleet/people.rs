@@ -1,6 +1,6 @@
 //! What a fleet's administrators, its people and the finders of their laptops do.
 
-use super::{ADA, BOB, FleetStory, SHARED, terms};
+use super::{ADA, BOB, FleetStory, READER, SHARED, terms};
 use crate::{
     Violation,
     world::{Confirmed, Stop, Who},
@@ -80,6 +80,34 @@ impl FleetStory {
         world.run_for(Duration::from_secs(4))?;
         world.stop(Who::Laptop(ADA), Stop::Kill);
         world.mend_all();
+        self.replace_a_disk();
+        self.wait_until("no node says that the next disk can go", Self::are_nodes_level)?;
+        self.read_afresh();
+        self.wait_for_laptops()
+    }
+
+    /// A thief's use of an invitation reaches one node, which the others do not hear. They confirm
+    /// its owner's use, and then a node gets a new disk.
+    pub(super) fn race_for_a_ticket(&mut self) -> Result<(), Violation> {
+        self.story.world.report.count("fleet: two raced for a ticket, and a disk was lost");
+        self.invite(BOB);
+        self.wait_for_laptops()?;
+        let name = format!("p{}", self.people.invited);
+        let (ticket, world) = (self.ticket(&name), &mut self.story.world);
+        let (thief, time) = (Identity::generate(&mut world.dice.rng()), Duration::from_secs(99));
+        let lone = world.dice.below(world.nodes.len());
+        let others = (0..world.nodes.len()).filter(|&node| node != lone).map(Who::Node);
+        for other in others {
+            world.cut(Who::Laptop(READER), other, time);
+        }
+        world.hand_over(READER, &ticket, &Identity::from_seed(ticket.seed), &thief);
+        world.run_for(Duration::from_millis(700))?;
+        world.stop(Who::Laptop(READER), Stop::Kill);
+        world.nodes[lone].deaf_until = world.now + time;
+        self.take_next_key(&name);
+        self.wait_for_laptops()?;
+        self.story.world.nodes[lone].deaf_until = Duration::ZERO;
+        self.story.world.mend_all();
         self.replace_a_disk();
         self.wait_until("no node says that the next disk can go", Self::are_nodes_level)?;
         self.read_afresh();
