@@ -51,6 +51,7 @@ is a shim.
 | [Pacing](pacing.md) | Whether clients still need to wait for their turn after an outage. |
 | [WebSocket buffers](websocket-buffers.md) | Why sealrun does its own buffering. |
 | [Large results](large-results.md) | Pieces, windows, the page cache, and small jobs beside downloads. |
+| [What a mirror keeps](what-a-mirror-keeps.md) | No drops for room or age, `reclaim`, one sync for a medium blob, small inputs, and stalled lines. |
 | [Medium results](medium-results.md) | Pushes, excerpts, and the trickle of results just over 96 KiB. |
 
 ## Clients
