@@ -205,10 +205,9 @@ def token_and_new_disks(rig: Rig) -> None:
     for relay in others:
         relay.kill()
     away.start()
-    until(
-        "an edit",
-        partial(succeeds, "relay", "token", "quota", "guests", "--workers=9", f"--dir={away.folder}"),
-    )
+    until("the node to be back", partial(succeeds, "relay", "status", f"--dir={away.folder}"))
+    # It is saved on that node, and cannot be confirmed.
+    succeeds("relay", "token", "quota", "guests", "--workers=9", f"--dir={away.folder}")
     for relay in others:
         relay.start()
     for relay in [*others, away]:
