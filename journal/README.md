@@ -120,6 +120,7 @@ is a shim.
 | [The review of the redesign](review-of-the-redesign.md) | Whether tests were loosened, and whether the architecture page can be followed. |
 | [The review of fleets](fleet-review.md) | What a second reading found in fleets, readers and defaults. |
 | [The security review](security-review.md) | What reading the code against the threat model fixed, and left. |
+| [The review of access, and of changed tests](access-review.md) | Every way of reading after a revocation or a deletion, two gaps that were closed, and which tests had been eased. |
 
 ## Measured comparisons
 

@@ -28,7 +28,7 @@ write reach a second mirror. The writer would count two. So a query names the mi
 ignores it if one of them has been succeeded. A test covers this, and no seed is aimed at it.
 
 What remains is a true race followed by a lost disk: two nodes disagree on a succession, and the third's vote is gone.
-The new disk takes the earlier. Settling that needs a second round of writes.
+The new disk takes the earlier. Settling that needs a second round of writes, which [the review](access-review.md) added.
 
 ## Tokens
 

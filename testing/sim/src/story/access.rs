@@ -100,7 +100,8 @@ impl Story {
         }
     }
 
-    /// The log no longer has the deletion when the mirror catches up. It is asked all the while.
+    /// The log no longer has the deletion when the mirror catches up, and no order to drop the blob
+    /// gets through. What is still owed must be served.
     fn return_after_weeks(&mut self, away: usize, job: JobId) -> Result<(), Violation> {
         self.world.report.count("access: a mirror returns weeks after a deletion");
         self.world.nodes[away].deaf_until = self.world.now + 30 * DAY;
@@ -109,12 +110,19 @@ impl Story {
             self.world.run_for(A_WHILE)?;
         }
         self.world.nodes[away].deaf_until = Duration::ZERO;
+        self.world.access.bulk_is_cut_at = Some(away);
+        self.world.access.served.clear();
         let owner = self.world.clients[0].user.clone();
-        for _ in 0..100 {
-            self.world.pull_from_all(&owner, job);
-            self.world.run_for(A_WHILE / 20)?;
+        let owed = self.world.checker.owed_blobs(self.world.now);
+        let owed = owed.iter().rfind(|it| it.user == owner.address()).map(|it| it.job);
+        for _ in 0..20 {
+            [job].into_iter().chain(owed).for_each(|job| self.world.pull_from_all(&owner, job));
+            self.world.run_for(A_WHILE)?;
         }
-        Ok(())
+        match owed.filter(|&job| !self.world.access.served.contains(&Served::Blob(job))) {
+            Some(job) => Err(stall(format!("no mirror serves the result of {job:?} after weeks"))),
+            None => Ok(()),
+        }
     }
 
     /// Returns the jobs that have a result, with their keys.

@@ -40,6 +40,8 @@ pub struct Access {
     pub has_snapshot: bool,
     /// The worker has confirmed the command with the number [`Access::COMMAND`].
     pub is_answered: bool,
+    /// This node's blobs hear only probes.
+    pub bulk_is_cut_at: Option<usize>,
     /// What mirrors have served since this was last emptied.
     pub served: Vec<Served>,
     /// Each node that has ever served a job's deposit, and so has its bytes.
@@ -65,6 +67,11 @@ impl Access {
     pub fn confirm(&mut self, taken: Taken) {
         tracing::debug!("confirmed: {taken:?} is taken away");
         self.taken.entry(taken).or_insert(self.probes.len());
+    }
+
+    pub fn is_lost(&self, node: usize, event: &LinkEvent) -> bool {
+        let LinkEvent::Delivery(Delivery { from, .. }) = event else { return false };
+        self.bulk_is_cut_at == Some(node) && !matches!(from, Route::Back { node: PROBES, .. })
     }
 
     pub fn give_back(&mut self, taken: &Taken) {

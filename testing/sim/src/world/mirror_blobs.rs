@@ -60,7 +60,7 @@ impl BlobServer {
 
 impl World {
     pub(super) fn call_blobs(&mut self, node: usize, event: LinkEvent) {
-        let is_deaf = self.nodes[node].deaf_until > self.now;
+        let is_deaf = self.nodes[node].deaf_until > self.now || self.access.is_lost(node, &event);
         let (LinkEvent::Delivery(delivery), Some(server), false) =
             (event, self.nodes[node].blobs(), is_deaf)
         else {
