@@ -10,7 +10,7 @@ use sealrun_protocol::{
 use sealrun_runner::{End, Output};
 use sealrun_worker::{
     blobs::{BlobEvent, Opened, Purpose, Survey},
-    machine::{Effect, OutputDisk},
+    machine::{DiskOp, Effect, OutputDisk},
 };
 use std::{io, ops::Range, time::Duration};
 
@@ -80,6 +80,24 @@ fn exited_with_no_blob_yet_is_interrupted_with_its_exit_code() {
         (outcome.state, outcome.exit_code, outcome.output),
         (State::Interrupted, Some(0), Some(Payload::Blob(blob(&bench))))
     );
+}
+
+/// A clone may have made that blob, from a copy of the folder that had lost something.
+#[test]
+fn an_interrupted_blob_of_an_earlier_run_is_no_reason_to_delete_the_folder() {
+    let mut bench = Bench::new();
+    let job = bench.start(OWNER, "echo");
+    bench.finish_with(job, End::Lost, Output::Folder("out".into()));
+    serve_disk(&mut bench, &Folder::Small);
+    bench.pass(Duration::from_secs(1));
+    bench.effects.clear();
+    bench.restart();
+    bench.worker.handle_blob_event(BlobEvent::Kept(Purpose::Result(job)), bench.now).unwrap();
+    bench.pass(Duration::from_secs(1));
+    let sets_aside = |it: &Effect| matches!(it, Effect::Pack { op: DiskOp::SetAside, .. });
+    assert!(bench.effects.iter().any(sets_aside));
+    serve_disk(&mut bench, &Folder::Small);
+    assert_eq!(bench.outcome(OWNER, job).output, Some(Payload::Blob(blob(&bench))));
 }
 
 #[test]

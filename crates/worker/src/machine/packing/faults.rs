@@ -101,6 +101,7 @@ impl<D: Disk> Worker<D> {
         let (blob, outcome) = (self.blob(job).id, self.outcome_so_far(job).clone());
         let packer = self.packer(job);
         (packer.changes, packer.may_have_holes) = (packer.changes + 1, false);
+        packer.inherited = false;
         let kept = outcome.kept.or((packer.changes >= MAX_CHANGES).then_some(Kept::LeftOut));
         let outcome = Outcome { kept, ..interrupted(outcome, CHANGED) };
         self.record(Record::Exited(job, outcome.clone()))?;

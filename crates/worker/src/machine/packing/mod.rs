@@ -39,7 +39,7 @@ use sealrun_protocol::{
     Hash, JobId, Now, Secret,
     blob::id_of as blob_id,
     codec,
-    job::{Blob, Kept, Outcome, Payload},
+    job::{Blob, Kept, Outcome, Payload, State},
     limits::MAX_INLINE_BYTES,
     message::{Preview, Progress, WorkerMessage},
 };
@@ -138,7 +138,10 @@ impl<D: Disk> Worker<D> {
             return Ok(());
         }
         let outcome = self.outcome_so_far(job).clone();
+        // Nothing vouched for the folder that an interrupted result came from. This may have more.
+        let may_have_more = self.packer(job).inherited && outcome.state == State::Interrupted;
         match (outcome.kept, self.packer(job).may_have_holes) {
+            _ if may_have_more => self.set_aside(job),
             (None, _) => self.finish(job, outcome)?,
             (Some(_), false) => self.set_aside(job),
             (Some(_), true) => {

@@ -69,8 +69,8 @@ impl<D: Disk> Worker<D> {
         let outcome = active.outcome_mut().expect("it is packing or exited");
         *outcome = upgraded(outcome.clone(), max_output);
         let new = Packer::new(Packing::Salvaging { failed: false }, self.now.tick);
-        let may_have_holes = outcome.output.is_some();
-        self.packers.insert(job, Packer { exit_recorded: true, may_have_holes, ..new });
+        let (may_have_holes, inherited) = (outcome.output.is_some(), outcome.output.is_some());
+        self.packers.insert(job, Packer { exit_recorded: true, may_have_holes, inherited, ..new });
         self.effects.push_back(Effect::Salvage(job));
     }
 }

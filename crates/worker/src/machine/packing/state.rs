@@ -14,6 +14,8 @@ pub struct Packer {
     pub(super) exit_recorded: bool,
     /// Its files may have given blocks back, so only its blob can say what they held.
     pub(super) may_have_holes: bool,
+    /// An earlier run made its blob, perhaps from the folder of another copy of the worker.
+    pub(super) inherited: bool,
     /// How often its output has changed under a blob.
     pub(super) changes: u32,
     /// Its user cancelled it during a fault.
@@ -49,6 +51,7 @@ impl Packer {
             failed: Vec::new(),
             exit_recorded: false,
             may_have_holes: false,
+            inherited: false,
             changes: 0,
             given_up: false,
         }
