@@ -2,8 +2,8 @@
 
 Why sealrun is as it is: each entry has a problem, the options that were tried, and what went wrong. Its figures are
 those of the commits that it names. The [manual](../README.md#documentation) describes the present. Older entries use
-older words: a parcel is now a datagram, its cargo is its data, a trunk is a peer link, a seat is a node, and a keeper
-is a shim.
+older words: their parcel is now a datagram, its cargo is its data, a trunk is a peer link, a seat is a node, and a
+keeper is a shim.
 
 ## The journal and its mirrors
 
@@ -20,7 +20,7 @@ is a shim.
 | [Two holders for a blob](blob-holders.md) | Which mirrors get a large result, when one is replaced, and which head starts earn their place. |
 | [Failed rules](failed-rules.md) | Simpler rules that run a job twice, and the model that shows it. |
 | [Going back to an older release](going-back.md) | How an older program is kept away from a newer folder. |
-| [A mirror that missed a rotation](replaced-identities.md) | How mirrors learn of a replaced identity while the worker is off. |
+| [A mirror that missed a rotation](replaced-identities.md) | The denylist, which [one policy](one-policy.md) has replaced. |
 | [One policy](one-policy.md) | Why who may read and recover is in the journal, and checked with a majority for each read. |
 | [Grants that change, expire or pass to a new laptop](grants-and-clocks.md) | Which clock ends a grant, what suspends a queue, and when two numbers are one key. |
 | [Small results stay in place](results-in-place.md) | Why compaction names a result again and never copies it, and how a deleted one goes. |
@@ -94,7 +94,7 @@ is a shim.
 | [A workspace for each job](a-workspace-for-each-job.md) | A path of its own for each job, and the wait for what a task leaves. |
 | [Committing starts ahead](starting-ahead.md) | Keeping slots busy between commits, and what a crash then costs. |
 | [Draining the flood](the-flood.md) | What was tried for the headline number, and why its goal is met on only one machine. |
-| [Taking turns](taking-turns.md) | How sweeps share one machine, and why it steers by idle time. |
+| [Taking turns](taking-turns.md) | How sweeps shared one machine, before [a lower priority](sweeps-without-turns.md) replaced turns. |
 | [What a spawn costs](spawn-cost.md) | Where a short job's processor time goes. |
 
 ## The shape of the code
