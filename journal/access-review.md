@@ -28,7 +28,9 @@ a thief declare the winner, so each mirror counts its peers' votes and stores th
 one more round trip. Pages now wait for their sync, since a vote that a power cut takes back must not be counted.
 
 Each fix has a test, a story in the simulator and a mutant. The first story for the tombstone let its mutant survive 3,000
-seeds, because the order to drop the blob always came before the log. It now loses those orders.
+seeds, because the order to drop the blob always came before the log. It now loses those orders. The first race let its
+mutant survive 2,000, because the thief's node forwarded the write to the others. The mutants are now caught at seeds 763
+and 39, and one that never dates a list again at 231.
 
 Left: an edit that races with its own signer's removal may still be dropped.
 

@@ -5,6 +5,7 @@ use super::{CLIENTS, Who, World};
 use crate::Promise;
 use sealrun_protocol::{
     Address, BlobId, Envelope, Identity, JobId, PublicKeys, codec,
+    fleet::{Put, Query},
     job::{Request, Verdict},
     mailbox::{MAX_SEARCH_TAGS, MailboxKey, Message, Name, Search},
     mirror::{Answer, MirrorCall, MirrorReply, ToMirror},
@@ -59,6 +60,7 @@ enum Probe {
     Search(usize, Address, MailboxKey, Vec<(Name, JobId)>),
     Download(Address, JobId),
     Backup(Address, Box<Initiator>),
+    Write,
 }
 
 impl Access {
@@ -141,6 +143,16 @@ impl World {
             let event = LinkEvent::Delivery(Delivery { from, head, data: Default::default() });
             self.step_mirror(node, |mirror, now| mirror.handle_link(&event, now));
         }
+    }
+
+    /// A write that reaches this mirror alone.
+    pub fn put_on(&mut self, node: usize, fleet: Address, put: Put) {
+        let (known, successors_of, voters) = Default::default();
+        let data =
+            codec::encode(&Query { fleet, put: Some(put), known, successors_of, voters }).into();
+        let (from, head) = (self.add_probe(Probe::Write), Envelope::FleetQuery(0).encode());
+        let event = LinkEvent::Delivery(Delivery { from, head, data });
+        self.step_mirror(node, |mirror, now| mirror.handle_link(&event, now));
     }
 
     /// Returns false unless a mirror has sent it in answer to a probe.

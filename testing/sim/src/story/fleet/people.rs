@@ -1,13 +1,13 @@
 //! What a fleet's administrators, its people and the finders of their laptops do.
 
-use super::{ADA, BOB, FleetStory, READER, SHARED, terms};
+use super::{ADA, BOB, FleetStory, SHARED, terms};
 use crate::{
     Violation,
     world::{Confirmed, Stop, Who},
 };
 use sealrun_protocol::{
     Identity, Secret,
-    fleet::{Edit, EditError, FactId, Kind, Terms},
+    fleet::{Edit, EditError, FactId, Kind, Put, Succession, Terms},
 };
 use std::{collections::BTreeMap, time::Duration};
 
@@ -96,18 +96,13 @@ impl FleetStory {
         let (ticket, world) = (self.ticket(&name), &mut self.story.world);
         let (thief, time) = (Identity::generate(&mut world.dice.rng()), Duration::from_secs(99));
         let lone = world.dice.below(world.nodes.len());
-        let others = (0..world.nodes.len()).filter(|&node| node != lone).map(Who::Node);
-        for other in others {
-            world.cut(Who::Laptop(READER), other, time);
-        }
-        world.hand_over(READER, &ticket, &Identity::from_seed(ticket.seed), &thief);
-        world.run_for(Duration::from_millis(700))?;
-        world.stop(Who::Laptop(READER), Stop::Kill);
+        let claim = Succession::new(&Identity::from_seed(ticket.seed), &thief);
+        world.put_on(lone, ticket.membership.fleet, Put::Succession(claim));
+        world.run_for(Duration::from_millis(100))?;
         world.nodes[lone].deaf_until = world.now + time;
         self.take_next_key(&name);
         self.wait_for_laptops()?;
         self.story.world.nodes[lone].deaf_until = Duration::ZERO;
-        self.story.world.mend_all();
         self.replace_a_disk();
         self.wait_until("no node says that the next disk can go", Self::are_nodes_level)?;
         self.read_afresh();
