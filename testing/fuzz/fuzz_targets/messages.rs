@@ -3,12 +3,12 @@
 
 use sealrun_protocol::{
     Address, Envelope, Invitation, Secret, attachment, codec,
-    policy::{Policy, SignedPolicy},
     fleet::{Query, Registers},
     job::{Request, Statement},
     mailbox::{Letter, Slip},
     message::{ClientMessage, WorkerMessage},
     mirror::{Entry, MirrorCall, MirrorReply},
+    policy::{Policy, SignedPolicy},
     signed::Signed,
 };
 use sealrun_runner::Finished;

@@ -89,6 +89,7 @@ fn drain_and_sigterm_let_running_jobs_finish() {
     lab.worker = lab.spawn("worker run --dir lab --json");
     lab.run("wait lab/a").exits(0);
     late.finish().exits(0);
+    eventually("the log is written", || lab.worker.stderr().contains('\n'));
     let log = lab.worker.stderr();
     let first: serde_json::Value = log.lines().next().unwrap().parse().unwrap();
     assert!(first["level"].is_string() && first["message"].is_string(), "{log}");
