@@ -95,7 +95,9 @@ fn replays_and_wrong_clocks_change_nothing() {
 
 #[test]
 fn children_die_with_a_killed_lab() {
-    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    // The lab resolves links in the paths that it gives its children.
+    let parent = std::fs::canonicalize(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let dir = tempfile::tempdir_in(parent).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_sealrun-lab"));
     command.args(["chaos", "--workers=2", "--users=2", "--jobs=100", "--dir"]).arg(dir.path());
     let mut lab = command.stderr(Stdio::piped()).spawn().unwrap();
