@@ -28,7 +28,8 @@ tests in virtual time, and were not tuned on a flood.
 | It is full, or the relay says that it is down | None | |
 | It is 24 MiB behind the other holder | 0.4 s | A holder that is only a little slower sets the pace. Starting again would cost more. |
 | It answers later than another member | 4 s | A busy relay holds back pieces for all other nodes alike, and a shorter wait would bring the third copy back. |
-| The same, for a result that no job waits for | 15 minutes | A node's restart must not send two thirds of a week's results up the lab's line again. |
+| The same, when it has or may have part of the blob | 0.1 s a piece, up to a minute | All of that would be sent again. With 4 s, a busy disk made the transfer start again on the third. |
+| It is silent about a result that no job waits for | 15 minutes | A node's restart must not send two thirds of a week's results up the lab's line again. |
 
 A holder that was replaced for its pace is not chosen again for that reason, or two slow ones would take turns. What it
 had stays until the blob is deleted. While the relay works off an outage, a new result waits on its worker for up to 30 s.

@@ -3,9 +3,16 @@
 //! The bytes reach the worker's own node anyway, and that of a client to which they are pushed. So
 //! the mirrors there come first. A holder that fails is replaced, and so is a copy that is lost.
 
-use super::{Replicator, mirror::Health};
+use super::{
+    Replicator,
+    mirror::{Health, Mirror},
+};
 use sealrun_protocol::{Address, BlobId, Hash, quorum, route::MirrorInfo};
 use std::{cmp::Reverse, collections::BTreeMap, mem, time::Duration};
+
+/// To replace a holder is to send again all that it has, so the more that is, the longer it may lag.
+const WAIT_PER_PIECE: Duration = Duration::from_millis(100);
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
 
 /// What the relay says of where everybody is. It is only a hint.
 #[derive(Default)]
@@ -52,13 +59,13 @@ impl Replicator {
         if has_changed {
             self.reconsider();
         }
-        mem::take(&mut self.to_place).into_iter().for_each(|blob| self.place(blob));
+        mem::take(&mut self.to_place).into_iter().for_each(|blob| self.place(blob, now));
     }
 
-    fn place(&mut self, blob: BlobId) {
+    fn place(&mut self, blob: BlobId, now: Duration) {
         let lacking = quorum::size(self.members().count()).saturating_sub(self.holders(blob).len());
         let is_due = lacking > 0 && !self.rush.holds(blob);
-        let chosen = if is_due { self.candidates(blob) } else { Vec::new() };
+        let chosen = if is_due { self.candidates(blob, now) } else { Vec::new() };
         let chosen = &chosen[..lacking.min(chosen.len())];
         let Some(tracked) = self.blobs.get_mut(&blob) else { return };
         match lacking {
@@ -80,11 +87,17 @@ impl Replicator {
     }
 
     /// The members that lack some of it, best first. None while one may yet say that it has it.
-    fn candidates(&self, blob: BlobId) -> Vec<Address> {
+    fn candidates(&self, blob: BlobId, now: Duration) -> Vec<Address> {
         let Some(tracked) = self.blobs.get(&blob) else { return Vec::new() };
         // No job waits for a retained result, and a node's restart must not move them all.
         let written_off = if tracked.is_awaited { Health::Failing } else { Health::Gone };
-        if self.members().any(|it| !it.copies.contains_key(&blob) && it.health < written_off) {
+        // A mirror that has restarted reads what it has of a partial blob before it answers.
+        let begun = self.members().map(|it| it.pieces_of(blob)).max().unwrap_or(0);
+        let is_worth_waiting_for = |mirror: &Mirror, pieces: usize| {
+            !mirror.is_down && mirror.lag(now) < (WAIT_PER_PIECE * pieces as u32).min(LONGEST_WAIT)
+        };
+        let mut silent = self.members().filter(|it| !it.copies.contains_key(&blob));
+        if silent.any(|it| it.health < written_off || is_worth_waiting_for(it, begun)) {
             return Vec::new();
         }
         let on_the_way = [self.map.own_node, self.pushes.node_of(blob)];
@@ -92,13 +105,14 @@ impl Replicator {
         members.retain(|mirror| !mirror.has_all(blob, tracked.item.count));
         members.sort_by_cached_key(|mirror| {
             let node = self.map.mirrors.get(&mirror.address).and_then(|&(node, _)| node);
+            let held = mirror.pieces_of(blob);
             (
                 mirror.refused.contains(&blob),
-                mirror.health >= Health::Failing,
+                mirror.health >= Health::Failing && !is_worth_waiting_for(mirror, held),
                 // Two slow ones would otherwise take turns, and each get all of it.
                 mirror.health == Health::Slow || tracked.too_slow.contains(&mirror.address),
                 !(tracked.chosen.contains(&mirror.address) && mirror.may_hold(blob)),
-                Reverse(mirror.pieces_of(blob)),
+                Reverse(held),
                 on_the_way.map(|it| it.is_none() || it != node),
                 // Spreads the rest evenly.
                 Hash::labelled("holder", &[&blob.0, &mirror.address.0]),

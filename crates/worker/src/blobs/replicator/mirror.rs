@@ -49,6 +49,8 @@ pub(super) struct Mirror {
     /// The relay has not found it since then.
     pub absent: bool,
     pub health: Health,
+    /// The relay says so, by its list or by not finding it.
+    pub is_down: bool,
     /// A stamp that another member has answered while this one has not, and since when.
     pub behind: Option<(u64, Duration)>,
     /// What it lacks of the blobs that it is chosen for, and is not in flight. No set is empty.
@@ -72,6 +74,7 @@ impl Mirror {
             probed: None,
             absent: false,
             health: Health::Well,
+            is_down: false,
             behind: None,
             copies: BTreeMap::new(),
             latest_stamp: 0,
@@ -190,12 +193,17 @@ impl Mirror {
         self.latest_stamp < stamp && oldest.is_some_and(|oldest| oldest <= stamp)
     }
 
+    pub fn lag(&self, now: Duration) -> Duration {
+        self.behind.map_or(Duration::ZERO, |(_, since)| now - since)
+    }
+
     /// Returns whether its health has changed.
     pub fn judge(&mut self, is_up: bool, now: Duration) -> bool {
-        let lag = self.behind.map_or(Duration::ZERO, |(_, since)| now - since);
+        let lag = self.lag(now);
+        self.is_down = self.absent || !is_up;
         let by_lag = LAGS.iter().rev().find(|it| lag >= it.1).map_or(Health::Well, |it| it.0);
         let health = match by_lag {
-            _ if self.absent || !is_up => by_lag.max(Health::Failing),
+            _ if self.is_down => by_lag.max(Health::Failing),
             Health::Slow if self.has_slack() => Health::Well,
             health => health,
         };

@@ -169,6 +169,28 @@ fn a_retained_result_is_copied_again_only_once_its_holder_is_long_gone() {
 }
 
 #[test]
+fn a_holder_that_is_slow_to_say_what_it_has_is_waited_for() {
+    let (mut replicator, second) = (replicator(), Duration::from_secs(1));
+    replicator.track(BLOB, 200, false, second);
+    replicator.set_awaited(BLOB, true);
+    replicator.set_local(BLOB, pieces(0..200));
+    let report = |now, held| {
+        let pieces = Spans::of(&pieces(0..held));
+        let holdings = vec![Holding { blob: BLOB, pieces, full: false, readers: None }];
+        Report { stamp: stamp(now), holdings, listed: None }
+    };
+    assert!(matches!(replicator.poll_step(second), Some(Step::Probe(_))));
+    replicator.handle_report(Address([0; 32]), &report(second, 150), second);
+    replicator.handle_report(Address([1; 32]), &report(second, 0), second);
+    let later = second * 10;
+    assert!(matches!(replicator.poll_step(later), Some(Step::Probe(_))));
+    assert!(replicator.poll_step(later).is_none());
+    replicator.handle_report(Address([2; 32]), &report(later, 150), later);
+    let Some(Step::Write { to, run, .. }) = replicator.poll_step(later) else { panic!() };
+    assert_eq!((to, run.start), (vec![Address([0; 32]), Address([2; 32])], 150));
+}
+
+#[test]
 fn new_results_wait_for_the_end_of_a_rush_but_not_for_ever() {
     let (mut replicator, second) = (replicator(), Duration::from_secs(1));
     replicator.set_rush(true);
