@@ -17,10 +17,18 @@
 | Hash the logs as they are written | Says nothing of the task's own files, which the shim never sees written. |
 | Watch the lock file's change time | `chown -R` or a backup by hard links would interrupt a two-day run. |
 | Move the lock file's modification time on each second | Built first. The outside check then took a backup and restored it within one second, and got `succeeded` with two thirds of a file. |
-| **Also reserve a block past that file's end** | Chosen. No copy has it, and `cp` frees it when it overwrites the file. The time now changes at random, each second and ten times a second without a worker, so `rsync` cannot skip the file. The logs' lengths are checked too, for a partial restore. |
+| Also reserve a block past that file's end, and change the time ten times a second | Built second. With several outside checks at once, a job still succeeded with 400,000 of 600,000 bytes. `rsync` skips the file between two changes, and the shim's own change could erase a restore that came just after it had looked. |
+| Ask fanotify who wrote a job's file | An ordinary account is not told the process, and may not mark a mount. |
+| Hold a lease, so that a backup waits for the shim | A backup that opens with `O_NONBLOCK` would get an error. |
+| Take any file whose time goes back for a restore | Tasks do that, with `cp -p` and `tar`. |
+| Run tasks outside the worker's folder | Needs a second place on the same file system, which backups leave out. |
+| **A tripwire file, watched with inotify** | Chosen. The kernel queues each close, so a writer is seen however late the shim runs. A reader is a backup, and the shim appends a byte, so every later `rsync` replaces the file. An append cannot erase a cut. |
 
-A backup that `rsync` restores before that time has changed is caught only by those lengths. A shim of 0.2.0 notices
-nothing.
+Between a backup's read and that append, `rsync` would still skip the file. So the shim then looks for a file that was
+born in between but is dated earlier in the job. A test stops the shim from before the backup until after the restore.
+One timer stays: a snapshot reads no file, so a byte is also appended each second. The logs' lengths are checked too. A
+trivial job pays three more system calls. [What is still missed](../docs/spec/guarantees.md#a-restore-can-go-unnoticed)
+cannot be told from a task's own writes.
 
 ## Finding shims
 

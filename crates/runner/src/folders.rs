@@ -3,6 +3,7 @@
 //! ```text
 //! work/N/SHORT/      a running job's workspace: out/, in/, home/ and tmp/. Tasks see only work/N
 //! work/N.job         the slot's shim holds a lock on this file
+//! work/N.tripwire    shows that shim that a backup was taken or restored
 //! inputs/JOB/        inputs that wait for a slot
 //! inputs/JOB.list    what they held when the job started
 //! jobs/JOB/          stdout, stderr and, once the job is over, out/
@@ -115,6 +116,10 @@ impl Folders {
 
     pub fn lock(&self, slot: u16) -> PathBuf {
         self.slot(slot).with_extension("job")
+    }
+
+    pub fn tripwire(&self, slot: u16) -> PathBuf {
+        self.slot(slot).with_extension("tripwire")
     }
 
     pub fn inputs(&self, job: JobId) -> PathBuf {

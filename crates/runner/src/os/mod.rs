@@ -18,6 +18,7 @@ mod siblings;
 mod slot_lock;
 mod spawn;
 mod tree;
+mod tripwire;
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
@@ -42,6 +43,7 @@ pub use siblings::Siblings;
 pub use slot_lock::{SlotHolder, SlotLock};
 pub use spawn::{Command, Process, leave_log, search_path, spawn_self, take_channels};
 pub use tree::{Entry, copy_tree, fingerprint, remove_tree, sync_tree, unlock, walk};
+pub use tripwire::Tripwire;
 
 /// The most that a task can make a pipe hold, unless the system's own limit was raised.
 pub const MAX_PIPE_BYTES: u64 = 1 << 20;

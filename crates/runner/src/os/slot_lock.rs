@@ -2,40 +2,24 @@
 //!
 //! The lock's length is the ID of the shim's supervisor. So it needs no room on the disk, no copy
 //! of the folder has it, and it ends with the shim.
-//!
-//! The file also shows the shim that a backup was restored over it. It has a block reserved past
-//! its end, which no copy carries, and which writing a copy over it frees. And while a job runs the
-//! shim keeps changing its time, so that `rsync` cannot pass it over.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::time::{Duration, Instant, SystemTime};
 
-use rustix::fs::FallocateFlags;
 use rustix::process::{self, Pid, Signal};
-use sealrun_protocol::Rng;
 
 use super::{Mark, check, procfs};
 use crate::{ShimId, SupervisorId, folders};
-
-/// Between short jobs, the time is changed only this often.
-const RENEW_EVERY: Duration = Duration::from_millis(100);
-/// The times are drawn from this many past seconds: too many to meet a backup's again, and too
-/// few for a cleaner of old files.
-const STAMP_SECONDS: u64 = 1 << 15;
 
 /// The shim's side. Closing any handle of the file in its process gives the slot up.
 pub struct SlotLock {
     path: PathBuf,
     supervisor: SupervisorId,
     file: RefCell<File>,
-    /// The file's time, in the whole seconds that backups keep, and its blocks, as the shim left them.
-    stamp: Cell<(i64, u64)>,
-    renewed_at: Cell<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -50,52 +34,18 @@ impl SlotLock {
     pub fn acquire(path: PathBuf, supervisor: SupervisorId) -> io::Result<Self> {
         let file = folders::open_private(&path)?;
         lock(&file, libc::F_SETLKW, supervisor.0 as i64)?;
-        let (stamp, renewed_at) = (Cell::default(), Instant::now().into());
-        let this = Self { path, supervisor, file: file.into(), stamp, renewed_at };
-        this.renew();
-        Ok(this)
+        Ok(Self { path, supervisor, file: file.into() })
     }
 
-    /// Whether something has overwritten or replaced the file since the last call. Cheap.
-    pub fn check(&self) -> bool {
-        let was_overwritten = self.is_overwritten();
-        if was_overwritten || self.renewed_at.get().elapsed() >= RENEW_EVERY {
-            self.set_stamp();
-        }
-        was_overwritten
-    }
-
-    /// As [`Self::check`], and always makes the file differ from its earlier copies.
-    pub fn renew(&self) -> bool {
-        let was_overwritten = self.is_overwritten();
-        self.set_stamp();
-        was_overwritten
-    }
-
-    fn is_overwritten(&self) -> bool {
-        let Ok(found) = self.file.borrow().metadata() else { return false };
-        if found.nlink() == 0
+    /// Takes the lock again if the file has been replaced, as by the restore of a backup.
+    pub fn renew(&self) {
+        let is_replaced = self.file.borrow().metadata().is_ok_and(|meta| meta.nlink() == 0);
+        if is_replaced
             && let Ok(file) = File::options().write(true).open(&self.path)
             && lock(&file, libc::F_SETLK, self.supervisor.0 as i64).is_ok()
         {
             self.file.replace(file);
         }
-        let (time, blocks) = self.stamp.get();
-        found.nlink() == 0 || found.mtime() != time || found.blocks() < blocks
-    }
-
-    /// On a full disk, or one that reserves nothing, the time alone must do.
-    fn set_stamp(&self) {
-        let file = self.file.borrow();
-        if file.metadata().is_ok_and(|meta| meta.blocks() == 0) {
-            let _ = rustix::fs::fallocate(&*file, FallocateFlags::KEEP_SIZE, 0, 1);
-        }
-        let age = Duration::from_secs(Rng::system().below(STAMP_SECONDS));
-        let _ = file.set_modified(SystemTime::now() - age);
-        if let Ok(meta) = file.metadata() {
-            self.stamp.set((meta.mtime(), meta.blocks()));
-        }
-        self.renewed_at.set(Instant::now());
     }
 
     /// Whether the worker's folder has been deleted.

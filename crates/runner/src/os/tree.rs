@@ -5,8 +5,11 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
-use rustix::fs::{self, AtFlags, CWD, Dir, FileType, Mode, OFlags, Stat};
+use rustix::fs::{
+    self, AtFlags, CWD, Dir, FileType, Mode, OFlags, Stat, StatxFlags, StatxTimestamp,
+};
 use rustix::io::Errno;
 use rustix::path::Arg;
 use sealrun_protocol::Hash;
@@ -45,6 +48,19 @@ impl Entry<'_> {
     /// Zero for all but regular files.
     pub fn bytes(&self) -> u64 {
         if self.kind() == FileType::RegularFile { self.stat.st_size as u64 } else { 0 }
+    }
+
+    /// Of a regular file, where the file system records births.
+    pub fn born_and_modified(&self) -> Option<(SystemTime, SystemTime)> {
+        let wanted = StatxFlags::BTIME | StatxFlags::MTIME;
+        let found = fs::statx(self.parent, self.name, AtFlags::SYMLINK_NOFOLLOW, wanted).ok()?;
+        let time = |at: StatxTimestamp| {
+            SystemTime::UNIX_EPOCH
+                .checked_add(Duration::new(at.tv_sec.try_into().ok()?, at.tv_nsec))
+        };
+        let is_known = StatxFlags::from_bits_retain(found.stx_mask).contains(wanted);
+        let times = time(found.stx_btime).zip(time(found.stx_mtime));
+        times.filter(|_| is_known && self.kind() == FileType::RegularFile)
     }
 
     pub fn link_target(&self) -> io::Result<Option<PathBuf>> {

@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use crate::claims::Claims;
 use crate::folders::{self, Folders, INPUTS, OUT};
 use crate::os::{
-    self, Channel, Children, Command, Number, Process, Sandbox, SharedWords, SlotLock,
+    self, Channel, Children, Command, Number, Process, Sandbox, SharedWords, SlotLock, Tripwire,
 };
 use crate::slot::Slot;
 use crate::wire::{self, MAX_MESSAGE_BYTES, Offer, Report, Setup, Stop};
@@ -60,6 +60,8 @@ struct Shim<'a> {
     slot: Slot,
     folders: Folders,
     lock: SlotLock,
+    /// The last job's, for the next.
+    tripwire: Option<Tripwire>,
     named_parent: Option<OwnedFd>,
     /// Set once the worker is gone.
     handing_over: OnceCell<Option<JoinHandle<()>>>,
@@ -87,6 +89,7 @@ struct Running {
     workspace: Workspace,
     began: Instant,
     number: Number,
+    tripwire: Tripwire,
 }
 
 impl<'a> Shim<'a> {
@@ -114,6 +117,7 @@ impl<'a> Shim<'a> {
             slot: Slot::new(id, Claims::new(Arc::new(SharedWords::open(&claims)?))),
             folders,
             lock,
+            tripwire: None,
             named_parent: os::watch_named_parent(),
             handing_over: OnceCell::new(),
             children,
@@ -228,12 +232,12 @@ impl<'a> Shim<'a> {
             inputs::record(&waiting, &self.folders.input_list(launch.job))?;
             fs::rename(&waiting, &inputs)?;
         }
-        // What happened to the folder between jobs harms none.
-        self.lock.check();
+        self.lock.renew();
+        let tripwire = Tripwire::arm(self.tripwire.take(), &self.folders, self.setup.slot)?;
         let began = Instant::now();
         let number = Number::take(launch.pool)?;
         let (process, logs) = self.spawn_in(&workspace.path, launch, number.value)?;
-        Ok(Running { process, logs, workspace, began, number })
+        Ok(Running { process, logs, workspace, began, number, tripwire })
     }
 
     /// From the workspace of an attempt that failed.

@@ -1,7 +1,6 @@
 //! Tasks whose worker has gone, and the runner that comes next.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -31,6 +30,8 @@ pub fn trials() -> Vec<Trial> {
         an_idle_runner_leaves_nothing,
         a_restore_under_a_live_shim_is_not_vouched_for,
         a_restore_just_after_its_backup_is_noticed,
+        a_restore_is_noticed_by_a_shim_that_slept_through_it,
+        a_backup_is_outdated_once_it_has_been_taken,
         a_copy_of_the_folder_attaches_to_the_originals_shim,
         a_job_that_ends_after_its_folder_was_copied_is_fetched,
         a_task_in_a_copied_or_moved_folder_can_be_cancelled_or_killed,
@@ -289,8 +290,8 @@ fn copy_of(top: &Path) -> rig::Lab {
 fn a_restore_under_a_live_shim_is_not_vouched_for() {
     let in_place = "cp -a $BACKUP/worker/. worker";
     // As rsync does, and with no log to give it away.
-    let by_new_files = "cp -a --remove-destination $BACKUP/worker/run/work/0.job $BACKUP/new; \
-        mv $BACKUP/new worker/run/work/0.job";
+    let by_new_files = "for name in 0.job 0.tripwire; do \
+        cp -a $BACKUP/worker/run/work/$name $BACKUP/new; mv $BACKUP/new worker/run/work/$name; done";
     let only_the_log = "cp -a $BACKUP/worker/run/jobs/. worker/run/jobs";
     for restore in [in_place, by_new_files, only_the_log] {
         let top = rig::new_lab();
@@ -299,9 +300,8 @@ fn a_restore_under_a_live_shim_is_not_vouched_for() {
         let log_len = || rig.runner.read_log(job(1), Stream::Stdout, 0, 1 << 20).len();
         until(|| log_len() > 0);
         let (backup, first) = (copy_of(top.path()), rig.runner.id());
-        let (stamp, len) =
-            (|top: &Path| run_dir(top).join("work/0.job").metadata().unwrap().mtime(), log_len());
-        until(|| stamp(top.path()) != stamp(backup.path()) && log_len() > len);
+        let len = log_len();
+        until(|| log_len() > len);
         drop(rig);
         shell(top.path(), &format!("BACKUP={}; {restore}; touch lab/go", backup.path().display()));
         until(|| handovers(top.path()).iter().any(|path| path.extension().unwrap() == "last"));
@@ -328,6 +328,42 @@ fn a_restore_just_after_its_backup_is_noticed() {
         "chmod -R go-rwx worker; cp -al worker lab/links; cp -a worker lab/new; touch lab/on",
     );
     assert!(!rig.next().remarks.unvouched);
+}
+
+/// The shim gets no time from before the backup until after the restore.
+fn a_restore_is_noticed_by_a_shim_that_slept_through_it() {
+    let data = "worker/run/work/0/*/out/data";
+    // As rsync does, which passes over every file that has not changed.
+    let changed_only = format!("cp -a lab/old/run/work/0/*/out/data lab/new; mv lab/new {data}");
+    for (restore, is_lost) in [("cp -aT lab/old worker", true), (&changed_only, true), (":", false)]
+    {
+        let rig = Rig::new(1);
+        let script = "step() { touch $LAB/$1; until [ -e $LAB/go$1 ]; do sleep 0.01; done; }; \
+            echo $PPID >$LAB/shim; echo 1 >>data; step 1; \
+            echo 2 >>data; echo 2 >draft; chmod 644 draft; mv draft state; step 2";
+        rig.script(1, script, "");
+        until(|| rig.lab().join("1").exists());
+        shell(
+            rig.top(),
+            "kill -STOP $(cat lab/shim); cp -a worker lab/old; sleep 0.02; touch lab/go1",
+        );
+        until(|| rig.lab().join("2").exists());
+        shell(rig.top(), &format!("{restore}; kill -CONT $(cat lab/shim); touch lab/go2"));
+        let done = rig.next();
+        assert_eq!((done.end, done.remarks.unvouched), (End::Exited(0), is_lost), "{restore}");
+    }
+}
+
+/// Even by a job that is too short for any timer.
+fn a_backup_is_outdated_once_it_has_been_taken() {
+    let rig = Rig::new(1);
+    rig.script(1, "true", "");
+    rig.next();
+    let path = run_dir(rig.top()).join("work/0.tripwire");
+    let copy = std::fs::read(&path).unwrap();
+    rig.script(2, "echo 1 >data", "");
+    assert!(!rig.next().remarks.unvouched);
+    assert!(path.metadata().unwrap().len() > copy.len() as u64);
 }
 
 fn a_copy_of_the_folder_attaches_to_the_originals_shim() {

@@ -46,13 +46,14 @@ pub fn watch(
     is_delayed: bool,
     may_retry: bool,
 ) -> io::Result<Finished> {
-    let Running { process, logs, workspace, began, number } = running;
+    let Running { process, logs, workspace, began, number, tripwire } = running;
     let mut watch = Watch {
         shim,
         offer,
         process,
         logs,
         workspace,
+        tripwire,
         began,
         verdict: Verdict::default(),
         doomed: None,
@@ -80,12 +81,15 @@ pub fn watch(
     let ran_for = began.elapsed();
     watch.drain_pipes(watch.offer.launch.max_output + os::MAX_PIPE_BYTES);
     let is_reusable = watch.is_bare() && ran_for < HAND_ON_WITHIN;
+    if !is_reusable {
+        watch.handle_tripwire();
+    }
     let is_given_up = !is_reusable && !watch.store_output();
-    if !is_reusable && (watch.shim.lock.check() || watch.logs.are_overwritten(&watch.shim.folders))
-    {
+    if !is_reusable && watch.is_overwritten() {
         watch.verdict.handle_overwritten();
     }
-    let Watch { verdict, logs, workspace, cpu_time, is_marked, .. } = watch;
+    let Watch { verdict, logs, workspace, cpu_time, is_marked, tripwire, .. } = watch;
+    shim.tripwire = Some(tripwire);
     let (folders, job) = (&shim.folders, offer.launch.job);
     shim.talkative = logs.total_bytes() > MEMORY_BYTES as u64;
     let output = if logs.is_on_disk() || (is_given_up && folders.job(job).join(OUT).exists()) {
@@ -113,6 +117,7 @@ struct Watch<'a> {
     process: os::Process,
     logs: Logs,
     workspace: Workspace,
+    tripwire: os::Tripwire,
     began: Instant,
     verdict: Verdict,
     /// Once the task has exited: the processes that had been sent SIGKILL by then.
@@ -186,15 +191,20 @@ impl Watch<'_> {
     fn wait(&mut self, timeout: Option<Duration>) -> bool {
         let (indexes, mut sources): (Vec<_>, Vec<_>) =
             self.logs.pipes().filter(|_| self.listen_at.is_none() && !self.disk_failing).unzip();
+        sources.extend(self.tripwire.events());
+        let children = sources.len();
         sources.push(self.shim.children.as_fd());
         sources.extend(self.look_at.is_none().then(|| self.shim.worker.as_fd()));
         let ready = os::wait_readable(&sources, timeout);
         for (&index, _) in indexes.iter().zip(&ready).filter(|(_, ready)| **ready) {
             self.read(index);
         }
-        let child_ended = ready[indexes.len()];
+        if ready[indexes.len()..children].contains(&true) {
+            self.handle_tripwire();
+        }
+        let child_ended = ready[children];
         // A task that has already ended keeps its true outcome.
-        if !child_ended && ready.get(indexes.len() + 1) == Some(&true) {
+        if !child_ended && ready.get(children + 1) == Some(&true) {
             self.shim.read_order(self.offer).into_iter().for_each(|order| self.obey(order));
             self.look_at = self.shim.is_detached().then(Instant::now);
         }
@@ -249,7 +259,7 @@ impl Watch<'_> {
     fn handle_timers(&mut self, now: Instant) {
         if self.look_at.is_some_and(|at| at <= now) {
             self.look_at = Some(now + LOOK_EVERY);
-            self.renew_lock();
+            self.shim.lock.renew();
             self.mark_started();
             let order = self.shim.look_for_order(self.offer.launch.job, self.disk_failing);
             order.filter(|_| order != self.order).into_iter().for_each(|order| self.obey(order));
@@ -282,7 +292,9 @@ impl Watch<'_> {
     }
 
     fn check(&mut self, now: Instant) {
-        self.renew_lock();
+        self.shim.lock.renew();
+        self.handle_tripwire();
+        self.tripwire.advance();
         self.mark_started();
         if self.disk_failing {
             self.linger.iter_mut().for_each(|linger| linger.excuse(now));
@@ -359,10 +371,13 @@ impl Watch<'_> {
         bytes
     }
 
-    fn renew_lock(&mut self) {
-        if self.shim.lock.renew() {
-            self.verdict.handle_overwritten();
-        }
+    fn handle_tripwire(&mut self) {
+        self.tripwire.handle_events(&self.workspace.path, self.began.elapsed());
+    }
+
+    fn is_overwritten(&mut self) -> bool {
+        self.handle_tripwire();
+        self.tripwire.is_tripped() || self.logs.are_overwritten(&self.shim.folders)
     }
 
     fn save(&mut self) {

@@ -93,7 +93,7 @@ impl Shims {
         self.all.retain(|_, shim| shim.copy != copy);
     }
 
-    /// Each that has a task will see that the time of its lock file was set back.
+    /// Each that has a task will see that its tripwire was overwritten.
     pub fn note_restore(&mut self, copy: usize) {
         let jobs = self.all.values_mut().filter(|it| it.copy == copy).flat_map(|it| &mut it.job);
         jobs.filter(|job| job.phase == Phase::Running)

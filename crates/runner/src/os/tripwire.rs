@@ -1,0 +1,121 @@
+//! A file that shows a shim that a backup was restored over its job.
+//!
+//! The kernel queues an event whenever another process has opened the file and closed it again. A
+//! writer is a restore. A reader is a backup, and the shim then appends a byte, so that `rsync`
+//! cannot pass the file over when that backup is restored. An append keeps the file too short if
+//! it was cut, so nothing that the shim does can erase the evidence.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+
+use crate::folders::{self, Folders};
+
+/// A longer file is replaced between jobs.
+const MAX_BYTES: u64 = 4096;
+/// File times lag the clock by up to a tick.
+const TICK: Duration = Duration::from_millis(10);
+
+pub struct Tripwire {
+    path: PathBuf,
+    file: File,
+    len: u64,
+    /// `None` if the account has no inotify instance to spare.
+    events: Option<OwnedFd>,
+    /// Any event that is queued came after this.
+    drained_at: SystemTime,
+    is_tripped: bool,
+}
+
+impl Tripwire {
+    /// For a job that is about to start. What happened to the folder between jobs harms none.
+    pub fn arm(last: Option<Self>, folders: &Folders, slot: u16) -> io::Result<Self> {
+        let Some(mut last) = last else { return Self::create(folders.tripwire(slot), slot) };
+        if last.drain().is_some() {
+            last.advance();
+        }
+        if last.is_tripped() || last.len > MAX_BYTES {
+            Self::create(last.path, slot)
+        } else {
+            Ok(last)
+        }
+    }
+
+    fn create(path: PathBuf, slot: u16) -> io::Result<Self> {
+        folders::if_present(fs::remove_file(&path))?;
+        let file = File::options().append(true).create(true).mode(0o600).open(&path)?;
+        let flags = CreateFlags::CLOEXEC | CreateFlags::NONBLOCK;
+        let events = may_watch(slot).then(|| inotify::init(flags).ok()).flatten();
+        let events = events.filter(|it| {
+            inotify::add_watch(it, &path, WatchFlags::CLOSE_WRITE | WatchFlags::CLOSE_NOWRITE)
+                .is_ok()
+        });
+        let drained_at = SystemTime::now();
+        let mut this = Self { path, file, len: 0, events, drained_at, is_tripped: false };
+        // Some tools do not open an empty file.
+        this.advance();
+        Ok(this)
+    }
+
+    /// Readable when [`Self::handle_events`] has work.
+    pub fn events(&self) -> Option<BorrowedFd<'_>> {
+        self.events.as_ref().map(AsFd::as_fd)
+    }
+
+    /// `workspace` is that of a job that has run for `age`.
+    pub fn handle_events(&mut self, workspace: &Path, age: Duration) {
+        let Some(read_at) = self.drain() else { return };
+        self.advance();
+        // Until now this file matched the backup, so a restore may have passed it over. That leaves
+        // a file that was made since the backup, yet is dated earlier in the job.
+        let now = SystemTime::now();
+        let began = now - age - Duration::from_secs(1);
+        let _ = super::walk(workspace, |entry| {
+            self.is_tripped |= entry.born_and_modified().is_some_and(|(born, modified)| {
+                (read_at..=now).contains(&born) && (began..born).contains(&modified)
+            });
+            Ok(())
+        });
+    }
+
+    /// Makes the file differ from every copy so far, even a snapshot, which opens no file.
+    pub fn advance(&mut self) {
+        self.len += self.file.write(b"\n").unwrap_or(0) as u64;
+    }
+
+    pub fn is_tripped(&self) -> bool {
+        let Ok(own) = self.file.metadata() else { return self.is_tripped };
+        let is_replaced = match self.path.symlink_metadata() {
+            Ok(found) => found.ino() != own.ino(),
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        };
+        self.is_tripped || is_replaced || own.len() != self.len
+    }
+
+    /// If the file has been read since the last call, returns the earliest time that may have been.
+    fn drain(&mut self) -> Option<SystemTime> {
+        let since = std::mem::replace(&mut self.drained_at, SystemTime::now()) - TICK;
+        let mut buffer = [MaybeUninit::uninit(); 512];
+        let (mut queue, mut was_read) =
+            (inotify::Reader::new(self.events.as_ref()?, &mut buffer), false);
+        while let Ok(event) = queue.next() {
+            let is_read = event.events() == ReadFlags::CLOSE_NOWRITE;
+            was_read |= is_read;
+            self.is_tripped |= !is_read;
+        }
+        let accessed = || self.file.metadata().and_then(|meta| meta.accessed());
+        was_read.then(|| accessed().map_or(since, |at| at.max(since)))
+    }
+}
+
+/// Half of the account's inotify instances are left for its tasks and other programs.
+fn may_watch(slot: u16) -> bool {
+    let most = fs::read_to_string("/proc/sys/fs/inotify/max_user_instances");
+    u32::from(slot) < most.ok().and_then(|it| it.trim().parse().ok()).unwrap_or(128) / 2
+}
