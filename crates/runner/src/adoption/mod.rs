@@ -61,6 +61,8 @@ struct HandedOver {
     claims: Option<BTreeMap<JobId, u16>>,
     exits: BTreeMap<JobId, Exit>,
     running: BTreeMap<u16, JobId>,
+    /// More are on their way from another folder. They come in any order.
+    is_fetching: bool,
 }
 
 enum Fate {
@@ -128,9 +130,10 @@ impl Adoption {
         // Shims first: what one wrote before it left is then sure to be read.
         let mut vacated = Vec::new();
         for &shim in &self.shims {
-            self.handed_over.entry(shim.supervisor).or_default();
+            let known = self.handed_over.entry(shim.supervisor).or_default();
             let is_alive = host.is_alive(shim)?;
-            if host.fetch(shim.supervisor, &jobs)? && !is_alive {
+            known.is_fetching = !host.fetch(shim.supervisor, &jobs)?;
+            if !known.is_fetching && !is_alive {
                 vacated.push(shim);
             }
         }
@@ -184,13 +187,16 @@ impl Adoption {
         for (&id, known) in self.handed_over.iter().filter(|it| named.is_none_or(|id| id == *it.0))
         {
             let alive = self.shims.iter().filter(|shim| shim.supervisor == id);
-            let able =
-                alive.filter(|shim| known.running.get(&shim.slot).is_none_or(|it| *it == job));
+            let may_have_it =
+                |shim: &&ShimId| known.running.get(&shim.slot).is_none_or(|it| *it == job);
+            let able = alive.clone().filter(may_have_it);
             match (known.exits.get(&job), known.claims.as_ref().map(|all| all.get(&job))) {
                 (Some(exit), _) if exit.finished.end.may_have_run() => return Fate::Exited(id),
                 (Some(_), _) | (None, Some(None)) if named.is_some() => return unused(),
                 (Some(_), _) | (None, Some(None)) => {}
                 (None, Some(Some(&slot))) => shims.extend(able.filter(|shim| shim.slot == slot)),
+                // The list of claims may yet show that it never ran.
+                (None, None) if known.is_fetching => shims.extend(alive),
                 (None, None) => shims.extend(able),
             }
         }
