@@ -283,10 +283,12 @@ impl<D: Disk> Journal<D> {
         set.unwrap_or_default().iter().map(|member| &member.keys)
     }
 
-    /// Mirrors that have left, and may still be the only ones to hold a result.
+    /// Mirrors that have left or are leaving, and may still be the only ones to hold a result.
     pub fn former_mirrors(&self) -> impl Iterator<Item = &PublicKeys> {
-        let former = self.log.manifest().into_iter().flat_map(|manifest| &manifest.former);
-        former.map(|member| &member.keys)
+        let manifest = self.log.manifest().into_iter();
+        let known = manifest.flat_map(|manifest| manifest.former.iter().chain(&manifest.members));
+        let is_out = |member: &&Member| self.mirrors().all(|keys| *keys != member.keys);
+        known.filter(is_out).filter(|it| !self.mirrors.is_gone(it)).map(|member| &member.keys)
     }
 
     /// Reports that a quorum of these mirrors holds each result. Once they are [`Self::mirrors`],

@@ -76,6 +76,9 @@ impl PieceFile {
     /// The pieces of one run that are there and intact.
     pub fn read(&self, run: Range<u32>, access: Access) -> io::Result<Vec<Piece>> {
         let left = self.file.size()?.saturating_sub(offset(run.start));
+        if left == 0 {
+            return Ok(Vec::new());
+        }
         let mut bytes = Scratch::new(left.min((run.len() * SLOT_BYTES) as u64) as usize);
         self.file.read(offset(run.start), &mut bytes, access)?;
         let slots = run.zip(bytes.chunks(SLOT_BYTES));

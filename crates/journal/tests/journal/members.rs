@@ -406,3 +406,15 @@ fn a_set_that_shrinks_keeps_its_holders_until_results_are_copied_again() {
     world.run_for(SECOND);
     assert_eq!(world.journal(0).former_mirrors().count(), 0);
 }
+
+#[test]
+fn a_leaving_member_is_named_as_a_source_at_every_step_of_a_change() {
+    let mut world = World::running(3);
+    (0..2).for_each(|node| world.nodes[node].draining = true);
+    while world.journal(0).mirrors().count() > 1 || world.journal(0).former_mirrors().count() < 2 {
+        assert!(world.now < 3600 * SECOND, "it never changes");
+        world.run_for(SECOND / 2000);
+        let journal = world.journal(0);
+        assert_eq!(journal.mirrors().chain(journal.former_mirrors()).count(), 3);
+    }
+}

@@ -162,7 +162,7 @@ impl Lab {
     /// Returns whether all have ended. If not, the worker says that it waits for room, and there
     /// are results to delete.
     fn run_until_it_waits(&mut self, jobs: &[JobId]) -> Result<bool, Violation> {
-        let (mut open, mut since) = (usize::MAX, Duration::ZERO);
+        let (mut open, mut since, mut busy_at) = (usize::MAX, Duration::ZERO, Duration::ZERO);
         loop {
             let world = &mut self.story.world;
             world.run_for(LOOK_EVERY)?;
@@ -175,7 +175,11 @@ impl Lab {
             let (reason, waited) =
                 (world.status(0).and_then(|it| it.waiting_for), world.now - since);
             let lacks_room = reason.as_ref().is_some_and(|it| it.contains("the worker's mirrors"));
-            if lacks_room && waited > USERS_PATIENCE && !self.owed(jobs).is_empty() {
+            // Uploads lack room too while a job only waits to be started again.
+            if !lacks_room || world.status(0).is_some_and(|it| it.running > 0) {
+                busy_at = world.now;
+            }
+            if waited.min(world.now - busy_at) > USERS_PATIENCE && !self.owed(jobs).is_empty() {
                 self.story.world.report.count("state: a queue waited for a delete");
                 return Ok(false);
             } else if waited > PATIENCE {

@@ -149,6 +149,7 @@ impl Manager {
 
     /// The entry stays, so that a mirror which comes back with the blob can still repair it.
     fn give_up(&mut self, id: BlobId) {
+        tracing::debug!(blob = %id, "no copy of a blob can be found");
         self.settle(id);
         self.stop_filling(id);
         if let Some(entry) = self.entries.get_mut(&id) {
