@@ -324,3 +324,41 @@ revoked just after a backup, on six workers through their fleets. Then came thes
 
 389 jobs were interrupted, all on machines that lost power. Five tasks failed by themselves on the full disk. Two earlier runs had the same faults. The first, of 66,543 jobs,
 showed the two wrong rules above, and the second, of 66,547, passed.
+
+## Release 0.3.0
+
+The check of 0.2.0 passed while results could be lost, because it took the manual's exceptions as given. So a model that wrote none of
+the code listed the promises again, judged [each exception](../testing/outside/promises.md#the-manuals-exceptions) against them, and
+added rules 75 to 80, in 16 scenes.
+
+**The two loosened rules are back.** Rule 12 allows 10 s in all. Rule 30's identity is replaced amid the relay's faults, and its thief
+now goes on trying until they end.
+
+These checks asserted what 0.3.0 withdraws, and were replaced:
+
+| Rule | Was | Now |
+|---|---|---|
+| 3, 18 | A revoked user gets their earlier outcome at the end. | They had it before the revocation, and must not get it again. |
+| 40, 66 | A revoked user sees their running job succeed. | They do not. The owner or the name's next grant does. |
+| 40 | A replaced key's queued job ends by itself. | It is suspended, does not start, and runs when the successor repeats it. |
+| 30, 39, 41 | All three mirrors get a large result. | Two do. The mirror that is away, lies, is damaged or is retired is one of those. |
+| 31 | A fourth result does not fit the quota. | A fifth does not, since each takes two mirrors of the three. |
+
+It found these:
+
+| Violation | How it showed | Fix |
+|---|---|---|
+| A job `succeeded` with 400,000 of its 600,000 bytes. | A backup was written over the folder within a second of being taken. | baa7a35 was not enough: a restore that skips unchanged files still did it, in 4 runs of 6. RESTOREFIX |
+| A token's revocation was lost with one disk. | `relay token revoke` exited with 0 when only its own node had saved it. | 825aa67 waits for most nodes. |
+| A result of 1,000 MiB was lost, although each disk went only when every status allowed it. | No status showed that blobs were still being copied. With 100 MiB the copy won the race. | 004c2ee shows `short_of_copies`. |
+| Four `status` commands hung for 130 s, and 1,490 others failed with `home_locked`. | Two homes each took 150 rows and 6 commands a second, with a debug build on an overloaded machine. | CONVOY |
+
+Three exceptions in the manual go beyond the promises. They were found by reading, and no scene has reproduced the first two:
+
+- A mirror that returns over 7 days after a deletion can serve that blob until it has compared its blobs with the worker's.
+- After two racing uses of one invitation or key, one lost disk can undo the use that was confirmed.
+- Logs more than 128 KiB past `max_output` are dropped, and not kept on the worker. The job fails.
+
+The new scenes were wrong at first in three ways. They expected small jobs to be accepted on full mirrors, and a request to outlive its
+deadline by weeks. They also filled the worker's disk with a task that had no `require_key`, which is started with less room than its
+largest result needs. It failed truthfully with a full disk, and the scene now uses a reagent's task, which waits.

@@ -1,11 +1,12 @@
 """Weeks pass under libfaketime, while results that nobody collects fill small disks."""
 
+import random
 from contextlib import ExitStack
 from pathlib import Path
 
 from ..daemon import until
 from ..disks import filled
-from ..record import Json
+from ..record import ENDED
 from .custody import KIB, MIB, Owed
 from .retention import DAY, Clock
 from .rig import Rig
@@ -33,25 +34,27 @@ def _weeks(rig: Rig, worker_mib: int, mirror_mib: int) -> None:
     rig.prepare()
     worker = rig.start_worker("w0", disks[0])
     rig.enrol("w0")
-    user, owed, held = rig.person(), Owed(rig), None
+    user, owed = rig.person(), Owed(rig)
+    held: str | None = None
 
-    def run(key: str, *options: str) -> Json:
-        size = key.split("-")[1]
-        job = user.run(key, f"bytes={size}", *options, task="needs-key")
-        if job["state"] == "succeeded":
+    def has_ended(key: str) -> bool:
+        """Submits, and asks with `status`, since that collects nothing."""
+        user.send("submit", key, f"bytes={key.split('-')[1]}", "--wait=3s", task="needs-key")
+        if (job := user.call("status", f"w0/{key}"))["state"] in ENDED:
+            rig.expect_job(80, "no reagent's job fails for lack of room", job, state="succeeded")
             owed.jobs[key] = job
-        return job
+        return key in owed.jobs
 
     def is_run(key: str) -> bool:
-        def is_settled() -> bool:
-            return run(key, "--wait=3s")["code"] != 14 or bool(worker.status().get("waiting_for"))
-
-        until(f"{key} to end, or the worker to say what it lacks", is_settled)
+        what = f"{key} to end, or the worker to say what it lacks"
+        until(what, lambda: has_ended(key) or bool(worker.status().get("waiting_for")), step=0.05)
         return key in owed.jobs
 
     for day in range(DAYS):
         clock.set(day * DAY)
-        held = held or next((key for size in SIZES if not is_run(key := f"day{day}-{size}")), None)
+        if not held or user.call("status", f"w0/{held}")["state"] in ENDED:
+            keys = [*filter(None, [held]), *(f"day{day}-{size}" for size in SIZES)]
+            held = next((key for key in keys if not is_run(key)), None)
         if day % 10 == 9:
             with _all_filled(small):
                 clock.set(day * DAY + DAY // 2)
@@ -70,19 +73,18 @@ def _weeks(rig: Rig, worker_mib: int, mirror_mib: int) -> None:
     for key in spare:
         rig.expect_job(80, "`delete` gives a result up", user.call("delete", f"w0/{key}"), code=0)
         del owed.jobs[key]
-    job = run(str(held))
-    if job.get("reason") == "expired":  # It was never accepted, and its key is still free.
-        job = run(str(held))
-    rig.expect_job(80, "the job that waited then ends", job, state="succeeded")
+    until("the job that waited to end", lambda: has_ended(str(held)))
 
-    rig.await_level()
+    until("every result to have its copies", lambda: not worker.status()["short_of_copies"])
     worker.stop()
     for day in range(DAYS, DAYS + 120, 10):
         clock.set(day * DAY)
         user.call("status", f"w0/{held}")
-    owed.expect(80, "from the mirrors, after months without the worker")
+    # A result this old may go once it is collected, so each is fetched only once.
+    jobs = random.sample(list(owed.jobs.items()), len(owed.jobs))
+    Owed(rig, dict(jobs[::2])).expect(80, "from the mirrors, after months without the worker")
     rig.recover()
-    owed.expect(80, "from a worker that is rebuilt after that")
+    Owed(rig, dict(jobs[1::2])).expect(80, "from a worker that is rebuilt after that")
 
 
 def _all_filled(disks: list[Path]) -> ExitStack:
