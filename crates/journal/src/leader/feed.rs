@@ -240,7 +240,9 @@ impl Feed {
             self.witness = witness::choose(to, self.witness, mirrors);
         }
         let next = self.followers.get(&self.witness?)?.next;
-        self.witness.filter(|_| next <= last_bulky && holds(self.witness))
+        // Only later entries can go to it without results. Until then it is fed like any other.
+        let may_lag = self.whole_through + 1..=last_bulky;
+        self.witness.filter(|_| may_lag.contains(&next) && holds(self.witness))
     }
 
     /// The first committed entry that a mirror has never been sent, if it is time to send it.

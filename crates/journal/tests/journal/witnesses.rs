@@ -58,6 +58,27 @@ fn a_slow_member_becomes_the_witness() {
 }
 
 #[test]
+fn a_member_that_becomes_the_witness_while_it_catches_up_still_gets_every_entry() {
+    for behind in 0..3 {
+        let mut world = World::running(3);
+        world.confine(0, &Vec::from_iter((0..3).filter(|&node| node != behind)));
+        // More than one window, and all of an earlier term, so it must be sent with its results.
+        (0..100).for_each(|_| _ = commit(&mut world, vec![Attached::New(result(0))]));
+        world.cut_power(0, 0);
+        world.nodes[behind].queueing = 300 * MS;
+        world.confine(0, &[0, 1, 2]);
+        world.lead(0);
+        for _ in 0..50 {
+            commit(&mut world, vec![Attached::New(result(1))]);
+            world.run_for(50 * MS);
+        }
+        world.run_for(10 * SECOND);
+        let mirrors = world.journal(0).status().mirrors;
+        assert!(mirrors.iter().all(|mirror| mirror.lag == 0), "{mirrors:?}");
+    }
+}
+
+#[test]
 fn a_lost_copy_is_made_again() {
     let (mut world, seqs) = with_results(3);
     let seqs = carry(&mut world, &seqs);
