@@ -16,16 +16,18 @@ pub(super) struct Detour {
     shown: Vec<(Position, bool)>,
     /// Those that lack a result of the next entry. The first has the best log.
     tried: Vec<Address>,
+    /// The last call before those entries were shown. A mirror may have got them since it answered that.
+    shown_after: u64,
     pub holder: Option<Member>,
 }
 
 impl Detour {
     /// The best log's mirror has answered with `data`, which begins with an entry that lacks a result.
-    pub fn new(mirror: Address, data: &[u8]) -> Self {
+    pub fn new(mirror: Address, data: &[u8], shown_after: u64) -> Self {
         let shown = parcels(data)
             .map(|it| (it.entry.position(), it.parts.contains(&Part::Withheld)))
             .collect();
-        Self { shown, tried: vec![mirror], holder: None }
+        Self { shown, tried: vec![mirror], shown_after, holder: None }
     }
 
     pub fn choose_holder<D: Disk>(&mut self, log: &Log<D>, mirrors: &Mirrors) {
@@ -41,7 +43,7 @@ impl Detour {
         match self.holders(log, mirrors).next() {
             Some(_) => 0,
             // No other mirror has the entry, so none has a later one.
-            None if self.tried.len() == 1 => u64::MAX,
+            None if self.tried.len() == 1 => self.shown[self.shown.len() - 1].0.seq,
             None => self.shown[0].0.seq,
         }
     }
@@ -66,7 +68,7 @@ impl Detour {
         let lacks =
             |it: Parcel| it.entry.position() != wanted || it.parts.contains(&Part::Withheld);
         let holder = self.holder.take().map(|holder| holder.address);
-        if first.map_or(!(state.first_seq..=state.last.seq).contains(&next), lacks) {
+        if first.map_or(next < state.first_seq, lacks) {
             self.tried.extend(holder);
         }
         true
@@ -79,7 +81,9 @@ impl Detour {
     ) -> impl Iterator<Item = &'a Member> {
         let named = log.manifest().into_iter().flat_map(|it| it.active().chain(&it.former));
         named.chain(mirrors.directory.all()).filter(|mirror| {
-            let state = mirrors.peers.state(mirror.address);
+            let fresh =
+                mirrors.peers.get(mirror.address).filter(|it| it.answered > self.shown_after);
+            let state = fresh.and_then(|peer| peer.state.as_ref());
             !self.tried.contains(&mirror.address)
                 && !mirrors.is_gone(mirror)
                 && state.is_none_or(|state| state.last.seq >= self.shown[0].0.seq)

@@ -121,7 +121,8 @@ impl Fetch {
             Adopted::Staged(next) => source.staging = Some(next),
             _ if is_holder => {}
             Adopted::Withheld => {
-                _ = source.detour.get_or_insert_with(|| Detour::new(reply.from, data))
+                let call = mirrors.peers.last_call();
+                source.detour.get_or_insert_with(|| Detour::new(reply.from, data, call));
             }
             Adopted::Diverged if !staging => source.staging = Some(reply.body.state.first_seq),
             Adopted::Diverged | Adopted::Rejected => self.give_up(mirrors),

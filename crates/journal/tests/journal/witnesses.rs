@@ -79,6 +79,27 @@ fn a_member_that_becomes_the_witness_while_it_catches_up_still_gets_every_entry(
 }
 
 #[test]
+fn a_holder_that_was_last_heard_before_it_got_a_result_is_still_waited_for() {
+    let (mut world, _) = with_results(3);
+    let [witness, wiped, holder] = by_size(&world)[..] else { panic!() };
+    let clone = world.add_copy(world.copies[0].disk.copy());
+    world.confine(clone, &[holder]);
+    world.start(clone);
+    world.run_for(2 * SECOND);
+    world.confine(clone, &[]);
+    let seq = commit(&mut world, vec![Attached::New(result(COUNT))]);
+    world.run_for(2 * SECOND);
+    world.cut_power(0, 0);
+    world.wipe_node(wiped);
+
+    world.confine(clone, &[witness, wiped]);
+    world.run_for(60 * SECOND);
+    world.confine(clone, &[0, 1, 2]);
+    world.run_until("leading", |world| world.phase(clone) == Some(Phase::Leading));
+    assert!(world.journal(clone).result(seq, 0).unwrap() == Some(result(COUNT)));
+}
+
+#[test]
 fn a_lost_copy_is_made_again() {
     let (mut world, seqs) = with_results(3);
     let seqs = carry(&mut world, &seqs);
