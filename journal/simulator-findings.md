@@ -78,3 +78,14 @@ and `worker_time_is_never_under_the_floor`. At ae27897 seeds 0 to 99,999 pass.
 
 65314 is also a scripted story, `a_worker_rolled_back_under_a_wrong_clock_takes_new_jobs`, which rolls the worker back after each event of that
 leap. With both fixes taken out it fails as the seed did, with "the worker takes no new job". With them it passes.
+
+## The witness, at 1c41283
+
+Each fix was confirmed on that commit, with the faulty state printed, and has a test in `crates/journal/tests/journal/witnesses.rs` that fails without it.
+
+- **94090, small results lost.** A clone last heard the two holders at entry 100, and then copied entry 111 from the witness. Judging by those
+  old answers, it concluded that no mirror had the results, took the entries without them, and later answered `expired` for five owed jobs. Now only
+  an answer to a call made after the witness showed the entry rules a holder out, and only for the entries shown.
+- **29 seeds, such as 3960: a member never caught up.** Entries from before the present term and set must go with their results. A member that became
+  the witness while it lacked some was left out of ordinary appends, and the late ones begin only after those entries. It is now fed like any other
+  member until it has them.
