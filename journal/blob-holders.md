@@ -38,6 +38,10 @@ had stays until the blob is deleted. While the relay works off an outage, a new 
 shrank to one, it retired both holders at once. The simulator found that. An outside check also found that nothing told
 a host when a replaced disk's blobs had been copied again, which `short_of_copies` now does.
 
+Tens of thousands of seeds found two more losses. Members that were leaving counted neither as members nor as former ones
+while the change was under way, so a worker whose disk lacked a blob called it lost, and let its holders go. And a worker
+deleted a whole folder because a clone had sealed an interrupted result from a damaged copy of it.
+
 ## The ways of a blob
 
 A throwaway change to 0608ef6 switched off each head start. The machine was busy with other work, so the round trip was
