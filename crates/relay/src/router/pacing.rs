@@ -107,6 +107,10 @@ impl Pacer {
 
     pub fn handle_tick(&mut self, queue_bytes: usize, connections: &mut Connections, now: Now) {
         self.is_full = queue_bytes >= FULL_QUEUE_BYTES;
+        if self.is_full {
+            // Or else all the places that came free meanwhile would be filled in one burst.
+            self.window.growth -= self.window.growth / 8;
+        }
         self.window.expire(now);
         self.release(connections, now);
     }
