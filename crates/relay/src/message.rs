@@ -121,9 +121,6 @@ pub struct Report {
     /// The digest of the rules on its disk.
     #[n(4)]
     pub saved_rules: u64,
-    /// The most control traffic that waits there for another node or for its mirror.
-    #[n(5)]
-    pub queue_bytes: u64,
 }
 
 /// One run of one node.

@@ -23,7 +23,7 @@ const FULL_QUEUE_BYTES: usize = 768 << 10;
 /// A line that is empty for less has not ended.
 const RUSH_OUTLASTS: Duration = Duration::from_millis(500);
 /// How many at the end of a long line are asked to try another node at a time.
-const REDIRECTED: usize = 32;
+const REDIRECTED: usize = 128;
 
 #[derive(Default)]
 pub struct Pacer {
@@ -107,10 +107,6 @@ impl Pacer {
 
     pub fn handle_tick(&mut self, queue_bytes: usize, connections: &mut Connections, now: Now) {
         self.is_full = queue_bytes >= FULL_QUEUE_BYTES;
-        if self.is_full {
-            // Or else all the places that came free meanwhile would be filled in one burst.
-            self.window.growth -= self.window.growth / 8;
-        }
         self.window.expire(now);
         self.release(connections, now);
     }

@@ -404,13 +404,6 @@ impl Cluster {
         links.filter(|link| !link.is_straggler()).map(Connection::queued_bytes).max().unwrap_or(0)
     }
 
-    /// The same at any node that is no straggler. Every node's clients add to every node's queues.
-    pub fn longest_queue_anywhere(&self, connections: &Connections, now: Now) -> usize {
-        let healthy = self.up(connections, now).filter(|peer| !peer.throughput.is_straggler());
-        let others = healthy.map(|peer| peer.report.queue_bytes as usize);
-        others.fold(self.longest_queue_bytes(connections), usize::max)
-    }
-
     pub fn handle_beat(&mut self, url: &str, reaches: u32, report: Report) {
         if let Some(peer) = self.peers.get_mut(url) {
             (peer.reaches, peer.report) = (reaches, report);
@@ -420,21 +413,14 @@ impl Cluster {
     /// Returns the links that are not being read, and should be closed.
     pub fn beat(&self, is_pacing: bool, connections: &mut Connections) -> Vec<ConnectionId> {
         let (patience_ms, mirror_rate) = (self.load.patience_ms(), self.mirror.throughput.rate());
-        let queue_bytes = self.longest_queue_bytes(connections) as u64;
         let mut stuck = Vec::new();
         for id in self.peers.iter().flat_map(Peer::outbound_lanes).flatten() {
             connections.wake_with(id, |connection| {
                 let is_straggler = connection.is_straggler();
                 let Some(link) = connection.outbound() else { return };
                 let saved_rules = self.saved_rules;
-                let report = Report {
-                    patience_ms,
-                    mirror_rate,
-                    is_straggler,
-                    is_pacing,
-                    saved_rules,
-                    queue_bytes,
-                };
+                let report =
+                    Report { patience_ms, mirror_rate, is_straggler, is_pacing, saved_rules };
                 link.beat(self.connectivity.nodes(), report);
                 stuck.extend(link.is_stuck().then_some(id));
             });
