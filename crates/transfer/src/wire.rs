@@ -103,6 +103,22 @@ pub struct Order {
     /// Another piece follows at once, so this order may wait for the next and share its sync.
     #[n(5)]
     pub more: bool,
+    /// That of the last report that the worker had. Without it, nothing is dropped.
+    #[n(6)]
+    pub knows_of: Option<Moment>,
+}
+
+/// A point in one run of a mirror. An order to drop a blob counts only if the worker gave it after
+/// a moment of this run by which all its orders to keep that blob had arrived. The relay can
+/// therefore not delete a blob by repeating or delaying an order from when it was not needed there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Moment {
+    /// Random at each start.
+    #[n(0)]
+    pub run: u64,
+    /// How many orders to keep a blob it has taken since.
+    #[n(1)]
+    pub keeps: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -139,6 +155,8 @@ pub struct Report {
     /// An order's `list`, and the IDs in order. Fewer than [`MAX_ORDER_ITEMS`] means the end.
     #[n(2)]
     pub listed: Option<(BlobId, Vec<BlobId>)>,
+    #[n(3)]
+    pub moment: Moment,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -14,7 +14,9 @@ use sealrun_transfer::{
     piece_file::MAX_SEALED_BYTES,
     pieces::{Piece, Pieces, covers},
     stored::{Stored, Unsynced},
-    wire::{Holding, Item, MAX_ORDER_ITEMS, MAX_SPANS, Order, Readers, Report, Retention, Spans},
+    wire::{
+        Holding, Item, MAX_ORDER_ITEMS, MAX_SPANS, Moment, Order, Readers, Report, Retention, Spans,
+    },
 };
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
@@ -36,6 +38,9 @@ pub struct Writer {
     blobs: Blobs,
     sessions: Responder<()>,
     waiting: Vec<Waiting>,
+    moment: Moment,
+    /// The last order to keep each blob, as counted in `moment`.
+    kept_at: BTreeMap<(Address, BlobId), u64>,
     rng: Rng,
 }
 
@@ -68,6 +73,7 @@ struct Work {
 /// What those orders ask for one blob.
 struct Change {
     item: Item,
+    knows_of: Option<Moment>,
     /// The list that `item` names.
     readers: Option<Readers>,
     pieces: Vec<Piece>,
@@ -81,10 +87,12 @@ enum Begun {
 }
 
 impl Writer {
-    pub fn new(blobs: Blobs, rng: Rng) -> Self {
+    pub fn new(blobs: Blobs, mut rng: Rng) -> Self {
         Self {
             sessions: Responder::new(blobs.identity.clone(), SESSIONS),
             waiting: Vec::new(),
+            moment: Moment { run: rng.u64(), keeps: 0 },
+            kept_at: BTreeMap::new(),
             blobs,
             rng,
         }
@@ -100,7 +108,13 @@ impl Writer {
             let (drops, rest): (Vec<_>, _) =
                 std::mem::take(changes).into_values().partition(is_drop);
             for change in drops.into_iter().chain(rest) {
+                let key = (*worker, change.item.blob);
+                // Left out of the report, it is asked about again by a worker that still means it.
+                if is_drop(&change) && !self.is_current(key, change.knows_of) {
+                    continue;
+                }
                 begun.extend(unless_sync_failed(*worker, self.begin(*worker, change, now))?);
+                self.note_order(key);
             }
         }
         let begun = batch.sessions.values().flat_map(|work| &work.begun);
@@ -125,14 +139,14 @@ impl Writer {
                 |from| self.blobs.catalog().list(worker, from).take(MAX_ORDER_ITEMS).collect();
             let listed = list_from.map(|from| (from, list(from)));
             let (mut reports, mut spans) = (Vec::new(), 0);
-            let mut report = Report { stamp, holdings: Vec::new(), listed };
+            let mut report = Report { stamp, holdings: Vec::new(), listed, moment: self.moment };
             for begun in begun {
                 let finished = unless_sync_failed(worker, self.finish(worker, begun))?;
                 let Some(holding) = finished else { continue };
                 // Each report must fit in a message.
                 spans += holding.pieces.0.len();
                 if report.holdings.len() == MAX_ORDER_ITEMS || spans > MAX_SPANS {
-                    let next = Report { stamp, holdings: Vec::new(), listed: None };
+                    let next = Report { holdings: Vec::new(), listed: None, ..report };
                     reports.push(std::mem::replace(&mut report, next));
                     spans = holding.pieces.0.len();
                 }
@@ -144,6 +158,21 @@ impl Writer {
             }
         }
         Ok(())
+    }
+
+    fn is_current(&self, key: (Address, BlobId), knows_of: Option<Moment>) -> bool {
+        let kept_at = self.kept_at.get(&key).copied().unwrap_or(0);
+        let is_held = || self.blobs.catalog().get(key.0, key.1).is_some();
+        knows_of.is_some_and(|it| it.run == self.moment.run && it.keeps >= kept_at) || !is_held()
+    }
+
+    fn note_order(&mut self, key: (Address, BlobId)) {
+        if self.blobs.catalog().get(key.0, key.1).is_some() {
+            self.moment.keeps += 1;
+            self.kept_at.insert(key, self.moment.keeps);
+        } else {
+            self.kept_at.remove(&key);
+        }
     }
 
     fn read(&mut self, call: Call, batch: &mut Written, now: Duration) {
@@ -172,7 +201,7 @@ impl Writer {
     }
 
     fn begin(&self, worker: Address, change: Change, now: Duration) -> io::Result<Begun> {
-        let Change { item, readers, mut pieces } = change;
+        let Change { item, readers, mut pieces, .. } = change;
         let done = |held: &Pieces, full| Ok(Begun::Done(holding(item, held, full)));
         if item.retention == Retention::Drop {
             return match self.blobs.remove(worker, item.blob)? {
@@ -230,11 +259,12 @@ impl Work {
             order.readers.iter().take(MAX_ORDER_ITEMS).filter_map(|list| Readers::new(list));
         let lists = BTreeMap::from_iter(lists.map(|readers| (readers.digest(), readers)));
         for item in order.items.into_iter().take(MAX_ORDER_ITEMS) {
-            let new = Change { item, readers: None, pieces: Vec::new() };
+            let new = Change { item, knows_of: None, readers: None, pieces: Vec::new() };
             let change = self.changes.entry(item.blob).or_insert(new);
             let named = item.readers.and_then(|digest| lists.get(&digest)).cloned();
             change.readers = named.or(change.readers.take());
             change.item = Item { readers: change.readers.as_ref().map(Readers::digest), ..item };
+            change.knows_of = order.knows_of;
             change.pieces.extend(piece.take());
         }
     }

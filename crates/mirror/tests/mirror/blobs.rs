@@ -10,7 +10,7 @@ use sealrun_protocol::{
 use sealrun_storage::{fake::FakeDisk, is_failed_sync};
 use sealrun_transfer::{
     piece_file::{MAX_SEALED_BYTES, SLOT_BYTES},
-    wire::{Holding, Item, MAX_ORDER_ITEMS, Order, Report, Retention},
+    wire::{Holding, Item, MAX_ORDER_ITEMS, Moment, Order, Report, Retention},
 };
 use std::{io, sync::Arc, time::Duration};
 
@@ -21,6 +21,7 @@ struct Shelf {
     writer: Writer,
     worker: Identity,
     session: Initiator,
+    knows_of: Option<Moment>,
     rng: Rng,
 }
 
@@ -32,7 +33,14 @@ impl Shelf {
         let session = Initiator::new(&worker, mirror.public(), &mut rng).unwrap();
         let limits = Limits { min_free_bytes: 0, ..Limits::default() };
         let blobs = Blobs::open(disk.folder("blobs"), limits, mirror).unwrap();
-        Self { writer: Writer::new(blobs.clone(), rng.fork()), blobs, worker, session, rng }
+        Self {
+            writer: Writer::new(blobs.clone(), Rng::system()),
+            blobs,
+            worker,
+            session,
+            knows_of: None,
+            rng,
+        }
     }
 
     fn order(
@@ -41,10 +49,20 @@ impl Shelf {
         piece: Option<u32>,
         list: Option<BlobId>,
     ) -> io::Result<Report> {
-        let order = Order { stamp: 1, items, piece, readers: Vec::new(), list, more: false };
+        let order = Order {
+            stamp: 1,
+            items,
+            piece,
+            readers: Vec::new(),
+            list,
+            more: false,
+            knows_of: self.knows_of,
+        };
         let replies = self.send(&order)?;
         let reply = Envelope::decode(&replies[0].to[0].1).unwrap();
-        Ok(self.session.receive(reply, DataDigest::NONE).unwrap())
+        let report: Report = self.session.receive(reply, DataDigest::NONE).unwrap();
+        self.knows_of = Some(report.moment);
+        Ok(report)
     }
 
     fn send(&mut self, order: &Order) -> io::Result<Vec<Datagram>> {
@@ -137,9 +155,35 @@ fn a_run_of_pieces_gets_one_report_even_if_its_last_is_lost() {
     let mut shelf = Shelf::open(&disk);
     for piece in [Some(0), Some(1)] {
         let items = vec![item(1, 3, Retention::Keep)];
-        let order = Order { stamp: 1, items, piece, readers: Vec::new(), list: None, more: true };
+        let order = Order {
+            stamp: 1,
+            items,
+            piece,
+            readers: Vec::new(),
+            list: None,
+            more: true,
+            knows_of: None,
+        };
         assert!(shelf.send(&order).unwrap().is_empty() && disk.used_bytes() == 0);
     }
     let answer = shelf.order(Vec::new(), None, None).unwrap();
     assert_eq!(answer.holdings[0].pieces.0, [(0, 2)]);
+}
+
+#[test]
+fn an_old_order_to_drop_deletes_nothing() {
+    let disk = FakeDisk::new();
+    let mut shelf = Shelf::open(&disk);
+    shelf.write(1, 1, 0);
+    let old = shelf.knows_of;
+    assert_eq!(shelf.give_up(1).len(), 1);
+    shelf.write(1, 1, 0);
+    for is_restarted in [false, true] {
+        if is_restarted {
+            shelf = Shelf::open(&disk);
+        }
+        shelf.knows_of = old;
+        assert_eq!((shelf.give_up(1), shelf.list(0)), (Vec::new(), vec![id(1)]));
+    }
+    assert_eq!((shelf.give_up(1).len(), shelf.list(0)), (1, Vec::new()));
 }

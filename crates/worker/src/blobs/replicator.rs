@@ -236,7 +236,7 @@ impl Replicator {
         // A report that was overtaken can add to what is known, but not take from it.
         let is_latest = report.stamp > mirror.latest_stamp;
         mirror.latest_stamp = mirror.latest_stamp.max(report.stamp);
-        (mirror.probed, mirror.absent) = (None, false);
+        (mirror.probed, mirror.absent, mirror.moment) = (None, false, Some(report.moment));
         let mut answered = false;
         for holding in &report.holdings {
             let (blob, held) = (holding.blob, holding.pieces.pieces());

@@ -5,7 +5,7 @@ use sealrun_protocol::{Address, BlobId};
 use sealrun_transfer::{
     pieces::{Pieces, covers, pieces, subtract},
     window::{Window, stamp},
-    wire::{Item, MAX_ORDER_ITEMS, MAX_READERS, Order, Readers, Report, Retention},
+    wire::{Item, MAX_ORDER_ITEMS, MAX_READERS, Moment, Order, Readers, Report, Retention},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -44,6 +44,8 @@ pub(super) struct Mirror {
     /// As last reported. A blob is missing until that is known.
     pub copies: BTreeMap<BlobId, Pieces>,
     pub latest_stamp: u64,
+    /// Of its last report.
+    pub moment: Option<Moment>,
     /// The first probe since its last report.
     pub probed: Option<u64>,
     /// The relay has not found it since then.
@@ -78,6 +80,7 @@ impl Mirror {
             behind: None,
             copies: BTreeMap::new(),
             latest_stamp: 0,
+            moment: None,
             unsent: BTreeMap::new(),
             questions,
             refused: BTreeSet::new(),
@@ -144,6 +147,7 @@ impl Mirror {
             piece: None,
             readers: lists.into_values().collect(),
             list: self.listing,
+            knows_of: self.moment,
         }
     }
 

@@ -75,7 +75,12 @@ fn send(
                         let at = busy_until[n] + Duration::from_millis(40);
                         reports.insert(
                             (at, n),
-                            Report { stamp, holdings: vec![holding], listed: None },
+                            Report {
+                                stamp,
+                                holdings: vec![holding],
+                                listed: None,
+                                moment: Default::default(),
+                            },
                         );
                     }
                 }
@@ -159,7 +164,12 @@ fn a_retained_result_is_copied_again_only_once_its_holder_is_long_gone() {
             for (mirror, order) in orders.into_iter().filter(|it| it.0.0[0] != 1) {
                 let pieces = Spans::of(&pieces(0..if mirror.0[0] == 0 { 4 } else { 0 }));
                 let holdings = vec![Holding { blob: BLOB, pieces, full: false, readers: None }];
-                let report = Report { stamp: order.stamp, holdings, listed: None };
+                let report = Report {
+                    stamp: order.stamp,
+                    holdings,
+                    listed: None,
+                    moment: Default::default(),
+                };
                 replicator.handle_report(mirror, &report, now);
             }
         }
@@ -177,7 +187,7 @@ fn a_holder_that_is_slow_to_say_what_it_has_is_waited_for() {
     let report = |now, held| {
         let pieces = Spans::of(&pieces(0..held));
         let holdings = vec![Holding { blob: BLOB, pieces, full: false, readers: None }];
-        Report { stamp: stamp(now), holdings, listed: None }
+        Report { stamp: stamp(now), holdings, listed: None, moment: Default::default() }
     };
     assert!(matches!(replicator.poll_step(second), Some(Step::Probe(_))));
     replicator.handle_report(Address([0; 32]), &report(second, 150), second);
