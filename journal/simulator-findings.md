@@ -81,11 +81,14 @@ leap. With both fixes taken out it fails as the seed did, with "the worker takes
 
 ## The witness, at 1c41283
 
-Each fix was confirmed on that commit, with the faulty state printed, and has a test in `crates/journal/tests/journal/witnesses.rs` that fails without it.
+Each seed's fix was confirmed on that commit, with the faulty state printed. Each fix has a test in `crates/journal/tests/journal/witnesses.rs` that fails without it.
 
 - **94090, small results lost.** A clone last heard the two holders at entry 100, and then copied entry 111 from the witness. Judging by those
   old answers, it concluded that no mirror had the results, took the entries without them, and later answered `expired` for five owed jobs. Now only
   an answer to a call made after the witness showed the entry rules a holder out, and only for the entries shown.
+- **One result lost in a rebuild, which no seed showed.** The outside check met it on real processes. Compaction carries several results in one entry,
+  and if they had different witnesses, no mirror has that entry whole. The rebuild took one mirror's copy and did without the rest. It now puts the
+  entry together from all their answers.
 - **29 seeds, such as 3960: a member never caught up.** Entries from before the present term and set must go with their results. A member that became
   the witness while it lacked some was left out of ordinary appends, and the late ones begin only after those entries. It is now fed like any other
   member until it has them.

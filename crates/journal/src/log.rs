@@ -9,6 +9,7 @@ mod scan;
 
 pub(crate) use adopt::Adopted;
 pub use marks::release;
+pub(crate) use results::digest;
 
 use crate::{Error, Repair, Result, Settings, manifest::Manifest};
 use chain::{Chain, file_name};

@@ -1,15 +1,21 @@
 //! Gets the results that the mirror with the best log lacks from one that holds them.
 //!
 //! A holder may lag, or have gone on in another history. So it is asked only for entries that the
-//! best log has shown.
+//! best log has shown. An entry may carry results that had different witnesses, so that no one mirror
+//! has them all.
 
-use crate::{log::Log, manifest::Member, mirrors::Mirrors};
+use crate::{
+    log::{Log, digest},
+    manifest::Member,
+    mirrors::Mirrors,
+};
 use sealrun_parcel::{Parcel, Part};
 use sealrun_protocol::{
     Address,
-    mirror::{MirrorState, Position},
+    mirror::{Digest, MirrorState, Position},
 };
 use sealrun_storage::Disk;
+use std::collections::BTreeMap;
 
 pub(super) struct Detour {
     /// The entries that the best log has shown, from the next one on, and whether it lacks their results.
@@ -18,6 +24,8 @@ pub(super) struct Detour {
     tried: Vec<Address>,
     /// The last call before those entries were shown. A mirror may have got them since it answered that.
     shown_after: u64,
+    /// The results that any mirror has given for those entries.
+    found: BTreeMap<Digest, Vec<u8>>,
     pub holder: Option<Member>,
 }
 
@@ -27,7 +35,38 @@ impl Detour {
         let shown = parcels(data)
             .map(|it| (it.entry.position(), it.parts.contains(&Part::Withheld)))
             .collect();
-        Self { shown, tried: vec![mirror], shown_after, holder: None }
+        let (tried, found) = (vec![mirror], BTreeMap::new());
+        let mut detour = Self { shown, tried, shown_after, found, holder: None };
+        detour.keep_results(data);
+        detour
+    }
+
+    /// Returns `data` with the results that it lacks, as far as earlier answers had them.
+    pub fn complete(&mut self, data: &[u8]) -> Vec<u8> {
+        self.keep_results(data);
+        let mut out = Vec::new();
+        for mut parcel in parcels(data) {
+            for (part, named) in parcel.parts.iter_mut().zip(parcel.entry.digests()) {
+                if let (Part::Withheld, Some(bytes)) = (*part, self.found.get(named)) {
+                    *part = Part::Bytes(bytes);
+                }
+            }
+            parcel.write(&mut out);
+        }
+        out
+    }
+
+    fn keep_results(&mut self, data: &[u8]) {
+        let is_shown = |it: &Parcel| self.shown.iter().any(|shown| shown.0 == it.entry.position());
+        for parcel in parcels(data).filter(is_shown) {
+            for (part, named) in parcel.parts.iter().zip(parcel.entry.digests()) {
+                if let Part::Bytes(bytes) = *part
+                    && digest(bytes) == *named
+                {
+                    self.found.entry(*named).or_insert_with(|| bytes.into());
+                }
+            }
+        }
     }
 
     pub fn choose_holder<D: Disk>(&mut self, log: &Log<D>, mirrors: &Mirrors) {

@@ -100,6 +100,8 @@ impl Fetch {
             Some(detour) => (&reply.data[..], detour.lost_through(log, mirrors)),
             None => (&reply.data[..], 0),
         };
+        let completed = source.detour.as_mut().map(|detour| detour.complete(data));
+        let data = completed.as_deref().unwrap_or(data);
         let before = source.next(log);
         let adopted = match staging {
             true => log.stage(data, lost_through)?,

@@ -136,7 +136,7 @@ fn row<'a>(
     placed.rows().nth(index.into()).ok_or(Error::NotHeld(seq))
 }
 
-fn digest(result: &[u8]) -> Digest {
+pub(crate) fn digest(result: &[u8]) -> Digest {
     let hash = Hash::of(result);
     std::array::from_fn(|index| hash.0[index])
 }

@@ -8,6 +8,7 @@ use crate::{
 };
 use sealrun_journal::{Attached, Phase};
 use sealrun_storage::fake::FakeDisk;
+use std::time::Duration;
 
 fn by_size(world: &World) -> Vec<usize> {
     let mut nodes = world.members(0);
@@ -97,6 +98,27 @@ fn a_holder_that_was_last_heard_before_it_got_a_result_is_still_waited_for() {
     world.confine(clone, &[0, 1, 2]);
     world.run_until("leading", |world| world.phase(clone) == Some(Phase::Leading));
     assert!(world.journal(clone).result(seq, 0).unwrap() == Some(result(COUNT)));
+}
+
+#[test]
+fn results_with_different_witnesses_are_all_rebuilt_from_the_one_entry_that_carries_them() {
+    let (mut world, mut kept) = (World::running(3), Vec::new());
+    for slow in 0..3 {
+        world.nodes[slow].queueing = 300 * MS;
+        world.run_for(600 * SECOND);
+        let seq = commit(&mut world, vec![Attached::New(result(slow as u8))]);
+        kept.push(Attached::Kept(seq, 0));
+        world.run_for(10 * SECOND);
+        world.nodes[slow].queueing = Duration::ZERO;
+    }
+    let seq = commit(&mut world, kept);
+    world.journal(0).trim(seq).unwrap();
+    world.commit(0, b"");
+    world.run_for(60 * SECOND);
+    rebuild(&mut world);
+    for number in 0..3 {
+        assert!(world.journal(0).result(seq, number.into()).unwrap() == Some(result(number)));
+    }
 }
 
 #[test]
