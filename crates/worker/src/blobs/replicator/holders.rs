@@ -92,7 +92,12 @@ impl Replicator {
         // No job waits for a retained result, and a node's restart must not move them all.
         let written_off = if tracked.is_awaited { Health::Failing } else { Health::Gone };
         // A mirror that has restarted reads what it has of a partial blob before it answers.
-        let begun = self.members().map(|it| it.pieces_of(blob)).max().unwrap_or(0);
+        // Until a quorum has answered, every holder may be among the silent, with nearly all of it.
+        let answered = self.members().filter(|it| it.copies.contains_key(&blob)).count();
+        let begun = match answered < quorum::size(self.members().count()) {
+            true => tracked.item.count as usize,
+            false => self.members().map(|it| it.pieces_of(blob)).max().unwrap_or(0),
+        };
         let is_worth_waiting_for = |mirror: &Mirror, pieces: usize| {
             !mirror.is_down && mirror.lag(now) < (WAIT_PER_PIECE * pieces as u32).min(LONGEST_WAIT)
         };

@@ -180,6 +180,16 @@ fn a_retained_result_is_copied_again_only_once_its_holder_is_long_gone() {
 
 #[test]
 fn a_holder_that_is_slow_to_say_what_it_has_is_waited_for() {
+    resumes_on_both_holders(true);
+}
+
+#[test]
+fn the_mirror_with_nothing_is_not_filled_just_for_answering_first() {
+    resumes_on_both_holders(false);
+}
+
+/// Mirrors 0 and 2 have most of the blob, and mirror 2 is late to say so.
+fn resumes_on_both_holders(is_first_prompt: bool) {
     let (mut replicator, second) = (replicator(), Duration::from_secs(1));
     replicator.track(BLOB, 200, false, second);
     replicator.set_awaited(BLOB, true);
@@ -190,11 +200,14 @@ fn a_holder_that_is_slow_to_say_what_it_has_is_waited_for() {
         Report { stamp: stamp(now), holdings, listed: None, moment: Default::default() }
     };
     assert!(matches!(replicator.poll_step(second), Some(Step::Probe(_))));
-    replicator.handle_report(Address([0; 32]), &report(second, 150), second);
+    if is_first_prompt {
+        replicator.handle_report(Address([0; 32]), &report(second, 150), second);
+    }
     replicator.handle_report(Address([1; 32]), &report(second, 0), second);
     let later = second * 10;
     assert!(matches!(replicator.poll_step(later), Some(Step::Probe(_))));
     assert!(replicator.poll_step(later).is_none());
+    replicator.handle_report(Address([0; 32]), &report(later, 150), later);
     replicator.handle_report(Address([2; 32]), &report(later, 150), later);
     let Some(Step::Write { to, run, .. }) = replicator.poll_step(later) else { panic!() };
     assert_eq!((to, run.start), (vec![Address([0; 32]), Address([2; 32])], 150));
