@@ -92,3 +92,6 @@ Each seed's fix was confirmed on that commit, with the faulty state printed. Eac
 - **29 seeds, such as 3960: a member never caught up.** Entries from before the present term and set must go with their results. A member that became
   the witness while it lacked some was left out of ordinary appends, and the late ones begin only after those entries. It is now fed like any other
   member until it has them.
+
+Seed 64874 of the same commit left a deleted blob on a drained mirror. The order to drop it failed once, and was forgotten when the mirror's role
+changed. Open orders now outlast that. Seed 94980 has the same symptom, still failed on that commit with this fix, and is not explained.

@@ -106,6 +106,11 @@ impl Replicator {
             |mirror: &Mirror| members.contains(&mirror.address) || former.contains(&mirror.address);
         let kept: BTreeSet<_> =
             self.blobs.keys().copied().filter(|&blob| self.status(blob).kept).collect();
+        // Nothing else remembers these, so they must outlast a change of the mirror's role.
+        let drops = BTreeMap::from_iter(self.mirrors.iter().map(|mirror| {
+            let untracked = mirror.questions.iter().filter(|blob| !self.blobs.contains_key(blob));
+            (mirror.address, Vec::from_iter(untracked.copied()))
+        }));
         for mirror in self.mirrors.iter_mut().filter(|m| m.former && !m.retired && !is_listed(m)) {
             *mirror =
                 Mirror { retired: true, ..Mirror::new(mirror.address, true, kept.clone(), now) };
@@ -121,6 +126,9 @@ impl Replicator {
                 let questions = self.blobs.keys().copied().collect();
                 self.mirrors.push(Mirror::new(address, former, questions, now));
             }
+        }
+        for mirror in &mut self.mirrors {
+            mirror.questions.extend(drops.get(&mirror.address).into_iter().flatten());
         }
         self.to_place.extend(self.blobs.keys());
     }
@@ -369,5 +377,7 @@ impl Replicator {
     }
 }
 
+#[cfg(test)]
+mod drop_tests;
 #[cfg(test)]
 mod tests;
