@@ -49,6 +49,9 @@ keeper is a shim.
 | [One slow node in a flood](slow-nodes.md) | Why a slow node was worse than a dead one, and what leaves it out. |
 | [The flood on one machine, again](one-machine-flood.md) | The release against the new code and NATS, with and without turns. |
 | [Pacing](pacing.md) | Whether clients still need to wait for their turn after an outage. |
+| [Fewer packets](fewer-packets.md) | What the nodes read and write in a flood, what each saving gained, and the storm after a node dies. |
+| [The rush](rush.md) | How fast backlogs are let go, and why blobs wait on their workers. |
+| [Figures of 0.2.0](figures-of-0.2.0.md) | What that release measured, on the commits named. |
 | [WebSocket buffers](websocket-buffers.md) | Why sealrun does its own buffering. |
 | [Large results](large-results.md) | Pieces, windows, the page cache, and small jobs beside downloads. |
 | [What a mirror keeps](what-a-mirror-keeps.md) | No drops for room or age, `reclaim`, one sync for a medium blob, small inputs, and stalled lines. |

@@ -95,3 +95,12 @@ Each seed's fix was confirmed on that commit, with the faulty state printed. Eac
 
 Seed 64874 of the same commit left a deleted blob on a drained mirror. The order to drop it failed once, and was forgotten when the mirror's role
 changed. Open orders now outlast that. Seed 94980 has the same symptom, still failed on that commit with this fix, and is not explained.
+
+## An old order to drop a blob
+
+Seeds 34756, 89260 and 91224 of 1c41283 lost copies of an owed blob, and the first lost the last one. A mirror had left the worker's set, been told to drop
+its blobs, come back, been filled again and restarted. A restart forgets which calls a session has had, so the relay could replay that order, and the mirror
+obeyed it. 0.2.0's orders had no guard either.
+
+Echoing the session's instance would have stopped a replay after a restart, but not an order that was merely delayed. So each report names a moment of the
+mirror's run, and a drop counts only if it names one that follows every order to keep that blob. `an_old_order_to_drop_deletes_nothing` tests both ways.

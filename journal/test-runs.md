@@ -90,7 +90,7 @@ their 7 days end. Then the workers' clocks, and the clients', jump a year forwar
 million replayed messages, at 20,000 a second: one alone, and one in spells that alternate with calm under 250 jobs a
 second.
 
-![Jobs retained, disk and memory over 90 days](../docs/images/replay.svg)
+![Jobs retained, disk and memory over 90 days](replay.svg)
 
 The run is of commit 2ce5572, at load averages of 30 to 300. **It failed two checks**: a node's memory rose for one day, and jobs were slower in
 the storm. Both were measured while the machine was overloaded; commit 6cd7d98 passed them with 47 MiB and 1.01.

@@ -1,0 +1,52 @@
+# One brake for the rush, and blobs that wait at home
+
+Once [jobs were cheaper](fewer-packets.md), the pacer's least window of 4,000 requests set the flood's pace. No answer came within its 300 ms, so it never
+grew. The runs are as that entry describes: one each, cut short, and comparable only within a table.
+
+## A larger window alone
+
+| Window | Bytes in for each of result | Added p99, s | A newcomer's receipt, p99 |
+|---|---|---|---|
+| 4,000 | 4.25 | 23.9 | 2.6 |
+| 8,000 | 4.40 | 19.6 | 2.7 |
+| 16,000 | 5.08 | over 23.5 | 9.2 |
+| 8,000, with blobs almost stopped between nodes | 4.99 | 22.1 | 2.7 |
+| 8,000, with CUBIC in place of BBR | 6.79 | over 25.4 | 9.7 |
+
+Past about 170 MB/s into a node, queues grow by seconds, and whatever waits in them is sent again. No fixed window suits both a quick and a slow host.
+
+Stopping blobs between nodes failed for a plain reason. They had already crossed the first node's network, filled 300 to 600 MB of its memory, and were
+dropped there. So nodes now tell workers of a `Rush`, and a worker keeps a new blob until it is over, or for 30 s. The relay's own giving way while it paces is deleted.
+
+## The brake
+
+A node lets nobody go while a peer link or its mirror has a queue. Otherwise any answer within the second that a place lasts widens the window, so the
+thresholds of 300 ms and 3 s are gone.
+
+| Blobs wait at home | Brake at | Least window | Grows on answers within | Added p99, s |
+|---|---|---|---|---|
+| No | 4 MB | 7,000; 10,000 | 300 ms | 24.4; 23.8 |
+| No | 2 MB | 16,000 | 300 ms | 19.2 |
+| Yes | 2 MB | 16,000 | 300 ms | 21.2 |
+| Yes | 2 MB | 4,000 | 900 ms | 17.1 |
+| Yes | 0.8 MB | 8,000 | 900 ms | 15.1 |
+| Yes | 0.5 MB | 4,000 | 1 s | 16.4 |
+
+The first two rows were meant to hold blobs too. The hint came on a worker's serving link, and the `Up` of its other link cleared it.
+
+**This is partly reordering.** In the second row, results of 96 KiB to 1 MiB had a median wait of 14.6 s, and in the fifth 17.0, while those of 4 KiB went
+from 10.8 to 7.6. Their p99 fell from 21.9 to 19.7 s. The manual therefore gives the waits by size.
+
+## Each node's brake, or one for all
+
+A node whose peer link was full kept its clients waiting while the others' lines ran out, and then drained alone for 5 s. Both answers were built.
+
+| On a slower cluster | Added p99, s |
+|---|---|
+| Each node's own brake, and 32 clients a tick sent to a node with no line | 15.9, 16.9 |
+| Every node stops for a queue at any node, and its window then shrinks (8dc0bdd) | 17.3 |
+| That, at 3 MB and with a least window of 6,000 | 15.7 |
+| Each node's own brake and that shrinking, with 150 clients a tick | 15.3 |
+
+The differences are within the noise. One brake for all would also hold every node to a slow one's pace, which is how [pacing once hid a straggler](slow-nodes.md),
+so 60fa689 removed it, and sends 128 clients a tick. `redirect_tail` stays: the one run without it, which also lingered for only 50 ms, took 19.2 s against 17.4.
