@@ -48,7 +48,7 @@ pub struct MirrorStatus {
     pub node: Option<String>,
     pub role: MirrorRole,
     pub state: MirrorHealth,
-    /// Entries that it is not known to hold.
+    /// Entries that it is not known to hold, with their results if the set has no witness.
     pub lag: u64,
 }
 

@@ -3,7 +3,7 @@ use crate::{
     MirrorHealth, MirrorRole, MirrorStatus, Status,
     election::SILENT_MIRROR_ADVICE,
     manifest::{Manifest, Member, contains},
-    mirrors::has_majority,
+    mirrors::{REPLICATION_FACTOR, has_majority},
 };
 use sealrun_storage::Disk;
 
@@ -32,7 +32,14 @@ impl<D: Disk> Journal<D> {
     }
 
     fn describe(&self, member: &Member, role: MirrorRole) -> MirrorStatus {
-        let held = self.mirrors.peers.state(member.address).map_or(0, |state| state.last.seq);
+        // A smaller set has no witness, so an entry counts only with the results that can be sent.
+        let needs_results = role != MirrorRole::Former
+            && self.log.manifest().is_some_and(|it| it.members.len() < REPLICATION_FACTOR);
+        let held = self.mirrors.peers.state(member.address).map_or(0, |state| {
+            let owed =
+                state.lacks_from.filter(|&seq| needs_results && seq >= self.log.whole_from());
+            owed.map_or(state.last.seq, |seq| state.last.seq.min(seq - 1))
+        });
         let Member { address, node, .. } = member;
         let lag = self.last_seq().saturating_sub(held);
         MirrorStatus {

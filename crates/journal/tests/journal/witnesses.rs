@@ -154,6 +154,24 @@ fn a_witness_that_is_left_alone_is_given_the_results_before_the_holders_are_reti
 }
 
 #[test]
+fn a_lone_member_that_goes_back_to_when_it_was_the_witness_lags_until_it_has_the_results() {
+    let (mut world, seqs) = with_results(3);
+    let nodes = by_size(&world);
+    let backup = world.nodes[nodes[0]].disk.copy();
+    nodes[1..].iter().for_each(|&node| world.nodes[node].draining = true);
+    world.run_until("one member", |world| world.members(0) == nodes[..1]);
+    world.run_for(10 * SECOND);
+    nodes[1..].iter().for_each(|&node| world.wipe_node(node));
+
+    world.cut_power(0, 0);
+    world.restore_node(nodes[0], &backup);
+    world.lead(0);
+    world.run_until("no lag", |world| world.journal(0).status().mirrors[0].lag == 0);
+    rebuild(&mut world);
+    assert!(results(&mut world, &seqs) == all());
+}
+
+#[test]
 fn a_rebuilt_worker_waits_for_a_holder_and_does_without_only_once_both_are_lost() {
     let (mut world, seqs) = with_results(3);
     let nodes = by_size(&world);
