@@ -348,17 +348,19 @@ It found these:
 
 | Violation | How it showed | Fix |
 |---|---|---|
-| A job `succeeded` with 400,000 of its 600,000 bytes. | A backup was written over the folder within a second of being taken. | baa7a35 was not enough: a restore that skips unchanged files still did it, in 4 runs of 6. RESTOREFIX |
+| A job `succeeded` with 400,000 of its 600,000 bytes. | A backup was written over the folder within a second of being taken. | baa7a35 was not enough: a restore that skips unchanged files still did it, in 4 runs of 6. 67691b0 learns of restores from the kernel. |
 | A token's revocation was lost with one disk. | `relay token revoke` exited with 0 when only its own node had saved it. | 825aa67 waits for most nodes. |
 | A result of 1,000 MiB was lost, although each disk went only when every status allowed it. | No status showed that blobs were still being copied. With 100 MiB the copy won the race. | 004c2ee shows `short_of_copies`. |
-| Four `status` commands hung for 130 s, and 1,490 others failed with `home_locked`. | Two homes each took 150 rows and 6 commands a second, with a debug build on an overloaded machine. | CONVOY |
+| An uncollected result of 60 or 90 KiB was lost with the worker's disk, and shown as `expired`. | In 13 of 50 runs of five weeks on a disk that fills. A compacted entry named results that no one mirror had all of. | a1684b8 puts them together from several. 16 runs of 16 then passed. |
+| Four `status` commands hung for 130 s, and 1,490 others failed with `home_locked`. | Two homes each took 150 rows and 6 commands a second, with a debug build on an overloaded machine. | None. `status` still waits for the home's lock without a limit. |
 
-Three exceptions in the manual go beyond the promises. They were found by reading, and no scene has reproduced the first two:
+Three exceptions in the manual went beyond the promises. They were found by reading, and no scene here reproduces them:
 
-- A mirror that returns over 7 days after a deletion can serve that blob until it has compared its blobs with the worker's.
-- After two racing uses of one invitation or key, one lost disk can undo the use that was confirmed.
-- Logs more than 128 KiB past `max_output` are dropped, and not kept on the worker. The job fails.
+- A mirror that returned over 7 days after a deletion could serve that blob. e98bec9 fixed that.
+- After two racing uses of one invitation or key, one lost disk could undo the use that was confirmed. 7bd3237 fixed that.
+- Logs more than 128 KiB past `max_output` are dropped, and not kept on the worker. The job fails. This is still so.
 
-The new scenes were wrong at first in three ways. They expected small jobs to be accepted on full mirrors, and a request to outlive its
-deadline by weeks. They also filled the worker's disk with a task that had no `require_key`, which is started with less room than its
+The new scenes were wrong at first. They expected small jobs to be accepted on full mirrors, and a request to outlive its
+deadline by weeks. They fetched a result twice, although it may expire after the first time. That mistake looked just like the
+loss above, which was told from it only by fetching each once. They also filled the worker's disk with a task that had no `require_key`, which is started with less room than its
 largest result needs. It failed truthfully with a full disk, and the scene now uses a reagent's task, which waits.
