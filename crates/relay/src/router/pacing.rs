@@ -16,6 +16,9 @@ use std::{collections::BTreeMap, time::Duration};
 const LEAST_WINDOW: u64 = 4000;
 /// No backlog counts for more, so a false size leaves most of the window to others.
 const LARGEST_BACKLOG: u32 = 1000;
+/// An answer that takes this much longer than the quickest is a sign of queues, which may be on the
+/// workers' machines, where no node sees them.
+const PROMPT: Duration = Duration::from_millis(300);
 /// A backlog that has had no answer by then loses its place, and narrows the window.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// While a peer link has this much waiting, nobody is let go. More would only lengthen that queue.
@@ -48,6 +51,8 @@ struct Window {
     under_way_requests: u64,
     /// What the window has gained on its least size.
     growth: u64,
+    /// Of the answers in this rush.
+    quickest: Option<Duration>,
 }
 
 impl Pacer {
@@ -86,7 +91,7 @@ impl Pacer {
     ) {
         let Some(party) = connections.get(id).and_then(Connection::party) else { return };
         match self.places.get(&id).copied() {
-            place if requests == 0 => self.window.handle_answer(id, place),
+            place if requests == 0 => self.window.handle_answer(id, place, now),
             None => {
                 let (institute, requests) =
                     (party.login().institute.clone(), requests.min(LARGEST_BACKLOG));
@@ -152,10 +157,15 @@ impl Window {
         requests
     }
 
-    fn handle_answer(&mut self, id: ConnectionId, place: Option<u64>) {
+    fn handle_answer(&mut self, id: ConnectionId, place: Option<u64>, now: Now) {
+        let wait = self.under_way.get(&id).map(|&(_, since)| now.tick - since);
         let requests = self.remove(id, place);
-        // Only a window that holds somebody back has shown that a larger one would do.
-        if !self.waiting.is_empty() {
+        let Some(wait) = wait else { return };
+        let quickest = *self.quickest.insert(self.quickest.map_or(wait, |it| it.min(wait)));
+        if wait >= quickest + PROMPT {
+            self.growth = self.growth.saturating_sub(requests / 2);
+        } else if !self.waiting.is_empty() {
+            // Only a window that holds somebody back has shown that a larger one would do.
             self.growth += requests / 2;
         }
     }

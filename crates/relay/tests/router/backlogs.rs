@@ -36,11 +36,13 @@ fn prompt_answers_widen_the_window_and_late_ones_narrow_it() {
         round = released(&mut net, &clients);
         assert_eq!(round.len(), expected);
     }
+    net.run(TICK * 3);
+    round.iter().for_each(|&client| name(&mut net, client, 0));
+    assert_eq!(released(&mut net, &clients).len(), 23);
+
     net.run(SECOND - TICK);
     assert_eq!(released(&mut net, &clients).len(), 0);
     net.run(TICK);
-    assert_eq!(released(&mut net, &clients).len(), 23);
-    net.run(SECOND);
     assert_eq!(released(&mut net, &clients).len(), 20);
 }
 
