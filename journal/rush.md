@@ -20,8 +20,8 @@ dropped there. So nodes now tell workers of a `Rush`, and a worker keeps a new b
 
 ## The brake
 
-A node lets nobody go while a peer link or its mirror has a queue. Otherwise any answer within the second that a place lasts widens the window, so the
-thresholds of 300 ms and 3 s are gone.
+A node lets nobody go while a peer link or its mirror has a queue. At first any answer within the second that a place lasts then widened the window, with no
+thresholds of 300 ms and 3 s. The first [came back](#the-stall-after-an-outage).
 
 | Blobs wait at home | Brake at | Least window | Grows on answers within | Added p99, s |
 |---|---|---|---|---|
@@ -50,3 +50,32 @@ A node whose peer link was full kept its clients waiting while the others' lines
 
 The differences are within the noise. One brake for all would also hold every node to a slow one's pace, which is how [pacing once hid a straggler](slow-nodes.md),
 so 60fa689 removed it, and sends 128 clients a tick. `redirect_tail` stays: the one run without it, which also lingered for only 50 ms, took 19.2 s against 17.4.
+
+## The stall after an outage
+
+`flood --crash-hot` allows a journal to stall for 1 s, on one machine. 0.2.0 failed it once in six runs. 1c41283 failed it three times in three. The guess
+was that the brake sees only the nodes' queues, while on one machine the queues are at the workers. "Short" is `--history 1000 --outage-s 3`.
+
+| Code | Form | Longest stall, s |
+|---|---|---|
+| 1c41283 | Full | 2.39, 1.96, 1.41 |
+| With the fixed 300 ms threshold | Short | 0.87 |
+| Without the witness, and with blind resends | Short | 1.14 |
+| The fixed threshold, and no lingering | Short | 1.43 |
+| All of those, and nice 19 | Short | 2.44 |
+| 796b166 with the fixed threshold, and an earlier witness | Short | Timed out at 130 s; 0.86 |
+| 627a70a with a threshold of 300 ms over the quickest answer | Full | 7.59 |
+
+The host withheld 591 vCPU-seconds in the run that timed out and 328 in the last, where 20 is usual. But it withheld 256 in the pass at 0.86 s, so noise is no
+sure excuse. **The cause is not established, and the check still fails.** In every stall with the witness on, one mirror was ahead and two lagged.
+
+ae91080 keeps the relative threshold, since both passes had a threshold, and a fixed one never lets the window grow on a long line. On separate machines, in quick
+builds, it gave 15.5 s, and a threshold of twice the quickest answer 17.0. In full runs of release builds it may cost some seconds, but two runs each cannot tell that from the hosts' noise:
+
+| Commit | Added p50, s | Added p99, s | With a node killed, p99 |
+|---|---|---|---|
+| 12f30d7, with no link-time optimization | 9.6 | 17.8 | 24.9 |
+| 627a70a, without the threshold | 6.5, 6.5 | 12.6, 13.9 | |
+| ae91080, with it | 5.9, 7.8 | 13.5, 17.8 | 22.6 |
+
+In the run of 17.8 s at ae91080, a host took about 13% of one node's cores, against 6% in the run of 13.5 s. The first row differs from the second in both its build and its commit, so neither's share is known.

@@ -104,3 +104,13 @@ obeyed it. 0.2.0's orders had no guard either.
 
 Echoing the session's instance would have stopped a replay after a restart, but not an order that was merely delayed. So each report names a moment of the
 mirror's run, and a drop counts only if it names one that follows every order to keep that blob. `an_old_order_to_drop_deletes_nothing` tests both ways.
+
+## What still fails, at ae91080
+
+Of seeds 0 to 100,799, two fail, where 57 did at 1c41283. Neither check was changed.
+
+- **20759: a result is on one disk.** The story replaces both holders' disks while the worker is off. The worker's copy is whole, and nobody could have made
+  another, so the check is probably too strict. That is not confirmed.
+- **54500: full mirrors keep a result that was deleted.** It is not explained. It costs room, and loses nothing.
+
+Seeds 94980, 65651 and 58493 now pass, but were never traced. A change elsewhere may only have moved their schedules.
