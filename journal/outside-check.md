@@ -352,7 +352,7 @@ It found these:
 | A token's revocation was lost with one disk. | `relay token revoke` exited with 0 when only its own node had saved it. | 825aa67 waits for most nodes. |
 | A result of 1,000 MiB was lost, although each disk went only when every status allowed it. | No status showed that blobs were still being copied. With 100 MiB the copy won the race. | 004c2ee shows `short_of_copies`. |
 | An uncollected result of 60 or 90 KiB was lost with the worker's disk, and shown as `expired`. | In 13 of 50 runs of five weeks on a disk that fills. A compacted entry named results that no one mirror had all of. | a1684b8 puts them together from several. 16 runs of 16 then passed. |
-| Four `status` commands hung for 130 s, and 1,490 others failed with `home_locked`. | Two homes each took 150 rows and 6 commands a second, with a debug build on an overloaded machine. | None. `status` still waits for the home's lock without a limit. |
+| Four `status` commands hung for 130 s, and 1,490 others failed with `home_locked`. | Two homes each took 150 rows and 6 commands a second, with a debug build on an overloaded machine. | None. `status` still waits for the home's lock without a limit. The same load passed on the final release build. |
 
 Three exceptions in the manual went beyond the promises. They were found by reading, and no scene here reproduces them:
 
@@ -364,3 +364,44 @@ The new scenes were wrong at first. They expected small jobs to be accepted on f
 deadline by weeks. They fetched a result twice, although it may expire after the first time. That mistake looked just like the
 loss above, which was told from it only by fetching each once. They also filled the worker's disk with a task that had no `require_key`, which is started with less room than its
 largest result needs. It failed truthfully with a full disk, and the scene now uses a reagent's task, which waits.
+
+### The final runs
+
+These are single runs of release binaries at `ae91080`, on virtual machines. **The run on separate machines failed, by one refusal.** The others passed.
+The Python package took part only in CI's own run of that commit, which passed with 10,126 jobs.
+
+| | Separate machines | One machine, 300 rows/s | 56 scenes |
+|---|---|---|---|
+| Jobs | 180,910 | 57,534 | 1,314 checks |
+| Starts counted, none of them a second one | 180,080 | 57,328 | 1,398 |
+| Retries compared | 185,876 | 60,589 | |
+| Proofs verified | 3,121 | 1,180 | |
+| Results fetched; others compared file by file | 3,017; 1,020 | 1,144; 990 | |
+| Keys that several users contested | 442 | 155 | |
+| Bad requests; their replays | 10,166; 26,634 | 3,611; 9,913 | |
+| Commands killed | 1,019 | 262 | |
+| Large results that rule 12 excused | 0 | 0 | |
+| Violations | **1, of rule 11** | 0 | 0 |
+
+**The refusal is open.** A valid `run` with an input file, from a new home, was refused because the file "was sent as text". Its worker had been
+restored from a backup 13 s earlier, and two relay nodes had just been cut apart. So the client seems to have lacked the task's definition, but the cause
+was not traced, and it was not reproduced. The key was not spent: the same command later ran once, with the right input. P5 allows a refusal, but rule 11
+does not allow this one, and was left as it is.
+
+The scenes ran with transfers of 256 MiB. `large_transfers` then passed at 2 GiB, and `every_disk_in_turn` at 1,000 MiB. The one machine had two rounds
+of its 15 faults and 2 full disks. Besides, a worker's process was ended 80 times under running jobs, and a worker was killed 106 times as it packed.
+
+The separate machines were ten: three relay nodes and four with three workers each (4 cores), two with three users each (8 cores), and the counter.
+Links had TLS and a round trip of 20 ms. Users offered 800 rows and 8 single jobs a second for 225 s. A seventh user was revoked on every worker,
+just after a backup. Then came these faults:
+
+| Fault | Targets |
+|---|---|
+| Power cut, losing unsynced writes | Worker machines, five times; a relay node, twice; all relay nodes at once; a client machine |
+| With three of those cuts, a lost disk | A relay node emptied; three workers wiped and recovered; three restored from the backup |
+| Partition, 8 or 9 s | A relay node; a worker machine with a client machine; one way from a relay node; between two relay nodes |
+| Pause, 8 s | A worker machine; a relay node |
+| Full disk, 10 or 12 s | A worker machine; a relay node |
+| Clock 5 minutes ahead, and back; processes killed, with their tasks left running | The worker machine that never lost power |
+
+53 jobs were interrupted, none of them on that machine. An earlier run, of 120,749 jobs under most of these faults, passed before the last fixes.
