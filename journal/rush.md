@@ -65,9 +65,10 @@ was that the brake sees only the nodes' queues, while on one machine the queues 
 | All of those, and nice 19 | Short | 2.44 |
 | 796b166 with the fixed threshold, and an earlier witness | Short | Timed out at 130 s; 0.86 |
 | 627a70a with a threshold of 300 ms over the quickest answer | Full | 7.59 |
+| ae91080, which is that code, with link-time optimization, on another host | Full | 0.89 |
 
-The host withheld 591 vCPU-seconds in the run that timed out and 328 in the last, where 20 is usual. But it withheld 256 in the pass at 0.86 s, so noise is no
-sure excuse. **The cause is not established, and the check still fails.** In every stall with the witness on, one mirror was ahead and two lagged.
+The host withheld 591 vCPU-seconds in the run that timed out and 328 in that of 7.59 s, where 20 is usual. But it withheld 256 in the pass at 0.86 s, so noise is no
+sure excuse. **The cause is not established, and one pass does not show a fix.** Newcomers missed 2 s in every run, at best with 2.2 s. In every stall with the witness on, one mirror was ahead and two lagged.
 
 ae91080 keeps the relative threshold, since both passes had a threshold, and a fixed one never lets the window grow on a long line. On separate machines, in quick
 builds, it gave 15.5 s, and a threshold of twice the quickest answer 17.0. In full runs of release builds it may cost some seconds, but two runs each cannot tell that from the hosts' noise:

@@ -237,3 +237,17 @@ valid files. Each target ran for two minutes on one core of a busy AMD EPYC mach
 
 The runs of `journal` and `mirror` follow the fixes for four arithmetic overflows, two in each. All four took damage that a
 CRC-32 misses. The tests whose names end in `under_a_good_checksum_is_damage` cover them.
+
+## At ae91080
+
+One run each of the release build, at the same time on one machine, and partly beside other tests.
+
+| Scenario | Verdict |
+|---|---|
+| `disks` | Passed. |
+| `transfer --mib 1024 --downloads 5 --untimed` | Passed, with 1.013 bytes received for each byte. |
+| `replay` | **Failed** three checks. No job ran twice, and no answer was wrong. |
+
+In `replay` the worker's disk grew from 543 to 1,110 MiB between the halves, and the mirrors' from 768 to 1,544. That follows the keyed results that nobody
+collects, 3,620 and then 7,907, but at about 135 KiB each. 0.2.0 passed. The guess, not checked, is that a result which [stays in place](results-in-place.md)
+keeps much dead space around it. Replays also slowed jobs 27 times, but a flood started on the same machine meanwhile, so that figure needs a quiet run.
