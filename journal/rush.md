@@ -80,3 +80,8 @@ builds, it gave 15.5 s, and a threshold of twice the quickest answer 17.0. In fu
 | ae91080, with it | 5.9, 7.8 | 13.5, 17.8 | 22.6 |
 
 In the run of 17.8 s at ae91080, a host took about 13% of one node's cores, against 6% in the run of 13.5 s. The first row differs from the second in both its build and its commit, so neither's share is known.
+
+## One setting is not the default
+
+A sandbox now covers the folder of each worker beside its own. The lab keeps about a hundred workers in one folder, which no real machine does, so it sets `hide`
+to that folder, and one cover does for all. Every figure that the lab has given since a550659 has that setting. What the default would cost there was not measured.
