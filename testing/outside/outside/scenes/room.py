@@ -160,18 +160,24 @@ def kept_at_quota(rig: Rig) -> None:
     sizes = {"uncollected": 8 * MIB, "collected": 8 * MIB}
     first = {tag: user.run(tag, f"bytes={size}") for tag, size in sizes.items()}
     user.run("spare", f"bytes={8 * MIB}")
-    user.fetch("w0/collected")
+    data = user.fetch("w0/collected")[1]
     # A mirror has room for three and each result needs two mirrors, so a fifth cannot fit.
     more = (user.run(f"next-{n}", f"bytes={8 * MIB}", "--wait=3s") for n in range(2))
     waiting: Json = next((job for job in more if job["code"]), {"code": 0})
     rig.expect(31, "a result that does not fit waits", waiting["code"] == 14, waiting)
     user.call("delete", "w0/spare")
-    rig.expect_job(31, "it goes on after a `delete`", user.wait(waiting["job"]), state="succeeded")
+    late = user.wait(waiting["job"])
+    rig.expect_job(31, "it goes on after a `delete`", late, state="succeeded")
     rig.recover()
+    said, got = rig.person().fetch(waiting["job"])
+    rig.expect_same(31, "the outcome that waited outlasts a lost disk", said, late)
+    rig.expect(31, "the result that waited is not dropped", got and len(got) == 8 * MIB, said)
     for tag, job in first.items():
         said, got = rig.person().fetch(f"w0/{tag}")
         rig.expect_same(31, "an outcome outlasts full mirrors and a lost disk", said, job)
         rig.expect(31, "no result is dropped for room", got and len(got) == sizes[tag], said)
+        if tag == "collected":
+            rig.expect(31, "a collected result comes again unchanged", got == data, said)
 
 
 def full_client(rig: Rig) -> None:
