@@ -50,3 +50,20 @@ repeats both before it may send it.
 - One sync for each call seemed enough, since there is `submit_many`. But `asyncio.gather` over 10,000 `run` calls did 309 to
   622 jobs/s, against about 3,000 for a batch. Whoever gets the lock now saves all waiting submissions together, and falls back
   to one at a time if any fails. That gave 2,936 to 5,145.
+
+## Forgetting
+0.2.0 removed a segment once it was 30 days old and 256 MiB behind, by the file's date, and spared only results that were saved nowhere else.
+The docs said so, and nothing else warned. Reading what is looked up in history showed the cost.
+
+| What went | What followed |
+|---|---|
+| The intent of a sheet's row | The same `batch` ran its finished rows without keys again. |
+| A key's job at another worker | The key could be sent to a second worker, and "it never will" was said of it. |
+| An outcome that was never shown | Past the worker's 7 days, nobody had it. |
+| Any request with its statements | Its proof was gone. |
+
+| Option | Outcome |
+|---|---|
+| Keep the jobs with a key or an intent | Proofs still go, and every sheet stays anyway. Not built. |
+| Keep a stub of each job | A second format, and a proof needs the outcome's bytes, which are most of the size. Not built. |
+| Remove nothing | Built. It deletes code. The old rule never bounded a busy home either, since it kept 30 days of any size. |

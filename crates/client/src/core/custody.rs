@@ -3,10 +3,10 @@
 //! A worker may drop a keyed result once it is collected, so that takes a copy that outlasts a
 //! power cut, and that the client never removes.
 
-use super::{Book, Core, Entry, Fact, Record};
+use super::{Core, Entry, Fact, Record};
 use sealrun_protocol::{
     JobId,
-    job::{Blob, Payload, Reason, Verdict},
+    job::{Blob, Reason, Verdict},
 };
 
 /// How the user was given a job's whole result.
@@ -66,18 +66,4 @@ impl Entry {
         let has_ended = matches!(self.verdict(), Some(Verdict::Ended(_)));
         has_ended && (self.key.is_some() || self.blob().is_some())
     }
-
-    /// Whether the outbox may hold the only copy of its result.
-    fn is_only_copy(&self) -> bool {
-        let is_inline = matches!(self.result(), Some(Payload::Inline(_)));
-        self.shown && !self.saved && !self.deleted && is_inline
-    }
-}
-
-/// What must stay of a part of the history that is too old to keep.
-pub fn survivors(records: impl IntoIterator<Item = Record>) -> Vec<Record> {
-    let mut book = Book::default();
-    records.into_iter().for_each(|record| book.apply(record));
-    let kept = book.jobs().into_iter().filter(|(_, entry)| entry.is_only_copy());
-    kept.flat_map(|(job, _)| book.records_of(job)).collect()
 }

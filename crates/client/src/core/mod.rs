@@ -27,7 +27,7 @@ mod plan;
 mod record;
 
 pub use book::{Book, Pinned};
-pub use custody::{Handed, InputUse, survivors};
+pub use custody::{Handed, InputUse};
 pub use entry::{Entry, Hint, Said};
 pub use plan::{Draft, Plan, PlanError};
 pub use record::{Fact, Record, key_form, key_tag, key_tags, work_tag};

@@ -1,5 +1,8 @@
 //! Closed segments, which are read only to find a job that is over or parked.
 //!
+//! None is ever removed. A finished job still says that a sheet's row has run and where a key went,
+//! and may be the only copy of a result or a proof.
+//!
 //! Beside each lies an index: a version byte, sorted pairs of a tag's first 8 bytes and a record's
 //! offset, and a CRC-32. It is a cache, and is made again if it is missing or bad.
 
@@ -8,11 +11,7 @@ use super::{
     segment::{HEADER_BYTES, Segment},
     segment_path,
 };
-use crate::{
-    Result,
-    core::{Record, survivors},
-    error::At,
-};
+use crate::{Result, core::Record};
 use sealrun_protocol::{Hash, JobId};
 use sealrun_storage::checksum::{self, crc32_le};
 use std::{
@@ -22,12 +21,8 @@ use std::{
     fs,
     ops::RangeInclusive,
     path::{Path, PathBuf},
-    time::Duration,
 };
 
-/// A segment is pruned only once it is both this old and beyond this much newer history.
-const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
-const KEPT_BYTES: u64 = 256 << 20;
 const INDEX_VERSION: u8 = 3;
 /// Merging this many rows costs about as much as one search of an index.
 const ROWS_PER_SEARCH: usize = 16;
@@ -144,28 +139,6 @@ impl History {
         self.open.set(Some((number, segment)));
         record
     }
-}
-
-/// Drops what is old, except for the `needed` segments and the results that only this home has.
-/// Nobody else may be reading the history.
-pub fn prune(dir: &Path, needed: &BTreeSet<u64>) -> Result<()> {
-    let mut newer_bytes = 0;
-    for number in numbers(dir)?.into_iter().rev() {
-        let path = segment_path(dir, number);
-        let facts = fs::metadata(&path).at(&path)?;
-        let age = facts.modified().ok().and_then(|time| time.elapsed().ok()).unwrap_or_default();
-        if newer_bytes > KEPT_BYTES && age > KEPT_FOR && !needed.contains(&number) {
-            let kept = survivors(read_all(&path)?.into_iter().map(|(_, record)| record));
-            forget_index(&path);
-            sealrun_storage::sync_dir(dir).at(dir)?;
-            match kept.is_empty() {
-                true => fs::remove_file(&path).at(&path)?,
-                false => Segment::create(&path, &kept)?,
-            }
-        }
-        newer_bytes += facts.len();
-    }
-    Ok(())
 }
 
 pub fn forget_index(segment: &Path) {

@@ -129,10 +129,6 @@ impl Locked<'_> {
         self.outbox.jobs.contains(&job)
     }
 
-    pub fn number(&self) -> u64 {
-        self.outbox.number
-    }
-
     pub fn bytes(&self) -> u64 {
         self.outbox.len
     }
@@ -171,10 +167,8 @@ impl Locked<'_> {
             segment.sync()?;
             parked::save(dir, parked)?;
         }
-        // Once there is a successor, this lock keeps nobody out.
-        let pruned = history::prune(dir, &parked.iter().map(|row| row.segment).collect());
         Segment::create(&segment_path(dir, number + 1), carried)?;
-        history::index(&segment.path).and(pruned)
+        history::index(&segment.path).map(drop)
     }
 
     pub fn parked(&mut self) -> Result<Arc<[Parked]>> {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! file   version (1), rows, CRC-32 of those (4)
-//! row    job (32), segment (8), work (8), expiry (8), open (1)
+//! row    job (32), unused (8), work (8), expiry (8), open (1)
 //! ```
 //! Numbers are little-endian. It may name jobs that have since ended in the newest segment.
 
@@ -30,8 +30,6 @@ const ROW_BYTES: usize = 57;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Parked {
     pub job: JobId,
-    /// It holds the whole job, and so is never deleted.
-    pub segment: u64,
     /// See [`Parked::work`].
     pub work: u64,
     /// See [`Book::expiry_ms`]. Zero if it has none.
@@ -40,11 +38,10 @@ pub struct Parked {
 }
 
 impl Parked {
-    pub fn of(book: &Book, job: JobId, segment: u64) -> Self {
+    pub fn of(book: &Book, job: JobId) -> Self {
         let request = book.job(job).and_then(|entry| entry.request.as_ref());
         Self {
             job,
-            segment,
             work: request.map_or(0, |(request, _)| Self::work(work_tag(request))),
             expiry_ms: book.expiry_ms(job).unwrap_or(0),
             is_open: book.is_open(job),
@@ -59,8 +56,7 @@ impl Parked {
     fn decode(row: &[u8; ROW_BYTES]) -> Self {
         let number = |at: usize| u64::from_le_bytes(std::array::from_fn(|index| row[at + index]));
         let job = JobId(*row.first_chunk().expect("a row is longer"));
-        let (segment, work, expiry_ms) = (number(32), number(40), number(48));
-        Self { job, segment, work, expiry_ms, is_open: row[56] != 0 }
+        Self { job, work: number(40), expiry_ms: number(48), is_open: row[56] != 0 }
     }
 }
 
@@ -81,7 +77,7 @@ pub fn save(dir: &Path, rows: &[Parked]) -> Result<()> {
     let mut bytes = vec![VERSION];
     for row in rows {
         bytes.extend(row.job.0);
-        bytes.extend([row.segment, row.work, row.expiry_ms].map(u64::to_le_bytes).as_flattened());
+        bytes.extend([0, row.work, row.expiry_ms].map(u64::to_le_bytes).as_flattened());
         bytes.push(row.is_open.into());
     }
     sealrun_storage::replace_file(&path(dir), &checksum::append(bytes, crc32_le)).at(&path(dir))
@@ -99,7 +95,7 @@ pub fn repair(dir: &Path) -> Result<()> {
         records.into_iter().for_each(|(_, record)| book.apply(record));
         rows.retain(|row| book.job(row.job).is_none());
         let live = book.live(Now::system().wall_ms);
-        rows.extend(live.into_iter().map(|job| Parked::of(&book, job, number)));
+        rows.extend(live.into_iter().map(|job| Parked::of(&book, job)));
     }
     save(dir, &rows)
 }

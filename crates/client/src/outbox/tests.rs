@@ -202,7 +202,7 @@ fn history_answers_alike_before_and_after_it_merges_its_indexes() {
 }
 
 #[test]
-fn pruning_spares_the_results_that_only_the_home_has() {
+fn no_job_is_forgotten_however_old_and_far_behind() {
     let ended = |number: u8, facts: &[Fact]| {
         let (job, output) = (JobId([number; 32]), Some(Payload::Inline(vec![number])));
         let verdict =
@@ -213,17 +213,20 @@ fn pruning_spares_the_results_that_only_the_home_has() {
         Vec::from_iter(all.into_iter().map(|fact| Record::Job(job, fact)))
     };
     let dir = TempDir::new().unwrap();
-    let shown = ended(1, &[Fact::Shown]);
-    let segments = [[shown.clone(), ended(2, &[])].concat(), ended(3, &[Fact::Shown, Fact::Saved])];
-    for (number, records) in (1..).zip(segments) {
-        let path = segment_path(dir.path(), number);
-        Segment::create(&path, &records).unwrap();
-        history::index(&path).unwrap();
-        Segment::open(path).unwrap().file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    let mut outbox = Outbox::open(dir.path(), Default::default()).unwrap();
+    let old = [ended(1, &[Fact::Shown]), ended(2, &[]), ended(3, &[Fact::Shown, Fact::Saved])];
+    let old = [old.concat(), vec![request(4), statement(4)]].concat();
+    for records in [&old[..], &[], &[]] {
+        let mut locked = lock(&mut outbox);
+        locked.append(records).unwrap();
+        locked.roll(&[], &[]).unwrap();
     }
-    fs::File::create(segment_path(dir.path(), 3)).unwrap().set_len(300 << 20).unwrap();
-    history::prune(dir.path(), &Default::default()).unwrap();
-    assert_eq!(numbers(dir.path()).unwrap(), [1, 3]);
-    let left = History::open(dir.path(), 3).unwrap().records(&(Hash([0; 32])..=Hash([3; 32])));
-    assert_eq!(left.unwrap(), shown);
+    let file = |number| Segment::open(segment_path(dir.path(), number)).unwrap().file;
+    file(1).set_modified(std::time::UNIX_EPOCH).unwrap();
+    file(2).set_len(300 << 20).unwrap();
+    lock(&mut outbox).roll(&[], &[]).unwrap();
+    let mut locked = lock(&mut outbox);
+    let (history, intent) = (locked.history().unwrap(), Hash([!4; 32]));
+    assert_eq!(history.records(&(Hash([1; 32])..=Hash([4; 32]))).unwrap(), old);
+    assert_eq!(history.records(&(intent..=intent)).unwrap(), [request(4)]);
 }

@@ -48,7 +48,7 @@ impl Transaction<'_> {
         if self.is_last && saved_bytes(book, carried.iter().copied().filter(may_park)) > PARK_BYTES
         {
             let leaving = carried.extract_if(.., |job| may_park(job));
-            parked.extend(leaving.map(|job| Parked::of(book, job, self.outbox.number())));
+            parked.extend(leaving.map(|job| Parked::of(book, job)));
         }
         let worker_bytes = WORKER_BYTES * book.workers().count() as u64;
         if saved_bytes(book, carried.iter().copied()) + worker_bytes > bytes / 2 {

@@ -1,7 +1,7 @@
 //! A user's disk, and the checks that the client keeps there what it must.
 
 use crate::{Promise, checker::Checker, dice::Dice};
-use sealrun_client::core::{Book, Core, Fact, InputUse, Record, survivors};
+use sealrun_client::core::{Book, Core, Fact, InputUse, Record};
 use sealrun_protocol::{
     JobId,
     job::{Payload, State},
@@ -48,12 +48,12 @@ impl Home {
         }
     }
 
-    /// A result that is reported must outlast a power cut, and then the pruning of the outbox.
+    /// A result that is reported must outlast a power cut.
     pub fn check_reports(&mut self, core: &Core, checker: &mut Checker) {
         for job in core.reports().filter(|job| self.reported.insert(*job)) {
             let own = self.outbox[..self.synced].iter().filter(|it| it.job() == Some(job));
             let mut left = Book::default();
-            survivors(own.cloned()).into_iter().for_each(|record| left.apply(record));
+            own.cloned().for_each(|record| left.apply(record));
             let kept = left.job(job).and_then(|entry| entry.result());
             let result = checker.outcome(job).and_then(|outcome| outcome.output.as_ref());
             let is_kept = kept.as_ref() == result && result.and_then(Payload::blob).is_none();
