@@ -5,7 +5,7 @@
 
 use super::{Gate, Limits, readers};
 use sealrun_protocol::{Address, BlobId};
-use sealrun_storage::folder::Folder;
+use sealrun_storage::{Capacity, folder::Folder};
 use sealrun_transfer::{
     piece_file::{PieceFile, SLOT_BYTES},
     pieces::Pieces,
@@ -111,7 +111,7 @@ impl Catalog {
         self.free.take_if(|(_, at)| now > *at + MEASURE_EVERY);
         let (free, _) = *self.free.get_or_insert_with(|| {
             let disk = self.folder.capacity().unwrap_or_default();
-            (disk.free.saturating_sub(self.limits.min_free_bytes.min(disk.size / 20)), now)
+            (disk.free.saturating_sub(self.limits.margin_on(disk)), now)
         });
         free.saturating_sub(self.unwritten)
     }
@@ -131,6 +131,14 @@ impl Catalog {
             self.change(key, |entry| entry.promised = bytes(item.count));
         }
         fits
+    }
+
+    /// False once something else has taken room that was promised. The journals need what is left,
+    /// since no blob is deleted without an entry. Only half the margin counts here, so that their
+    /// ordinary growth breaks no promise.
+    pub fn may_write(&self, pieces: u32) -> bool {
+        let disk = self.folder.capacity().unwrap_or_default();
+        disk.free >= bytes(pieces) + self.limits.margin_on(disk) / 2
     }
 
     pub fn written(&mut self, worker: Address, blob: BlobId, held: &Pieces) {
@@ -185,6 +193,12 @@ impl Held {
         self.stored.try_remove()?;
         self.readers.iter().for_each(|it| readers::remove(&*self.folder, self.blob, it));
         Ok(())
+    }
+}
+
+impl Limits {
+    fn margin_on(&self, disk: Capacity) -> u64 {
+        self.min_free_bytes.min(disk.size / 20)
     }
 }
 

@@ -210,7 +210,9 @@ impl Writer {
             };
         }
         let mut catalog = self.blobs.catalog();
-        let fits = item.count <= MAX_PIECES && catalog.admit(worker, item, !pieces.is_empty(), now);
+        let fits = item.count <= MAX_PIECES
+            && (pieces.is_empty() || catalog.may_write(pieces.len() as u32))
+            && catalog.admit(worker, item, !pieces.is_empty(), now);
         let held = catalog.get(worker, item.blob);
         drop(catalog);
         let Some(held) = held else { return done(&Pieces::new(), !fits) };
