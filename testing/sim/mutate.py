@@ -2,7 +2,8 @@
 """Shows that the simulator's checks can fail.
 
 Applies each mutant of mutants/*.toml to a scratch copy of the source under target/, and prints the
-first seed at which a promise breaks. A stall does not count. Exits with 1 if a mutant survives.
+first seed at which a promise breaks. A stall does not count. A mutant that names a scripted `story`
+must fail that instead. Exits with 1 if a mutant survives.
 """
 
 import argparse
@@ -38,7 +39,7 @@ def apply(edits: list[list[str]]) -> None:
         (SCRATCH / file).write_text(text.replace(old, new))
 
 
-def hunt(seeds: int, threads: int) -> tuple[int, str] | None:
+def hunt(seeds: int, threads: int) -> str | None:
     """Returns the lowest seed that breaks a promise, and how."""
     target = SCRATCH / "target"
     build = ["cargo", "build", "-q", "--profile", "sim", "-p", "sealrun-sim", "--target-dir", str(target)]
@@ -51,9 +52,20 @@ def hunt(seeds: int, threads: int) -> tuple[int, str] | None:
         flags = [f"--from={first}", f"--seeds={count}", f"--max-failures={count}", f"--threads={threads}"]
         ran = subprocess.run([target / "sim" / "sealrun-sim", *flags], capture_output=True, text=True)
         if found := BROKEN_PROMISE.findall(ran.stdout):
-            return min((int(seed), how) for seed, how in found)
+            seed, how = min((int(seed), how) for seed, how in found)
+            return f"seed {seed}: {how}"
         first += count
     return None
+
+
+def tell(story: str) -> str | None:
+    """Returns how a scripted story fails."""
+    test = ["cargo", "test", "-q", "--profile", "sim", "-p", "sealrun-sim", "--lib", story]
+    ran = subprocess.run([*test, "--target-dir", SCRATCH / "target"], cwd=SCRATCH, capture_output=True, text=True)
+    if "running 1 test\n" not in ran.stdout:
+        sys.exit(f"{ran.stderr}no single story is called {story}")
+    failure = re.search(r"stdout ----\s+(.*)", ran.stdout)
+    return f"{story}: {failure[1]}" if failure else None
 
 
 def main() -> int:
@@ -72,10 +84,11 @@ def main() -> int:
         edits = mutants[name]["edits"]
         originals = {file: (SCRATCH / file).read_text() for file, _, _ in edits}
         apply(edits)
-        caught = hunt(args.seeds, args.threads)
+        story = mutants[name].get("story")
+        caught = tell(story) if story else hunt(args.seeds, args.threads)
         for file, text in originals.items():
             (SCRATCH / file).write_text(text)
-        verdict = f"seed {caught[0]}: {caught[1]}" if caught else f"SURVIVED {args.seeds} seeds"
+        verdict = caught or "SURVIVED " + (story or f"{args.seeds} seeds")
         print(f"{name:28} {verdict}", flush=True)
         survivors += caught is None
     return 1 if survivors else 0

@@ -109,7 +109,7 @@ impl Story {
     }
 
     /// The disks have room for a few entries, and for no blob.
-    fn fill_mirrors(&self) {
+    pub(super) fn fill_mirrors(&self) {
         for node in &self.world.nodes {
             node.disk.set_capacity(Some(node.disk.used_bytes() + 120_000));
         }
@@ -132,6 +132,11 @@ impl Story {
         self.fill_mirrors();
         let node = self.world.dice.below(self.world.nodes.len());
         self.world.nodes[node].disk.fail_next_removal();
+        self.delete_from_mirrors(owed)
+    }
+
+    /// Ends by giving the disks their room back.
+    pub(super) fn delete_from_mirrors(&mut self, owed: &Owed) -> Result<(), Violation> {
         let members = self.mirrors(true);
         self.world.checker.note_release(owed.job, true);
         self.world.query(0, ClientMessage::Delete(owed.job));
@@ -174,14 +179,14 @@ impl Story {
         Ok(())
     }
 
-    fn lacks_copies(&mut self) -> Option<String> {
+    pub(super) fn lacks_copies(&mut self) -> Option<String> {
         let (members, owed) = (self.mirrors(true), self.world.checker.owed_blobs(self.world.now));
         let short = owed.iter().find(|owed| self.copies(owed, &members) < 2)?;
         Some(format!("the result of job {:?} is not copied again", short.job))
     }
 
     /// The mirrors that the worker knows of, since a recovery asks no others. All, while it starts.
-    fn mirrors(&mut self, only_members: bool) -> Vec<Address> {
+    pub(super) fn mirrors(&mut self, only_members: bool) -> Vec<Address> {
         match self.world.status(self.only_copy()).filter(|it| it.state == Activity::Serving) {
             Some(status) => {
                 let known = status.journal.mirrors.iter();
@@ -193,7 +198,7 @@ impl Story {
     }
 
     /// On how many disks the scarcest piece would be after a loss of power everywhere.
-    fn copies(&self, owed: &Owed, mirrors: &[Address]) -> usize {
+    pub(super) fn copies(&self, owed: &Owed, mirrors: &[Address]) -> usize {
         let sites = self.world.copies.iter().flatten().map(|copy| copy.site.durable(owed.blob.id));
         let count = Shape { len: owed.blob.len }.pieces();
         let mut found = vec![0; count as usize];

@@ -1,5 +1,7 @@
 //! Stories that chance would seldom tell in full.
 
+mod holders;
+
 use super::{DAY, HOUR, Story, TASKS};
 use crate::{
     Violation,

@@ -6,7 +6,7 @@ use crate::{Promise, Violation, world::Who};
 use sealrun_protocol::{Address, Hash};
 use sealrun_relay::policy::{Policy, Quota, Rule};
 use sealrun_storage::fake::FakeDisk;
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 const INSTITUTE: &str = "oxford";
 
@@ -14,6 +14,8 @@ const INSTITUTE: &str = "oxford";
 pub struct Host {
     /// The node whose new disk has yet to say that the next can go.
     refilling: Option<usize>,
+    /// The nodes that have had one since the last calm.
+    pub replaced: BTreeSet<usize>,
     /// Each with whether a node that holds it has said that most nodes do.
     bans: Vec<(Ban, bool)>,
 }
@@ -53,6 +55,7 @@ impl FleetStory {
         world.swap_mirror_disk(node, &FakeDisk::new());
         world.epoch_may_change = true;
         self.host.refilling = Some(node);
+        self.host.replaced.insert(node);
     }
 
     pub(super) fn edit_rules(&mut self) {

@@ -136,6 +136,10 @@ impl FleetStory {
         self.wait_for_laptops()?;
         // A worker reads the roster as it starts, and nobody has told this one of any edit.
         self.story.world.stop(Who::Copy(0), Stop::Kill);
+        // The host did not wait for the worker between disks, so both of a result's holders may be gone.
+        if std::mem::take(&mut self.host.replaced).len() > 1 {
+            self.story.wait_for(Story::lacks_copies)?;
+        }
         self.story.calm()?;
         self.check_guest()
     }
