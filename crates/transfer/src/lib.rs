@@ -24,6 +24,7 @@ pub mod pack;
 pub mod piece_file;
 pub mod pieces;
 pub mod puller;
+pub mod replicator;
 #[cfg(feature = "keys")]
 pub mod seal;
 pub mod server;

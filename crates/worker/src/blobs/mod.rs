@@ -1,20 +1,15 @@
 //! Stores a worker's sealed results and inputs, on its own disk and on its mirrors.
 //!
-//! The [`Manager`] decides what is kept, copied, served and deleted, with no I/O. Its `replicator`
+//! The [`Manager`] decides what is kept, copied, served and deleted, with no I/O. Its `Replicator`
 //! works out what each mirror needs. [`BlobStore`] is its shell.
 
-mod dispatch;
 mod manager;
 mod operations;
 mod output;
-mod pushes;
-mod replicator;
-mod sessions;
 mod shelf;
 mod store;
 mod unpack;
 
-pub use dispatch::Outgoing;
 pub use manager::{Call, Event, Manager, Output, Unpack};
 pub use operations::{Check, Operation, check_hashes};
 pub use output::{JobOutput, LARGE_BYTES, Opened, Survey, opened_blobs};

@@ -1,8 +1,7 @@
 //! The manager's shell: one task that feeds it, a link, and threads for the disk.
 
 use super::{
-    BlobEvent, Call, Event, Manager, Outgoing, Output, Shelf, Unpack, check_hashes,
-    dispatch::Prepared, unpack::unpack_inputs,
+    BlobEvent, Call, Event, Manager, Output, Shelf, Unpack, check_hashes, unpack::unpack_inputs,
 };
 use futures_util::{StreamExt, stream};
 use sealrun_link::{Link, LinkConfig, LinkEvent, LinkSender};
@@ -12,6 +11,7 @@ use sealrun_transfer::{
     Task,
     exchange::{Connect, Running},
     now,
+    replicator::{Outgoing, Prepared},
     server::Server,
     sleep_until,
     stored::{Stored, scrub_daily},

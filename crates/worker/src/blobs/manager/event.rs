@@ -1,6 +1,6 @@
 //! What the manager is told, and what it asks for.
 
-use crate::blobs::{BlobEvent, Operation, Outgoing, Purpose};
+use crate::blobs::{BlobEvent, Operation, Purpose};
 use sealrun_archive::Error;
 use sealrun_protocol::{
     Address, BlobId, JobId, PublicKeys,
@@ -8,7 +8,9 @@ use sealrun_protocol::{
     policy::Readers,
     route::{LinkCommand, LinkEvent, MirrorInfo, Route},
 };
-use sealrun_transfer::{answer::Answer, download::Batch, pieces::Pieces, stored::Stored};
+use sealrun_transfer::{
+    answer::Answer, download::Batch, pieces::Pieces, replicator::Outgoing, stored::Stored,
+};
 use std::{collections::HashSet, path::PathBuf, sync::Arc};
 
 /// What the worker wants of its blobs. The answers are [`BlobEvent`]s.

@@ -1,7 +1,6 @@
 //! What arrives on the bulk lane: mirrors' reports, users' pulls and offers, and pulled pieces.
 
 use super::{BlobEvent, Manager, Output};
-use crate::blobs::sessions::Reply;
 use sealrun_protocol::{
     Address, BlobId, Envelope, codec,
     route::{Delivery, LinkEvent, Route},
@@ -9,6 +8,7 @@ use sealrun_protocol::{
 use sealrun_transfer::{
     answer::ReadPieces,
     download::Arrival,
+    replicator::Reply,
     wire::{Message, Report},
 };
 use std::{mem, sync::Arc, time::Duration};

@@ -11,10 +11,7 @@ mod upkeep;
 
 pub use event::{Call, Event, Output, Unpack};
 
-use super::{
-    BlobEvent, Check, Operation, Outgoing, Purpose, Shelf, replicator::Replicator,
-    sessions::Sessions,
-};
+use super::{BlobEvent, Check, Operation, Purpose, Shelf};
 use fills::Fills;
 use lru::LruCache;
 use sealrun_protocol::{
@@ -27,6 +24,7 @@ use sealrun_transfer::{
     answer::Pulls,
     piece_file::SLOT_BYTES,
     pieces::{Pieces, covers},
+    replicator::{Outgoing, Replicator, Sessions},
     stored::Stored,
     wire::Readers,
 };
@@ -192,7 +190,8 @@ impl Manager {
     pub fn poll_output(&mut self, now: Duration) -> Option<Output> {
         self.outputs.pop_front().or_else(|| {
             let step = self.was_up.then(|| self.replicator.poll_step(now))??;
-            Some(Output::Dispatch(Outgoing::new(step, &self.shelf, self.sessions.clone())))
+            let find = |id| Some(self.shelf.get(id)? as _);
+            Some(Output::Dispatch(Outgoing::new(step, find, self.sessions.clone())))
         })
     }
 

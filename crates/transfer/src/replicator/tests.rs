@@ -1,9 +1,9 @@
 use super::*;
-use sealrun_protocol::Rng;
-use sealrun_transfer::{
+use crate::{
     pieces::pieces,
     wire::{Holding, Spans},
 };
+use sealrun_protocol::Rng;
 
 const COUNT: u32 = 4096;
 const BLOB: BlobId = BlobId([1; 16]);

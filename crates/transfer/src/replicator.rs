@@ -1,22 +1,26 @@
 //! Decides what to send to which mirrors, so that a quorum of them holds each blob.
 //!
-//! A piece goes to all its [`holders`] in one datagram, and so crosses the uplink once. The
+//! A piece goes to all its holders in one datagram, and so crosses the uplink once. The
 //! smallest blob goes first.
 
+mod dispatch;
 mod holders;
 mod mirror;
+mod pushes;
 mod rush;
+mod sessions;
 
-pub use rush::LONGEST_HOLD;
+pub use dispatch::{Outgoing, Prepared};
+pub use sessions::{Reply, Sessions};
 
-use super::pushes::Pushes;
-use mirror::Mirror;
-use sealrun_protocol::{Address, BlobId, blob::RUN_PIECES, quorum, route::Route};
-use sealrun_transfer::{
+use crate::{
     pieces::{Pieces, covers},
     window::stamp,
     wire::{Item, Order, Readers, Report, Retention},
 };
+use mirror::Mirror;
+use pushes::Pushes;
+use sealrun_protocol::{Address, BlobId, blob::RUN_PIECES, quorum, route::Route};
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,

@@ -1,24 +1,23 @@
 //! Turns the replicator's steps into datagrams.
 
-use super::{Shelf, replicator::Step, sessions::Sessions};
-use bytes::Bytes;
-use sealrun_protocol::{
-    Address,
-    route::{Datagram, LinkCommand, Route},
-    session::DataDigest,
-};
-use sealrun_transfer::{
+use super::{Sessions, Step};
+use crate::{
     answer::ReadPieces,
     pieces::Piece,
-    stored::Stored,
     wire::{MAX_PUSHED_PIECES, Message, Order, Readers},
+};
+use bytes::Bytes;
+use sealrun_protocol::{
+    Address, BlobId,
+    route::{Datagram, LinkCommand, Route},
+    session::DataDigest,
 };
 use std::sync::Arc;
 
 /// A step whose pieces are yet to be read.
 pub struct Outgoing {
     step: Step,
-    stored: Option<Arc<Stored>>,
+    stored: Option<Arc<dyn ReadPieces>>,
     sessions: Sessions,
 }
 
@@ -32,9 +31,13 @@ pub struct Prepared {
 }
 
 impl Outgoing {
-    pub(super) fn new(step: Step, shelf: &Shelf, sessions: Sessions) -> Self {
+    pub fn new(
+        step: Step,
+        find: impl FnOnce(BlobId) -> Option<Arc<dyn ReadPieces>>,
+        sessions: Sessions,
+    ) -> Self {
         let stored = match &step {
-            Step::Write { item, .. } => shelf.get(item.blob),
+            Step::Write { item, .. } => find(item.blob),
             Step::Probe(_) => None,
         };
         Self { step, stored, sessions }

@@ -1,12 +1,12 @@
 //! What the worker knows of one mirror's copies, and has under way to it.
 
 use super::{Rank, Tracked};
-use sealrun_protocol::{Address, BlobId};
-use sealrun_transfer::{
+use crate::{
     pieces::{Pieces, covers, pieces, subtract},
     window::{Window, stamp},
     wire::{Item, MAX_ORDER_ITEMS, MAX_READERS, Moment, Order, Readers, Report, Retention},
 };
+use sealrun_protocol::{Address, BlobId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,

@@ -1,12 +1,12 @@
 //! Seals orders to mirrors, and opens their reports.
 
+use crate::wire::{Order, Report};
 use bytes::Bytes;
 use sealrun_protocol::{
     Address, Envelope, Identity, PublicKeys, Rng,
     route::Route,
     session::{DataDigest, Initiator, SessionError},
 };
-use sealrun_transfer::wire::{Order, Report};
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard},

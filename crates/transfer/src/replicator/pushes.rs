@@ -3,12 +3,12 @@
 //! A client confirms nothing but the collection of a result, and may have a thin line or no use
 //! for the files. So little is pushed to it that it has not collected. It pulls whatever it lacks.
 
-use super::replicator::LONGEST_HOLD;
-use sealrun_protocol::{BlobId, route::Route};
-use sealrun_transfer::{
+use super::rush::LONGEST_HOLD;
+use crate::{
     pieces::{Pieces, covers},
     wire::{MAX_PUSHED_PIECES, UNCOLLECTED_PIECES},
 };
+use sealrun_protocol::{BlobId, route::Route};
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
 /// So long after its first piece, a result is not pushed, and no longer counts.
