@@ -70,10 +70,6 @@ impl Logs {
         false
     }
 
-    pub fn unsaved_len(&self, index: usize) -> usize {
-        self.unsaved[index].len()
-    }
-
     pub fn truncate_unsaved(&mut self, index: usize, len: usize) {
         self.unsaved[index].truncate(len);
     }

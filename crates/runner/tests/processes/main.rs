@@ -173,7 +173,8 @@ fn endless_output_is_stopped() {
     let rig = Rig::new(1);
     let done = rig.run(1, "trap '' TERM; yes", "max_output = '1MB'\nstop_grace = '200ms'");
     assert_eq!(done.end, End::OutputLimit);
-    assert!((1_000_001..1_200_000).contains(&rig::logs(&done.output).0.len()));
+    // Past the limit: 128 KiB of slack, the read that crosses it, and what is left in the pipe.
+    assert!((1_000_001..=1_000_000 + (256 << 10)).contains(&rig::logs(&done.output).0.len()));
     assert_eq!(rig.run(2, "seq 99 >a; sleep 600", "max_output = 10").end, End::OutputLimit);
 }
 

@@ -27,6 +27,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         no_shape_stops_a_shim_or_a_deletion,
         a_task_cannot_spoil_the_slot,
         passing_the_limit_keeps_the_exit_code_and_the_output,
+        no_log_is_dropped_however_far_past_the_limit,
         a_fault_is_waited_out_and_never_passes_for_no_output,
         files_that_the_first_release_left_in_a_slot_are_salvaged,
     ]
@@ -311,6 +312,16 @@ fn passing_the_limit_keeps_the_exit_code_and_the_output() {
     let done = rig.run(4, "printf 12345678901", limit);
     assert_eq!((&done.end, &done.remarks), (&End::Exited(0), &over));
     assert_eq!(rig::logs(&done.output).0, "12345678901");
+}
+
+fn no_log_is_dropped_however_far_past_the_limit() {
+    let script = "trap '' TERM; seq 100000; echo parked >&2";
+    let rig = Rig::new(1);
+    let done = rig.run(1, script, "max_output = 10\nstop_grace = '1h'");
+    let over = Remarks { incomplete: true, over_limit: true, ..Remarks::default() };
+    assert_eq!((&done.end, &done.remarks), (&End::OutputLimit, &over));
+    let (stdout, stderr) = rig::logs(&done.output);
+    assert!(stdout.lines().eq((1..=100_000).map(|n| n.to_string())) && stderr == "parked\n");
 }
 
 fn a_fault_is_waited_out_and_never_passes_for_no_output() {

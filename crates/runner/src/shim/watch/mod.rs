@@ -30,9 +30,10 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A process can fork while it is being killed, so the kill is repeated.
 const KILL_EVERY: Duration = Duration::from_millis(20);
-/// Logs are kept this far past `max_output`, which is all that two pipes hold. The rest is read
-/// and dropped, since a task that blocked on its log could not park its instrument.
+/// A task is stopped at once when its logs are this far past `max_output`. Two pipes hold as much.
 const LOG_SLACK_BYTES: u64 = 128 * 1024;
+/// Its pipes are then read only this often, so that it can park its instrument but not fill the disk.
+const TRICKLE_EVERY: Duration = Duration::from_millis(250);
 /// A program that has not begun by then is stuck, as on a share that does not answer.
 const LONGEST_EXEC: Duration = Duration::from_secs(60);
 const MAX_NAMED_PROCESSES: usize = 8;
@@ -129,7 +130,7 @@ struct Watch<'a> {
     /// When to stop it, and why.
     term_at: Option<(Instant, End)>,
     kill_at: Option<Instant>,
-    /// `None` once the pipes are watched.
+    /// `None` while the pipes are watched.
     listen_at: Option<Instant>,
     save_at: Option<Instant>,
     check_at: Instant,
@@ -212,18 +213,13 @@ impl Watch<'_> {
     }
 
     fn read(&mut self, index: usize) -> bool {
-        let is_full =
-            |logs: &Logs| logs.total_bytes() > self.offer.launch.max_output + LOG_SLACK_BYTES;
-        let (was_full, unsaved) = (is_full(&self.logs), self.logs.unsaved_len(index));
         if !self.logs.read(index) {
             return false;
         }
-        if was_full {
-            self.logs.truncate_unsaved(index, unsaved);
-            self.verdict.remarks().note("what it logged well past max_output was not kept".into());
-        } else if is_full(&self.logs) {
+        if self.logs.total_bytes() > self.offer.launch.max_output + LOG_SLACK_BYTES {
             self.save();
             self.stop(End::OutputLimit);
+            self.listen_at = Some(Instant::now() + TRICKLE_EVERY);
         } else if self.logs.is_on_disk() || self.logs.unsaved_bytes() > MEMORY_BYTES {
             self.save();
         } else {
