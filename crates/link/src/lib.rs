@@ -1,8 +1,8 @@
 //! A connection to a relay that keeps itself up.
 //!
 //! [`Link`] is all that clients, workers and mirrors need. Under it, [`frame`] is the wire format,
-//! [`line`] decides about one connection and [`redial`] about the next one, both with no I/O, and
-//! [`dial`] and [`socket`] own the sockets.
+//! [`line`] decides about one connection, [`redial`] about the next one and [`uplink`] between them,
+//! all with no I/O, and [`dial`] and [`socket`] own the sockets.
 
 mod alarm;
 mod config;
@@ -11,12 +11,13 @@ mod driver;
 pub mod frame;
 pub mod line;
 mod link;
-mod partner;
+pub mod partner;
 mod pipe;
 pub mod redial;
 pub mod shortcut;
 pub mod socket;
 pub mod timing;
+pub mod uplink;
 
 pub use alarm::Alarm;
 pub use config::{LinkConfig, MAX_TOKENS, RelayUrl, Reload, UrlError};
