@@ -32,7 +32,20 @@ seeds, because the order to drop the blob always came before the log. It now los
 mutant survive 2,000, because the thief's node forwarded the write to the others. The mutants are now caught at seeds 763
 and 39, and one that never dates a list again at 231.
 
-Left: an edit that races with its own signer's removal may still be dropped.
+**An edit that raced with its signer's removal** could be confirmed and then dropped. The removal had reached one mirror
+and the edit two, and a reader with one of those two away saw a tie, and believed the removal.
+
+| Option | Why, or why not |
+|---|---|
+| In a tie, wait for the third mirror | A race would stop all starts while a node is down, and a lost disk leaves the tie for good. |
+| Merge the removed signer's copy too, or only what it takes away | A thief's edit could take effect after the removal was confirmed. |
+| **Give notice first** | Chosen. A removal is written only on top of a notice that a majority holds, so it has every confirmed edit. It costs one more write, and no change to mirrors or readers. |
+
+The price: if the remover's command dies between the two writes, the other can only remove the remover, until the
+command is repeated.
+
+**A worker started jobs under its old roster after 10 s** without an answer, so that one with its own mirrors could work
+while the relay's were away. A revoked person could then spend a reagent. Now only its calls go on after 10 s.
 
 ## Tests changed since 0.2.0
 

@@ -34,7 +34,7 @@ roster. Tasks stay in `worker.toml`: a roster can only name them.
 6. **A worker refuses to move a fleet's user to a key that the roster does not show,** or a leaver could slip out of a revocation.
 7. **Pause, resume and cancel are facts** that name one worker. It obeys one when it first journals it, so none can be replayed, and they wait for a
    worker that is off. A resume names a pause, and a cancel a job, which may arrive later.
-8. **A worker reads the roster before it starts a job,** after each start and reconnection, for at most 10 s. It reads again when a member tells it of
+8. **A worker reads the roster before it starts a job,** after each start and reconnection. It reads again when a member tells it of
    facts that it lacks, and every 5 minutes. It confirms, in an ordinary session, only what it has committed.
 9. **The worker's own administrator has the last word.** A local `revoke` or `allow` holds until a new invitation, though a revocation still ends it. A person whose address has
    a local grant keeps that name, and so its results and keys. A local name is never handed to another person: the newcomer gets a suffix.

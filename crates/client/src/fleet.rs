@@ -269,7 +269,13 @@ impl Fleet {
         self.replica.publish(edit, Now::system());
         self.settle(PATIENCE).await.map_err(FleetError::Unwritten)?;
         self.save(false)?;
-        if self.roster().is_admin(signer) { Ok(value) } else { Err(not_admin(self).into()) }
+        if !self.roster().is_admin(signer) {
+            return Err(not_admin(self).into());
+        } else if !self.replica.is_published() {
+            let why = "another administrator has begun to remove this one; ask them for the change";
+            return Err(FleetError::Denied(self.name().into(), why).into());
+        }
+        Ok(value)
     }
 
     async fn settle(&mut self, patience: Duration) -> Result<(), String> {

@@ -7,11 +7,11 @@ use net::{HOUR_MS, Net, claim, terms};
 use sealrun_protocol::{
     Identity, codec,
     fleet::{
-        Action, EditError, Fact, Grant, Kind, Put, Registers, Replica, SealedRoster, Succession,
-        Terms,
+        Action, EditError, Fact, Grant, Kind, Put, Query, Registers, Replica, SealedRoster,
+        Succession, Terms,
     },
     mirror::{Ballot, MirrorCall, ToMirror},
-    route::{Delivery, Route},
+    route::{Delivery, LinkCommand, Route},
     session::{DataDigest, Initiator},
 };
 
@@ -395,4 +395,20 @@ fn an_administrators_unused_tickets_end_with_their_office_even_one_made_meanwhil
     net.read(&mut bob);
     assert_eq!(bob.people(), ["bob", "cy", "eve"]);
     assert_eq!(bob.replica.roster().present(Kind::Worker).count(), 0);
+}
+
+#[test]
+fn an_administrator_under_notice_can_only_remove_the_one_who_gave_it() {
+    let (mut net, mut ada) = Net::new(1);
+    let mut bob = net.add_admin(&mut ada, "bob");
+    net.begin(&mut bob, |edit| edit.revoke("ada"));
+    let Some(LinkCommand::Send(notice)) = bob.replica.poll_command() else { panic!() };
+    let put = codec::decode::<Query>(&notice.data).unwrap().put;
+    (0..3).for_each(|mirror| drop(net.ask(mirror, &bob, put.clone())));
+
+    net.invite(&mut ada, "cy");
+    assert!(!ada.replica.is_published());
+    net.edit(&mut ada, |edit| edit.revoke("bob"));
+    net.invite(&mut ada, "cy");
+    assert!(ada.replica.is_published());
 }

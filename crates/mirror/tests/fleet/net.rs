@@ -194,16 +194,31 @@ impl Net {
         answer.last().map(|answer| codec::decode(&answer.data).unwrap())
     }
 
-    /// The roster that an administrator would send for this edit, from what they last read.
+    /// The roster that an administrator would send for this edit, from what they last read. One
+    /// that removes another is told that the mirrors have taken the notice.
     pub fn seal(&mut self, admin: &mut User, change: impl FnOnce(&mut Edit)) -> SealedRoster {
         let mut edit = admin.replica.edit(admin.identity.clone(), self.now).unwrap();
         change(&mut edit);
+        let removed = edit.roster().admins().filter(|it| it.removed).map(|it| it.address);
+        let removed = Vec::from_iter(removed);
         admin.replica.publish(edit, self.now);
-        let Some(LinkCommand::Send(datagram)) = admin.replica.poll_command() else { panic!() };
-        let Some(Put::Roster(sealed)) = codec::decode::<Query>(&datagram.data).unwrap().put else {
-            panic!()
-        };
-        sealed
+        loop {
+            let Some(LinkCommand::Send(sent)) = admin.replica.poll_command() else { panic!() };
+            let Some(Put::Roster(sealed)) = codec::decode::<Query>(&sent.data).unwrap().put else {
+                panic!()
+            };
+            if removed.iter().all(|&address| sealed.has_removed(address)) {
+                return sealed;
+            }
+            for (from, head) in sent.to {
+                let Ok(Envelope::FleetQuery(number)) = Envelope::decode(&head) else { panic!() };
+                let taken = Registers { digest: Some(sealed.digest()), ..Registers::default() };
+                let (head, data) =
+                    (Envelope::FleetAnswer(number).encode(), codec::encode(&taken).into());
+                let answer = LinkEvent::Delivery(Delivery { from, head, data });
+                admin.replica.handle_link(&answer, self.now);
+            }
+        }
     }
 
     /// Lets a moment pass too, in which the mirror repeats any poll that was lost.

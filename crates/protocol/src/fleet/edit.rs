@@ -23,6 +23,8 @@ pub struct Edit {
     pub(super) membership: Membership,
     pub(super) secret: Secret,
     pub(super) signer: Arc<Identity>,
+    /// The signer's key before any change of it.
+    pub(super) author: Address,
     pub(super) time_ms: u64,
     pub(super) rng: Rng,
 }
@@ -260,7 +262,10 @@ impl Edit {
         let (name, issuer) = (name.into(), Some(self.signer()));
         let party = Party { kind, name, keys, expires_ms, ended_ms: None, replaces, issuer };
         let party = self.add(Fact::Party(party))?;
-        let admins = self.roster.admins().map(|admin| Admin { appointment: None, ..*admin });
+        let admins = self
+            .roster
+            .admins()
+            .map(|it| Admin { removed: it.removed, ..Admin::trusted(it.address) });
         let membership = Membership {
             party,
             reader_key: reader_key(self.secret, party),

@@ -45,6 +45,7 @@ pub struct Replica {
     /// Each mirror's address if that is known, and whether it is up.
     mirrors: Vec<(Option<Address>, bool)>,
     write: Option<Write>,
+    is_published: bool,
     round: Option<Round>,
     commands: VecDeque<LinkCommand>,
     rng: Rng,
@@ -53,9 +54,17 @@ pub struct Replica {
 enum Write {
     /// The draft stays apart until the mirrors have it, so that an administrator whom it removes
     /// does not lose a revocation that came first.
+    ///
+    /// Readers drop a removed administrator's copies. So a majority first gets a *notice*, after
+    /// which that one publishes no more, and no removal exists that lacks an edit which was confirmed.
     Roster {
         draft: Roster,
         signer: Arc<Identity>,
+        author: Address,
+        /// Those whose notice a majority holds.
+        warned: Vec<Address>,
+        /// Those to whom this round gives notice, in place of the draft.
+        warning: Vec<Address>,
     },
     Succession(Box<Succession>),
 }
@@ -90,6 +99,7 @@ impl Replica {
             is_complete: false,
             mirrors: Vec::new(),
             write: None,
+            is_published: false,
             round: None,
             commands: VecDeque::new(),
             rng,
@@ -158,16 +168,26 @@ impl Replica {
             roster,
             membership,
             secret,
+            author: signer.address(),
             signer,
             time_ms: now.wall_ms,
             rng: self.rng.fork(),
         })
     }
 
-    /// Ends once a majority of the mirrors hold the edit, or its signer is found to be removed.
+    /// Ends once a majority of the mirrors hold the edit, or its signer is found to be removed or
+    /// under notice.
     pub fn publish(&mut self, edit: Edit, now: Now) {
-        self.write = Some(Write::Roster { draft: edit.roster, signer: edit.signer });
+        let (Edit { roster: draft, signer, author, .. }, (warned, warning)) =
+            (edit, Default::default());
+        (self.write, self.is_published) =
+            (Some(Write::Roster { draft, signer, author, warned, warning }), false);
         self.read(now);
+    }
+
+    /// Whether a majority of the mirrors took the last edit.
+    pub fn is_published(&self) -> bool {
+        self.is_published
     }
 
     /// Ends once a majority of the mirrors hold a succession of that key, which may be another's.
@@ -259,10 +279,22 @@ impl Replica {
         let fleet = self.membership.fleet;
         let known = self.known.clone();
         let mut successors_of = self.roster.open_keys();
-        let put = match (&self.write, self.secret) {
-            (Some(Write::Roster { draft, signer }), Some(secret)) => {
-                let mut roster = draft.clone();
-                roster.merge(self.roster.clone());
+        if let Some(Write::Roster { draft, signer, author, .. }) = &mut self.write {
+            draft.merge(self.roster.clone());
+            // Unless the draft removes whoever gave the notice.
+            if draft.notices_to(*author).any(|from| from != signer.address()) {
+                self.write = None;
+            }
+        }
+        let put = match (&mut self.write, self.secret) {
+            (Some(Write::Roster { draft, signer, warned, warning, .. }), Some(secret)) => {
+                let leaving = draft.admins().filter(|it| it.removed).map(|it| it.address);
+                let is_due = |it: &Address| self.roster.is_admin(*it) && !warned.contains(it);
+                *warning = leaving.filter(is_due).collect();
+                let mut roster = match warning.is_empty() {
+                    true => draft.clone(),
+                    false => notice(self.roster.clone(), draft, warning, (fleet, signer.address())),
+                };
                 // After the merge, for a ticket that was made while its issuer was being removed.
                 roster.withdraw_orphaned_tickets(now.wall_ms);
                 roster.set_version(self.latest.saturating_add(1));
@@ -301,11 +333,16 @@ impl Replica {
         self.merge_copies(rosters.values().flat_map(BTreeMap::values).collect(), own);
         self.follow_successions(&answers);
 
-        let is_written = match (&query.put, &self.write) {
-            (Some(Put::Roster(sealed)), Some(Write::Roster { signer, .. })) => {
+        let is_held = own.is_some_and(|own| self.has_quorum(own));
+        let is_written = match (&query.put, &mut self.write) {
+            (Some(Put::Roster(_)), Some(Write::Roster { signer, warned, warning, .. })) => {
+                if is_held && !warning.is_empty() {
+                    warned.append(warning);
+                    return self.read(now);
+                }
+                self.is_published = is_held;
                 let is_signer = |admin: &Admin| admin.address == signer.address();
-                self.has_quorum(sealed)
-                    || self.roster.admins().any(|admin| is_signer(admin) && admin.removed)
+                is_held || self.roster.admins().any(|admin| is_signer(admin) && admin.removed)
             }
             (Some(Put::Succession(own)), _) => {
                 let has =
@@ -417,6 +454,19 @@ impl Replica {
             }
         }
     }
+}
+
+/// The roster with a notice to these administrators. A signer who is changing keys is new to it.
+fn notice(
+    mut roster: Roster,
+    draft: &Roster,
+    leaving: &[Address],
+    (fleet, signer): (Address, Address),
+) -> Roster {
+    let own = draft.admins().filter(|admin| admin.address == signer).cloned();
+    let warned = |&to: &Address| Admin { notice_from: Some([signer].into()), ..Admin::trusted(to) };
+    roster.merge(admins_only(fleet, own.chain(leaving.iter().map(warned)).collect()));
+    roster
 }
 
 impl Round {

@@ -214,6 +214,13 @@ impl Roster {
         self.admins().any(|admin| admin.address == address && !admin.removed)
     }
 
+    /// The administrators in office who have set out to remove this one.
+    pub(super) fn notices_to(&self, address: Address) -> impl Iterator<Item = Address> {
+        let admin = self.admins().find(|admin| admin.address == address);
+        let from = admin.into_iter().flat_map(|admin| admin.notice_from.iter().flatten());
+        from.copied().filter(|&other| self.is_admin(other))
+    }
+
     pub fn grants(&self) -> impl Iterator<Item = &Grant> {
         self.0.values().filter_map(|fact| if let Fact::Grant(it) = fact { Some(it) } else { None })
     }
@@ -327,6 +334,9 @@ impl Fact {
             (Self::Admin(own), Self::Admin(other)) => {
                 own.removed |= other.removed;
                 own.appointment = own.appointment.or(other.appointment);
+                if let Some(others) = other.notice_from {
+                    own.notice_from.get_or_insert_default().extend(others);
+                }
             }
             (Self::Party(own), Self::Party(other)) => {
                 own.ended_ms = own.ended_ms.max(other.ended_ms);

@@ -5,7 +5,7 @@ use crate::{
     Address, Hash, Identity, KeyProof, Label, Rng, Secret, Signature, cipher::Cipher, codec,
 };
 use minicbor::{Decode, Encode, bytes::ByteVec};
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 /// Past and present. It bounds the signatures that a stranger can make a mirror check.
 pub(super) const MAX_ADMINS: usize = 64;
@@ -20,6 +20,9 @@ pub struct Admin {
     /// By an earlier administrator, or by the fleet's own key for the first. A ticket leaves it out.
     #[n(2)]
     pub appointment: Option<(KeyProof, Signature)>,
+    /// The administrators who have set out to remove this one.
+    #[n(3)]
+    pub notice_from: Option<BTreeSet<Address>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -54,7 +57,11 @@ pub(super) struct Contents {
 impl Admin {
     pub(super) fn appoint(fleet: Address, address: Address, by: &Identity) -> Self {
         let signature = by.sign(Label::Appointment, &[fleet.0, address.0].concat());
-        Self { address, removed: false, appointment: Some((by.proof(), signature)) }
+        Self { appointment: Some((by.proof(), signature)), ..Self::trusted(address) }
+    }
+
+    pub(super) fn trusted(address: Address) -> Self {
+        Self { address, removed: false, appointment: None, notice_from: None }
     }
 
     /// One address has one fact, whoever appoints it.
@@ -139,7 +146,7 @@ impl SealedRoster {
         }
         let mut known = Vec::from_iter(known.admins().cloned());
         if known.is_empty() {
-            known.push(Admin { address: fleet, removed: false, appointment: None });
+            known.push(Admin::trusted(fleet));
         }
         self.verify(fleet, &known).is_some()
     }

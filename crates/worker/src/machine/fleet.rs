@@ -25,7 +25,7 @@ use std::{collections::HashSet, mem, time::Duration};
 const READ_INTERVAL: Duration = Duration::from_secs(300);
 /// Anyone can claim to have news.
 const SHORTEST_READ_INTERVAL: Duration = Duration::from_millis(200);
-/// A worker with mirrors of its own must be able to work while the relay's are away.
+/// A worker with mirrors of its own must still answer while the relay's are away.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(10);
 /// Room for one person's records, which must commit together.
 const PERSON_BYTES: usize = 128 * 1024;
@@ -46,7 +46,9 @@ struct Member {
     is_reading: bool,
     read_at: Duration,
     next_read_at: Duration,
-    /// Until a read ends, or until this tick, the roster may lack a revocation that waited.
+    /// No read has ended since the link came up, so the roster may lack a revocation that waited.
+    is_stale: bool,
+    /// Calls wait for that read until this tick.
     stale_until: Option<Duration>,
     /// When the next grant expires.
     expiry: Option<Moment>,
@@ -59,12 +61,18 @@ impl<D: Disk> Worker<D> {
         let Some(member) = &mut self.fleet.member else { return };
         member.replica.handle_link(event, self.now);
         if *event == LinkEvent::Up {
-            member.next_read_at = self.now.tick;
+            (member.next_read_at, member.is_stale) = (self.now.tick, true);
             member.stale_until = Some(self.now.tick + CATCH_UP_LIMIT);
         }
     }
 
-    /// While this holds, no job starts, and calls wait.
+    /// While this holds, no job starts, however long that takes.
+    pub(super) fn is_roster_stale(&self) -> bool {
+        let member = self.fleet.member.as_ref();
+        self.config.fleet.is_some() && member.is_none_or(|member| member.is_stale)
+    }
+
+    /// While this holds, calls wait.
     pub(super) fn awaits_roster(&self) -> bool {
         let member = self.fleet.member.as_ref();
         self.config.fleet.is_some() && member.is_none_or(|member| member.stale_until.is_some())
@@ -87,6 +95,7 @@ impl<D: Disk> Worker<D> {
             self.commands.extend(std::iter::from_fn(|| member.replica.poll_command()));
             let is_read = member.is_reading && !member.replica.is_busy();
             member.is_reading &= !is_read;
+            member.is_stale &= !is_read;
             has_caught_up = member.stale_until.take_if(|at| is_read || *at <= now.tick).is_some();
             if is_read || has_caught_up {
                 // What the clock has gained on the running time is journalled now and then.
@@ -156,6 +165,7 @@ impl<D: Disk> Worker<D> {
             is_reading: false,
             read_at: self.now.tick,
             next_read_at: self.now.tick,
+            is_stale: true,
             stale_until: Some(self.now.tick + CATCH_UP_LIMIT),
             expiry: None,
             newest: None,

@@ -81,7 +81,7 @@ impl<D: Disk> Worker<D> {
         // power cut makes `interrupted` of any start that was recorded, even if it never committed.
         let may_start = !self.is_halted()
             && self.scheduler.wants_to_start(commit_times, self.now.tick)
-            && !self.awaits_roster()
+            && !self.is_roster_stale()
             && !self.commits.is_backed_up()
             && self.journal.has_room()
             && self.journal.can_commit(self.now);

@@ -128,6 +128,8 @@ impl<D: Disk> Worker<D> {
     fn halt(&self) -> Option<String> {
         if let Some(pause) = self.state.pauses.of_worker() {
             Some(pauses::reason(pause))
+        } else if self.is_roster_stale() {
+            Some("the fleet's roster, from most of the relay's mirrors".into())
         } else if self.is_disk_full() {
             Some("room on the worker's disk".into())
         } else {

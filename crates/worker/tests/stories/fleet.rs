@@ -109,12 +109,16 @@ fn after_a_start_no_job_runs_until_a_slow_relay_has_shown_the_revocation_that_wa
 }
 
 #[test]
-fn a_relay_that_withholds_the_roster_delays_work_and_does_not_stop_it() {
+fn while_the_relay_withholds_the_roster_a_worker_answers_and_starts_nothing() {
     let (mut bench, _) = fleet();
     let [_, _, queued] = [(); 3].map(|()| bench.start(BOB, "echo"));
-    bench.registers = None;
+    let registers = bench.registers.take();
     bench.restart();
-    bench.pass(SECOND * 11);
+    bench.pass(SECOND * 600);
+    assert_eq!(bench.runs(queued), 0);
+    assert!(bench.card(BOB).waiting.is_some_and(|reason| reason.contains("roster")));
+    bench.registers = registers;
+    bench.pass(SECOND * 31);
     assert_eq!(bench.runs(queued), 1);
 }
 

@@ -3,8 +3,9 @@
 use super::{Who, World};
 use crate::Promise;
 use sealrun_protocol::{
-    Address, Identity, Now, Secret,
+    Address, Envelope, Identity, Now, Secret,
     fleet::{Edit, EditError, FactId, Kind, Membership, Replica, Roster, Succession, Ticket},
+    route::LinkEvent,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,6 +23,8 @@ type Change = Box<dyn FnOnce(&mut Edit) -> Result<Confirmed, EditError>>;
 pub struct Fleet {
     pub laptops: Vec<Laptop>,
     pub confirmed: Confirmed,
+    /// The relay loses the mirrors' answers about the roster to every worker, and nothing else.
+    pub is_withheld: bool,
 }
 
 /// What commands have reported as done.
@@ -49,6 +52,13 @@ enum Errand {
     Read(Confirmed, Option<Change>),
     Publish(Confirmed),
     HandOver(FactId, Address),
+}
+
+impl Fleet {
+    pub(super) fn withholds(&self, who: Who, event: &LinkEvent) -> bool {
+        let (Who::Copy(_), LinkEvent::Delivery(delivery)) = (who, event) else { return false };
+        self.is_withheld && matches!(Envelope::decode(&delivery.head), Ok(Envelope::FleetAnswer(_)))
+    }
 }
 
 impl Laptop {
@@ -213,7 +223,9 @@ impl World {
                     self.begin(laptop, Errand::Publish(effect), |it, now| it.publish(edit, now));
                 }
             }
-            Errand::Publish(effect) if replica.roster().is_admin(identity.address()) => {
+            Errand::Publish(effect)
+                if replica.is_published() && replica.roster().is_admin(identity.address()) =>
+            {
                 tracing::debug!("its edit is confirmed: version {}", replica.roster().version());
                 self.report.count("fleet: an edit was confirmed");
                 self.fleet.confirmed.add(effect);

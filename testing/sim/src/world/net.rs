@@ -140,7 +140,9 @@ impl World {
                 self.route(node, wire, message)
             }
             (_, Message::Party(frame)) if self[who].lane_of(wire).is_some() => {
-                if let Some((event, lane)) = frame.into_event().zip(self[who].lane_of(wire)) {
+                if let Some((event, lane)) = frame.into_event().zip(self[who].lane_of(wire))
+                    && !self.fleet.withholds(who, &event)
+                {
                     self.capture(who, lane, &event);
                     self.handle_on(who, lane, event);
                 }

@@ -5,6 +5,7 @@ mod backups;
 mod expiry;
 mod host;
 mod people;
+mod races;
 
 use super::{Story, TASKS, faults::Fault, grants::GUEST};
 use crate::{
@@ -60,6 +61,12 @@ pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
         }
         if fleet.story.world.dice.percent(15) {
             fleet.race_for_a_ticket()?;
+        }
+        if fleet.story.world.dice.percent(15) {
+            fleet.race_with_a_removal()?;
+        }
+        if fleet.story.world.dice.percent(15) {
+            fleet.withhold_a_revocation()?;
         }
         fleet.storm()?;
         fleet.calm()?;

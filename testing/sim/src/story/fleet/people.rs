@@ -19,7 +19,7 @@ pub struct People {
     /// Somebody has set out to revoke the guest.
     pub is_guest_in_doubt: bool,
     /// And to revoke Ada, who then makes no more edits of her own.
-    is_ada_out: bool,
+    pub is_ada_out: bool,
 }
 
 impl FleetStory {
@@ -140,7 +140,7 @@ fn entries<'a>(edit: &'a Edit, name: &'a str) -> impl Iterator<Item = FactId> + 
     edit.roster().parties(Kind::Person).filter(move |(_, it)| it.name == name).map(|(id, _)| id)
 }
 
-fn revoke(edit: &mut Edit, name: &str) -> Result<Confirmed, EditError> {
+pub fn revoke(edit: &mut Edit, name: &str) -> Result<Confirmed, EditError> {
     edit.revoke(name)?;
     Ok(Confirmed { ended: entries(edit, name).collect(), ..Confirmed::default() })
 }
