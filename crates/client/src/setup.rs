@@ -116,7 +116,8 @@ pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Add
 
 /// After [`Error::Damaged`], keeps every record that is readable. Returns how many bytes were not.
 pub fn repair(dir: &Path) -> Result<u64> {
-    outbox::repair(&Home::open(dir)?.outbox_dir())
+    let folder = sealrun_storage::folder::RealFolder::at(Home::open(dir)?.outbox_dir());
+    outbox::repair(&*folder, sealrun_protocol::Now::system().wall_ms)
 }
 
 pub(crate) async fn invited_home(

@@ -2,7 +2,7 @@
 
 use crate::{Capacity, FileExt, create_private_dir, direct, os, replace_file};
 use std::{
-    fs::{self, File},
+    fs::{self, File, TryLockError},
     io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::Arc,
@@ -18,10 +18,18 @@ pub trait Folder: Send + Sync {
     /// Files and folders, sorted. A folder that does not exist is empty.
     fn list(&self) -> io::Result<Vec<Listed>>;
 
+    /// The names in [`Folder::list`], in any order.
+    fn names(&self) -> io::Result<Vec<String>> {
+        Ok(self.list()?.into_iter().map(|listed| listed.name).collect())
+    }
+
     /// For reading.
     fn open(&self, name: &str) -> io::Result<Box<dyn OpenFile>>;
 
-    /// For writing too. It keeps what the file has.
+    /// For writing too.
+    fn edit(&self, name: &str) -> io::Result<Box<dyn OpenFile>>;
+
+    /// Like [`Folder::edit`], but makes the file if it is missing.
     fn create(&self, name: &str) -> io::Result<Box<dyn OpenFile>>;
 
     /// Replaces a small file as a whole. It is durable on return.
@@ -37,6 +45,9 @@ pub trait Folder: Send + Sync {
     fn sync_names(&self) -> io::Result<()>;
 
     fn capacity(&self) -> io::Result<Capacity>;
+
+    /// Waits until no other process holds the folder, and holds it until the result is dropped.
+    fn lock(&self) -> io::Result<Box<dyn Send>>;
 
     fn read(&self, name: &str) -> io::Result<Vec<u8>> {
         let file = self.open(name)?;
@@ -58,6 +69,11 @@ pub trait OpenFile: Send {
     fn write(&self, offset: u64, bytes: &[u8], access: Access) -> io::Result<()>;
 
     fn sync(&self) -> io::Result<()>;
+
+    /// Takes the file's lock. False means that another process has it, and `wait` is false.
+    fn lock(&self, wait: bool) -> io::Result<bool>;
+
+    fn unlock(&self) -> io::Result<()>;
 
     /// A hint to start writing the file out, and then to drop it from the cache.
     fn evict(&self) {}
@@ -112,8 +128,17 @@ impl Folder for RealFolder {
         Ok(all)
     }
 
+    fn names(&self) -> io::Result<Vec<String>> {
+        let entries = unless_missing(fs::read_dir(&self.0))?.into_iter().flatten();
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+    }
+
     fn open(&self, name: &str) -> io::Result<Box<dyn OpenFile>> {
         Ok(Box::new(File::open(self.0.join(name))?))
+    }
+
+    fn edit(&self, name: &str) -> io::Result<Box<dyn OpenFile>> {
+        Ok(Box::new(File::options().read(true).write(true).open(self.0.join(name))?))
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn OpenFile>> {
@@ -150,6 +175,12 @@ impl Folder for RealFolder {
     fn capacity(&self) -> io::Result<Capacity> {
         os::capacity(&self.0)
     }
+
+    fn lock(&self) -> io::Result<Box<dyn Send>> {
+        let handle = os::dir_lock_file(&self.0)?;
+        os::lock(&handle)?;
+        Ok(Box::new(handle))
+    }
 }
 
 impl OpenFile for File {
@@ -177,6 +208,18 @@ impl OpenFile for File {
 
     fn sync(&self) -> io::Result<()> {
         os::sync_data(self)
+    }
+
+    fn lock(&self, wait: bool) -> io::Result<bool> {
+        match if wait { os::lock(self).map_err(TryLockError::Error) } else { os::try_lock(self) } {
+            Ok(()) => Ok(true),
+            Err(TryLockError::WouldBlock) => Ok(false),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+
+    fn unlock(&self) -> io::Result<()> {
+        os::unlock(self)
     }
 
     fn evict(&self) {

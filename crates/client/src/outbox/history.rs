@@ -8,19 +8,20 @@
 
 use super::{
     numbers,
-    segment::{HEADER_BYTES, Segment},
-    segment_path,
+    segment::{self, HEADER_BYTES, Segment},
 };
 use crate::{Result, core::Record};
 use sealrun_protocol::{Hash, JobId};
-use sealrun_storage::checksum::{self, crc32_le};
+use sealrun_storage::{
+    checksum::{self, crc32_le},
+    folder::{Access, Folder},
+};
 use std::{
     cell::{Cell, OnceCell},
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    fs,
     ops::RangeInclusive,
-    path::{Path, PathBuf},
+    sync::Arc,
 };
 
 const INDEX_VERSION: u8 = 3;
@@ -34,7 +35,7 @@ pub type Row = [u8; 16];
 type Place = (u64, u64);
 
 pub struct History {
-    dir: PathBuf,
+    dir: Arc<dyn Folder>,
     indexes: BTreeMap<u64, Vec<Row>>,
     /// How many more searches of single indexes are cheaper than merging them all.
     searches_left: Cell<usize>,
@@ -47,14 +48,14 @@ pub struct History {
 
 impl History {
     /// The segments before number `active`.
-    pub fn open(dir: &Path, active: u64) -> Result<Self> {
-        let closed = numbers(dir)?.into_iter().filter(|&number| number < active);
-        let indexes = closed.map(|number| Ok((number, index(&segment_path(dir, number))?)));
+    pub fn open(dir: &Arc<dyn Folder>, active: u64) -> Result<Self> {
+        let closed = numbers(&**dir)?.into_iter().filter(|&number| number < active);
+        let indexes = closed.map(|number| Ok((number, index(&**dir, number)?)));
         let indexes: BTreeMap<_, _> = indexes.collect::<Result<_>>()?;
         let searches_left =
             (indexes.values().map(Vec::len).sum::<usize>() / ROWS_PER_SEARCH).into();
         Ok(Self {
-            dir: dir.into(),
+            dir: dir.clone(),
             indexes,
             searches_left,
             merged: OnceCell::new(),
@@ -133,7 +134,7 @@ impl History {
     fn read(&self, number: u64, offset: u64) -> Result<Record> {
         let segment = match self.open.take() {
             Some((open, segment)) if open == number => segment,
-            _ => Segment::open(segment_path(&self.dir, number))?,
+            _ => Segment::open(&*self.dir, number)?,
         };
         let record = segment.read(offset);
         self.open.set(Some((number, segment)));
@@ -141,32 +142,32 @@ impl History {
     }
 }
 
-pub fn forget_index(segment: &Path) {
-    let _ = fs::remove_file(segment.with_extension("index"));
+pub fn forget_index(dir: &dyn Folder, number: u64) {
+    let _ = dir.remove(&index_name(number));
 }
 
-pub fn index(segment: &Path) -> Result<Vec<Row>> {
-    let path = segment.with_extension("index");
-    if let Ok(bytes) = fs::read(&path)
+pub fn index(dir: &dyn Folder, number: u64) -> Result<Vec<Row>> {
+    if let Ok(bytes) = dir.read(&index_name(number))
         && let Some([INDEX_VERSION, rows @ ..]) = checksum::verify(&bytes, crc32_le)
     {
         return Ok(rows.as_chunks().0.to_vec());
     }
-    let mut rows = Vec::new();
-    for (offset, record) in read_all(segment)? {
+    let (segment, mut rows) = (Segment::open(dir, number)?, Vec::new());
+    for (offset, record) in segment.scan(HEADER_BYTES, segment.header()?)?.records {
         rows.extend(record.tags().iter().map(|tag| row(tag, offset)));
     }
     rows.sort_unstable();
     let bytes = checksum::append([&[INDEX_VERSION], rows.as_flattened()].concat(), crc32_le);
     // An index must not outlast the records that it points to. On a full disk, do without.
-    let file = Segment::open(segment.into())?.file;
-    let _ = sealrun_storage::os::sync_data(&file).and_then(|()| fs::write(&path, bytes));
+    let _ = segment.file.sync().and_then(|()| {
+        let file = dir.create(&index_name(number))?;
+        file.resize(0).and_then(|()| file.write(0, &bytes, Access::Cached))
+    });
     Ok(rows)
 }
 
-fn read_all(path: &Path) -> Result<Vec<(u64, Record)>> {
-    let segment = Segment::open(path.into())?;
-    Ok(segment.scan(HEADER_BYTES, segment.header()?)?.records)
+fn index_name(number: u64) -> String {
+    segment::name(number) + ".index"
 }
 
 /// The part of `sorted` with tags from `first` to `last`.

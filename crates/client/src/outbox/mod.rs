@@ -15,19 +15,14 @@ pub use contention::Contention;
 pub use history::History;
 pub use parked::Parked;
 
-use crate::{Error, Result, core::Record, error::At, home};
+use crate::{Error, Result, core::Record, error::At};
 use sealrun_protocol::JobId;
-use sealrun_storage::{FileExt, os};
+use sealrun_storage::folder::{Access, Folder, RealFolder};
 use segment::{HEADER_BYTES, Header, Segment};
-use std::{
-    collections::HashSet,
-    fs::{self, TryLockError},
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{collections::HashSet, path::Path, sync::Arc};
 
 pub struct Outbox {
-    dir: PathBuf,
+    dir: Arc<dyn Folder>,
     number: u64,
     segment: Segment,
     /// How far this process has read or written the segment.
@@ -55,16 +50,19 @@ impl Outbox {
     /// Reads no records: the first lock brings them.
     pub fn open(dir: &Path, contention: Arc<Contention>) -> Result<Self> {
         sealrun_storage::create_private_dir(dir).at(dir)?;
-        let mut number = newest(dir)?;
+        Self::open_in(RealFolder::at(dir), contention)
+    }
+
+    pub fn open_in(dir: Arc<dyn Folder>, contention: Arc<Contention>) -> Result<Self> {
+        let mut number = newest(&*dir)?;
         if number == 0 {
-            let _lock = contention.during(|| home::lock(dir))?;
-            if newest(dir)? == 0 {
-                Segment::create(&segment_path(dir, 1), &[])?;
+            let _lock = contention.during(|| dir.lock()).locking(dir.path())?;
+            if newest(&*dir)? == 0 {
+                Segment::create(&*dir, 1, &[])?;
             }
-            number = newest(dir)?;
+            number = newest(&*dir)?;
         }
-        let segment = Segment::open(segment_path(dir, number))?;
-        let (dir, jobs) = (dir.into(), HashSet::new());
+        let (segment, jobs) = (Segment::open(&*dir, number)?, HashSet::new());
         Ok(Self {
             dir,
             number,
@@ -84,16 +82,16 @@ impl Outbox {
         let mut locked = Locked { outbox: self, news: Vec::new(), moved: false, has_gap };
         loop {
             let Segment { file, path } = &locked.outbox.segment;
-            match os::try_lock(file) {
-                Err(TryLockError::WouldBlock) if !wait => return Ok(None),
-                Err(TryLockError::WouldBlock) => locked.outbox.contention.during(|| os::lock(file)),
-                result => result.map_err(Into::into),
+            if !file.lock(false).locking(path)? {
+                if !wait {
+                    return Ok(None);
+                }
+                locked.outbox.contention.during(|| file.lock(true)).locking(path)?;
             }
-            .locking(path)?;
             let header = locked.outbox.segment.header();
             // A segment that was repaired has been replaced too, whatever its header says.
             if !header.as_ref().is_ok_and(|header| !header.closed) {
-                let number = newest(&locked.outbox.dir)?;
+                let number = newest(&*locked.outbox.dir)?;
                 if number > locked.outbox.number {
                     locked
                         .finish_segment(header.ok().filter(|_| number == locked.outbox.number + 1));
@@ -110,8 +108,8 @@ impl Outbox {
 
     /// Closing the old file would not give up its lock while a forked child has it open too.
     fn move_to(&mut self, number: u64) -> Result<()> {
-        os::unlock(&self.segment.file).at(&self.segment.path)?;
-        self.segment = Segment::open(segment_path(&self.dir, number))?;
+        self.segment.file.unlock().at(&self.segment.path)?;
+        self.segment = Segment::open(&*self.dir, number)?;
         (self.number, self.len, self.history) = (number, HEADER_BYTES, None);
         (self.parked, self.has_gap) = (None, true);
         self.jobs.clear();
@@ -138,7 +136,7 @@ impl Locked<'_> {
         let (bytes, start) = (segment::frames(records), self.outbox.len);
         let end = start + bytes.len() as u64;
         let Segment { file, path } = &self.outbox.segment;
-        let mut saved = file.write_all_at(&bytes, start).at(path);
+        let mut saved = file.write(start, &bytes, Access::Cached).at(path);
         if records.iter().any(Record::is_vital) {
             saved = saved.and_then(|()| self.sync(end));
         }
@@ -147,7 +145,7 @@ impl Locked<'_> {
             if segment.header().is_ok_and(|header| header.synced > start) {
                 let _ = segment.set_header(Header { synced: start, closed: true });
             }
-            let _ = file.set_len(start);
+            let _ = file.resize(start);
             return saved;
         }
         self.outbox.len = end;
@@ -165,17 +163,17 @@ impl Locked<'_> {
         if is_changed {
             // The list relies on what this segment says of each job.
             segment.sync()?;
-            parked::save(dir, parked)?;
+            parked::save(&**dir, parked)?;
         }
-        Segment::create(&segment_path(dir, number + 1), carried)?;
-        history::index(&segment.path).map(drop)
+        Segment::create(&**dir, number + 1, carried)?;
+        history::index(&**dir, *number).map(drop)
     }
 
     pub fn parked(&mut self) -> Result<Arc<[Parked]>> {
         let Outbox { parked, dir, .. } = &mut *self.outbox;
         Ok(match parked {
             Some(rows) => rows.clone(),
-            None => parked.insert(parked::load(dir)?.into()).clone(),
+            None => parked.insert(parked::load(&**dir)?.into()).clone(),
         })
     }
 
@@ -189,9 +187,9 @@ impl Locked<'_> {
 
     /// Reads the end of a segment that is closed, if that is all that this process has missed.
     fn finish_segment(&mut self, header: Option<Header>) {
-        let Outbox { segment, len, .. } = &*self.outbox;
+        let Outbox { segment, len, dir, number, .. } = &*self.outbox;
         match header.and_then(|header| segment.scan(*len, header).ok()) {
-            Some(scan) if !scan.is_torn && segment.path.exists() => {
+            Some(scan) if !scan.is_torn && dir.open(&segment::name(*number)).is_ok() => {
                 self.news.extend(scan.records.into_iter().map(|(_, record)| record));
             }
             _ => self.has_gap = true,
@@ -202,7 +200,7 @@ impl Locked<'_> {
         let segment = &self.outbox.segment;
         let scan = segment.scan(self.outbox.len, header)?;
         if scan.is_torn {
-            segment.file.set_len(scan.end).at(&segment.path)?;
+            segment.file.resize(scan.end).at(&segment.path)?;
         }
         // Its writer died before one of the syncs, and this process may go on to send it.
         let is_unsynced = |(at, record): &(u64, Record)| *at >= header.synced && record.is_vital();
@@ -229,17 +227,17 @@ impl Locked<'_> {
 
 impl Drop for Locked<'_> {
     fn drop(&mut self) {
-        let _ = os::unlock(&self.outbox.segment.file);
+        let _ = self.outbox.segment.file.unlock();
     }
 }
 
 /// Rewrites each damaged segment with its readable records, and keeps the original beside it.
-pub fn repair(dir: &Path) -> Result<u64> {
+pub fn repair(dir: &dyn Folder, wall_ms: u64) -> Result<u64> {
     let (mut all_lost, active) = (0, newest(dir)?);
     for number in numbers(dir)? {
-        let path = &segment_path(dir, number);
-        let segment = Segment::open(path.clone())?;
-        os::lock(&segment.file).locking(path)?;
+        let (segment, name) = (Segment::open(dir, number)?, segment::name(number));
+        let path = &segment.path.clone();
+        segment.file.lock(true).locking(path)?;
         match segment.header().and_then(|header| segment.scan(HEADER_BYTES, header)) {
             Err(Error::Damaged { .. }) => {}
             other => {
@@ -247,38 +245,33 @@ pub fn repair(dir: &Path) -> Result<u64> {
                 continue;
             }
         }
-        let (records, lost) = segment.salvage()?;
+        let bytes = dir.read(&name).at(path)?;
+        let (records, lost) = segment.salvage(&bytes)?;
         all_lost += lost;
-        fs::copy(path, path.with_extension("damaged")).at(path)?;
+        dir.replace(&format!("{name}.damaged"), &bytes).at(path)?;
         if number == active {
             // A new number sends the processes that have the old file open to the new one.
-            Segment::create(&segment_path(dir, number + 1), &records)?;
+            Segment::create(dir, number + 1, &records)?;
             segment.set_header(Header { synced: HEADER_BYTES, closed: true })?;
-            fs::remove_file(path).at(path)?;
+            dir.remove(&name).at(path)?;
         } else {
             // Not every file system on Windows can replace a file that is open.
             drop(segment);
-            history::forget_index(path);
-            Segment::create(path, &records)?;
+            history::forget_index(dir, number);
+            Segment::create(dir, number, &records)?;
         }
     }
-    parked::repair(dir).map(|()| all_lost)
-}
-
-fn segment_path(dir: &Path, number: u64) -> PathBuf {
-    dir.join(format!("{number:08}"))
+    parked::repair(dir, wall_ms).map(|()| all_lost)
 }
 
 /// In order.
-fn numbers(dir: &Path) -> Result<Vec<u64>> {
-    let mut numbers = Vec::new();
-    for entry in fs::read_dir(dir).at(dir)? {
-        numbers.extend(entry.at(dir)?.file_name().to_str().and_then(|n| n.parse::<u64>().ok()));
-    }
+fn numbers(dir: &dyn Folder) -> Result<Vec<u64>> {
+    let names = dir.names().at(dir.path())?;
+    let mut numbers = Vec::from_iter(names.iter().filter_map(|name| name.parse::<u64>().ok()));
     numbers.sort_unstable();
     Ok(numbers)
 }
 
-fn newest(dir: &Path) -> Result<u64> {
+fn newest(dir: &dyn Folder) -> Result<u64> {
     Ok(numbers(dir)?.pop().unwrap_or(0))
 }

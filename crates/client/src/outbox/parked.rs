@@ -9,21 +9,19 @@
 use super::{
     numbers,
     segment::{HEADER_BYTES, Segment},
-    segment_path,
 };
 use crate::{
     Error, Result,
     core::{Book, work_tag},
     error::At,
 };
-use sealrun_protocol::{Hash, JobId, Now};
-use sealrun_storage::checksum::{self, crc32_le};
-use std::{
-    fs,
-    io::ErrorKind,
-    path::{Path, PathBuf},
+use sealrun_protocol::{Hash, JobId};
+use sealrun_storage::{
+    checksum::{self, crc32_le},
+    folder::{Folder, unless_missing},
 };
 
+const NAME: &str = "parked";
 const VERSION: u8 = 1;
 const ROW_BYTES: usize = 57;
 
@@ -61,45 +59,38 @@ impl Parked {
 }
 
 /// Oldest first.
-pub fn load(dir: &Path) -> Result<Vec<Parked>> {
-    let path = path(dir);
-    let bytes = match fs::read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-        read => read.at(&path)?,
-    };
+pub fn load(dir: &dyn Folder) -> Result<Vec<Parked>> {
+    let path = dir.path().join(NAME);
+    let Some(bytes) = unless_missing(dir.read(NAME)).at(&path)? else { return Ok(Vec::new()) };
     match checksum::verify(&bytes, crc32_le) {
         Some([VERSION, rows @ ..]) => Ok(rows.as_chunks().0.iter().map(Parked::decode).collect()),
         _ => Err(Error::Damaged { path, offset: 0 }),
     }
 }
 
-pub fn save(dir: &Path, rows: &[Parked]) -> Result<()> {
+pub fn save(dir: &dyn Folder, rows: &[Parked]) -> Result<()> {
     let mut bytes = vec![VERSION];
     for row in rows {
         bytes.extend(row.job.0);
         bytes.extend([0, row.work, row.expiry_ms].map(u64::to_le_bytes).as_flattened());
         bytes.push(row.is_open.into());
     }
-    sealrun_storage::replace_file(&path(dir), &checksum::append(bytes, crc32_le)).at(&path(dir))
+    dir.replace(NAME, &checksum::append(bytes, crc32_le)).at(&dir.path().join(NAME))
 }
 
 /// Makes a damaged list again, from segments that are sound.
-pub fn repair(dir: &Path) -> Result<()> {
+pub fn repair(dir: &dyn Folder, wall_ms: u64) -> Result<()> {
     if !matches!(load(dir), Err(Error::Damaged { .. })) {
         return Ok(());
     }
     let mut rows = Vec::<Parked>::new();
     for number in numbers(dir)? {
-        let (segment, mut book) = (Segment::open(segment_path(dir, number))?, Book::default());
+        let (segment, mut book) = (Segment::open(dir, number)?, Book::default());
         let records = segment.scan(HEADER_BYTES, segment.header()?)?.records;
         records.into_iter().for_each(|(_, record)| book.apply(record));
         rows.retain(|row| book.job(row.job).is_none());
-        let live = book.live(Now::system().wall_ms);
+        let live = book.live(wall_ms);
         rows.extend(live.into_iter().map(|job| Parked::of(&book, job)));
     }
     save(dir, &rows)
-}
-
-fn path(dir: &Path) -> PathBuf {
-    dir.join("parked")
 }

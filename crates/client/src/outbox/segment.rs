@@ -11,15 +11,11 @@
 use crate::{Error, Result, core::Record, error::At};
 use sealrun_protocol::{codec, limits::MAX_MESSAGE_BYTES};
 use sealrun_storage::{
-    FileExt,
     checksum::{self, crc32, crc32_le},
-    frames, os,
+    folder::{Access::Cached, Folder, OpenFile},
+    frames,
 };
-use std::{
-    fs::File,
-    io,
-    path::{Path, PathBuf},
-};
+use std::{io, path::PathBuf};
 
 pub const HEADER_BYTES: u64 = 21;
 const MAGIC: &[u8; 7] = b"sealbox";
@@ -30,7 +26,7 @@ const USUAL_RECORD_BYTES: usize = 1024;
 
 pub struct Segment {
     pub path: PathBuf,
-    pub file: File,
+    pub file: Box<dyn OpenFile>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -48,21 +44,22 @@ pub struct Scan {
 }
 
 impl Segment {
-    pub fn open(path: PathBuf) -> Result<Self> {
-        let file = File::options().read(true).write(true).open(&path).at(&path)?;
-        Ok(Self { path, file })
+    pub fn open(dir: &dyn Folder, number: u64) -> Result<Self> {
+        let path = dir.path().join(name(number));
+        Ok(Self { file: dir.edit(&name(number)).at(&path)?, path })
     }
 
     /// Makes the whole file at once, durably.
-    pub fn create(path: &Path, records: &[Record]) -> Result<()> {
+    pub fn create(dir: &dyn Folder, number: u64, records: &[Record]) -> Result<()> {
         let body = frames(records);
         let header = Header { synced: HEADER_BYTES + body.len() as u64, closed: false };
-        sealrun_storage::replace_file(path, &[header.encode(), body].concat()).at(path)
+        let (name, bytes) = (name(number), [header.encode(), body].concat());
+        dir.replace(&name, &bytes).at(&dir.path().join(name))
     }
 
     pub fn header(&self) -> Result<Header> {
         let mut bytes = [0; HEADER_BYTES as usize];
-        match self.file.read_exact_at(&mut bytes, 0) {
+        match self.file.read(0, &mut bytes, Cached) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(self.damaged(0)),
             read => read.at(&self.path),
         }?;
@@ -76,20 +73,20 @@ impl Segment {
     }
 
     pub fn set_header(&self, header: Header) -> Result<()> {
-        self.file.write_all_at(&header.encode(), 0).at(&self.path)
+        self.file.write(0, &header.encode(), Cached).at(&self.path)
     }
 
     pub fn sync(&self) -> Result<()> {
-        os::sync_data(&self.file).at(&self.path)?;
+        self.file.sync().at(&self.path)?;
         #[cfg(test)]
         super::tests::note_sync(&self.path);
         Ok(())
     }
 
     pub fn scan(&self, from: u64, header: Header) -> Result<Scan> {
-        let len = self.file.metadata().at(&self.path)?.len();
+        let len = self.file.size().at(&self.path)?;
         let mut bytes = vec![0; len.checked_sub(from).ok_or_else(|| self.damaged(len))? as usize];
-        self.file.read_exact_at(&mut bytes, from).at(&self.path)?;
+        self.file.read(from, &mut bytes, Cached).at(&self.path)?;
         let (mut records, mut end) = (Vec::new(), from);
         for (place, body) in frames::intact_prefix(&bytes, unframe) {
             records.push((end, self.decode(body)?));
@@ -103,21 +100,21 @@ impl Segment {
 
     pub fn read(&self, offset: u64) -> Result<Record> {
         let mut bytes = vec![0; USUAL_RECORD_BYTES];
-        let read = self.file.read_at(&mut bytes, offset).unwrap_or(0);
-        if let Some((body, _)) = unframe(0, &bytes[..read]) {
+        if self.file.read(offset, &mut bytes, Cached).is_ok()
+            && let Some((body, _)) = unframe(0, &bytes)
+        {
             return self.decode(body);
         }
         self.file
-            .read_exact_at(&mut bytes[..FRAME_BYTES], offset)
+            .read(offset, &mut bytes[..FRAME_BYTES], Cached)
             .map_err(|_| self.damaged(offset))?;
         bytes.resize(FRAME_BYTES + body_len(&bytes).ok_or_else(|| self.damaged(offset))?, 0);
-        self.file.read_exact_at(&mut bytes, offset).map_err(|_| self.damaged(offset))?;
+        self.file.read(offset, &mut bytes, Cached).map_err(|_| self.damaged(offset))?;
         self.decode(unframe(0, &bytes).ok_or_else(|| self.damaged(offset))?.0)
     }
 
-    /// Every record that is whole, wherever it lies, and the number of bytes between them.
-    pub fn salvage(&self) -> Result<(Vec<Record>, u64)> {
-        let bytes = std::fs::read(&self.path).at(&self.path)?;
+    /// Every record in its `bytes` that is whole, wherever it lies, and the number of bytes between them.
+    pub fn salvage(&self, bytes: &[u8]) -> Result<(Vec<Record>, u64)> {
         let log = bytes.get(HEADER_BYTES as usize..).unwrap_or_default();
         let (mut records, mut lost) = (Vec::new(), log.len() as u64);
         for (place, body) in frames::salvage(log, unframe) {
@@ -150,6 +147,10 @@ impl Header {
             [MAGIC, &[VERSION][..], &self.synced.to_le_bytes(), &[self.closed.into()]].concat();
         checksum::append(bytes, crc32_le)
     }
+}
+
+pub fn name(number: u64) -> String {
+    format!("{number:08}")
 }
 
 pub fn frames(records: &[Record]) -> Vec<u8> {

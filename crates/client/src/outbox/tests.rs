@@ -5,7 +5,7 @@ use sealrun_protocol::{
     job::{Outcome, Payload, State, Statement, Verdict},
     signed::Signed,
 };
-use std::cell::RefCell;
+use std::{cell::RefCell, fs, path::PathBuf};
 use tempfile::TempDir;
 
 thread_local! {
@@ -15,6 +15,18 @@ thread_local! {
 
 pub fn note_sync(path: &Path) {
     SYNCED.with_borrow_mut(|all| all.push(fs::read(path).unwrap()));
+}
+
+fn segment_path(dir: &Path, number: u64) -> PathBuf {
+    dir.join(segment::name(number))
+}
+
+fn folder(dir: &TempDir) -> Arc<dyn Folder> {
+    RealFolder::at(dir.path())
+}
+
+fn file(dir: &TempDir, number: u64) -> fs::File {
+    fs::File::options().read(true).write(true).open(segment_path(dir.path(), number)).unwrap()
 }
 
 fn signed(number: u8) -> Signed {
@@ -106,7 +118,10 @@ fn a_request_whose_writer_died_before_the_sync_is_synced_by_its_reader() {
     let whole = [before, segment::frames(&[request(2)])].concat();
     fs::write(&path, &whole).unwrap();
     assert_eq!(read(&dir).unwrap(), [request(1), request(2)]);
-    assert_eq!(Segment::open(path).unwrap().header().unwrap().synced, whole.len() as u64);
+    assert_eq!(
+        Segment::open(&*folder(&dir), 1).unwrap().header().unwrap().synced,
+        whole.len() as u64
+    );
 }
 
 #[test]
@@ -117,7 +132,7 @@ fn repair_keeps_the_records_on_both_sides_of_the_damage() {
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;
     fs::write(&path, &bytes).unwrap();
-    assert_eq!(repair(dir.path()).unwrap(), segment::frames(&[request(2)]).len() as u64);
+    assert_eq!(repair(&*folder(&dir), 0).unwrap(), segment::frames(&[request(2)]).len() as u64);
     lock(&mut running).append(&[request(4)]).unwrap();
     assert_eq!(read(&dir).unwrap(), [request(1), request(3), request(4)]);
     assert_eq!(fs::read(path.with_extension("damaged")).unwrap(), bytes);
@@ -146,7 +161,8 @@ fn a_forked_child_keeps_no_lock_on_an_old_segment() {
     let dir = TempDir::new().unwrap();
     let [mut parent, mut roller, mut late] =
         [(); 3].map(|()| Outbox::open(dir.path(), Default::default()).unwrap());
-    let _inherited = parent.segment.file.try_clone().unwrap();
+    let inherited = file(&dir, 1);
+    parent.segment.file = Box::new(inherited.try_clone().unwrap());
     lock(&mut roller).roll(&[], &[]).unwrap();
     drop(lock(&mut parent));
     assert!(late.lock(false).unwrap().is_some());
@@ -154,8 +170,8 @@ fn a_forked_child_keeps_no_lock_on_an_old_segment() {
 
 #[test]
 fn a_roll_that_died_half_way_leaves_the_segment_in_use() {
-    let (dir, path, _) = filled(&[request(1)]);
-    let segment = Segment::open(path).unwrap();
+    let (dir, ..) = filled(&[request(1)]);
+    let segment = Segment::open(&*folder(&dir), 1).unwrap();
     segment.set_header(Header { closed: true, ..segment.header().unwrap() }).unwrap();
     lock(&mut Outbox::open(dir.path(), Default::default()).unwrap()).append(&[request(2)]).unwrap();
     assert_eq!(read(&dir).unwrap(), [request(1), request(2)]);
@@ -170,7 +186,7 @@ fn history_finds_jobs_with_a_good_a_bad_or_no_index() {
     let changes: [&dyn Fn(); 3] = [&|| (), &spoil, &|| fs::remove_file(&index).unwrap()];
     for change in changes {
         change();
-        let history = History::open(dir.path(), 2).unwrap();
+        let history = History::open(&folder(&dir), 2).unwrap();
         let (job, intent) = (Hash([1; 32]), Hash([!2; 32]));
         assert_eq!(history.records(&(job..=job)).unwrap(), [request(1), statement(1)]);
         assert_eq!(Vec::from_iter(history.find(&(intent..=intent)).unwrap()), [JobId([2; 32])]);
@@ -221,9 +237,8 @@ fn no_job_is_forgotten_however_old_and_far_behind() {
         locked.append(records).unwrap();
         locked.roll(&[], &[]).unwrap();
     }
-    let file = |number| Segment::open(segment_path(dir.path(), number)).unwrap().file;
-    file(1).set_modified(std::time::UNIX_EPOCH).unwrap();
-    file(2).set_len(300 << 20).unwrap();
+    file(&dir, 1).set_modified(std::time::UNIX_EPOCH).unwrap();
+    file(&dir, 2).set_len(300 << 20).unwrap();
     lock(&mut outbox).roll(&[], &[]).unwrap();
     let mut locked = lock(&mut outbox);
     let (history, intent) = (locked.history().unwrap(), Hash([!4; 32]));

@@ -1,6 +1,7 @@
 //! Fake [`Folder`]s, which share the room and the faults of their [`FakeDisk`].
 //!
-//! Files are sparse, and copies share their blocks, so large ones cost little.
+//! Files are sparse, and copies share their blocks, so large ones cost little. Their users take
+//! turns, so every lock is free.
 
 use super::{Dice, FakeDisk, State};
 use crate::{
@@ -205,6 +206,10 @@ impl Folder for FakeFolder {
         Ok(Box::new(FakeFile(self.0.clone(), self.0.state().tree.find(&self.1.join(name))?)))
     }
 
+    fn edit(&self, name: &str) -> io::Result<Box<dyn OpenFile>> {
+        self.open(name)
+    }
+
     fn create(&self, name: &str) -> io::Result<Box<dyn OpenFile>> {
         self.open(name).or_else(|_| {
             self.change(|state| Ok(state.tree.add(self.1.join(name), File::default())))?;
@@ -220,9 +225,9 @@ impl Folder for FakeFolder {
             }
             file.sync();
             state.tree.add(self.1.join(name), file);
-            state.tree.sync_names(&self.1);
             Ok(())
-        })
+        })?;
+        self.sync_names()
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -257,6 +262,10 @@ impl Folder for FakeFolder {
 
     fn capacity(&self) -> io::Result<Capacity> {
         self.0.capacity()
+    }
+
+    fn lock(&self) -> io::Result<Box<dyn Send>> {
+        Ok(Box::new(()))
     }
 }
 
@@ -314,6 +323,14 @@ impl OpenFile for FakeFile {
             file.lose(|| !fails);
             if fails { Err(failed_sync(io::Error::other("the sync failed"))) } else { Ok(()) }
         })
+    }
+
+    fn lock(&self, _: bool) -> io::Result<bool> {
+        Ok(true)
+    }
+
+    fn unlock(&self) -> io::Result<()> {
+        Ok(())
     }
 }
 
