@@ -60,3 +60,17 @@ build on a busy machine.
 A card can still be outdated, since one is used while the worker is off, and a task can change while a request travels. So a request now says
 which parameters are files, in a field that older requests lack and that is then not checked. A cancel keeps its encoding as empty text,
 because ledgers and content hashes hold it.
+
+## A slow worker is not out of reach
+The outside check had a valid `run` refused, because its file "was sent as text". The shell signed under whatever was saved once a worker
+had been silent for 3 s, or absent for 3 s, even if the saved tasks lacked the one in hand. A home can have a card and no tasks, since a
+card comes with any reply. Both ways are now tests, and both failed. We cannot tell which one that run took.
+
+`Core::choose_card` now decides, and the simulator runs it with two mutants.
+
+| Case | Choice | Why not otherwise |
+|---|---|---|
+| The worker is connected but slow | Wait for the caller's whole patience, 10 s by default, and then take it as out of reach | Waiting without end would keep a request from being saved while a worker is frozen. |
+| It is out of reach, and the saved tasks lack this one | Wait as long, then fail with no request | Signing is a guess, even with no parameters: the task may be `require_key`, which the check of other workers needs. Leaving the kinds unsigned brings back the spent key. |
+| A recent card came with some other reply | Ask anyway | It says nothing of the tasks. |
+| Another process saves tasks after this one was answered | Keep this one's | The other's answer may be the older. |

@@ -1,5 +1,8 @@
 //! With the worker out of reach, what is saved must not pass for the whole answer.
 
+use std::time::Duration;
+
+use rustix::process::Signal;
 use sealrun_client::{Client, JobState, Spec};
 
 use crate::harness::Lab;
@@ -111,4 +114,39 @@ fn a_client_that_stays_open_signs_each_request_under_a_fresh_card() {
     lab.write("lab/worker.toml", settings);
     lab.run("worker reload --dir lab").exits(0);
     assert_eq!(run("B").stdout.as_deref(), Some("ACGT"));
+}
+
+const SHOW: &str = "[tasks.show]\ncommand = ['cat', '{input}']\nparams.input = { type = 'file' }\n";
+
+#[test]
+fn a_slow_worker_is_waited_for_rather_than_sent_a_file_as_text() {
+    for saved in ["", &SHOW.replace("file", "string")] {
+        let lab = Lab::start();
+        let settings = lab.read("lab/worker.toml");
+        lab.add_tasks(saved);
+        lab.run("worker reload --dir lab").exits(0);
+        lab.run("tasks lab").exits(0);
+        lab.write("lab/worker.toml", settings + SHOW);
+        lab.run("worker reload --dir lab").exits(0);
+        lab.write("sample", "ACGT");
+        lab.worker.signal(Signal::STOP);
+        let mut run = lab.spawn("run lab show input=sample --key K");
+        // Longer than a question waits, and well within a submission's patience.
+        std::thread::sleep(Duration::from_secs(5));
+        lab.worker.signal(Signal::CONT);
+        run.finish().exits(0).prints("ACGT");
+    }
+}
+
+#[test]
+fn no_request_is_made_for_a_task_that_an_absent_worker_has_never_described() {
+    let mut lab = Lab::start();
+    lab.worker.kill();
+    lab.add_tasks(SHOW);
+    lab.write("sample", "ACGT");
+    let stopped = lab.run("submit lab show input=sample --key K --wait 3s --json").exits(1);
+    assert_eq!(stopped.json()["error"]["code"], "unreachable");
+    assert!(lab.run("jobs --json").json().as_array().unwrap().is_empty());
+    lab.start_worker();
+    lab.run("run lab show input=sample --key K").exits(0).prints("ACGT");
 }

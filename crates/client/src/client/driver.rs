@@ -22,7 +22,7 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    sync::{mpsc::UnboundedSender, oneshot},
+    sync::{Notify, mpsc::UnboundedSender, oneshot},
     task::AbortHandle,
 };
 
@@ -47,8 +47,8 @@ pub(super) struct State {
     pub watchers: HashMap<JobId, Vec<UnboundedSender<JobId>>>,
     /// Workers whose keys are being looked up. No others are taken from the relay.
     pub wanted_keys: HashSet<Address>,
-    /// One refresh of a worker's card at a time, which the calls that began by this time may share.
-    pub refreshes: HashMap<Address, Arc<tokio::sync::Mutex<Option<Duration>>>>,
+    /// Notified when the worker answers a question that no one caller owns.
+    pub card_waiters: HashMap<Address, Arc<Notify>>,
     /// Why the link is down, unless it is up or on its first dial.
     pub down: Option<String>,
     /// How often it has gone down. After a failover it may be up again before anybody has looked.
@@ -83,7 +83,7 @@ impl State {
             submissions: VecDeque::new(),
             watchers: HashMap::new(),
             wanted_keys: HashSet::new(),
-            refreshes: HashMap::new(),
+            card_waiters: HashMap::new(),
             down: None,
             downs: 0,
             listings: 0,
@@ -152,9 +152,13 @@ impl State {
                     self.notify(job);
                     self.with_inputs.extend(self.inputs(job).map(|_| job));
                 }
-                Event::Answer(query, answer) => {
-                    self.answers.remove(&query).map(|caller| caller.send(answer));
-                }
+                Event::Answer(query, answer) => match self.answers.remove(&query) {
+                    Some(caller) => drop(caller.send(answer)),
+                    None => {
+                        let waiters = self.card_waiters.get(&query.worker());
+                        waiters.into_iter().for_each(|it| it.notify_waiters());
+                    }
+                },
             }
         }
     }

@@ -225,12 +225,13 @@ impl Client {
     fn outline(&self, worker: Address, spec: Spec) -> Result<(Draft, BTreeMap<String, PathBuf>)> {
         let Spec { task, mut params, dir, key, readers, ttl, again, intent, .. } = spec;
         let mut files = BTreeMap::new();
-        for name in self.params_of_kind(worker, &task, "int") {
+        let of_kind = |kind| self.state().core.params_of_kind(worker, &task, kind);
+        for name in of_kind("int") {
             // A data frame turns a column of whole numbers into floats if it has a blank cell.
             let whole = params.get(&name).and_then(|value| value.strip_suffix(".0"));
             params.extend(whole.map(|whole| (name, whole.to_owned())));
         }
-        for name in self.params_of_kind(worker, &task, "file") {
+        for name in of_kind("file") {
             // An empty value leaves a parameter out.
             let Some(value) = params.get_mut(&name).filter(|value| !value.is_empty()) else {
                 continue;
@@ -268,13 +269,6 @@ impl Client {
             Ok(if is_known { with_bits } else { plain })
         })
         .await
-    }
-
-    fn params_of_kind(&self, worker: Address, task: &str, kind: &str) -> Vec<String> {
-        let state = self.state();
-        let tasks = state.core.book().worker(worker).into_iter().flat_map(|pinned| &pinned.tasks);
-        let params = tasks.filter(|info| info.name == task).flat_map(|info| &info.params);
-        params.filter(|param| param.kind == kind).map(|param| param.name.clone()).collect()
     }
 }
 

@@ -39,7 +39,9 @@ impl Offline {
         };
         let (address, this) = (keys.address(), Self { dir, _unused_port: socket });
         let name = Record::Name("lab".into(), Some(address));
-        let records = vec![Record::Worker(keys), Record::Card(address, card, time_ms), name];
+        let tasks =
+            Record::Tasks(address, vec![TaskInfo { name: "t".into(), ..Default::default() }]);
+        let records = vec![Record::Worker(keys), Record::Card(address, card, time_ms), tasks, name];
         this.open().await.transact(|it| it.commit(records)).await.unwrap();
         this
     }
@@ -249,12 +251,15 @@ async fn a_reagent_goes_to_one_worker_even_when_its_job_is_history() {
     let client = home.open().await;
     let keys = Identity::generate(&mut Rng::seeded(2)).public().clone();
     let pinned = client.state().core.book().worker(worker().address()).cloned().unwrap();
-    let tasks = vec![TaskInfo { name: "t".into(), require_key: true, ..TaskInfo::default() }];
+    let task =
+        |name: &str, require_key| TaskInfo { name: name.into(), require_key, ..Default::default() };
+    let tasks = |consumes| vec![task("t", consumes), task("consumes-nothing", false)];
     let records = vec![
         Record::Worker(keys.clone()),
         Record::Card(keys.address(), pinned.card.unwrap(), pinned.seen_ms),
         Record::Name("other".into(), Some(keys.address())),
-        Record::Tasks(worker().address(), tasks),
+        Record::Tasks(keys.address(), tasks(false)),
+        Record::Tasks(worker().address(), tasks(true)),
     ];
     client.transact(|it| it.commit(records)).await.unwrap();
     let mut jobs = Vec::new();

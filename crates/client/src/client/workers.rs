@@ -3,7 +3,7 @@
 use super::Client;
 use crate::{
     Error, Result, Time,
-    core::{Core, Record},
+    core::{CardChoice, CardNeed, Core, Record},
 };
 use futures_util::future::join_all;
 use sealrun_link::LinkCommand;
@@ -12,7 +12,7 @@ use sealrun_protocol::{
     message::{ClientMessage, TaskInfo, WorkerMessage},
 };
 use serde::Serialize;
-use std::{pin::pin, time::Duration};
+use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 /// How long to wait for a worker when what is saved will do.
@@ -81,7 +81,15 @@ impl Client {
 
     /// Asks a worker, given by name or address, for its card and tasks. Falls back on saved ones.
     pub async fn worker(&self, worker: &str) -> Result<Worker> {
-        self.worker_for(worker, &[]).await
+        let address = self.find_worker(worker).await?;
+        let has_card = self.state().core.book().worker(address).is_some_and(|it| it.card.is_some());
+        let online = match has_card {
+            true => {
+                self.briefly(address, self.query(address, ClientMessage::Tasks)).await.is_some()
+            }
+            false => self.ask(address, ClientMessage::Tasks).await.map(|_| true)?,
+        };
+        Ok(self.describe(address, online))
     }
 
     /// Like [`Client::worker`], but gives up soon even on a fleet's worker that has never answered.
@@ -94,11 +102,10 @@ impl Client {
         fresh.and_then(Result::ok).unwrap_or(saved)
     }
 
-    /// Like [`Client::worker`], but gives one that is reconnecting a moment if the saved tasks lack
-    /// any of these.
+    /// Like [`Client::worker`], but falls back only where a submission of these tasks would.
     pub async fn worker_for(&self, worker: &str, tasks: &[&str]) -> Result<Worker> {
         let address = self.find_worker(worker).await?;
-        let online = self.refresh_card(address, tasks).await?;
+        let online = self.freshen(address, tasks).await?;
         Ok(self.describe(address, online))
     }
 
@@ -177,21 +184,47 @@ impl Client {
         self.pin(address).await.map(|()| address)
     }
 
-    /// Makes the card and tasks fit for signing, if the worker can be reached.
-    pub(super) async fn freshen(&self, worker: Address, tasks: &[&str]) -> Result<()> {
-        let called_at = Now::system().tick;
-        let turn = self.state().refreshes.entry(worker).or_default().clone();
-        let mut serves_until = turn.lock().await;
-        let now = Now::system();
-        let age = self.state().core.card_age(worker, now);
-        let is_recent = age.is_some_and(|age| age < self.0.options.card_max_age);
-        let will_do = is_recent || self.state().core.is_absent_now(worker, now);
-        if !(will_do && self.knows(worker, tasks) || *serves_until > Some(called_at)) {
-            // An answer is as old as its question, but silence lasts until the wait is over.
-            let has_answered = self.refresh_card(worker, tasks).await?;
-            *serves_until = Some(if has_answered { now } else { Now::system() }.tick);
+    /// Makes the card and tasks fit for signing. Returns whether the worker has answered.
+    pub(super) async fn freshen(&self, worker: Address, tasks: &[&str]) -> Result<bool> {
+        let need = CardNeed {
+            worker,
+            tasks: tasks.iter().map(ToString::to_string).collect(),
+            since: Now::system().tick,
+            max_age: self.0.options.card_max_age,
+            patience: self.0.options.patience,
+        };
+        let answers = self.state().card_waiters.entry(worker).or_default().clone();
+        loop {
+            let (answer, news) = (answers.notified(), self.0.link_news.notified());
+            let (choice, now) = {
+                let (mut state, now) = (self.state(), Now::system());
+                (state.core.choose_card(&need, now), now.tick)
+            };
+            let ends_at = match choice {
+                CardChoice::Wait(ends_at) => ends_at,
+                CardChoice::Fresh => return Ok(true),
+                CardChoice::Saved | CardChoice::Neither => {
+                    answers.notify_waiters();
+                    let is_saved = choice == CardChoice::Saved;
+                    return if is_saved { Ok(false) } else { Err(self.undescribed(&need)) };
+                }
+            };
+            self.send();
+            tokio::select!(() = answer => {}, () = news => {}, () = sleep(ends_at - now) => {});
         }
-        Ok(())
+    }
+
+    fn undescribed(&self, need: &CardNeed) -> Error {
+        let mut error = self.unreachable(need.worker);
+        let state = self.state();
+        let pinned = state.core.book().worker(need.worker);
+        let unknown =
+            need.tasks.iter().find(|task| pinned.is_none_or(|it| it.task(task).is_none()));
+        if let (Error::Unreachable { why, .. }, Some(task)) = (&mut error, unknown) {
+            *why =
+                format!("{why}. Task {task:?} is not among its saved tasks, so nothing was sent");
+        }
+        error
     }
 
     /// An absent worker cannot say that a key has run already, but its mirrors may have that job.
@@ -212,13 +245,15 @@ impl Client {
         worker: Address,
         answer: impl Future<Output = T>,
     ) -> Result<T> {
-        timeout(self.0.options.patience, answer).await.map_err(|_| {
-            let state = self.state();
-            let why = state.obstacle(worker).unwrap_or_else(|| {
-                "check its address, and that it runs and uses the same relay".into()
-            });
-            Error::Unreachable { worker: state.core.book().name_of(worker), why }
-        })
+        timeout(self.0.options.patience, answer).await.map_err(|_| self.unreachable(worker))
+    }
+
+    fn unreachable(&self, worker: Address) -> Error {
+        let state = self.state();
+        let why = state.obstacle(worker).unwrap_or_else(|| {
+            "check its address, and that it runs and uses the same relay".into()
+        });
+        Error::Unreachable { worker: state.core.book().name_of(worker), why }
     }
 
     /// Gives up soon, and at once if the worker is out of reach and its mirrors have no more to say.
@@ -246,25 +281,6 @@ impl Client {
             answer = timeout(BRIEF_PATIENCE.min(self.0.options.patience), answer) => answer.ok(),
             () = gives_up => None,
         }
-    }
-
-    /// Returns whether the worker answered. It is an error only if no card is saved either.
-    async fn refresh_card(&self, worker: Address, tasks: &[&str]) -> Result<bool> {
-        if self.state().core.book().worker(worker).is_none_or(|pinned| pinned.card.is_none()) {
-            return self.ask(worker, ClientMessage::Tasks).await.map(|_| true);
-        }
-        let mut answer = pin!(self.query(worker, ClientMessage::Tasks));
-        if self.briefly(worker, &mut answer).await.is_some() {
-            return Ok(true);
-        }
-        let is_worth_waiting = self.state().core.is_absent(worker) && !self.knows(worker, tasks);
-        Ok(is_worth_waiting && timeout(BRIEF_PATIENCE, answer).await.is_ok())
-    }
-
-    fn knows(&self, worker: Address, tasks: &[&str]) -> bool {
-        let state = self.state();
-        let known = state.core.book().worker(worker).map_or(&[][..], |pinned| &pinned.tasks);
-        tasks.iter().all(|task| known.iter().any(|info| info.name == *task))
     }
 
     fn describe(&self, address: Address, online: bool) -> Worker {

@@ -286,8 +286,10 @@ impl Core {
         answer: impl Fn() -> WorkerMessage,
     ) {
         let Some(peer) = self.peers.get_mut(&worker) else { return };
-        let answered = peer.queries.extract_if(.., |_, query| is_asked(query));
-        self.events.extend(answered.map(|(id, _)| Event::Answer(id, answer())));
+        for (id, _) in peer.queries.extract_if(.., |_, query| is_asked(query)) {
+            peer.refresh.handle_answer(id);
+            self.events.push_back(Event::Answer(id, answer()));
+        }
     }
 }
 

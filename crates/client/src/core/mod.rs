@@ -10,12 +10,13 @@
 //! 4. After any of these, drain [`Core::poll_command`] and [`Core::poll_event`], and wake at
 //!    [`Core::poll_timeout`].
 //!
-//! A request needs the worker's card. To get one, apply a [`Record::Worker`] and
-//! [`Core::query`] with [`ClientMessage::Tasks`].
+//! A request needs the worker's card. To get one, apply a [`Record::Worker`] and follow
+//! [`Core::choose_card`].
 
 mod attachments;
 mod backlog;
 mod book;
+mod cards;
 mod custody;
 mod entry;
 mod incoming;
@@ -27,6 +28,7 @@ mod plan;
 mod record;
 
 pub use book::{Book, Pinned};
+pub use cards::{CardChoice, CardNeed};
 pub use custody::{Handed, InputUse};
 pub use entry::{Entry, Hint, Said};
 pub use plan::{Draft, Plan, PlanError};
@@ -65,6 +67,8 @@ pub struct Core {
     /// Whether the user has done more than ask questions.
     has_acted: bool,
     lost_at: Option<Duration>,
+    /// When the link last went down, even if it is up again.
+    down_at: Option<Duration>,
     had_outage: bool,
     /// When the user last asked for something. `None` from then until the time is next known.
     asked_at: Option<Duration>,
@@ -116,6 +120,12 @@ pub enum Event {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct QueryId(u64, Address);
 
+impl QueryId {
+    pub fn worker(self) -> Address {
+        self.1
+    }
+}
+
 impl Core {
     pub fn new(identity: Arc<Identity>, observer: Option<Arc<dyn Observer>>, rng: Rng) -> Self {
         Self {
@@ -129,6 +139,7 @@ impl Core {
             link_is_up: false,
             has_acted: false,
             lost_at: None,
+            down_at: None,
             had_outage: false,
             asked_at: None,
             backlog: Backlog::default(),
@@ -147,6 +158,9 @@ impl Core {
 
     /// Takes in a record that is saved, by this process or another.
     pub fn apply(&mut self, record: Record) {
+        if matches!(record, Record::Tasks(worker, _) if self.has_own_tasks(worker)) {
+            return;
+        }
         let Record::Job(job, fact) = &record else { return self.book.apply(record) };
         let (job, cancels) = (*job, *fact == Fact::Cancel);
         self.book.apply(record);
@@ -234,11 +248,6 @@ impl Core {
         self.peers.get(&worker).is_some_and(|peer| peer.absent)
     }
 
-    /// Whether that was so lately that the relay would not say it again.
-    pub fn is_absent_now(&self, worker: Address, now: Now) -> bool {
-        self.peers.get(&worker).is_some_and(|it| it.absent && now.tick < it.absent_at + ABSENT_GAP)
-    }
-
     /// What the worker last said that its jobs are waiting for, if that is anything but a slot.
     pub fn waiting(&self, worker: Address) -> Option<&str> {
         self.peers.get(&worker)?.waiting.as_deref()
@@ -282,6 +291,7 @@ impl Core {
             LinkEvent::Down(_) => {
                 self.link_is_up = false;
                 self.lost_at.get_or_insert(now.tick);
+                self.down_at = Some(now.tick);
             }
             LinkEvent::Outage => self.had_outage = true,
             LinkEvent::InLine => self.backlog.handle_in_line(now.tick),

@@ -5,7 +5,8 @@
 //! acknowledged and theirs is not, so a slow worker never gets more work from being slow.
 
 use super::{
-    Book, Entry, Hint, QueryId, mailbox::Mailbox, overtaken::Overtaken, path::PathEstimate,
+    Book, Entry, Hint, QueryId, cards::Refresh, mailbox::Mailbox, overtaken::Overtaken,
+    path::PathEstimate,
 };
 use sealrun_protocol::{
     JobId, Rng,
@@ -41,6 +42,7 @@ pub(super) struct Peer {
     pub card: Option<(Duration, u64)>,
     /// The wall clock when a card was last saved.
     pub card_saved_ms: Option<u64>,
+    pub refresh: Refresh,
     pub absent: bool,
     /// When the relay last said so.
     pub absent_at: Duration,
@@ -127,6 +129,7 @@ impl Peer {
             verifier,
             card: None,
             card_saved_ms: None,
+            refresh: Refresh::default(),
             absent: false,
             absent_at: Duration::ZERO,
             is_asked: false,

@@ -66,6 +66,10 @@ impl Story {
                     self.world.query(client, ClientMessage::Log(job, Stream::Stdout, 0));
                 }
             }
+            (12, _) => {
+                let draft = self.any_draft();
+                self.world.submit_under_card(client, draft);
+            }
             _ => {
                 let draft = self.any_draft();
                 self.world.submit(client, vec![draft]);

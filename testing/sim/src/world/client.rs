@@ -1,24 +1,28 @@
 //! A user's machine: the production core, and an outbox that loses what was not synced.
 
+mod cards;
 mod forgery;
 mod home;
 
 use super::{Stop, Taken, Who, World};
 use crate::{Promise, dice::Dice};
+use cards::Submission;
 use home::Home;
 use sealrun_client::core::{
-    Book, Core, Draft, Event, Fact, Handed, Observed, Observer, QueryId, Record,
+    Book, CardChoice, Core, Draft, Event, Fact, Handed, Observed, Observer, QueryId, Record,
 };
 use sealrun_protocol::{
     Identity, JobId, Now, PublicKeys,
     job::{State, Verdict},
     message::{ClientMessage, WorkerMessage},
+    route::LinkEvent,
     signed::Signed,
 };
 use std::{
     collections::BTreeSet,
     iter,
     sync::{Arc, mpsc},
+    time::Duration,
 };
 
 pub struct Client {
@@ -33,6 +37,9 @@ struct Process {
     core: Core,
     seen: mpsc::Receiver<Seen>,
     queries: BTreeSet<QueryId>,
+    submission: Option<Submission>,
+    /// When the link was last down, or the relay last missed the worker. The end of time while it is down.
+    cut_off_at: Option<Duration>,
 }
 
 impl Client {
@@ -100,6 +107,15 @@ impl World {
         plan.jobs
     }
 
+    /// Like [`World::submit`], but only once the core has chosen a card, as a command does.
+    pub fn submit_under_card(&mut self, client: usize, draft: Draft) {
+        let now = self.clock(Who::Client(client));
+        if let Some(process) = &mut self.clients[client].process {
+            process.submission = Some(Submission::new(draft, now));
+            self.step_client(client, |_, _| ());
+        }
+    }
+
     pub fn cancel(&mut self, client: usize, job: JobId) {
         tracing::debug!("client {client} cancels {job:?}");
         self.commit(client, vec![Record::Job(job, Fact::Cancel)], &[job]);
@@ -150,16 +166,34 @@ impl World {
         home.outbox.iter().for_each(|record| core.apply(record.clone()));
         let jobs: Vec<_> = core.book().jobs().into_iter().map(|(job, _)| job).collect();
         jobs.into_iter().for_each(|job| core.track(job));
-        *process = Some(Process { core, seen, queries: BTreeSet::new() });
+        *process = Some(Process {
+            core,
+            seen,
+            queries: BTreeSet::new(),
+            submission: None,
+            cut_off_at: None,
+        });
+    }
+
+    pub(super) fn tell_client(&mut self, client: usize, event: &LinkEvent) {
+        let tick = self.clock(Who::Client(client)).tick;
+        if let Some(Process { cut_off_at, .. }) = &mut self.clients[client].process {
+            match event {
+                LinkEvent::Down(_) => *cut_off_at = Some(Duration::MAX),
+                LinkEvent::Up => *cut_off_at = cut_off_at.map(|at| at.min(tick)),
+                LinkEvent::Absent(_) => *cut_off_at = Some(tick).max(*cut_off_at),
+                _ => {}
+            }
+        }
+        self.step_client(client, |core, now| core.handle_link(event, now));
     }
 
     pub(super) fn step_client(&mut self, client: usize, act: impl FnOnce(&mut Core, Now)) {
         let (who, now) = (Who::Client(client), self.clock(Who::Client(client)));
-        let Client { user, home, process: Some(Process { core, seen, queries }), .. } =
-            &mut self.clients[client]
-        else {
+        let Client { user, home, process: Some(process), .. } = &mut self.clients[client] else {
             return;
         };
+        let Process { core, seen, queries, submission, cut_off_at } = process;
         act(core, now);
         let worker = self.worker.address();
         if core.is_searching(worker)
@@ -192,6 +226,9 @@ impl World {
                 Event::Save(record) => home.append(&[record]),
                 Event::Answer(query, answer) => {
                     queries.remove(&query);
+                    if let (WorkerMessage::Tasks(_), Some(it)) = (&answer, &mut *submission) {
+                        it.is_answered = true;
+                    }
                     if let WorkerMessage::Deleted(job) = answer {
                         self.access.confirm(Taken::Result(job));
                     }
@@ -206,10 +243,19 @@ impl World {
             }
         }
         home.check_reports(core, &mut self.checker);
+        let choose = |it: &Submission| it.choose(core, (*cut_off_at, now), &mut self.checker);
+        let (ends_at, ready) = match submission.as_ref().map(choose) {
+            Some(CardChoice::Wait(ends_at)) => (Some(ends_at), None),
+            choice => (None, submission.take().filter(|_| choice != Some(CardChoice::Neither))),
+        };
         let (commands, timeout) =
             (iter::from_fn(|| core.poll_command(now)).collect(), core.poll_timeout());
         self.send_all(who, commands);
-        self.wake_at(who, timeout);
+        self.wake_at(who, timeout.into_iter().chain(ends_at).min());
+        if let Some(ready) = ready {
+            self.report.count("job: under a chosen card");
+            self.submit(client, vec![ready.draft]);
+        }
     }
 
     fn commit(&mut self, client: usize, records: Vec<Record>, jobs: &[JobId]) {

@@ -401,9 +401,7 @@ impl World {
                 }
                 worker.handle_link(event, now)
             }),
-            Who::Client(client) => {
-                self.step_client(client, |core, now| core.handle_link(&event, now))
-            }
+            Who::Client(client) => self.tell_client(client, &event),
             Who::Laptop(laptop) => self.step_laptop(laptop, |it, now| it.handle_link(&event, now)),
             Who::Finder => self.step_finder(|finder, now| finder.handle_link(&event, now)),
         }

@@ -1,0 +1,123 @@
+//! Decides which card and tasks a request is signed under.
+//!
+//! The tasks say which parameters are files, so nothing is signed on a guess. The saved ones serve
+//! only if the worker cannot be reached, and only for the tasks that they describe.
+
+use super::{ABSENT_GAP, Core, QueryId};
+use sealrun_protocol::{Address, Now, message::ClientMessage};
+use std::time::Duration;
+
+/// A caller's wish to sign requests for one worker.
+#[derive(Clone, Debug)]
+pub struct CardNeed {
+    pub worker: Address,
+    pub tasks: Vec<String>,
+    /// The [`Now::tick`] at which the caller began.
+    pub since: Duration,
+    /// For how long an earlier caller's answer, or the lack of one, serves this caller too.
+    pub max_age: Duration,
+    /// A worker that gives no answer for this long counts as out of reach.
+    pub patience: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CardChoice {
+    /// The worker has answered.
+    Fresh,
+    /// It cannot be reached, and what is saved will do.
+    Saved,
+    /// It cannot be reached, and no request may be made.
+    Neither,
+    /// It is being asked. Choose again after its answer, any news of the link, or this tick.
+    Wait(Duration),
+}
+
+/// The question about a worker's card and tasks, which all callers share.
+#[derive(Default)]
+pub(super) struct Refresh {
+    /// With the time at which it was put.
+    open: Option<(QueryId, Duration)>,
+    /// When the last one that was answered was put.
+    answered: Option<Duration>,
+    /// When a caller last ran out of patience.
+    timed_out_at: Option<Duration>,
+}
+
+impl Refresh {
+    pub fn handle_answer(&mut self, query: QueryId) {
+        if let Some((_, asked_at)) = self.open.take_if(|(open, _)| *open == query) {
+            self.answered = Some(asked_at);
+        }
+    }
+}
+
+impl Core {
+    /// Asks the worker if need be, so drain [`Core::poll_command`] afterwards. A caller that gives
+    /// up withdraws the question, so any other that waits must then choose again.
+    pub fn choose_card(&mut self, need: &CardNeed, now: Now) -> CardChoice {
+        let (worker, ends_at) = (need.worker, need.since.saturating_add(need.patience));
+        let is_described = self.describes(need);
+        if self.has_fresh_card(need, is_described, now) {
+            return CardChoice::Fresh;
+        }
+        let is_over = now.tick >= ends_at;
+        let choice = match is_described {
+            true if is_over || self.is_out_of_reach(need, now) => CardChoice::Saved,
+            false if is_over => CardChoice::Neither,
+            _ => CardChoice::Wait(ends_at),
+        };
+        let Some(peer) = self.activate(worker) else { return CardChoice::Neither };
+        let refresh = &mut peer.refresh;
+        if is_over {
+            refresh.timed_out_at = Some(now.tick);
+        }
+        let waits = choice == CardChoice::Wait(ends_at);
+        // A caller that has gone away may have left a question that is now seldom repeated.
+        let old = refresh.open.take_if(|(_, at)| !waits || now.tick - *at >= need.patience);
+        let must_ask = waits && refresh.open.is_none();
+        old.into_iter().for_each(|(query, _)| self.abandon(query));
+        if must_ask {
+            let open = Some((self.query(worker, ClientMessage::Tasks), now.tick));
+            self.peers.entry(worker).and_modify(|peer| peer.refresh.open = open);
+        }
+        choice
+    }
+
+    /// The task's parameters of this type, such as `file`.
+    pub fn params_of_kind(&self, worker: Address, task: &str, kind: &str) -> Vec<String> {
+        let task = self.book.worker(worker).and_then(|pinned| pinned.task(task));
+        let params = task.into_iter().flat_map(|info| &info.params);
+        params.filter(|param| param.kind == kind).map(|param| param.name.clone()).collect()
+    }
+
+    /// What another process has saved may be older than what the worker told this one.
+    pub(super) fn has_own_tasks(&self, worker: Address) -> bool {
+        self.peers.get(&worker).is_some_and(|peer| peer.refresh.answered.is_some())
+    }
+
+    fn describes(&self, need: &CardNeed) -> bool {
+        self.book.worker(need.worker).is_some_and(|pinned| {
+            pinned.card.is_some() && need.tasks.iter().all(|task| pinned.task(task).is_some())
+        })
+    }
+
+    /// A card alone will not do, since one comes with any reply and says nothing of the tasks.
+    fn has_fresh_card(&self, need: &CardNeed, is_described: bool, now: Now) -> bool {
+        let Some(asked_at) = self.peers.get(&need.worker).and_then(|it| it.refresh.answered) else {
+            return false;
+        };
+        let age = self.card_age(need.worker, now).unwrap_or(Duration::MAX).max(now.tick - asked_at);
+        asked_at >= need.since || (is_described && age < need.max_age)
+    }
+
+    /// A worker that is only slow is not.
+    fn is_out_of_reach(&self, need: &CardNeed, now: Now) -> bool {
+        let is_cut_off = self.lost_at.is_some() || self.down_at >= Some(need.since);
+        is_cut_off
+            || self.peers.get(&need.worker).is_some_and(|peer| {
+                let is_silent = |at| peer.heard_at < Some(at) && now.tick - at < need.max_age;
+                (peer.absent && need.since < peer.absent_at + ABSENT_GAP)
+                    || peer.refresh.timed_out_at.is_some_and(is_silent)
+            })
+    }
+}
