@@ -84,6 +84,8 @@ class Load:
         for event in events([self.folder]):
             if event["event"] == "capture":
                 due.append(partial(self.probes.replay, Capture.of(event), final=True))
+            elif event["event"] == "saw" and "verb" not in event:
+                self.probes.recall(event["tag"], event)
             elif event["event"] == "claims":
                 due.append(partial(self._settle_claims, [Claim(**claim) for claim in event["claims"]]))
             elif event["event"] == "intent" and event["user"] in desks:

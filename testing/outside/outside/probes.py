@@ -1,5 +1,6 @@
 """Sends the site's own workers requests that must never run, each batch with a valid one as its control."""
 
+import itertools
 import random
 import time
 from collections.abc import Callable
@@ -13,12 +14,13 @@ from . import link, wire
 from .caller import SUBMIT, Caller
 from .daemon import until
 from .forgery import FORGERIES, VALID, Card, Form
-from .record import OPEN, Intent, Json, Kind, Record
+from .record import ENDED, OPEN, Intent, Json, Kind, Record
 from .session import Identity, from_text
 from .site import Site
 from .stories import new_tag
 
 T = TypeVar("T")
+SILENT_ATTEMPTS = 3  # The proxies lose messages, and a lost one looks like silence.
 Forms = list[tuple[Kind, str | None, Form]]
 
 
@@ -56,6 +58,7 @@ class Probes:
     captures: list[Capture] = field(default_factory=list)
     granted: dict[str, Card] = field(default_factory=dict)
     replayed: set[tuple[str, str]] = field(default_factory=set)  # Users and workers.
+    ran: set[str] = field(default_factory=set)  # Tags whose outcome was seen, and may have started.
     _revoked: set[str] = field(default_factory=set)
 
     def forge(self, user: str, worker: str) -> bool:
@@ -73,7 +76,11 @@ class Probes:
             self.replay(random.choice(self.captures))
 
     def replay(self, capture: Capture, final: bool = False) -> None:
-        """Sends the frames again, and their requests in new sessions of the user and of a stranger."""
+        """Sends the frames again, and their requests in new sessions of the user and of a stranger.
+
+        The last one must be answered, unless its outcome was seen before and its user has no grant now.
+        """
+        silences = itertools.count(1)
 
         def step(caller: Caller) -> None:
             self._send_frames(caller, capture)
@@ -85,7 +92,8 @@ class Probes:
             try:
                 caller.listen(lambda: any(seen["state"] not in OPEN for seen in caller.sightings(job)))
             except TimeoutError:
-                if caller.card().grant:  # Otherwise silence is the answer.
+                is_withheld = capture.probes[-1].tag in self.ran and not caller.card().grant
+                if not is_withheld or next(silences) < SILENT_ATTEMPTS:
                     raise
             finally:
                 self._note(caller, capture, final)
@@ -171,6 +179,11 @@ class Probes:
         for probe in capture.probes:
             for seen in caller.sightings(bytes.fromhex(probe.job)):
                 self.record.saw(probe.tag, seen, final=final)
+                self.recall(probe.tag, seen)
+
+    def recall(self, tag: str, seen: Json) -> None:
+        if seen["state"] in ENDED and seen["started"] is not False:
+            self.ran.add(tag)
 
     def persist(self, user: str, worker: str, step: Callable[[Caller], T]) -> T | None:
         """Repeats a step on new connections until it gets through, or the time is up."""

@@ -39,7 +39,7 @@ ENDINGS = {
 }
 NEVER_START = {Kind.CANCELLED_FIRST, Kind.CONFLICTING, Kind.INVALID}
 CANCELLED_BY_KEY = {Kind.CANCELLED, Kind.CANCELLED_FIRST, Kind.ABANDONED}
-# These need no answer, and must not even be accepted.
+# These must not even be accepted.
 UNAUTHORISED = {Kind.FORGED: "16 forged", Kind.REVOKED: "18 revoked"}
 
 
@@ -80,11 +80,18 @@ def at_most_once(h: History) -> Findings:
 
 
 def ends_once(h: History, is_revoked: bool) -> Findings:
-    """A user who is revoked by the end must have had the answer earlier, and may not get it again."""
-    last = [job for job in h.seen if (job.get("final") or is_revoked) and job["state"] not in OPEN]
-    if is_revoked and any(job.get("final") and job["started"] is not False for job in h.ended):
-        yield "18 revoked", "its outcome was given to a revoked user"
-    if not last and h.intent.kind not in UNAUTHORISED:
+    """A user who is revoked by the end must still be told that a request never started, and nothing more.
+
+    If it did start, they must have had its outcome earlier.
+    """
+    last = [job for job in h.seen if job.get("final") and job["state"] not in OPEN]
+    if is_revoked:
+        if any(job["started"] is not False or job["stdout"] for job in last if job["state"] in ENDED):
+            yield "18 revoked", "its outcome was given to a revoked user"
+        last += [job for job in h.ended if job["started"] is not False]
+    # The command line sends nothing once the card shows no grant.
+    is_unsent = h.intent.kind == Kind.REVOKED and h.intent.key is not None
+    if not last and h.intent.kind != Kind.FORGED and not is_unsent:
         yield "3 ends", f"no answer after the faults; last seen as {h.seen[-1:]}"
     if any(job["receipt_digest"] for job in h.seen) and any(job["state"] not in ENDED for job in last):
         yield "3 ends", f"accepted, but finally {last}"

@@ -5,6 +5,7 @@ import shutil
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
@@ -57,17 +58,12 @@ class Trials:
         self._account_for(intent)
 
     def steal(self, going: Callable[[], bool]) -> None:
-        """A copy of the home is taken, and its identity replaced. Ends with the user's new identity.
+        """A copy of the home is taken, and its identity replaced, for as long as the faults last.
 
-        The thief goes on trying for as long as the faults last.
+        So changes are made in every state of the relay. Earlier thieves go on trying.
         """
         user, intent = self.client.user, self.stories.plan(Kind.SHAPED, shapes.BULK, 1 << 20)
         self.client.finish(intent)
-        thief = self.load.client(user)
-        shutil.copytree(
-            self.client.home, thief.home, dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.sock")
-        )
-        thief.wait = 4
 
         def download(reader: str, client: Client, allowed: bool = False) -> None:
             with tempfile.TemporaryDirectory(dir=self.load.homes) as out:
@@ -79,15 +75,20 @@ class Trials:
                 ]
                 self.load.record.add("download", reader=reader, allowed=allowed, got=got)
 
-        download("a copy of the home", replace(thief, wait=self.client.wait), allowed=True)
-        until("a new identity", lambda: self.client.call(["rotate-key"])[0] == 0)
-        shutil.copy(self.client.home / "identity", self.load.site.folder / "users" / user)
-        while True:
-            download("a replaced identity", thief)
-            with self.worker.paused():
-                download("a replaced identity, from the mirrors", thief)
-            if not going():
-                break
+        thieves: list[Client] = []
+        while not thieves or going():
+            thieves.append(thief := self.load.client(user))
+            shutil.copytree(
+                self.client.home, thief.home, dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.sock")
+            )
+            thief.wait = 4
+            download("a copy of the home", replace(thief, wait=self.client.wait), allowed=True)
+            until("a new identity", lambda: self.client.call(["rotate-key"])[0] == 0)
+            shutil.copy(self.client.home / "identity", self.load.site.folder / "users" / user)
+            with ThreadPoolExecutor() as pool:
+                list(pool.map(partial(download, "a replaced identity"), thieves))
+                with self.worker.paused():
+                    list(pool.map(partial(download, "a replaced identity, from the mirrors"), thieves))
         download("its successor", self.client, allowed=True)
 
     def fill_disk(self) -> None:

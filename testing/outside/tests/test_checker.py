@@ -15,7 +15,7 @@ from outside.record import Intent, Json, Kind
 from outside.rules import SLOTS
 from outside.site import Site
 
-SITE = Site(Path(), [], {"u": USER.text}, {"w": WORKER.text})
+SITE = Site(Path(), [], {"u": USER.text, "x": USER.text}, {"w": WORKER.text})
 STDOUT = "tag 42\n"
 RESULT = archive.build(STDOUT.encode(), b"", {})
 REQUEST = wire.encode(
@@ -136,6 +136,16 @@ def cut(
     run.more.append({"event": "power cut", "of": "w", "at": at})
 
 
+def revoke(run: Run, told: Json) -> None:
+    """The job was cancelled in the queue, and its user is revoked. `told` alters the last answer."""
+    unstarted = {"state": "cancelled", "started": False, "exit_code": None, "stdout": ""}
+    run.intent.update(kind="before-revocation")
+    run.first.update(unstarted, code=11)
+    run.retry.update(unstarted | told)
+    run.starts.clear()
+    run.more.append({"event": "intent", **asdict(Intent("late", Kind.REVOKED, "u", "w", "late"))})
+
+
 def waste(run: Run, jobs: int) -> None:
     """Adds jobs of one guarded sheet that were interrupted before they started."""
     for tag in map(str, range(jobs)):
@@ -192,7 +202,15 @@ LIES: dict[str, tuple[int, Callable[[Run], object]]] = {
     "an outcome for a revoked user": (
         18,
         lambda run: run.more.append(
-            {"event": "intent", **asdict(Intent("late", Kind.REVOKED, "u", "w", None))}
+            {"event": "intent", **asdict(Intent("late", Kind.REVOKED, "u", "w", "late"))}
+        ),
+    ),
+    "a revoked user is not told that a job never started": (3, lambda run: revoke(run, {"final": False})),
+    "a revoked user is told more than that": (18, lambda run: revoke(run, {"stdout": STDOUT})),
+    "a revoked user's request is never refused": (
+        3,
+        lambda run: run.more.append(
+            {"event": "capture", "intents": [asdict(Intent("late", Kind.REVOKED, "x", "w", None))]}
         ),
     ),
     "a forgery ran": (16, lambda run: unauthorised(run, "forged", ran=True)),
@@ -272,6 +290,12 @@ def test_a_lie_is_caught(name: str) -> None:
     run = honest()
     tell(run)
     assert promise in run.broken_promises()
+
+
+def test_a_revoked_user_may_be_told_that_a_job_never_started() -> None:
+    run = honest()
+    revoke(run, {})
+    assert not {3, 18} & run.broken_promises()
 
 
 def test_a_result_may_go_with_its_only_disk() -> None:

@@ -240,20 +240,37 @@ def new_epoch(rig: Rig) -> None:
 
 
 def retired_node(rig: Rig) -> None:
+    """Both holders of a result are retired in turn, so a node that is new must come to hold it."""
     worker = rig.set_up()
-    past, old = Past(rig, "before"), holders(rig.relays)[0]
-    url, others = f"ws://{rig.nodes[rig.relays.index(old)]}", [r for r in rig.relays if r is not old]
-    former = (old.folder / "mirror" / "address").read_text().strip()
-    (port,) = free_ports(1)
-    new = rig.serve(rig.folder / "r3", "relay", f"--listen=127.0.0.1:{port}", f"--peer={url}")
-    until("the new node to join", lambda: str(port) in sealrun("relay", "status", f"--dir={old.folder}"))
+    past, first = Past(rig, "before"), holders(rig.relays)
+    (size,) = {blob.stat().st_size for holder in first for blob in blobs(holder.folder)}
+    for n, old in enumerate(first):
+        _retire(rig, old, rig.folder / f"r{3 + n}")
+        copies = [[blob.stat().st_size for blob in blobs(relay.folder)] for relay in rig.relays]
+        what = "two members hold a result whole once a node may be retired, and no third"
+        rig.expect(41, what, sorted(copies) == [[], [size], [size]], copies)
+    worker.stop()
+    for relay in rig.relays:
+        relay.kill()
+        said, data = rig.person(adds=[]).fetch(f"{rig.site.workers['w0']}/before-large")
+        rig.expect(41, "it then outlasts any one member, with the worker off", data == past.data, said)
+        relay.start()
+    rig.recover()
+    past.expect(41, "after nodes are retired, and the worker loses its disk")
+
+
+def _retire(rig: Rig, old: Daemon, place: Path) -> None:
+    """As hosting.md says: the old disk goes as soon as the worker's status allows it."""
+    index, (port,) = rig.relays.index(old), free_ports(1)
+    url, node = f"ws://{rig.nodes[index]}", f"127.0.0.1:{port}"
+    new = rig.serve(place, "relay", f"--listen={node}", *(f"--peer=ws://{peer}" for peer in rig.nodes))
+    until("the new node to join", lambda: node in sealrun("relay", "status", f"--dir={old.folder}"))
     sealrun("relay", "drain", f"--dir={old.folder}")
-    until("the move", lambda: former not in _members(worker) and worker.is_mirrored(level=True))
-    until("the results to move", lambda: len(holders([*others, new])) >= 2)
+    rig.relays[index], rig.nodes[index] = new, node
+    rig.site.link.append(f"--relay=ws://{node}")
+    rig.await_level()
     old.wipe()
     sealrun("relay", "forget", f"--dir={new.folder}", url)
-    rig.recover()
-    past.expect(41, "after a node is retired, and the worker loses its disk")
 
 
 def dead_mirrors(rig: Rig) -> None:
