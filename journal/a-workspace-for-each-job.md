@@ -13,7 +13,7 @@ A C loop of 5,000 rounds, run twice on ext4 at a load average of 20:
 
 So a job gets new folders, unless the last job in the slot was of the same task, exited within 250 ms and touched nothing. Then
 the workspace is renamed, and the old path is gone all the same. Whether it was touched is read from the times of four open
-folders. A service that holds such a folder open could still write into the next job of that task. Tasks with `require_key`,
+folders. Tasks with `require_key`,
 `outputs` or inputs never hand theirs on. Asking for the same user too was dropped, because a flood mixes thousands of users.
 
 The flood example, before and after in turn, at load averages from 30 to 185:
@@ -27,6 +27,22 @@ An earlier series, at a load of 28, gave 696 and 739. The cost on a file system 
 
 **Wrong guess.** The workspace was first named with the whole job ID. Under the systemd unit that makes `TMPDIR` longer than
 the 107 bytes that a socket's path may have. It now takes 16 digits.
+
+## A service that holds the folder
+
+A rename does not shake off a service that has the folder open, or works in it, or has mounted it. It could still write into the next job's result.
+One worker, five runs of 5,000 jobs each, in turn, on ext4 without a journal:
+
+| Design | CPU, µs a job | Verdict |
+|---|---|---|
+| Rename, as above | 720 (654 to 732) | Unsafe. |
+| Always new folders | 1,436 (1,420 to 1,530) | Safe, and twice as dear. |
+| **Rename only if nothing outside the sandbox has used the path** | 718 (674 to 774) | Chosen. |
+
+A task knows its slot as `work/N.d`, which is a mount in its own namespace and a symbolic link outside it. Any path that leads through a link sets
+its access time, so one `lstat` after the rename shows whether a service can have the folder. inotify would miss `chdir`, `O_PATH` and mounts.
+Where that cannot show, which is under `noatime` or with no mount namespace, every job gets new folders. A task that sends a service a descriptor of
+its folder, and no path, would still get past this. So the older conditions stay too.
 
 ## Waiting for what a task leaves
 

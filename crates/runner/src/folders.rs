@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! work/N/SHORT/      a running job's workspace: out/, in/, home/ and tmp/. Tasks see only work/N
+//! work/N.d           a link to work/N, by which sandboxed tasks and their services know it
 //! work/N.job         the slot's shim holds a lock on this file
 //! work/N.tripwire    shows that shim that a backup was taken or restored
 //! inputs/JOB/        inputs that wait for a slot
@@ -116,6 +117,10 @@ impl Folders {
 
     pub fn lock(&self, slot: u16) -> PathBuf {
         self.slot(slot).with_extension("job")
+    }
+
+    pub fn door(&self, slot: u16) -> PathBuf {
+        self.slot(slot).with_extension("d")
     }
 
     pub fn tripwire(&self, slot: u16) -> PathBuf {

@@ -14,7 +14,7 @@ use std::cell::OnceCell;
 use std::fs;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -22,7 +22,8 @@ use std::time::{Duration, Instant};
 use crate::claims::Claims;
 use crate::folders::{self, Folders, INPUTS, OUT};
 use crate::os::{
-    self, Channel, Children, Command, Number, Process, Sandbox, SharedWords, SlotLock, Tripwire,
+    self, Channel, Children, Command, Door, Number, Process, Sandbox, SharedWords, SlotLock,
+    Tripwire,
 };
 use crate::slot::Slot;
 use crate::wire::{self, MAX_MESSAGE_BYTES, Offer, Report, Setup, Stop};
@@ -71,6 +72,8 @@ struct Shim<'a> {
     talkative: bool,
     /// An empty workspace that the last job left for the next.
     spare: Option<Workspace>,
+    /// Without one, no workspace is handed on.
+    door: Option<Door>,
     /// The last job's workspace, if it has been collected and is still to be deleted.
     collected: Option<PathBuf>,
     sandbox: Option<Sandbox>,
@@ -108,8 +111,10 @@ impl<'a> Shim<'a> {
         let slot = folders.slot(setup.slot);
         folders::make_dir(&slot)?;
         os::unlock(&slot);
-        let enter =
-            |private| Sandbox::prepare(private, &folders.full_name(&slot), setup.siblings.clone());
+        let door = Door::new(folders.door(setup.slot), &slot);
+        let [real, seen] =
+            [&*slot, door.as_ref().map_or(&*slot, Door::path)].map(|it| folders.full_name(it));
+        let enter = |private| Sandbox::prepare(private, &real, &seen, setup.siblings.clone());
         let sandbox = setup.private.as_deref().map(enter).transpose()?;
         Ok(Self {
             setup,
@@ -124,6 +129,7 @@ impl<'a> Shim<'a> {
             environment: Environment::new(),
             talkative: false,
             spare: None,
+            door: door.filter(|_| sandbox.as_ref().is_some_and(Sandbox::is_covered)),
             collected: None,
             sandbox,
         })
@@ -236,7 +242,7 @@ impl<'a> Shim<'a> {
         let tripwire = Tripwire::arm(self.tripwire.take(), &self.folders, self.setup.slot)?;
         let began = Instant::now();
         let number = Number::take(launch.pool)?;
-        let (process, logs) = self.spawn_in(&workspace.path, launch, number.value)?;
+        let (process, logs) = self.spawn_in(launch, number.value)?;
         Ok(Running { process, logs, workspace, began, number, tripwire })
     }
 
@@ -252,13 +258,11 @@ impl<'a> Shim<'a> {
         Ok(())
     }
 
-    fn spawn_in(
-        &mut self,
-        workspace: &Path,
-        launch: &Launch,
-        number: u16,
-    ) -> io::Result<(Process, Logs)> {
-        let workspace = self.folders.full_name(workspace);
+    fn spawn_in(&mut self, launch: &Launch, number: u16) -> io::Result<(Process, Logs)> {
+        let workspace = self.folders.full_name(&match &self.door {
+            Some(door) => door.path().join(folders::short_name(launch.job)),
+            None => self.folders.workspace(self.setup.slot, launch.job),
+        });
         let (args, env) = self.environment.fill(launch, &workspace, number);
         let (logs, outputs) = Logs::new(launch.job)?;
         let rules = self.sandbox.as_mut().map(Sandbox::rules).transpose()?.flatten();
@@ -271,18 +275,19 @@ impl<'a> Shim<'a> {
 
     fn workspace_for(&mut self, launch: &Launch) -> io::Result<Workspace> {
         let path = self.folders.workspace(self.setup.slot, launch.job);
-        let sweep = launch.sweep.filter(|_| !launch.has_inputs);
+        let sweep = launch.sweep.filter(|_| !launch.has_inputs && self.door.is_some());
         if let Some(mut spare) = self.spare.take().filter(|spare| spare.sweep == sweep) {
             let old = spare.path.clone();
             // Looked at only once the old path is gone, so that no late write can slip in between.
             if spare.rename(&path).is_ok() {
-                if spare.is_untouched() {
+                if spare.is_untouched() && self.door.as_ref().is_some_and(Door::is_shut) {
                     return Ok(spare);
                 }
                 spare.rename(&old).inspect_err(|_| self.spare = Some(spare))?;
             }
         }
         self.clear_slot()?;
+        self.door.as_mut().map(Door::shut).transpose()?;
         Workspace::create(path, sweep)
     }
 

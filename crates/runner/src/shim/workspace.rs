@@ -1,7 +1,7 @@
 //! The folders in which a task runs. Their path names the job, so no two jobs have the same one.
 //!
-//! Making and removing them can cost half as much as a trivial job. So where a quick job of a
-//! sweep has not touched them, they are renamed for the next job of that task.
+//! Making and removing them can cost more than a trivial job. So they are renamed for the task's
+//! next job if they are untouched, and the slot's door shows that no service can be holding them.
 
 use std::fs::{self, File};
 use std::io;

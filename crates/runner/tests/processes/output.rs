@@ -18,6 +18,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_helper_that_the_task_stops_is_no_failure,
         no_two_jobs_have_one_path,
         a_late_write_reaches_no_other_job,
+        a_folder_that_a_service_holds_is_never_handed_on,
         home_and_scratch_are_private_and_no_part_of_the_result,
         a_reagents_scratch_is_kept,
         declared_outputs_must_exist,
@@ -171,6 +172,24 @@ fn a_late_write_reaches_no_other_job() {
     save().unwrap();
     fs::write(rig.lab().join("saved"), "").unwrap();
     assert_eq!(files(&rig.next()), ["own"]);
+}
+
+fn a_folder_that_a_service_holds_is_never_handed_on() {
+    use rustix::fs::{Mode, OFlags, mkdirat, open};
+    let rig = Rig::new(1);
+    let script = "echo $SEALRUN_OUT $HOME $TMPDIR $PWD; ls -A . ~ $TMPDIR | grep late";
+    let mut held = Vec::new();
+    for n in 0..20 {
+        let done = rig.run(n, script, "");
+        let said = rig::logs(&done.output).0;
+        assert!(!said.contains("late") && matches!(done.output, Output::Memory { .. }));
+        for folder in held.drain(..) {
+            assert!(mkdirat(&folder, "late", Mode::RWXU).is_err(), "job {n} had a held folder");
+        }
+        // As a working folder or a mount does, this holds it without opening it.
+        let path = said.split_whitespace().nth(n as usize % 4).unwrap();
+        held.extend(open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()));
+    }
 }
 
 fn home_and_scratch_are_private_and_no_part_of_the_result() {

@@ -22,7 +22,7 @@ const QUIET: Duration = Duration::from_millis(10);
 /// A job that is still running this long after its first output has its logs saved as they
 /// come. Counted from the spawn, a busy machine would give short jobs folders, and get busier.
 const SAVE_AFTER: Duration = Duration::from_millis(200);
-/// A longer job may have had a service open its folder, and does not feel the cost of a new one.
+/// A longer job does not feel the cost of a new workspace.
 const HAND_ON_WITHIN: Duration = Duration::from_millis(250);
 /// How often the output and any left-over processes are measured, and a full disk is tried again.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
