@@ -81,7 +81,11 @@ builds, it gave 15.5 s, and a threshold of twice the quickest answer 17.0. In fu
 
 In the run of 17.8 s at ae91080, a host took about 13% of one node's cores, against 6% in the run of 13.5 s. The first row differs from the second in both its build and its commit, so neither's share is known.
 
-## One setting is not the default
+## One setting was not the default
 
-A sandbox now covers the folder of each worker beside its own. The lab keeps about a hundred workers in one folder, which no real machine does, so it sets `hide`
-to that folder, and one cover does for all. Every figure that the lab has given since a550659 has that setting. What the default would cost there was not measured.
+A sandbox covers the folder of each worker beside its own. The lab has 200 on one machine, so from a550659 it set `hide` to their shared folder. With the default,
+800 shims made 160,000 mounts: the runner's `flood` example, 30,000 jobs, took 1,264, 1,586 and 1,369 µs a job against 1,099, 1,198 and 1,103, at a load average of 50 to 80.
+
+Now a folder that holds 16 workers or more, and nothing else, gets one cover, and the lab keeps its logs elsewhere and sets nothing. That took 1,404, 1,382 and 1,379 µs
+against `hide`'s 1,102, 1,421 and 1,425, with the same mounts. Workers that share their folder with other files still pay once for each neighbour, about 50 µs in each shim.
+Covering such a folder and mounting the other files back would stop tasks from creating any there.

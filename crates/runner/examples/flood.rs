@@ -17,7 +17,7 @@ use std::{env, fs, thread};
 use clap::Parser;
 use rustix::time::{ClockId, clock_gettime};
 use sealrun_protocol::JobId;
-use sealrun_runner::{Config, End, Output, Runner, Task};
+use sealrun_runner::{Config, End, Output, Runner, Siblings, Task};
 
 const RESULT_BYTES: usize = 4096;
 
@@ -65,11 +65,14 @@ fn conduct(options: &Options) -> io::Result<()> {
     let lab = tempfile::tempdir()?;
     let weights: f64 = (1..=options.workers).map(|rank| 1.0 / rank as f64).sum();
     let (mut workers, mut jobs) = (Vec::new(), 0);
+    for dir in (1..=options.workers).map(|rank| lab.path().join(format!("workers/{rank}"))) {
+        fs::create_dir_all(&dir).and_then(|()| fs::write(dir.join("key"), ""))?;
+    }
     for rank in 1..=options.workers {
         let share = (options.jobs as f64 / weights / rank as f64).round() as usize;
         let mut command = Command::new(env::current_exe()?);
         command.args(env::args_os().skip(1)).arg(format!("--share={share}"));
-        command.arg("--dir").arg(lab.path().join(rank.to_string()));
+        command.arg("--dir").arg(lab.path().join(format!("workers/{rank}")));
         let mut worker = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let mut lines = BufReader::new(worker.stdout.take().expect("piped")).lines();
         lines.next().expect("the worker is ready")?;
@@ -85,7 +88,7 @@ fn conduct(options: &Options) -> io::Result<()> {
     let count = |rank| fs::read_to_string(lab.path().join(format!("{rank}.counter")));
     let ran: usize = (1..=options.workers).flat_map(count).map(|text| text.lines().count()).sum();
     assert_eq!(ran, jobs);
-    let saved = |rank| fs::read_dir(lab.path().join(format!("{rank}/jobs")));
+    let saved = |rank| fs::read_dir(lab.path().join(format!("workers/{rank}/jobs")));
     let folders = (1..=options.workers).flat_map(saved).flatten().count();
     let (rate, cpu_us) = (jobs as f64 / seconds, children_cpu_s()? * 1e6 / jobs as f64);
     println!(
@@ -95,12 +98,14 @@ fn conduct(options: &Options) -> io::Result<()> {
 }
 
 fn worker(options: &Options, dir: &Path, share: usize) -> io::Result<()> {
-    let (program, counter) = (&options.task, dir.with_extension("counter"));
+    let (program, counter) = (&options.task, counter_of(dir));
     let task = format!("command = [{program:?}, {counter:?}, '{{id}}']\nparams.id.type = 'int'");
     let task: Task = toml::from_str(&task).map_err(io::Error::other)?;
     let (sender, results) = mpsc::channel();
     let (slots, sandbox) = (options.slots, !options.no_sandbox);
-    let config = Config { dir: dir.into(), slots, private: Vec::new(), siblings: None, sandbox };
+    let parent = dir.parent().expect("it is in the lab");
+    let siblings = Some(Siblings { parent: parent.into(), files: vec!["key".into()] });
+    let config = Config { dir: dir.into(), slots, private: Vec::new(), siblings, sandbox };
     let runner = Runner::start(config, move |finished| drop(sender.send(finished)))?;
     wait_for_the_start()?;
     let launch = |number: usize| {
@@ -131,7 +136,7 @@ fn worker(options: &Options, dir: &Path, share: usize) -> io::Result<()> {
 }
 
 fn bare_worker(options: &Options, dir: &Path, share: usize) -> io::Result<()> {
-    let (counter, next) = (dir.with_extension("counter"), AtomicUsize::new(0));
+    let (counter, next) = (counter_of(dir), AtomicUsize::new(0));
     wait_for_the_start()?;
     let slot = || {
         while let number = next.fetch_add(1, Ordering::Relaxed)
@@ -145,6 +150,11 @@ fn bare_worker(options: &Options, dir: &Path, share: usize) -> io::Result<()> {
     };
     thread::scope(|scope| (0..options.slots).for_each(|_| drop(scope.spawn(slot))));
     Ok(())
+}
+
+fn counter_of(dir: &Path) -> PathBuf {
+    let lab = dir.ancestors().nth(2).expect("it is in the lab");
+    lab.join(dir.file_name().unwrap_or_default()).with_extension("counter")
 }
 
 fn wait_for_the_start() -> io::Result<()> {

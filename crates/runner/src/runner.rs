@@ -59,7 +59,8 @@ impl Runner {
         let host = RealHost::open(folders.clone(), id)?;
 
         let mut private = vec![folders.name.clone()];
-        for path in &config.private {
+        let crowd = config.siblings.as_ref().filter(|it| config.sandbox && it.fill_parent());
+        for path in config.private.iter().chain(crowd.map(|it| &it.parent)) {
             private.push(path.canonicalize().map_err(|error| {
                 io::Error::new(error.kind(), format!("private path {}: {error}", path.display()))
             })?);

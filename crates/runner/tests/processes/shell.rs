@@ -20,6 +20,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_program_that_is_being_replaced_is_waited_for,
         a_task_cannot_inspect_its_shim_or_another_job,
         a_task_cannot_read_the_worker_beside_its_own,
+        a_folder_of_many_workers_is_hidden_whole_unless_it_holds_more,
         a_cancelled_job_has_started_only_if_its_program_was_opened,
     ];
     let outside =
@@ -157,6 +158,22 @@ fn a_task_cannot_read_the_worker_beside_its_own() {
         rig::logs(&rig.run(9, &format!("umount $TOP/late; {look}"), "").output).0,
         "data/reads"
     );
+}
+
+fn a_folder_of_many_workers_is_hidden_whole_unless_it_holds_more() {
+    for (data, seen) in [(None, ""), (Some("reads"), "reads")] {
+        let lab = rig::new_lab();
+        let keys = (0..20).map(|n| format!("{n}/key")).chain(["lab/key".into()]);
+        for file in keys.chain(data.map(String::from)) {
+            fs::create_dir_all(lab.path().join(&file).parent().unwrap()).unwrap();
+            fs::write(lab.path().join(&file), &file).unwrap();
+        }
+        let rig = Rig::within(lab, 1, true);
+        let done = rig.run(1, "cat $TOP/*/key $TOP/reads; grep -c $TOP /proc/mounts >&2", "");
+        let (stdout, stderr) = rig::logs(&done.output);
+        let mounts: u32 = stderr.lines().last().unwrap().parse().unwrap();
+        assert!(stdout == seen && (data.is_some() || mounts <= 2), "{stdout} {stderr}");
+    }
 }
 
 fn a_cancelled_job_has_started_only_if_its_program_was_opened() {

@@ -15,8 +15,10 @@ struct Recipe {
 }
 
 pub struct Daemon {
-    /// Its disk. Its log is beside it, so that it survives a wipe.
+    /// Its disk.
     pub dir: PathBuf,
+    /// Outside that, so that it survives a wipe.
+    pub log: PathBuf,
     /// Applies from the next start.
     pub env: Vec<(String, String)>,
     /// How often it has been ended, or has ended by itself.
@@ -30,7 +32,8 @@ impl Daemon {
     /// It will run `sealrun ARGUMENTS --dir DIR`.
     pub fn new(programs: &Programs, dir: PathBuf, arguments: Vec<OsString>) -> Self {
         let recipe = Recipe { programs: programs.clone(), arguments };
-        Self { dir, env: Vec::new(), deaths: 0, recipe, process: None, peak_rss_bytes: 0 }
+        let log = dir.with_extension("log");
+        Self { dir, log, env: Vec::new(), deaths: 0, recipe, process: None, peak_rss_bytes: 0 }
     }
 
     /// Does nothing if it is running.
@@ -41,7 +44,7 @@ impl Daemon {
             command.args(arguments).arg("--dir").arg(&self.dir);
             command.env(sealrun_runner::PARENT_VARIABLE, std::process::id().to_string());
             command.stdout(std::process::Stdio::null());
-            self.process = Some(Process::spawn(&mut command, &self.log())?);
+            self.process = Some(Process::spawn(&mut command, &self.log)?);
         }
         Ok(())
     }
@@ -115,7 +118,8 @@ impl Daemon {
     pub async fn clone_to(&self, dir: PathBuf) -> Result<Self> {
         self.back_up(&dir).await?;
         let (env, recipe) = (self.env.clone(), self.recipe.clone());
-        Ok(Self { dir, env, deaths: 0, recipe, process: None, peak_rss_bytes: 0 })
+        let log = dir.with_extension("log");
+        Ok(Self { dir, log, env, deaths: 0, recipe, process: None, peak_rss_bytes: 0 })
     }
 
     /// Forgets the process if it has ended by itself, and says whether it had.
@@ -146,12 +150,8 @@ impl Daemon {
         size(&self.dir)
     }
 
-    pub fn log(&self) -> PathBuf {
-        self.dir.with_extension("log")
-    }
-
     fn last_words(&self) -> String {
-        let log = fs::read_to_string(self.log()).unwrap_or_default();
+        let log = fs::read_to_string(&self.log).unwrap_or_default();
         log.lines().next_back().unwrap_or_default().to_owned()
     }
 

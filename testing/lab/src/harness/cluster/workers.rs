@@ -32,8 +32,9 @@ impl Cluster {
     }
 
     pub(super) fn make_worker(&self, index: usize, owner: &Home) -> Result<Worker> {
-        let dir = self.dir.join(format!("servers/worker{index}"));
+        let dir = self.dir.join(format!("workers/{index}"));
         let mut daemon = Daemon::new(&self.programs, dir, vec!["worker".into(), "run".into()]);
+        daemon.log = self.dir.join(format!("servers/worker{index}.log"));
         daemon.env = self.shape.worker_env.clone();
         let options = InitOptions {
             relays: self.urls.clone(),
@@ -45,9 +46,7 @@ impl Cluster {
         let address = sealrun_worker::init(&daemon.dir, options)?;
         let path = daemon.dir.join("worker.toml");
         let settings = fs::read_to_string(&path)?;
-        // Real workers have a machine each, and so need no cover over each of a hundred others.
-        let (slots, hide) = (self.shape.slots, json!([self.dir.join("servers")]));
-        fs::write(path, format!("slots = {slots}\nhide = {hide}\n{settings}{}", self.tasks()))?;
+        fs::write(path, format!("slots = {}\n{settings}{}", self.shape.slots, self.tasks()))?;
         Ok(Worker { daemon, address })
     }
 
