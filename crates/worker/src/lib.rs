@@ -5,6 +5,7 @@
 
 pub mod blobs;
 mod config;
+mod failover;
 mod fleet;
 pub mod kept;
 pub mod machine;
@@ -13,6 +14,7 @@ mod shell;
 mod state;
 
 pub use config::{Config, ConfigError};
+pub use failover::Failover;
 pub use machine::Command;
 pub use setup::{InitOptions, address, check, identity, init, lock, release, unseal_recovery};
 pub use shell::{

@@ -2,7 +2,6 @@
 
 mod control;
 mod effects;
-mod failover;
 mod headroom;
 mod launcher;
 mod metrics;
@@ -18,7 +17,7 @@ pub use restore::recover;
 pub use stopping::{RunningTasks, stop};
 
 use crate::{
-    Command, Config,
+    Command, Config, Failover,
     blobs::{BlobEvent, BlobStore, BlobStoreConfig},
     machine::{Answer, Error, Tried, Worker},
     setup,
@@ -73,7 +72,7 @@ struct Shell {
     link: Link,
     /// The journal has a connection of its own, so that no flood of calls delays a commit.
     mirror_link: Link,
-    failover: failover::Failover,
+    failover: Failover,
     launcher: Arc<dyn Launcher>,
     outputs: outputs::Outputs,
     store: BlobStore,

@@ -10,6 +10,7 @@ mod grants;
 mod hoard;
 mod losses;
 mod quota;
+mod relay;
 #[cfg(test)]
 mod scripted;
 mod silence;
@@ -62,6 +63,8 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
         return quota::tell(dice);
     } else if seed % 20 == 7 {
         return hoard::tell(dice);
+    } else if seed % 20 == 13 {
+        return relay::tell(dice);
     }
     let (nodes, hostile) = (dice.pick(&[1, 1, 2, 3, 3, 3, 3, 4]), dice.percent(25));
     let settings = format!("slots = {}\n{TASKS}", dice.pick(&[1, 2, 4]));

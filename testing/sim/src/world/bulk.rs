@@ -1,21 +1,13 @@
 //! The bulk lane: a party's second connection, which opens at its first use, and what a piece is.
 
-use super::{Input, Who, World, downloads::Downloads, mirror_blobs, net::WireId};
+use super::{Role, Who, World, mirror_blobs};
 use bytes::Bytes;
-use sealrun_link::frame::Frame;
 use sealrun_protocol::{
     blob::PIECES_PER_CHUNK,
     job::Blob,
-    route::{Lane, LinkCommand, LinkEvent},
+    route::{LinkCommand, LinkEvent},
 };
 use sealrun_transfer::seal::PieceKey;
-
-#[derive(Default)]
-pub struct BulkLink {
-    pub(super) wire: Option<WireId>,
-    pub(super) is_open: bool,
-    pub(super) downloads: Option<Downloads>,
-}
 
 pub enum BulkInput {
     /// Comes from no connection: a replay, or what a router hands its own mirror.
@@ -38,21 +30,16 @@ pub fn is_genuine(blob: &Blob, index: u32, sealed: &[u8]) -> bool {
 impl World {
     /// The party keeps the lane up until its process ends, and is told of each new connection.
     pub fn open_bulk(&mut self, who: Who) {
-        if !std::mem::replace(&mut self[who].bulk.is_open, true) {
-            self.schedule(who, Default::default(), Input::CheckLink(Lane::Bulk));
-        }
+        self.open_link(who, Role::Bulk, None);
     }
 
-    /// It is lost if the lane is not up.
     pub fn send_bulk(&mut self, who: Who, command: LinkCommand) {
         self.open_bulk(who);
-        if let Some(wire) = self[who].bulk.wire {
-            self.transmit(who, wire, Frame::from(command).into());
-        }
+        self.send_on(who, Role::Bulk, command);
     }
 
     pub fn is_bulk_up(&self, who: Who) -> bool {
-        self[who].bulk.wire.is_some()
+        self[who].links.is_up(Role::Bulk)
     }
 
     pub(super) fn dispatch_bulk(&mut self, who: Who, input: BulkInput) {

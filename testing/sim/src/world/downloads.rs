@@ -35,7 +35,7 @@ impl World {
         mirrors.iter().for_each(|&mirror| download.add_source(mirror, false, now.tick));
         download.add_source(worker, true, now.tick);
         download.want(pieces(0..Shape { len: blob.len }.pieces()), Vec::new());
-        let downloads = self[who].bulk.downloads.get_or_insert_with(|| Downloads {
+        let downloads = self[who].downloads.get_or_insert_with(|| Downloads {
             shared: Shared::new(rng),
             open: Vec::new(),
             whole: BTreeSet::new(),
@@ -47,16 +47,16 @@ impl World {
     }
 
     pub fn has_downloaded(&self, client: usize, blob: BlobId) -> bool {
-        self[Who::Client(client)].bulk.downloads.as_ref().is_some_and(|it| it.whole.contains(&blob))
+        self[Who::Client(client)].downloads.as_ref().is_some_and(|it| it.whole.contains(&blob))
     }
 
     pub fn abandon_downloads(&mut self, client: usize) {
-        self[Who::Client(client)].bulk.downloads = None;
+        self[Who::Client(client)].downloads = None;
     }
 
     pub(super) fn feed_downloads(&mut self, who: Who, event: &LinkEvent) {
         let now = self.clock(who).tick;
-        let Some(Downloads { shared, open, .. }) = &mut self[who].bulk.downloads else { return };
+        let Some(Downloads { shared, open, .. }) = &mut self[who].downloads else { return };
         let Some((transfer, arrival)) = arrival(event) else { return };
         for (download, _) in
             open.iter_mut().filter(|it| transfer.is_none_or(|t| t == it.0.transfer))
@@ -68,7 +68,7 @@ impl World {
 
     pub(super) fn advance_downloads(&mut self, who: Who) {
         let (now, is_up) = (self.clock(who).tick, self.is_bulk_up(who));
-        let Some(Downloads { shared, open, whole, timer }) = &mut self[who].bulk.downloads else {
+        let Some(Downloads { shared, open, whole, timer }) = &mut self[who].downloads else {
             return;
         };
         let (mut commands, before) = (Vec::new(), whole.len());

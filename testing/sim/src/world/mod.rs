@@ -7,6 +7,7 @@ mod client;
 mod downloads;
 mod fleet;
 mod liar;
+mod links;
 mod mirror_blobs;
 mod mirror_room;
 mod net;
@@ -21,6 +22,7 @@ pub use access::{Served, Taken};
 pub use client::Client;
 pub use fleet::{Confirmed, LAPTOPS, Laptop};
 pub use liar::Liar;
+pub use links::Role;
 pub use net::Weather;
 pub use output::Sizes;
 pub use uploads::blob_of;
@@ -31,7 +33,7 @@ use sealrun_protocol::{
     Address, Epoch, Identity, JobId, Now,
     route::{Lane, LinkCommand, LinkEvent},
 };
-use sealrun_relay::{message::Message, router::Dial};
+use sealrun_relay::router::{Access, Dial};
 use sealrun_storage::{SyncTicket, fake::FakeDisk};
 use sealrun_worker::machine::{DiskOp, Tried};
 use std::{
@@ -87,6 +89,8 @@ pub struct World {
     pub blob_quota: u64,
     /// What each mirror keeps free, from its next start. The worker's reserve grows with it.
     pub margin_bytes: u64,
+    /// Who may log in at a node, from its next start.
+    pub relay_access: Access,
     /// The text of `worker.toml`, but for those mirrors.
     settings: String,
     finder: Option<sealrun_journal::Finder>,
@@ -127,8 +131,8 @@ pub struct Machine {
     cut_until: [Duration; MACHINES],
     booted_at: Duration,
     timer: Option<Duration>,
-    link: Option<net::WireId>,
-    bulk: bulk::BulkLink,
+    pub links: links::Links,
+    downloads: Option<downloads::Downloads>,
     /// The newest sync whose end is in the queue, and its time.
     syncing: (SyncTicket, Duration),
 }
@@ -144,13 +148,15 @@ enum Input {
     Stop(Stop),
     Timer,
     Synced(SyncTicket),
-    Message(net::WireId, Box<Message>),
+    Message(net::WireId, bytes::Bytes),
     Closed(net::WireId),
-    CheckLink(Lane),
+    Link(Role, links::Step),
     Bulk(Box<bulk::BulkInput>),
     /// Comes from no connection: a replay, or a liar's answer.
     Event(Box<LinkEvent>),
     Dial(Dial),
+    /// Time to repeat a greeting to another node.
+    Join(net::WireId),
     Runner(runner::Event),
     /// A step of a shim, which needs no process of its worker.
     Shim(sealrun_runner::ShimId, u64),
@@ -182,6 +188,7 @@ impl World {
             wiped_mirrors: Vec::new(),
             blob_quota: sealrun_mirror::blobs::Limits::default().quota_bytes,
             margin_bytes: node::Node::mirror_settings().min_free_bytes,
+            relay_access: Access::Open,
             finder: None,
             epoch: None,
             output_sizes: Sizes::default(),
@@ -320,12 +327,13 @@ impl World {
                 self[who].timer = None;
                 self.handle_timer(who);
             }
-            (_, Input::Message(wire, message)) => self.receive(who, wire, *message),
+            (_, Input::Message(wire, bytes)) => self.receive(who, wire, &bytes),
             (_, Input::Closed(wire)) => self.handle_closed(who, wire),
-            (_, Input::CheckLink(lane)) => self.check_link(who, lane),
+            (_, Input::Link(role, step)) => self.step_link(who, role, step),
             (_, Input::Bulk(input)) => self.dispatch_bulk(who, *input),
             (_, Input::Event(event)) => self.handle_event(who, *event),
             (Who::Node(node), Input::Dial(dial)) => self.dial_peer(node, dial),
+            (Who::Node(node), Input::Join(wire)) => self.repeat_join(node, wire),
             (Who::Node(node), Input::Synced(ticket)) => {
                 self.nodes[node].disk.finish_syncs_through(ticket);
                 self.step_mirror(node, |mirror, now| mirror.handle_synced(now));
@@ -354,9 +362,9 @@ impl World {
         let (process, booted_at) = (self.processes, self.now);
         let machine = &mut self[who];
         (machine.process, machine.booted_at) = (process, booted_at);
-        (machine.timer, machine.link, machine.bulk, machine.syncing) = Default::default();
+        (machine.timer, machine.downloads, machine.syncing) = Default::default();
         if !matches!(who, Who::Node(_)) {
-            self.schedule(who, Duration::ZERO, Input::CheckLink(Lane::Control));
+            self.open_control_links(who);
         }
         match who {
             Who::Node(node) => self.boot_node(node),
@@ -385,22 +393,18 @@ impl World {
         }
     }
 
-    fn handle_on(&mut self, who: Who, lane: Lane, event: LinkEvent) {
-        match lane {
-            Lane::Control => self.handle_event(who, event),
-            Lane::Bulk => self.handle_bulk(who, event),
+    fn handle_on(&mut self, who: Who, role: Role, event: LinkEvent) {
+        match (who, role) {
+            (_, Role::Bulk) => self.handle_bulk(who, event),
+            (Who::Copy(copy), _) => self.handle_worker_link(copy, role, event),
+            _ => self.handle_event(who, event),
         }
     }
 
     fn handle_event(&mut self, who: Who, event: LinkEvent) {
         match who {
             Who::Node(node) => self.call_mirror(node, event),
-            Who::Copy(copy) => self.step_worker(copy, |worker, now| {
-                if event == LinkEvent::Up {
-                    worker.handle_reconnected();
-                }
-                worker.handle_link(event, now)
-            }),
+            Who::Copy(copy) => self.handle_worker_link(copy, Role::Control, event),
             Who::Client(client) => self.tell_client(client, &event),
             Who::Laptop(laptop) => self.step_laptop(laptop, |it, now| it.handle_link(&event, now)),
             Who::Finder => self.step_finder(|finder, now| finder.handle_link(&event, now)),
@@ -430,7 +434,7 @@ impl World {
     }
 
     fn send_all(&mut self, who: Who, commands: Vec<LinkCommand>) {
-        commands.into_iter().for_each(|command| self.send_command(who, command));
+        commands.into_iter().for_each(|command| self.send_on(who, Role::Control, command));
     }
 
     fn schedule(&mut self, who: Who, delay: Duration, input: Input) {
@@ -445,19 +449,6 @@ impl World {
     fn mix(&mut self, value: u64) {
         let fingerprint = &mut self.report.fingerprint;
         *fingerprint = (fingerprint.rotate_left(23) ^ value).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    }
-}
-
-impl Machine {
-    fn wire(&mut self, lane: Lane) -> &mut Option<net::WireId> {
-        match lane {
-            Lane::Control => &mut self.link,
-            Lane::Bulk => &mut self.bulk.wire,
-        }
-    }
-
-    fn lane_of(&mut self, wire: net::WireId) -> Option<Lane> {
-        [Lane::Control, Lane::Bulk].into_iter().find(|&lane| *self.wire(lane) == Some(wire))
     }
 }
 

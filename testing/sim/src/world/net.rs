@@ -1,13 +1,13 @@
-//! Connections that lose, repeat, reorder and alter messages, and a party's link over them.
+//! Connections that lose, repeat, reorder and alter messages.
 
-use super::{Input, Stop, Who, World};
+use super::{Input, Stop, Who, World, node::crowd::JUNK};
 use bytes::Bytes;
 use sealrun_link::frame::Frame;
 use sealrun_protocol::{
-    Address, Envelope, SessionId,
-    route::{Delivery, Lane, LinkCommand, LinkEvent},
+    Envelope, SessionId,
+    route::{Delivery, Lane, LinkEvent},
 };
-use sealrun_relay::{message::Message, router::Party};
+use sealrun_relay::message::{Message, PeerFrame};
 use std::{collections::BTreeMap, time::Duration};
 
 /// Of each session, so many calls are kept to be replayed.
@@ -30,6 +30,7 @@ pub struct Net {
     wires: Vec<Wire>,
     /// What a hostile relay has recorded, and to whom it was going.
     captured: BTreeMap<SessionId, (Who, Lane, Vec<Delivery>)>,
+    junk_bytes: usize,
 }
 
 struct Wire {
@@ -44,14 +45,18 @@ impl World {
         self[from].cut_until[to.index()] = self.now + time;
     }
 
+    /// How much has been delivered since the last call.
+    pub fn take_junk_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.net.junk_bytes)
+    }
+
     pub fn mend_all(&mut self) {
         self.machines.iter_mut().for_each(|machine| machine.cut_until = Default::default());
     }
 
     /// Breaks a party's connections.
     pub fn hang_up(&mut self, who: Who) {
-        let wires = [self[who].link, self[who].bulk.wire];
-        wires.into_iter().flatten().for_each(|wire| self.break_wire(who, wire));
+        self[who].links.wires().into_iter().for_each(|wire| self.break_wire(who, wire));
     }
 
     fn break_wire(&mut self, who: Who, wire: WireId) {
@@ -79,6 +84,9 @@ impl World {
 
     pub(super) fn capture(&mut self, to: Who, lane: Lane, event: &LinkEvent) {
         let LinkEvent::Delivery(delivery) = event else { return };
+        if delivery.head == JUNK {
+            self.net.junk_bytes += delivery.data.len();
+        }
         for end in [delivery.head.last_chunk(), delivery.data.last_chunk()] {
             self.mix(end.copied().map_or(0, u64::from_le_bytes));
         }
@@ -100,12 +108,6 @@ impl World {
         self.is_awake(b) && !self.is_cut(a, b) && !self.is_cut(b, a)
     }
 
-    pub(super) fn send_command(&mut self, who: Who, command: LinkCommand) {
-        if let Some(wire) = self[who].link {
-            self.transmit(who, wire, Frame::from(command).into());
-        }
-    }
-
     pub(super) fn transmit(&mut self, from: Who, wire: WireId, mut message: Message) {
         let (side, to) = self.far_end(from, wire);
         let Weather { lose, repeat, hold, alter, latency } = self.weather;
@@ -117,9 +119,12 @@ impl World {
         if self.dice.percent(alter) {
             self.alter(&mut message);
         }
+        let mut bytes = Vec::with_capacity(message.size_hint());
+        message.encode_into(&mut bytes);
+        let bytes = Bytes::from(bytes);
         if self.dice.percent(repeat) {
             let delay = self.dice.millis(1, 4000);
-            self.schedule(to, delay, Input::Message(wire, Box::new(message.clone())));
+            self.schedule(to, delay, Input::Message(wire, bytes.clone()));
         }
         let mut delay =
             self.dice.micros(50, 1000) + if is_peer_link { latency / 8 } else { latency };
@@ -130,23 +135,17 @@ impl World {
             *arrival = (*arrival).max(self.now + delay);
             delay = *arrival - self.now;
         }
-        self.schedule(to, delay, Input::Message(wire, Box::new(message)));
+        self.schedule(to, delay, Input::Message(wire, bytes));
     }
 
-    pub(super) fn receive(&mut self, who: Who, wire: WireId, message: Message) {
-        match (who, message) {
+    pub(super) fn receive(&mut self, who: Who, wire: WireId, bytes: &Bytes) {
+        let message = Message::decode(bytes).expect("it was altered before it was encoded");
+        match (who, self[who].links.role_of(wire), message) {
             _ if self[who].process == 0 => {}
-            (Who::Node(node), message) if self.nodes[node].has(wire) => {
+            (Who::Node(node), _, message) if self.nodes[node].has(wire) => {
                 self.route(node, wire, message)
             }
-            (_, Message::Party(frame)) if self[who].lane_of(wire).is_some() => {
-                if let Some((event, lane)) = frame.into_event().zip(self[who].lane_of(wire))
-                    && !self.fleet.withholds(who, &event)
-                {
-                    self.capture(who, lane, &event);
-                    self.handle_on(who, lane, event);
-                }
-            }
+            (_, Some(role), Message::Party(frame)) => self.receive_frame(who, role, wire, frame),
             _ => self.close(who, wire),
         }
     }
@@ -162,8 +161,8 @@ impl World {
 
     /// A machine without power says nothing. Its peers find out when they next send.
     pub(super) fn close_wires(&mut self, who: Who, how: Stop) {
-        let mut wires = Vec::from_iter(self[who].link.take());
-        wires.extend(self[who].bulk.wire.take());
+        let mut wires = self[who].links.wires();
+        self[who].links.clear();
         if let Who::Node(node) = who {
             wires.extend(self.nodes[node].wires());
         }
@@ -175,69 +174,21 @@ impl World {
     pub(super) fn handle_closed(&mut self, who: Who, wire: WireId) {
         if let Who::Node(node) = who {
             self.lose_connection(node, wire);
-        } else if let Some(lane) = self[who].lane_of(wire) {
-            *self[who].wire(lane) = None;
-            self.handle_on(who, lane, LinkEvent::Down("the connection was lost".into()));
+        } else if let Some(role) = self[who].links.role_of(wire) {
+            self.lose_socket(who, role, wire);
         }
     }
 
-    /// Stands in for the link's dialling and keep-alives, on a cruder and more varied schedule.
-    pub(super) fn check_link(&mut self, who: Who, lane: Lane) {
-        match *self[who].wire(lane) {
-            None => self.dial(who, lane),
-            Some(wire) => {
-                let (_, far) = self.far_end(who, wire);
-                let is_draining = matches!(far, Who::Node(node) if self.nodes[node].draining);
-                if self.dice.percent(if self.can_talk(who, far) {
-                    5 * usize::from(is_draining)
-                } else {
-                    50
-                }) {
-                    self.break_wire(who, wire);
-                } else if self.dice.percent(40) {
-                    self.transmit(who, wire, Frame::Ping { id: 1 }.into());
-                }
-            }
-        }
-        let pause = if self[who].wire(lane).is_some() {
-            self.dice.millis(200, 800)
-        } else {
-            self.dice.millis(20, 300)
-        };
-        // News of the link may have ended the process, and a dead one must not dial.
-        if self[who].process != 0 {
-            self.schedule(who, pause, Input::CheckLink(lane));
-        }
-    }
-
-    fn dial(&mut self, who: Who, lane: Lane) {
-        let node = self.dice.below(self.nodes.len());
-        if !self.can_talk(who, Who::Node(node)) {
-            if self.dice.percent(20) {
-                self.handle_on(who, lane, LinkEvent::Outage);
-            }
-            return;
-        }
-        let (address, serve): (Address, _) = match who {
-            Who::Copy(_) => (self.worker.address(), Some(lane)),
-            Who::Client(client) => (self.clients[client].user.address(), None),
-            Who::Laptop(laptop) => (self.fleet.laptops[laptop].identity.address(), None),
-            Who::Finder | Who::Node(_) => (self.clients[0].user.address(), None),
-        };
-        let wire = self.connect([who, Who::Node(node)]);
-        *self[who].wire(lane) = Some(wire);
-        self.admit(node, wire, Party::new(address, serve, lane));
-        self.handle_on(who, lane, LinkEvent::Up);
-        if let (Lane::Bulk, Some(id)) = (lane, self.nodes[node].id()) {
-            self.handle_on(who, lane, LinkEvent::Node(id));
-        }
-    }
-
-    /// Flips a bit, cuts the message short, or splices in a part of another.
+    /// Flips a bit, cuts the message short, or splices in a part of another. A greeting is made to
+    /// claim something else.
     fn alter(&mut self, message: &mut Message) {
         let (head, data) = match message {
             Message::Party(Frame::Send { to, data }) if !to.is_empty() => (&mut to[0].1, data),
             Message::Party(Frame::Deliver { head, data, .. }) => (head, data),
+            Message::Party(Frame::Login(login)) => return login.serve = Some(login.lane),
+            Message::Peer(PeerFrame::Join(it) | PeerFrame::Joined(it)) => {
+                return it.member.url.push('0');
+            }
             _ => return,
         };
         let part = if data.is_empty() || self.dice.percent(50) { head } else { data };
@@ -257,7 +208,7 @@ impl World {
         self[from].cut_until[to.index()] > self.now
     }
 
-    fn far_end(&self, from: Who, wire: WireId) -> (usize, Who) {
+    pub(super) fn far_end(&self, from: Who, wire: WireId) -> (usize, Who) {
         let ends = self.net.wires[wire].ends;
         let side = usize::from(ends[0] == from);
         (side, ends[side])

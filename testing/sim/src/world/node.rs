@@ -1,7 +1,12 @@
 //! A relay node: the production router, and the production mirror on a fake disk.
 
+pub mod crowd;
+mod greetings;
+mod quotas;
+
 use super::{Input, Liar, MAX_NODES, Stop, Who, World, mirror_blobs::BlobServer, net::WireId};
 use crate::Promise;
+use greetings::Greeting;
 use sealrun_link::frame::Frame;
 use sealrun_mirror::{Error, Mirror};
 use sealrun_protocol::{
@@ -11,12 +16,17 @@ use sealrun_protocol::{
 use sealrun_relay::{
     message::Message,
     policy::Policy,
-    router::{
-        Access, ConnectionId, Dial, Membership, Output, Party, Router, Settings, State, TICK,
-    },
+    quota::{Accounts, Quotas},
+    router::{ConnectionId, Membership, Output, Router, Settings, State, TICK},
 };
 use sealrun_storage::fake::FakeDisk;
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+const AUDIT_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Node {
@@ -27,25 +37,45 @@ pub struct Node {
     /// Until when calls to the mirror are lost, and until when its replies are.
     pub deaf_until: Duration,
     pub mute_until: Duration,
+    /// Until when the mirror takes nothing from the router, where its calls then queue.
+    pub stuck_until: Duration,
+    pub crowd: crowd::Crowd,
     /// A bit has been flipped, so the mirror may report damage.
     pub is_damaged: bool,
     /// The mirror's address when it last ran.
     pub address: Address,
     membership: Membership,
-    /// The host's rules, while the node is not running.
+    /// The host's rules, as they are saved.
     rules: Policy,
+    accounts: Accounts,
     process: Option<Process>,
 }
 
 struct Process {
-    router: Router,
+    /// The mirror's gate shares these two.
+    router: Arc<Mutex<Router>>,
+    quotas: Arc<Mutex<Quotas>>,
     saved_rules: Policy,
     mirror: Mirror<FakeDisk>,
     blobs: BlobServer,
     /// The mirror's connections, on the control lane and the bulk lane.
     resident: [ConnectionId; 2],
-    wires: BTreeMap<ConnectionId, WireId>,
+    wires: Wires,
+    greetings: BTreeMap<WireId, Greeting>,
+    /// What has arrived on connections that the router has paused.
+    unread: BTreeMap<ConnectionId, VecDeque<Message>>,
     next_tick: Duration,
+    next_audit: Duration,
+    /// It came while the mirror was stuck.
+    held_wake: Option<Output>,
+}
+
+type Wires = BTreeMap<ConnectionId, WireId>;
+
+impl Process {
+    fn router(&self) -> MutexGuard<'_, Router> {
+        lock(&self.router)
+    }
 }
 
 impl Node {
@@ -77,9 +107,10 @@ impl Node {
     }
 
     pub(super) fn stop(&mut self) {
+        self.crowd = Default::default();
         if let Some(process) = self.process.take() {
-            self.membership = process.router.membership();
-            self.rules = process.router.policy().clone();
+            self.membership = process.router().membership();
+            self.accounts = lock(&process.quotas).accounts_if_not(u64::MAX).unwrap_or_default().1;
         }
     }
 
@@ -88,7 +119,7 @@ impl Node {
     }
 
     pub fn rules(&self) -> &Policy {
-        self.process.as_ref().map_or(&self.rules, |process| process.router.policy())
+        &self.rules
     }
 
     /// What `sealrun relay status` would say.
@@ -96,8 +127,11 @@ impl Node {
         self.process.as_ref().is_some_and(|process| process.mirror.stats().may_lose_a_disk)
     }
 
-    pub(super) fn id(&self) -> Option<u64> {
-        Some(self.process.as_ref()?.router.member().node)
+    /// The bytes of journals, and of blobs, that its mirror keeps.
+    pub fn usage(&self) -> [u64; 2] {
+        self.process.as_ref().map_or([0; 2], |Process { mirror, blobs, .. }| {
+            [mirror.usage().map(|it| it.1).sum(), blobs.blobs.usage().iter().map(|it| it.1).sum()]
+        })
     }
 
     pub(super) fn mirror_keys(&self) -> Option<PublicKeys> {
@@ -105,11 +139,12 @@ impl Node {
     }
 
     pub(super) fn has(&self, wire: WireId) -> bool {
-        self.connection(wire).is_some()
+        let is_greeting = |process: &Process| process.greetings.contains_key(&wire);
+        self.connection(wire).is_some() || self.process.as_ref().is_some_and(is_greeting)
     }
 
     pub(super) fn wires(&self) -> impl Iterator<Item = WireId> {
-        self.process.iter().flat_map(|process| process.wires.values().copied())
+        self.process.iter().flat_map(|it| it.wires.values().chain(it.greetings.keys()).copied())
     }
 
     fn connection(&self, wire: WireId) -> Option<ConnectionId> {
@@ -127,21 +162,22 @@ impl World {
 
     pub fn set_draining(&mut self, node: usize, draining: bool) {
         self.nodes[node].draining = draining;
-        self.step_router(node, |process, _| process.router.set_draining(draining));
+        self.step_router(node, |router, _, _| router.set_draining(draining));
     }
 
     /// A command of the host's, which works whether or not the node is running.
     pub fn change_rules(&mut self, node: usize, change: impl FnOnce(&mut Policy)) {
         let mut rules = self.nodes[node].rules().clone();
         change(&mut rules);
-        self.step_router(node, |process, now| process.router.handle_rules(rules.entries(), now));
+        let entries = rules.entries();
         self.nodes[node].rules = rules;
+        self.step_router(node, |router, _, now| router.handle_rules(entries, now));
     }
 
     /// Whether a command that has changed this node's rules would now succeed.
     pub fn are_rules_confirmed(&self, node: usize) -> bool {
         let (who, process) = (Who::Node(node), self.nodes[node].process.as_ref());
-        let copies = process.map(|it| it.router.rule_copies(self.clock(who)));
+        let copies = process.map(|it| it.router().rule_copies(self.clock(who)));
         let digest = self.nodes[node].rules().digest();
         self.is_awake(who) && copies.is_some_and(|it| it.digest == digest && it.are_a_majority())
     }
@@ -154,7 +190,7 @@ impl World {
         node.disk.restore(disk);
         (node.liar, node.is_damaged) = (None, false);
         if disk.used_bytes() == 0 {
-            (node.membership, node.rules) = Default::default();
+            (node.membership, node.rules, node.accounts) = Default::default();
             self.wiped_mirrors.push(node.address);
         }
     }
@@ -173,7 +209,7 @@ impl World {
         };
         let peers = (0..self.nodes.len()).filter(|&peer| peer != node).map(url_of).collect();
         let membership = self.nodes[node].membership.clone();
-        let settings = Settings { access: Access::Open, ..Settings::new(url_of(node), peers) };
+        let settings = Settings { access: self.relay_access, ..Settings::new(url_of(node), peers) };
         let mut router = Router::new(settings, membership, self.dice.rng(), now);
         router.handle_rules(self.nodes[node].rules.entries(), now);
         router.set_draining(self.nodes[node].draining);
@@ -181,82 +217,62 @@ impl World {
             .map(|lane| router.attach_mirror(mirror.identity().public(), lane, now));
         tracing::debug!("its mirror is {:?}", mirror.identity().address());
         self.nodes[node].address = mirror.identity().address();
-        let (wires, next_tick) = (BTreeMap::new(), now.tick);
-        self.nodes[node].process = Some(Process {
-            router,
+        let mut process = Process {
+            router: Arc::new(router.into()),
+            quotas: Arc::new(Quotas::new(self.nodes[node].accounts.clone()).into()),
             saved_rules: Policy::default(),
             mirror,
             blobs,
             resident,
-            wires,
-            next_tick,
-        });
+            wires: Wires::new(),
+            greetings: BTreeMap::new(),
+            unread: BTreeMap::new(),
+            next_tick: now.tick,
+            next_audit: now.tick,
+            held_wake: None,
+        };
+        process.set_gate();
+        self.nodes[node].process = Some(process);
         self.step_mirror(node, |mirror, now| mirror.handle_link(&LinkEvent::Up, now));
         self.tick_node(node);
     }
 
     pub(super) fn tick_node(&mut self, node: usize) {
         self.step_mirror(node, |mirror, now| mirror.handle_timeout(now));
-        self.step_router(node, |process, now| {
-            if now.tick >= process.next_tick {
-                process.next_tick = now.tick + TICK;
-                process.router.handle_tick(now);
-            }
-        });
+        let now = self.clock(Who::Node(node));
+        let Some(process) = &mut self.nodes[node].process else { return };
+        if now.tick >= process.next_audit {
+            process.next_audit = now.tick + AUDIT_EVERY;
+            process.audit_storage();
+        }
+        if now.tick >= process.next_tick {
+            process.next_tick = now.tick + TICK;
+            self.step_router(node, |router, _, now| router.handle_tick(now));
+        }
         let next_tick = self.nodes[node].process.as_ref().map(|process| process.next_tick);
         self.wake_at(Who::Node(node), next_tick);
     }
 
-    pub(super) fn admit(&mut self, node: usize, wire: WireId, party: Party) {
-        self.step_router(node, |process, now| {
-            let id = process.router.attach_party(party, now).expect("the relay is open to all");
-            process.wires.insert(id, wire);
-        });
-    }
-
     pub(super) fn route(&mut self, node: usize, wire: WireId, message: Message) {
-        let Some(id) = self.nodes[node].connection(wire) else { return };
-        self.step_router(node, |process, now| {
-            process.router.handle_message(id, message, now);
-            process.router.handle_activity(id, now);
-        });
+        let id = self.nodes[node].connection(wire);
+        let Some(process) = &mut self.nodes[node].process else { return };
+        if let Some(greeting) = process.greetings.remove(&wire) {
+            self.go_on_greeting(node, wire, greeting, message);
+        } else if let Some(id) = id {
+            process.unread.entry(id).or_default().push_back(message);
+            self.step_router(node, |_, _, _| ());
+        }
     }
 
     pub(super) fn lose_connection(&mut self, node: usize, wire: WireId) {
+        let greeting = self.nodes[node].process.as_mut().and_then(|it| it.greetings.remove(&wire));
+        if let Some(Greeting::Dialled(_, dial, _)) = greeting {
+            self.fail_dial(node, &dial);
+        }
         let Some(id) = self.nodes[node].connection(wire) else { return };
-        self.step_router(node, |process, now| {
-            process.wires.remove(&id);
-            process.router.handle_closed(id, now);
-        });
-    }
-
-    /// Both ends attach at once. The handshake has tests of its own.
-    pub(super) fn dial_peer(&mut self, node: usize, dial: Dial) {
-        let member = |node: usize| Some(self.nodes[node].process.as_ref()?.router.member().clone());
-        let reachable = |&peer: &usize| {
-            url_of(peer) == dial.url && self.can_talk(Who::Node(node), Who::Node(peer))
-        };
-        let peer = (0..self.nodes.len()).find(reachable);
-        let Some(((peer, theirs), ours)) =
-            peer.and_then(|peer| Some((peer, member(peer)?))).zip(member(node))
-        else {
-            return self.step_router(node, |process, now| {
-                _ = process.router.handle_dial_failed(&dial, now)
-            });
-        };
-        let wire = self.connect([Who::Node(node), Who::Node(peer)]);
-        self.step_router(peer, |process, now| {
-            let answer = Frame::Welcome { attempt: 0 }.into();
-            let id = process
-                .router
-                .attach_peer(ours, dial.lane, answer, now)
-                .expect("the peer is known");
-            process.wires.insert(id, wire);
-        });
-        self.step_router(node, |process, now| {
-            process
-                .wires
-                .extend(process.router.handle_dialled(&dial, theirs, now).map(|id| (id, wire)));
+        self.step_router(node, |router, wires, now| {
+            wires.remove(&id);
+            router.handle_closed(id, now);
         });
     }
 
@@ -305,10 +321,11 @@ impl World {
         if self.nodes[node].mute_until > self.now {
             commands.retain(|command| !matches!(command, LinkCommand::Send(_)));
         }
+        let Some(Process { resident, .. }) = self.nodes[node].process else { return };
+        let id = resident[usize::from(lane == Lane::Bulk)];
         for command in commands {
-            self.step_router(node, |process, now| {
-                let resident = process.resident[usize::from(lane == Lane::Bulk)];
-                process.router.handle_message(resident, Frame::from(command).into(), now);
+            self.step_router(node, |router, _, now| {
+                router.handle_message(id, Frame::from(command).into(), now);
             });
         }
     }
@@ -325,41 +342,67 @@ impl World {
         }
     }
 
-    fn step_router(&mut self, node: usize, act: impl FnOnce(&mut Process, Now)) {
+    pub(super) fn step_router(
+        &mut self,
+        node: usize,
+        act: impl FnOnce(&mut Router, &mut Wires, Now),
+    ) {
         let (who, now) = (Who::Node(node), self.clock(Who::Node(node)));
-        let Some(process) = &mut self.nodes[node].process else { return };
-        act(process, now);
+        let Node { process: Some(process), rules, crowd, stuck_until, .. } = &mut self.nodes[node]
+        else {
+            return;
+        };
+        let Process { router, wires, unread, saved_rules, resident, held_wake, .. } = process;
+        let mut router = lock(router);
+        act(&mut router, wires, now);
+        unread.retain(|&id, messages| {
+            while router.state(id) == State::Open
+                && let Some(message) = messages.pop_front()
+            {
+                router.handle_message(id, message, now);
+                router.handle_activity(id, now);
+            }
+            router.state(id) == State::Paused
+        });
         // Its rules are saved as soon as it has them.
-        if process.saved_rules != *process.router.policy() {
-            process.saved_rules.clone_from(process.router.policy());
-            process.router.handle_rules_saved(process.saved_rules.digest());
+        if saved_rules != router.policy() {
+            saved_rules.clone_from(router.policy());
+            rules.clone_from(saved_rules);
+            router.handle_rules_saved(saved_rules.digest());
         }
         let (mut sent, mut closed, mut dials) = (Vec::new(), Vec::new(), Vec::new());
-        while let Some(output) = process.router.poll_output() {
+        let is_stuck = *stuck_until > self.now;
+        while let Some(output) = held_wake.take_if(|_| !is_stuck).or_else(|| router.poll_output()) {
             match output {
+                Output::Wake(id) if is_stuck && id == resident[0] => *held_wake = Some(output),
                 Output::Wake(id) => {
-                    let wire = process.wires.get(&id).copied();
-                    let lane = if id == process.resident[1] { Lane::Bulk } else { Lane::Control };
-                    while let Some(message) = process.router.poll_message(id, now) {
+                    let wire = wires.get(&id).copied();
+                    let lane = resident.iter().position(|&own| own == id);
+                    let lane = lane.map(|at| [Lane::Control, Lane::Bulk][at]);
+                    while let Some(message) = router.poll_message(id, now) {
+                        if let (None, Message::Party(frame)) = (wire, &message) {
+                            crowd.hear(id, frame);
+                        }
                         sent.push((wire, lane, message));
                     }
-                    if process.router.state(id) == State::Closed {
-                        closed.extend(process.wires.remove(&id));
+                    if router.state(id) == State::Closed {
+                        closed.extend(wires.remove(&id));
                     }
                 }
                 Output::Dial(dial) => dials.push(dial),
             }
         }
+        drop(router);
         for (wire, lane, message) in sent {
-            match (wire, message) {
-                (Some(wire), message) => self.transmit(who, wire, message),
-                (None, Message::Party(frame)) => {
+            match (wire, lane, message) {
+                (Some(wire), _, message) => self.transmit(who, wire, message),
+                (None, Some(lane), Message::Party(frame)) => {
                     if let Some(event) = frame.into_event() {
                         self.capture(who, lane, &event);
                         self.schedule(who, Duration::from_micros(20), Input::event(lane, event));
                     }
                 }
-                (None, Message::Peer(_)) => {}
+                _ => {}
             }
         }
         closed.into_iter().for_each(|wire| self.close(who, wire));
@@ -370,6 +413,10 @@ impl World {
     }
 }
 
-fn url_of(node: usize) -> String {
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().expect("no holder panics")
+}
+
+pub(super) fn url_of(node: usize) -> String {
     format!("ws://node{node}:1")
 }

@@ -1,7 +1,7 @@
 //! Copies of the one worker, each the production core on its own disk, and the way to recover it.
 
 use super::{
-    Input, Stop, Taken, Who, World,
+    Input, Role, Stop, Taken, Who, World,
     access::Access,
     output::Outputs,
     runner::{Handovers, Supervisor},
@@ -9,11 +9,14 @@ use super::{
 };
 use crate::{Promise, checker::Informed};
 use sealrun_journal::{Finder, Phase, Repair, Settings};
-use sealrun_protocol::{Address, Now, route::LinkCommand};
+use sealrun_protocol::{
+    Address, Now,
+    route::{LinkCommand, LinkEvent},
+};
 use sealrun_runner::SupervisorId;
 use sealrun_storage::fake::FakeDisk;
 use sealrun_worker::{
-    Command, Config,
+    Command, Config, Failover,
     machine::{Effect, Error, Status, Worker},
     unseal_recovery,
 };
@@ -44,6 +47,7 @@ pub(super) struct Process {
     pub worker: Worker<FakeDisk>,
     pub supervisor: Supervisor,
     pub store: Store,
+    failover: Failover,
     has_served: bool,
     stopping: bool,
 }
@@ -243,8 +247,14 @@ impl World {
             Ok(mut worker) => {
                 worker.set_supervisor(id);
                 let supervisor = self.new_supervisor(copy, id, slots);
-                self.copy(copy).process =
-                    Some(Process { worker, supervisor, store, has_served: false, stopping: false });
+                self.copy(copy).process = Some(Process {
+                    worker,
+                    supervisor,
+                    store,
+                    failover: Failover::default(),
+                    has_served: false,
+                    stopping: false,
+                });
                 if recovering {
                     self.stop_gently(copy);
                 }
@@ -271,6 +281,22 @@ impl World {
         } else {
             self.advance_worker(copy);
         }
+    }
+
+    pub(super) fn handle_worker_link(&mut self, copy: usize, role: Role, event: LinkEvent) {
+        let Some(Process { worker, failover, .. }) = self.process(copy) else { return };
+        let is_back = role == Role::Control && event == LinkEvent::Up;
+        let event = match role {
+            Role::Mirrors => failover.handle_mirror_link(event),
+            _ => failover.handle_serving_link(event),
+        };
+        if is_back {
+            worker.handle_reconnected();
+            self.retry_now(Who::Copy(copy), Role::Mirrors);
+        }
+        self.step_worker(copy, |worker, now| {
+            event.map_or(Ok(()), |it| worker.handle_link(it, now))
+        });
     }
 
     pub(super) fn advance_worker(&mut self, copy: usize) {
@@ -325,14 +351,15 @@ impl World {
         process.worker.advance(now)?;
         self.expect_starts(copy);
         self.carry_out_effects(copy)?;
-        let Process { worker, has_served, stopping, .. } =
+        let Process { worker, failover, has_served, stopping, .. } =
             self.process(copy).expect("still running");
-        let mut commands: Vec<_> = iter::from_fn(|| worker.poll_command()).collect();
+        let commands: Vec<_> = iter::from_fn(|| worker.poll_command()).collect();
         let appends =
             commands.iter().any(|c| matches!(c, LinkCommand::Send(p) if !p.data.is_empty()));
         let replies =
             iter::from_fn(|| worker.poll_reply().transpose()).collect::<Result<Vec<_>, _>>()?;
         let (timeout, begins) = (worker.poll_timeout(), worker.is_serving() && !*has_served);
+        let to_mirrors = if failover.is_active() { Role::Control } else { Role::Mirrors };
         *has_served |= begins;
         let is_done = *stopping && *has_served && worker.is_idle() && worker.is_all_committed();
         if begins {
@@ -343,8 +370,8 @@ impl World {
                 self.spring(copy, moment);
             }
         }
-        commands.extend(replies);
-        self.send_all(who, commands);
+        commands.into_iter().for_each(|command| self.send_on(who, to_mirrors, command));
+        self.send_all(who, replies);
         self.watch_syncs(who);
         self.wake_at(who, timeout);
         if is_done {

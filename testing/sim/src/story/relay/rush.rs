@@ -1,0 +1,77 @@
+//! The line in which backlogs wait after an outage.
+
+use super::{Relay, SECOND};
+use crate::{
+    Promise, Violation,
+    world::{Stop, Who},
+};
+use std::{ops::Range, time::Duration};
+
+/// A node needs a minute for so many backlogs that are never answered.
+const LONG_LINE: usize = 240;
+
+impl Relay {
+    /// Another institute's crowd is first in line, and the lab's backlog still gets an early turn.
+    pub(super) fn rush_after_an_outage(&mut self) -> Result<(), Violation> {
+        self.story.world.report.count("relay: a rush after an outage");
+        let (nodes, world) = (self.nodes(), &mut self.story.world);
+        for node in nodes.clone().map(Who::Node) {
+            world.stop(node, Stop::Kill);
+            world[node].paused_until = world.now + 8 * SECOND;
+        }
+        let (job, world) = (self.submit(0), &mut self.story.world);
+        world.run_for(8 * SECOND)?;
+        nodes.clone().for_each(|node| world.gather_crowd(node, &self.token, LONG_LINE));
+        let is_paced = world.nodes.iter().all(|it| it.crowd.under_way.len() < LONG_LINE / 4);
+        self.expect(is_paced, Promise::Progress, "a node let a whole rush go at once")?;
+        self.expect_end(job, 12 * SECOND, "a backlog waited behind another institute's line")?;
+        let world = &mut self.story.world;
+        for _ in 0..LONG_LINE {
+            nodes.clone().for_each(|node| world.answer_crowd(node));
+            world.run_for(Duration::from_millis(10))?;
+        }
+        let is_over = world.nodes.iter().all(|node| node.crowd.waiting.is_empty());
+        self.expect(is_over, Promise::Progress, "a line stood still, although all were answered")
+    }
+
+    /// A large result waits for the end of a rush at any node, but not for ever.
+    pub(super) fn hold_a_blob(&mut self) -> Result<(), Violation> {
+        self.story.world.report.count("relay: a result waited for a rush");
+        let world = &mut self.story.world;
+        let (node, ends) = (world.dice.below(world.nodes.len()), world.dice.percent(70));
+        world.gather_crowd(node, &self.token, LONG_LINE);
+        world.run_for(SECOND)?;
+        let (before, job) = (self.blob_bytes(), self.submit(2));
+        self.story.world.run_for(3 * SECOND)?;
+        let is_held = self.blob_bytes() <= before;
+        self.expect(is_held, Promise::Progress, "a large result was sent into a rush")?;
+        if ends {
+            self.story.world.disperse_crowd(node);
+        }
+        let within = if ends { 10 * SECOND } else { 40 * SECOND };
+        self.expect_end(job, within, "a rush held a large result for too long")?;
+        self.story.world.disperse_crowd(node);
+        Ok(())
+    }
+
+    /// Nobody is let go into a long queue, and the line moves again once that has gone.
+    pub(super) fn brake_for_a_queue(&mut self) -> Result<(), Violation> {
+        self.story.world.report.count("relay: a line stopped for a queue");
+        let world = &mut self.story.world;
+        let node = world.dice.below(world.nodes.len());
+        world.nodes[node].stuck_until = world.now + SECOND / 2;
+        world.swamp_mirror(node, &self.token, 40, 60_000);
+        world.run_for(SECOND / 5)?;
+        world.gather_crowd(node, &self.token, 3);
+        let has_stopped = world.nodes[node].crowd.under_way.is_empty();
+        world.run_for(SECOND)?;
+        let has_moved = world.nodes[node].crowd.waiting.is_empty();
+        world.disperse_crowd(node);
+        self.expect(has_stopped, Promise::Progress, "a backlog was let go into a full queue")?;
+        self.expect(has_moved, Promise::Progress, "a line stood still after its queue had gone")
+    }
+
+    fn nodes(&self) -> Range<usize> {
+        0..self.story.world.nodes.len()
+    }
+}
