@@ -94,7 +94,7 @@ Each seed's fix was confirmed on that commit, with the faulty state printed. Eac
   member until it has them.
 
 Seed 64874 of the same commit left a deleted blob on a drained mirror. The order to drop it failed once, and was forgotten when the mirror's role
-changed. Open orders now outlast that. Seed 94980 has the same symptom, still failed on that commit with this fix, and is not explained.
+changed. Open orders now outlast that.
 
 ## An old order to drop a blob
 
@@ -105,12 +105,22 @@ obeyed it. 0.2.0's orders had no guard either.
 Echoing the session's instance would have stopped a replay after a restart, but not an order that was merely delayed. So each report names a moment of the
 mirror's run, and a drop counts only if it names one that follows every order to keep that blob. `an_old_order_to_drop_deletes_nothing` tests both ways.
 
-## What still fails, at ae91080
+## The last five seeds
 
-Of seeds 0 to 100,799, two fail, where 57 did at 1c41283. Neither check was changed.
+Of seeds 0 to 100,799, two failed at ae91080, where 57 did at 1c41283. Three of those 57 had stopped failing untraced, and were run again at 1c41283.
 
-- **20759: a result is on one disk.** The story replaces both holders' disks while the worker is off. The worker's copy is whole, and nobody could have made
-  another, so the check is probably too strict. That is not confirmed.
-- **54500: full mirrors keep a result that was deleted.** It is not explained. It costs room, and loses nothing.
+- **54500: a deletion that never commits.** Two mirrors had promised room to blobs, and their disks then filled from outside. They wrote the promised
+  pieces down to the last byte, and each retry took what the log's filler gave up. So no entry fitted, not even the deletion that would have freed room.
+  It was first thought to cost only room, but it stopped the worker. Each write of pieces now measures the disk and leaves half of the journals' margin.
+  The first fix counted the pieces' bytes, and failed, since a piece takes a whole slot.
+- **20759: the story was wrong.** Its host replaced both holders' disks while the worker was off, and the check came 0.2 s after the worker's return.
+  The check is unchanged, and such a story now first waits for the copy.
+- **65651: no mirror served an owed result.** Compaction had trimmed the log past the date on the blob's list of readers, and the new list was still
+  unsent when the worker went off. An order that came during a probe waited for the next timed one, which every report put off, so a long upload also
+  held up deletions. Such an order now leaves with the next report, and the seed passes at 1c41283 with that alone. A worker that stops within that
+  round trip still leaves the result unserved until it is back or rebuilt.
+- **58493: the story was wrong.** A worker with one mirror was copied beside its shims, and the copy that had stored a result was thrown away. That is
+  the loss of one of its two disks, and is now counted as one.
+- **94980: a deleted blob stayed.** It was deleted in the 5 ms in which leaving members were neither members nor former ones. 5d20285 closed that gap.
 
-Seeds 94980, 65651 and 58493 now pass, but were never traced. A change elsewhere may only have moved their schedules.
+The first two are now scripted stories in `testing/sim/src/story/scripted/holders.rs`, each with a mutant. The third has a test beside the replicator.

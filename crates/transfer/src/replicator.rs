@@ -278,7 +278,7 @@ impl Replicator {
                 || is_refused()
         };
         mirror.window.handle_answer(report.stamp, settled, now);
-        if answered && !mirror.questions.is_empty() {
+        if (answered || mirror.has_unsent_questions) && !mirror.questions.is_empty() {
             mirror.window.probe_soon(now);
         }
         let strays = mirror.handle_listed(report, &self.blobs, now);
@@ -328,6 +328,7 @@ impl Replicator {
                 && mirror.window.poll_probe(mirror.wants_answer(), now)
             {
                 mirror.probed.get_or_insert(stamp(now));
+                mirror.has_unsent_questions = false;
                 orders.push((mirror.address, mirror.probe(&self.blobs, now)));
             }
         }

@@ -59,6 +59,8 @@ pub(super) struct Mirror {
     pub unsent: BTreeMap<Rank, Pieces>,
     /// Blobs to name in each probe until a report does. One that is not tracked is to be dropped.
     pub questions: BTreeSet<BlobId>,
+    /// One has come since the last probe. Each report puts the next probe off, which must not delay it.
+    pub has_unsent_questions: bool,
     /// Blobs for which it had no room.
     pub refused: BTreeSet<BlobId>,
     pub retry_at: Duration,
@@ -83,6 +85,7 @@ impl Mirror {
             moment: None,
             unsent: BTreeMap::new(),
             questions,
+            has_unsent_questions: false,
             refused: BTreeSet::new(),
             retry_at: now,
             listing: None,
@@ -92,6 +95,7 @@ impl Mirror {
     pub fn ask(&mut self, blobs: impl IntoIterator<Item = BlobId>, now: Duration) {
         self.questions.extend(blobs.into_iter().filter(|_| !self.retired));
         if !self.questions.is_empty() {
+            self.has_unsent_questions = true;
             self.window.probe_soon(now);
         }
     }

@@ -37,7 +37,8 @@ impl Story {
             world.install_beside(copy, (copy + 1) % COPIES, site);
         }
         self.world.run_for(Duration::from_secs(3))?;
-        // The calm may keep either copy.
+        // The calm may keep either copy, and the other may have been one of a result's two disks.
+        self.has_lost_a_disk |= self.may_have_few_members;
         self.world.copies.iter_mut().flatten().for_each(|copy| copy.is_disabled = false);
         self.world.boot_later(Who::Copy(copy), 5000);
         self.calm()
