@@ -61,7 +61,9 @@ def hunt(seeds: int, threads: int) -> str | None:
 def tell(story: str) -> str | None:
     """Returns how a scripted story fails."""
     test = ["cargo", "test", "-q", "--profile", "sim", "-p", "sealrun-sim", "--lib", story]
-    ran = subprocess.run([*test, "--target-dir", SCRATCH / "target"], cwd=SCRATCH, capture_output=True, text=True)
+    ran = subprocess.run(
+        [*test, "--target-dir", SCRATCH / "target"], cwd=SCRATCH, capture_output=True, text=True
+    )
     if "running 1 test\n" not in ran.stdout:
         sys.exit(f"{ran.stderr}no single story is called {story}")
     failure = re.search(r"stdout ----\s+(.*)", ran.stdout)

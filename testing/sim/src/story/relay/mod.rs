@@ -77,7 +77,7 @@ impl Relay {
         }
         let is_served = self.is_guest_answered()?;
         self.expect(is_served, Promise::Progress, "a token ended before its time")?;
-        self.story.work_for(27)?;
+        self.story.work_for(17)?;
         self.expect_guests_out("its token had expired")
     }
 
@@ -98,14 +98,17 @@ impl Relay {
         let is_served = self.is_guest_answered()?;
         self.expect(!is_served, Promise::Access, &format!("a client got through after {why}"))?;
         self.hand_out_token(GUESTS);
-        self.story.wait_for(Story::open_queries)
+        self.story.wait_for(|story| {
+            story.world.clients[GUEST].has_queries().then(|| "a new token is never used".into())
+        })
     }
 
     fn is_guest_answered(&mut self) -> Result<bool, Violation> {
         let world = &mut self.story.world;
         world.abandon_queries(GUEST);
         world.query(GUEST, ClientMessage::Tasks);
-        world.run_for(3 * SECOND)?;
+        // The worker may be logging in again too, after a wait of over 3 s.
+        world.run_for(10 * SECOND)?;
         Ok(!world.clients[GUEST].has_queries())
     }
 
