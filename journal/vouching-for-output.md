@@ -30,6 +30,25 @@ One timer stays: a snapshot reads no file, so a byte is also appended each secon
 trivial job pays three more system calls. [What is still missed](../docs/spec/guarantees.md#a-restore-can-go-unnoticed)
 cannot be told from a task's own writes.
 
+### A restore that is still under way
+
+The outside check restored file by file, and let the task exit after its data was put back and before the tripwire was. The job succeeded with
+400,000 of 600,000 bytes. A shim without a worker now empties the tripwire before its last handover, so a later restore shows too. The next
+worker renames that handover before any shim gets the slot, which keeps the evidence through a restart and needs no room. The price is that a backup
+of the same worker's process, restored between a job's end and the next start, interrupts a job whose output may be whole.
+
+### Why no design rules it out
+
+A restore from a snapshot that skips unchanged files makes only calls that the task, or a service that saves for it, might make, on the same files.
+So nothing can tell them apart, and only a place that restores do not reach would do. These were weighed again, and none was built.
+
+| Place for a running job | Why not |
+|---|---|
+| Beside the worker's folder | Workers need no backup, so what gets restored is usually a home or all of `/var/lib`, which includes it. A folder that is a mount point, or the unit's, has no such place on its own mount, so output would be copied. |
+| A deleted folder, or an image that only the task has mounted | Linux creates nothing in the first. An ordinary account cannot mount the second, and services could not reach it. |
+| Memory | It does not survive a crash. |
+| A name that changes after each backup | The same race with the shim, and no help without a mount namespace. Backups and copies would fail on files that vanish. |
+
 ## Finding shims
 
 The hard `RLIMIT_LOCKS` of a task already named its folder's path, which a copy does not share. A mark made from the
@@ -54,7 +73,9 @@ the task exited. A helper that traps SIGTERM and exits with 1 fails its job, sin
 
 A `/proc` with `hidepid=ptraceable` shows a task only its own job. Root can mount one, and so can systemd. An ordinary
 account can only inside a PID namespace, which was not built: tasks could no longer signal an instrument's service, and
-lock files that hold process numbers, as for serial ports, would look stale to both sides.
+lock files that hold process numbers, as for serial ports, would look stale to both sides. That was tried with `unshare`:
+two scripts that share such a lock took turns without a namespace, and with one each both took it, as process 2. Two jobs on one instrument are worse
+than arguments that every account on the machine can read anyway.
 
 ## The simulator
 

@@ -39,6 +39,10 @@ impl Slot {
         Self { id, claims, unacknowledged: Vec::new(), prune_at: 0 }
     }
 
+    pub fn id(&self) -> ShimId {
+        self.id
+    }
+
     /// False if the offer has been withdrawn.
     pub fn claim(&self, ticket: Ticket) -> bool {
         self.claims.claim(ticket, self.id.slot)

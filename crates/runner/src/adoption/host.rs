@@ -11,9 +11,12 @@ use super::Host;
 use super::fetch::OtherFolder;
 use crate::folders::{self, Folders, if_present};
 use crate::handover::Handover;
-use crate::os::{self, Mark, SlotHolder};
+use crate::os::{self, Mark, SlotHolder, Tripwire};
 use crate::slot::JobFiles;
 use crate::{Finished, Output, Remarks, ShimId, SupervisorId};
+
+/// Ends the name of a handover whose job a restore may have reached.
+const RESTORED: &str = "restored";
 
 pub struct RealHost {
     folders: Folders,
@@ -154,7 +157,12 @@ impl Host for RealHost {
     }
 
     fn read_handover(&self, name: &str) -> io::Result<Option<Handover>> {
-        Ok(Handover::from_bytes(&fs::read(self.folders.handover(name))?))
+        let mut handover = Handover::from_bytes(&fs::read(self.folders.handover(name))?);
+        for exit in handover.iter_mut().flat_map(|it| &mut it.exits) {
+            let Finished { end, remarks, .. } = &mut exit.finished;
+            remarks.unvouched |= name.ends_with(RESTORED) && end.may_have_run();
+        }
+        Ok(handover)
     }
 
     fn delete_handover(&mut self, name: &str) -> io::Result<()> {
@@ -226,6 +234,12 @@ fn rescue(folders: &Folders, slot: u16) {
 }
 
 fn try_to_rescue(folders: &Folders, slot: u16) -> io::Result<()> {
+    if let Some(supervisor) = Tripwire::armed_by(folders, slot)? {
+        // A new name takes no room, and outlasts the tripwire, which the next shim replaces.
+        let last = folders.handover(&format!("{supervisor}.{slot}.last"));
+        if_present(fs::rename(&last, last.with_added_extension(RESTORED)))?;
+        fs::remove_file(folders.tripwire(slot))?;
+    }
     folders.upgrade(slot)?;
     for path in folders.clear(slot)? {
         match folders.jobs().into_iter().find(|&job| path.ends_with(folders::short_name(job))) {

@@ -4,6 +4,9 @@
 //! writer is a restore. A reader is a backup, and the shim then appends a byte, so that `rsync`
 //! cannot pass the file over when that backup is restored. An append keeps the file too short if
 //! it was cut, so nothing that the shim does can erase the evidence.
+//!
+//! A restore may reach the job's files before the job ends, and this one only after the shim has
+//! left. So the file names its supervisor, and the shim empties it before its last handover.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -16,6 +19,7 @@ use std::time::{Duration, SystemTime};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
 use crate::folders::{self, Folders};
+use crate::{ShimId, SupervisorId};
 
 /// A longer file is replaced between jobs.
 const MAX_BYTES: u64 = 4096;
@@ -35,32 +39,44 @@ pub struct Tripwire {
 
 impl Tripwire {
     /// For a job that is about to start. What happened to the folder between jobs harms none.
-    pub fn arm(last: Option<Self>, folders: &Folders, slot: u16) -> io::Result<Self> {
-        let Some(mut last) = last else { return Self::create(folders.tripwire(slot), slot) };
+    pub fn arm(last: Option<Self>, folders: &Folders, shim: ShimId) -> io::Result<Self> {
+        let Some(mut last) = last else { return Self::create(folders.tripwire(shim.slot), shim) };
         if last.drain().is_some() {
             last.advance();
         }
         if last.is_tripped() || last.len > MAX_BYTES {
-            Self::create(last.path, slot)
+            Self::create(last.path, shim)
         } else {
             Ok(last)
         }
     }
 
-    fn create(path: PathBuf, slot: u16) -> io::Result<Self> {
+    fn create(path: PathBuf, ShimId { supervisor, slot }: ShimId) -> io::Result<Self> {
         folders::if_present(fs::remove_file(&path))?;
-        let file = File::options().append(true).create(true).mode(0o600).open(&path)?;
+        let mut file = File::options().append(true).create(true).mode(0o600).open(&path)?;
+        let name = supervisor.to_string();
+        file.write_all(name.as_bytes())?;
         let flags = CreateFlags::CLOEXEC | CreateFlags::NONBLOCK;
         let events = may_watch(slot).then(|| inotify::init(flags).ok()).flatten();
         let events = events.filter(|it| {
             inotify::add_watch(it, &path, WatchFlags::CLOSE_WRITE | WatchFlags::CLOSE_NOWRITE)
                 .is_ok()
         });
-        let drained_at = SystemTime::now();
-        let mut this = Self { path, file, len: 0, events, drained_at, is_tripped: false };
-        // Some tools do not open an empty file.
-        this.advance();
-        Ok(this)
+        let (len, drained_at) = (name.len() as u64, SystemTime::now());
+        Ok(Self { path, file, len, events, drained_at, is_tripped: false })
+    }
+
+    /// A restore that came since the job's end must still show.
+    pub fn disarm(self) {
+        if !self.is_tripped() {
+            let _ = self.file.set_len(0).and_then(|()| self.file.sync_data());
+        }
+    }
+
+    /// The supervisor that a slot's file names, unless it was disarmed.
+    pub fn armed_by(folders: &Folders, slot: u16) -> io::Result<Option<SupervisorId>> {
+        let bytes = folders::if_present(fs::read(folders.tripwire(slot)))?.unwrap_or_default();
+        Ok(u64::from_str_radix(String::from_utf8_lossy(&bytes).trim(), 16).ok().map(SupervisorId))
     }
 
     /// Readable when [`Self::handle_events`] has work.

@@ -31,6 +31,7 @@ impl Shim<'_> {
     pub(super) fn leave(mut self, last: Option<Finished>) {
         self.detach(None);
         if let Some(last) = last {
+            self.tripwire.take().into_iter().for_each(os::Tripwire::disarm);
             let stop = self.folders.stop(last.job);
             write(
                 self.slot.last(last, &self.folders),

@@ -239,7 +239,7 @@ impl<'a> Shim<'a> {
             fs::rename(&waiting, &inputs)?;
         }
         self.lock.renew();
-        let tripwire = Tripwire::arm(self.tripwire.take(), &self.folders, self.setup.slot)?;
+        let tripwire = Tripwire::arm(self.tripwire.take(), &self.folders, self.slot.id())?;
         let began = Instant::now();
         let number = Number::take(launch.pool)?;
         let (process, logs) = self.spawn_in(launch, number.value)?;

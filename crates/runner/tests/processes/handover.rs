@@ -31,6 +31,7 @@ pub fn trials() -> Vec<Trial> {
         a_restore_under_a_live_shim_is_not_vouched_for,
         a_restore_just_after_its_backup_is_noticed,
         a_restore_is_noticed_by_a_shim_that_slept_through_it,
+        a_restore_that_is_under_way_when_the_job_ends_is_noticed,
         a_backup_is_outdated_once_it_has_been_taken,
         a_copy_of_the_folder_attaches_to_the_originals_shim,
         a_job_that_ends_after_its_folder_was_copied_is_fetched,
@@ -352,6 +353,30 @@ fn a_restore_is_noticed_by_a_shim_that_slept_through_it() {
         let done = rig.next();
         assert_eq!((done.end, done.remarks.unvouched), (End::Exited(0), is_lost), "{restore}");
     }
+}
+
+fn a_restore_that_is_under_way_when_the_job_ends_is_noticed() {
+    let top = rig::new_lab();
+    let rig = runner(top.path(), 1);
+    let script = "step() { echo $1 >>data; touch $LAB/$1; until [ -e $LAB/go$1 ]; do sleep 0.01; done; }; \
+        step 1; step 2";
+    rig.script(1, script, "");
+    until(|| rig.lab().join("1").exists());
+    shell(top.path(), "cp -a worker lab/old; touch lab/go1");
+    until(|| rig.lab().join("2").exists());
+    let first = rig.runner.id();
+    drop(rig);
+    shell(top.path(), "cp -a lab/old/run/work/0/. worker/run/work/0; touch lab/go2");
+    await_shims(top.path());
+    shell(top.path(), "cp -a lab/old/run/work/0.* worker/run/work");
+    // The evidence must outlast a worker that runs a job in that slot and commits nothing.
+    runner(top.path(), 1).stdout(2, "true");
+    await_shims(top.path());
+    let rig = runner(top.path(), 1);
+    adopt(&rig, first, &[1]);
+    let done = rig.next();
+    assert_eq!(fs::read(rig::folder(&done.output).join("out/data")).unwrap(), b"1\n");
+    assert_eq!((done.end, done.remarks.unvouched), (End::Exited(0), true));
 }
 
 /// Even by a job that is too short for any timer.

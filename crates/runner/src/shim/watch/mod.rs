@@ -256,6 +256,8 @@ impl Watch<'_> {
         if self.look_at.is_some_and(|at| at <= now) {
             self.look_at = Some(now + LOOK_EVERY);
             self.shim.lock.renew();
+            // This is when a folder gets restored.
+            self.tripwire.advance();
             self.mark_started();
             let order = self.shim.look_for_order(self.offer.launch.job, self.disk_failing);
             order.filter(|_| order != self.order).into_iter().for_each(|order| self.obey(order));
