@@ -51,3 +51,7 @@ slot. Waiting for the log pipes to close, as a shell's `$(...)` does, fails both
 that has redirected its output does not. So the keeper looks at what the processes do: CPU time, growth of the output, files
 open for writing, and unread input. The thresholds are judgement and were not measured, so `linger` replaces them, and stopping
 anything that looks like a writer fails the job.
+
+At first an idle process was stopped after 10 s, and the job succeeded with a note. So `(sleep 20; echo x >table) &` succeeded without its table. Now only
+a process that has left the task's session and its folders, as `ssh-agent` does, is taken for a daemon. Any other gets the writer's 60 s, and then fails the job.
+Hidden files in `HOME` were also taken for caches, and deleted without a word, even for a reagent. They now count like any others.

@@ -77,7 +77,7 @@ impl<'a> Collection<'a> {
         }
         let bytes = self.survey(outputs)?;
         for (part, variable) in [(HOME, "HOME"), (TMP, "TMPDIR")] {
-            self.settle_scratch(part, variable, scratch, bytes == 0)?;
+            self.settle_scratch(part, variable, scratch)?;
         }
         if fs::remove_dir(&self.out).is_err() && !folders::names_in(&self.out)?.is_empty() {
             folders::make_dir(&self.folders.job(self.job))?;
@@ -99,17 +99,9 @@ impl<'a> Collection<'a> {
         Ok(())
     }
 
-    /// A tool may put its results there by default. Settings and caches start with a dot, so they
-    /// count only if they may be all that a reagent gave.
-    fn settle_scratch(
-        &mut self,
-        part: &str,
-        variable: &str,
-        scratch: Scratch,
-        is_out_empty: bool,
-    ) -> io::Result<()> {
+    /// A tool may put its results there by default, even in a hidden folder.
+    fn settle_scratch(&mut self, part: &str, variable: &str, scratch: Scratch) -> io::Result<()> {
         let dir = self.workspace.join(part);
-        let counts_hidden = scratch == Scratch::Keep && is_out_empty;
         let mut names = BTreeSet::new();
         os::unlock(&dir);
         os::walk(&dir, |entry| {
@@ -117,7 +109,7 @@ impl<'a> Collection<'a> {
             let Some(top) = entry.path.iter().next().map(OsStr::to_string_lossy) else {
                 return Ok(());
             };
-            if entry.bytes() > 0 && (counts_hidden || !top.starts_with('.')) {
+            if entry.bytes() > 0 {
                 names.insert(top.into_owned());
             }
             Ok(())

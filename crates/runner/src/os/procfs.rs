@@ -23,6 +23,9 @@ pub struct Activity {
     pub cpu_time: Duration,
     pub files_being_written: BTreeSet<FileId>,
     pub has_unread_input: bool,
+    pub working_folders: BTreeSet<FileId>,
+    /// Whether one is still in its task's session, which a daemon leaves.
+    pub shares_session: bool,
 }
 
 /// `/proc/PID/stat`.
@@ -30,6 +33,7 @@ struct Status {
     name: String,
     is_zombie: bool,
     parent: u64,
+    session: u64,
     flags: u64,
     cpu_ticks: u64,
 }
@@ -39,6 +43,11 @@ impl Activity {
         let Some(status) = Status::of(pid) else { return };
         let ticks_per_s = rustix::param::clock_ticks_per_second();
         self.cpu_time += Duration::from_millis(status.cpu_ticks * 1000 / ticks_per_s);
+        let own = Status::of(rustix::process::getpid());
+        self.shares_session |=
+            !status.is_zombie && own.is_none_or(|it| it.session == status.session);
+        let folder = fs::metadata(format!("/proc/{pid}/cwd"));
+        self.working_folders.extend(folder.map(|it| (it.dev(), it.ino())));
         self.names.extend((!status.is_zombie).then_some(status.name));
         for link in fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten() {
             // The link's own mode says how the file was opened.
@@ -104,6 +113,7 @@ impl Status {
             name: name.escape_debug().collect(),
             is_zombie: rest.starts_with('Z'),
             parent: number(4)?,
+            session: number(6)?,
             flags: number(9)?,
             cpu_ticks: (14..=17).filter_map(number).sum(),
         })

@@ -1,7 +1,7 @@
 //! How long to wait for the processes that a task leaves behind.
 //!
-//! A compressor that is finishing a file must be waited for, and a daemon must not. Only what they
-//! do tells them apart.
+//! A compressor that is finishing a file must be waited for, and a daemon must not. A process that
+//! is idle may yet write, so it counts as a daemon only if it has let go of its job.
 
 use std::time::{Duration, Instant};
 
@@ -25,6 +25,8 @@ pub struct Sample {
     pub output_bytes: u64,
     /// Whether one has a file of the result open for writing, or piped input that it has not read.
     pub is_writing: bool,
+    /// Whether one is in the task's session, or works in its folders.
+    pub is_attached: bool,
 }
 
 pub struct Linger {
@@ -61,9 +63,11 @@ impl Linger {
         self.busy_at = now;
     }
 
-    /// Whether stopping them now would cut the result short.
+    /// Whether stopping them now might cut the result short.
     pub fn is_writing(&self) -> bool {
-        self.last.is_writing || self.wrote_at.is_some_and(|at| self.last.at - at < RECENT)
+        self.last.is_writing
+            || self.last.is_attached && self.fixed.is_none()
+            || self.wrote_at.is_some_and(|at| self.last.at - at < RECENT)
     }
 
     /// When to stop them, unless a later sample says otherwise.
@@ -88,7 +92,7 @@ mod tests {
             let (cpu_ms, output_bytes, is_writing) = at(second);
             let (at, cpu_time) =
                 (began + Duration::from_secs(second), Duration::from_millis(cpu_ms));
-            Sample { at, cpu_time, output_bytes, is_writing }
+            Sample { at, cpu_time, output_bytes, is_writing, is_attached: false }
         };
         let mut linger = Linger::new(fixed.map(Duration::from_secs), sample(0));
         let is_due = |&second: &u64| {
@@ -115,6 +119,15 @@ mod tests {
         assert_eq!(stop(None, |_| (0, 0, true)), (60, true));
         assert_eq!(stop(None, |s| (0, s / 7, false)), (60, true));
         assert_eq!(stop(None, |s| (s * 1000, 0, true)), (3600, true));
+    }
+
+    #[test]
+    fn an_idle_process_that_has_not_let_go_fails_the_job_unless_linger_is_set() {
+        let (at, cpu_time) = (Instant::now(), Duration::ZERO);
+        let idle = Sample { at, cpu_time, output_bytes: 0, is_writing: false, is_attached: true };
+        let [guessed, fixed] = [None, Some(IDLE)].map(|fixed| Linger::new(fixed, idle));
+        assert_eq!((guessed.deadline(), guessed.is_writing()), (at + IDLE_WRITER, true));
+        assert!(!fixed.is_writing());
     }
 
     #[test]

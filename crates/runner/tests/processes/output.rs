@@ -12,6 +12,7 @@ use crate::rig::{self, Rig, STUBBORN, alive, job, until};
 pub fn trials() -> Vec<libtest_mimic::Trial> {
     crate::trials![
         a_background_writer_is_waited_for,
+        an_idle_process_is_waited_for_unless_it_has_let_go,
         a_daemon_is_stopped_and_named,
         stopping_a_writer_fails_the_job,
         a_background_writer_that_fails_fails_the_job,
@@ -74,9 +75,21 @@ fn a_background_writer_is_waited_for() {
     assert_eq!(rig::logs(&done.output).0 + &read(out(&done).join("table")), "late\nwhole\n");
 }
 
+fn an_idle_process_is_waited_for_unless_it_has_let_go() {
+    let rig = Rig::new(2);
+    let late = "sh -c 'sleep 14; echo whole >$SEALRUN_OUT/table' >/dev/null 2>&1 &";
+    rig.script(1, &format!("cd /; {late}"), "");
+    rig.script(2, &format!("setsid {late}"), "");
+    for done in [rig.next(), rig.next()] {
+        assert_eq!((&done.end, &done.remarks), (&End::Exited(0), &Remarks::default()));
+        assert_eq!(read(out(&done).join("table")), "whole\n");
+    }
+}
+
 fn a_daemon_is_stopped_and_named() {
     let rig = Rig::new(1);
-    let script = STUBBORN.replace("; wait; sleep 600", "; exec 3>$TMPDIR/log; sleep 600 &");
+    let script = STUBBORN.replace("; wait; sleep 600", "; exec 3>$TMPDIR/log; setsid sleep 600 &");
+    let script = script.replace("touch partial;", "touch partial; cd /;");
     let done = rig.run(1, &script, "stop_grace = '100ms'");
     assert_eq!((done.end, done.remarks.incomplete), (End::Exited(0), false));
     assert_eq!(done.remarks.notes, ["it left processes running, which were stopped: sleep"]);
@@ -205,7 +218,7 @@ fn home_and_scratch_are_private_and_no_part_of_the_result() {
     }
     let notes =
         rig.run(3, "mkdir ~/results; echo | tee ~/results/a ~/.config $TMPDIR/b", "").remarks.notes;
-    let expected = [r#"it left ["results"] in HOME"#, r#"it left ["b"] in TMPDIR"#];
+    let expected = [r#"it left [".config", "results"] in HOME"#, r#"it left ["b"] in TMPDIR"#];
     assert_eq!(notes, expected.map(|note| format!("{note}, which is deleted")));
     until(|| fs::read_dir(rig.top().join("worker/run/work/0")).unwrap().count() == 0);
     assert!(!rig.top().join("worker/run/left").exists());
@@ -220,7 +233,9 @@ fn a_reagents_scratch_is_kept() {
         assert!(done.remarks.notes[0].contains("kept on the worker") && !done.remarks.incomplete);
         assert_eq!(read(kept(n).join(file)), "calls\n");
     }
-    let done = rig.run(9, "echo calls >a; echo >~/.cache", "require_key = true");
+    rig.run(8, "echo report >a; mkdir ~/.tool; echo raw >~/.tool/a", "require_key = true");
+    assert_eq!(read(kept(8).join("home/.tool/a")), "raw\n");
+    let done = rig.run(9, "echo calls >a; touch ~/.cache", "require_key = true");
     assert_eq!((done.remarks, kept(9).exists()), (Remarks::default(), false));
 }
 

@@ -328,7 +328,7 @@ impl Watch<'_> {
         let note = format!("it left processes running, which were stopped: {names}");
         if is_writing {
             self.verdict.remarks().fail(format!(
-                "{note}; they were still writing its result, so make the task wait for them, or set its `linger`"
+                "{note}; they may have been still writing its result, so make the task wait for them, or set its `linger`"
             ));
         } else {
             self.verdict.remarks().note(note);
@@ -344,15 +344,17 @@ impl Watch<'_> {
     /// Also lists the processes by name.
     fn sample(&self) -> (Sample, String) {
         let activity = self.shim.children.activity();
-        let mut is_writing = activity.has_unread_input;
+        let (mut is_writing, mut is_attached) =
+            (activity.has_unread_input, activity.shares_session);
         // Careful tools write a result as scratch and then move it, so growth counts anywhere.
         let output_bytes = self.measure("", |file| {
+            is_attached |= activity.working_folders.contains(&file.id());
             is_writing |= activity.files_being_written.contains(&file.id())
                 && ![HOME, TMP].iter().any(|scratch| file.path.starts_with(scratch));
         });
         let (at, cpu_time) = (Instant::now(), self.cpu_time + activity.cpu_time);
         let names = Vec::from_iter(activity.names.into_iter().take(MAX_NAMED_PROCESSES));
-        (Sample { at, cpu_time, output_bytes, is_writing }, names.join(", "))
+        (Sample { at, cpu_time, output_bytes, is_writing, is_attached }, names.join(", "))
     }
 
     /// The bytes so far in the logs and in a part of the workspace.
