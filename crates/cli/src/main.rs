@@ -10,7 +10,6 @@ mod log;
 mod memory;
 mod os;
 mod output;
-mod sheet;
 mod stop;
 #[cfg_attr(not(target_os = "linux"), allow(dead_code))] // The worker's commands use the rest.
 mod text;

@@ -1,16 +1,12 @@
 //! A sample sheet gives one job for each of its rows, in order, or says what is wrong.
 #![no_main]
 
-#[allow(dead_code, unused_imports, reason = "the command line uses the rest")]
-#[path = "../../../crates/cli/src/sheet/mod.rs"]
-mod sheet;
-
 use clap::Parser;
 use sealrun_protocol::{
     Address,
     message::{ParamInfo, TaskInfo},
 };
-use sheet::{Catalogue, Columns, Known};
+use sealrun_sheet::{self as sheet, Catalogue, Columns, Known};
 
 /// Each parameter is named after its type. A file would be looked for on the disk.
 const PARAMS: [&str; 4] = ["string", "int", "float", "bool"];

@@ -3,7 +3,6 @@
 mod report;
 mod save;
 mod send;
-mod series;
 
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
@@ -16,17 +15,20 @@ use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use futures_util::future::join_all;
 use sealrun_client::{Client, Error, Spec, Worker};
+use sealrun_protocol::Rng;
+use sealrun_sheet::{
+    self as sheet, Catalogue, Checked, Columns, Job, Known, Problem, Rerun, Series, Sheet,
+};
+use sealrun_storage::folder::RealFolder;
 use serde_json::json;
 
 use super::jobs::TimeLimit;
 use super::workers;
 use crate::failure;
 use crate::output;
-use crate::sheet::{self, Catalogue, Checked, Columns, Job, Known, Problem, Sheet};
 use crate::text;
 use report::Report;
 use send::Upload;
-use series::Rerun;
 
 /// How many problems, or skipped rows, are listed.
 const SHOWN: usize = 50;
@@ -82,8 +84,7 @@ pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
     if args.out.is_some() {
         client.expect_transfer();
     }
-    let series = series::join(client.home().dir(), &jobs, args.path(), args.rerun());
-    let series = series.context("no job was sent")?;
+    let series = args.series(client, &jobs)?;
     let (mut at_once, mut specs, mut uploads) = (Vec::new(), Vec::new(), Vec::new());
     for (index, bytes) in upload_bytes.into_iter().enumerate() {
         let spec = args.spec(&jobs[index], series.intents[index]);
@@ -200,6 +201,18 @@ impl Batch {
             }
             error => error.into(),
         }
+    }
+
+    fn series(&self, client: &Client, jobs: &[Job]) -> Result<Series> {
+        // A pipe has no lasting path, and is known by its rows alone.
+        let path = self.path().filter(|it| it.is_file()).and_then(|it| it.canonicalize().ok());
+        let home = RealFolder::at(client.home().dir());
+        let series = Series::join(&*home, jobs, path.as_deref(), self.rerun(), &mut Rng::system());
+        let series = series.context("no job was sent")?;
+        if series.is_known {
+            output::note("this sheet has been run before, so it resumes (--again makes new jobs)");
+        }
+        Ok(series)
     }
 
     fn rerun(&self) -> Rerun {

@@ -13,6 +13,7 @@ use sealrun_archive::{THIS_SYSTEM, folded_name};
 use sealrun_client::{Client, Job, JobState};
 use sealrun_protocol::JobId;
 use sealrun_protocol::job::Reason;
+use sealrun_sheet as sheet;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
@@ -20,7 +21,7 @@ use super::save::{Collected, Saver};
 use super::send::Sent;
 use crate::commands::{collect, describe};
 use crate::stop::Stop;
-use crate::{failure, output, sheet};
+use crate::{failure, output};
 
 /// When no job has ended for this long, the user is told why.
 const FIRST_NEWS: Duration = Duration::from_secs(2);

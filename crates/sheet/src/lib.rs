@@ -2,11 +2,13 @@
 //!
 //! [`read`] turns bytes into rows and [`check`] fits the rows to the workers' tasks. Both report
 //! every problem that they find, by row and column, and `batch` sends nothing unless both pass.
+//! A [`Series`] then says which rows already have jobs.
 
 mod check;
 mod columns;
 mod header;
 mod json_lines;
+mod series;
 mod table;
 
 use std::fmt;
@@ -18,6 +20,7 @@ pub use check::{Catalogue, Checked, Known, check, find_task};
 pub use columns::Columns;
 use columns::{Cell, Line};
 use header::{Table, Wanted};
+pub use series::{Rerun, Series};
 
 /// A file that shows no header this early is refused without reading on.
 const HEAD_BYTES: u64 = 1 << 20;
