@@ -85,6 +85,9 @@ pub enum PeerFrame {
     Lookup(#[n(0)] Address),
     #[n(40)]
     Keys(#[n(0)] PublicKeys),
+    /// Of each part of the sender's directory of keys.
+    #[n(41)]
+    Digests(#[n(0)] Vec<u64>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -178,6 +178,7 @@ impl Shared {
     fn may_lose_a_disk(&self) -> bool {
         let Gauges { peers, peers_up, .. } = self.hub.with(|router, now| router.gauges(now));
         peers_up == peers
+            && self.hub.with(|router, _| router.are_keys_copied())
             && lock(&self.mirror).as_ref().is_some_and(|it| it.stats().may_lose_a_disk)
     }
 

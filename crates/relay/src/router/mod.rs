@@ -404,6 +404,11 @@ impl Router {
                 }
             }
             PeerFrame::Keys(keys) => directory.learn(keys, connections, now),
+            PeerFrame::Digests(digests) => {
+                if let Some(link) = cluster.peer(node).and_then(|peer| peer.outbound(Lane::Bulk)) {
+                    directory.compare((node, link), &digests, connections, now);
+                }
+            }
             _ => connections.count_drop(DropReason::Unexpected),
         }
     }
@@ -456,7 +461,10 @@ impl Router {
         }
         let expired = self.connections.holds().expire(now);
         self.connections.count().dropped[DropReason::HoldExpired as usize] += expired;
-        self.directory.expire_waiters(now);
+        self.directory.sweep(|node| self.cluster.peer(node).is_some(), now);
+        for id in self.cluster.control_links() {
+            self.connections.hint(id, self.directory.digests(), now);
+        }
         self.cluster.forget_peers(self.admission.policy());
     }
 }

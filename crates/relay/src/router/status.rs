@@ -151,6 +151,13 @@ impl Router {
         self.cluster.rule_copies(&self.connections, now)
     }
 
+    /// Whether every other node has been filled with the directory's keys.
+    pub fn are_keys_copied(&self) -> bool {
+        self.cluster
+            .peer_nodes()
+            .all(|node| node.is_some_and(|it| self.directory.is_level_with(it)))
+    }
+
     /// Whether anybody who can connect is let in.
     pub fn is_open(&self) -> bool {
         self.admission.is_open()

@@ -244,6 +244,27 @@ fn keys_are_found_from_any_node_after_the_one_that_took_them_is_lost() {
 }
 
 #[test]
+fn keys_outlast_new_disks_in_every_node() {
+    let mut net = Net::new(3);
+    for name in 0..200 {
+        let owner = net.serve(usize::from(name) % 3, name, Lane::Control);
+        net.command(owner, Frame::Publish(keys(name)));
+        net.close(owner);
+    }
+    for node in 0..3 {
+        let other = (node + 1) % 3;
+        net.start(node, Settings::new(url(node), vec![url(other)]), Membership::default());
+        net.run(SECOND / 2);
+        assert!(net.gauges(node).keys == 0 && !net.router(other).are_keys_copied());
+        net.run(3 * SECOND);
+        assert!(net.gauges(node).keys == 200 && net.router(other).are_keys_copied());
+    }
+    let asker = net.client(0);
+    net.command(asker, Frame::Lookup(address(7)));
+    assert_eq!(net.events(asker), [LinkEvent::Keys(keys(7))]);
+}
+
+#[test]
 fn a_full_directory_keeps_the_keys_that_are_asked_for() {
     let mut net = Net::new(1);
     let numbered = |number: usize| {

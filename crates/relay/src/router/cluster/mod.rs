@@ -177,6 +177,11 @@ impl Cluster {
         self.peers.iter().find(|peer| peer.node == Some(node))
     }
 
+    /// Each other node's ID, if it is known.
+    pub fn peer_nodes(&self) -> impl Iterator<Item = Option<u64>> {
+        self.peers.iter().map(|peer| peer.node)
+    }
+
     pub fn control_links(&self) -> Vec<ConnectionId> {
         self.peers.iter().filter_map(|peer| peer.outbound(Lane::Control)).collect()
     }
