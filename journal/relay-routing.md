@@ -64,3 +64,16 @@ later.
 A cluster on loopback must start with no flags, and so with no secret. A secret file shared through
 the home folder would be a surprise outside `--dir`. Instead such nodes accept each other only while
 they accept anybody, and the first token is refused until there is a secret.
+
+## Keys on a node with a new disk
+
+**Problem.** The outside check retired two nodes in turn, stopped the worker and killed the third. Both holders of a result were up, yet a new home could not
+fetch it, in 4 runs of 8: public keys were copied only when they were published.
+
+| Option | Why not, or why |
+|---|---|
+| A worker publishes again when the list of nodes changes | It helps neither a worker that is off meanwhile nor a user who published once. |
+| Send the whole directory on each new peer link | 16 MB for each link at the customer's size, just when an outage ends. |
+| **Every node keeps all keys, and compares 64 digests each second** | Chosen. It costs about 600 bytes a second on a peer link, and also repairs a lost copy. |
+
+A node now says that a disk may go only once every other node has had its keys. The sizes are computed, not measured.

@@ -49,6 +49,21 @@ fn work_that_outlasts_every_timeout_runs_once() -> Result<(), Violation> {
 }
 
 #[test]
+fn the_keys_of_a_worker_that_is_off_outlast_every_nodes_directory() -> Result<(), Violation> {
+    let mut story = Story::settled(0)?;
+    let keys = |world: &World, node: usize| world.nodes[node].keys(world.clock(Who::Node(node)));
+    story.world.stop(WORKER, Stop::Kill);
+    for node in 0..3 {
+        story.world.stop(Who::Node(node), Stop::Kill);
+        story.world.boot_later(Who::Node(node), 100);
+        story.world.run_for(Duration::from_secs(10))?;
+    }
+    // The worker's, and those of the three mirrors.
+    assert_eq!([0, 1, 2].map(|node| keys(&story.world, node)), [4; 3]);
+    Ok(())
+}
+
+#[test]
 fn a_worker_stopped_after_any_event_repeats_and_loses_nothing() -> Result<(), Violation> {
     for (how, survive) in [(Stop::Kill, 0), (Stop::Kill, 100), (Stop::PowerLoss, 0)] {
         let mut states = Vec::new();

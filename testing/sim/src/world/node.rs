@@ -127,6 +127,12 @@ impl Node {
         self.process.as_ref().is_some_and(|process| process.mirror.stats().may_lose_a_disk)
     }
 
+    /// How many parties' keys its directory has. A restart empties it.
+    #[cfg(test)]
+    pub fn keys(&self, now: Now) -> usize {
+        self.process.as_ref().map_or(0, |process| process.router().gauges(now).keys)
+    }
+
     /// The bytes of journals, and of blobs, that its mirror keeps.
     pub fn usage(&self) -> [u64; 2] {
         self.process.as_ref().map_or([0; 2], |Process { mirror, blobs, .. }| {
