@@ -92,6 +92,7 @@ keeper is a shim.
 | [Keepers and the sandbox](keepers-and-the-sandbox.md) | Ending every descendant, and hiding the worker's folder, without root. |
 | [Outliving the worker](outliving-the-worker.md) | How a job survives a crash or an upgrade of its worker's process. |
 | [What an outcome vouches for](vouching-for-output.md) | Folders that are restored or copied under a running job, and background writers. |
+| [Safe defaults](safe-defaults.md) | Which of the manual's warnings became changes, and why the others did not. |
 | [Sweeps without turns](sweeps-without-turns.md) | A lower priority in place of turns, fewer recalls, warm shims, and no rest after a power cut. |
 | [Containers in the sandbox](containers-in-the-sandbox.md) | Letting Apptainer and bubblewrap run, and tasks use their groups. |
 | [A workspace for each job](a-workspace-for-each-job.md) | A path of its own for each job, and the wait for what a task leaves. |

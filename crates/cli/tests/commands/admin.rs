@@ -71,7 +71,9 @@ fn a_task_cannot_read_the_identity_of_an_owner_on_the_same_account() {
     lab.worker.kill();
     lab.write("lab/worker.toml", lab.read("lab/worker.toml").replace("/owner\"]", "/gone\"]"));
     lab.start_worker();
-    assert_eq!(lab.run(&read).exits(0).stdout, lab.read("owner/identity"));
+    assert_eq!(lab.run(&read).exits(10).stdout, "");
+    lab.write("samples", "S1");
+    assert_eq!(lab.run(&read.replace("owner/identity", "samples")).exits(0).stdout, "S1");
 }
 
 #[test]

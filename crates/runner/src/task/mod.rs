@@ -54,6 +54,7 @@ pub struct Task {
     linger: Option<Duration>,
     stop_grace: Duration,
     max_output: u64,
+    stops_at_limit: bool,
     reserve: Option<u64>,
     digest: Hash,
 }
@@ -105,6 +106,9 @@ pub struct Launch {
     /// Whether it gives way to other programs that want a core.
     #[n(14)]
     pub yields: bool,
+    /// Whether files past `max_output` stop the task. Logs always do.
+    #[n(15)]
+    pub(crate) stops_at_limit: bool,
 }
 
 /// Why a job's parameters do not fit its task.
@@ -219,6 +223,7 @@ impl Task {
             timeout: self.timeout,
             stop_grace: self.stop_grace,
             max_output: self.max_output,
+            stops_at_limit: self.stops_at_limit,
             user: String::new(),
             pool: Hash::default(),
             yields: false,
@@ -309,6 +314,8 @@ impl TryFrom<Definition> for Task {
         }
         written.env.entry("PATH".into()).or_insert_with(|| DEFAULT_PATH.into());
         let timeout = duration("timeout", written.timeout)?;
+        // A limit that nobody chose must not spoil a reagent.
+        let stops_at_limit = written.max_output.is_some() || !written.require_key;
         let max_output = size("max_output", written.max_output)?.unwrap_or(DEFAULT_MAX_OUTPUT);
         if max_output > MAX_PAYLOAD_BYTES {
             return Err(format!("`max_output` can be at most {} GiB", MAX_PAYLOAD_BYTES >> 30));
@@ -340,6 +347,7 @@ impl TryFrom<Definition> for Task {
             params: written.params,
             timeout,
             max_output,
+            stops_at_limit,
         })
     }
 }

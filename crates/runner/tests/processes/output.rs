@@ -29,6 +29,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         no_shape_stops_a_shim_or_a_deletion,
         a_task_cannot_spoil_the_slot,
         passing_the_limit_keeps_the_exit_code_and_the_output,
+        the_default_limit_does_not_stop_a_reagents_run,
         no_log_is_dropped_however_far_past_the_limit,
         a_fault_is_waited_out_and_never_passes_for_no_output,
         files_that_the_first_release_left_in_a_slot_are_salvaged,
@@ -346,6 +347,16 @@ fn passing_the_limit_keeps_the_exit_code_and_the_output() {
     let done = rig.run(4, "printf 12345678901", limit);
     assert_eq!((&done.end, &done.remarks), (&End::Exited(0), &over));
     assert_eq!(rig::logs(&done.output).0, "12345678901");
+}
+
+fn the_default_limit_does_not_stop_a_reagents_run() {
+    let rig = Rig::new(1);
+    let done = rig.run(1, "truncate -s 17G a; sleep 3; echo whole >b", "require_key = true");
+    assert_eq!((&done.end, done.remarks.over_limit), (&End::Exited(0), true));
+    assert_eq!(read(out(&done).join("b")), "whole\n");
+    for (n, settings) in [(2, ""), (3, "require_key = true\nmax_output = '16GiB'")] {
+        assert_eq!(rig.run(n, "truncate -s 17G a; sleep 600", settings).end, End::OutputLimit);
+    }
 }
 
 fn no_log_is_dropped_however_far_past_the_limit() {

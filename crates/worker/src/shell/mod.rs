@@ -86,17 +86,20 @@ struct Shell {
 }
 
 /// Runs the worker in `dir` until SIGTERM or SIGINT, which leave running jobs to its next start.
-/// SIGHUP reloads `worker.toml`.
-pub async fn run(dir: &Path) -> Result<()> {
+/// SIGHUP reloads `worker.toml`. `home` is hidden from tasks, whatever that file says.
+pub async fn run(dir: &Path, home: Option<PathBuf>) -> Result<()> {
     let config = setup::check(dir)?;
     let _lock = setup::lock(dir)?;
-    run_locked(dir, config).await
+    run_locked(dir, config, home).await
 }
 
-async fn run_locked(dir: &Path, config: Config) -> Result<()> {
+async fn run_locked(dir: &Path, config: Config, home: Option<PathBuf>) -> Result<()> {
     let mut helpers = JoinSet::new();
     helpers.spawn(headroom::keep(dir.canonicalize()?));
-    let start_runner = |tasks, on_finished| Ok(Arc::new(Runner::start(tasks, on_finished)?));
+    let start_runner = |mut tasks: sealrun_runner::Config, on_finished| {
+        tasks.private.extend(home);
+        Ok(Arc::new(Runner::start(tasks, on_finished)?))
+    };
     serve(dir, config, Settings::default(), RealDisk::open, start_runner).await
 }
 

@@ -32,7 +32,8 @@ pub async fn recover(
     let identity = find_keys(&owner, &link, worker, mirrors.clone()).await?;
     setup::save_identity(dir, &identity, (owner.address(), Some(owner.public().clone())))?;
     let LinkConfig { relays, token, ca, proxy, .. } = link;
-    run_locked(dir, Config { relays, token, ca, proxy, mirrors, ..Config::default() }).await?;
+    run_locked(dir, Config { relays, token, ca, proxy, mirrors, ..Config::default() }, None)
+        .await?;
     setup::check(dir).map(drop)
 }
 

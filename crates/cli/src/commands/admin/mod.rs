@@ -37,7 +37,9 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
         Command::Run(at) => {
             daemons::start_log(format)?;
             tokio::spawn(crate::memory::give_back());
-            sealrun_worker::run(&at.dir).await
+            // Whoever's it is: an administrator's, or that of the person who recovered the worker.
+            let home = Home::default_dir().ok().filter(|dir| dir.join("identity").exists());
+            sealrun_worker::run(&at.dir, home).await
         }
         Command::Stop { at, wait, kill } => {
             let (tasks, done) = match (wait, kill) {

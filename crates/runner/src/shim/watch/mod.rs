@@ -301,7 +301,8 @@ impl Watch<'_> {
         if self.linger.is_some() {
             self.observe();
         }
-        if self.measure(OUT, |_| ()) > self.offer.launch.max_output {
+        let launch = &self.offer.launch;
+        if launch.stops_at_limit && self.measure(OUT, |_| ()) > launch.max_output {
             self.stop(End::OutputLimit);
         } else if self.linger.as_ref().is_some_and(|it| it.deadline() <= now) {
             self.terminate(now, None);
