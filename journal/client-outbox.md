@@ -67,3 +67,16 @@ The docs said so, and nothing else warned. Reading what is looked up in history 
 | Keep the jobs with a key or an intent | Proofs still go, and every sheet stays anyway. Not built. |
 | Keep a stub of each job | A second format, and a proof needs the outcome's bytes, which are most of the size. Not built. |
 | Remove nothing | Built. It deletes code. The old rule never bounded a busy home either, since it kept 30 days of any size. |
+
+## Questions take no turn at the lock
+In the outside check, four `status` commands waited 130 s for a busy home. A `status` took four turns at the lock, and each turn first read
+what others had saved. With 150 rows and 6 commands a second on two cores, in a debug build, such reading was 45% of the time for which the lock
+was held. It grows with the number of processes, which grows with the wait, and the system's lock is not fair. We did not reproduce a wait of over 1 s.
+
+- **A limit for `status`.** Not built. It turns the wait into an error, and leaves the queue.
+- **A shared lock for readers.** Not built. They would still wait for writers, and writers for them.
+- **Read without the lock if it is taken.** Built, as `Outbox::look`. Records before the synced length never change. Later ones are shown up to the first
+  request or cancel, which a failed write could take back, and are read again next time.
+
+A look still waits while another process is in its second sync, since the header does not say where that write began. So a process that is
+suspended just there still holds up questions. Commands that save something queue as before.

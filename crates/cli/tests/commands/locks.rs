@@ -75,3 +75,16 @@ fn wait_limits_a_fleet_command_too() {
         held.unlock().unwrap();
     }
 }
+
+#[test]
+fn questions_are_answered_while_the_home_is_locked() {
+    let mut lab = Lab::start();
+    lab.run("run lab use name=a --key A").exits(0);
+    lab.hold("b");
+    let _held = lock(&lab);
+    lab.release("b");
+    eventually("it has ended", || lab.run("status lab/b --json").json()["state"] == "succeeded");
+    lab.relay.kill();
+    assert_eq!(lab.run("status lab/A --json").exits(0).json()["state"], "succeeded");
+    assert_eq!(lab.run("jobs --json").json().as_array().unwrap().len(), 2);
+}

@@ -54,7 +54,7 @@ impl Client {
             };
         }
         let prefix = reference.to_string();
-        self.transact(move |transaction| find_prefix(transaction, prefix)).await
+        self.look(move |transaction| find_prefix(transaction, prefix)).await
     }
 
     /// What is saved about a job. Asks nobody.
@@ -67,12 +67,12 @@ impl Client {
         if !job.frees_key() {
             return Ok(job);
         }
-        self.transact(move |transaction| transaction.look_elsewhere(&mut job).map(|()| job)).await
+        self.look(move |transaction| transaction.look_elsewhere(&mut job).map(|()| job)).await
     }
 
     /// What is saved about the newest `limit` jobs and all open ones, oldest first. Asks nobody.
     pub async fn jobs(&self, limit: usize) -> Result<Vec<Job>> {
-        self.transact(move |transaction| list(transaction, limit)).await
+        self.look(move |transaction| list(transaction, limit)).await
     }
 
     /// Asks the worker about a job, and sends no request. If it does not answer soon, gives what is
@@ -187,7 +187,7 @@ impl Client {
     async fn find_key(&self, worker: Address, key: &str) -> Result<Option<JobId>> {
         let typed = key.to_string();
         let (holder, contender, newest) = self
-            .transact(move |transaction| {
+            .look(move |transaction| {
                 key_tags(worker, &typed)
                     .into_iter()
                     .try_for_each(|tag| transaction.recall_tagged(tag))?;

@@ -40,7 +40,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
     time::{Duration, Instant},
 };
-use store::{Decision, Store, unless_locked_out};
+use store::{Decision, Store, Transaction, unless_locked_out};
 use tokio::{runtime::Handle, sync::Notify};
 
 /// A user's handle on their workers and jobs. Clones share everything.
@@ -83,7 +83,11 @@ impl Client {
 
     pub async fn open_with(home: Home, options: Options) -> Result<Self> {
         let client = Self::unread(home, options).await?;
-        client.transact(|_| Ok(())).await?;
+        match client.1 {
+            // If a locked home is to end the call, let that be before anything has been done.
+            Some(_) => client.transact(|_| Ok(())).await?,
+            None => client.look(|_| Ok(())).await?,
+        }
         Ok(client)
     }
 
@@ -138,12 +142,12 @@ impl Client {
         let client = self.within(Some(self.0.options.patience));
         let closed = async {
             client.finish_reports().await;
-            client
-                .transact(|transaction| {
-                    transaction.prepare_next_start();
-                    Ok(())
-                })
-                .await
+            let tidy = |transaction: &mut Transaction| {
+                transaction.prepare_next_start();
+                Ok(())
+            };
+            let has_acted = client.state().core.has_acted();
+            if has_acted { client.transact(tidy).await } else { client.look(tidy).await }
         };
         match closed.await {
             Err(Error::Locked(_)) => Ok(()),

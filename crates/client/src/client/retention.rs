@@ -123,7 +123,7 @@ impl Client {
 
     /// Reads up to `limit` more jobs for [`Client::expiring`], and returns how many are left unread.
     pub async fn load_expiring(&self, within: Duration, limit: usize) -> Result<usize> {
-        self.transact(move |transaction| {
+        self.look(move |transaction| {
             let soon = from_now(within);
             let jobs = transaction.parked(|row| soon.contains(&row.expiry_ms))?;
             jobs.iter().take(limit).try_for_each(|job| transaction.recall(*job))?;

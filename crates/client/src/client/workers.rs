@@ -175,7 +175,7 @@ impl Client {
         let find = || named().or_else(|| worker.parse().ok());
         if find().is_none() {
             // Another process may have added it.
-            self.transact(|_| Ok(())).await?;
+            self.look(|_| Ok(())).await?;
         }
         if find().is_none() {
             Box::pin(self.discover_workers()).await?;

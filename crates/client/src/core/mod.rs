@@ -64,7 +64,6 @@ pub struct Core {
     /// Workers for which there may be something to send.
     active: BTreeSet<Address>,
     link_is_up: bool,
-    /// Whether the user has done more than ask questions.
     has_acted: bool,
     lost_at: Option<Duration>,
     /// When the link last went down, even if it is up again.
@@ -154,6 +153,11 @@ impl Core {
 
     pub fn book(&self) -> &Book {
         &self.book
+    }
+
+    /// Whether the user has done more than ask questions.
+    pub fn has_acted(&self) -> bool {
+        self.has_acted
     }
 
     /// Takes in a record that is saved, by this process or another.

@@ -6,6 +6,7 @@
 
 mod contention;
 mod history;
+mod look;
 mod parked;
 mod segment;
 #[cfg(test)]
@@ -35,7 +36,7 @@ pub struct Outbox {
     contention: Arc<Contention>,
 }
 
-/// The outbox, while no other process can touch it.
+/// The outbox, while no other process can touch it, or as [`Outbox::look`] found it.
 pub struct Locked<'a> {
     outbox: &'a mut Outbox,
     /// What others have saved since the last lock.
@@ -44,6 +45,10 @@ pub struct Locked<'a> {
     pub moved: bool,
     /// Whether `news` lacks some records, which are history now.
     pub has_gap: bool,
+    /// Without the lock, nothing may be written.
+    pub is_held: bool,
+    /// Without the lock: what follows `news` and is not synced. It will come again, or be undone.
+    pub tail: Vec<Record>,
 }
 
 impl Outbox {
@@ -78,32 +83,8 @@ impl Outbox {
 
     /// Returns `None` only if `wait` is false and another process has the lock.
     pub fn lock(&mut self, wait: bool) -> Result<Option<Locked<'_>>> {
-        let has_gap = self.has_gap;
-        let mut locked = Locked { outbox: self, news: Vec::new(), moved: false, has_gap };
-        loop {
-            let Segment { file, path } = &locked.outbox.segment;
-            if !file.lock(false).locking(path)? {
-                if !wait {
-                    return Ok(None);
-                }
-                locked.outbox.contention.during(|| file.lock(true)).locking(path)?;
-            }
-            let header = locked.outbox.segment.header();
-            // A segment that was repaired has been replaced too, whatever its header says.
-            if !header.as_ref().is_ok_and(|header| !header.closed) {
-                let number = newest(&*locked.outbox.dir)?;
-                if number > locked.outbox.number {
-                    locked
-                        .finish_segment(header.ok().filter(|_| number == locked.outbox.number + 1));
-                    locked.outbox.move_to(number)?;
-                    continue;
-                }
-            }
-            locked.moved = locked.outbox.len == HEADER_BYTES;
-            locked.catch_up(header?)?;
-            locked.outbox.has_gap = false;
-            return Ok(Some(locked));
-        }
+        let mut locked = Locked::new(self);
+        Ok(locked.hold(wait)?.then_some(locked))
     }
 
     /// Closing the old file would not give up its lock while a forked child has it open too.
@@ -121,7 +102,47 @@ impl Outbox {
     }
 }
 
-impl Locked<'_> {
+impl<'a> Locked<'a> {
+    fn new(outbox: &'a mut Outbox) -> Self {
+        let (news, tail, has_gap) = (Vec::new(), Vec::new(), outbox.has_gap);
+        Self { outbox, news, moved: false, has_gap, is_held: true, tail }
+    }
+
+    /// Takes the lock of the newest segment, and reads to its end.
+    fn hold(&mut self, wait: bool) -> Result<bool> {
+        loop {
+            let Segment { file, path } = &self.outbox.segment;
+            if !file.lock(false).locking(path)? {
+                if !wait {
+                    return Ok(false);
+                }
+                self.outbox.contention.during(|| file.lock(true)).locking(path)?;
+            }
+            let header = self.outbox.segment.header();
+            if !self.follow_roll(&header)? {
+                self.moved = self.outbox.len == HEADER_BYTES;
+                self.catch_up(header?)?;
+                self.outbox.has_gap = false;
+                return Ok(true);
+            }
+        }
+    }
+
+    /// Moves to a later segment, if one has taken over.
+    fn follow_roll(&mut self, header: &Result<Header>) -> Result<bool> {
+        // A segment that was repaired has been replaced too, whatever its header says.
+        if header.as_ref().is_ok_and(|header| !header.closed) {
+            return Ok(false);
+        }
+        let number = newest(&*self.outbox.dir)?;
+        if number <= self.outbox.number {
+            return Ok(false);
+        }
+        let is_next = number == self.outbox.number + 1;
+        self.finish_segment(header.as_ref().ok().copied().filter(|_| is_next));
+        self.outbox.move_to(number).map(|()| true)
+    }
+
     /// Whether the newest segment has the job. A job's first record there must say what it is.
     pub fn has(&self, job: JobId) -> bool {
         self.outbox.jobs.contains(&job)
@@ -133,6 +154,7 @@ impl Locked<'_> {
 
     /// Syncs if any record is vital. After an error, none of them is in the outbox.
     pub fn append(&mut self, records: &[Record]) -> Result<()> {
+        assert!(self.is_held, "only the lock's holder writes");
         let (bytes, start) = (segment::frames(records), self.outbox.len);
         let end = start + bytes.len() as u64;
         let Segment { file, path } = &self.outbox.segment;
@@ -207,11 +229,15 @@ impl Locked<'_> {
         if header.closed || scan.records.iter().any(is_unsynced) {
             self.sync(scan.end)?;
         }
-        let earlier = self.news.len();
-        self.news.extend(scan.records.into_iter().map(|(_, record)| record));
-        self.outbox.len = scan.end;
-        self.outbox.note(&self.news[earlier..]);
+        self.take_in(scan.records, scan.end);
         Ok(())
+    }
+
+    fn take_in(&mut self, records: Vec<(u64, Record)>, end: u64) {
+        let earlier = self.news.len();
+        self.news.extend(records.into_iter().map(|(_, record)| record));
+        self.outbox.len = end;
+        self.outbox.note(&self.news[earlier..]);
     }
 
     /// One sync cannot do: a record that was torn in it and one that was damaged after it would

@@ -245,3 +245,34 @@ fn no_job_is_forgotten_however_old_and_far_behind() {
     assert_eq!(history.records(&(Hash([1; 32])..=Hash([4; 32]))).unwrap(), old);
     assert_eq!(history.records(&(intent..=intent)).unwrap(), [request(4)]);
 }
+
+#[test]
+fn a_look_needs_no_lock_and_sees_no_request_that_may_be_taken_back() {
+    let dir = TempDir::new().unwrap();
+    let [mut writer, mut reader] =
+        [(); 2].map(|()| Outbox::open(dir.path(), Default::default()).unwrap());
+    let mut held = lock(&mut writer);
+    held.append(&[request(1)]).unwrap();
+    let end = held.bytes();
+    let (unsynced, file) =
+        (segment::frames(&[statement(1), request(2)]), &held.outbox.segment.file);
+    file.write(end, &unsynced, Access::Cached).unwrap();
+    let view = reader.look().unwrap();
+    assert_eq!(
+        (view.is_held, &*view.news, &*view.tail),
+        (false, &[request(1)][..], &[statement(1)][..])
+    );
+    drop(view);
+
+    // That write fails and is undone, and others take its place.
+    file.resize(end).unwrap();
+    held.append(&[request(3)]).unwrap();
+    held.roll(&[request(3)], &[]).unwrap();
+    let held = lock(&mut writer);
+    let view = reader.look().unwrap();
+    assert_eq!((view.is_held, view.moved, view.has_gap), (false, true, false));
+    assert_eq!(view.news, [request(3), request(3)]);
+    drop((view, held));
+    let view = reader.look().unwrap();
+    assert!(view.is_held && view.news.is_empty());
+}

@@ -25,7 +25,7 @@ pub(super) struct Store {
     next_count_bytes: u64,
 }
 
-/// The book is up to date, and no other process can add to the outbox.
+/// The book is up to date. Except in [`Client::look`], no other process can add to the outbox.
 pub(super) struct Transaction<'a> {
     shared: &'a Shared,
     outbox: Locked<'a>,
@@ -47,13 +47,30 @@ impl Client {
         &self,
         work: impl FnOnce(&mut Transaction) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        self.take_turn(|outbox| Ok(outbox.lock(true)?.expect("waited")), work).await
+    }
+
+    /// For work that commits nothing. It does not wait for other processes to finish theirs.
+    pub(super) async fn look<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Transaction) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.take_turn(Outbox::look, work).await
+    }
+
+    async fn take_turn<T: Send + 'static>(
+        &self,
+        enter: fn(&mut Outbox) -> Result<Locked<'_>>,
+        work: impl FnOnce(&mut Transaction) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         let (shared, decision) = (self.0.clone(), Decision::default());
         let callers = decision.clone();
         let turn = async move {
             let mut store = shared.store.clone().lock_owned().await;
             on_thread(move || {
+                let Store { outbox, next_count_bytes } = &mut *store;
                 let mut transaction =
-                    Transaction::begin(&shared, &mut store, true)?.expect("waited");
+                    Transaction::begin(&shared, enter(outbox)?, next_count_bytes)?;
                 if !decision.claim() {
                     return Err(Error::Locked(shared.home.dir().into()));
                 }
@@ -81,7 +98,7 @@ impl Client {
                 return Ok(work(&mut state));
             }
         }
-        self.transact(move |transaction| {
+        self.look(move |transaction| {
             jobs.into_iter().try_for_each(|job| transaction.recall(job))?;
             Ok(work(&mut transaction.state()))
         })
@@ -96,14 +113,17 @@ impl Shared {
             return true;
         }
         let Ok(mut store) = self.store.try_lock() else { return false };
-        Transaction::begin(self, &mut store, false).map(|begun| begun.is_some()).unwrap_or_else(
-            |error| {
-                let mut state = self.state();
-                (state.unsaved, state.has_lost_news) = (Vec::new(), true);
-                tracing::warn!(%error, "cannot save what workers said; they can be asked again");
-                true
-            },
-        )
+        let Store { outbox, next_count_bytes } = &mut *store;
+        let saved = outbox.lock(false).and_then(|locked| match locked {
+            Some(locked) => Transaction::begin(self, locked, next_count_bytes).map(|_| true),
+            None => Ok(false),
+        });
+        saved.unwrap_or_else(|error| {
+            let mut state = self.state();
+            (state.unsaved, state.has_lost_news) = (Vec::new(), true);
+            tracing::warn!(%error, "cannot save what workers said; they can be asked again");
+            true
+        })
     }
 }
 
@@ -180,24 +200,29 @@ impl<'a> Transaction<'a> {
         })
     }
 
-    fn begin(shared: &'a Shared, store: &'a mut Store, wait: bool) -> Result<Option<Self>> {
-        let Some(mut outbox) = store.outbox.lock(wait)? else { return Ok(None) };
+    fn begin(
+        shared: &'a Shared,
+        mut outbox: Locked<'a>,
+        next_count_bytes: &'a mut u64,
+    ) -> Result<Self> {
         let mut state = shared.state();
         mem::take(&mut outbox.news).into_iter().for_each(|record| state.core.apply(record));
         state.take_events();
-        let unsaved = mem::take(&mut state.unsaved);
+        let unsaved = outbox.is_held.then(|| mem::take(&mut state.unsaved));
         drop(state);
-        let next_count_bytes = &mut store.next_count_bytes;
         let mut begun =
             Self { shared, outbox, next_count_bytes, recalled: HashSet::new(), is_last: false };
-        if let Err(error) = begun.append(&unsaved) {
+        if let Some(Err(error)) = unsaved.map(|it| begun.append(&it)) {
             begun.state().has_lost_news = true;
             tracing::warn!(%error, "cannot save what workers said; they can be asked again");
         }
         if begun.outbox.moved {
             begun.leave_old_segment()?;
         }
-        Ok(Some(begun))
+        for record in mem::take(&mut begun.outbox.tail) {
+            begun.state().core.apply(record);
+        }
+        Ok(begun)
     }
 
     /// Frees what is history now. A job that is still followed may have ended in a part of the old

@@ -25,7 +25,7 @@ impl Transaction<'_> {
 
     pub(super) fn roll_if_due(mut self) -> Result<()> {
         let bytes = self.outbox.bytes();
-        if bytes < ROLL_BYTES.max(*self.next_count_bytes) {
+        if !self.outbox.is_held || bytes < ROLL_BYTES.max(*self.next_count_bytes) {
             return Ok(());
         }
         *self.next_count_bytes = bytes + bytes / 4;

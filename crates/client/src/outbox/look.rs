@@ -1,0 +1,58 @@
+//! Reading the outbox while another process holds it, so that a question joins no queue.
+
+use super::{HEADER_BYTES, Locked, Outbox, newest};
+use crate::{Result, error::At};
+use std::{thread::sleep, time::Duration};
+
+/// A header is closed for as long as one sync takes.
+const RETRY: Duration = Duration::from_millis(2);
+
+impl Outbox {
+    /// Takes the lock only if it is free. Otherwise the result is only for reading.
+    pub fn look(&mut self) -> Result<Locked<'_>> {
+        let mut view = Locked::new(self);
+        loop {
+            let contention = view.outbox.contention.clone();
+            let is_free = match view.outbox.is_readable()? {
+                Some(is_free) => is_free,
+                None => contention.during(|| view.outbox.until_readable())?,
+            };
+            let header = view.outbox.segment.header();
+            if view.follow_roll(&header)? {
+                continue;
+            } else if is_free {
+                break;
+            }
+            let Some(header) = header.ok().filter(|header| !header.closed) else { continue };
+            // It may be damage, or a failed write being undone. Only the lock's holder can tell.
+            let Ok(scan) = view.outbox.segment.scan(view.outbox.len, header) else { break };
+            let mut records = scan.records;
+            let tail = records.split_off(records.partition_point(|(at, _)| *at < header.synced));
+            view.tail = tail.into_iter().map(|it| it.1).take_while(|it| !it.is_vital()).collect();
+            view.moved = view.outbox.len == HEADER_BYTES;
+            view.take_in(records, header.synced.max(view.outbox.len));
+            (view.is_held, view.outbox.has_gap) = (false, false);
+            return Ok(view);
+        }
+        view.hold(true).map(|_| view)
+    }
+
+    /// `None` in the middle of another's sync, whose records may yet be taken back. Otherwise
+    /// whether this has taken the lock.
+    fn is_readable(&self) -> Result<Option<bool>> {
+        let is_free = self.segment.file.lock(false).locking(&self.segment.path)?;
+        let is_readable = is_free
+            || self.segment.header().is_ok_and(|header| !header.closed)
+            || newest(&*self.dir)? > self.number;
+        Ok(is_readable.then_some(is_free))
+    }
+
+    fn until_readable(&self) -> Result<bool> {
+        loop {
+            sleep(RETRY);
+            if let Some(is_free) = self.is_readable()? {
+                return Ok(is_free);
+            }
+        }
+    }
+}
