@@ -16,7 +16,7 @@ use chain::{Chain, file_name};
 use frame::{Frame, Kind, Sealer};
 use marks::Marks;
 use scan::Scan;
-use sealrun_parcel::{Cells, Eraser, Extent, Parcel, Part, Wanted};
+use sealrun_parcel::{Cells, Eraser, Extent, Parcel, Part, Shrinking, Wanted};
 use sealrun_protocol::{
     Address, Identity, Rng, codec,
     mailbox::Slip,
@@ -31,7 +31,7 @@ const READ_BYTES: usize = 256 * 1024;
 const MAX_DEAD: usize = 256;
 
 pub(crate) struct Log<D> {
-    disk: D,
+    disk: Shrinking<D>,
     identity: Arc<Identity>,
     sealer: Sealer,
     rng: Rng,
@@ -66,12 +66,13 @@ pub(crate) struct Log<D> {
 
 impl<D: Disk> Log<D> {
     pub fn open(
-        mut disk: D,
+        disk: D,
         identity: &Arc<Identity>,
         settings: &Settings,
         rng: Rng,
     ) -> Result<(Self, Option<Repair>)> {
         let sealer = Sealer::new(identity);
+        let mut disk = Shrinking::open(disk)?;
         let loaded = Marks::load(&mut disk)?;
         let Scan { best, synced, tail_bytes, next_number } = Scan::of(&mut disk, &sealer)?;
         let Position { term, seq, .. } = best.last;
@@ -374,7 +375,7 @@ impl<D: Disk> Log<D> {
 
     fn save_marks(&mut self) -> Result<bool> {
         let bytes = self.marks.encode();
-        let replace = |disk: &mut D| disk.replace(marks::FILE, &bytes);
+        let replace = |disk: &mut Shrinking<D>| disk.replace(marks::FILE, &bytes);
         self.marks_saved = self.reserve.spend(&mut self.disk, bytes.len(), replace)?;
         Ok(self.marks_saved)
     }

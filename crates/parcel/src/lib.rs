@@ -6,8 +6,10 @@
 
 mod cells;
 mod holes;
+mod shrinking;
 mod wire;
 
 pub use cells::{Cells, Extent, Row, Wanted};
 pub use holes::{Eraser, gaps};
+pub use shrinking::Shrinking;
 pub use wire::{Parcel, Part};

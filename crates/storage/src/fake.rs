@@ -244,6 +244,7 @@ impl Disk for FakeDisk {
             return Err(io::ErrorKind::StorageFull.into());
         }
         state.unsynced.retain(|(_, changed, _)| changed != name);
+        state.holes.remove(name);
         state.visible.insert(name.into(), bytes.to_vec());
         state.durable.insert(name.into(), bytes.to_vec());
         Ok(())

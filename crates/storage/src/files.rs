@@ -8,6 +8,8 @@ use std::{
     path::Path,
 };
 
+const UNFINISHED: &str = ".tmp";
+
 #[derive(Debug)]
 struct FailedSync(io::Error);
 
@@ -30,13 +32,20 @@ pub fn create_private_dir(dir: &Path) -> io::Result<()> {
 
 /// Writes a file that only this account can read. A crash leaves the old one or the new one.
 pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = tempfile::Builder::new().make_in(parent(path), os::create_private_file)?;
+    let mut file = tempfile::Builder::new()
+        .prefix(UNFINISHED)
+        .make_in(parent(path), os::create_private_file)?;
     file.write_all(bytes)?;
     os::sync_all(file.as_file())?;
     let mut temporary = file.into_temp_path();
     os::rename(&temporary, path)?;
     temporary.disable_cleanup(true);
     sync_name(path)
+}
+
+/// Whether a file of this name is one that [`replace_file`] was writing.
+pub fn is_unfinished(name: &str) -> bool {
+    name.starts_with(UNFINISHED)
 }
 
 /// Makes the name of a file or folder durable.

@@ -20,7 +20,8 @@ mod syncs;
 mod threads;
 
 pub use files::{
-    create_private_dir, fitted, is_failed_sync, is_full, lock_dir, replace_file, sync_name,
+    create_private_dir, fitted, is_failed_sync, is_full, is_unfinished, lock_dir, replace_file,
+    sync_name,
 };
 #[cfg(unix)]
 pub use os::sync_file_system;

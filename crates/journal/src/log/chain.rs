@@ -2,7 +2,7 @@
 
 use super::frame::Frame;
 use crate::{Error, Result, manifest::Manifest};
-use sealrun_parcel::{Extent, Row, gaps};
+use sealrun_parcel::{Extent, Row, Shrinking, gaps};
 use sealrun_protocol::{
     Hash,
     mirror::{Position, Release},
@@ -155,7 +155,7 @@ impl Chain {
     }
 
     /// Frees the entries before `seq`, but for the results that later ones name.
-    pub fn drop_before(&mut self, disk: &mut impl Disk, seq: u64) -> Result<()> {
+    pub fn drop_before(&mut self, disk: &mut Shrinking<impl Disk>, seq: u64) -> Result<()> {
         let mut touched = Vec::new();
         while self.segments.get(1).is_some_and(|next| next.first_seq <= seq) {
             touched.extend(self.segments.pop_front().map(|segment| segment.number));
@@ -172,12 +172,12 @@ impl Chain {
     }
 
     /// Frees all that this chain does not need, in every segment file.
-    pub fn remove_others(&self, disk: &mut impl Disk) -> Result<()> {
+    pub fn remove_others(&self, disk: &mut Shrinking<impl Disk>) -> Result<()> {
         let files = segment_files(disk)?.into_iter().map(|(number, _)| number);
         self.sweep(disk, files.collect())
     }
 
-    fn sweep(&self, disk: &mut impl Disk, files: Vec<u64>) -> Result<()> {
+    fn sweep(&self, disk: &mut Shrinking<impl Disk>, files: Vec<u64>) -> Result<()> {
         let frames = |file| self.segment(file).map(|segment| segment.start.into()..u64::MAX);
         let mut live: BTreeMap<_, _> =
             files.into_iter().map(|file| (file, Vec::from_iter(frames(file)))).collect();
@@ -186,9 +186,12 @@ impl Chain {
         }
         for (file, live) in live {
             let name = file_name(file);
-            if live.is_empty() {
-                disk.remove(&name)?;
-            } else if self.segment(file).is_none_or(|segment| segment.start > 0) {
+            let needs_holes = match self.segment(file) {
+                Some(segment) => segment.start > 0,
+                None if live.is_empty() => disk.remove(&name).map(|()| false)?,
+                None => !disk.shrink(&name, &live)?,
+            };
+            if needs_holes {
                 for hole in gaps(live, 0..disk.len(&name)?) {
                     disk.punch(&name, hole)?;
                 }

@@ -83,7 +83,7 @@ impl<D: Disk> Log<D> {
             if seq >= self.first_seq() {
                 let row = row(&self.chain, &mut self.disk, (seq, index), buffer)?;
                 let name = file_name(row.at.file);
-                let mark = |disk: &mut D| self.eraser.mark(disk, &name, &row, &tombstone);
+                let mark = |disk: &mut _| self.eraser.mark(disk, &name, &row, &tombstone);
                 if !self.reserve.spend(&mut self.disk, tombstone.len(), mark)? {
                     break;
                 }

@@ -5,6 +5,7 @@ use super::{
     frame::{Frame, Kind, Sealer, follows},
 };
 use crate::{Error, Result};
+use sealrun_parcel::Shrinking;
 use sealrun_protocol::{codec, mirror::Entry};
 use sealrun_storage::{Disk, frames};
 use std::{mem, sync::Arc};
@@ -27,10 +28,14 @@ struct Run {
 }
 
 impl Scan {
-    pub fn of(disk: &mut impl Disk, sealer: &Sealer) -> Result<Self> {
+    pub fn of(disk: &mut Shrinking<impl Disk>, sealer: &Sealer) -> Result<Self> {
         let (mut scan, mut run) = (Self::default(), Run::default());
         let mut buffer = Vec::new();
         for (number, name) in segment_files(disk)? {
+            scan.next_number = number + 1;
+            if disk.is_shrunk(&name) {
+                continue;
+            }
             let bytes = room_in(&mut buffer, disk.len(&name)? as usize);
             disk.read_at(&name, 0, bytes)?;
             // A trimmed file begins with holes and results. And a frame that follows a bad one may
@@ -46,7 +51,6 @@ impl Scan {
                     run.add(placed);
                 }
             }
-            scan.next_number = number + 1;
         }
         scan.consider(run, sealer)?;
         let (last, kept) = scan.best.segments.back().map_or((0, 0), |s| (s.number, s.len() as u64));

@@ -9,7 +9,7 @@
 
 use super::record::{Location, Place, Record, checksum};
 use crate::{Error, Settings};
-use sealrun_parcel::{Eraser, Extent, Row};
+use sealrun_parcel::{Eraser, Extent, Row, Shrinking};
 use sealrun_protocol::mirror::Tombstone;
 use sealrun_storage::{Disk, SyncTicket, fitted, frames};
 use std::{
@@ -28,13 +28,15 @@ const SCAN_BYTES: usize = 2 * Location::MAX_BYTES;
 const TRICKLE_BYTES: u64 = 64 * 1024;
 
 pub struct Log<D> {
-    pub disk: D,
+    pub disk: Shrinking<D>,
     /// The length of each closed segment.
     pub closed: BTreeMap<u32, u32>,
     /// For each segment at the last sweep: the bytes that were needed, and how far it was swept.
     pub swept: BTreeMap<u32, (u64, u64)>,
     /// Still to be punched.
     pub holes: BTreeMap<u32, Vec<Range<u64>>>,
+    /// The results in those segments of `holes` that have nothing else left.
+    pub cells: BTreeMap<u32, Vec<Range<u64>>>,
     pub eraser: Eraser,
     segment_bytes: u64,
     preallocate_bytes: u64,
@@ -81,10 +83,11 @@ impl<D: Disk> Log<D> {
         apply: impl FnMut(&Record, Location) -> Result<(), Error>,
     ) -> Result<Self, Error> {
         let mut log = Self {
-            disk,
+            disk: Shrinking::open(disk)?,
             closed,
             swept: BTreeMap::new(),
             holes: BTreeMap::new(),
+            cells: BTreeMap::new(),
             eraser: Eraser::default(),
             segment_bytes: settings.segment_bytes.min(MAX_SEGMENT_BYTES),
             preallocate_bytes: settings.preallocate_bytes,
@@ -158,9 +161,14 @@ impl<D: Disk> Log<D> {
         self.eraser.mark(&mut self.disk, &name(row.at.file as u32), row, tombstone)
     }
 
-    /// Punches up to this many of the holes. Returns whether there were any.
+    /// Shrinks a segment, or punches up to this many of its holes. Returns whether there were any.
     pub fn punch(&mut self, most: usize) -> io::Result<bool> {
         let Some((segment, mut holes)) = self.holes.pop_first() else { return Ok(false) };
+        if let Some(cells) = self.cells.remove(&segment)
+            && self.disk.shrink(&name(segment), &cells)?
+        {
+            return Ok(true);
+        }
         for hole in holes.drain(holes.len().saturating_sub(most)..) {
             self.disk.punch(&name(segment), hole)?;
         }
@@ -249,6 +257,7 @@ impl<D: Disk> Log<D> {
         self.closed.remove(&segment);
         self.swept.remove(&segment);
         self.holes.remove(&segment);
+        self.cells.remove(&segment);
         self.disk.remove(&name(segment))
     }
 

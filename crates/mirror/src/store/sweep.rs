@@ -1,5 +1,5 @@
-//! Finds what no entry needs any longer. Nothing is copied: a segment with nothing left in it is
-//! deleted, and the others get holes.
+//! Finds what no entry needs any longer. That takes no room: a segment with nothing left in it is
+//! deleted, and the others get holes. One with only a few results left shrinks, if there is room.
 
 use super::{Place, Store, log::Log};
 use sealrun_parcel::gaps;
@@ -34,6 +34,9 @@ impl<D: Disk> Store<D> {
             live.entry(segment).and_modify(|live| live.push(bytes));
         }
         for (segment, live) in live {
+            if segment < last && !self.index.live.contains_key(&segment) {
+                self.log.cells.insert(segment, live.clone());
+            }
             let within = Log::<D>::START.offset.into()..self.log.swept[&segment].1;
             self.log.holes.insert(segment, gaps(live, within));
         }

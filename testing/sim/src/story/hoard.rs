@@ -18,6 +18,8 @@ use std::time::Duration;
 const RESULT_BYTES: u64 = 75_000;
 /// The records of a week's compaction and restarts take less.
 const WEEKLY_BYTES: u64 = 60_000;
+/// A third of what lay between the scattered results.
+const SCATTERED_BYTES: u64 = 400_000;
 const SETTLE: Duration = Duration::from_secs(6);
 
 pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
@@ -28,13 +30,17 @@ pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
     world.set_output_sizes(Sizes { percent: 0, pieces: Vec::new() });
     let mut story = Story::new(world, false);
     story.calm()?;
-    let jobs = story.leave_results()?;
-    story.fill_disks();
-    for _ in 0..2 + story.world.dice.below(2) {
-        story.pass_a_week(&jobs[..1])?;
+    if story.world.dice.percent(25) {
+        story.leave_scattered_results()?;
+    } else {
+        let jobs = story.leave_results()?;
+        story.fill_disks();
+        for _ in 0..2 + story.world.dice.below(2) {
+            story.pass_a_week(&jobs[..1])?;
+        }
+        story.name_the_wait()?;
+        story.delete_some(&jobs)?;
     }
-    story.name_the_wait()?;
-    story.delete_some(&jobs)?;
     story.calm()?;
     story.lose_each_disk().map_err(|Violation { what, .. }| Violation {
         promise: Promise::Custody,
@@ -60,6 +66,33 @@ impl Story {
             |&job: &JobId| self.world.checker.outcome(job)?.output.as_ref().map(Payload::size);
         jobs.retain(|job| size(job) > Some(RESULT_BYTES));
         Ok(jobs)
+    }
+
+    /// Tiny results outlive large neighbours, and must not keep their files as long as they were.
+    fn leave_scattered_results(&mut self) -> Result<(), Violation> {
+        self.world.report.count("run: with results scattered over files");
+        let mut jobs = Vec::new();
+        for row in 0..16 {
+            let keyed = Draft { key: Some(format!("row{row}")), ..self.draft("reagent") };
+            for (draft, percent) in [(keyed, 0), (self.draft("quick"), 100)] {
+                self.world.large_outputs_percent = percent;
+                jobs.extend(self.world.submit(0, vec![draft]).pop().filter(|_| percent == 0));
+                self.wait_for(Self::open_work)?;
+            }
+        }
+        self.world.large_outputs_percent = 0;
+        for _ in 0..2 {
+            self.pass_a_week(&jobs[..1])?;
+        }
+        self.wait_for(|story| {
+            let length = |mut disk: FakeDisk| {
+                let logs = disk.list().into_iter().flatten().filter(|it| it.ends_with(".log"));
+                logs.filter_map(|name| disk.len(&name).ok()).sum::<u64>()
+            };
+            let longest = story.disks().into_iter().map(length).max()?;
+            (longest > SCATTERED_BYTES).then(|| format!("a log's files are {longest} bytes long"))
+        })?;
+        self.delete_at_a_risky_moment(&jobs[..jobs.len() / 2])
     }
 
     fn few_or_lagging(&mut self) -> Option<String> {
@@ -107,15 +140,7 @@ impl Story {
 
     fn delete_some(&mut self, jobs: &[JobId]) -> Result<(), Violation> {
         let (before, doomed) = (self.data_bytes(), &jobs[..jobs.len() / 2]);
-        for &job in doomed {
-            self.world.checker.note_release(job, true);
-            self.world.query(0, ClientMessage::Delete(job));
-        }
-        let moment = self.world.dice.millis(1, 60);
-        self.world.run_for(moment)?;
-        self.maybe_cut_power();
-        self.wait_for(|story| story.open_queries().map(|_| "a delete does not succeed".into()))?;
-        self.world.run_for(SETTLE)?;
+        self.delete_at_a_risky_moment(doomed)?;
         let freed = RESULT_BYTES * doomed.len() as u64;
         match self.data_bytes() {
             now if !has_freed(&now, &before, freed) => Err(Violation {
@@ -124,6 +149,18 @@ impl Story {
             }),
             _ => Ok(()),
         }
+    }
+
+    fn delete_at_a_risky_moment(&mut self, jobs: &[JobId]) -> Result<(), Violation> {
+        for &job in jobs {
+            self.world.checker.note_release(job, true);
+            self.world.query(0, ClientMessage::Delete(job));
+        }
+        let moment = self.world.dice.millis(1, 60);
+        self.world.run_for(moment)?;
+        self.maybe_cut_power();
+        self.wait_for(|story| story.open_queries().map(|_| "a delete does not succeed".into()))?;
+        self.world.run_for(SETTLE)
     }
 
     /// The worker's goes last, so that it is rebuilt from mirrors that were filled after the trims.
