@@ -53,7 +53,7 @@ struct Calendar {
 
 pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
     let clock = |name, skew_s| FakeClock::new(stage.dir.join(name), HOUR_S + skew_s);
-    let clocks = [clock("workers", 0)?, clock("ahead", SKEW_S)?, clock("behind", -SKEW_S)?];
+    let clocks = [clock("right", 0)?, clock("ahead", SKEW_S)?, clock("behind", -SKEW_S)?];
     let faults = Some(Faults { replay: 0.05, ..Faults::default() });
     let shape = Shape {
         workers: 2,
