@@ -5,6 +5,7 @@ use crate::{
     Violation,
     world::{COPIES, Stop, Who},
 };
+use sealrun_journal::MirrorRole;
 use std::time::Duration;
 
 impl Story {
@@ -38,7 +39,11 @@ impl Story {
         }
         self.world.run_for(Duration::from_secs(3))?;
         // The calm may keep either copy, and the other may have been one of a result's two disks.
-        self.has_lost_a_disk |= self.may_have_few_members;
+        let statuses = (0..COPIES).filter_map(|copy| self.world.status(copy));
+        let members = statuses.map(|it| {
+            it.journal.mirrors.iter().filter(|mirror| mirror.role == MirrorRole::Member).count()
+        });
+        self.has_lost_a_disk |= members.min().is_none_or(|it| it < 3) && self.may_have_few_members;
         self.world.copies.iter_mut().flatten().for_each(|copy| copy.is_disabled = false);
         self.world.boot_later(Who::Copy(copy), 5000);
         self.calm()
