@@ -124,6 +124,10 @@ class Expired(Error):
     """The worker no longer has the result, or it was deleted."""
 
 
+class Lost(Error):
+    """The job ended, but the worker and its mirrors lost its result. It will not run again."""
+
+
 class Contradiction(Error):
     """The worker signed two statements about one job that cannot both be true."""
 
@@ -136,6 +140,7 @@ _BY_CODE: dict[str, type[Error]] = {
     "key_held": KeyHeld,
     "expired": Expired,
     "deleted": Expired,
+    "lost": Lost,
     "contradiction": Contradiction,
 }
 

@@ -282,6 +282,9 @@ def _described(job: Job) -> Job:
             "is empty though its result is not; `fetch` saves it"
         )
         warnings.warn(message, ResultWarning, stacklevel=2)
+    if job.lost and not job.listed:
+        message = f"the result of job {job.job[:12]} was lost, so its text and `files` are empty"
+        warnings.warn(message, ResultWarning, stacklevel=2)
     # Any other state raises, or is looked into anyway.
     if job.state == "succeeded" and job.note:
         warnings.warn(f"job {job.job[:12]}: {job.note!r}", ResultWarning, stacklevel=2)

@@ -70,6 +70,7 @@ class Job:
     key_scope: Literal["user", "worker"] | None
     expired: bool
     deleted: bool
+    lost: bool
     worker: str
     worker_address: str = field(repr=False)
     user: str | None = field(repr=False)

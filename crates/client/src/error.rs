@@ -70,6 +70,8 @@ pub enum Error {
     Expired(JobId),
     #[error("the result of job {0} was given up, by its user or the worker's owner")]
     Deleted(JobId),
+    #[error("the result of job {0} was lost, with the disks of the worker and of its mirrors")]
+    Lost(JobId),
     #[error("job {0} was not submitted from here with this identity, so it cannot be sent again")]
     NotOurs(JobId),
     #[error(
@@ -131,6 +133,7 @@ impl Error {
             Self::NoResult(_) => "no_result",
             Self::Expired(_) => "expired",
             Self::Deleted(_) => "deleted",
+            Self::Lost(_) => "lost",
             Self::NotOurs(_) => "not_ours",
             Self::Contradiction(_) => "contradiction",
             Self::Damaged { .. } => "damaged_outbox",
@@ -158,6 +161,7 @@ impl Error {
             | Self::NoResult(job)
             | Self::Expired(job)
             | Self::Deleted(job)
+            | Self::Lost(job)
             | Self::NotOurs(job)
             | Self::Contradiction(job) => Some(*job),
             _ => None,

@@ -42,10 +42,12 @@ pub struct Job {
     pub definition: Option<Hash>,
     /// For whom the outcome says that the key is spent.
     pub key_scope: Option<KeyScope>,
-    /// The worker has said that it no longer has the result.
+    /// The worker has said that the result's time there is over.
     pub expired: bool,
     /// The result was given up.
     pub deleted: bool,
+    /// The worker has said that it and its mirrors lost the result.
+    pub lost: bool,
     /// The worker's local name, or else its address.
     pub worker: String,
     pub worker_address: Address,
@@ -153,6 +155,7 @@ impl Job {
             params: content.map(|body| body.params.clone()).unwrap_or_default(),
             cancel_requested: entry.cancel,
             deleted: entry.deleted,
+            lost: entry.is_lost(),
             submitted_at: entry.made_ms.or(asked.made_ms).map(Time),
             ended_at: entry.last_word.as_ref().map(|said| Time(book.signed_ms(entry, said))),
             last_seen: pinned.map(|pinned| Time(pinned.seen_ms)),
@@ -243,7 +246,7 @@ impl Job {
                     wall_ms.saturating_sub(book.local_ms(entry.worker, said.statement.time_ms));
                 // Nothing is signed about a job with no key once it has been dropped.
                 let is_forgotten = self.key.is_none() && entry.hint == Some(Hint::Missing);
-                self.expired = entry.dropped.is_some()
+                self.expired = (entry.dropped.is_some() && !self.lost)
                     || entry.deleted
                     || (is_forgotten && age_ms > RETENTION_MS);
                 (self.definition, self.key_scope) = (outcome.definition, outcome.key_scope);
@@ -262,7 +265,8 @@ impl Job {
             Verdict::Expired(summary) => {
                 (self.started, self.exit_code) = (summary.started, summary.exit_code);
                 self.outcome_digest = Some(summary.outcome_digest);
-                (self.expired, self.ended_at, self.key_scope) = (true, None, summary.key_scope);
+                (self.expired, self.ended_at) = (!self.lost, None);
+                self.key_scope = summary.key_scope;
             }
             Verdict::Refused(reason, note) => {
                 (self.started, self.reason, self.note) = (Some(false), Some(reason), Some(note));

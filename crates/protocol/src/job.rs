@@ -116,7 +116,7 @@ pub enum Verdict {
     /// Its key belongs to this job with other content, which may have run. The text says what differs.
     #[n(5)]
     Conflict(#[n(0)] JobId, #[n(1)] Option<String>),
-    /// A keyed job whose outcome is past retention.
+    /// The worker no longer has the outcome. It is past retention, deleted, or [`Summary::lost`].
     #[n(6)]
     Expired(#[n(0)] Summary),
     /// The user with this name has spent its key for the whole worker. That job may have run.
@@ -215,6 +215,9 @@ pub struct Summary {
     pub outcome_digest: Hash,
     #[n(4)]
     pub key_scope: Option<KeyScope>,
+    /// The outcome did not expire: every disk that had it was lost.
+    #[n(5)]
+    pub lost: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, serde::Serialize)]
@@ -274,7 +277,7 @@ impl Outcome {
 
     pub fn summary(&self, outcome_digest: Hash) -> Summary {
         let Self { state, started, exit_code, key_scope, .. } = *self;
-        Summary { state, started, exit_code, outcome_digest, key_scope }
+        Summary { state, started, exit_code, outcome_digest, key_scope, lost: None }
     }
 }
 

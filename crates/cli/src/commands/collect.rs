@@ -49,10 +49,10 @@ impl LastProgress {
     }
 }
 
-/// An expired success counts, so that asking for its output fails rather than gives nothing.
+/// An expired success and a lost result count, so that asking for them fails and does not give nothing.
 pub fn has_result(job: &Job) -> bool {
     let at_hand = !job.expired || job.stdout.is_some();
-    job.state == JobState::Succeeded || (job.result_bytes.is_some() && at_hand)
+    job.state == JobState::Succeeded || job.lost || (job.result_bytes.is_some() && at_hand)
 }
 
 /// Draws `bar`, and fills in the job's text and file names.
@@ -123,7 +123,10 @@ pub async fn print(client: &Client, job: &Job, saved: Option<&Saved>, stop: &Sto
 
 /// Trying again is advised only if it can help.
 fn undelivered(job: &Job, error: anyhow::Error, problem: &str, retry: String) -> anyhow::Error {
-    let is_gone = matches!(failure::cause(&error), Some(Error::Expired(_) | Error::Deleted(_)));
+    let is_gone = matches!(
+        failure::cause(&error),
+        Some(Error::Expired(_) | Error::Deleted(_) | Error::Lost(_))
+    );
     let retry = if is_gone { String::new() } else { format!(" ({retry})") };
     let (id, state) = (job.job, job.state);
     error.context(format!(

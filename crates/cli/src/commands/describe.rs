@@ -178,6 +178,7 @@ fn facts(job: &Job) -> impl Iterator<Item = [String; 2]> {
         ("files", files),
         ("fetch before", moment(job.expires_at)),
         ("expired", job.expired.then(|| gone.into())),
+        ("lost", job.lost.then(|| "the worker and its mirrors lost its result".into())),
         ("task definition", job.definition.map(|digest| digest.to_string())),
         ("outcome digest", job.outcome_digest.map(|digest| digest.to_string())),
         ("warning", job.contradiction.then(|| "the worker signed two different outcomes".into())),

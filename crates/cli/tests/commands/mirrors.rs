@@ -13,6 +13,9 @@ command = ["sh", "-c", '''echo >> "SCRATCH/$0.used"
 until [ -e "SCRATCH/$0.go" ]; do sleep 0.05; done; head -c 300000 /dev/zero > data''', "{name}"]
 params.name = { type = "string" }
 
+[tasks.small]
+command = ["head", "-c", "80000", "/dev/urandom"]
+
 [tasks.echo]
 command = ["echo", "secret"]
 "#;
@@ -104,6 +107,41 @@ fn a_live_worker_delivers_after_the_relay_is_rebuilt_without_one_node() {
     site.hold("a");
     site.rebuild();
     site.collect("a");
+}
+
+#[test]
+fn a_result_that_every_disk_has_lost_is_called_lost() {
+    let mut site = Site::start();
+    site.wait_until_level();
+    // Only later entries go to the witness without their results.
+    site.dir.run("run lab echo").exits(0);
+    site.dir.run("submit lab small --key K").exits(0);
+    let dir = &site.dir;
+    eventually("it ends", || dir.run("worker kept --dir lab --json").stdout.contains("\"K\""));
+    site.wait_until_level();
+    site.stop_all();
+    let stored = |node: &usize| {
+        let files = fs::read_dir(site.dir.path(&format!("n{node}/mirror/journals"))).unwrap();
+        let logs = files.map(|it| it.unwrap().path()).filter(|it| it.extension().is_some());
+        logs.flat_map(|it| fs::read(it).unwrap()).filter(|&byte| byte != 0).count()
+    };
+    let witness = (0..3).min_by_key(stored).unwrap();
+    let holders = (0..3).filter(|&node| node != witness).map(|node| format!("n{node}"));
+    for folder in holders.chain(["lab".into()]) {
+        fs::remove_dir_all(site.dir.path(&folder)).unwrap();
+    }
+    site.start_nodes(&[0, 1, 2]);
+    site.dir.run("worker recover --dir lab lab").exits(0);
+    site.start_worker();
+    site.wait_until_level();
+
+    let job = site.dir.run("status lab/K --json").json();
+    assert_eq!(job["state"], "succeeded");
+    assert_eq!([&job["lost"], &job["expired"]], [true, false]);
+    let fetch = site.dir.run("fetch lab/K --out out --json").exits(1).json();
+    assert_eq!(fetch["error"]["code"], "lost");
+    site.dir.run("run lab small --key K").exits(1).says("was lost");
+    site.dir.run("status lab/K").prints("lost its result");
 }
 
 #[test]

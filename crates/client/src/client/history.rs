@@ -88,6 +88,7 @@ fn view(book: &Book, worker: Address, row: Row) -> Job {
         key_scope: ending.summary.key_scope,
         expired: ending.deleted,
         deleted: ending.deleted,
+        lost: ending.summary.lost == Some(true),
         note: Some(ending.note).filter(|note| !note.is_empty()),
         ended_at: local(ending.time_ms),
         result_bytes: ending.result_bytes.filter(|_| !ending.deleted),

@@ -123,6 +123,7 @@ impl Client {
         match result.await? {
             _ if job.contradiction => Err(Error::Contradiction(id)),
             _ if job.deleted => Err(Error::Deleted(id)),
+            None if job.lost => Err(Error::Lost(id)),
             None if job.expired => Err(Error::Expired(id)),
             // A worker that was restored may have it again, and says so sooner than a download.
             Some(Payload::Blob(blob)) if job.expired => {

@@ -3,7 +3,7 @@
 use super::Fact;
 use sealrun_protocol::{
     Address, Hash, JobId, codec,
-    job::{Blob, KeyScope, Payload, Request, Statement, Verdict},
+    job::{Blob, KeyScope, Payload, Request, Statement, Summary, Verdict},
     message::{Preview, Wait},
     signed::Signed,
 };
@@ -195,6 +195,14 @@ impl Entry {
         facts
     }
 
+    /// Whether the worker has said that every copy of the result was lost.
+    pub fn is_lost(&self) -> bool {
+        let dropped =
+            self.dropped.as_ref().and_then(|it| codec::decode::<Statement>(&it.body).ok());
+        let verdict = dropped.as_ref().map(|it| &it.verdict).or(self.verdict());
+        matches!(verdict, Some(Verdict::Expired(it)) if it.lost == Some(true)) && !self.deleted
+    }
+
     /// Roughly the size of its records.
     pub fn saved_bytes(&self) -> usize {
         let all = self.statements().chain(self.request.as_ref().map(|(_, signed)| signed));
@@ -231,12 +239,17 @@ impl Entry {
             (Some(Expired(kept)), Ended(_)) if kept.outcome_digest == signed.digest() => {
                 Fit::LastWord
             }
-            (Some(Expired(kept)), Expired(again)) if kept == again => Fit::Stale,
+            (Some(Expired(kept)), Expired(again)) if is_one_outcome(*kept, *again) => Fit::Stale,
             (Some(Ended(_) | Expired(_)), Ended(_) | Expired(_) | Refused(..)) => contradiction,
             (Some(Ended(_)), Unknown(_)) => dropped,
             _ => Fit::Stale,
         }
     }
+}
+
+/// A result that was lost can still be given up.
+fn is_one_outcome(one: Summary, other: Summary) -> bool {
+    one == Summary { lost: one.lost, ..other }
 }
 
 impl Said {

@@ -24,8 +24,9 @@ fn states_only_move_forward_and_contradictions_are_kept() {
     let refused = Refused(Reason::Expired, String::new());
     let (unknown, good) = (Unknown(String::new()), ended(State::Succeeded));
     let (state, outcome_digest) = (State::Succeeded, Hash::default());
-    let other_digest =
-        Expired(Summary { state, started: None, exit_code: None, outcome_digest, key_scope: None });
+    let (started, exit_code, key_scope, lost) = Default::default();
+    let summary = Summary { state, started, exit_code, outcome_digest, key_scope, lost };
+    let (other_digest, lost) = (Expired(summary), Expired(Summary { lost: Some(true), ..summary }));
     for (verdicts, state, started, contradiction) in [
         (vec![], Is::Pending, None, false),
         (vec![Accepted], Is::Accepted, None, false),
@@ -37,6 +38,7 @@ fn states_only_move_forward_and_contradictions_are_kept() {
         (vec![unknown.clone(), good.clone()], Is::Succeeded, Some(true), false),
         (vec![refused.clone(), unknown], Is::Refused, Some(false), false),
         (vec![Accepted, good.clone(), ended(State::Failed)], Is::Succeeded, Some(true), true),
+        (vec![lost, other_digest.clone()], Is::Succeeded, None, false),
         (vec![Accepted, good.clone(), other_digest], Is::Succeeded, Some(true), true),
         (vec![Accepted, good, refused.clone()], Is::Succeeded, Some(true), true),
         (vec![Accepted, refused.clone()], Is::Accepted, None, true),

@@ -4,7 +4,7 @@ use crate::{
     machine::{Error, Result, Worker, commits::entry},
     state::{
         Job,
-        record::{Record, Stored},
+        record::{Claim, Record, Stored},
     },
 };
 use sealrun_protocol::{
@@ -16,7 +16,7 @@ use sealrun_protocol::{
 use sealrun_storage::Disk;
 
 impl<D: Disk> Worker<D> {
-    /// Once a result has been deleted, its summary stands in for the outcome.
+    /// Once a result has been deleted or lost, its summary stands in for the outcome.
     pub(in crate::machine) fn last_statement(&mut self, job: JobId, known: Job) -> Result<Signed> {
         let is_deleted = self.is_deleted(job, known);
         let stored = match self.last_record(job, known.last_seq)? {
@@ -30,7 +30,8 @@ impl<D: Disk> Worker<D> {
         if !is_deleted && let Some(signed) = self.open_result(&stored)? {
             return Ok(signed);
         }
-        let Stored { time_ms, summary, .. } = stored;
+        let Stored { time_ms, mut summary, .. } = stored;
+        summary.lost = (known.claim != Claim::GivenUp).then_some(true);
         let body = codec::encode(&Statement { job, time_ms, verdict: Verdict::Expired(summary) });
         Ok(Signed::batch(&self.identity, Label::Statement, vec![body]).remove(0))
     }
