@@ -117,8 +117,13 @@ fn find(
 }
 
 fn begin_again(dir: &dyn Folder, last: Option<Hash>, rng: &mut Rng) -> Result<Hash> {
+    let is_open = last.is_some_and(|last| dir.open(&mark(last)).is_ok());
+    if is_open {
+        // Its writer may have died before the sync, and a resume must not find the series before it.
+        dir.sync_names()?;
+    }
     ensure!(
-        last.is_none_or(|last| dir.open(&mark(last)).is_err()),
+        !is_open,
         "this sheet's last run with --again was not seen to end, and its jobs may have started. \
          Resume it without --again; after that, --again makes new jobs"
     );

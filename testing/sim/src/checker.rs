@@ -2,6 +2,7 @@
 //! inside a worker, a mirror or a disk.
 
 use crate::truth::Facts;
+mod known;
 mod owed;
 
 pub use owed::Owed;

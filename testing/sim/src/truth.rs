@@ -7,6 +7,8 @@ const BLAMES_A_HELPER: &str = "in the background";
 
 #[derive(Default)]
 pub struct Facts {
+    /// The command that a shim was last offered for it.
+    pub args: Vec<String>,
     pub has_failed_writer: bool,
     /// It was stopped by its shim, after its program had begun.
     pub was_stopped: bool,

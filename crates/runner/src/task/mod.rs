@@ -76,7 +76,7 @@ pub struct Launch {
     #[n(1)]
     pub has_inputs: bool,
     #[n(2)]
-    pub(crate) args: Vec<String>,
+    pub args: Vec<String>,
     #[n(3)]
     pub(crate) env: Vec<String>,
     #[n(4)]

@@ -216,7 +216,7 @@ impl Story {
     }
 
     /// Nothing that loses a disk, moves a clock or stops the guest.
-    fn trouble(&mut self) -> Result<(), Violation> {
+    pub(super) fn trouble(&mut self) -> Result<(), Violation> {
         use Fault::*;
         for _ in 0..self.world.dice.below(3) {
             let time = self.world.dice.millis(1, 20);

@@ -8,11 +8,15 @@ mod fleet;
 mod folders;
 mod grants;
 mod hoard;
+mod identities;
+mod listings;
 mod losses;
+mod questions;
 mod quota;
 mod relay;
 #[cfg(test)]
 mod scripted;
+mod sheets;
 mod silence;
 mod users;
 
@@ -65,6 +69,10 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
         return hoard::tell(dice);
     } else if seed % 20 == 13 {
         return relay::tell(dice);
+    } else if seed % 40 == 3 {
+        return sheets::tell(dice);
+    } else if seed % 40 == 23 {
+        return identities::tell(dice);
     }
     let (nodes, hostile) = (dice.pick(&[1, 1, 2, 3, 3, 3, 3, 4]), dice.percent(25));
     let settings = format!("slots = {}\n{TASKS}", dice.pick(&[1, 2, 4]));
@@ -108,6 +116,9 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
     }
     story.calm()?;
     story.audit()?;
+    if story.world.dice.percent(50) {
+        story.check_listings()?;
+    }
     if !hostile && !story.may_have_few_members && story.world.dice.percent(30) {
         story.hide_the_latest_log()?;
     } else if !hostile && story.world.dice.percent(15) {

@@ -41,6 +41,8 @@ pub struct Access {
     pub has_snapshot: bool,
     /// The worker has confirmed the command with the number [`Access::COMMAND`].
     pub is_answered: bool,
+    /// What it answered to that command, if anything.
+    pub answer: Option<Result<serde_json::Value, String>>,
     /// This node's blobs hear only probes.
     pub bulk_is_cut_at: Option<usize>,
     /// What mirrors have served since this was last emptied.
@@ -197,7 +199,7 @@ impl World {
     }
 
     pub fn command_to_confirm(&mut self, copy: usize, command: Command) {
-        self.access.is_answered = false;
+        (self.access.is_answered, self.access.answer) = (false, None);
         self.step_worker(copy, |worker, now| worker.handle_command(Access::COMMAND, command, now));
     }
 

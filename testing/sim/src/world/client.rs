@@ -18,6 +18,7 @@ use sealrun_protocol::{
     route::LinkEvent,
     signed::Signed,
 };
+use sealrun_storage::fake::FakeDisk;
 use std::{
     collections::BTreeSet,
     iter,
@@ -29,6 +30,9 @@ pub struct Client {
     pub user: Arc<Identity>,
     /// Every request that was made here.
     pub requests: Vec<Signed>,
+    /// To the query that was answered last.
+    pub answer: Option<WorkerMessage>,
+    pub disk: FakeDisk,
     home: Home,
     process: Option<Process>,
 }
@@ -47,7 +51,14 @@ impl Client {
         let mut home = Home::default();
         home.append(&[Record::Worker(worker.clone())]);
         home.sync();
-        Self { user, requests: Vec::new(), home, process: None }
+        Self {
+            user,
+            requests: Vec::new(),
+            answer: None,
+            disk: FakeDisk::new(),
+            home,
+            process: None,
+        }
     }
 
     pub fn book(&self) -> Option<&Book> {
@@ -190,7 +201,9 @@ impl World {
 
     pub(super) fn step_client(&mut self, client: usize, act: impl FnOnce(&mut Core, Now)) {
         let (who, now) = (Who::Client(client), self.clock(Who::Client(client)));
-        let Client { user, home, process: Some(process), .. } = &mut self.clients[client] else {
+        let Client { user, home, process: Some(process), answer: last, .. } =
+            &mut self.clients[client]
+        else {
             return;
         };
         let Process { core, seen, queries, submission, cut_off_at } = process;
@@ -225,7 +238,9 @@ impl World {
             match event {
                 Event::Save(record) => home.append(&[record]),
                 Event::Answer(query, answer) => {
-                    queries.remove(&query);
+                    if queries.remove(&query) {
+                        *last = Some(answer.clone());
+                    }
                     if let (WorkerMessage::Tasks(_), Some(it)) = (&answer, &mut *submission) {
                         it.is_answered = true;
                     }

@@ -315,7 +315,8 @@ impl World {
         match who {
             Who::Node(node) => Some(self.nodes[node].disk.clone()),
             Who::Copy(copy) => self.copies[copy].as_ref().map(|copy| copy.site.disk.clone()),
-            Who::Client(_) | Who::Laptop(_) | Who::Finder => None,
+            Who::Client(client) => Some(self.clients[client].disk.clone()),
+            Who::Laptop(_) | Who::Finder => None,
         }
     }
 

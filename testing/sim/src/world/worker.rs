@@ -170,6 +170,12 @@ impl World {
         }
     }
 
+    /// How many queued jobs a reload with this line would make fail, as the worker would warn.
+    pub fn count_misfits(&mut self, copy: usize, line: &str) -> Option<usize> {
+        let config = Config::parse(&format!("{line}\n{}", self.settings)).expect("valid settings");
+        Some(self.process(copy)?.worker.misfits(&config.tasks).map_or(0, |(count, _)| count))
+    }
+
     pub fn declare_dead(&mut self, copy: usize, mirror: Address) {
         self.command(copy, Command::DeclareDead { mirror });
     }
@@ -409,7 +415,10 @@ impl World {
                     let site = &mut self.copy(copy).site;
                     (site.settings, site.edited) = (text, false);
                 }
-                Effect::Answer(Access::COMMAND, Ok(_)) => self.access.is_answered = true,
+                Effect::Answer(Access::COMMAND, answer) => {
+                    self.access.is_answered |= answer.is_ok();
+                    self.access.answer = Some(answer);
+                }
                 Effect::Answer(number, Ok(_)) if number != 0 && number == self.grant_changes => {
                     // With other copies about, one of them may yet take an earlier `allow`.
                     if self.copies.iter().flatten().count() == 1 {

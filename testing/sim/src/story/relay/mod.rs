@@ -2,7 +2,7 @@
 
 mod rush;
 
-use super::{Story, TASKS};
+use super::{Story, TASKS, questions::require};
 use crate::{
     Promise, Report, Violation,
     dice::Dice,
@@ -59,7 +59,7 @@ impl Relay {
         }
         self.story.world.run_for(3 * SECOND)?;
         let has_no_room = self.story.world.nodes.iter().all(|node| node.usage() == [0; 2]);
-        self.expect(has_no_room, Promise::Access, "a worker took room beyond its lab's places")?;
+        require(has_no_room, Promise::Access, "a worker took room beyond its lab's places")?;
         self.set_rule(Rule::Quota(LAB.into(), Quota::Workers, Some(1)))?;
         self.story.calm()
     }
@@ -76,7 +76,7 @@ impl Relay {
             }
         }
         let is_served = self.is_guest_answered()?;
-        self.expect(is_served, Promise::Progress, "a token ended before its time")?;
+        require(is_served, Promise::Progress, "a token ended before its time")?;
         self.story.work_for(17)?;
         self.expect_guests_out("its token had expired")
     }
@@ -96,7 +96,7 @@ impl Relay {
 
     fn expect_guests_out(&mut self, why: &str) -> Result<(), Violation> {
         let is_served = self.is_guest_answered()?;
-        self.expect(!is_served, Promise::Access, &format!("a client got through after {why}"))?;
+        require(!is_served, Promise::Access, format!("a client got through after {why}"))?;
         self.hand_out_token(GUESTS);
         self.story.wait_for(|story| {
             story.world.clients[GUEST].has_queries().then(|| "a new token is never used".into())
@@ -123,7 +123,7 @@ impl Relay {
         world.run_for(4 * SECOND)?;
         // Each node allows a second's burst, and then one message more.
         let is_held = world.take_junk_bytes() <= world.nodes.len() * (5 * RATE + RATE / 4);
-        self.expect(is_held, Promise::Access, "an institute sent faster than its rate")?;
+        require(is_held, Promise::Access, "an institute sent faster than its rate")?;
         self.expect_end(job, 5 * SECOND, "another institute's rate held up a job")?;
         self.set_rule(Rule::Quota(GUESTS.into(), Quota::Rate, None))
     }
@@ -137,7 +137,7 @@ impl Relay {
         self.submit(2);
         self.story.world.run_for(4 * SECOND)?;
         let is_held = self.blob_bytes() <= before;
-        self.expect(is_held, Promise::Access, "an institute stored a result beyond its quota")?;
+        require(is_held, Promise::Access, "an institute stored a result beyond its quota")?;
         self.set_rule(Rule::Quota(LAB.into(), Quota::Storage, None))
     }
 
@@ -184,10 +184,6 @@ impl Relay {
         while world.checker.outcome(job).is_none() && world.now < give_up_at {
             world.run_for(SECOND / 10)?;
         }
-        self.expect(self.story.world.checker.outcome(job).is_some(), Promise::Progress, what)
-    }
-
-    fn expect(&self, holds: bool, promise: Promise, what: &str) -> Result<(), Violation> {
-        if holds { Ok(()) } else { Err(Violation { promise, what: what.into() }) }
+        require(self.story.world.checker.outcome(job).is_some(), Promise::Progress, what)
     }
 }

@@ -1,6 +1,6 @@
 //! The line in which backlogs wait after an outage.
 
-use super::{Relay, SECOND};
+use super::{Relay, SECOND, require};
 use crate::{
     Promise, Violation,
     world::{Stop, Who},
@@ -23,7 +23,7 @@ impl Relay {
         world.run_for(8 * SECOND)?;
         nodes.clone().for_each(|node| world.gather_crowd(node, &self.token, LONG_LINE));
         let is_paced = world.nodes.iter().all(|it| it.crowd.under_way.len() < LONG_LINE / 4);
-        self.expect(is_paced, Promise::Progress, "a node let a whole rush go at once")?;
+        require(is_paced, Promise::Progress, "a node let a whole rush go at once")?;
         self.expect_end(job, 12 * SECOND, "a backlog waited behind another institute's line")?;
         let world = &mut self.story.world;
         for _ in 0..LONG_LINE {
@@ -31,7 +31,7 @@ impl Relay {
             world.run_for(Duration::from_millis(10))?;
         }
         let is_over = world.nodes.iter().all(|node| node.crowd.waiting.is_empty());
-        self.expect(is_over, Promise::Progress, "a line stood still, although all were answered")
+        require(is_over, Promise::Progress, "a line stood still, although all were answered")
     }
 
     /// A large result waits for the end of a rush at any node, but not for ever.
@@ -44,7 +44,7 @@ impl Relay {
         let (before, job) = (self.blob_bytes(), self.submit(2));
         self.story.world.run_for(3 * SECOND)?;
         let is_held = self.blob_bytes() <= before;
-        self.expect(is_held, Promise::Progress, "a large result was sent into a rush")?;
+        require(is_held, Promise::Progress, "a large result was sent into a rush")?;
         if ends {
             self.story.world.disperse_crowd(node);
         }
@@ -67,8 +67,8 @@ impl Relay {
         world.run_for(SECOND)?;
         let has_moved = world.nodes[node].crowd.waiting.is_empty();
         world.disperse_crowd(node);
-        self.expect(has_stopped, Promise::Progress, "a backlog was let go into a full queue")?;
-        self.expect(has_moved, Promise::Progress, "a line stood still after its queue had gone")
+        require(has_stopped, Promise::Progress, "a backlog was let go into a full queue")?;
+        require(has_moved, Promise::Progress, "a line stood still after its queue had gone")
     }
 
     fn nodes(&self) -> Range<usize> {

@@ -43,6 +43,7 @@ pub struct Supervisor {
 struct Sockets {
     offers: VecDeque<(Ticket, JobId)>,
     stops: Vec<(u16, Stop)>,
+    commands: Vec<(JobId, Vec<String>)>,
 }
 
 pub enum Event {
@@ -56,6 +57,7 @@ impl Wires for Sockets {
             return Err(io::ErrorKind::WouldBlock.into());
         }
         self.offers.push_back((offer.ticket, offer.launch.job));
+        self.commands.push((offer.launch.job, offer.launch.args.clone()));
         Ok(())
     }
 
@@ -167,6 +169,7 @@ impl World {
             new.push((ShimId { supervisor, slot }, Claims::new(table.clone())));
         }
         queue.refill();
+        let commands = mem::take(&mut queue.wires.commands);
         let (stops, offers) = (mem::take(&mut queue.wires.stops), queue.wires.offers.len());
         if queue.needs_supervisor() && !mem::replace(is_waking, true) {
             let delay = self.dice.micros(20, 5000);
@@ -175,6 +178,9 @@ impl World {
         new.into_iter().for_each(|(id, claims)| self.start_shim(copy, id, claims));
         for (slot, stop) in stops {
             self.pass_stop(ShimId { supervisor, slot }, stop);
+        }
+        for (job, args) in commands {
+            self.checker.note_facts(job, |facts| facts.args = args);
         }
         self.wake_idle_shims(supervisor, offers);
     }

@@ -1,0 +1,236 @@
+//! Runs of a sample sheet, which its user repeats after each crash, saves anew, edits and moves.
+//!
+//! Each row must become exactly one job for each run that was meant, with the command that it means.
+
+mod file;
+
+use super::{Story, TASKS, questions::require};
+use crate::{
+    Promise, Report, Violation,
+    dice::Dice,
+    world::{Stop, Who, World},
+};
+use clap::Parser;
+use file::{File, Flaw, Sample};
+use sealrun_client::core::Draft;
+use sealrun_protocol::{
+    Hash,
+    job::{Action, State},
+    message::{ClientMessage, WorkerMessage},
+};
+use sealrun_sheet::{Catalogue, Columns, Job, Known, Rerun, Series};
+use sealrun_worker::Command;
+use std::{collections::BTreeMap, path::Path};
+
+const ASSAY: &str = r#"
+tasks.assay.command = ["/assay", "{n}", "--mode={mode}", "{fast}", "{region}", "{volume}"]
+tasks.assay.outputs = ["{n}-*.vcf"]
+tasks.assay.timeout = "48h"
+tasks.assay.params.n = { type = "int", min = 0 }
+tasks.assay.params.mode = { type = "choice", choices = ["dna", "rna"] }
+tasks.assay.params.fast = { type = "bool", flag = "--fast", default = false }
+tasks.assay.params.region = { type = "string", flag = "-r", optional = true, pattern = "[^/]+" }
+tasks.assay.params.volume = { type = "float", min = 0, max = 100, default = 1.5 }
+"#;
+const USER: Who = Who::Client(0);
+
+struct Lab {
+    story: Story,
+    samples: Vec<Sample>,
+    path: String,
+    /// For each command, how many jobs are meant to have it.
+    meant: BTreeMap<Vec<String>, usize>,
+}
+
+#[derive(Parser)]
+struct Batch {
+    #[command(flatten)]
+    columns: Columns,
+}
+
+pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
+    let nodes = dice.pick(&[1, 3]);
+    let mut world = World::new(dice, nodes, format!("slots = 4\n{TASKS}"));
+    world.report.count("run: with a sample sheet");
+    let story = Story::new(world, false);
+    let mut lab = Lab { story, samples: Vec::new(), path: "/a.csv".into(), meant: BTreeMap::new() };
+    lab.story.calm()?;
+    lab.story.world.add_setting(0, ASSAY);
+    lab.story.calm()?;
+    let keyed_percent = lab.story.world.dice.pick(&[0, 0, 50, 100]);
+    (0..6).for_each(|_| lab.add_row(keyed_percent));
+    lab.send_what_is_wrong()?;
+    lab.run_to_the_end(Rerun::Unspecified)?;
+    for round in 0..3 {
+        let (moves, edits) = (lab.story.world.dice.percent(50), lab.story.world.dice.percent(50));
+        lab.path = if moves { format!("/{round}.csv") } else { lab.path };
+        (0..usize::from(edits)).for_each(|_| lab.add_row(keyed_percent));
+        lab.run_to_the_end(Rerun::Unspecified)?;
+    }
+    lab.mean_each_row(|sample| !sample.has_key);
+    lab.run_to_the_end(Rerun::Again)?;
+    lab.narrow_the_task()?;
+    Ok(lab.story.world.report)
+}
+
+impl Lab {
+    /// With it may come a replicate, and a row that is commented out.
+    fn add_row(&mut self, keyed_percent: usize) {
+        let (dice, n) = (&mut self.story.world.dice, self.samples.len() as u64);
+        let sample = Sample::new(n, dice.percent(keyed_percent), dice);
+        let copies = 1 + usize::from(dice.percent(20));
+        self.meant.insert(sample.args(), if sample.has_key { 1 } else { copies });
+        self.samples.extend(vec![sample; copies]);
+        if dice.percent(20) {
+            let mut skipped = Sample::new(500 + n, true, dice);
+            skipped.is_commented_out = true;
+            self.samples.insert(dice.below(self.samples.len()), skipped);
+        }
+    }
+
+    fn mean_each_row(&mut self, is_meant: impl Fn(&Sample) -> bool) {
+        for sample in self.samples.iter().filter(|it| !it.is_commented_out && is_meant(it)) {
+            *self.meant.entry(sample.args()).or_default() += 1;
+        }
+    }
+
+    /// The sheet's check must stop the slips in a sheet, and the worker those of other clients.
+    fn send_what_is_wrong(&mut self) -> Result<(), Violation> {
+        for flaw in Flaw::ALL {
+            let file = file::save(&self.samples, Some(flaw), &mut self.story.world.dice);
+            let is_stopped = self.read(&file)?.is_err();
+            require(is_stopped, Promise::P4, format!("a sheet passed with {flaw:?}"))?;
+        }
+        let wrong = [("volume", "101"), ("region", "-x"), ("mode", "x"), ("n", "-1"), ("m", "1")];
+        for (name, value) in wrong {
+            let mut draft = self.story.draft("assay");
+            draft
+                .params
+                .extend([("mode", "dna"), (name, value)].map(|(a, b)| (a.into(), b.into())));
+            self.story.world.submit(0, vec![draft]);
+        }
+        Ok(())
+    }
+
+    /// The user repeats the command after each crash, and does what its errors say.
+    fn run_to_the_end(&mut self, mut rerun: Rerun) -> Result<(), Violation> {
+        for _ in 0..30 {
+            let file = file::save(&self.samples, None, &mut self.story.world.dice);
+            let unread = |why| Violation { promise: Promise::Progress, what: why };
+            let rows = self.read(&file)?.map_err(unread)?;
+            let world = &mut self.story.world;
+            let crashes = world.dice.percent(50);
+            if crashes {
+                world.clients[0].disk.fail_after(world.dice.below(14) as u64);
+            }
+            match self.submit(&rows, rerun) {
+                Ok(series) if !crashes => {
+                    self.story.trouble()?;
+                    self.story.wait_for(Story::open_work)?;
+                    series.finish();
+                    return self.check_jobs();
+                }
+                Err(why) if why.contains("--resume keeps") => rerun = Rerun::Resume,
+                Err(why) if why.contains("Resume it without") => rerun = Rerun::Unspecified,
+                _ => {}
+            }
+            let world = &mut self.story.world;
+            let (time, how) =
+                (world.dice.millis(1, 50), world.dice.pick(&[Stop::Kill, Stop::PowerLoss]));
+            world.run_for(time)?;
+            world.report.count("sheet: its command was repeated");
+            world.stop(USER, how);
+        }
+        require(false, Promise::Progress, "a sheet is never taken")
+    }
+
+    /// The inner error is what its user is told.
+    fn read(&mut self, file: &File) -> Result<Result<Vec<Job>, String>, Violation> {
+        let WorkerMessage::Tasks(tasks) = self.story.ask(0, &ClientMessage::Tasks)? else {
+            unreachable!("nothing else answers it")
+        };
+        let Batch { columns } = Batch::parse_from([&["batch"], &file.options[..]].concat());
+        let named = tasks.iter().filter(|task| Some(&task.name) == columns.task.as_ref());
+        let params = Vec::from_iter(named.flat_map(|task| &task.params).map(|it| it.name.clone()));
+        let address = self.story.world.worker.address();
+        let catalogue = Catalogue::from([("lab".into(), Ok(Known { address, tasks }))]);
+        let sheet =
+            sealrun_sheet::read(&file.bytes[..], &columns, &params).expect("it is in memory");
+        let checked =
+            sheet.and_then(|it| sealrun_sheet::check(it.rows, &catalogue, &columns, Path::new("")));
+        Ok(checked.map(|it| it.jobs).map_err(|problems| problems[0].to_string()))
+    }
+
+    fn submit(&mut self, rows: &[Job], rerun: Rerun) -> Result<Series, String> {
+        let world = &mut self.story.world;
+        let (home, path) = (world.clients[0].disk.folder("home"), Some(Path::new(&self.path)));
+        let series = Series::join(&*home, rows, path, rerun, &mut world.dice.rng());
+        let series = series.map_err(|error| error.to_string())?;
+        let draft = |(row, intent): (&Job, &Option<[u8; 32]>)| Draft {
+            params: row.params.clone(),
+            key: row.key.clone(),
+            again: rerun == Rerun::Again || row.key.is_none(),
+            intent: intent.map(Hash),
+            ..Draft::new(world.worker.address(), Action::Run(row.task.clone()))
+        };
+        let drafts = Vec::from_iter(rows.iter().zip(&series.intents).map(draft));
+        let is_saved = !world.submit(0, drafts).is_empty();
+        is_saved.then_some(series).ok_or_else(String::new)
+    }
+
+    fn check_jobs(&mut self) -> Result<(), Violation> {
+        let (world, mut jobs) = (&self.story.world, BTreeMap::new());
+        for known in
+            world.checker.accepted(world.now).filter(|it| it.request.task() == Some("assay"))
+        {
+            let sample =
+                self.samples.iter().find(|it| it.n.to_string() == known.request.params["n"]);
+            let meant = sample.map(Sample::args);
+            let is_meant =
+                meant.as_ref().is_some_and(|it| known.args.is_none_or(|args| args == it));
+            require(
+                is_meant,
+                Promise::P4,
+                format!("nobody meant the job {:?}", known.request.params),
+            )?;
+            *jobs.entry(meant.unwrap_or_default()).or_default() += 1;
+        }
+        let wrong =
+            self.meant.iter().chain(&jobs).find(|(it, _)| jobs.get(*it) != self.meant.get(*it));
+        let what = |(args, _)| {
+            format!("a row has {:?} jobs, and not {:?}", jobs.get(args), self.meant.get(args))
+        };
+        require(wrong.is_none(), Promise::P1, wrong.map(what).unwrap_or_default())
+    }
+
+    /// The owner is warned of just the queued jobs that then fail, and none of those starts.
+    fn narrow_the_task(&mut self) -> Result<(), Violation> {
+        self.samples.retain(|it| !it.is_commented_out);
+        self.samples.iter_mut().for_each(|sample| sample.has_key = false);
+        let file = file::save(&self.samples, None, &mut self.story.world.dice);
+        let rows = self.read(&file)?.unwrap_or_default();
+        self.story.order(&Command::Pause { task: Some("assay".into()) })?;
+        let draft =
+            |row: Job| Draft { params: row.params, again: true, ..self.story.draft("assay") };
+        let drafts = Vec::from_iter(rows.into_iter().map(draft));
+        let jobs = self.story.world.submit(0, drafts);
+        self.story.until("a paused task takes no jobs", |story| {
+            Ok(story.world.status(0).is_some_and(|it| it.queued == jobs.len()))
+        })?;
+        let narrow = ASSAY.replace("max = 100", "max = 50");
+        let warned = self.story.world.count_misfits(0, &narrow);
+        self.story.world.add_setting(0, &narrow);
+        self.story.calm()?;
+        let (checker, mut large) = (&self.story.world.checker, 0);
+        for (&job, _) in jobs.iter().zip(&self.samples).filter(|(_, it)| it.is_large()) {
+            let has_failed = checker.outcome(job).is_some_and(|it| it.state == State::Failed);
+            require(
+                has_failed && !checker.has_run(job),
+                Promise::P4,
+                "a job ran under an old task",
+            )?;
+            large += 1;
+        }
+        require(warned == Some(large), Promise::Truth, "a reload's warning has the wrong count")
+    }
+}
