@@ -146,6 +146,17 @@ impl Error {
         }
     }
 
+    pub(crate) fn at_index(index: usize) -> impl Fn(Self) -> Self {
+        move |error| Self::Spec { index, source: Box::new(error) }
+    }
+
+    pub(crate) fn without_index(self) -> Self {
+        match self {
+            Self::Spec { source, .. } => *source,
+            other => other,
+        }
+    }
+
     /// The job that the error is about.
     pub fn job(&self) -> Option<JobId> {
         match self {

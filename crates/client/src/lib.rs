@@ -32,7 +32,7 @@ mod setup;
 pub mod transfers;
 
 pub use self::core::{Observed, Observer, PlanError};
-pub use client::{Client, HeadStart, Options, Spec, Updates, Worker};
+pub use client::{Client, HeadStart, Options, Spec, Updates, Worker, store};
 pub use error::{Error, Result, io_code};
 pub use fleet::{Fleet, FleetError, use_ticket};
 pub use home::Home;

@@ -73,7 +73,8 @@ impl Proof {
         Ok(Job { expires_at: None, ..view })
     }
 
-    pub(crate) fn of(book: &Book, job: JobId, user: KeyProof) -> Option<Self> {
+    /// Of what a book has. `user` is its own user's key.
+    pub fn of(book: &Book, job: JobId, user: KeyProof) -> Option<Self> {
         let (job, entry) = book.answering(job)?;
         let request = entry.request.as_ref();
         Some(Self {

@@ -1,26 +1,20 @@
 //! Finding jobs, and asking how they are.
 
-use super::{Client, store::Transaction, updates::Goal};
+use super::{Client, updates::Goal};
 use crate::{
     Error, Job, JobState, Proof, Result,
-    core::{Book, Fact, Record, key_tag, key_tags},
-    outbox::History,
+    core::{Fact, Record, key_tag, key_tags},
 };
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use sealrun_protocol::{
-    Address, Hash, JobId, Now, codec,
+    Address, JobId, codec,
     job::{Request, Statement},
     message::{ClientMessage, WorkerMessage},
     signed::Signed,
 };
-use std::{
-    collections::{BTreeSet, HashMap, HashSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 use tokio::time::timeout;
 
-/// A listing reads this many at a time, since their records take far more room than their views.
-const JOBS_PER_BOOK: usize = 256;
 /// How long a last look may keep a caller whose time has run out.
 const LAST_LOOK: Duration = Duration::from_secs(2);
 
@@ -28,17 +22,7 @@ impl Client {
     /// Sends and follows every open job in the outbox, and returns them, oldest first.
     pub async fn resume(&self) -> Result<Vec<JobId>> {
         self.link();
-        self.transact(|transaction| {
-            transaction.recall_open()?;
-            let core = &mut transaction.state().core;
-            let mut jobs: Vec<_> = listed(core.book()).collect();
-            jobs.retain(|job| core.book().is_open(*job));
-            // Parked jobs became known last. Those made elsewhere have no time, and stay in order.
-            jobs.sort_by_cached_key(|job| core.book().job(*job).and_then(|entry| entry.made_ms));
-            jobs.iter().for_each(|job| core.track(*job));
-            Ok(jobs)
-        })
-        .await
+        self.transact(|transaction| transaction.resume()).await
     }
 
     /// Takes a job's ID or `WORKER/KEY`, which may come from any machine, or a unique prefix of the
@@ -54,7 +38,7 @@ impl Client {
             };
         }
         let prefix = reference.to_string();
-        self.look(move |transaction| find_prefix(transaction, prefix)).await
+        self.look(move |transaction| transaction.find_prefix(prefix)).await
     }
 
     /// What is saved about a job. Asks nobody.
@@ -72,7 +56,7 @@ impl Client {
 
     /// What is saved about the newest `limit` jobs and all open ones, oldest first. Asks nobody.
     pub async fn jobs(&self, limit: usize) -> Result<Vec<Job>> {
-        self.look(move |transaction| list(transaction, limit)).await
+        self.look(move |transaction| transaction.list(limit)).await
     }
 
     /// Asks the worker about a job, and sends no request. If it does not answer soon, gives what is
@@ -223,99 +207,5 @@ impl Client {
             return Err(Error::Denied(self.state().core.book().name_of(worker), why.into()));
         }
         Ok(job.or(newest))
-    }
-}
-
-/// Every job once: by the request that was made here, if there is one.
-pub(super) fn listed(book: &Book) -> impl Iterator<Item = JobId> {
-    book.jobs().into_iter().filter_map(|(job, entry)| {
-        let is_repeat = match entry.alias().and_then(|first| book.job(first)) {
-            Some(first) => first.made_ms.is_some(),
-            None => entry.made_ms.is_none() && book.aliases_of(job).next().is_some(),
-        };
-        (!is_repeat && !entry.replaced).then_some(job)
-    })
-}
-
-fn list(transaction: &mut Transaction, limit: usize) -> Result<Vec<Job>> {
-    transaction.recall_open()?;
-    let state = transaction.state();
-    let mut jobs: Vec<_> = listed(state.core.book()).filter_map(|job| state.view(job)).collect();
-    let workers = state.core.book().worker_records();
-    drop(state);
-    let mut seen = HashSet::new();
-    jobs.retain(|job| seen.insert(job.job));
-    if limit > 0 {
-        let history = transaction.history()?;
-        let older = newest_of(history, &workers, limit)?;
-        let places = older.iter().enumerate().rev().map(|(place, job)| (job.job, place));
-        let places = HashMap::<_, _>::from_iter(places);
-        jobs.extend(older.into_iter().filter(|job| seen.insert(job.job)));
-        // A batch shares one time, so a job that was carried forward must keep its first place.
-        jobs.sort_by_cached_key(|job| {
-            let place = places.get(&job.job);
-            (place.is_none() && !history.has(job.request), place)
-        });
-    }
-    jobs.sort_by_cached_key(|job| job.submitted_at.or(job.ended_at));
-    let mut left = jobs.len();
-    jobs.retain(|job| {
-        left -= 1;
-        left < limit || !job.state.is_over()
-    });
-    jobs.iter_mut().try_for_each(|job| transaction.look_elsewhere(job))?;
-    Ok(jobs)
-}
-
-/// At least the newest `limit` jobs of the history, oldest first. One with aliases may be repeated.
-fn newest_of(history: &History, workers: &[Record], limit: usize) -> Result<Vec<Job>> {
-    let (mut views, mut found, mut newest) = (Vec::new(), HashSet::new(), history.newest_jobs());
-    // An alias and its job are listed as one, so it may take more than `limit` requests.
-    while found.len() < limit {
-        let part = newest.by_ref().take(JOBS_PER_BOOK.min(limit - found.len()));
-        let part = part.collect::<Result<Vec<_>>>()?;
-        if part.is_empty() {
-            break;
-        }
-        let (book, now_ms) = (book_of(history, workers, &part)?, Now::system().wall_ms);
-        let start = views.len();
-        views.extend(listed(&book).filter_map(|job| Job::of(&book, job, now_ms)));
-        views[start..].reverse();
-        found.extend(views[start..].iter().map(|view| view.job));
-    }
-    // A job that was made elsewhere may have been in another book than its alias.
-    let is_alias = |view: &Job| view.request != view.job;
-    let aliased = HashSet::<_>::from_iter(views.iter().filter(|it| is_alias(it)).map(|it| it.job));
-    views.retain(|view| is_alias(view) || !aliased.contains(&view.job));
-    views.reverse();
-    Ok(views)
-}
-
-fn book_of(history: &History, workers: &[Record], newest_first: &[JobId]) -> Result<Book> {
-    let mut book = Book::default();
-    workers.iter().cloned().for_each(|record| book.apply(record));
-    let records = |job: JobId| history.records(&(Hash(job.0)..=Hash(job.0)));
-    for &job in newest_first.iter().rev() {
-        records(job)?.into_iter().for_each(|record| book.apply(record));
-        if let Some(first) = book.job(job).and_then(|entry| entry.alias()) {
-            records(first)?.into_iter().for_each(|record| book.apply(record));
-        }
-    }
-    Ok(book)
-}
-
-fn find_prefix(transaction: &mut Transaction, prefix: String) -> Result<JobId> {
-    let (first, last) = (format!("{prefix:0<64}").parse(), format!("{prefix:f<64}").parse());
-    let (Ok(first), Ok(last), false) = (first, last, prefix.is_empty()) else {
-        return Err(Error::NoSuchJob(prefix));
-    };
-    let range = first..=last;
-    let mut jobs = transaction.history()?.find(&range)?;
-    jobs.extend(transaction.state().core.book().jobs().iter().map(|(job, _)| *job));
-    jobs.retain(|job| range.contains(&Hash(job.0)));
-    match (jobs.pop_first(), jobs.is_empty()) {
-        (Some(job), true) => Ok(job),
-        (Some(_), false) => Err(Error::Ambiguous(prefix)),
-        (None, _) => Err(Error::NoSuchJob(prefix)),
     }
 }

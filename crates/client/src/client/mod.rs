@@ -1,5 +1,6 @@
 //! The shell around the core: it owns the link, the outbox and the clock.
 
+mod deadline;
 mod driver;
 mod fleet;
 mod head_start;
@@ -11,11 +12,13 @@ mod results;
 mod retention;
 mod sharing;
 mod spool;
-mod store;
+mod state;
+pub mod store;
 mod submit;
 mod suspension;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod updates;
 mod workers;
 
@@ -31,7 +34,7 @@ use crate::{
     outbox::{Contention, Outbox},
     transfers::Transfers,
 };
-use driver::State;
+use deadline::{Decision, unless_locked_out};
 use sealrun_link::LinkSender;
 use sealrun_protocol::{Address, Rng};
 use sealrun_storage::on_thread;
@@ -40,7 +43,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
     time::{Duration, Instant},
 };
-use store::{Decision, Store, Transaction, unless_locked_out};
+use store::{State, Store, Transaction};
 use tokio::{runtime::Handle, sync::Notify};
 
 /// A user's handle on their workers and jobs. Clones share everything.
@@ -109,7 +112,7 @@ impl Client {
             move || Outbox::open(&dir, contention)
         });
         let outbox = unless_locked_out((&home, &contention, deadline), Decision::default(), outbox);
-        let store = Store::new(outbox.await?);
+        let store = Store::new(outbox.await?, store::ROLL_BYTES);
         let core = Core::new(home.identity(), options.observer.clone(), Rng::system());
         Ok(Self(
             Arc::new(Shared {

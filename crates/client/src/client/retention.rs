@@ -1,6 +1,6 @@
 //! For how long a worker keeps a result: collecting it, giving it up, and asking if it is there.
 
-use super::{Client, State, jobs::listed, store::Transaction};
+use super::{Client, State, store::listed};
 use crate::{
     Error, Job, Result,
     core::{Book, Entry, Handed},
@@ -12,7 +12,7 @@ use sealrun_protocol::{
     message::{ClientMessage, WorkerMessage},
 };
 use sealrun_storage::os;
-use std::{fs::File, mem, ops::RangeInclusive, path::PathBuf, time::Duration};
+use std::{fs::File, ops::RangeInclusive, path::PathBuf, time::Duration};
 use tokio::time::timeout;
 
 /// A worker that spoke this recently has a session, so a report reaches it in one message.
@@ -66,23 +66,7 @@ impl Client {
 
     /// After a failure, the worker only keeps the results for longer.
     async fn collect_handed(&self) {
-        let collect = |transaction: &mut Transaction| {
-            let (handed, mut records) = (mem::take(&mut transaction.state().handed), Vec::new());
-            for &(job, how) in &handed {
-                transaction.recall(job)?;
-                let state = transaction.state();
-                let Some(record) = state.core.plan_collection(job, how) else { continue };
-                if state.has_lost_news {
-                    records.extend(state.core.book().records_of(job));
-                }
-                records.push(record);
-            }
-            transaction.commit(records)?;
-            let mut state = transaction.state();
-            handed.into_iter().for_each(|(job, _)| state.core.report(job));
-            Ok(state.core.unreported().next().is_some())
-        };
-        match self.transact(collect).await {
+        match self.transact(|transaction| transaction.collect()).await {
             Ok(true) => self.send(),
             Ok(false) | Err(Error::Locked(_)) => {}
             Err(error) => tracing::warn!(%error, "the result does not count as collected"),

@@ -2,18 +2,15 @@
 
 use super::{
     Client,
+    deadline::Decision,
     spool::{self, Spool},
-    store::{Decision, Transaction},
+    store::Transaction,
 };
-use crate::{
-    Error, Result,
-    core::{Draft, Entry, Fact, Plan, Record, key_tag, key_tags},
-    transfers::packing,
-};
+use crate::{Error, Result, core::Draft, transfers::packing};
 use futures_util::{StreamExt, future::join_all, stream};
 use sealrun_archive::Inputs;
 use sealrun_protocol::{
-    Address, Hash, JobId, Now,
+    Address, Hash, JobId,
     job::{Action, Params},
     limits::{MAX_INLINE_BYTES, MAX_SIGNED_BATCH},
 };
@@ -25,8 +22,6 @@ use std::{
 };
 use tokio::sync::oneshot;
 
-/// A cancel by key stays valid for as long as is safe against the worker's limit of 7 days.
-const CANCEL_LIFETIME_MS: u64 = 6 * 24 * 3600 * 1000;
 /// Sealing a medium input is mostly waiting for syncs, which the disk can share.
 const DRAFTS_AT_ONCE: usize = 4;
 
@@ -82,7 +77,7 @@ impl Client {
     /// After [`Error::Locked`], no request that could start was sent.
     pub async fn submit(&self, spec: Spec) -> Result<JobId> {
         self.expect_upload(&spec).await;
-        self.submit_many(vec![spec]).await.map(|jobs| jobs[0]).map_err(without_index)
+        self.submit_many(vec![spec]).await.map(|jobs| jobs[0]).map_err(Error::without_index)
     }
 
     /// Submits all or none, under one sync and one signature for every 256.
@@ -92,7 +87,7 @@ impl Client {
         let draft = |spec: Spec| self.draft(workers[&spec.worker], spec);
         let mut drafted = stream::iter(specs).map(draft).buffered(DRAFTS_AT_ONCE);
         while let Some(next) = drafted.next().await {
-            let (draft, spool) = next.map_err(at_index(drafts.len()))?;
+            let (draft, spool) = next.map_err(Error::at_index(drafts.len()))?;
             drafts.push(draft);
             spools.extend(spool);
         }
@@ -141,17 +136,17 @@ impl Client {
         let (mut drafts, mut uploads) = (Vec::new(), Vec::new());
         for (index, spec) in specs.into_iter().enumerate() {
             let (draft, files) =
-                self.outline(workers[&spec.worker], spec).map_err(at_index(index))?;
+                self.outline(workers[&spec.worker], spec).map_err(Error::at_index(index))?;
             let bytes = match files.is_empty() {
                 true => 0,
-                false => scan(files).await.map_err(at_index(index))?.1,
+                false => scan(files).await.map_err(Error::at_index(index))?.1,
             };
             uploads.push(if bytes > MAX_INLINE_BYTES as u64 { bytes } else { 0 });
             // Without their inputs, jobs that differ may look the same.
             let may_look_same = bytes > 0 && draft.key.is_none();
             drafts.push(Draft { again: draft.again || may_look_same, ..draft });
         }
-        self.transact(move |transaction| plan(transaction, drafts).map(|_| uploads)).await
+        self.transact(move |transaction| transaction.plan(drafts).map(|_| uploads)).await
     }
 
     /// Cancels a job, given as for [`Client::resolve`]. Returns once the cancel is durable.
@@ -163,13 +158,13 @@ impl Client {
             let job = self.resolve(reference).await?;
             self.ensure_own(job).await?;
             self.link();
-            return self.transact(move |transaction| cancel(transaction, job).map(|()| job)).await;
+            return self.transact(move |transaction| transaction.cancel(job).map(|()| job)).await;
         };
         let (worker, key) = (self.find_worker(worker).await?, key.to_string());
         self.freshen(worker, &[]).await?;
         self.ensure_own_key(worker, key.clone()).await?;
         self.link();
-        self.transact(move |transaction| cancel_key(transaction, worker, key)).await
+        self.transact(move |transaction| transaction.cancel_key(worker, key)).await
     }
 
     /// Finds each worker, and refreshes the cards side by side.
@@ -184,8 +179,10 @@ impl Client {
         let mut prepared = Vec::new();
         for (name, (index, tasks, keys)) in wanted {
             prepared.push(async move {
-                let worker = self.find_worker(name).await.map_err(at_index(index))?;
-                self.freshen(worker, &Vec::from_iter(tasks)).await.map_err(at_index(index))?;
+                let worker = self.find_worker(name).await.map_err(Error::at_index(index))?;
+                self.freshen(worker, &Vec::from_iter(tasks))
+                    .await
+                    .map_err(Error::at_index(index))?;
                 self.learn_keys(worker, &keys).await;
                 Ok((name.to_string(), worker))
             });
@@ -279,12 +276,12 @@ fn save_waiting(transaction: &mut Transaction) -> Result<()> {
     drop(state);
     // If they fail together, each is tried alone, so that an error reaches only its own caller.
     let all = || group.iter().flat_map(|each| each.drafts.clone()).collect();
-    let together = (group.len() > 1).then(|| save(transaction, all()));
+    let together = (group.len() > 1).then(|| transaction.save(all()));
     let mut together = together.and_then(Result::ok).map(Vec::into_iter);
     for Submission { drafts, spools, reply, .. } in group {
         let jobs = match &mut together {
             Some(jobs) => Ok(jobs.take(drafts.len()).collect()),
-            None => save(transaction, drafts),
+            None => transaction.save(drafts),
         };
         spool::keep_claimed(transaction, jobs.as_deref().unwrap_or_default(), spools);
         let _ = reply.send(jobs);
@@ -292,66 +289,8 @@ fn save_waiting(transaction: &mut Transaction) -> Result<()> {
     Ok(())
 }
 
-fn plan(transaction: &mut Transaction, drafts: Vec<Draft>) -> Result<Plan> {
-    drafts.iter().flat_map(Draft::tags).try_for_each(|tag| transaction.recall_tagged(tag))?;
-    transaction.recall_rivals(&drafts)?;
-    let plan = transaction.state().core.plan(drafts, Now::system());
-    plan.map_err(|(index, error)| at_index(index)(error.into()))
-}
-
-fn save(transaction: &mut Transaction, drafts: Vec<Draft>) -> Result<Vec<JobId>> {
-    let plan = plan(transaction, drafts)?;
-    transaction.commit(plan.records)?;
-    let mut state = transaction.state();
-    plan.jobs.iter().for_each(|job| state.send(*job));
-    state.wake();
-    Ok(plan.jobs)
-}
-
-fn cancel(transaction: &mut Transaction, job: JobId) -> Result<()> {
-    transaction.recall(job)?;
-    if transaction.state().core.book().is_open(job) {
-        transaction.commit(vec![Record::Job(job, Fact::Cancel)])?;
-        transaction.state().core.track(job);
-    }
-    Ok(())
-}
-
-fn cancel_key(transaction: &mut Transaction, worker: Address, key: String) -> Result<JobId> {
-    let tag = key_tag(worker, &key);
-    key_tags(worker, &key).into_iter().try_for_each(|tag| transaction.recall_tagged(tag))?;
-    let state = transaction.state();
-    let holder = state.core.book().key_holder(tag);
-    // A job that was accepted beside the holder, under another spelling, has a key of its own.
-    let is_meant = |(_, entry): &(JobId, &Entry)| {
-        entry.receipt.is_none() || holder.is_none() || entry.key.as_ref() == Some(&key)
-    };
-    let known = state.core.book().keyed(worker, &key).filter(is_meant).map(|(job, _)| job);
-    let known = Vec::from_iter(known);
-    drop(state);
-    known.into_iter().try_for_each(|job| cancel(transaction, job))?;
-    if let Some(job) = holder {
-        return Ok(job);
-    }
-    // A pending request from here may yet lose the key to another, so name the key itself.
-    let lifetime_ms = Some(CANCEL_LIFETIME_MS);
-    let draft = Draft { key: Some(key), lifetime_ms, ..Draft::new(worker, Action::CancelKey) };
-    save(transaction, vec![draft]).map(|jobs| jobs[0]).map_err(without_index)
-}
-
 /// Also returns the length of their archive.
 async fn scan(files: BTreeMap<String, PathBuf>) -> Result<(Inputs, u64)> {
     let scan = move || Inputs::scan(files).and_then(|inputs| Ok((inputs.bytes()?, inputs)));
     Ok(on_thread(scan).await.map(|(bytes, inputs)| (inputs, bytes))?)
-}
-
-fn at_index(index: usize) -> impl Fn(Error) -> Error {
-    move |error| Error::Spec { index, source: Box::new(error) }
-}
-
-fn without_index(error: Error) -> Error {
-    match error {
-        Error::Spec { source, .. } => *source,
-        other => other,
-    }
 }

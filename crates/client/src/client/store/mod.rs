@@ -1,34 +1,38 @@
-//! Keeps the core's book and the outbox in step.
+//! Keeps the core's book and the outbox in step. It is handed its folder and the time.
 
-mod deadline;
+mod listing;
+mod requests;
 mod rolling;
 
-pub(super) use deadline::{Decision, unless_locked_out};
+pub use super::state::State;
+pub use crate::outbox::{Outbox, repair};
+pub(super) use listing::listed;
+pub use rolling::ROLL_BYTES;
 
-use super::{Client, Shared, State};
 use crate::{
     Error, Job, Result,
     core::{Book, Draft, Entry, Record, key_tags},
-    outbox::{History, Locked, Outbox, Parked},
+    outbox::{History, Locked, Parked},
 };
-use sealrun_protocol::{Hash, JobId};
-use sealrun_storage::on_thread;
+use sealrun_protocol::{Hash, JobId, Now};
 use std::{
     collections::{BTreeSet, HashSet},
     mem,
-    sync::MutexGuard,
+    sync::{Mutex, MutexGuard, PoisonError},
 };
 
-pub(super) struct Store {
+pub struct Store {
     outbox: Outbox,
+    roll_bytes: u64,
     /// Counting what is live takes a pass over the book, so it waits for the segment to grow.
     next_count_bytes: u64,
 }
 
-/// The book is up to date. Except in [`Client::look`], no other process can add to the outbox.
-pub(super) struct Transaction<'a> {
-    shared: &'a Shared,
+/// The book is up to date. Except after [`Store::look`], no other process can add to the outbox.
+pub struct Transaction<'a> {
+    process: Process<'a>,
     outbox: Locked<'a>,
+    roll_bytes: u64,
     next_count_bytes: &'a mut u64,
     /// A sheet may use one key on thousands of workers, whose jobs share a tag.
     recalled: HashSet<Hash>,
@@ -36,100 +40,67 @@ pub(super) struct Transaction<'a> {
     is_last: bool,
 }
 
+/// Whose turn at the outbox it is.
+#[derive(Clone, Copy)]
+pub struct Process<'a> {
+    pub state: &'a Mutex<State>,
+    pub clock: &'a dyn Fn() -> Now,
+}
+
 impl Store {
-    pub fn new(outbox: Outbox) -> Self {
-        Self { outbox, next_count_bytes: 0 }
-    }
-}
-
-impl Client {
-    pub(super) async fn transact<T: Send + 'static>(
-        &self,
-        work: impl FnOnce(&mut Transaction) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        self.take_turn(|outbox| Ok(outbox.lock(true)?.expect("waited")), work).await
+    /// See [`ROLL_BYTES`].
+    pub fn new(outbox: Outbox, roll_bytes: u64) -> Self {
+        Self { outbox, roll_bytes, next_count_bytes: 0 }
     }
 
-    /// For work that commits nothing. It does not wait for other processes to finish theirs.
-    pub(super) async fn look<T: Send + 'static>(
-        &self,
-        work: impl FnOnce(&mut Transaction) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        self.take_turn(Outbox::look, work).await
+    /// Waits for other processes to finish their turns.
+    pub fn lock<'a>(&'a mut self, process: Process<'a>) -> Result<Transaction<'a>> {
+        Ok(self.begin(process, |outbox| outbox.lock(true))?.expect("it waited"))
     }
 
-    async fn take_turn<T: Send + 'static>(
-        &self,
-        enter: fn(&mut Outbox) -> Result<Locked<'_>>,
-        work: impl FnOnce(&mut Transaction) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let (shared, decision) = (self.0.clone(), Decision::default());
-        let callers = decision.clone();
-        let turn = async move {
-            let mut store = shared.store.clone().lock_owned().await;
-            on_thread(move || {
-                let Store { outbox, next_count_bytes } = &mut *store;
-                let mut transaction =
-                    Transaction::begin(&shared, enter(outbox)?, next_count_bytes)?;
-                if !decision.claim() {
-                    return Err(Error::Locked(shared.home.dir().into()));
-                }
-                let value = work(&mut transaction);
-                if let Err(error) = transaction.roll_if_due() {
-                    tracing::warn!(%error, "cannot tidy the outbox");
-                }
-                shared.state().wake();
-                value
-            })
-            .await
-        };
-        unless_locked_out((self.home(), &self.0.contention, self.1), callers, turn).await
+    /// For work that commits nothing. It does not wait.
+    pub fn look<'a>(&'a mut self, process: Process<'a>) -> Result<Transaction<'a>> {
+        Ok(self.begin(process, |outbox| outbox.look().map(Some))?.expect("a look needs no lock"))
     }
 
-    /// Runs `work` at a moment when all these jobs are in the book.
-    pub(super) async fn with_jobs<T: Send + 'static>(
-        &self,
-        jobs: Vec<JobId>,
-        work: impl FnOnce(&mut State) -> T + Send + 'static,
-    ) -> Result<T> {
-        {
-            let mut state = self.state();
-            if jobs.iter().all(|job| is_whole(state.core.book(), *job)) {
-                return Ok(work(&mut state));
-            }
-        }
-        self.look(move |transaction| {
-            jobs.into_iter().try_for_each(|job| transaction.recall(job))?;
-            Ok(work(&mut transaction.state()))
-        })
-        .await
-    }
-}
-
-impl Shared {
     /// Returns false if the outbox was busy.
-    pub(super) fn save_news(&self) -> bool {
-        if self.state().unsaved.is_empty() {
-            return true;
-        }
-        let Ok(mut store) = self.store.try_lock() else { return false };
-        let Store { outbox, next_count_bytes } = &mut *store;
-        let saved = outbox.lock(false).and_then(|locked| match locked {
-            Some(locked) => Transaction::begin(self, locked, next_count_bytes).map(|_| true),
-            None => Ok(false),
-        });
+    pub fn save_news(&mut self, process: Process<'_>) -> bool {
+        let saved = self.begin(process, |outbox| outbox.lock(false)).map(|it| it.is_some());
         saved.unwrap_or_else(|error| {
-            let mut state = self.state();
+            let mut state = process.state();
             (state.unsaved, state.has_lost_news) = (Vec::new(), true);
             tracing::warn!(%error, "cannot save what workers said; they can be asked again");
             true
         })
     }
+
+    fn begin<'a>(
+        &'a mut self,
+        process: Process<'a>,
+        enter: fn(&mut Outbox) -> Result<Option<Locked<'_>>>,
+    ) -> Result<Option<Transaction<'a>>> {
+        let Some(outbox) = enter(&mut self.outbox)? else { return Ok(None) };
+        let mut transaction = Transaction {
+            process,
+            outbox,
+            roll_bytes: self.roll_bytes,
+            next_count_bytes: &mut self.next_count_bytes,
+            recalled: HashSet::new(),
+            is_last: false,
+        };
+        transaction.exchange_news().map(|()| Some(transaction))
+    }
+}
+
+impl<'a> Process<'a> {
+    fn state(self) -> MutexGuard<'a, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 impl<'a> Transaction<'a> {
     pub fn state(&self) -> MutexGuard<'a, State> {
-        self.shared.state()
+        self.process.state()
     }
 
     pub fn history(&mut self) -> Result<&History> {
@@ -200,29 +171,27 @@ impl<'a> Transaction<'a> {
         })
     }
 
-    fn begin(
-        shared: &'a Shared,
-        mut outbox: Locked<'a>,
-        next_count_bytes: &'a mut u64,
-    ) -> Result<Self> {
-        let mut state = shared.state();
-        mem::take(&mut outbox.news).into_iter().for_each(|record| state.core.apply(record));
+    fn now(&self) -> Now {
+        (self.process.clock)()
+    }
+
+    fn exchange_news(&mut self) -> Result<()> {
+        let mut state = self.state();
+        mem::take(&mut self.outbox.news).into_iter().for_each(|record| state.core.apply(record));
         state.take_events();
-        let unsaved = outbox.is_held.then(|| mem::take(&mut state.unsaved));
+        let unsaved = self.outbox.is_held.then(|| mem::take(&mut state.unsaved));
         drop(state);
-        let mut begun =
-            Self { shared, outbox, next_count_bytes, recalled: HashSet::new(), is_last: false };
-        if let Some(Err(error)) = unsaved.map(|it| begun.append(&it)) {
-            begun.state().has_lost_news = true;
+        if let Some(Err(error)) = unsaved.map(|it| self.append(&it)) {
+            self.state().has_lost_news = true;
             tracing::warn!(%error, "cannot save what workers said; they can be asked again");
         }
-        if begun.outbox.moved {
-            begun.leave_old_segment()?;
+        if self.outbox.moved {
+            self.leave_old_segment()?;
         }
-        for record in mem::take(&mut begun.outbox.tail) {
-            begun.state().core.apply(record);
+        for record in mem::take(&mut self.outbox.tail) {
+            self.state().core.apply(record);
         }
-        Ok(begun)
+        Ok(())
     }
 
     /// Frees what is history now. A job that is still followed may have ended in a part of the old
@@ -282,7 +251,7 @@ impl<'a> Transaction<'a> {
 
 /// False also for a job of which history may know more. What a worker or a mirror tells of a job
 /// does not say whether it was made here, or with what intent.
-fn is_whole(book: &Book, job: JobId) -> bool {
+pub(super) fn is_whole(book: &Book, job: JobId) -> bool {
     let is_known = |entry: &Entry| {
         entry.made_ms.is_some() || (entry.recalled && (entry.request.is_some() || !entry.is_open()))
     };

@@ -3,17 +3,14 @@
 use super::{Transaction, is_whole};
 use crate::{
     Result,
-    client::spool,
     core::{Book, Entry, InputUse},
     outbox::Parked,
 };
-use sealrun_protocol::{JobId, Now};
+use sealrun_protocol::JobId;
 use std::collections::HashSet;
 
 /// A segment is left alone below this size. Every command reads the newest one whole.
-const ROLL_BYTES: u64 = 256 << 10;
-/// Fewer live jobs than this are cheaper to read at every start than to look up.
-const PARK_BYTES: u64 = ROLL_BYTES / 2;
+pub const ROLL_BYTES: u64 = 256 << 10;
 const WORKER_BYTES: u64 = 2048;
 
 impl Transaction<'_> {
@@ -23,13 +20,14 @@ impl Transaction<'_> {
         (*self.next_count_bytes, self.is_last) = (0, true);
     }
 
-    pub(super) fn roll_if_due(mut self) -> Result<()> {
+    /// Ends the turn. `sweep` is called before a roll, while the book has every job that is live.
+    pub fn roll_if_due(mut self, sweep: impl FnOnce(&Book)) -> Result<()> {
         let bytes = self.outbox.bytes();
-        if !self.outbox.is_held || bytes < ROLL_BYTES.max(*self.next_count_bytes) {
+        if !self.outbox.is_held || bytes < self.roll_bytes.max(*self.next_count_bytes) {
             return Ok(());
         }
         *self.next_count_bytes = bytes + bytes / 4;
-        let (earlier, state, now_ms) = (self.outbox.parked()?, self.state(), Now::system().wall_ms);
+        let (earlier, state, now_ms) = (self.outbox.parked()?, self.state(), self.now().wall_ms);
         let book = state.core.book();
         let mut carried = book.live(now_ms);
         let live = HashSet::<_>::from_iter(&carried);
@@ -45,7 +43,9 @@ impl Transaction<'_> {
         let may_park = |job: &JobId| {
             self.outbox.has(*job) && !still_parked.contains(job) && !needs_next_start(book, *job)
         };
-        if self.is_last && saved_bytes(book, carried.iter().copied().filter(may_park)) > PARK_BYTES
+        // Fewer live jobs are cheaper to read at every start than to look up.
+        if self.is_last
+            && saved_bytes(book, carried.iter().copied().filter(may_park)) > self.roll_bytes / 2
         {
             let leaving = carried.extract_if(.., |job| may_park(job));
             parked.extend(leaving.map(|job| Parked::of(book, job)));
@@ -56,7 +56,7 @@ impl Transaction<'_> {
         }
         let mut records = book.worker_records();
         records.extend(carried.into_iter().flat_map(|job| book.records_of(job)));
-        spool::sweep(&self.shared.home, book);
+        sweep(book);
         drop(state);
         self.outbox.roll(&records, &parked)
     }

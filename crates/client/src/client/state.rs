@@ -1,0 +1,190 @@
+//! The core, with what one process knows beside it: what is unsaved, and who waits for what.
+
+use super::{read_ahead::ReadAhead, submit::Submission};
+use crate::{
+    Job, JobState, Upload,
+    core::{Core, Entry, Event, Handed, Hint, QueryId, Record},
+};
+use sealrun_link::LinkEvent;
+use sealrun_protocol::{Address, JobId, Now, job::Blob, message::WorkerMessage};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet, VecDeque},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    sync::Arc,
+    task::Waker,
+};
+use tokio::{
+    sync::{Notify, mpsc::UnboundedSender, oneshot},
+    task::AbortHandle,
+};
+
+pub struct State {
+    pub core: Core,
+    /// Applied, but not yet in the outbox.
+    pub unsaved: Vec<Record>,
+    /// Whether any such record could not be written, so that the outbox may lack an outcome.
+    pub has_lost_news: bool,
+    /// Results that the user has been given, and that wait for a turn at the outbox.
+    pub handed: Vec<(JobId, Handed)>,
+    pub has_collected: bool,
+    /// Each belongs to a caller who is waiting for the outbox.
+    pub(super) submissions: VecDeque<Submission>,
+    pub watchers: HashMap<JobId, Vec<UnboundedSender<JobId>>>,
+    /// Workers whose keys are being looked up. No others are taken from the relay.
+    pub wanted_keys: HashSet<Address>,
+    /// Notified when the worker answers a question that no one caller owns.
+    pub card_waiters: HashMap<Address, Arc<Notify>>,
+    /// Why the link is down, unless it is up or on its first dial.
+    pub down: Option<String>,
+    /// How often it has gone down. After a failover it may be up again before anybody has looked.
+    pub downs: u64,
+    /// How many listings of large results have come.
+    pub listings: u64,
+    pub(super) read_ahead: ReadAhead,
+    pub(super) answers: BTreeMap<QueryId, oneshot::Sender<WorkerMessage>>,
+    pub(super) uploads: HashMap<JobId, Uploading>,
+    /// Changed jobs that have large inputs.
+    pub(super) with_inputs: Vec<JobId>,
+    pub(super) waker: Option<Waker>,
+}
+
+pub(super) struct Uploading {
+    pub task: AbortHandle,
+    pub progress: Upload,
+    pub failure: Option<String>,
+}
+
+impl State {
+    pub fn new(core: Core) -> Self {
+        Self {
+            core,
+            unsaved: Vec::new(),
+            has_lost_news: false,
+            handed: Vec::new(),
+            has_collected: false,
+            submissions: VecDeque::new(),
+            watchers: HashMap::new(),
+            wanted_keys: HashSet::new(),
+            card_waiters: HashMap::new(),
+            down: None,
+            downs: 0,
+            listings: 0,
+            read_ahead: ReadAhead::default(),
+            answers: BTreeMap::new(),
+            uploads: HashMap::new(),
+            with_inputs: Vec::new(),
+            waker: None,
+        }
+    }
+
+    pub fn wake(&mut self) {
+        self.waker.take().into_iter().for_each(Waker::wake);
+    }
+
+    /// Sends the job's request, and offers its large inputs along with it.
+    pub fn send(&mut self, job: JobId) {
+        self.core.track(job);
+        self.with_inputs.extend(self.inputs(job).map(|_| job));
+    }
+
+    /// The book's view, with what only this process knows.
+    pub fn view(&self, id: JobId) -> Option<Job> {
+        self.view_at(id, Now::system().wall_ms)
+    }
+
+    pub fn view_at(&self, id: JobId, wall_ms: u64) -> Option<Job> {
+        let mut job = Job::of(self.core.book(), id, wall_ms)?;
+        if !job.state.is_over() {
+            let upload = self.uploads.get(&id).filter(|_| job.state == JobState::Pending);
+            let failure = upload.and_then(|upload| upload.failure.clone());
+            job.upload = upload.map(|upload| upload.progress);
+            let general = self
+                .core
+                .waiting(job.worker_address)
+                .map(|why| format!("the worker is waiting for {why}"));
+            let own = match (job.state, job.waiting.take(), general) {
+                (JobState::Accepted, None, general) => general,
+                // Another process may be sending it, and only that one hears why it must wait.
+                (JobState::Pending, Some(own), Some(general)) if self.is_missing(id) => {
+                    Some(format!("{own}; {general}"))
+                }
+                (_, own, _) => own,
+            };
+            job.waiting = failure.or(self.obstacle(job.worker_address)).or(own);
+        }
+        Some(job)
+    }
+
+    /// Differs whenever an open job's view would, and is far cheaper to make and to keep.
+    pub fn fingerprint(&self, id: JobId, entry: &Entry) -> u64 {
+        let upload = self.uploads.get(&id).map(|it| (it.progress.done, &it.failure));
+        let link = (&self.down, self.core.is_absent(entry.worker));
+        let known = (entry.receipt.is_some(), entry.running, entry.cancel, &entry.hint);
+        let waiting = (&entry.waiting, self.core.waiting(entry.worker));
+        BuildHasherDefault::<DefaultHasher>::new().hash_one((upload, link, known, waiting))
+    }
+
+    /// Why the worker cannot be reached, if the relay has said so.
+    pub fn obstacle(&self, worker: Address) -> Option<String> {
+        let absent = || "the worker is not connected to the relay".to_string();
+        self.down.clone().or_else(|| self.core.is_absent(worker).then(absent))
+    }
+
+    pub fn take_events(&mut self) {
+        while let Some(event) = self.core.poll_event() {
+            self.handle_event(event);
+        }
+    }
+
+    pub fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Save(record) => self.unsaved.push(record),
+            Event::Changed(job) => {
+                self.notify(job);
+                self.with_inputs.extend(self.inputs(job).map(|_| job));
+            }
+            Event::Answer(query, answer) => match self.answers.remove(&query) {
+                Some(caller) => drop(caller.send(answer)),
+                None => {
+                    let waiters = self.card_waiters.get(&query.worker());
+                    waiters.into_iter().for_each(|it| it.notify_waiters());
+                }
+            },
+        }
+    }
+
+    fn is_missing(&self, job: JobId) -> bool {
+        self.core.book().job(job).is_some_and(|entry| entry.hint == Some(Hint::Missing))
+    }
+
+    pub(super) fn notify(&self, job: JobId) {
+        for job in self.core.book().aliases_of(job).chain([job]) {
+            for watcher in self.watchers.get(&job).into_iter().flatten() {
+                let _ = watcher.send(job);
+            }
+        }
+    }
+
+    fn inputs(&self, job: JobId) -> Option<&Blob> {
+        Some(self.core.book().job(job)?.inputs()?.0)
+    }
+
+    pub fn handle_link(&mut self, event: LinkEvent, now: Now) {
+        self.core.handle_link(&event, now);
+        match event {
+            LinkEvent::Up => self.down = None,
+            LinkEvent::Down(why) => (self.down, self.downs) = (Some(why), self.downs + 1),
+            LinkEvent::Keys(keys) if self.wanted_keys.remove(&keys.address()) => {
+                self.unsaved.push(Record::Worker(keys.clone()));
+                self.core.apply(Record::Worker(keys));
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Drop for Uploading {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
