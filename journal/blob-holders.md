@@ -67,3 +67,10 @@ set to 200 ms, which the load disturbs least. Times are in seconds, as the media
 
 A 2 GB result on loopback took 14.3, 15.8 and 19.3 s at 0608ef6, and 12.9, 14.6 and 21.8 s with 0.2.0, from the request to
 the saved file. The load on the machine hides any difference.
+
+## A test that failed on a saturated disk
+
+`mirroring_resumes_after_every_party_restarts` allowed the worker 44 MiB in all for a blob of 24, cut at 20. With 5 to 15% of syncs delayed by up to 10 or
+20 s, it failed in 5 runs of 60. In each, a holder had stalled for 4 to 9 s with under half of the blob, and was replaced, as it should be. The test took those
+bytes for a transfer that began again. It now waits until two mirrors have 19 MiB, restarts all three, and counts what each is sent after that. It passed
+60 of 60 runs under the same delays, and fails if a mirror forgets a partial blob.

@@ -226,14 +226,23 @@ async fn mirroring_resumes_after_every_party_restarts() {
     let mut world = World::new();
     world.net.state().data_allowance = Some(20 * MIB);
     let blob = world.packed(24 * MIB).await;
-    until(|| world.net.state().data_allowance < Some(MIB / 8)).await;
+    let has_most = |world: &World, mirror| world.stored(mirror) > 19 * MIB;
+    until(|| (0..3).filter(|&mirror| has_most(&world, mirror)).count() >= 2).await;
+    let (had_most, began) = ([0, 1, 2].map(|it| has_most(&world, it)), std::time::Instant::now());
     world.restart_mirror(0, false);
     world.restart_store();
-    world.restart_mirror(1, false);
+    (1..3).for_each(|mirror| world.restart_mirror(mirror, false));
+    world.net.state().addressed.clear();
     world.net.state().data_allowance = None;
     world.store.call(Call::Keep(RESULT, blob.clone()));
     assert_eq!(world.event().await, Kept(RESULT));
-    assert!(world.sent(Some(world.worker.address())) < 44 * MIB, "it did not start again");
+    // A holder of that much is rightly replaced once its disk has stalled for so long.
+    let may_replace = began.elapsed().as_secs() >= 15;
+    for mirror in (0..3).filter(|&mirror| had_most[mirror] || !may_replace) {
+        let route = sealrun_protocol::route::Route::bulk(world.mirror(mirror));
+        let bytes = world.net.state().addressed.get(&route).copied().unwrap_or(0);
+        assert!(bytes < 19 * MIB, "it started again, and sent {bytes} bytes to one mirror");
+    }
     world.download(&blob, 24 * MIB).await;
 }
 

@@ -27,6 +27,8 @@ pub struct State {
     pub data_allowance: Option<usize>,
     /// Bytes of data that each party has sent. `None` is any client.
     pub sent: HashMap<Option<Address>, usize>,
+    /// Bytes of data that were on their way to each.
+    pub addressed: HashMap<Route, usize>,
     ends: HashMap<Route, Arc<FarEnd>>,
     last_data: Bytes,
     charged: HashSet<Bytes>,
@@ -75,6 +77,7 @@ impl Net {
     async fn deliver(&self, to: Route, mut delivery: Delivery, rng: &mut Rng) {
         let (end, copies, delay) = {
             let mut state = self.state();
+            *state.addressed.entry(to).or_default() += delivery.data.len();
             let frozen = state.frozen.iter().any(|&address| Route::bulk(address) == to);
             let Some(end) = state.ends.get(&to).filter(|_| !frozen).cloned() else { return };
             let (data, percent) = (&mut delivery.data, state.harm_percent);

@@ -14,7 +14,7 @@ use sealrun_storage::on_thread;
 use sealrun_worker::blobs::{BlobEvent, BlobStore, Call, JobOutput, Purpose, Survey};
 use std::{
     fs,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -125,6 +125,13 @@ impl World {
     /// The mirrors that have all of it.
     pub fn holders(&self, blob: &Blob) -> Vec<usize> {
         (0..3).filter(|&mirror| self.copy(Some(mirror), blob).exists()).collect()
+    }
+
+    /// The bytes of pieces on a mirror's disk.
+    pub fn stored(&self, mirror: usize) -> usize {
+        let folder = self.path(&format!("{}/{}", self.mirror(mirror), self.worker.address()));
+        let files = fs::read_dir(folder).into_iter().flatten().flatten();
+        files.filter_map(|file| Some(file.metadata().ok()?.blocks() as usize * 512)).sum()
     }
 
     pub fn sent(&self, party: Option<Address>) -> usize {
