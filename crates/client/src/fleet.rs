@@ -379,7 +379,7 @@ async fn settle(link: &Link, replica: &mut Replica, patience: Duration) -> Resul
         match timeout_at(Now::instant(due_at.min(give_up_at)).into(), link.recv()).await {
             Ok(LinkEvent::Down(why)) => offline = Some(why),
             Ok(event) => {
-                offline = None;
+                offline.take_if(|_| matches!(event, LinkEvent::Up));
                 replica.handle_link(&event, Now::system());
             }
             Err(_) => replica.handle_timeout(Now::system()),

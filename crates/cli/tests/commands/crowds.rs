@@ -27,6 +27,7 @@ async fn a_full_node_turns_parties_away_and_still_stores_results_and_takes_peers
         }
     };
     assert!(refusal.contains("the node is full"), "{refusal}");
+    eventually("its log says so", || lab.relay.stderr().contains("limit on open files"));
 
     let second = free_address();
     let _peer = lab.spawn(&format!("relay --listen {second} --dir second --peer {}", lab.url));

@@ -397,6 +397,22 @@ fn a_job_that_is_shared_with_a_group_is_read_by_whoever_is_in_it() {
 }
 
 #[test]
+fn a_worker_that_is_enrolled_again_has_both_its_names() {
+    let lab = fleet();
+    let _worker = lab.enrol("seq");
+    lab.admit("bob", "");
+    lab.change("owner", "remove seq");
+    let ticket = lab.run("fleet enrol seq-b").line();
+    lab.run_as("nobody", &format!("worker init --dir seq --fleet {ticket}")).exits(0);
+    lab.change("owner", "status");
+    for name in ["seq-b", "seq"] {
+        lab.run_as("bob", &format!("run {name} use name=a --key K")).exits(0);
+    }
+    assert_eq!(lab.uses("a"), 1);
+    assert_eq!(lab.run_as("bob", "workers --json").json().as_array().unwrap().len(), 2);
+}
+
+#[test]
 fn a_worker_that_has_left_is_not_shown_as_confirmed() {
     let lab = fleet();
     let _worker = lab.enrol("seq");

@@ -88,6 +88,17 @@ fn a_proxy_that_signs_tls_again_carries_jobs_and_reads_none() {
 }
 
 #[test]
+fn a_ticket_can_be_tried_again_with_the_authority_that_was_forgotten() {
+    let site = Site::start();
+    site.run("owner", "fleet init core").exits(0);
+    let init =
+        format!("worker init --dir seq --fleet {}", site.run("owner", "fleet enrol seq").line());
+    site.run("nobody", &init).exits(1).says("--ca");
+    site.run("nobody", &format!("{init} --ca site.pem")).exits(0);
+    assert!(site.scratch.read("seq/worker.toml").contains("site.pem"));
+}
+
+#[test]
 #[ignore = "waits out a silent connection"]
 fn work_goes_on_when_a_proxy_cuts_or_swallows_every_connection() {
     let site = Site::start();

@@ -5,7 +5,7 @@ use crate::{Fleet, Result, core::Record, fleet::BRIEF_PATIENCE};
 use futures_util::future::join_all;
 use sealrun_protocol::{
     Address, Rng,
-    fleet::{Mark, Report},
+    fleet::{Kind, Mark, Report},
     message::{ClientMessage, WorkerMessage},
 };
 use std::time::Duration;
@@ -58,15 +58,18 @@ impl Client {
         Ok(join_all(fleet.workers().map(greet)).await.into_iter().flatten().collect())
     }
 
-    /// A name is never moved to another worker, where its job keys would be unspent.
+    /// A name is never moved to another worker, where its job keys would be unspent. A worker that
+    /// was enrolled again gets its new name beside the old.
     async fn name_workers(&self, fleet: &Fleet) -> Result<()> {
-        let named = |(name, at): (&str, _)| ([name.into(), format!("{}.{name}", fleet.name())], at);
-        let workers: Vec<([String; 2], Address)> = fleet.workers().map(named).collect();
+        let choices = |name: &str| [name.to_owned(), format!("{}.{name}", fleet.name())];
+        let workers = Vec::from_iter(fleet.workers().map(|(name, at)| (choices(name), at)));
+        let removed = fleet.roster().parties(Kind::Worker).filter(|(_, it)| !it.is_live());
+        let former = Vec::from_iter(removed.flat_map(|(_, it)| choices(&it.name)));
         self.transact(move |transaction| {
             let mut names = transaction.state().core.book().names().clone();
             let mut records = Vec::new();
             for (choices, address) in workers {
-                if !names.values().any(|&named| named == address)
+                if !names.iter().any(|(name, &at)| at == address && !former.contains(name))
                     && let Some(name) = choices.into_iter().find(|it| !names.contains_key(it))
                 {
                     names.insert(name.clone(), address);

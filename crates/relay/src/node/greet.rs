@@ -103,8 +103,13 @@ async fn admit<'a>(
     };
     let count = shared.hub.with(|router, _| router.count_refusal(why));
     // It will try again and again, so the log says it ever less often.
-    if matches!(why, Refusal::NodeVersion(_)) && count.is_power_of_two() {
-        tracing::warn!(%from, %why, "refused a node that dialled this one");
+    match why {
+        _ if !count.is_power_of_two() => {}
+        Refusal::NodeVersion(_) => {
+            tracing::warn!(%from, %why, "refused a node that dialled this one")
+        }
+        Refusal::Full => tracing::warn!(count, %why, "turned a party away"),
+        _ => {}
     }
     send(socket, Frame::Refused { attempt, reason: why.to_string() }.into()).await?;
     Ok(Err(why))

@@ -19,17 +19,27 @@ pub async fn enrol(
 ) -> Result<Address> {
     let ticket = Ticket::parse(Kind::Worker, &identity::pasted(ticket)?);
     let ticket = ticket.map_err(|error| failure::coded("bad_invitation", error))?;
+    let ca = ca.map(std::path::absolute).transpose()?;
     let is_new = !dir.join("identity").exists();
     if is_new {
-        let relays =
-            Relays { relays: ticket.relays.clone(), token: token.or(ticket.token.clone()), ca };
+        let relays = Relays {
+            relays: ticket.relays.clone(),
+            token: token.or(ticket.token.clone()),
+            ca: ca.clone(),
+        };
         admin::init(dir, relays, ticket.issuer)?;
     }
     admin::ensure_own(dir)?;
-    let (link, worker) = (sealrun_worker::check(dir)?.link(), sealrun_worker::identity(dir)?);
+    let (mut link, worker) = (sealrun_worker::check(dir)?.link(), sealrun_worker::identity(dir)?);
+    // A first try may have lacked it. It is saved only once it has worked.
+    let new_ca = ca.filter(|ca| link.ca.as_ref() != Some(ca));
+    link.ca = new_ca.clone().or(link.ca);
     let address = worker.address();
     let used = sealrun_client::use_ticket(&link, &ticket, worker.into()).await;
     used.with_context(|| format!("{} has not joined; run this again with it", dir.display()))?;
+    if let Some(ca) = new_ca {
+        admin::set(dir, "ca", ca.display().to_string().into())?;
+    }
     admin::set(dir, "fleet", ticket.membership.to_string().into())?;
     if !is_new
         && let Err(error) = sealrun_worker::admin(dir, Command::Reload { force: false }).await
