@@ -70,6 +70,7 @@ class Client(BaseClient):
     proof = _one(_operations.proof)
     resume = _one(_operations.resume)
     jobs = _one(_operations.jobs)
+    history = _one(_operations.history)
     add = _one(_operations.add)
     worker = _one(_operations.worker)
     workers = _one(_operations.workers)

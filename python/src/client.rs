@@ -135,6 +135,22 @@ impl Client {
         self.call(|client| async move { client.jobs(limit).await })
     }
 
+    fn history(
+        &self,
+        worker: Option<String>,
+        limit: usize,
+        open: bool,
+        shared: bool,
+    ) -> PyResult<Call> {
+        let filter = rust::Filter { shared, open };
+        self.call(|client| async move {
+            match worker {
+                Some(worker) => Ok((client.history(&worker, filter, limit).await?, Vec::new())),
+                None => client.history_everywhere(filter, limit).await,
+            }
+        })
+    }
+
     fn proof(&self, job: String) -> PyResult<Call> {
         self.call(|client| async move { client.proof(client.resolve(&job).await?).await })
     }

@@ -148,14 +148,17 @@ A sheet is CSV or TSV with a column for each parameter, or JSON lines:
     },
     /// List the jobs that this machine knows of, or that a worker has for you
     #[command(
-        after_help = "Examples:\n  sealrun jobs --open\n  sealrun jobs --worker seq --shared"
+        after_help = "Examples:\n  sealrun jobs --open\n  sealrun jobs --everywhere\n  sealrun jobs --worker seq --shared"
     )]
     Jobs {
         /// Ask this worker for your jobs, from whichever machine they came
-        #[arg(long)]
+        #[arg(long, group = "asked")]
         worker: Option<String>,
+        /// Ask all your workers, those of your fleets included. Exits with 14 if some do not answer
+        #[arg(long, group = "asked")]
+        everywhere: bool,
         /// List the jobs that colleagues have shared with you, in place of your own
-        #[arg(long, requires = "worker")]
+        #[arg(long, requires = "asked")]
         shared: bool,
         /// How many of the newest to list, besides all that are open
         #[arg(long, default_value_t = 50)]
@@ -283,14 +286,13 @@ impl Cli {
                     .await
                     .map(done)
             }
-            Command::Jobs { worker, shared, limit, all, open } => {
+            Command::Jobs { worker, everywhere, shared, limit, all, open } => {
                 let limit = if all { usize::MAX } else { limit };
-                with_client(async |c| match worker {
-                    Some(it) => history::list(c, &it, Filter { shared, open }, limit, format).await,
-                    None => jobs::list(c, limit, open, format).await,
+                with_client(async |c| match worker.as_deref() {
+                    None if !everywhere => jobs::list(c, limit, open, format).await.map(done),
+                    asked => history::list(c, asked, Filter { shared, open }, limit, format).await,
                 })
                 .await
-                .map(done)
             }
             Command::Workers => {
                 with_client(async |c| workers::list(c, format).await).await.map(done)

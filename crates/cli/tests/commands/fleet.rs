@@ -413,6 +413,35 @@ fn a_worker_that_is_enrolled_again_has_both_its_names() {
 }
 
 #[test]
+fn jobs_are_listed_across_a_fleet_and_a_silent_worker_is_named() {
+    let lab = fleet();
+    let _one = lab.enrol("one");
+    lab.admit("bob", "");
+    // Bob's first machine has never heard of this one.
+    let mut two = lab.enrol("two");
+    fs::create_dir(lab.path("laptop")).unwrap();
+    fs::set_permissions(lab.path("laptop"), fs::Permissions::from_mode(0o700)).unwrap();
+    lab.copy("bob/identity", "laptop/identity");
+    lab.run_as("laptop", &format!("init --relay {}", lab.url)).exits(0);
+    lab.run_as("laptop", &format!("add two {}", lab.run("worker address --dir two").line()))
+        .exits(0);
+    lab.run("run one use name=others").exits(0);
+    lab.run_as("bob", "run one use name=a --key A").exits(0);
+    lab.run_as("laptop", "run two use name=b --key B").exits(0);
+    let listed = |ran: Ran| {
+        let jobs = ran.json();
+        Value::from_iter(jobs.as_array().unwrap().iter().map(|it| json!([it["worker"], it["key"]])))
+    };
+    let list = |options| lab.run_as("bob", &format!("jobs --everywhere --json {options}"));
+    assert_eq!(listed(list("").exits(0)), json!([["one", "A"], ["two", "B"]]));
+    assert_eq!(listed(list("--limit 1").exits(0)), json!([["two", "B"]]));
+    assert_eq!(listed(list("--shared").exits(0)), json!([]));
+    two.kill();
+    assert_eq!(listed(list("").exits(14).says("no answer from two")), json!([["one", "A"]]));
+    list("--worker one").exits(2);
+}
+
+#[test]
 fn a_worker_that_has_left_is_not_shown_as_confirmed() {
     let lab = fleet();
     let _worker = lab.enrol("seq");

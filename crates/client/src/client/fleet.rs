@@ -1,14 +1,14 @@
 //! Naming a fleet's workers, and asking them whether they have its roster.
 
 use super::Client;
-use crate::{Fleet, Result, core::Record, fleet::BRIEF_PATIENCE};
+use crate::{Error, Filter, Fleet, Job, Result, core::Record, fleet::BRIEF_PATIENCE};
 use futures_util::future::join_all;
 use sealrun_protocol::{
     Address, Rng,
     fleet::{Kind, Mark, Report},
     message::{ClientMessage, WorkerMessage},
 };
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 use tokio::time::{sleep, timeout};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
@@ -24,6 +24,37 @@ impl Client {
             self.name_workers(&fleet).await?;
         }
         Ok(())
+    }
+
+    /// As [`Client::history`], of every worker in this home's fleets or named in it. Also names
+    /// those that did not answer, and whose jobs are therefore missing.
+    pub async fn history_everywhere(
+        &self,
+        filter: Filter,
+        limit: usize,
+    ) -> Result<(Vec<Job>, Vec<String>)> {
+        self.discover_workers().await?;
+        let workers = self.workers().into_iter().rev().map(|it| (it.address, it.name));
+        let ask = async |(worker, name): (Address, String)| {
+            let is_away = self.on_link_news(|it| it.core.is_absent(worker).then_some(()));
+            let answer = tokio::select! {
+                biased;
+                answer = self.history(&name, filter, limit) => Some(answer),
+                () = is_away => None,
+            };
+            (name, answer)
+        };
+        let (mut jobs, mut silent) = (Vec::new(), Vec::new());
+        for (name, answer) in join_all(BTreeMap::from_iter(workers).into_iter().map(ask)).await {
+            match answer {
+                None | Some(Err(Error::Unreachable { .. })) => silent.push(name),
+                Some(answer) => jobs.extend(answer?),
+            }
+        }
+        jobs.sort_by_key(|job| job.submitted_at);
+        jobs.drain(..jobs.len().saturating_sub(limit));
+        silent.sort();
+        Ok((jobs, silent))
     }
 
     /// Has each worker read the roster, and returns its last answer.
