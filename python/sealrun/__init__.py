@@ -29,7 +29,7 @@ from ._errors import (
     Unreachable,
 )
 from ._operations import verify
-from ._types import Job, LogChunk, Param, Spec, State, Task, Worker
+from ._types import History, Job, LogChunk, Param, Spec, State, Task, Worker
 
 __all__ = [
     "AlreadyOpen",
@@ -41,6 +41,7 @@ __all__ = [
     "Error",
     "Expired",
     "Failed",
+    "History",
     "HomeLocked",
     "Interrupted",
     "Job",

@@ -14,7 +14,7 @@ from typing import Any, Generic, TypeVar
 
 from . import _native
 from ._errors import NotYetKnown, ResultWarning, translated
-from ._types import Job, LogChunk, Params, Seconds, Spec, Worker, parse_job, parse_worker
+from ._types import History, Job, LogChunk, Params, Seconds, Spec, Worker, parse_job, parse_worker
 
 T = TypeVar("T")
 Folder = str | os.PathLike[str]
@@ -243,6 +243,22 @@ def resume(self: BaseClient) -> One[list[str]]:
 def jobs(self: BaseClient, limit: int = 100) -> One[list[Job]]:
     """What is saved about the newest `limit` jobs and all open ones, oldest first."""
     return One(self._native.jobs(limit), lambda found: [parse_job(job) for job in found])
+
+
+def history(
+    self: BaseClient,
+    worker: str | None = None,
+    *,
+    limit: int = 100,
+    open: bool = False,
+    shared: bool = False,
+) -> One[History]:
+    """Asks a worker, or else all of them, for your newest `limit` jobs from any machine.
+
+    `open` leaves out those that are over, and `shared` lists colleagues' jobs in place of yours.
+    """
+    call = self._native.history(worker, limit, open, shared)
+    return One(call, lambda found: History([parse_job(job) for job in found[0]], found[1]))
 
 
 def add(self: BaseClient, name: str, address: str) -> One[Worker]:

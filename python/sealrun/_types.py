@@ -93,6 +93,9 @@ class Job:
     contradiction: bool
     submitted_at: datetime | None
     may_start_until: datetime | None
+    started_at: datetime | None
+    """With `exited_at`, when its task ran, by the worker's own clock. Its outcome says so."""
+    exited_at: datetime | None
     ended_at: datetime | None
     last_seen: datetime | None
     expires_at: datetime | None
@@ -173,11 +176,22 @@ class Worker:
     tasks: list[Task]
 
 
+@dataclass(frozen=True)
+class History:
+    """What workers say that they have."""
+
+    jobs: list[Job]
+    """Oldest first, without their output."""
+    silent: list[str]
+    """The workers that did not answer, and whose jobs are missing."""
+
+
 _JOB_FIELDS = [each.name for each in fields(Job)]
+_JOB_TIMES = [each.name for each in fields(Job) if each.type == "datetime | None"]
 
 
 def parse_job(data: dict[str, Any]) -> Job:
-    for name in ("submitted_at", "may_start_until", "ended_at", "last_seen", "expires_at"):
+    for name in _JOB_TIMES:
         data[name] = _parse_time(data[name])
     return Job(*(data[name] for name in _JOB_FIELDS))
 

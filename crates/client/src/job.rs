@@ -22,7 +22,7 @@ pub(crate) const SUSPENDED: &str = "suspended, since it came from an identity th
 /// The last millisecond that RFC 3339 can write.
 const END_OF_9999_MS: u64 = 253_402_300_799_999;
 
-/// What is known of a job. Times are on this machine's clock.
+/// What is known of a job. Times are on this machine's clock, but for the two that say so.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Job {
     pub job: JobId,
@@ -75,6 +75,9 @@ pub struct Job {
     pub submitted_at: Option<Time>,
     /// For a pending request: the worker will not accept it after this. It may have already.
     pub may_start_until: Option<Time>,
+    /// When its task began and was over, by the worker's own clock. Its outcome says so.
+    pub started_at: Option<Time>,
+    pub exited_at: Option<Time>,
     pub ended_at: Option<Time>,
     /// When the worker last answered.
     pub last_seen: Option<Time>,
@@ -242,6 +245,8 @@ impl Job {
                 (self.started, self.exit_code) = (outcome.started, outcome.exit_code);
                 self.note = Some(outcome.note).filter(|note| !note.is_empty());
                 self.outcome_digest = Some(said.digest());
+                self.started_at = outcome.ran.map(|it| Time(it.started_ms));
+                self.exited_at = outcome.ran.map(|it| Time(it.exited_ms));
                 let age_ms =
                     wall_ms.saturating_sub(book.local_ms(entry.worker, said.statement.time_ms));
                 // Nothing is signed about a job with no key once it has been dropped.

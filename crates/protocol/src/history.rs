@@ -4,7 +4,7 @@
 
 use crate::{
     Address, JobId,
-    job::{Params, Summary},
+    job::{Params, Span, Summary},
 };
 use minicbor::{Decode, Encode};
 
@@ -90,4 +90,6 @@ pub struct Ending {
     /// The result was given up.
     #[n(4)]
     pub deleted: bool,
+    #[n(5)]
+    pub ran: Option<Span>,
 }

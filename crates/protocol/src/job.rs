@@ -155,6 +155,18 @@ pub struct Outcome {
     /// The mirrors that had its blob when this was signed. Copies move, so it is only a hint.
     #[n(10)]
     pub holders: Option<Vec<Address>>,
+    /// `None` if it never ran, or its end was not seen.
+    #[n(11)]
+    pub ran: Option<Span>,
+}
+
+/// From a task's spawn until its last process was gone, on the clock of the worker's machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Span {
+    #[n(0)]
+    pub started_ms: u64,
+    #[n(1)]
+    pub exited_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -259,7 +271,7 @@ impl Outcome {
     /// With no exit code, note or output.
     pub fn new(state: State, started: Option<bool>) -> Self {
         let (exit_code, note, output, definition, key_scope, excerpt) = Default::default();
-        let (kept, limit, holders) = Default::default();
+        let (kept, limit, holders, ran) = Default::default();
         Self {
             state,
             started,
@@ -272,6 +284,7 @@ impl Outcome {
             kept,
             limit,
             holders,
+            ran,
         }
     }
 

@@ -34,7 +34,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
-use sealrun_protocol::JobId;
+use sealrun_protocol::{JobId, job::Span};
 
 pub use adoption::{kill_tasks_in, shims_in};
 pub use os::{Siblings, remove_tree};
@@ -93,6 +93,8 @@ pub struct Finished {
     pub cpu_time: Duration,
     #[n(5)]
     pub remarks: Remarks,
+    #[n(6)]
+    pub ran: Option<Span>,
 }
 
 /// What the job's outcome must say beside how it ended.
@@ -178,8 +180,8 @@ impl End {
 impl Finished {
     /// With no output.
     pub fn unstarted(job: JobId, end: End) -> Self {
-        let (ran_for, cpu_time, output, remarks) = Default::default();
-        Self { job, end, ran_for, cpu_time, output, remarks }
+        let (ran_for, cpu_time, output, remarks, ran) = Default::default();
+        Self { job, end, ran_for, cpu_time, output, remarks, ran }
     }
 
     /// For a fault that is not the job's own.

@@ -149,6 +149,7 @@ impl Launcher for Share {
             cpu_time,
             output: Output::default(),
             remarks: Default::default(),
+            ran: None,
         });
     }
 

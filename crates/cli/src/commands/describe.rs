@@ -151,6 +151,8 @@ pub fn signed_facts(job: &Job) -> String {
 
 fn facts(job: &Job) -> impl Iterator<Item = [String; 2]> {
     let moment = |time: Option<sealrun_client::Time>| time.map(|time| text::moment(time.0));
+    let ran =
+        job.started_at.zip(job.exited_at).map(|(from, to)| (text::time(from.0), text::time(to.0)));
     let params = job.params.iter().map(|(name, value)| format!(" {name}={}", text::word(value)));
     let files = (!job.files.is_empty()).then(|| some_of(&job.files));
     let gone = if job.deleted {
@@ -172,6 +174,7 @@ fn facts(job: &Job) -> impl Iterator<Item = [String; 2]> {
         ("cancel", job.cancel_requested.then(|| "requested".into())),
         ("submitted", moment(job.submitted_at)),
         ("may be accepted until", moment(job.may_start_until)),
+        ("ran", ran.map(|(from, to)| format!("from {from} to {to}, by the worker's clock"))),
         ("ended", moment(job.ended_at)),
         ("worker last seen", moment(job.last_seen).filter(|_| !job.state.is_over())),
         ("result size", job.result_bytes.map(|bytes| indicatif::HumanBytes(bytes).to_string())),

@@ -30,6 +30,32 @@ fn a_task_is_told_its_user_and_key() {
 }
 
 #[test]
+fn a_job_says_when_it_ran_although_its_worker_was_away_at_its_end() {
+    let mut lab = Lab::start();
+    let (began, over, go) = (lab.path("began"), lab.path("over"), lab.path("go"));
+    let now = "date -u +%FT%T.%3NZ";
+    let script =
+        format!("{now} >{began:?}; until [ -e {go:?} ]; do sleep 0.01; done; {now} >{over:?}");
+    lab.run(&format!("submit lab script 'text={script}' --key K")).exits(0);
+    eventually("it starts", || began.exists());
+    lab.worker.kill();
+    lab.write("go", "");
+    let handovers =
+        || std::fs::read_dir(lab.path("lab/jobs/handovers")).into_iter().flatten().flatten();
+    eventually("it ends", || handovers().any(|it| it.path().extension().unwrap() == "last"));
+    let back = humantime::format_rfc3339_millis(std::time::SystemTime::now()).to_string();
+    lab.start_worker();
+    let job = lab.run("wait lab/K --json").exits(0).json();
+    let (began, over) = (lab.read("began"), lab.read("over"));
+    let [started, exited] = ["started_at", "exited_at"].map(|name| job[name].as_str().unwrap());
+    assert!([started, began.trim(), over.trim(), exited, &back].is_sorted(), "{job}");
+    assert_eq!(lab.run("jobs --worker lab --json").json()[0]["exited_at"], exited);
+    lab.run("status lab/K").exits(0).prints("by the worker's clock");
+    lab.run("worker export --dir lab").exits(0).prints("started_at");
+    assert!(lab.run("cancel lab/unused --json").json()["started_at"].is_null());
+}
+
+#[test]
 fn a_compressor_behind_the_shell_finishes_its_file() {
     let lab = Lab::start();
     lab.run("run lab script 'text=seq 1000 | (sleep 2; cat) >table &' --out result").exits(0);

@@ -90,6 +90,8 @@ fn view(book: &Book, worker: Address, row: Row) -> Job {
         deleted: ending.deleted,
         lost: ending.summary.lost == Some(true),
         note: Some(ending.note).filter(|note| !note.is_empty()),
+        started_at: ending.ran.map(|it| Time(it.started_ms)),
+        exited_at: ending.ran.map(|it| Time(it.exited_ms)),
         ended_at: local(ending.time_ms),
         result_bytes: ending.result_bytes.filter(|_| !ending.deleted),
         ..open

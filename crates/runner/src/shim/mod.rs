@@ -19,6 +19,8 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use sealrun_protocol::Now;
+
 use crate::claims::Claims;
 use crate::folders::{self, Folders, INPUTS, OUT};
 use crate::os::{
@@ -91,6 +93,7 @@ struct Running {
     logs: Logs,
     workspace: Workspace,
     began: Instant,
+    started_ms: u64,
     number: Number,
     tripwire: Tripwire,
 }
@@ -240,10 +243,10 @@ impl<'a> Shim<'a> {
         }
         self.lock.renew();
         let tripwire = Tripwire::arm(self.tripwire.take(), &self.folders, self.slot.id())?;
-        let began = Instant::now();
+        let (began, started_ms) = (Instant::now(), Now::system().wall_ms);
         let number = Number::take(launch.pool)?;
         let (process, logs) = self.spawn_in(launch, number.value)?;
-        Ok(Running { process, logs, workspace, began, number, tripwire })
+        Ok(Running { process, logs, workspace, began, started_ms, number, tripwire })
     }
 
     /// From the workspace of an attempt that failed.

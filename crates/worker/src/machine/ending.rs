@@ -31,11 +31,12 @@ impl<D: Disk> Worker<D> {
             return Ok(());
         }
         self.scheduler.note_run(&finished, now.tick);
-        let Finished { job, end, output, remarks, .. } = finished;
+        let Finished { job, end, output, remarks, ran, .. } = finished;
         let active = &self.scheduler[&job];
         let oversize = remarks.over_limit || end == End::OutputLimit;
         let mut outcome = outcome_of(end, active.cancelled);
         outcome.definition = (outcome.started != Some(false)).then(|| active.definition());
+        outcome.ran = ran.filter(|_| outcome.started == Some(true));
         if oversize {
             outcome.limit = self.config.tasks.get(active.task()).map(|task| task.max_output());
             let note = mem::replace(&mut outcome.note, OVERSIZE.into());

@@ -154,13 +154,17 @@ impl<D: Disk> Worker<D> {
             "started": null,
             "exit_code": null,
             "ended_at": null,
+            "started_at": null,
+            "exited_at": null,
         });
         if self.has_ended(known) {
-            let Ending { summary: outcome, time_ms, .. } = self.ending(job, known)?;
+            let Ending { summary: outcome, time_ms, ran, .. } = self.ending(job, known)?;
             row["state"] = json!(outcome.state);
             row["started"] = json!(outcome.started);
             row["exit_code"] = json!(outcome.exit_code);
             row["ended_at"] = json!(timestamp(time_ms));
+            row["started_at"] = json!(ran.map(|it| timestamp(it.started_ms)));
+            row["exited_at"] = json!(ran.map(|it| timestamp(it.exited_ms)));
         }
         Ok(row)
     }

@@ -236,6 +236,7 @@ impl Bench {
             cpu_time: Duration::ZERO,
             output,
             remarks: Default::default(),
+            ran: None,
         };
         self.worker.handle_finished(finished, self.now).unwrap();
         self.pass(Duration::from_millis(30));

@@ -7,6 +7,8 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
+use sealrun_protocol::{Now, job::Span};
+
 use super::linger::{Linger, Sample};
 use super::logs::{Logs, MEMORY_BYTES};
 use super::workspace::Workspace;
@@ -47,7 +49,7 @@ pub fn watch(
     is_delayed: bool,
     may_retry: bool,
 ) -> io::Result<Finished> {
-    let Running { process, logs, workspace, began, number, tripwire } = running;
+    let Running { process, logs, workspace, began, started_ms, number, tripwire } = running;
     let mut watch = Watch {
         shim,
         offer,
@@ -79,7 +81,8 @@ pub fn watch(
     {
         return Err(error);
     }
-    let ran_for = began.elapsed();
+    let (ran_for, ran) =
+        (began.elapsed(), Some(Span { started_ms, exited_ms: Now::system().wall_ms }));
     watch.drain_pipes(watch.offer.launch.max_output + os::MAX_PIPE_BYTES);
     let is_reusable = watch.is_bare() && ran_for < HAND_ON_WITHIN;
     if !is_reusable {
@@ -109,7 +112,7 @@ pub fn watch(
     };
     shim.collected = (!is_reusable && !is_given_up).then(|| workspace.path.clone());
     shim.spare = is_reusable.then_some(workspace);
-    Ok(Finished { job, end, ran_for, cpu_time, output, remarks })
+    Ok(Finished { job, end, ran_for, cpu_time, output, remarks, ran })
 }
 
 struct Watch<'a> {

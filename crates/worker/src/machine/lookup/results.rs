@@ -56,14 +56,24 @@ impl<D: Disk> Worker<D> {
     pub(in crate::machine) fn ending(&mut self, job: JobId, known: Job) -> Result<Ending> {
         let signed = self.last_statement(job, known)?;
         let Statement { time_ms, verdict, .. } = codec::decode(&signed.body)?;
-        let (summary, result_bytes, note) = match verdict {
-            Verdict::Ended(it) => {
-                (it.summary(signed.digest()), it.output.map(|payload| payload.size()), it.note)
-            }
-            Verdict::Expired(summary) => (summary, None, String::new()),
+        let (summary, result_bytes, note, ran) = match verdict {
+            Verdict::Ended(it) => (
+                it.summary(signed.digest()),
+                it.output.map(|payload| payload.size()),
+                it.note,
+                it.ran,
+            ),
+            Verdict::Expired(summary) => (summary, None, String::new(), None),
             _ => return Err(Error::MissingRecord(known.last_seq)),
         };
-        Ok(Ending { summary, time_ms, result_bytes, note, deleted: self.is_deleted(job, known) })
+        Ok(Ending {
+            summary,
+            time_ms,
+            result_bytes,
+            note,
+            ran,
+            deleted: self.is_deleted(job, known),
+        })
     }
 
     /// The record in this entry that has the job's last statement, or stands for it.

@@ -363,7 +363,10 @@ impl World {
             self.checker.note_exit(job, code, &payload, now);
         }
         remarks.may_start_later &= self.dice.percent(70);
-        self.report_end(id, Finished { job, end, ran_for, cpu_time: ran_for, output, remarks });
+        self.report_end(
+            id,
+            Finished { job, end, ran_for, cpu_time: ran_for, output, remarks, ran: None },
+        );
     }
 
     fn report_end(&mut self, id: ShimId, finished: Finished) {
