@@ -41,7 +41,9 @@ def test_a_job_runs_and_shows_what_the_command_line_does(
 def test_the_workers_list_says_when_a_job_ran(client: sealrun.Client, script: Script) -> None:
     job = client.run("lab", "script", script("sleep 0.3; date +%s.%N"))
     assert job.started_at and job.exited_at and job.stdout
-    assert job.started_at.timestamp() + 0.3 <= float(job.stdout) <= job.exited_at.timestamp() + 0.001
+    assert (
+        job.started_at.timestamp() + 0.3 <= float(job.stdout) <= job.exited_at.timestamp() + 0.001
+    )
     for history in (client.history(), client.history("lab", limit=1)):
         last = history.jobs[-1]
         assert (last.job, last.started_at, history.silent) == (job.job, job.started_at, [])
