@@ -224,6 +224,9 @@ impl<'a> Locked<'a> {
         if scan.is_torn {
             segment.file.resize(scan.end).at(&segment.path)?;
         }
+        if header.closed {
+            self.outbox.dir.sync_names().at(&segment.path)?;
+        }
         // Its writer died before one of the syncs, and this process may go on to send it.
         let is_unsynced = |(at, record): &(u64, Record)| *at >= header.synced && record.is_vital();
         if header.closed || scan.records.iter().any(is_unsynced) {
@@ -266,6 +269,8 @@ pub fn repair(dir: &dyn Folder, wall_ms: u64) -> Result<u64> {
         segment.file.lock(true).locking(path)?;
         match segment.header().and_then(|header| segment.scan(HEADER_BYTES, header)) {
             Err(Error::Damaged { .. }) => {}
+            // Its index may name records that follow the synced length.
+            Ok(scan) if scan.is_torn && number < active => {}
             other => {
                 other?;
                 continue;

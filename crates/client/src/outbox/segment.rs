@@ -32,7 +32,7 @@ pub struct Segment {
 #[derive(Clone, Copy, Default)]
 pub struct Header {
     pub synced: u64,
-    /// A later segment may have taken over, or this header may not be synced yet.
+    /// A later segment may have taken over, or this header or the file's name may not be synced yet.
     pub closed: bool,
 }
 
@@ -49,10 +49,11 @@ impl Segment {
         Ok(Self { file: dir.edit(&name(number)).at(&path)?, path })
     }
 
-    /// Makes the whole file at once, durably.
+    /// Makes the whole file at once, durably. It begins closed, since others can find it before its
+    /// name is synced.
     pub fn create(dir: &dyn Folder, number: u64, records: &[Record]) -> Result<()> {
         let body = frames(records);
-        let header = Header { synced: HEADER_BYTES + body.len() as u64, closed: false };
+        let header = Header { synced: HEADER_BYTES + body.len() as u64, closed: true };
         let (name, bytes) = (name(number), [header.encode(), body].concat());
         dir.replace(&name, &bytes).at(&dir.path().join(name))
     }

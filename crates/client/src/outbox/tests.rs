@@ -54,6 +54,9 @@ fn read(dir: &TempDir) -> Result<Vec<Record>> {
 fn filled(records: &[Record]) -> (TempDir, PathBuf, Vec<u8>) {
     let dir = TempDir::new().unwrap();
     let mut outbox = Outbox::open(dir.path(), Default::default()).unwrap();
+    // The first lock syncs the new segment, which has no record yet.
+    drop(lock(&mut outbox));
+    SYNCED.take();
     records.chunks(1).for_each(|record| lock(&mut outbox).append(record).unwrap());
     let path = segment_path(dir.path(), 1);
     let bytes = fs::read(&path).unwrap();

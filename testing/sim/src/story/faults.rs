@@ -115,6 +115,7 @@ impl Story {
             Fault::FailWrite => disk.fail_after(world.dice.below(12) as u64),
             Fault::OutputErrors => world[copy].io_errors_until = world.now + time,
             Fault::FillDisk => {
+                let disk = world.disk(anyone).filter(|_| world.dice.percent(30)).unwrap_or(disk);
                 let room = world.dice.pick(&[None, Some(0), Some(500), Some(20_000), Some(70_000)]);
                 disk.set_capacity(room.map(|room| disk.used_bytes() + room));
             }

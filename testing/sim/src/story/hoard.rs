@@ -184,7 +184,8 @@ impl Story {
     }
 
     fn disks(&self) -> Vec<FakeDisk> {
-        self.world.everyone().into_iter().filter_map(|who| self.world.disk(who)).collect()
+        let servers = self.world.everyone().into_iter().filter(|it| !matches!(it, Who::Client(_)));
+        servers.filter_map(|who| self.world.disk(who)).collect()
     }
 
     /// On each disk, besides the filler that it sets aside.

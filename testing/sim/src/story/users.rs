@@ -22,7 +22,7 @@ impl Story {
             return;
         }
         let old = self.world.dice.any(&self.world.clients[client].requests).cloned();
-        match (self.world.dice.below(20), old) {
+        match (self.world.dice.below(23), old) {
             (0, _) => {
                 let burst =
                     (0..5 + self.world.dice.below(25)).map(|_| self.draft("quick")).collect();
@@ -60,6 +60,19 @@ impl Story {
                 }
             }
             (10, _) => self.collect(client),
+            (20, _) => {
+                let drafts =
+                    (0..self.world.dice.pick(&[1, 1, 8])).map(|_| self.any_draft()).collect();
+                let _ = self.world.run_command(client, |it| it.save(drafts));
+            }
+            (21, _) => self.world.repeat_an_open_job(client),
+            (22, Some(old)) if self.world.dice.percent(50) => {
+                let _ = self.world.run_command(client, |it| it.cancel(Request::id(&old)));
+            }
+            (22, _) => {
+                let (worker, key) = (self.world.worker.address(), self.key());
+                let _ = self.world.run_command(client, |it| it.cancel_key(worker, key));
+            }
             (11, _) => {
                 let newest = self.world.clients[client].requests.iter().rev().take(6);
                 for job in Vec::from_iter(newest.map(Request::id)) {

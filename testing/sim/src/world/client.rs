@@ -1,19 +1,22 @@
-//! A user's machine: the production core, and an outbox that loses what was not synced.
+//! A user's machine: the production core, store and outbox, on a fake disk.
 
 mod cards;
+mod commands;
 mod forgery;
 mod home;
 
 use super::{Stop, Taken, Who, World};
-use crate::{Promise, dice::Dice};
+use crate::{Promise, checker::Checker};
 use cards::Submission;
 use home::Home;
-use sealrun_client::core::{
-    Book, CardChoice, Core, Draft, Event, Fact, Handed, Observed, Observer, QueryId, Record,
+use sealrun_client::{
+    Result,
+    core::{Book, CardChoice, Core, Draft, Event, Handed, Observed, Observer, QueryId, Record},
+    store::{self, Store, Transaction},
 };
 use sealrun_protocol::{
     Identity, JobId, Now, PublicKeys,
-    job::{State, Verdict},
+    job::{Request, State, Verdict},
     message::{ClientMessage, WorkerMessage},
     route::LinkEvent,
     signed::Signed,
@@ -22,9 +25,10 @@ use sealrun_storage::fake::FakeDisk;
 use std::{
     collections::BTreeSet,
     iter,
-    sync::{Arc, mpsc},
+    sync::{Arc, Mutex, mpsc},
     time::Duration,
 };
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 pub struct Client {
     pub user: Arc<Identity>,
@@ -33,12 +37,19 @@ pub struct Client {
     /// To the query that was answered last.
     pub answer: Option<WorkerMessage>,
     pub disk: FakeDisk,
+    worker: PublicKeys,
+    roll_bytes: u64,
+    /// The IDs of `requests`.
+    made: BTreeSet<JobId>,
     home: Home,
     process: Option<Process>,
 }
 
 struct Process {
-    core: Core,
+    state: store::State,
+    store: Store,
+    /// It waits for every job of its home.
+    watcher: (UnboundedSender<JobId>, UnboundedReceiver<JobId>),
     seen: mpsc::Receiver<Seen>,
     queries: BTreeSet<QueryId>,
     submission: Option<Submission>,
@@ -48,31 +59,44 @@ struct Process {
 
 impl Client {
     pub fn new(user: Arc<Identity>, worker: &PublicKeys) -> Self {
-        let mut home = Home::default();
-        home.append(&[Record::Worker(worker.clone())]);
-        home.sync();
+        // Small enough for a few jobs to fill a segment.
+        let roll_bytes = 4096 << (user.address().0[0] % 4);
+        let (requests, answer, disk, made, home, process) = Default::default();
         Self {
             user,
-            requests: Vec::new(),
-            answer: None,
-            disk: FakeDisk::new(),
+            requests,
+            answer,
+            disk,
+            worker: worker.clone(),
+            roll_bytes,
+            made,
             home,
-            process: None,
+            process,
         }
     }
 
     pub fn book(&self) -> Option<&Book> {
-        self.process.as_ref().map(|process| process.core.book())
+        self.process.as_ref().map(|process| process.state.core.book())
     }
 
     pub fn has_queries(&self) -> bool {
         self.process.as_ref().is_some_and(|process| !process.queries.is_empty())
     }
 
-    pub(super) fn stop(&mut self, how: Stop, dice: &mut Dice) {
+    pub(super) fn stop(&mut self, _: Stop, _: &mut crate::dice::Dice) {
         self.process = None;
-        if how == Stop::PowerLoss {
-            self.home.lose_power(dice);
+    }
+
+    /// A book has a request only once that is saved.
+    fn note_requests(&mut self, book: &Book, checker: &mut Checker, now: Duration) {
+        for (job, entry) in book.jobs().into_iter().filter(|(_, it)| it.made_ms.is_some()) {
+            if let Some((request, signed)) =
+                entry.request.as_ref().filter(|_| self.made.insert(job))
+            {
+                tracing::debug!("a client asks for {job:?}: {request:?}");
+                checker.note_request(signed, None, now);
+                self.requests.push(signed.clone());
+            }
         }
     }
 }
@@ -99,23 +123,7 @@ impl Observer for Witness {
 impl World {
     /// Returns no job if the client would not make the requests.
     pub fn submit(&mut self, client: usize, drafts: Vec<Draft>) -> Vec<JobId> {
-        let now = self.clock(Who::Client(client));
-        let plan =
-            self.clients[client].process.as_mut().map(|process| process.core.plan(drafts, now));
-        let Some(Ok(plan)) = plan else { return Vec::new() };
-        for record in &plan.records {
-            if let Record::Job(job, Fact::Request { signed, .. }) = record {
-                self.report.count("job: requested");
-                self.checker.note_request(signed, None, self.now);
-                tracing::debug!(
-                    "client {client} asks for {job:?}: {:?}",
-                    self.checker.request(*job)
-                );
-                self.clients[client].requests.push(signed.clone());
-            }
-        }
-        self.commit(client, plan.records, &plan.jobs);
-        plan.jobs
+        self.transact(client, |it| it.save(drafts)).unwrap_or_default()
     }
 
     /// Like [`World::submit`], but only once the core has chosen a card, as a command does.
@@ -129,33 +137,34 @@ impl World {
 
     pub fn cancel(&mut self, client: usize, job: JobId) {
         tracing::debug!("client {client} cancels {job:?}");
-        self.commit(client, vec![Record::Job(job, Fact::Cancel)], &[job]);
+        self.transact(client, |it| it.cancel(job));
     }
 
     /// The user is given the job's result, if the client has its outcome.
     pub fn collect(&mut self, client: usize, job: JobId, how: Handed) {
-        let Client { home, process: Some(Process { core, .. }), .. } = &mut self.clients[client]
+        let Client { home, process: Some(Process { state, .. }), .. } = &mut self.clients[client]
         else {
             return;
         };
-        let Some(record) = core.plan_collection(job, how) else { return };
-        home.files.extend((how == Handed::Saved).then_some(job));
-        self.report.count(if how == Handed::Saved { "job: saved" } else { "job: shown" });
-        self.commit(client, vec![record], &[]);
-        self.step_client(client, |core, _| core.report(job));
+        if state.core.plan_collection(job, how).is_some() {
+            state.handed.push((job, how));
+            home.files.extend((how == Handed::Saved).then_some(job));
+            self.report.count(if how == Handed::Saved { "job: saved" } else { "job: shown" });
+            self.transact(client, |it| it.collect());
+        }
     }
 
     /// Asks the worker until it answers, or [`World::abandon_queries`].
     pub fn query(&mut self, client: usize, message: ClientMessage) {
-        if let Some(Process { core, queries, .. }) = &mut self.clients[client].process {
-            queries.insert(core.query(self.worker.address(), message));
+        if let Some(Process { state, queries, .. }) = &mut self.clients[client].process {
+            queries.insert(state.core.query(self.worker.address(), message));
             self.step_client(client, |_, _| ());
         }
     }
 
     pub fn abandon_queries(&mut self, client: usize) {
-        if let Some(Process { core, queries, .. }) = &mut self.clients[client].process {
-            std::mem::take(queries).into_iter().for_each(|query| core.abandon(query));
+        if let Some(Process { state, queries, .. }) = &mut self.clients[client].process {
+            std::mem::take(queries).into_iter().for_each(|query| state.core.abandon(query));
         }
     }
 
@@ -168,22 +177,93 @@ impl World {
                     .fail(Promise::P2, format!("a client saw a contradiction about job {job:?}"));
             }
         }
+        self.check_listing(client);
     }
 
     pub(super) fn boot_client(&mut self, client: usize) {
         let (sender, seen) = mpsc::channel();
-        let Client { user, home, process, .. } = &mut self.clients[client];
-        let mut core = Core::new(user.clone(), Some(Arc::new(Witness(sender))), self.dice.rng());
-        home.outbox.iter().for_each(|record| core.apply(record.clone()));
-        let jobs: Vec<_> = core.book().jobs().into_iter().map(|(job, _)| job).collect();
-        jobs.into_iter().for_each(|job| core.track(job));
+        let Client { user, disk, roll_bytes, process, .. } = &mut self.clients[client];
+        let Ok(store) = home::open(disk, *roll_bytes) else {
+            return self.stop(Who::Client(client), Stop::Kill);
+        };
+        let core = Core::new(user.clone(), Some(Arc::new(Witness(sender))), self.dice.rng());
         *process = Some(Process {
-            core,
+            state: store::State::new(core),
+            store,
+            watcher: unbounded_channel(),
             seen,
             queries: BTreeSet::new(),
             submission: None,
             cut_off_at: None,
         });
+        self.resume_client(client);
+    }
+
+    /// `sealrun resume`, which must find every open job that any process has saved.
+    fn resume_client(&mut self, client: usize) {
+        let Client { requests, worker, process: Some(_), .. } = &self.clients[client] else {
+            return;
+        };
+        let (jobs, worker) = (Vec::from_iter(requests.iter().map(Request::id)), worker.clone());
+        let resumed = self.transact(client, |transaction| {
+            if transaction.state().core.book().worker(worker.address()).is_none() {
+                transaction.commit(vec![Record::Worker(worker)])?;
+            }
+            transaction.resume()?;
+            jobs.iter().try_for_each(|job| transaction.recall(*job))?;
+            let core = &mut transaction.state().core;
+            let is_left = |job: &&JobId| {
+                let first = core.book().answering(**job);
+                first
+                    .is_some_and(|(first, it)| it.is_open() && !it.replaced && !core.is_sent(first))
+            };
+            let left = jobs.iter().find(is_left).copied();
+            jobs.iter().for_each(|job| core.track(*job));
+            Ok(left)
+        });
+        match resumed {
+            Some(None) => {}
+            Some(Some(job)) => self.checker.fail(Promise::P6, format!("{job:?} is not resumed")),
+            None => self.stop(Who::Client(client), Stop::Kill),
+        }
+    }
+
+    /// A turn of the running client at its outbox. `None` if it is down, or the turn fails.
+    pub fn transact<T>(
+        &mut self,
+        client: usize,
+        work: impl FnOnce(&mut Transaction) -> Result<T>,
+    ) -> Option<T> {
+        let result = self.with_store(client, |store, process| {
+            let mut transaction = store.lock(process)?;
+            let value = work(&mut transaction);
+            let _ = transaction.roll_if_due(|_| ());
+            value
+        })?;
+        self.check_outbox_error(&result);
+        let it = &mut self.clients[client];
+        let mut process = it.process.take()?;
+        it.note_requests(process.state.core.book(), &mut self.checker, self.now);
+        for &job in &it.made {
+            process.state.watchers.entry(job).or_insert_with(|| vec![process.watcher.0.clone()]);
+        }
+        it.process = Some(process);
+        self.step_client(client, |_, _| ());
+        result.ok()
+    }
+
+    fn with_store<T>(
+        &mut self,
+        client: usize,
+        work: impl FnOnce(&mut Store, store::Process) -> T,
+    ) -> Option<T> {
+        let now = self.clock(Who::Client(client));
+        let mut process = self.clients[client].process.take()?;
+        let state = Mutex::new(process.state);
+        let value = work(&mut process.store, store::Process { state: &state, clock: &|| now });
+        process.state = state.into_inner().expect("no holder panics");
+        self.clients[client].process = Some(process);
+        Some(value)
     }
 
     pub(super) fn tell_client(&mut self, client: usize, event: &LinkEvent) {
@@ -201,12 +281,13 @@ impl World {
 
     pub(super) fn step_client(&mut self, client: usize, act: impl FnOnce(&mut Core, Now)) {
         let (who, now) = (Who::Client(client), self.clock(Who::Client(client)));
-        let Client { user, home, process: Some(process), answer: last, .. } =
+        let Client { user, home, disk, process: Some(process), answer: last, .. } =
             &mut self.clients[client]
         else {
             return;
         };
-        let Process { core, seen, queries, submission, cut_off_at } = process;
+        let Process { state, watcher, seen, queries, submission, cut_off_at, .. } = process;
+        let core = &mut state.core;
         act(core, now);
         let worker = self.worker.address();
         if core.is_searching(worker)
@@ -216,11 +297,41 @@ impl World {
             self.report.count("fault: a forged deposit");
             core.handle_link(&letter, now);
         }
+        while let Some(event) = state.core.poll_event() {
+            if let Event::Answer(query, answer) = &event {
+                if queries.remove(query) {
+                    *last = Some(answer.clone());
+                }
+                if let (WorkerMessage::Tasks(_), Some(it)) = (answer, &mut *submission) {
+                    it.is_answered = true;
+                }
+                if let WorkerMessage::Deleted(job) = answer {
+                    self.access.confirm(Taken::Result(*job));
+                }
+            }
+            state.handle_event(event);
+        }
+        let (core, has_news) = (&mut state.core, !state.unsaved.is_empty());
+        while let Ok(job) = watcher.1.try_recv() {
+            home::check_job(core.book(), job, &mut self.checker);
+            // As a wait would, for a job that an answer has opened again.
+            if core.book().job(job).is_some_and(|entry| entry.alias().is_some()) {
+                core.track(job);
+            }
+        }
+        let choose = |it: &Submission| it.choose(core, (*cut_off_at, now), &mut self.checker);
+        let (ends_at, ready) = match submission.as_ref().map(choose) {
+            Some(CardChoice::Wait(ends_at)) => (Some(ends_at), None),
+            choice => (None, submission.take().filter(|_| choice != Some(CardChoice::Neither))),
+        };
+        let (commands, timeout) =
+            (iter::from_fn(|| core.poll_command(now)).collect(), core.poll_timeout());
+        let mut sent = Vec::new();
         for seen in seen.try_iter() {
             let signed = match seen {
                 Seen::Received(signed) => signed,
                 Seen::Sent(job, cancel) => {
-                    home.check_sent(job, cancel, &mut self.checker);
+                    sent.push((job, cancel));
                     continue;
                 }
             };
@@ -234,51 +345,16 @@ impl World {
                 self.report.count(name(&statement.verdict));
             }
         }
-        while let Some(event) = core.poll_event() {
-            match event {
-                Event::Save(record) => home.append(&[record]),
-                Event::Answer(query, answer) => {
-                    if queries.remove(&query) {
-                        *last = Some(answer.clone());
-                    }
-                    if let (WorkerMessage::Tasks(_), Some(it)) = (&answer, &mut *submission) {
-                        it.is_answered = true;
-                    }
-                    if let WorkerMessage::Deleted(job) = answer {
-                        self.access.confirm(Taken::Result(job));
-                    }
-                }
-                Event::Changed(job) => {
-                    home::check_job(core.book(), job, &mut self.checker);
-                    // As a wait would, for a job that an answer has opened again.
-                    if core.book().job(job).is_some_and(|entry| entry.alias().is_some()) {
-                        core.track(job);
-                    }
-                }
-            }
+        home.check_saved((disk, (user, now)), core, sent, &mut self.checker);
+        if has_news {
+            self.with_store(client, |store, process| store.save_news(process));
         }
-        home.check_reports(core, &mut self.checker);
-        let choose = |it: &Submission| it.choose(core, (*cut_off_at, now), &mut self.checker);
-        let (ends_at, ready) = match submission.as_ref().map(choose) {
-            Some(CardChoice::Wait(ends_at)) => (Some(ends_at), None),
-            choice => (None, submission.take().filter(|_| choice != Some(CardChoice::Neither))),
-        };
-        let (commands, timeout) =
-            (iter::from_fn(|| core.poll_command(now)).collect(), core.poll_timeout());
         self.send_all(who, commands);
         self.wake_at(who, timeout.into_iter().chain(ends_at).min());
         if let Some(ready) = ready {
             self.report.count("job: under a chosen card");
             self.submit(client, vec![ready.draft]);
         }
-    }
-
-    fn commit(&mut self, client: usize, records: Vec<Record>, jobs: &[JobId]) {
-        self.clients[client].home.append(&records);
-        self.step_client(client, |core, _| {
-            records.into_iter().for_each(|record| core.apply(record));
-            jobs.iter().for_each(|job| core.track(*job));
-        });
     }
 }
 

@@ -1,67 +1,91 @@
 //! A user's disk, and the checks that the client keeps there what it must.
 
-use crate::{Promise, checker::Checker, dice::Dice};
-use sealrun_client::core::{Book, Core, Fact, InputUse, Record};
+use crate::{Promise, checker::Checker};
+use sealrun_client::{
+    Result,
+    core::{Book, Core, Entry, InputUse},
+    store::{self, Outbox, Process, Store, Transaction},
+};
 use sealrun_protocol::{
-    JobId,
+    Identity, JobId, Now, Rng,
     job::{Payload, State},
 };
-use std::collections::BTreeSet;
+use sealrun_storage::{fake::FakeDisk, folder::Folder};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+};
 
 #[derive(Default)]
 pub struct Home {
-    pub outbox: Vec<Record>,
-    synced: usize,
     /// The results that are in the user's own files.
     pub files: BTreeSet<JobId>,
     /// Those that the worker may have been told are collected.
     reported: BTreeSet<JobId>,
+    /// The requests that have been sent, each with whether it was a cancel.
+    sent: BTreeSet<(JobId, bool)>,
+}
+
+pub fn outbox(disk: &FakeDisk) -> Arc<dyn Folder> {
+    disk.folder("home").child("outbox")
+}
+
+pub fn open(disk: &FakeDisk, roll_bytes: u64) -> Result<Store> {
+    Ok(Store::new(Outbox::open_in(outbox(disk), Arc::default())?, roll_bytes))
+}
+
+/// What a new process finds on this disk.
+pub fn read<T>(
+    disk: &FakeDisk,
+    (user, now): (&Arc<Identity>, Now),
+    work: impl FnOnce(&mut Transaction) -> Result<T>,
+) -> Result<T> {
+    let state = Mutex::new(store::State::new(Core::new(user.clone(), None, Rng::seeded(0))));
+    work(&mut open(disk, u64::MAX)?.look(Process { state: &state, clock: &|| now })?)
 }
 
 impl Home {
-    pub fn append(&mut self, records: &[Record]) {
-        self.outbox.extend_from_slice(records);
-        if records.iter().any(Record::is_vital) {
-            self.sync();
+    /// What has left the machine must outlast a power cut. Nobody else could say that a request was
+    /// sent, and a worker may drop a result that was reported.
+    pub fn check_saved(
+        &mut self,
+        (disk, reader): (&FakeDisk, (&Arc<Identity>, Now)),
+        core: &Core,
+        mut sent: Vec<(JobId, bool)>,
+        checker: &mut Checker,
+    ) {
+        sent.retain(|it| self.sent.insert(*it));
+        let reports = Vec::from_iter(core.reports().filter(|job| self.reported.insert(*job)));
+        if sent.is_empty() && reports.is_empty() {
+            return;
         }
-    }
-
-    pub fn sync(&mut self) {
-        self.synced = self.outbox.len();
-    }
-
-    pub fn lose_power(&mut self, dice: &mut Dice) {
-        self.outbox.truncate(self.synced + dice.below(self.outbox.len() - self.synced + 1));
-    }
-
-    /// Nobody else could say that this was sent, so it must outlast a power cut before it is.
-    pub fn check_sent(&self, job: JobId, is_cancel: bool, checker: &mut Checker) {
-        let is_it = |fact: &Fact| match is_cancel {
-            true => *fact == Fact::Cancel,
-            false => matches!(fact, Fact::Request { .. }),
-        };
-        // A cancel of an alias is saved under the alias.
-        let is_saved = |record: &Record| matches!(record, Record::Job(of, fact) if (is_cancel || *of == job) && is_it(fact));
-        if !self.outbox[..self.synced].iter().rev().any(is_saved) {
-            checker
-                .fail(Promise::P6, format!("a client sent job {job:?} before it had saved that"));
-        }
-    }
-
-    /// A result that is reported must outlast a power cut.
-    pub fn check_reports(&mut self, core: &Core, checker: &mut Checker) {
-        for job in core.reports().filter(|job| self.reported.insert(*job)) {
-            let own = self.outbox[..self.synced].iter().filter(|it| it.job() == Some(job));
-            let mut left = Book::default();
-            own.cloned().for_each(|record| left.apply(record));
-            let kept = left.job(job).and_then(|entry| entry.result());
-            let result = checker.outcome(job).and_then(|outcome| outcome.output.as_ref());
-            let is_kept = kept.as_ref() == result && result.and_then(Payload::blob).is_none();
-            if !is_kept && !self.files.contains(&job) {
-                checker
-                    .fail(Promise::P3, format!("job {job:?} counts as collected, and has no copy"));
+        let checked = read(&disk.durable_folders(), reader, |left| {
+            let mut has = |job, is_it: &dyn Fn(&Entry) -> bool| {
+                left.recall(job).is_ok() && left.state().core.book().job(job).is_some_and(is_it)
+            };
+            for (job, is_cancel) in sent {
+                // A cancel of an alias is saved under the alias.
+                let mut names = core.book().aliases_of(job).filter(|_| is_cancel).chain([job]);
+                let is_it = |it: &Entry| if is_cancel { it.cancel } else { it.request.is_some() };
+                if !names.any(|name| has(name, &is_it)) {
+                    let what = format!("a client sent job {job:?} before it had saved that");
+                    checker.fail(Promise::P6, what);
+                }
             }
-            checker.note_release(job, false);
+            for job in reports {
+                let result = checker.outcome(job).and_then(|outcome| outcome.output.as_ref());
+                let is_kept = has(job, &|entry| entry.result().as_ref() == result)
+                    && result.and_then(Payload::blob).is_none();
+                if !is_kept && !self.files.contains(&job) {
+                    let what = format!("job {job:?} counts as collected, and has no copy");
+                    checker.fail(Promise::P3, what);
+                }
+                checker.note_release(job, false);
+            }
+            Ok(())
+        });
+        if let Err(error) = checked {
+            checker.fail(Promise::P6, format!("after a power cut, {error}"));
         }
     }
 }
