@@ -18,6 +18,7 @@
 //! epoch, and calls that outlive the process that made them.
 
 mod candidate;
+pub mod claims;
 mod faults;
 mod leader;
 mod log;
