@@ -79,7 +79,10 @@ class Unknown(JobError):
 
 
 class Conflict(JobError):
-    """The key belongs to other content, or to the user `job.held_by`. That job may have run."""
+    """The key belongs to another job, which may have run.
+
+    That has other content, or is of the user `job.held_by`, or on the worker `job.claimed_by`.
+    """
 
 
 class AlreadyOpen(Error):

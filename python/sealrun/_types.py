@@ -80,6 +80,7 @@ class Job:
     reason: str | None
     conflicts_with: str | None
     held_by: str | None
+    claimed_by: str | None
     other_worker: str | None
     queue_place: int | None
     waiting: str | None

@@ -1,5 +1,7 @@
 //! The fleets that a home is in: their files in `fleets/`, and the link that reads and writes rosters.
 
+mod claims;
+
 use crate::{Client, Error, Home, Options, Result, Worker, error::At, setup};
 use minicbor::{Decode, Encode};
 use sealrun_link::{Lane, Link, LinkCommand, LinkConfig, LinkEvent};
@@ -365,24 +367,45 @@ fn writers_link(relays: &LinkConfig, register: Arc<Identity>) -> Link {
     Link::connect(relays.clone(), register, Some(Lane::Control), Lane::Control)
 }
 
-/// Runs the replica until it is done. The error says what was in the way.
-async fn settle(link: &Link, replica: &mut Replica, patience: Duration) -> Result<(), String> {
+/// A state machine that asks the mirrors something.
+trait Errand {
+    /// When it is next due, and what to send. `None` once it is done.
+    fn poll(&mut self) -> Option<(Duration, Vec<LinkCommand>)>;
+    /// With no event, its time has come.
+    fn handle(&mut self, event: Option<&LinkEvent>, now: Now);
+}
+
+impl Errand for Replica {
+    fn poll(&mut self) -> Option<(Duration, Vec<LinkCommand>)> {
+        Some((self.poll_timeout()?, std::iter::from_fn(|| self.poll_command()).collect()))
+    }
+
+    fn handle(&mut self, event: Option<&LinkEvent>, now: Now) {
+        match event {
+            Some(event) => self.handle_link(event, now),
+            None => self.handle_timeout(now),
+        }
+    }
+}
+
+/// Runs it until it is done. The error says what was in the way.
+async fn settle(link: &Link, errand: &mut impl Errand, patience: Duration) -> Result<(), String> {
     let (give_up_at, mut offline) = (Now::system().tick + patience, None);
-    while let Some(due_at) = replica.poll_timeout() {
+    while let Some((due_at, commands)) = errand.poll() {
         if Now::system().tick >= give_up_at {
             let full = "most of the relay's mirrors did not answer, or have no room";
             return Err(offline.unwrap_or(full.into()));
         }
-        while let Some(command) = replica.poll_command() {
+        for command in commands {
             link.send(command);
         }
         match timeout_at(Now::instant(due_at.min(give_up_at)).into(), link.recv()).await {
             Ok(LinkEvent::Down(why)) => offline = Some(why),
             Ok(event) => {
                 offline.take_if(|_| matches!(event, LinkEvent::Up));
-                replica.handle_link(&event, Now::system());
+                errand.handle(Some(&event), Now::system());
             }
-            Err(_) => replica.handle_timeout(Now::system()),
+            Err(_) => errand.handle(None, Now::system()),
         }
     }
     Ok(())

@@ -62,6 +62,8 @@ pub struct Job {
     pub conflicts_with: Option<JobId>,
     /// The other user who has spent the key for the whole worker.
     pub held_by: Option<String>,
+    /// The other worker of the fleet that has the key.
+    pub claimed_by: Option<String>,
     /// For a key that never starts here: another worker that this home gave it to, where it may have.
     pub other_worker: Option<String>,
     /// Roughly how many jobs will start before it.
@@ -112,7 +114,7 @@ pub enum JobState {
     Refused,
     /// The worker can no longer tell whether it ran.
     Unknown,
-    /// Its key belongs to other content or another user, whose job may have run.
+    /// Its key belongs to other content, another user or another worker, whose job may have run.
     Conflict,
 }
 
@@ -281,6 +283,10 @@ impl Job {
                 self.note = Some(format!("{name} has spent its key on this worker"));
                 self.held_by = Some(name);
             }
+            Verdict::Claimed(name, _) => {
+                self.note = Some(format!("its key is spent on the worker {name}"));
+                self.claimed_by = Some(name);
+            }
             Verdict::Conflict(first, what) => {
                 (self.conflicts_with, self.note) = (Some(first), what)
             }
@@ -336,7 +342,7 @@ impl JobState {
             Some(Verdict::Ended(outcome)) => outcome.state.into(),
             Some(Verdict::Expired(summary)) => summary.state.into(),
             Some(Verdict::Refused(..)) => Self::Refused,
-            Some(Verdict::Conflict(..) | Verdict::Held(_)) => Self::Conflict,
+            Some(Verdict::Conflict(..) | Verdict::Held(_) | Verdict::Claimed(..)) => Self::Conflict,
             // An honest worker never makes an alias of an alias.
             Some(Verdict::Unknown(_) | Verdict::Alias(_)) => Self::Unknown,
             _ if entry.receipt.is_none() => Self::Pending,

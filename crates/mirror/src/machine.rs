@@ -199,7 +199,12 @@ impl<D: Disk> Mirror<D> {
 
     /// The bytes kept for each worker.
     pub fn usage(&self) -> impl Iterator<Item = (Address, u64)> {
-        self.store.index.workers.iter().map(|(&address, worker)| (address, worker.used_bytes()))
+        let payer = |address| self.registers.claimant(&address).unwrap_or(address);
+        self.store
+            .index
+            .workers
+            .iter()
+            .map(move |(&address, log)| (payer(address), log.used_bytes()))
     }
 
     /// Visits every worker, so call it for metrics and not for each message.

@@ -122,6 +122,9 @@ pub enum Verdict {
     /// The user with this name has spent its key for the whole worker. That job may have run.
     #[n(7)]
     Held(#[n(0)] String),
+    /// This worker of the fleet, by its name and address, has its key. That job may have run.
+    #[n(8)]
+    Claimed(#[n(0)] String, #[n(1)] Address),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -5,7 +5,7 @@
 //!
 //! Ledgers store hashes of folded keys for good, so a key's fold must never change.
 
-use crate::limits::MAX_NAME_BYTES;
+use crate::{Hash, limits::MAX_NAME_BYTES};
 use icu_properties::{
     CodePointMapData, CodePointSetData,
     props::{BidiControl, Dash, DefaultIgnorableCodePoint, GeneralCategory, Script},
@@ -79,6 +79,11 @@ pub fn fold(key: &str, case: Case) -> String {
         folded.make_ascii_uppercase();
     }
     tidy(&folded).nfd().collect()
+}
+
+/// What a ledger keeps of a key.
+pub fn digest(key: &str, case: Case) -> Hash {
+    Hash::labelled("sealrun/1/key", &[fold(key, case).as_bytes()])
 }
 
 /// The key as typed, then each way of writing its last three whole numbers with or without `.0`.

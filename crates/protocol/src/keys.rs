@@ -62,6 +62,7 @@ pub enum Label {
     Roster,
     Appointment,
     Succession,
+    Claims,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -208,6 +209,7 @@ impl Label {
             Self::Search => "sealrun/1/search",
             Self::Roster => "sealrun/1/roster",
             Self::Appointment => "sealrun/1/appointment",
+            Self::Claims => "sealrun/1/claims",
             Self::Succession => "sealrun/1/succession",
         }
     }

@@ -8,6 +8,7 @@ mod action;
 pub mod attachment;
 pub mod blob;
 pub mod cipher;
+pub mod claims;
 pub mod codec;
 pub mod fleet;
 pub mod history;
@@ -31,7 +32,9 @@ pub mod session;
 pub mod signed;
 mod time;
 
-pub use ids::{Address, BlobId, Epoch, GrantId, Hash, JobId, Secret, SessionId, TextError};
+pub use ids::{
+    Address, BlobId, Epoch, GrantId, Hash, JobId, KeyName, Secret, SessionId, TextError,
+};
 pub use invitation::Invitation;
 pub use keys::{Identity, KeyProof, Label, PublicKeys, Signature};
 pub use reader::{MAX_NAMED_READERS, Reader, ReaderError};

@@ -192,6 +192,9 @@ pub enum Wait {
     #[n(6)]
     #[error("the grant that this request names has been revoked, or the worker does not know it")]
     NoGrant,
+    #[n(7)]
+    #[error("the worker is asking the relay's mirrors whether another of its fleet has this key")]
+    Claim,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

@@ -54,6 +54,12 @@ pub enum Envelope {
     FleetAnswer(#[n(0)] u64),
     #[n(20)]
     Registers(#[n(0)] crate::fleet::Exchange),
+    /// The data is a [`Query`](crate::claims::Query) to a mirror.
+    #[n(50)]
+    ClaimQuery(#[n(0)] u64),
+    /// The data is an [`Answer`](crate::claims::Answer), with its [check](crate::claims::check).
+    #[n(51)]
+    ClaimAnswer(#[n(0)] u64, #[n(1)] Hash),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -298,9 +298,11 @@ impl Checker {
                     return Err((Promise::P3, "has an outcome whose result was deleted"));
                 }
             }
-            Verdict::Refused(..) | Verdict::Alias(_) | Verdict::Conflict(..) | Verdict::Held(_) => {
-                job.turned_away = true
-            }
+            Verdict::Refused(..)
+            | Verdict::Alias(_)
+            | Verdict::Conflict(..)
+            | Verdict::Held(_)
+            | Verdict::Claimed(..) => job.turned_away = true,
             Verdict::Unknown(_) => job.unknown = true,
             Verdict::Expired(summary) => job.summary = Some(summary.outcome_digest),
         }

@@ -29,6 +29,9 @@ pub fn started(job: &Job) -> String {
     let answer = match (job.started, job.state) {
         (Some(true), _) => "yes",
         (_, JobState::Conflict) => "this request did not, but the job that has its key may have",
+        _ if job.never_will() && job.key.is_some() => {
+            return format!("no, and it never will on {}", text::line(&job.worker));
+        }
         _ if job.never_will() => "no, and it never will",
         (_, JobState::Refused) if job.key.is_none() => "this request did not, and cannot",
         (_, JobState::Refused) => {
@@ -74,6 +77,12 @@ pub fn next_step(job: &Job) -> Option<String> {
             "fix the cause and repeat the command, with the same worker and key".into()
         }
         JobState::Refused => "fix the cause and repeat the command".into(),
+        JobState::Conflict
+            if let Some((other, key)) = job.claimed_by.as_ref().zip(job.key.as_ref()) =>
+        {
+            let there = text::word(&format!("{other}/{key}"));
+            format!("`sealrun status {there}` shows that job; check the key for a mistake")
+        }
         JobState::Conflict => match (&job.held_by, job.conflicts_with) {
             (Some(name), _) => {
                 format!("ask {} or the lab what became of that job", text::line(name))

@@ -152,6 +152,8 @@ impl Book {
     pub fn may_have_run(&self, job: JobId) -> bool {
         let holder = match self.job(job).and_then(|entry| entry.verdict()) {
             Some(Verdict::Alias(first) | Verdict::Conflict(first, _)) => *first,
+            // The fleet answers for that key, and may have freed it since.
+            Some(Verdict::Claimed(..)) => return false,
             _ => job,
         };
         self.job(holder).is_none_or(|entry| !entry.never_started())

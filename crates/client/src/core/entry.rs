@@ -139,7 +139,12 @@ impl Entry {
     pub fn is_turned_away(&self) -> bool {
         matches!(
             self.verdict(),
-            Some(Verdict::Refused(..) | Verdict::Conflict(..) | Verdict::Held(_))
+            Some(
+                Verdict::Refused(..)
+                    | Verdict::Conflict(..)
+                    | Verdict::Held(_)
+                    | Verdict::Claimed(..)
+            )
         )
     }
 

@@ -1,10 +1,10 @@
 //! Opens each datagram, and hands it to the part that answers it.
 
 use super::{MAX_PENDING_BYTES, Mirror, access::Read};
-use crate::{Error, calls::Call, registers};
+use crate::{Error, blobs::Gate, calls::Call, registers, space::Space, store::Store};
 use bytes::Bytes;
 use sealrun_protocol::{
-    Envelope, Now, codec,
+    Address, Envelope, Now, codec,
     mailbox::Message,
     mirror::{Answer, MirrorCall, MirrorReply, MirrorState, ToMirror},
     route::{Datagram, Delivery, LinkCommand},
@@ -23,6 +23,13 @@ impl<D: Disk> Mirror<D> {
             Ok(Envelope::FleetQuery(number)) if let Ok(query) = codec::decode(&delivery.data) => {
                 self.registers.handle_query(query, (delivery.from, number), now);
                 return self.advance_registers(now);
+            }
+            Ok(Envelope::ClaimQuery(number)) if self.held_bytes <= 2 * MAX_PENDING_BYTES => {
+                let admits = admits(&self.space, &self.gate);
+                let answer =
+                    self.registers.handle_claims((number, delivery), &mut self.store, admits)?;
+                answer.into_iter().for_each(|(slot, answer)| self.reply(slot, answer));
+                return Ok(());
             }
             Ok(Envelope::Registers(message)) => {
                 let has_room = self.space.room_for(&self.store, &self.identity.address()) > Some(0);
@@ -97,10 +104,7 @@ impl<D: Disk> Mirror<D> {
         self.commands.extend(self.registers.advance(&mut self.store, now)?);
         while self.held_bytes <= 2 * MAX_PENDING_BYTES
             && let Some(answer) =
-                self.registers.poll_answer(&mut self.store, |store, key, bytes| {
-                    Some(bytes) <= self.space.room_for(store, &key)
-                        && (store.worker(&key).is_some() || self.gate.admits(key, 0))
-                })?
+                self.registers.poll_answer(&mut self.store, admits(&self.space, &self.gate))?
         {
             let newest = self.registers.newest_slot().unwrap_or_default();
             answer.into_iter().for_each(|datagram| self.reply(newest, datagram));
@@ -111,5 +115,13 @@ impl<D: Disk> Mirror<D> {
     fn reject(&mut self) -> Result<(), Error> {
         self.stats.rejected += 1;
         Ok(())
+    }
+}
+
+/// Whether a party may store so many bytes in a register.
+fn admits<D: Disk>(space: &Space, gate: &Gate) -> impl FnOnce(&Store<D>, Address, u64) -> bool {
+    |store, key, bytes| {
+        Some(bytes) <= space.room_for(store, &key)
+            && (store.worker(&key).is_some() || gate.admits(key, 0))
     }
 }

@@ -10,6 +10,7 @@
 //! - A succession is shown only once the mirror has stored that a majority voted for it. So where two
 //!   raced, a new disk learns from the others which one won.
 
+mod claims;
 mod peers;
 mod standing;
 mod values;
@@ -17,14 +18,18 @@ mod values;
 pub use values::{has_removed, is_register};
 
 use crate::{Error, store::Store};
+use claims::Claims;
 use peers::Peers;
 use sealrun_protocol::{
-    Address, Envelope, Now, Rng, codec,
+    Address, Envelope, Hash, Now, Rng,
+    claims::{self as wire, Batch, MAX_NAMES},
+    codec,
     fleet::{
         Cursor, Exchange, MAX_ROSTER_BYTES, MAX_SUCCESSIONS, Put, Query, Registers, SealedRoster,
         Succession, Value,
     },
-    route::{Datagram, LinkCommand, LinkEvent, Route},
+    limits::MAX_ENTRY_PAYLOAD_BYTES,
+    route::{Datagram, Delivery, LinkCommand, LinkEvent, Route},
 };
 use sealrun_storage::Disk;
 use standing::Standing;
@@ -47,6 +52,7 @@ pub struct Keeper {
     restore: Option<u64>,
     peers: Peers,
     changes: Changes,
+    claims: Claims,
     /// For each key with no chosen succession, the successor that each peer has voted for.
     votes: BTreeMap<Address, BTreeMap<Address, Address>>,
     waiting: VecDeque<Waiting>,
@@ -60,6 +66,8 @@ struct Changes {
     run: u64,
     slots: BTreeMap<u64, Address>,
     places: BTreeMap<Address, u64>,
+    /// The slot that changed last, which may be a log of claims.
+    newest: Option<Address>,
 }
 
 struct Waiting {
@@ -74,14 +82,19 @@ impl Keeper {
     pub fn open<D: Disk>(own: Address, store: &mut Store<D>, mut rng: Rng) -> Result<Self, Error> {
         let mut changes = Changes { run: rng.u64(), ..Changes::default() };
         let registers = store.index.workers.iter().filter(|(_, log)| is_register(log));
-        registers.for_each(|(&slot, _)| changes.note(slot));
+        let mut claims = Claims::default();
+        for slot in Vec::from_iter(registers.map(|(&slot, _)| slot)) {
+            if !claims.load(store, slot)? {
+                changes.note(slot);
+            }
+        }
         let saved = Standing::load(&mut store.log.disk)?;
         // The file is saved before any register, so registers without it are an earlier release's.
-        let has_merged = changes.newest().is_some();
+        let has_merged = changes.newest.is_some();
         let standing = saved.clone().unwrap_or(Standing { has_merged, ..Standing::default() });
         let (peers, (restore, votes, waiting, waiting_bytes)) =
             (Peers::new(own, rng), Default::default());
-        Ok(Self { standing, saved, restore, peers, changes, votes, waiting, waiting_bytes })
+        Ok(Self { standing, saved, restore, peers, changes, claims, votes, waiting, waiting_bytes })
     }
 
     pub fn set_restore(&mut self, restore: Option<u64>) {
@@ -100,7 +113,7 @@ impl Keeper {
 
     /// The slot whose sync every answer must await.
     pub fn newest_slot(&self) -> Option<Address> {
-        self.changes.newest()
+        self.changes.newest
     }
 
     pub fn handle_link(&mut self, event: &LinkEvent, now: Now) {
@@ -126,6 +139,44 @@ impl Keeper {
         }
     }
 
+    /// Returns the answer, and the slot whose sync it must await. It needs no read of the peers,
+    /// since its worker merges a majority's answers.
+    pub fn handle_claims<D: Disk>(
+        &mut self,
+        (number, delivery): (u64, &Delivery),
+        store: &mut Store<D>,
+        admits: impl FnOnce(&Store<D>, Address, u64) -> bool,
+    ) -> Result<Option<(Address, Datagram)>, Error> {
+        let Ok(wire::Query { put, look, voters }) = codec::decode(&delivery.data) else {
+            return Ok(None);
+        };
+        // A disk that has read this one must be counted, or it would never hear of a late write.
+        let is_current = !self.counts_a_lost_disk(&voters)
+            && self.peers.mirrors().all(|(_, peer)| voters.contains(&peer));
+        if !self.has_vote() || !self.peers.is_listed() || !is_current || look.len() > MAX_NAMES {
+            return Ok(None);
+        }
+        let slot = put.as_ref().map(|batch| claims::slot(batch.worker())).unwrap_or_default();
+        if let Some(batch) = put.filter(|batch| self.claims.is_news(batch)) {
+            let (worker, bytes) = (batch.worker(), delivery.data.len() as u64);
+            let has_room = batch.claim.step == wire::Step::Free || !self.claims.is_full(worker);
+            let is_admitted = has_room && batch.is_genuine() && admits(store, worker, bytes);
+            if !(is_admitted && self.write_claims(batch, store)?) {
+                return Ok(None);
+            }
+        }
+        let data = codec::encode(&self.claims.look(&look));
+        let check = wire::check(Hash::of(&delivery.data), self.peers.own(), &data);
+        let to = vec![(delivery.from, Envelope::ClaimAnswer(number, check).encode())];
+        let fits = data.len() <= MAX_ENTRY_PAYLOAD_BYTES;
+        Ok(fits.then(|| (slot, Datagram { to, data: data.into() })))
+    }
+
+    /// The worker to which a log of claims is charged.
+    pub fn claimant(&self, slot: &Address) -> Option<Address> {
+        self.claims.worker_of(slot)
+    }
+
     /// Returns the datagram to send in answer.
     pub fn handle_exchange<D: Disk>(
         &mut self,
@@ -144,6 +195,13 @@ impl Keeper {
         let Ok(page) = codec::decode::<Vec<Value>>(data) else { return Ok(None) };
         let source = if self.standing.has_merged { Source::Peer } else { Source::Refill };
         for value in page.into_iter().take(VALUES_PER_PAGE) {
+            if let Value::Claims(batch) = value {
+                let is_new = self.claims.is_news(&batch) && batch.is_genuine();
+                if is_new && !(has_room && self.write_claims(batch, store)?) {
+                    return Ok(None);
+                }
+                continue;
+            }
             let key = value.key();
             let vote = if let Value::Succession(_, it) = &value { Some(it.to()) } else { None };
             let writes = values::merge(store, value, source, now.wall_ms)?;
@@ -168,7 +226,7 @@ impl Keeper {
         store: &mut Store<D>,
         now: Now,
     ) -> Result<Vec<LinkCommand>, Error> {
-        let newest = self.changes.newest().and_then(|slot| store.worker(&slot));
+        let newest = self.changes.newest.and_then(|slot| store.worker(&slot));
         let is_synced = newest.is_none_or(|log| log.changed_at < store.log.durable());
         if !self.has_merged() && is_synced && self.peers.are_all_read() && !self.peers.is_alone() {
             (self.standing.has_merged, self.standing.restore) = (true, self.restore);
@@ -197,7 +255,7 @@ impl Keeper {
         let Some(waiting) = self.waiting.pop_front_if(is_ready) else { return Ok(None) };
         self.waiting_bytes -= waiting.bytes();
         let Waiting { mut query, reply_to, arrived, .. } = waiting;
-        if query.voters.iter().any(|voter| self.standing.replaced.contains(voter)) {
+        if self.counts_a_lost_disk(&query.voters) {
             return Ok(Some(Vec::new()));
         }
         let put_key =
@@ -257,6 +315,10 @@ impl Keeper {
         Ok(Some((time_ms, own)))
     }
 
+    fn counts_a_lost_disk(&self, voters: &[Address]) -> bool {
+        voters.iter().any(|voter| self.standing.replaced.contains(voter))
+    }
+
     fn has_merged(&self) -> bool {
         self.standing.has_merged && self.standing.restore == self.restore
     }
@@ -275,9 +337,21 @@ impl Keeper {
             return Ok(false);
         }
         for (slot, bytes) in writes {
-            values::write(store, slot, &bytes)?;
+            values::write(store, (slot, 1), &bytes)?;
             self.changes.note(slot);
         }
+        store.spill().map(|()| true)
+    }
+
+    fn write_claims<D: Disk>(&mut self, batch: Batch, store: &mut Store<D>) -> Result<bool, Error> {
+        if store.is_blocked() || !self.save(store)? {
+            return Ok(false);
+        }
+        let slot = claims::slot(batch.worker());
+        let seq = store.worker(&slot).map_or(0, |log| log.last.seq) + 1;
+        self.claims.note(&batch, seq);
+        values::write(store, (slot, seq), &codec::encode(&Value::Claims(batch)))?;
+        self.changes.newest = Some(slot);
         store.spill().map(|()| true)
     }
 
@@ -298,23 +372,34 @@ impl Keeper {
             return Ok(None);
         }
         let run = self.changes.run;
-        let mut next = if cursor.run == run { cursor.next } else { 0 };
+        let mut cursor =
+            if cursor.run == run { cursor } else { Cursor { run, ..Cursor::default() } };
         let (mut page, mut bytes) = (Vec::new(), 0);
-        for (place, &slot) in self.changes.slots.range(next..).take(VALUES_PER_PAGE) {
-            let value = values::read(store, slot)?;
+        while page.len() < VALUES_PER_PAGE
+            && let Some(((slot, seq), after)) = self.next_value(cursor)
+        {
+            let value = values::read_entry(store, slot, seq)?;
             bytes += codec::encoded_len(&value);
             if bytes > MAX_ROSTER_BYTES && !page.is_empty() {
                 break;
             }
             page.extend(value);
-            next = place + 1;
+            cursor = after;
         }
-        let is_last = self.changes.slots.range(next..).next().is_none();
-        let (cursor, has_vote) = (Cursor { run, next }, self.has_vote());
+        let (is_last, has_vote) = (self.next_value(cursor).is_none(), self.has_vote());
         let head =
             Envelope::Registers(Exchange::Page { nonce, cursor, is_last, has_vote }).encode();
         let to = vec![(Route::control(mirror), head)];
         Ok(Some(Datagram { to, data: codec::encode(&page).into() }))
+    }
+
+    /// The slot and entry that a peer reads next, and its cursor after that.
+    fn next_value(&self, cursor: Cursor) -> Option<((Address, u64), Cursor)> {
+        if let Some((place, &slot)) = self.changes.slots.range(cursor.next..).next() {
+            return Some(((slot, 1), Cursor { next: place + 1, ..cursor }));
+        }
+        let entry = self.claims.locate(cursor.batches)?;
+        Some((entry, Cursor { batches: cursor.batches + 1, ..cursor }))
     }
 }
 
@@ -331,10 +416,7 @@ impl Changes {
         if let Some(old) = self.places.insert(slot, place) {
             self.slots.remove(&old);
         }
-    }
-
-    fn newest(&self) -> Option<Address> {
-        self.slots.last_key_value().map(|(_, &slot)| slot)
+        self.newest = Some(slot);
     }
 }
 

@@ -139,6 +139,15 @@ impl Peers {
         self.iter().filter_map(|peer| Some((&*peer.node, peer.mirror?)))
     }
 
+    pub fn own(&self) -> Address {
+        self.own
+    }
+
+    /// Whether the relay has said who the peers are.
+    pub fn is_listed(&self) -> bool {
+        self.peers.is_some()
+    }
+
     pub fn is_alone(&self) -> bool {
         self.peers.as_ref().is_some_and(Vec::is_empty)
     }

@@ -1,4 +1,4 @@
-//! What each register holds, and how a value merges into it. Only this file knows their kinds.
+//! What each register holds, and how a value merges into it.
 //!
 //! A value is a log of one entry, so it is synced, charged and scrubbed as a journal is. It lies
 //! under its key's address, and rosters that were written at the same time lie in further slots.
@@ -65,18 +65,31 @@ pub fn held<D: Disk>(store: &mut Store<D>, key: Address) -> Result<Option<Value>
 }
 
 pub fn read<D: Disk>(store: &mut Store<D>, slot: Address) -> Result<Option<Value>, Error> {
+    read_entry(store, slot, 1)
+}
+
+pub fn read_entry<D: Disk>(
+    store: &mut Store<D>,
+    slot: Address,
+    seq: u64,
+) -> Result<Option<Value>, Error> {
     let register = store.worker(&slot).filter(|log| is_register(log));
-    let Some(at) = register.and_then(|log| log.locate(1)) else { return Ok(None) };
+    let Some(at) = register.and_then(|log| log.locate(seq)) else { return Ok(None) };
     let mut buffer = Vec::new();
     let bytes = &store.read(at, &mut buffer)?.bytes[Entry::HEADER_BYTES..];
     let succession = |_| codec::decode(bytes).map(|(time_ms, it)| Value::Succession(time_ms, it));
     Ok(codec::decode(bytes).map(Value::Roster).or_else(succession).or(codec::decode(bytes)).ok())
 }
 
-pub fn write<D: Disk>(store: &mut Store<D>, slot: Address, value: &[u8]) -> Result<(), Error> {
-    let bytes = [&Entry::header(1, 1, Hash::default(), value.len()), value].concat();
+pub fn write<D: Disk>(
+    store: &mut Store<D>,
+    (slot, seq): (Address, u64),
+    value: &[u8],
+) -> Result<(), Error> {
+    let bytes = [&Entry::header(1, seq, Hash::default(), value.len()), value].concat();
     let (entry, _) = Entry::parse(&bytes).expect("every value is longer than a seal");
-    store.add(&Record::Entry(slot, Placement::First, entry))
+    let placement = if seq == 1 { Placement::First } else { Placement::Next };
+    store.add(&Record::Entry(slot, placement, entry))
 }
 
 pub fn merge<D: Disk>(

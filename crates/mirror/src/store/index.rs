@@ -170,8 +170,9 @@ impl Index {
             worker
                 .entries()
                 .for_each(|at| *live.entry(at.place().segment).or_default() += at.bytes());
-            // Only a fleet's register, which is one entry, is written under no ballot.
-            (worker.last.term <= worker.ballot.term || worker.last.seq == 1)
+            // Only a fleet's register is written under no ballot.
+            let is_register = worker.last.seq == 1 || worker.ballot == Ballot::default();
+            (worker.last.term <= worker.ballot.term || is_register)
                 && worker.entries.len() as u64 <= worker.last.seq
                 && worker.entries().all(|at| at.bytes() > 0 && at.place() < end)
                 && worker.entries().map(Location::bytes).sum::<u64>() == worker.bytes

@@ -1,5 +1,6 @@
 //! A fleet's roster and successions, between real replicas and real mirrors.
 
+mod claims;
 mod disks;
 mod net;
 

@@ -4,7 +4,7 @@ use super::{
     Action, Admin, Fact, FactId, Grant, Kind, Membership, Order, Party, Roster, Ticket,
     sealed::{MAX_ADMINS, reader_key},
 };
-use crate::{Address, Identity, Rng, Secret, codec};
+use crate::{Address, Identity, KeyName, Rng, Secret, codec};
 use std::sync::Arc;
 
 /// How long an order, or the news of its own removal, waits for a worker that is off.
@@ -244,6 +244,10 @@ impl Edit {
             |it| matches!(it, Fact::Order(it) if time_ms.saturating_sub(it.given_ms) > GRACE_MS),
         );
         self.add(Fact::Order(Order { worker, action, given_ms: time_ms })).map(drop)
+    }
+
+    pub fn free(&mut self, worker: Address, keys: Vec<KeyName>) -> Result {
+        self.add(Fact::Freed(worker, keys)).map(drop)
     }
 
     /// The ticket's relay settings are left for the caller.

@@ -95,6 +95,9 @@ pub struct Cursor {
     pub run: u64,
     #[n(1)]
     pub next: u64,
+    /// Among the batches of claims.
+    #[n(2)]
+    pub batches: u64,
 }
 
 /// What a register holds. Each kind proves itself, so a mirror need not trust its peers.
@@ -109,6 +112,8 @@ pub enum Value {
     /// Likewise, once a majority is known to have voted for it. It replaces any vote.
     #[n(2)]
     Chosen(#[n(0)] u64, #[n(1)] Succession),
+    #[n(3)]
+    Claims(#[n(0)] crate::claims::Batch),
 }
 
 /// One key hands its place in a fleet to another. Both sign, or anyone could name a colleague's
@@ -122,6 +127,7 @@ impl Value {
         match self {
             Self::Roster(roster) => roster.fleet(),
             Self::Succession(_, it) | Self::Chosen(_, it) => Some(it.from()),
+            Self::Claims(_) => None,
         }
     }
 }

@@ -114,7 +114,9 @@ impl Replica {
         let (admins, reader_key) =
             (vec![Admin::appoint(fleet, founder, &root)], reader_key(secret, party));
         let mut roster = Roster::default();
-        roster.insert(party, Fact::Party(Party::without_ticket(name, founder)));
+        let mut entry = Party::without_ticket(name, founder);
+        entry.keys[0] = Address(Hash::labelled("sealrun/1/fleet/founder", &[&secret.0]).0);
+        roster.insert(party, Fact::Party(entry));
         let membership = Membership { fleet, fleet_name, party, reader_key, admins };
         Self::new(membership, roster, rng).with_secret(Some(secret))
     }
@@ -262,10 +264,7 @@ impl Replica {
     }
 
     fn handle_mirrors(&mut self, list: &[MirrorInfo], now: Now) {
-        let mut mirrors: Vec<_> =
-            list.iter().map(|it| (it.keys.as_ref().map(|keys| keys.address()), it.up)).collect();
-        mirrors.sort_unstable();
-        mirrors.dedup_by(|a, b| a.0.is_some() && a.0 == b.0);
+        let mirrors = quorum::voters(list);
         let is_same = mirrors.iter().map(|it| it.0).eq(self.mirrors.iter().map(|it| it.0));
         self.mirrors = mirrors;
         if is_same {

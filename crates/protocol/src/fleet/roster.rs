@@ -1,7 +1,7 @@
 //! What a fleet's administrators have decided. Rosters merge in any order, and never go back.
 
 use super::Admin;
-use crate::{Address, JobId};
+use crate::{Address, JobId, KeyName};
 use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -44,6 +44,9 @@ pub enum Fact {
     Revoked(#[n(0)] String),
     #[n(7)]
     Order(#[n(0)] Order),
+    /// This worker's claims to these keys do not count, and it starts no job with one.
+    #[n(8)]
+    Freed(#[n(0)] Address, #[n(1)] Vec<KeyName>),
 }
 
 /// A person or a worker.
@@ -190,6 +193,26 @@ impl Roster {
     pub fn present(&self, kind: Kind) -> impl Iterator<Item = (&Party, Address)> {
         let live = self.parties(kind).filter(|(_, party)| party.is_live());
         live.filter_map(|(_, party)| Some((party, party.address()?)))
+    }
+
+    /// The name of whoever has had this address: the present one, or else any.
+    pub fn name_of(&self, kind: Kind, address: Address) -> Option<&str> {
+        let parties = self.parties(kind).filter(|(_, party)| party.addresses().contains(&address));
+        parties.max_by_key(|(_, party)| party.is_live()).map(|(_, party)| &*party.name)
+    }
+
+    pub fn has_freed(&self, worker: Address, name: KeyName) -> bool {
+        let frees =
+            |it: &Fact| matches!(it, Fact::Freed(of, all) if *of == worker && all.contains(&name));
+        self.0.values().any(frees)
+    }
+
+    /// The ID of the founder's first entry, and what stands for its ticket. The only others without
+    /// a ticket are revocations, which are named by an address.
+    pub(crate) fn founder(&self) -> Option<(FactId, Address)> {
+        let is_founder = |it: &Party| it.expires_ms == 0 && it.name.parse::<Address>().is_err();
+        let (id, founder) = self.parties(Kind::Person).find(|(_, party)| is_founder(party))?;
+        Some((id, *founder.keys.first()?))
     }
 
     /// The tickets and invitations that have been neither used nor withdrawn.

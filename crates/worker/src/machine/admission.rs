@@ -4,8 +4,8 @@
 //! job that ran is never called refused, and a late retry still gets its result.
 
 use super::{
-    Mode, Result, Worker, ending::unstarted, lookup::Spent, scheduler::Active, sessions::Caller,
-    space::Upload,
+    Mode, Result, Worker, claims::Ruling, ending::unstarted, lookup::Spent, scheduler::Active,
+    sessions::Caller, space::Upload,
 };
 use crate::state::{
     Phase,
@@ -14,7 +14,7 @@ use crate::state::{
 };
 use sealrun_protocol::{
     BlobId, Hash, JobId, codec,
-    job::{Action, Payload, Reason, Request, State, Verdict, VerifiedRequest},
+    job::{Action, KeyScope, Payload, Reason, Request, State, Verdict, VerifiedRequest},
     job_key,
     limits::{CHUNK_BYTES, MAX_LIFETIME_MS, MAX_PAYLOAD_BYTES},
     message::{Wait, WorkerMessage},
@@ -127,6 +127,17 @@ impl<D: Disk> Worker<D> {
                 Decision::Settle(Verdict::Refused(Reason::BadParameters, why.into()))
             }
             decision => decision,
+        };
+        let is_ready = blob.is_none() || cancel || inputs == Inputs::Stored;
+        let consumed = grant.as_ref().zip(request.key.as_ref()).filter(|(grant, _)| {
+            matches!(decision, Decision::Accept { .. })
+                && is_ready
+                && self.scope_for(grant, request.task()) == KeyScope::Worker
+        });
+        let decision = match consumed.map_or(Ruling::Open, |(_, key)| self.ruling(key)) {
+            Ruling::Open => decision,
+            Ruling::Lost(name, worker) => Decision::Settle(Verdict::Claimed(name, worker)),
+            Ruling::Unclaimed => return self.claim(caller, request, cancel),
         };
         match (decision, blob) {
             (Decision::NotNow(why), _) => {

@@ -14,7 +14,7 @@ use crate::{
 };
 use sealrun_protocol::{
     BlobId, JobId, Now,
-    job::{Outcome, Payload, State, Verdict},
+    job::{KeyScope, Outcome, Payload, State, Verdict},
 };
 use sealrun_runner::{End, Finished};
 use sealrun_storage::Disk;
@@ -143,6 +143,11 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
+    /// Fails a job whose key another worker may have used, so that it says nothing of that key.
+    pub(super) fn veto(&mut self, job: JobId, why: &str) -> Result {
+        self.end(job, Outcome { key_scope: Some(KeyScope::User), ..unstarted(State::Failed, why) })
+    }
+
     /// Records the job's one outcome. Its uploaded inputs then go.
     pub(super) fn record_outcome(
         &mut self,
@@ -150,7 +155,10 @@ impl<D: Disk> Worker<D> {
         outcome: Outcome,
         upload: Option<BlobId>,
     ) -> Result {
-        let outcome = Outcome { key_scope: self.key_scope(job)?, ..outcome };
+        let outcome = Outcome { key_scope: outcome.key_scope.or(self.key_scope(job)?), ..outcome };
+        if outcome.started == Some(false) {
+            self.free_claim(job)?;
+        }
         tracing::info!(%job, state = ?outcome.state, exit_code = outcome.exit_code, "ended");
         let blob = outcome.output.as_ref().and_then(Payload::blob).map(|blob| blob.id);
         let statement = self.draft(job, Verdict::Ended(outcome));

@@ -45,6 +45,8 @@ struct Member {
     replica: Replica,
     is_reading: bool,
     read_at: Duration,
+    /// When the last read that has ended began.
+    fresh_at: Duration,
     next_read_at: Duration,
     /// No read has ended since the link came up, so the roster may lack a revocation that waited.
     is_stale: bool,
@@ -54,6 +56,14 @@ struct Member {
     expiry: Option<Moment>,
     /// The newest record, which commits after all the others.
     newest: Option<Subject>,
+}
+
+impl Member {
+    fn read_soon(&mut self) {
+        if !self.is_reading {
+            self.next_read_at = self.next_read_at.min(self.read_at + SHORTEST_READ_INTERVAL);
+        }
+    }
 }
 
 impl<D: Disk> Worker<D> {
@@ -95,7 +105,9 @@ impl<D: Disk> Worker<D> {
             self.commands.extend(std::iter::from_fn(|| member.replica.poll_command()));
             let is_read = member.is_reading && !member.replica.is_busy();
             member.is_reading &= !is_read;
-            member.is_stale &= !is_read;
+            if is_read {
+                (member.is_stale, member.fresh_at) = (false, member.read_at);
+            }
             has_caught_up = member.stale_until.take_if(|at| is_read || *at <= now.tick).is_some();
             if is_read || has_caught_up {
                 // What the clock has gained on the running time is journalled now and then.
@@ -131,8 +143,8 @@ impl<D: Disk> Worker<D> {
         if let Some(member) = &mut self.fleet.member {
             let roster = self.state.fleet.roster(member.replica.membership().fleet);
             let has_all = roster.is_some_and(|roster| roster.has(marks));
-            if !has_all && !member.is_reading {
-                member.next_read_at = member.read_at + SHORTEST_READ_INTERVAL;
+            if !has_all {
+                member.read_soon();
             }
             let home = member.newest.and_then(|it| self.state.homes.get(&it));
             let is_confirmed = home.is_none_or(|&seq| self.policy.confirms(seq));
@@ -142,6 +154,14 @@ impl<D: Disk> Worker<D> {
             }
         }
         self.sessions.send(caller.session, WorkerMessage::Fleet(number, report));
+    }
+
+    pub(super) fn roster_read_at(&self) -> Duration {
+        self.fleet.member.as_ref().map_or(Duration::ZERO, |member| member.fresh_at)
+    }
+
+    pub(super) fn read_roster_soon(&mut self) {
+        self.fleet.member.iter_mut().for_each(Member::read_soon);
     }
 
     pub(super) fn is_cancelled_by_fleet(&self, job: JobId) -> bool {
@@ -164,6 +184,7 @@ impl<D: Disk> Worker<D> {
             replica: Replica::new(membership, saved, self.rng.fork()),
             is_reading: false,
             read_at: self.now.tick,
+            fresh_at: Duration::ZERO,
             next_read_at: self.now.tick,
             is_stale: true,
             stale_until: Some(self.now.tick + CATCH_UP_LIMIT),

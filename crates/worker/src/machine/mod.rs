@@ -23,6 +23,7 @@ mod admin;
 mod admission;
 mod adoption;
 mod calls;
+mod claims;
 mod commits;
 mod compaction;
 mod effect;
@@ -99,6 +100,7 @@ pub struct Worker<D: Disk> {
 
     // Each of these belongs to one file.
     backlog: calls::Backlog,
+    claims: Option<Box<claims::Claims>>,
     compaction: compaction::Compaction,
     fleet: fleet::Fleet,
     mailbox: mailbox::Mailbox,
@@ -176,6 +178,7 @@ impl<D: Disk> Worker<D> {
             space,
             uploads: Default::default(),
             backlog: Default::default(),
+            claims: None,
             compaction: Default::default(),
             fleet: Default::default(),
             mailbox: Default::default(),
@@ -196,6 +199,7 @@ impl<D: Disk> Worker<D> {
     pub fn handle_link(&mut self, event: LinkEvent, now: Now) -> Result {
         self.set_time(now);
         self.handle_fleet_link(&event);
+        self.handle_claims_link(&event);
         self.effects.extend(crate::blobs::Call::for_hint(&event).map(Effect::Blobs));
         match &event {
             LinkEvent::Delivery(delivery) => match Envelope::decode(&delivery.head) {
@@ -253,10 +257,12 @@ impl<D: Disk> Worker<D> {
         // Before any outcome leaves for a reader who has just lost the right to it.
         self.obey_policy();
         self.release_committed();
+        self.join_claims()?;
         self.advance_fleet()?;
         self.watch_starts();
         self.probe_for_fence();
         self.end_doubt()?;
+        self.advance_claims()?;
         self.start_jobs()?;
         self.schedule_uploads();
         self.obey_policy();
@@ -293,6 +299,7 @@ impl<D: Disk> Worker<D> {
             self.flush_at(),
             self.deposits_due_at(),
             self.fleet_timeout(),
+            self.claims_timeout(),
             self.scheduler.poll_timeout(self.now.tick),
             self.supervision.poll_timeout(),
             self.journal.poll_timeout(),

@@ -111,7 +111,9 @@ impl<D: Disk> Worker<D> {
                 }
             }
             for (job, statement, last) in batch.records.iter().filter_map(Record::statement) {
-                self.sessions.publish(job, statement, last);
+                if !(last && self.is_withheld(&job)) {
+                    self.sessions.publish(job, statement, last);
+                }
             }
         }
     }

@@ -23,7 +23,7 @@ impl<D: Disk> Worker<D> {
         if wants_receipt && known.phase != Phase::Settled && known.first_seq <= committed {
             self.sessions.send_stored(session, job, Stored::Receipt);
         }
-        if known.phase.is_final() && known.last_seq <= committed {
+        if known.phase.is_final() && known.last_seq <= committed && !self.is_withheld(&job) {
             self.sessions.send_stored(session, job, Stored::LastStatement);
             if known.claim == Claim::GivenUp {
                 self.after_policy(Step::Reply(session, WorkerMessage::Deleted(job)));
@@ -37,7 +37,9 @@ impl<D: Disk> Worker<D> {
     /// take its reagent elsewhere. It has no result.
     pub(super) fn answer_former_user(&mut self, session: SessionId, job: JobId) -> Result {
         let known = self.state.jobs[&job];
-        let is_over = known.phase == Phase::Ended && self.state.user_of(&job).is_none();
+        let is_over = known.phase == Phase::Ended
+            && self.state.user_of(&job).is_none()
+            && !self.is_withheld(&job);
         if !is_over || self.outcome(job, known)?.started != Some(false) {
             self.sessions.send(session, WorkerMessage::NotNow(job, Wait::NoGrant));
             return Ok(());

@@ -102,6 +102,8 @@ impl<D: Disk> Worker<D> {
         }
         if let Some(why) = self.key_clash(job)? {
             return self.end(job, unstarted(State::Failed, &why));
+        } else if self.is_given_away(job)? {
+            return self.veto(job, "the fleet's administrator has freed its key for other workers");
         }
         let active = &self.scheduler[&job];
         if let Some(why) = active.cancelled.or((!self.is_allowed(active)).then_some(REVOKED)) {

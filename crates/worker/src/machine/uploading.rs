@@ -32,6 +32,9 @@ impl<D: Disk> Worker<D> {
         let Some(Upload { caller, request, .. }) = self.uploads.get(job).cloned() else {
             return Ok(());
         };
+        if inputs == Inputs::Stored {
+            self.uploads.note_stored(job);
+        }
         self.admit(caller, request, false, inputs)
     }
 

@@ -39,6 +39,9 @@ impl<D: Disk> Worker<D> {
     pub(super) fn find_room(&mut self, job: JobId, left: &mut Option<Room>) -> Result<(), String> {
         let name = self.scheduler[&job].task();
         let consumes = self.requires_key(name);
+        if consumes && !self.has_uploaded_keys() {
+            return Err("the relay's mirrors to take the worker's spent keys for its fleet".into());
+        }
         // Until that result's size is known, so is not what the next one needs.
         if (consumes || !self.space.knows(name)) && self.scheduler.is_packing(name) {
             return Err("the task's last result to be stored".into());

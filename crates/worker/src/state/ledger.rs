@@ -3,8 +3,9 @@
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Hash, JobId,
+    claims::Family,
     job::KeyScope,
-    job_key::{Case, fold, numberings, spellings},
+    job_key::{Case, digest, fold, numberings, spellings},
 };
 use std::{
     cmp::Ordering,
@@ -84,6 +85,26 @@ impl Ledger {
         numberings(key).iter().flat_map(|key| self.matches_as_numbered(key, older)).collect()
     }
 
+    /// Every entry. An older one whose key is still known comes under both of its hashes.
+    pub fn families(&self) -> impl Iterator<Item = (Family, KeyHome, Option<KeyScope>)> {
+        let refolded = self.refolded.iter().filter_map(|(id, old)| Some((id, self.keys.get(old)?)));
+        self.keys.iter().chain(refolded).map(|(id, &(home, scope))| (id.family(), home, scope))
+    }
+
+    /// Every user's entries with this hash.
+    pub fn of_family(&self, family: Family) -> Vec<Match> {
+        let mut id = KeyId([0; 40]);
+        id.0[FAMILY].copy_from_slice(&family.0);
+        let mut all = self.family(id);
+        self.add_refolded(id, &mut all);
+        all
+    }
+
+    pub fn jobs_of(&self, family: Family) -> impl Iterator<Item = JobId> {
+        let job = |it: Match| if let KeyHome::Job(job) = it.home { Some(job) } else { None };
+        self.of_family(family).into_iter().filter_map(job)
+    }
+
     fn matches_as_numbered(&self, key: &str, older: Case) -> Vec<Match> {
         let id = KeyId::folded(key);
         let mut current = self.family(id);
@@ -99,6 +120,11 @@ impl Ledger {
             );
             all.append(&mut current);
         }
+        self.add_refolded(id, &mut all);
+        all
+    }
+
+    fn add_refolded(&self, id: KeyId, all: &mut Vec<Match>) {
         let (low, high) = id.family_bounds();
         let (least, most) = (KeyId([0; 40]), KeyId([0xff; 40]));
         for &(folded, older) in self.refolded.range((low, least)..=(high, most)) {
@@ -108,7 +134,6 @@ impl Ledger {
                 all.push(Match { id: older, home, scope, same_case: folded == id });
             }
         }
-        all
     }
 
     fn family(&self, id: KeyId) -> Vec<Match> {
@@ -120,7 +145,7 @@ impl Ledger {
 
 impl KeyId {
     pub fn new(name: &str, key: &str) -> Self {
-        let hash = |case| Hash::labelled("sealrun/1/key", &[fold(key, case).as_bytes()]);
+        let hash = |case| digest(key, case);
         Self::of(name).with(FAMILY, hash(Case::Folded)).with(SPELLING, hash(Case::Kept))
     }
 
@@ -136,6 +161,10 @@ impl KeyId {
 
     pub fn name(&self) -> NameId {
         NameId(*self.0.first_chunk().expect("it begins with the name"))
+    }
+
+    pub fn family(&self) -> Family {
+        Family(self.0[FAMILY].try_into().expect("it has that length"))
     }
 
     fn family_bounds(self) -> (Self, Self) {

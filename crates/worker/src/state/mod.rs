@@ -2,6 +2,7 @@
 //!
 //! Only an index is in memory. Requests and statements are read from the entry that it names.
 
+pub mod claims;
 pub mod clock;
 pub mod filings;
 pub mod ledger;
@@ -13,7 +14,7 @@ use clock::Clock;
 use filings::{Filings, Note};
 use ledger::{KeyHome, Ledger, NameId};
 use record::{Claim, Grant, Head, Invite, Owner, Record};
-use sealrun_protocol::{Address, BlobId, GrantId, Hash, JobId, job::KeyScope};
+use sealrun_protocol::{Address, BlobId, GrantId, Hash, JobId, claims::Family, job::KeyScope};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 /// The sequence number of a record that is in the open batch. It is above every committed one.
@@ -38,6 +39,7 @@ pub struct State {
     /// Each entry that accepts jobs, with their grants, and with `None` if any is shared.
     pub accepted_in: BTreeSet<(u64, Option<GrantId>)>,
     pub fleet: crate::fleet::Saved,
+    pub claims: claims::Saved,
     /// The jobs that are past retention, and stay only because nobody has collected them.
     pub overdue: HashSet<JobId>,
     /// The blobs of signed outcomes.
@@ -87,6 +89,8 @@ pub enum Subject {
     Release(JobId),
     MailboxKey(Address),
     Fleet(crate::fleet::Subject),
+    Doubt(Family),
+    Uploaded,
 }
 
 impl State {
@@ -149,6 +153,12 @@ impl State {
             }
             Record::Mailbox(note) => self.filings.apply(note),
             Record::Fleet(record) => self.fleet.apply(record),
+            Record::Claims(record) => {
+                self.claims.apply(record);
+                if let claims::Record::Settled(key) = record {
+                    self.homes.remove(&Subject::Doubt(*key));
+                }
+            }
             Record::Claim(job, claim) => self.apply_claim(*job, *claim),
             Record::SpentKey(spent) => {
                 self.keys.insert(spent.key, KeyHome::Spent(seq), spent.scope);
@@ -170,6 +180,10 @@ impl State {
                 Some(Record::Mailbox(Note::Key(of, *self.filings.keys.get(&of)?)))
             }
             Subject::Fleet(subject) => self.fleet.current(subject).map(Record::Fleet),
+            Subject::Doubt(key) => Some(Record::Claims(claims::Record::Doubt(key))),
+            Subject::Uploaded => {
+                Some(Record::Claims(claims::Record::Uploaded(self.claims.uploaded.clone())))
+            }
             Subject::Release(job) => Some(Record::Released(job, *self.releases.get(&job)?)),
             Subject::Invite(hash) => self.invites.get(&hash).cloned().map(Record::Invite),
         }
@@ -329,6 +343,8 @@ impl Subject {
             Record::Grant(grant) => Some(Self::Grant(grant.id)),
             Record::Mailbox(Note::Key(reader, _)) => Some(Self::MailboxKey(*reader)),
             Record::Fleet(record) => Some(Self::Fleet(record.subject())),
+            Record::Claims(claims::Record::Doubt(key)) => Some(Self::Doubt(*key)),
+            Record::Claims(claims::Record::Uploaded(_)) => Some(Self::Uploaded),
             Record::Released(job, _) => Some(Self::Release(*job)),
             Record::Invite(invite) => Some(Self::Invite(invite.secret_hash)),
             _ => None,

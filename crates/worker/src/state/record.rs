@@ -87,6 +87,8 @@ pub enum Record {
     Mailbox(#[n(0)] Note),
     #[n(21)]
     Fleet(#[n(0)] crate::fleet::Record),
+    #[n(50)]
+    Claims(#[n(0)] super::claims::Record),
 }
 
 #[derive(Clone, Copy, Debug, Default, Encode, Decode)]

@@ -267,7 +267,9 @@ fn event(statement: &Statement, signed: &Signed) -> Option<Event> {
         ),
         Verdict::Refused(..) => (State::Refused, Some(false), None),
         Verdict::Unknown(_) => (State::Unknown, None, None),
-        Verdict::Conflict(..) | Verdict::Held(_) => (State::Conflict, None, None),
+        Verdict::Conflict(..) | Verdict::Held(_) | Verdict::Claimed(..) => {
+            (State::Conflict, None, None)
+        }
     };
     Some(Event::End(End { state, started, digest, output: None }))
 }

@@ -67,6 +67,8 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
         return quota::tell(dice);
     } else if seed % 20 == 7 {
         return hoard::tell(dice);
+    } else if seed % 20 == 15 {
+        return fleet::claims::tell(dice);
     } else if seed % 20 == 13 {
         return relay::tell(dice);
     } else if seed % 40 == 3 {

@@ -59,7 +59,7 @@ impl World {
                 self.answer_pull(client, &event);
                 self.feed_downloads(who, &event);
             }
-            Who::Laptop(_) | Who::Finder => {}
+            Who::Laptop(_) | Who::Instrument(_) | Who::Finder => {}
         }
     }
 }

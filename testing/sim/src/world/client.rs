@@ -372,6 +372,7 @@ fn name(verdict: &Verdict) -> &'static str {
         Verdict::Alias(_) => "heard: alias",
         Verdict::Conflict(..) => "heard: conflict",
         Verdict::Held(_) => "heard: held",
+        Verdict::Claimed(..) => "heard: claimed",
         Verdict::Expired(_) => "heard: expired",
     }
 }

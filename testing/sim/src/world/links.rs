@@ -66,7 +66,8 @@ impl Role {
     }
 
     pub fn serves(self, who: Who) -> Option<Lane> {
-        (matches!(who, Who::Copy(_)) && self != Self::Mirrors).then(|| self.lane())
+        (matches!(who, Who::Copy(_) | Who::Instrument(_)) && self != Self::Mirrors)
+            .then(|| self.lane())
     }
 }
 
@@ -116,6 +117,7 @@ impl World {
             Who::Copy(_) => self.worker.clone(),
             Who::Client(client) => self.clients[client].user.clone(),
             Who::Laptop(laptop) => self.fleet.laptops[laptop].identity.clone(),
+            Who::Instrument(at) => self.lab.instruments[at].identity.clone(),
             Who::Finder | Who::Node(_) => self.clients[0].user.clone(),
         }
     }

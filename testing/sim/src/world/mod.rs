@@ -6,6 +6,7 @@ pub mod bulk;
 mod client;
 mod downloads;
 mod fleet;
+mod instruments;
 mod liar;
 mod links;
 mod mirror_blobs;
@@ -21,6 +22,7 @@ mod worker_blobs;
 pub use access::{Served, Taken};
 pub use client::Client;
 pub use fleet::{Confirmed, LAPTOPS, Laptop};
+pub use instruments::Instrument;
 pub use liar::Liar;
 pub use links::Role;
 pub use net::Weather;
@@ -48,7 +50,7 @@ pub const MAX_NODES: usize = 5;
 pub const COPIES: usize = 3;
 /// Two of the owner's, then a guest's.
 pub const CLIENTS: usize = 3;
-const MACHINES: usize = MAX_NODES + COPIES + CLIENTS + LAPTOPS + 1;
+const MACHINES: usize = MAX_NODES + COPIES + CLIENTS + LAPTOPS + instruments::INSTRUMENTS + 1;
 const WALL_ORIGIN_MS: u64 = 1_800_000_000_000;
 /// Far above what any run needs. A state machine that spins ends here.
 const MAX_EVENTS: u64 = 3_000_000;
@@ -75,6 +77,7 @@ pub struct World {
     pub copies: [Option<worker::Copy>; COPIES],
     pub clients: Vec<Client>,
     pub fleet: fleet::Fleet,
+    pub lab: instruments::Lab,
     pub trap: Option<Trap>,
     /// How many tasks print so much that three of them fill a message.
     pub large_outputs_percent: usize,
@@ -114,6 +117,8 @@ pub enum Who {
     Client(usize),
     /// Runs the commands of a fleet.
     Laptop(usize),
+    /// Another worker of the fleet.
+    Instrument(usize),
     /// The owner's `sealrun worker recover`.
     Finder,
 }
@@ -180,6 +185,7 @@ impl World {
                 .map(|user| Client::new(user, worker.public()))
                 .into(),
             fleet: Default::default(),
+            lab: Default::default(),
             trap: None,
             large_outputs_percent: 2,
             supervisors_survive_percent: 75,
@@ -216,6 +222,7 @@ impl World {
         let copies = (0..COPIES).filter(|&copy| self.copies[copy].is_some()).map(Who::Copy);
         let nodes = (0..self.nodes.len()).map(Who::Node);
         let laptops = (0..self.fleet.laptops.len()).map(Who::Laptop);
+        let laptops = laptops.chain((0..self.lab.instruments.len()).map(Who::Instrument));
         nodes.chain(copies).chain((0..CLIENTS).map(Who::Client)).chain(laptops).collect()
     }
 
@@ -285,6 +292,7 @@ impl World {
                 Who::Copy(copy) => self.stop_copy(copy, how),
                 Who::Client(client) => self.clients[client].stop(how, &mut self.dice),
                 Who::Laptop(laptop) => self.fleet.laptops[laptop].stop(),
+                Who::Instrument(at) => self.lab.instruments[at].stop(),
                 Who::Finder => self.finder = None,
             }
             let seed = self.dice.u64();
@@ -316,6 +324,7 @@ impl World {
             Who::Node(node) => Some(self.nodes[node].disk.clone()),
             Who::Copy(copy) => self.copies[copy].as_ref().map(|copy| copy.site.disk.clone()),
             Who::Client(client) => Some(self.clients[client].disk.clone()),
+            Who::Instrument(at) => Some(self.lab.instruments[at].disk.clone()),
             Who::Laptop(_) | Who::Finder => None,
         }
     }
@@ -342,6 +351,10 @@ impl World {
             (Who::Copy(copy), Input::Synced(ticket)) => {
                 self.copy(copy).site.disk.finish_syncs_through(ticket);
                 self.step_worker(copy, |worker, now| worker.handle_synced(now));
+            }
+            (Who::Instrument(at), Input::Synced(ticket)) => {
+                self.lab.instruments[at].disk.finish_syncs_through(ticket);
+                self.step_instrument(at, |worker, now| worker.handle_synced(now));
             }
             (Who::Copy(copy), Input::Runner(event)) => self.handle_runner_event(copy, event),
             (_, Input::Shim(shim, step)) => self.step_shim(shim, step),
@@ -372,6 +385,7 @@ impl World {
             Who::Copy(copy) => self.boot_worker(copy),
             Who::Client(client) => self.boot_client(client),
             Who::Laptop(laptop) => self.boot_laptop(laptop),
+            Who::Instrument(at) => self.boot_instrument(at),
             Who::Finder => self.boot_finder(),
         }
     }
@@ -380,6 +394,7 @@ impl World {
         match who {
             Who::Copy(copy) => self.copies[copy].as_ref().is_some_and(worker::Copy::may_boot),
             Who::Finder => self.copies.iter().flatten().any(|copy| !copy.site.has_keys),
+            Who::Instrument(at) => !self.lab.instruments[at].is_fenced,
             Who::Node(_) | Who::Client(_) | Who::Laptop(_) => true,
         }
     }
@@ -390,6 +405,7 @@ impl World {
             Who::Copy(copy) => self.advance_worker(copy),
             Who::Client(client) => self.step_client(client, |core, now| core.handle_timeout(now)),
             Who::Laptop(laptop) => self.step_laptop(laptop, |it, now| it.handle_timeout(now)),
+            Who::Instrument(at) => self.step_instrument(at, |_, _| Ok(())),
             Who::Finder => self.step_finder(|finder, now| finder.handle_timeout(now)),
         }
     }
@@ -408,6 +424,7 @@ impl World {
             Who::Copy(copy) => self.handle_worker_link(copy, Role::Control, event),
             Who::Client(client) => self.tell_client(client, &event),
             Who::Laptop(laptop) => self.step_laptop(laptop, |it, now| it.handle_link(&event, now)),
+            Who::Instrument(at) => self.step_instrument(at, |it, now| it.handle_link(event, now)),
             Who::Finder => self.step_finder(|finder, now| finder.handle_link(&event, now)),
         }
     }
@@ -469,6 +486,7 @@ impl Who {
             Self::Copy(copy) => MAX_NODES + copy,
             Self::Client(client) => MAX_NODES + COPIES + client,
             Self::Laptop(laptop) => MAX_NODES + COPIES + CLIENTS + laptop,
+            Self::Instrument(at) => MAX_NODES + COPIES + CLIENTS + LAPTOPS + at,
             Self::Finder => MACHINES - 1,
         }
     }

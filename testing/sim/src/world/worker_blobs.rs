@@ -116,7 +116,7 @@ impl World {
         let copy = match who {
             Who::Copy(copy) => copy,
             Who::Client(client) => return self.offer_inputs(client),
-            Who::Node(_) | Who::Laptop(_) | Who::Finder => return,
+            Who::Node(_) | Who::Laptop(_) | Who::Instrument(_) | Who::Finder => return,
         };
         let (now, is_faulty) = (self.clock(who).tick, self[who].io_errors_until > self.now);
         let fails = is_faulty && self.dice.percent(30);

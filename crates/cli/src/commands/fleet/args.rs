@@ -154,6 +154,11 @@ pub enum Command {
         #[command(flatten)]
         patience: Patience,
     },
+    /// Let other workers take keys that a worker which is gone has claimed. They may have run there
+    Free {
+        #[arg(required = true)]
+        keys: Vec<String>,
+    },
     /// Cancel any user's job on a worker
     Cancel {
         worker: String,

@@ -1,6 +1,7 @@
 //! `fleet …`: what an administrator does for many workers, from anywhere.
 
 mod args;
+mod claims;
 #[cfg(target_os = "linux")]
 mod enrol;
 mod status;
@@ -116,6 +117,7 @@ impl Admin<'_> {
                 self.report(&Vec::from_iter(named), patience, &format!("removed {worker}")).await
             }
             Command::Status { worker, patience } => self.status(worker, patience).await,
+            Command::Free { keys } => self.free(&keys).await,
             Command::People => self.people().await,
             Command::Pause { worker, task, patience } => {
                 let address = self.find(&worker).await?;

@@ -34,6 +34,7 @@ impl Admin<'_> {
             row
         };
         let rows = Vec::from_iter(workers.iter().zip(statuses).map(row));
+        let keys_not_uploaded = self.keys_not_uploaded(&workers).await;
         let roster = self.fleet.roster();
         warn_if_sole_admin(roster);
         rows.iter().for_each(|worker| note_recovery(worker, roster));
@@ -43,6 +44,7 @@ impl Admin<'_> {
             "roster_version": roster.version(),
             "workers": rows,
             "unconfirmed": unconfirmed,
+            "keys_not_uploaded": keys_not_uploaded,
             "unused_tickets": Vec::from_iter(unused.iter().map(|worker| &worker.name)),
         });
         match only {

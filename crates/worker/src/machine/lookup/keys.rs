@@ -13,7 +13,9 @@ use crate::{
     },
 };
 use sealrun_protocol::{
-    Address, JobId, SessionId, codec,
+    Address, JobId, SessionId,
+    claims::Family,
+    codec,
     job::{KeyScope, Request, Summary, Verdict},
     job_key::Case,
     message::WorkerMessage,
@@ -66,6 +68,39 @@ impl<D: Disk> Worker<D> {
             }
         }
         Ok(None)
+    }
+
+    /// Whether a job here has consumed what this key names, or may yet.
+    pub(in crate::machine) fn holds(&mut self, key: Family) -> Result<bool> {
+        for entry in self.state.keys.of_family(key) {
+            // Most need only their outcome read.
+            let used = match (entry.home, entry.scope) {
+                (KeyHome::Job(_), Some(KeyScope::Worker)) => None,
+                _ => Some(self.key_use(entry)?),
+            };
+            if used.as_ref().is_some_and(|used| !self.is_shared(used)) {
+                continue;
+            }
+            let started = match entry.home {
+                KeyHome::Job(job) if self.state.jobs[&job].phase == Phase::Ended => {
+                    self.outcome(job, self.state.jobs[&job])?.started
+                }
+                _ => used.and_then(|used| used.expired?.started),
+            };
+            if started != Some(false) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The job's key, if that names something consumed.
+    pub(in crate::machine) fn shared_family(&mut self, job: JobId) -> Result<Option<Family>> {
+        let accepted = self.accepted(job, self.state.jobs[&job])?;
+        let request: Request = codec::decode(&accepted.request.body)?;
+        let is_shared = accepted.scope == Some(KeyScope::Worker)
+            || request.task().is_some_and(|task| self.requires_key(task));
+        Ok(request.key.filter(|_| is_shared).map(|key| Family::of(&key)))
     }
 
     /// For whom a request would spend its key. A cancel by key names no task.

@@ -64,6 +64,7 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::Ended(job, ..) => Some(*job),
         Record::Attached { .. }
         | Record::Fleet(_)
+        | Record::Claims(_)
         | Record::Mailbox(_)
         | Record::Clock(_)
         | Record::Settings(_)

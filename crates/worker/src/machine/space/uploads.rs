@@ -48,6 +48,8 @@ struct Open {
     upload: Upload,
     received: u64,
     running: bool,
+    /// Verified, synced and mirrored, and not set aside since.
+    is_stored: bool,
     /// The mirrors have turned it away since it began to run.
     refused: bool,
     /// Why it is not running, or gets no further.
@@ -92,6 +94,14 @@ impl Uploads {
             Some(open) => (open.received, open.heard_at) = (bytes, tick),
             None => drop(self.parked.entry(blob).and_modify(|parked| parked.0 = bytes)),
         }
+    }
+
+    pub fn note_stored(&mut self, job: JobId) {
+        self.open.iter_mut().filter(|it| it.job == job).for_each(|it| it.is_stored = it.running);
+    }
+
+    pub fn is_stored(&self, job: JobId) -> bool {
+        self.open.iter().any(|open| open.job == job && open.is_stored)
     }
 
     pub fn note_refused(&mut self, blob: BlobId) {
@@ -160,6 +170,7 @@ impl Uploads {
             upload,
             received,
             running: false,
+            is_stored: false,
             refused: false,
             reason: None,
             heard_at: tick,
@@ -216,7 +227,9 @@ impl Uploads {
     ) {
         let Spare { mut left, mut next_start, mut is_alone, jobs_lack_mirrors } = spare;
         let mut reclaim = false;
-        for Open { job, upload, received, running, refused, reason, .. } in &mut self.open {
+        for Open { job, upload, received, running, is_stored, refused, reason, .. } in
+            &mut self.open
+        {
             let (blob, whole) = (&upload.blob, sealed(upload.blob.len));
             let with_it = next_start.max(Room::on_disk(whole));
             let rest = Room { disk: whole.saturating_sub(*received), mirrors: whole };
@@ -240,6 +253,7 @@ impl Uploads {
                 (true, Some(_)) => effects.push_back(Effect::Park(blob.id)),
                 _ => {}
             }
+            *is_stored &= *running;
             *refused &= *running;
             if *refused {
                 *reason = Some(format!("room on {MIRRORS}, which have turned its inputs away"));

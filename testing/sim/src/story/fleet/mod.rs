@@ -2,6 +2,7 @@
 //! What was revoked must stay so: in every roster that is read, on the worker, and among the tokens.
 
 mod backups;
+pub mod claims;
 mod expiry;
 mod host;
 mod people;
@@ -41,13 +42,8 @@ struct FleetStory {
     people: people::People,
 }
 
-pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
-    let nodes = dice.pick(&[3, 3, 3, 4, 5]);
-    let story = Story::new(World::new(dice, nodes, TASKS.into()), false);
-    let mut fleet = FleetStory { story, host: Default::default(), people: Default::default() };
-    fleet.story.world.report.count("run: a fleet");
-    fleet.story.calm()?;
-    fleet.set_up()?;
+pub fn tell(dice: Dice) -> Result<Report, Violation> {
+    let mut fleet = FleetStory::begin(dice, "run: a fleet")?;
     fleet.check_guest()?;
     if fleet.story.world.dice.percent(10) {
         return fleet.remove_an_administrator().map(|()| fleet.story.world.report);
@@ -75,6 +71,15 @@ pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
 }
 
 impl FleetStory {
+    fn begin(mut dice: Dice, name: &'static str) -> Result<Self, Violation> {
+        let nodes = dice.pick(&[3, 3, 3, 4, 5]);
+        let story = Story::new(World::new(dice, nodes, TASKS.into()), false);
+        let mut fleet = Self { story, host: Default::default(), people: Default::default() };
+        fleet.story.world.report.count(name);
+        fleet.story.calm()?;
+        fleet.set_up().map(|()| fleet)
+    }
+
     fn set_up(&mut self) -> Result<(), Violation> {
         let world = &mut self.story.world;
         for laptop in 0..LAPTOPS {

@@ -153,7 +153,7 @@ impl World {
     /// The network sometimes makes a login claim to serve an address.
     fn check_login(&mut self, node: usize, wire: WireId, party: &Party) {
         let (_, who) = self.far_end(Who::Node(node), wire);
-        if party.serve.is_some() && !matches!(who, Who::Copy(_)) {
+        if party.serve.is_some() && !matches!(who, Who::Copy(_) | Who::Instrument(_)) {
             let what = format!("a node took {who:?} for a worker, which it never signed");
             self.checker.fail(Promise::Access, what);
         }

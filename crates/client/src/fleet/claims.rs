@@ -1,0 +1,67 @@
+//! What the relay's mirrors hold of the workers' claims.
+
+use super::{BRIEF_PATIENCE, Errand, Fleet, FleetError, settle};
+use crate::Result;
+use sealrun_link::{Lane, Link, LinkCommand, LinkEvent};
+use sealrun_protocol::{
+    Address, KeyName, Now, Rng,
+    claims::{MAX_NAMES, Namer, Rounds, Seen, Step},
+    fleet::Kind,
+};
+use std::time::Duration;
+
+impl Fleet {
+    /// For each key, the workers whose claim to it counts, with the name that each has taken.
+    pub async fn holders(&mut self, keys: &[String]) -> Result<Vec<Vec<(Address, KeyName)>>> {
+        let namer = self.namer()?;
+        let names = Vec::from_iter(keys.iter().map(|key| namer.names(key)));
+        let (mut seen, roster) = (self.look(&names.concat()).await?.into_iter(), self.roster());
+        let holders = |names: Vec<KeyName>| {
+            let claims = names.into_iter().zip(&mut seen).flat_map(|(name, claims)| {
+                let taken = claims.into_iter().filter(|(_, claim)| claim.step == Step::Take);
+                taken.map(move |(worker, _)| (worker, name))
+            });
+            Vec::from_iter(claims.filter(|&(worker, name)| {
+                roster.name_of(Kind::Worker, worker).is_some() && !roster.has_freed(worker, name)
+            }))
+        };
+        Ok(names.into_iter().map(holders).collect())
+    }
+
+    /// The workers that have uploaded the keys which they spent without a claim.
+    pub async fn uploaders(&mut self) -> Result<Vec<Address>> {
+        let seen = self.look(&[self.namer()?.uploaded()]).await?;
+        Ok(seen.into_iter().flatten().map(|(worker, _)| worker).collect())
+    }
+
+    fn namer(&self) -> Result<Namer, FleetError> {
+        Namer::of(self.address(), self.roster())
+            .ok_or_else(|| FleetError::Unread("the relay does not have it".into()))
+    }
+
+    async fn look(&mut self, names: &[KeyName]) -> Result<Seen> {
+        let (mut rounds, mut seen) = (Rounds::new(Rng::system()), Seen::new());
+        let link = self.link.get_or_insert_with(|| {
+            Link::connect(self.home.relays().clone(), self.home.identity(), None, Lane::Control)
+        });
+        for names in names.chunks(MAX_NAMES) {
+            rounds.begin((), None, names.into(), Now::system().tick);
+            settle(link, &mut rounds, BRIEF_PATIENCE).await.map_err(FleetError::Unread)?;
+            seen.extend(rounds.poll_done().into_iter().flat_map(|(_, seen)| seen));
+        }
+        Ok(seen)
+    }
+}
+
+impl Errand for Rounds<()> {
+    fn poll(&mut self) -> Option<(Duration, Vec<LinkCommand>)> {
+        Some((self.poll_timeout()?, std::iter::from_fn(|| self.poll_command()).collect()))
+    }
+
+    fn handle(&mut self, event: Option<&LinkEvent>, now: Now) {
+        match event {
+            Some(event) => self.handle_link(event, now.tick),
+            None => self.handle_timeout(now.tick),
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! What a fleet's workers leave on the relay's mirrors, so that one of them spends each key.
+//!
+//! A worker has one [`Claim`] for each key, which only it signs, and which merges only forwards.
+//! It wins the key if a majority stores its take, and shows no rival's.
+
+mod rounds;
+
+pub use rounds::{Rounds, Seen};
+
+use crate::{
+    Address, Hash, Identity, KeyName, KeyProof, Label, Signature, codec,
+    fleet::Roster,
+    job_key::{self, Case},
+};
+use minicbor::{Decode, Encode};
+use std::collections::BTreeMap;
+
+/// In a batch, and in a query's list.
+pub const MAX_NAMES: usize = 4096;
+
+/// The later of two is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Claim {
+    /// A committed entry of the worker's journal, so no older copy of it can overrule a newer one.
+    #[n(0)]
+    pub stamp: u64,
+    #[n(1)]
+    pub step: Step,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Step {
+    /// Asks rivals to hold back. It decides nothing.
+    #[n(0)]
+    Intend,
+    #[n(1)]
+    Take,
+    #[n(2)]
+    Free,
+}
+
+/// One worker's claim to several keys.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Batch {
+    #[n(0)]
+    pub claim: Claim,
+    #[n(1)]
+    pub names: Vec<KeyName>,
+    #[n(2)]
+    signer: KeyProof,
+    #[n(3)]
+    signature: Signature,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Query {
+    /// Stored first. A mirror that cannot do so does not answer.
+    #[n(0)]
+    pub put: Option<Batch>,
+    #[n(1)]
+    pub look: Vec<KeyName>,
+    /// The mirrors whose answers will be counted.
+    #[n(2)]
+    pub voters: Vec<Address>,
+}
+
+/// Each worker's claims, under their places in [`Query::look`].
+pub type Answer = BTreeMap<Address, Vec<(usize, Claim)>>;
+
+/// The ledger's hash of a key, which all its spellings share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Family(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 16]);
+
+/// Hides a fleet's keys from the relay.
+#[derive(Clone, Copy)]
+pub struct Namer(Hash);
+
+impl Batch {
+    pub fn new(claim: Claim, names: Vec<KeyName>, worker: &Identity) -> Self {
+        let signature = worker.sign(Label::Claims, &digest(claim, &names).0);
+        Self { claim, names, signer: worker.proof(), signature }
+    }
+
+    pub fn worker(&self) -> Address {
+        self.signer.address()
+    }
+
+    pub fn is_genuine(&self) -> bool {
+        let signed = digest(self.claim, &self.names);
+        self.names.len() <= MAX_NAMES
+            && self.signer.verify(Label::Claims, &signed.0, &self.signature).is_ok()
+    }
+}
+
+impl Family {
+    pub fn of(key: &str) -> Self {
+        Self::from(job_key::digest(key, Case::Folded))
+    }
+}
+
+impl From<Hash> for Family {
+    fn from(hash: Hash) -> Self {
+        Self(hash.0.as_chunks().0[0])
+    }
+}
+
+impl Namer {
+    /// The secret is the founder's entry, which is in every roster and never changes.
+    pub fn of(fleet: Address, roster: &Roster) -> Option<Self> {
+        let (id, filler) = roster.founder()?;
+        let secret = [&fleet.0[..], &id.to_be_bytes(), &filler.0];
+        Some(Self(Hash::labelled("sealrun/1/fleet/claims", &secret)))
+    }
+
+    pub fn name(self, family: Family) -> KeyName {
+        KeyName(Family::from(Hash::labelled("sealrun/1/claim", &[&self.0.0, &family.0])).0)
+    }
+
+    /// Every name under which this key may be claimed, with its own first.
+    pub fn names(self, key: &str) -> Vec<KeyName> {
+        let mut families = Vec::from_iter(job_key::numberings(key).iter().map(|it| Family::of(it)));
+        // Release 0.1.0 hashed a key as it was typed.
+        for typed in [key.into(), key.to_uppercase(), key.to_lowercase()] {
+            let family = Family::from(Hash::of(typed.as_bytes()));
+            families.extend((!families.contains(&family)).then_some(family));
+        }
+        families.into_iter().map(|family| self.name(family)).collect()
+    }
+
+    /// What a worker takes once it has uploaded its ledger.
+    pub fn uploaded(self) -> KeyName {
+        self.name(Family([0; 16]))
+    }
+}
+
+/// Ties an answer to its query and its mirror, so that one which was damaged does not count.
+pub fn check(query: Hash, mirror: Address, answer: &[u8]) -> Hash {
+    Hash::labelled("sealrun/1/claims/answer", &[&query.0, &mirror.0, answer])
+}
+
+fn digest(claim: Claim, names: &[KeyName]) -> Hash {
+    Hash::of(&codec::encode(&(claim, names)))
+}

@@ -1,0 +1,132 @@
+//! Sends queries about claims to all the relay's mirrors, until a majority has answered each.
+
+use super::{Answer, Batch, Claim, Query, check};
+use crate::{
+    Address, Envelope, Hash, KeyName, Rng, backoff, codec, quorum,
+    route::{Datagram, Delivery, LinkCommand, LinkEvent, MirrorInfo, Route},
+};
+use bytes::Bytes;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
+
+const FIRST_TIMEOUT: Duration = Duration::from_millis(500);
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// For each name that was looked at, each worker's latest claim that any answer showed.
+pub type Seen = Vec<BTreeMap<Address, Claim>>;
+
+/// Each round carries a `T`, which comes back with its result. It never gives up.
+pub struct Rounds<T> {
+    /// Each mirror's address, if that is known.
+    mirrors: Vec<Option<Address>>,
+    /// Under random numbers that no stranger can guess.
+    open: BTreeMap<u64, Round<T>>,
+    done: VecDeque<(T, Seen)>,
+    commands: VecDeque<LinkCommand>,
+    rng: Rng,
+}
+
+struct Round<T> {
+    about: T,
+    query: Query,
+    data: Bytes,
+    digest: Hash,
+    answered: Vec<Address>,
+    seen: Seen,
+    due_at: Duration,
+    timeouts: u32,
+}
+
+impl<T> Rounds<T> {
+    pub fn new(rng: Rng) -> Self {
+        let (mirrors, open, done, commands) = Default::default();
+        Self { mirrors, open, done, commands, rng }
+    }
+
+    pub fn count(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn begin(&mut self, about: T, put: Option<Batch>, look: Vec<KeyName>, now: Duration) {
+        let seen = vec![BTreeMap::new(); look.len()];
+        let query = Query { put, look, voters: self.mirrors.iter().flatten().copied().collect() };
+        let data = Bytes::from(codec::encode(&query));
+        let (digest, answered) = (Hash::of(&data), Vec::new());
+        let round = Round { about, query, data, digest, answered, seen, due_at: now, timeouts: 0 };
+        self.open.insert(self.rng.u64(), round);
+        self.handle_timeout(now);
+    }
+
+    pub fn handle_link(&mut self, event: &LinkEvent, now: Duration) {
+        match event {
+            LinkEvent::Up => {
+                self.open.values_mut().for_each(|round| (round.due_at, round.timeouts) = (now, 0));
+            }
+            LinkEvent::Mirrors(list) => self.handle_mirrors(list, now),
+            LinkEvent::Delivery(delivery) if !self.open.is_empty() => self.handle_answer(delivery),
+            _ => {}
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Duration) {
+        let mut asks_for_list = false;
+        for (&number, round) in self.open.iter_mut().filter(|(_, round)| round.due_at <= now) {
+            asks_for_list |= self.mirrors.is_empty() || round.timeouts > 0;
+            let awaited = round.query.voters.iter().filter(|it| !round.answered.contains(it));
+            let head = Envelope::ClaimQuery(number).encode();
+            let to = Vec::from_iter(awaited.map(|&mirror| (Route::control(mirror), head.clone())));
+            if !to.is_empty() {
+                self.commands
+                    .push_back(LinkCommand::Send(Datagram { to, data: round.data.clone() }));
+            }
+            round.due_at = now + backoff(FIRST_TIMEOUT, round.timeouts, LONGEST_TIMEOUT);
+            round.timeouts += 1;
+        }
+        self.commands.extend(asks_for_list.then_some(LinkCommand::ListMirrors));
+    }
+
+    pub fn poll_done(&mut self) -> Option<(T, Seen)> {
+        self.done.pop_front()
+    }
+
+    pub fn poll_command(&mut self) -> Option<LinkCommand> {
+        self.commands.pop_front()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        self.open.values().map(|round| round.due_at).min()
+    }
+
+    /// An answer counts only towards the list that its query named.
+    fn handle_mirrors(&mut self, list: &[MirrorInfo], now: Duration) {
+        let mirrors = Vec::from_iter(quorum::voters(list).into_iter().map(|(address, _)| address));
+        if mem::replace(&mut self.mirrors, mirrors) != self.mirrors {
+            for Round { about, query, .. } in mem::take(&mut self.open).into_values() {
+                self.begin(about, query.put, query.look, now);
+            }
+        }
+    }
+
+    fn handle_answer(&mut self, Delivery { head, data, .. }: &Delivery) {
+        let Ok(Envelope::ClaimAnswer(number, sum)) = Envelope::decode(head) else { return };
+        let Some(round) = self.open.get_mut(&number) else { return };
+        let mut awaited = round.query.voters.iter().filter(|it| !round.answered.contains(it));
+        let Some(&mirror) = awaited.find(|&&it| check(round.digest, it, data) == sum) else {
+            return;
+        };
+        let Ok(answer) = codec::decode::<Answer>(data) else { return };
+        for (worker, claims) in answer {
+            for (place, claim) in claims {
+                let Some(seen) = round.seen.get_mut(place) else { continue };
+                seen.entry(worker).and_modify(|it| *it = claim.max(*it)).or_insert(claim);
+            }
+        }
+        round.answered.push(mirror);
+        if round.answered.len() >= quorum::size(self.mirrors.len()) {
+            self.done.extend(self.open.remove(&number).map(|round| (round.about, round.seen)));
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! The attempts to win keys, from *claiming* to a verdict.
+//!
+//! Only the round of a take decides: of two that a majority each stores, one sees the other. Intents
+//! make it rare that both do, and so leave one winner. A worker that meets a rival withdraws and
+//! only looks, until the rival has gone or has taken the key.
+
+use sealrun_protocol::{
+    Address, KeyName,
+    claims::{Claim, Family, Seen, Step},
+    fleet::{Kind, Roster},
+};
+use std::{collections::BTreeMap, time::Duration};
+
+/// A rival that stopped after its intent must not hold a key up for good.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct Attempt {
+    /// Its own comes first.
+    pub names: Vec<KeyName>,
+    /// The job was accepted without a claim, and its take is uploaded. So a look decides.
+    pub is_taken: bool,
+    /// Since when intents have held it up.
+    blocked_at: Option<Duration>,
+}
+
+/// The keys that share a round.
+pub struct Group {
+    /// `None` for a look.
+    pub claim: Option<Claim>,
+    pub keys: Vec<Family>,
+    /// A take counts against them only under a roster that was read after this, when it was first
+    /// seen. The roster may free it.
+    pub roster_after: Option<Duration>,
+}
+
+/// What follows a round, for one key.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Next {
+    Won,
+    Lost(Address),
+    /// With a new stamp.
+    Begin,
+    Take,
+    /// The lowest of those that intend waits for the others to withdraw.
+    Persist,
+    Look,
+    LookAfterRoster,
+}
+
+/// Whose claims count.
+pub struct Judge<'a> {
+    pub own: Address,
+    pub roster: &'a Roster,
+    /// When the last read of the roster that has ended began.
+    pub roster_at: Duration,
+    /// Claimants that the roster lacks, and when each was first seen.
+    pub unknown: &'a mut BTreeMap<Address, Duration>,
+    pub now: Duration,
+}
+
+impl Attempt {
+    pub fn new(names: Vec<KeyName>, is_taken: bool) -> Self {
+        Self { names, is_taken, blocked_at: None }
+    }
+}
+
+impl Judge<'_> {
+    /// `seen` goes on with this attempt's names.
+    pub fn next(
+        &mut self,
+        group: &Group,
+        attempt: &mut Attempt,
+        seen: &mut <Seen as IntoIterator>::IntoIter,
+    ) -> Next {
+        let (mut taker, mut intender, mut is_overruled) = (None, None, false);
+        for (index, (&name, claims)) in attempt.names.iter().zip(seen).enumerate() {
+            for (worker, claim) in claims {
+                if worker == self.own {
+                    is_overruled |= index == 0 && group.claim.is_some_and(|own| claim > own);
+                } else if claim.step != Step::Free && self.counts(worker, name) {
+                    let first = if claim.step == Step::Take { &mut taker } else { &mut intender };
+                    *first = Some(worker.min(first.unwrap_or(worker)));
+                }
+            }
+        }
+        let step = group.claim.map(|claim| claim.step);
+        let is_patient = attempt.blocked_at.is_none_or(|since| self.now < since + PATIENCE);
+        let intender = intender.filter(|_| is_patient && step != Some(Step::Take));
+        match (taker, intender, step) {
+            // Only a journal that has been lost can have written that.
+            _ if is_overruled => Next::Lost(self.own),
+            (Some(rival), ..) if group.roster_after.is_some() && self.is_known(rival) => {
+                Next::Lost(rival)
+            }
+            (Some(_), ..) => {
+                attempt.blocked_at = None;
+                Next::LookAfterRoster
+            }
+            _ if attempt.is_taken => Next::Won,
+            (None, Some(rival), _) => {
+                attempt.blocked_at.get_or_insert(self.now);
+                if step.is_some() && self.own < rival { Next::Persist } else { Next::Look }
+            }
+            (None, None, None) => Next::Begin,
+            (None, None, Some(Step::Intend)) => Next::Take,
+            (None, None, Some(_)) => Next::Won,
+        }
+    }
+
+    /// Anybody who can read the roster can sign a claim, but only a worker's is a veto.
+    fn counts(&mut self, worker: Address, name: KeyName) -> bool {
+        match self.is_known(worker) {
+            true => !self.roster.has_freed(worker, name),
+            false => *self.unknown.entry(worker).or_insert(self.now) >= self.roster_at,
+        }
+    }
+
+    fn is_known(&self, worker: Address) -> bool {
+        self.roster.name_of(Kind::Worker, worker).is_some()
+    }
+}

@@ -1,0 +1,165 @@
+//! Takes the keys that were spent with no claim: before the worker joined its fleet or was upgraded,
+//! or before their task had `require_key`. No such task starts meanwhile.
+
+use super::{Errand, Group, KEYS_PER_ROUND, contest::Attempt};
+use crate::{
+    machine::{Result, Worker},
+    state::{
+        claims::{self, Scope},
+        ledger::KeyHome,
+        record::Record,
+    },
+};
+use sealrun_protocol::{
+    KeyName,
+    claims::{Claim, Family, Seen, Step},
+    codec,
+    job::{KeyScope, Request},
+};
+use sealrun_storage::Disk;
+use std::{cmp::Reverse, mem, time::Duration};
+
+/// Looked up in the journal between two looks at the sockets.
+const KEYS_PER_STEP: usize = 1024;
+const MAX_OPEN: usize = 8;
+
+pub struct Upload {
+    run: Option<(Scope, Stage)>,
+    /// The rounds and the jobs that the next stage waits for.
+    pub open: usize,
+    pub needs_check: bool,
+}
+
+enum Stage {
+    /// The keys that are left, the next one last.
+    Ledger(Vec<Family>),
+    /// Looks for rivals of the jobs that have yet to start.
+    Queue,
+    /// Tells `fleet status`.
+    Mark,
+}
+
+impl Upload {
+    pub fn new() -> Self {
+        Self { run: None, open: 0, needs_check: true }
+    }
+}
+
+impl<D: Disk> Worker<D> {
+    pub(in crate::machine) fn has_uploaded_keys(&self) -> bool {
+        let uploaded = self.state.claims.uploaded.as_ref().map(|(fleet, tasks)| (*fleet, tasks));
+        uploaded == self.config.fleet.as_ref().map(|it| (it.fleet, &self.config.keyed_tasks))
+    }
+
+    /// Keys may now be spent that the last upload did not cover, even if these settings come back.
+    pub(super) fn doubt_upload(&mut self) -> Result {
+        let (fleet, tasks) = (self.config.fleet.as_ref(), &self.config.keyed_tasks);
+        if let Some(claims) = &mut self.claims {
+            claims.upload.run.take_if(|(scope, _)| {
+                Some(scope.0) != fleet.map(|it| it.fleet) || scope.1 != *tasks
+            });
+        }
+        match self.state.claims.uploaded.is_none() || self.has_uploaded_keys() {
+            true => Ok(()),
+            false => self.record(Record::Claims(claims::Record::Uploaded(None))),
+        }
+    }
+
+    pub(super) fn check_upload(&mut self, seen: &Seen) -> Result {
+        match seen[0].contains_key(&self.identity.address()) || !self.has_uploaded_keys() {
+            true => Ok(()),
+            false => self.record(Record::Claims(claims::Record::Uploaded(None))),
+        }
+    }
+
+    pub(super) fn can_upload(&self) -> bool {
+        let Some(upload) = self.claims.as_ref().map(|claims| &claims.upload) else { return false };
+        let has_keys = matches!(&upload.run, Some((_, Stage::Ledger(keys))) if !keys.is_empty());
+        let is_free = upload.open == 0 || has_keys && upload.open < MAX_OPEN;
+        is_free && !self.has_uploaded_keys() && self.journal.has_room()
+    }
+
+    pub(super) fn advance_upload(&mut self) -> Result {
+        if mem::take(&mut self.claims().upload.needs_check) && self.has_uploaded_keys() {
+            self.claims().errands.push((Errand::Check, Duration::ZERO));
+        }
+        if !self.can_upload() {
+            return Ok(());
+        }
+        let namer = self.claims().namer.expect("it can claim");
+        let (scope, stage) = match self.claims().upload.run.take() {
+            Some(run) => run,
+            None => {
+                let scope = (self.claims().fleet, self.config.keyed_tasks.clone());
+                (scope, Stage::Ledger(self.ledger_in_order()))
+            }
+        };
+        let stage = match stage {
+            Stage::Ledger(keys) if keys.is_empty() => {
+                self.look_for_rivals().map(|()| Stage::Queue)?
+            }
+            Stage::Ledger(mut keys) => {
+                let mut names = Vec::new();
+                for key in keys.split_off(keys.len().saturating_sub(KEYS_PER_STEP)) {
+                    names.extend(self.holds(key)?.then(|| namer.name(key)));
+                }
+                self.take(names).map(|()| Stage::Ledger(keys))?
+            }
+            Stage::Queue => self.take(vec![namer.uploaded()]).map(|()| Stage::Mark)?,
+            Stage::Mark => {
+                tracing::info!("the fleet has this worker's spent keys");
+                return self.record(Record::Claims(claims::Record::Uploaded(Some(scope))));
+            }
+        };
+        self.claims().upload.run = Some((scope, stage));
+        Ok(())
+    }
+
+    /// By the entry that says what became of each, so that every entry is read about once.
+    fn ledger_in_order(&self) -> Vec<Family> {
+        let entry = |home, scope| match home {
+            KeyHome::Spent(seq) => seq,
+            KeyHome::Job(job) if scope == Some(KeyScope::Worker) => self.state.jobs[&job].last_seq,
+            KeyHome::Job(job) => self.state.jobs[&job].first_seq,
+        };
+        let all = self.state.keys.families().map(|(key, home, scope)| (entry(home, scope), key));
+        let mut all = Vec::from_iter(all);
+        all.sort_unstable_by_key(|&it| Reverse(it));
+        all.into_iter().map(|(_, key)| key).collect()
+    }
+
+    fn take(&mut self, names: Vec<KeyName>) -> Result {
+        if !names.is_empty() {
+            let (claim, claims) = (Claim { stamp: self.stamp()?, step: Step::Take }, self.claims());
+            claims.errands.push((Errand::Upload(claim, names), Duration::ZERO));
+            claims.upload.open += 1;
+        }
+        Ok(())
+    }
+
+    fn look_for_rivals(&mut self) -> Result {
+        let jobs = self.scheduler.jobs().filter(|(_, active)| self.requires_key(active.task()));
+        let mut jobs = Vec::from_iter(jobs.map(|(job, _)| (job, self.state.jobs[&job])));
+        jobs.sort_unstable_by_key(|(job, known)| (known.first_seq, *job));
+        let mut keys = Vec::new();
+        for (job, known) in jobs {
+            let request: Request = codec::decode(&self.accepted(job, known)?.request.body)?;
+            let (Some(key), claims) = (request.key, self.claims()) else { continue };
+            let (family, namer) = (Family::of(&key), claims.namer.expect("it can claim"));
+            let (_, waiters) = claims.attempts.entry(family).or_insert_with(|| {
+                keys.push(family);
+                (Attempt::new(namer.names(&key), true), Default::default())
+            });
+            waiters.jobs.push(job);
+            claims.upload.open += 1;
+        }
+        for keys in keys.chunks(KEYS_PER_ROUND).map(Vec::from) {
+            self.claims().contest(
+                Group { claim: None, keys, roster_after: None },
+                0,
+                Duration::ZERO,
+            );
+        }
+        Ok(())
+    }
+}

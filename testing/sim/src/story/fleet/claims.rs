@@ -1,0 +1,337 @@
+//! Three workers of a fleet are sent the same keys. Each key must start once at most, and no claim
+//! may outlast its reason.
+
+mod storm;
+
+use super::{ADA, FOR_GOOD, FleetStory, SHARED};
+use crate::{
+    Promise, Report, Violation,
+    dice::Dice,
+    story::DAY,
+    world::{Confirmed, Instrument, Stop, Who},
+};
+use sealrun_protocol::{
+    Identity, JobId,
+    claims::{Family, Namer},
+    job::{Action, Request, Verdict},
+    message::ClientMessage,
+    signed::Signed,
+};
+use sealrun_storage::fake::FakeDisk;
+use sealrun_worker::{Command, Config};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+const WORKERS: usize = 3;
+const SETTINGS: &str = r#"
+relays = ["ws://127.0.0.1:1"]
+tasks.reagent = { command = ["/reagent"], require_key = true }
+"#;
+const PATIENCE: Duration = Duration::from_secs(180);
+
+struct Lab {
+    fleet: FleetStory,
+    orders: BTreeMap<JobId, Order>,
+    /// Keys are numbered from 0.
+    keys: usize,
+    /// When the open requests were last repeated.
+    sent_at: Duration,
+}
+
+struct Order {
+    key: usize,
+    worker: usize,
+    request: Signed,
+    cancel: bool,
+}
+
+pub fn tell(dice: Dice) -> Result<Report, Violation> {
+    let fleet = FleetStory::begin(dice, "run: several workers claim keys")?;
+    let mut lab = Lab { fleet, orders: BTreeMap::new(), keys: 0, sent_at: Duration::ZERO };
+    lab.join_with_spent_keys()?;
+    for may_lose_a_disk in [true, false] {
+        lab.storm(may_lose_a_disk)?;
+        lab.calm()?;
+    }
+    lab.race()?;
+    lab.cancel_and_switch_off()?;
+    lab.free_a_claim()?;
+    lab.outlast_an_intent()?;
+    lab.use_what_is_left()?;
+    Ok(lab.fleet.story.world.report)
+}
+
+impl Lab {
+    /// The first worker has run two keys by then, and the second has one of them in its queue.
+    fn join_with_spent_keys(&mut self) -> Result<(), Violation> {
+        for at in 0..WORKERS {
+            let world = &mut self.fleet.story.world;
+            let identity = Arc::new(Identity::generate(&mut world.dice.rng()));
+            world.lab.instruments.push(Instrument::new(identity, FakeDisk::new(), SETTINGS.into()));
+            world.boot_later(Who::Instrument(at), 50);
+        }
+        self.calm()?;
+        let [ran, queued] = [(); 2].map(|()| self.new_key());
+        [ran, queued].into_iter().for_each(|key| _ = self.run(0, key));
+        self.finish()?;
+        if self.fleet.story.world.dice.percent(30) {
+            let collected = self.orders.keys().map(|&job| ClientMessage::Delivered(job)).collect();
+            self.fleet.story.world.tell_instrument(0, collected);
+            for time in [Duration::ZERO, DAY / 12, 9 * DAY] {
+                self.fleet.story.world.leap(time);
+                self.pass(Duration::from_secs(3))?;
+            }
+            self.calm()?;
+        }
+        self.hold_in_queue(1, queued)?;
+        for at in 0..WORKERS {
+            self.enrol(at)?;
+            self.pass(Duration::from_secs(2))?;
+        }
+        self.command(1, Command::Resume { pause: None, task: None });
+        self.finish()
+    }
+
+    fn enrol(&mut self, at: usize) -> Result<(), Violation> {
+        let ttl_ms = FOR_GOOD.as_millis() as u64;
+        self.fleet.edit(ADA, move |edit| {
+            let tickets = [(name(at), edit.enrol(&name(at), ttl_ms)?)].into();
+            Ok(Confirmed { tickets, ..Confirmed::default() })
+        })?;
+        let identity = self.fleet.story.world.lab.instruments[at].identity.clone();
+        self.fleet.join(SHARED, &name(at), identity)?;
+        let settings = format!("fleet = '{}'{SETTINGS}", self.fleet.ticket(&name(at)).membership);
+        let (config, world) =
+            (Config::parse(&settings).expect("valid"), &mut self.fleet.story.world);
+        world.lab.instruments[at].settings = settings;
+        world.step_instrument(at, |worker, _| worker.handle_config(config));
+        Ok(())
+    }
+
+    /// With no faults, exactly one of those that race runs.
+    fn race(&mut self) -> Result<(), Violation> {
+        let keys = [(); 6].map(|()| self.new_key());
+        for key in keys {
+            (0..WORKERS).for_each(|at| _ = self.run(at, key));
+            let gap = self.fleet.story.world.dice.millis(1, 30);
+            self.pass(gap)?;
+        }
+        self.finish()?;
+        keys.into_iter().try_for_each(|key| self.expect_start(key, "all that raced for it lost"))
+    }
+
+    /// Whoever hears that a job never started can go elsewhere, whatever becomes of its worker.
+    fn cancel_and_switch_off(&mut self) -> Result<(), Violation> {
+        let key = self.new_key();
+        let job = self.hold_in_queue(0, key)?;
+        self.cancel(job);
+        self.wait(Duration::from_micros(500), |lab| lab.is_over(job))?;
+        self.fleet.turn_off(Who::Instrument(0));
+        self.run(1, key);
+        self.finish()?;
+        self.expect_start(key, "it was cancelled on one worker, and ran on no other")?;
+        self.calm()
+    }
+
+    /// A worker goes with a job in its queue, whose key an administrator frees. Then it comes back.
+    fn free_a_claim(&mut self) -> Result<(), Violation> {
+        let key = self.new_key();
+        let queued = self.hold_in_queue(0, key)?;
+        self.fleet.turn_off(Who::Instrument(0));
+        let early = self.run(1, key).expect("it has shown a card");
+        self.wait(Duration::from_millis(50), |lab| lab.is_over(early))?;
+        let gone = self.fleet.story.world.lab.instruments[0].identity.address();
+        let fleet = self.fleet.ticket(&name(0)).membership.fleet;
+        let family = Family::of(&self.key_of(queued));
+        self.fleet.edit(ADA, move |edit| {
+            let namer = Namer::of(fleet, edit.roster()).expect("it has a founder");
+            edit.free(gone, vec![namer.name(family)]).map(|()| Confirmed::default())
+        })?;
+        let late = self.run(1, key).expect("it has shown a card");
+        self.wait(Duration::from_millis(50), |lab| lab.is_over(late))?;
+        self.expect_start(key, "an administrator freed it, and it did not run")?;
+        self.calm()
+    }
+
+    /// A worker goes off at some moment of its claim. Another's job must still get an answer.
+    fn outlast_an_intent(&mut self) -> Result<(), Violation> {
+        let key = self.new_key();
+        self.run(0, key);
+        let time = self.fleet.story.world.dice.millis(3, 30);
+        self.fleet.story.world.run_for(time)?;
+        self.fleet.turn_off(Who::Instrument(0));
+        let job = self.run(1, key).expect("it has shown a card");
+        self.wait(Duration::from_millis(50), |lab| lab.is_over(job))?;
+        self.orders.values_mut().filter(|it| it.key == key).for_each(|it| it.cancel = true);
+        self.calm()
+    }
+
+    /// A key that has not started, and may not have, is free on any worker that was never sent it.
+    fn use_what_is_left(&mut self) -> Result<(), Violation> {
+        self.pass(Duration::from_secs(5))?;
+        for key in 0..self.keys {
+            let verdicts = &self.fleet.story.world.lab.verdicts;
+            let orders = Vec::from_iter(self.orders.iter().filter(|(_, it)| it.key == key));
+            let is_unused = orders.iter().all(|(job, _)| match &verdicts[job] {
+                Verdict::Ended(outcome) => outcome.started == Some(false),
+                verdict => !matches!(verdict, Verdict::Unknown(_) | Verdict::Expired(_)),
+            });
+            let fresh = (0..WORKERS).find(|&at| orders.iter().all(|(_, it)| it.worker != at));
+            if let Some(at) = fresh {
+                self.run(at, key);
+                self.finish()?;
+                if is_unused {
+                    self.fleet.story.world.report.count("claim: an unused key ran elsewhere");
+                    self.expect_start(key, "nobody has it, and it did not run")?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Pauses the worker, and returns once it has accepted the job.
+    fn hold_in_queue(&mut self, at: usize, key: usize) -> Result<JobId, Violation> {
+        self.command(at, Command::Pause { task: None });
+        let job = self.run(at, key).expect("it has shown a card");
+        let status = |lab: &Self| lab.fleet.story.world.lab.instruments[at].status();
+        self.wait(Duration::from_millis(20), |lab| status(lab).is_some_and(|it| it.queued > 0))?;
+        self.pass(Duration::from_millis(200)).map(|()| job)
+    }
+
+    fn new_key(&mut self) -> usize {
+        self.keys += 1;
+        self.keys - 1
+    }
+
+    fn run(&mut self, worker: usize, key: usize) -> Option<JobId> {
+        self.order(worker, key, Action::Run("reagent".into()))
+    }
+
+    fn order(&mut self, worker: usize, key: usize, action: Action) -> Option<JobId> {
+        let world = &mut self.fleet.story.world;
+        let spelling =
+            world.dice.pick(&[format!("FC{key}"), format!("fc{key}"), format!("FC{key}.0")]);
+        let request = world.request_at(worker, action, &spelling)?;
+        let job = Request::id(&request);
+        tracing::debug!("{job:?} asks worker {worker} for {spelling}");
+        self.orders.insert(job, Order { key, worker, request, cancel: false });
+        self.send(job);
+        Some(job)
+    }
+
+    fn cancel(&mut self, job: JobId) {
+        self.orders.get_mut(&job).expect("it was made").cancel = true;
+        self.send(job);
+    }
+
+    fn key_of(&self, job: JobId) -> String {
+        let request = sealrun_protocol::codec::decode::<Request>(&self.orders[&job].request.body);
+        request.ok().and_then(|it| it.key).expect("it has a key")
+    }
+
+    /// To every copy of its worker.
+    fn send(&mut self, job: JobId) {
+        let (Order { worker, request, cancel, .. }, world) =
+            (&self.orders[&job], &mut self.fleet.story.world);
+        let kind = if *cancel { ClientMessage::Cancel } else { ClientMessage::Submit };
+        for at in (0..world.lab.instruments.len()).filter(|at| at % WORKERS == *worker) {
+            world.tell_instrument(at, vec![kind(request.clone())]);
+        }
+    }
+
+    fn command(&mut self, at: usize, command: Command) {
+        self.fleet.story.world.step_instrument(at, |it, now| it.handle_command(0, command, now));
+    }
+
+    fn is_over(&self, job: JobId) -> bool {
+        self.fleet.story.world.lab.verdicts.contains_key(&job)
+    }
+
+    fn finish(&mut self) -> Result<(), Violation> {
+        self.wait(Duration::from_millis(50), |lab| lab.orders.keys().all(|&job| lab.is_over(job)))
+    }
+
+    fn wait(&mut self, step: Duration, is_done: impl Fn(&Self) -> bool) -> Result<(), Violation> {
+        let give_up_at = self.fleet.story.world.now + PATIENCE;
+        while !is_done(self) {
+            if self.fleet.story.world.now > give_up_at {
+                let open = Vec::from_iter(self.orders.keys().filter(|&&job| !self.is_over(job)));
+                let what = format!("a fleet's workers get no further, with {open:?} open");
+                return Err(Violation { promise: Promise::Progress, what });
+            }
+            self.pass(step)?;
+        }
+        Ok(())
+    }
+
+    /// Repeats what is open, as a client would, and judges all that has happened.
+    fn pass(&mut self, time: Duration) -> Result<(), Violation> {
+        let world = &mut self.fleet.story.world;
+        world.run_for(time)?;
+        if world.now >= self.sent_at + Duration::from_millis(500) {
+            self.sent_at = world.now;
+            (0..WORKERS).for_each(|at| world.tell_instrument(at, vec![ClientMessage::Card(0)]));
+            let open = Vec::from_iter(self.orders.keys().copied().filter(|&it| !self.is_over(it)));
+            open.into_iter().for_each(|job| self.send(job));
+        }
+        if let Some(key) = (0..self.keys).find(|&key| self.starts(key) > 1) {
+            let what = format!("the key FC{key} started twice in the fleet");
+            return Err(Violation { promise: Promise::P1, what });
+        }
+        for (job, verdict) in &self.fleet.story.world.lab.verdicts {
+            let (Verdict::Claimed(named, _), own) = (verdict, &self.orders[job]) else { continue };
+            let is_rival = |it: &Order| it.key == own.key && it.worker != own.worker;
+            if !self.orders.values().any(|it| is_rival(it) && name(it.worker) == *named) {
+                let what = format!("job {job:?} lost its key to {named}, which never had it");
+                return Err(Violation { promise: Promise::Truth, what });
+            }
+        }
+        Ok(())
+    }
+
+    fn starts(&self, key: usize) -> usize {
+        let starts = self.fleet.story.world.lab.starts.iter();
+        starts.filter(|(job, _)| self.orders[job].key == key).count()
+    }
+
+    fn expect_start(&self, key: usize, or: &str) -> Result<(), Violation> {
+        let what = format!("the key FC{key}: {or}");
+        if self.starts(key) == 1 {
+            Ok(())
+        } else {
+            Err(Violation { promise: Promise::Truth, what })
+        }
+    }
+
+    /// The owner stops the copy, releases the original if it is fenced, and ends every pause.
+    fn calm(&mut self) -> Result<(), Violation> {
+        self.fleet.story.end_faults();
+        let world = &mut self.fleet.story.world;
+        if let Some(copy) =
+            world.lab.instruments.get_mut(WORKERS).filter(|it| !it.settings.is_empty())
+        {
+            (copy.is_fenced, copy.settings) = (true, String::new());
+            [0, WORKERS].into_iter().for_each(|at| world.stop(Who::Instrument(at), Stop::Kill));
+            let original = &mut world.lab.instruments[0];
+            if std::mem::take(&mut original.is_fenced) {
+                sealrun_journal::release(&mut original.disk).expect("the disk is sound");
+                original.disk.kill(0);
+            }
+        }
+        world.everyone().into_iter().for_each(|who| world.boot_later(who, 100));
+        world.lab.instruments.iter_mut().for_each(|it| it.card = None);
+        self.wait(Duration::from_millis(100), |lab| {
+            let is_level = |it: &Instrument| {
+                let mirrors = it.status().map(|status| status.journal.mirrors).unwrap_or_default();
+                it.card.is_some() && mirrors.len() == 3 && mirrors.iter().all(|it| it.lag == 0)
+            };
+            lab.fleet.story.world.lab.instruments[..WORKERS].iter().all(is_level)
+        })?;
+        (0..WORKERS).for_each(|at| self.command(at, Command::Resume { pause: None, task: None }));
+        self.finish()?;
+        self.fleet.wait_until("no node says that the next disk can go", FleetStory::are_nodes_level)
+    }
+}
+
+fn name(worker: usize) -> String {
+    format!("seq{worker}")
+}

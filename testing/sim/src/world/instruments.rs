@@ -1,0 +1,178 @@
+//! Further workers of a fleet, each the production core. Their tasks end at once, and their owner
+//! sits at the machine, so that all which crosses the network is between them and the mirrors.
+
+use super::{Stop, Who, World};
+use crate::Promise;
+use sealrun_journal::Settings;
+use sealrun_protocol::{
+    Envelope, Identity, JobId, Label, Now, codec,
+    job::{Action, Request, Statement, Verdict},
+    message::{Card, ClientMessage, WorkerMessage},
+    route::{Delivery, LinkCommand, LinkEvent, Route},
+    session::{DataDigest, Initiator},
+    signed::Signed,
+};
+use sealrun_runner::{End, Finished, Output};
+use sealrun_storage::fake::FakeDisk;
+use sealrun_worker::{
+    Config,
+    machine::{Effect, Error, Status, Worker},
+};
+use std::{collections::BTreeMap, iter, sync::Arc};
+
+/// Three workers, and a copy of one.
+pub const INSTRUMENTS: usize = 4;
+const OWNER: Route = Route::Back { node: u64::MAX - 7, connection: 0 };
+
+#[derive(Default)]
+pub struct Lab {
+    pub instruments: Vec<Instrument>,
+    /// Every start, with its instrument.
+    pub starts: Vec<(JobId, usize)>,
+    /// What has been heard of each job, but for its receipt.
+    pub verdicts: BTreeMap<JobId, Verdict>,
+}
+
+pub struct Instrument {
+    pub identity: Arc<Identity>,
+    pub disk: FakeDisk,
+    pub settings: String,
+    pub is_fenced: bool,
+    pub card: Option<Card>,
+    process: Option<(Worker<FakeDisk>, Initiator)>,
+}
+
+impl Instrument {
+    pub fn new(identity: Arc<Identity>, disk: FakeDisk, settings: String) -> Self {
+        Self { identity, disk, settings, is_fenced: false, card: None, process: None }
+    }
+
+    pub fn status(&self) -> Option<Status> {
+        Some(self.process.as_ref()?.0.status())
+    }
+
+    pub(super) fn stop(&mut self) {
+        self.process = None;
+    }
+}
+
+impl World {
+    /// `None` until the instrument has shown a card.
+    pub fn request_at(&mut self, at: usize, action: Action, key: &str) -> Option<Signed> {
+        let (Instrument { identity, card, .. }, user) =
+            (&self.lab.instruments[at], &self.clients[0].user);
+        let card = card.as_ref()?;
+        let request = Request {
+            user: user.address(),
+            worker: identity.address(),
+            epoch: card.epoch,
+            grant: card.grant?,
+            deadline_ms: card.time_ms + 24 * 3_600_000,
+            nonce: self.dice.rng().bytes(),
+            action,
+            params: Default::default(),
+            key: Some(key.into()),
+            inputs: None,
+            plain_inputs: None,
+            readers: None,
+            files: None,
+        };
+        Signed::batch(user, Label::Request, vec![codec::encode(&request)]).pop()
+    }
+
+    pub fn tell_instrument(&mut self, at: usize, messages: Vec<ClientMessage>) {
+        if self.is_awake(Who::Instrument(at))
+            && let Some((_, session)) = &mut self.lab.instruments[at].process
+        {
+            let head = session.seal(&messages, DataDigest::NONE, &mut self.dice.rng());
+            let call = Delivery { from: OWNER, head, data: Default::default() };
+            self.step_instrument(at, |it, now| it.handle_link(LinkEvent::Delivery(call), now));
+        }
+    }
+
+    pub fn step_instrument(
+        &mut self,
+        at: usize,
+        act: impl FnOnce(&mut Worker<FakeDisk>, Now) -> Result<(), Error>,
+    ) {
+        if let Err(error) = self.try_instrument(at, act) {
+            self.fail_instrument(at, error);
+        }
+    }
+
+    pub(super) fn boot_instrument(&mut self, at: usize) {
+        let (now, user) = (self.clock(Who::Instrument(at)), &self.clients[0].user);
+        let Instrument { identity, disk, settings, process, .. } = &mut self.lab.instruments[at];
+        let config = Config::parse(settings).expect("valid settings");
+        let journal = Settings { segment_bytes: 16 << 10, ..Settings::default() };
+        let (owner, mut rng) = ((user.address(), Some(user.public().clone())), self.dice.rng());
+        let session = Initiator::new(user, identity.public(), &mut rng).expect("sound keys");
+        match Worker::open(disk.clone(), journal, identity.clone(), config, owner, rng, now) {
+            Ok(worker) => *process = Some((worker, session)),
+            Err(error) => return self.fail_instrument(at, error),
+        }
+        self.step_instrument(at, |_, _| Ok(()));
+    }
+
+    fn try_instrument(
+        &mut self,
+        at: usize,
+        act: impl FnOnce(&mut Worker<FakeDisk>, Now) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let (who, now) = (Who::Instrument(at), self.clock(Who::Instrument(at)));
+        let Lab { instruments, starts, verdicts } = &mut self.lab;
+        let Instrument { process: Some((worker, session)), card, .. } = &mut instruments[at] else {
+            return Ok(());
+        };
+        act(worker, now)?;
+        worker.advance(now)?;
+        while let Some(effect) = worker.poll_effect() {
+            match effect {
+                Effect::Launch(permit) => {
+                    starts.push((permit.job(), at));
+                    worker.handle_finished(finished(permit.job()), now)?;
+                }
+                Effect::Recall => worker.handle_recalled(Vec::new())?,
+                Effect::Salvage(job) => {
+                    worker.handle_salvaged(job, Ok((Output::default(), false)))?
+                }
+                _ => {}
+            }
+        }
+        while let Some(LinkCommand::Send(mut reply)) = worker.poll_reply()? {
+            let Ok(Envelope::Reply(sealed)) = Envelope::decode(&reply.to.remove(0).1) else {
+                continue;
+            };
+            for message in session.open::<Vec<_>>(sealed, DataDigest::NONE).unwrap_or_default() {
+                match message {
+                    WorkerMessage::Card(_, new) => *card = Some(new),
+                    WorkerMessage::Statement(signed) => {
+                        let Statement { job, verdict, .. } = codec::decode(&signed.body)?;
+                        verdicts.extend((verdict != Verdict::Accepted).then_some((job, verdict)));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        let (commands, timeout) =
+            (iter::from_fn(|| worker.poll_command()).collect(), worker.poll_timeout());
+        self.send_all(who, commands);
+        self.watch_syncs(who);
+        self.wake_at(who, timeout);
+        Ok(())
+    }
+
+    fn fail_instrument(&mut self, at: usize, error: Error) {
+        tracing::debug!("fails: {error}");
+        match error {
+            Error::Fenced => self.lab.instruments[at].is_fenced = true,
+            error => self.checker.fail(Promise::Progress, format!("a worker stopped: {error}")),
+        }
+        self.stop(Who::Instrument(at), Stop::Kill);
+    }
+}
+
+fn finished(job: JobId) -> Finished {
+    let (ran, ran_for, cpu_time, output, remarks) = Default::default();
+    Finished { job, end: End::Exited(0), ran, ran_for, cpu_time, output, remarks }
+}
