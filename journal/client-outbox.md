@@ -68,6 +68,13 @@ The docs said so, and nothing else warned. Reading what is looked up in history 
 | Keep a stub of each job | A second format, and a proof needs the outcome's bytes, which are most of the size. Not built. |
 | Remove nothing | Built. It deletes code. The old rule never bounded a busy home either, since it kept 30 days of any size. |
 
+The price is that a keyed submission reads every index. With one segment of 300 jobs and 427 KiB linked many times, on a busy machine, a whole `run`
+took these medians of 9. At the customer's 220 jobs a day for each scientist, 1,024 such segments take four years.
+
+| Segments | 1 | 1,024 | 4,096 | 16,384 |
+|---|---|---|---|---|
+| No key | 20 ms | 19 ms | 27 ms | 48 ms |
+| A new key | 20 ms | 69 ms | 289 ms | 813 ms |
 ## Questions take no turn at the lock
 In the outside check, four `status` commands waited 130 s for a busy home. A `status` took four turns at the lock, and each turn first read
 what others had saved. With 150 rows and 6 commands a second on two cores, in a debug build, such reading was 45% of the time for which the lock
