@@ -108,6 +108,10 @@ class KeyHeld(Error):
     """Another user has spent the key for the whole worker. That job may have run."""
 
 
+class LeftQuota(Error):
+    """The mirrors have no room for the request. It stays pending, and may still run."""
+
+
 class Unreachable(Error):
     """A question to a worker got no answer. That says nothing about any job."""
 
@@ -137,6 +141,7 @@ class Contradiction(Error):
 
 _BY_CODE: dict[str, type[Error]] = {
     "unreachable": Unreachable,
+    "left_quota": LeftQuota,
     "home_locked": HomeLocked,
     "no_such_job": NoSuchJob,
     "no_such_key": NoSuchJob,

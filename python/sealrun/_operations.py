@@ -75,6 +75,7 @@ def submit(
     ttl: Seconds | None = None,
     again: bool = False,
     readers: list[str] | None = None,
+    leave: bool = False,
     timeout: Seconds | None = None,
 ) -> One[Job]:
     """Saves and sends a request, and returns once the worker has accepted it.
@@ -84,14 +85,18 @@ def submit(
     raises `AlreadyOpen`. A `require_key` task and key that another worker was given raise
     `OtherWorker`. `again` says that a second run is meant. The worker may accept it for `ttl`.
     `readers` names the users and `@groups` who may also read it, in place of the task's.
+    With `leave`, a request for a worker that is off is left on its mirrors, for 7 days by default.
+    The job is then returned as "pending", with `left_until`, or `LeftQuota` is raised.
     Raises `Refused`, `Conflict` or `Unknown`, or `NotYetKnown` after `timeout`.
     """
 
     def read(data: Any) -> Job:
         job = parse_job(data)
+        if leave and job.left_until:
+            return job
         return job.check() if job.state in ("pending", "refused", "conflict", "unknown") else job
 
-    spec = _spec(Spec(worker, task, params or {}, key, ttl, again, readers))
+    spec = _spec(Spec(worker, task, params or {}, key, ttl, again, readers, leave))
     return One(self._native.submit(spec, False, _duration(timeout)), read)
 
 
@@ -105,11 +110,12 @@ def run(
     ttl: Seconds | None = None,
     again: bool = False,
     readers: list[str] | None = None,
+    leave: bool = False,
     timeout: Seconds | None = None,
     check: bool = True,
 ) -> One[Job]:
     """`submit`, then `wait`."""
-    spec = _spec(Spec(worker, task, params or {}, key, ttl, again, readers))
+    spec = _spec(Spec(worker, task, params or {}, key, ttl, again, readers, leave))
     return One(self._native.submit(spec, True, _duration(timeout)), _ended(self, check))
 
 
@@ -118,6 +124,7 @@ def submit_many(
 ) -> One[list[str]]:
     """Saves all the requests or none, and returns their IDs, in order, once each is answered.
 
+    One with `leave` may be left instead, as for `submit`.
     A refusal raises nothing here: it shows in `as_completed`, where `Job.request` is the ID.
     After `timeout`, raises `NotYetKnown` with all the IDs.
     """
@@ -171,18 +178,22 @@ def as_completed(
     return Many(self._native.endings([_reference(j) for j in jobs], _duration(timeout)), read)
 
 
-def cancel(self: BaseClient, job: Reference, *, timeout: Seconds | None = None) -> One[Job]:
+def cancel(
+    self: BaseClient, job: Reference, *, leave: bool = False, timeout: Seconds | None = None
+) -> One[Job]:
     """Cancels a job and returns its outcome, which says whether it had started or even finished.
 
     Cancelling "WORKER/KEY" before any request has that key makes sure that none ever runs.
     After `timeout`, raises `NotYetKnown`; the cancel is saved, and is sent when it can be.
+    With `leave`, or for a job that was left, it is raised once the mirrors of a worker that is off
+    have the cancel: see `Job.cancel_left`. That promises nothing until the worker has answered.
     """
 
     def read(data: Any) -> Job:
         found = _described(parse_job(data))
         return found if found.over else found.check()
 
-    return One(self._native.cancel(_reference(job), _duration(timeout)), read)
+    return One(self._native.cancel(_reference(job), leave, _duration(timeout)), read)
 
 
 def logs(
@@ -309,13 +320,14 @@ def _described(job: Job) -> Job:
 
 def _spec(
     spec: Spec,
-) -> tuple[str, str, dict[str, str], str | None, timedelta | None, bool, list[str] | None]:
+) -> tuple[str, str, dict[str, str], str | None, timedelta | None, bool, list[str] | None, bool]:
     params = {name: _text(name, value) for name, value in spec.params.items()}
     # A data frame holds numeric barcodes as numbers, but a float has lost its spelling.
     if isinstance(spec.key, bool) or not isinstance(spec.key, str | Integral | None):
         raise TypeError(f"a key must be text or an integer: {spec.key!r}")
     key = None if spec.key is None else str(spec.key)
-    return spec.worker, spec.task, params, key, _duration(spec.ttl), spec.again, spec.readers
+    ttl = _duration(spec.ttl)
+    return spec.worker, spec.task, params, key, ttl, spec.again, spec.readers, spec.leave
 
 
 def _text(name: str, value: object) -> str:

@@ -46,6 +46,7 @@ class Spec:
     ttl: Seconds | None = None
     again: bool = False
     readers: list[str] | None = None
+    leave: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -94,6 +95,9 @@ class Job:
     contradiction: bool
     submitted_at: datetime | None
     may_start_until: datetime | None
+    left_until: datetime | None
+    """For a pending request that waits on the worker's mirrors. That is no receipt."""
+    cancel_left: bool
     started_at: datetime | None
     """With `exited_at`, when its task ran, by the worker's own clock. Its outcome says so."""
     exited_at: datetime | None

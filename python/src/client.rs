@@ -21,7 +21,7 @@ pub struct Client {
 }
 
 #[derive(FromPyObject)]
-struct Spec(String, String, Params, Option<String>, Option<Duration>, bool, Option<Vec<String>>);
+struct Spec(String, String, Params, Option<String>, Option<Duration>, bool, Option<Vec<String>>, bool);
 
 /// Checks a proof offline, and returns the job as JSON.
 #[pyfunction]
@@ -69,22 +69,38 @@ impl Client {
 
     /// Gives the job as it is at its receipt or, with `to_end`, at its end, or when time runs out.
     fn submit(&self, spec: Spec, to_end: bool, limit: Option<Duration>) -> PyResult<Call> {
-        let spec = spec.try_into()?;
+        let spec: rust::Spec = spec.try_into()?;
         self.call_for(limit, |client| async move {
-            let id = client.submit(spec).await?;
-            reach(&client, id, to_end, limit).await
+            let (leaves, id) = (spec.leave, client.submit(spec).await?);
+            let goal = async {
+                match (leaves, to_end) {
+                    (true, true) => client.leave(id).await.map(drop)?,
+                    (true, false) => return client.leave(id).await,
+                    (false, false) => return client.accepted(id).await,
+                    (false, true) => {}
+                }
+                client.wait(id).await
+            };
+            reach(&client, id, goal, limit).await
         })
     }
 
     /// Gives the IDs, and whether every one was answered in time.
     fn submit_many(&self, specs: Vec<Spec>, limit: Option<Duration>) -> PyResult<Call> {
+        let leaves = Vec::from_iter(specs.iter().map(|spec| spec.7));
         let specs = specs.into_iter().map(TryInto::try_into).collect::<PyResult<_>>()?;
         self.call_for(limit, |client| async move {
             let ids = client.submit_many(specs).await?;
             let mut answered = 0;
             let receipts = async {
+                let to_leave = ids.iter().zip(&leaves).filter(|(_, leaves)| **leaves);
+                let to_leave = Vec::from_iter(to_leave.map(|(id, _)| *id));
+                let mut left = client.leave_many(&to_leave).await?;
+                while left.next().await.transpose()?.is_some() {}
                 while let Some(id) = ids.get(answered) {
-                    client.accepted(*id).await?;
+                    if !leaves[answered] {
+                        client.accepted(*id).await?;
+                    }
                     answered += 1;
                 }
                 Ok(())
@@ -101,13 +117,15 @@ impl Client {
 
     fn wait(&self, job: String, limit: Option<Duration>) -> PyResult<Call> {
         self.call_for(limit, |client| async move {
-            reach(&client, client.resolve(&job).await?, true, limit).await
+            let id = client.resolve(&job).await?;
+            reach(&client, id, client.wait(id), limit).await
         })
     }
 
-    fn cancel(&self, job: String, limit: Option<Duration>) -> PyResult<Call> {
+    fn cancel(&self, job: String, leave: bool, limit: Option<Duration>) -> PyResult<Call> {
         self.call_for(limit, |client| async move {
-            reach(&client, client.cancel(&job).await?, true, limit).await
+            let id = client.cancel(&job).await?;
+            reach(&client, id, client.cancelled(id, leave), limit).await
         })
     }
 
@@ -265,11 +283,11 @@ impl Drop for Client {
 impl TryFrom<Spec> for rust::Spec {
     type Error = PyErr;
 
-    fn try_from(Spec(worker, task, params, key, ttl, again, readers): Spec) -> PyResult<Self> {
+    fn try_from(Spec(worker, task, params, key, ttl, again, readers, leave): Spec) -> PyResult<Self> {
         let readers = readers
             .map(|names| names.into_iter().map(rust::Reader::try_from).collect::<Result<_, _>>());
         let readers = readers.transpose().map_err(|why| PyValueError::new_err(why.to_string()))?;
-        Ok(Self { worker, task, params, key, readers, ttl, again, ..Self::default() })
+        Ok(Self { worker, task, params, key, readers, ttl, again, leave, ..Self::default() })
     }
 }
 
@@ -277,10 +295,9 @@ impl TryFrom<Spec> for rust::Spec {
 async fn reach(
     client: &rust::Client,
     id: JobId,
-    to_end: bool,
+    goal: impl Future<Output = Result<rust::Job>>,
     limit: Option<Duration>,
 ) -> Result<rust::Job> {
-    let goal = async { if to_end { client.wait(id).await } else { client.accepted(id).await } };
     let job = match within(limit, goal).await? {
         Some(job) => Ok(job),
         None => {

@@ -117,6 +117,9 @@ A sheet is CSV or TSV with a column for each parameter, or JSON lines:
         job: Reference,
         #[command(flatten)]
         limit: TimeLimit,
+        /// If the worker is off, return once its mirrors have the cancel, as for a job that was left
+        #[arg(long)]
+        leave: bool,
     },
     /// Send every request of this home that has no receipt, and wait for the receipts
     ///
@@ -269,8 +272,9 @@ impl Cli {
             Command::Fetch { job, out, limit } => {
                 with_client_for(wait, async |c| jobs::fetch(c, job, out, limit, format).await).await
             }
-            Command::Cancel { job, limit } => {
-                with_client_for(wait, async |c| jobs::cancel(c, job, limit, format).await).await
+            Command::Cancel { job, limit, leave } => {
+                with_client_for(wait, async |c| jobs::cancel(c, job, (limit, leave), format).await)
+                    .await
             }
             Command::Resume(limit) => {
                 with_client_for(wait, async |c| jobs::resume(c, limit, format).await).await

@@ -1,4 +1,4 @@
-use crate::core::PlanError;
+use crate::core::{NotLeft, PlanError};
 use sealrun_protocol::JobId;
 use std::{
     io,
@@ -64,6 +64,18 @@ pub enum Error {
          it; `sealrun wait {0:.12}` does, and `sealrun cancel {0:.12}` withdraws it"
     )]
     Unsent(JobId),
+    #[error(
+        "job {0:.12} was not left on the worker's mirrors: {1}. It stays pending, and may still run; \
+         `sealrun wait {0:.12}` sends it once the worker is on, and `sealrun cancel {0:.12}` stops it"
+    )]
+    NotLeft(JobId, NotLeft),
+    #[error(
+        "the cancel of job {0:.12} was not left on the worker's mirrors: {1}. The job may still run; \
+         `sealrun wait {0:.12}` sends the cancel once the worker is on"
+    )]
+    CancelNotLeft(JobId, NotLeft),
+    #[error("nothing was sent, since an earlier job was not left on the worker's mirrors: {0}")]
+    EarlierNotLeft(NotLeft),
     #[error("job {0} has no result; see its status")]
     NoResult(JobId),
     #[error("the worker no longer has the result of job {0}: its time there is over")]
@@ -130,6 +142,9 @@ impl Error {
             Self::Ambiguous(_) => "ambiguous_job",
             Self::NotOver(_) => "not_over",
             Self::Unsent(_) | Self::PendingJob(_) => "pending",
+            Self::NotLeft(_, why) | Self::CancelNotLeft(_, why) | Self::EarlierNotLeft(why) => {
+                why.code()
+            }
             Self::NoResult(_) => "no_result",
             Self::Expired(_) => "expired",
             Self::Deleted(_) => "deleted",
@@ -169,6 +184,8 @@ impl Error {
             | Self::NotOver(job)
             | Self::Unsent(job)
             | Self::PendingJob(job)
+            | Self::NotLeft(job, _)
+            | Self::CancelNotLeft(job, _)
             | Self::NoResult(job)
             | Self::Expired(job)
             | Self::Deleted(job)

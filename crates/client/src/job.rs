@@ -77,6 +77,10 @@ pub struct Job {
     pub submitted_at: Option<Time>,
     /// For a pending request: the worker will not accept it after this. It may have already.
     pub may_start_until: Option<Time>,
+    /// For a pending request that waits on the worker's mirrors: until when. That is no receipt.
+    pub left_until: Option<Time>,
+    /// A cancel waits there. It promises nothing until the worker has answered it.
+    pub cancel_left: bool,
     /// When its task began and was over, by the worker's own clock. Its outcome says so.
     pub started_at: Option<Time>,
     pub exited_at: Option<Time>,
@@ -159,6 +163,7 @@ impl Job {
             task: content.and_then(|body| body.task()).map(Into::into),
             params: content.map(|body| body.params.clone()).unwrap_or_default(),
             cancel_requested: entry.cancel,
+            cancel_left: entry.cancel_left && entry.is_open(),
             deleted: entry.deleted,
             lost: entry.is_lost(),
             submitted_at: entry.made_ms.or(asked.made_ms).map(Time),
@@ -170,6 +175,7 @@ impl Job {
         };
         if view.state == JobState::Pending {
             view.may_start_until = body.map(|body| local(body.deadline_ms));
+            view.left_until = view.may_start_until.filter(|_| entry.left);
         }
         match &entry.last_word {
             Some(_) => view.settle(book, entry, wall_ms),

@@ -1,6 +1,7 @@
 //! The journal's public API.
 
 mod advance;
+mod left;
 mod report;
 
 use crate::{
@@ -101,6 +102,7 @@ impl<D: Disk> Journal<D> {
                 election.handle_reply(&reply, &mut self.log, &self.mirrors)?
             }
             (Some(reply), Role::Leader(leader)) => {
+                self.mirrors.left.handle_reply(&reply);
                 leader.handle_reply(&reply, &mut self.log, &self.mirrors)?
             }
             _ => {}

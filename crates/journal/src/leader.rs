@@ -183,7 +183,9 @@ impl Leader {
         mirrors: &mut Mirrors,
     ) -> Result<()> {
         let manifest = log.manifest().cloned().unwrap_or_default();
-        self.advance_membership(&manifest, log, mirrors);
+        if !mirrors.awaits_left(&manifest) {
+            self.advance_membership(&manifest, log, mirrors);
+        }
         let manifest = log.manifest().cloned().unwrap_or_default();
         let followers: Vec<&Member> =
             manifest.active().filter(|m| self.may_feed(m, &manifest, mirrors)).collect();
@@ -220,6 +222,7 @@ impl Leader {
             }
         }
         ask_for_proof(log, mirrors, |state| self.claims_rival(state));
+        mirrors.fetch_left(&manifest, self.ballot);
         let alive = manifest.active().filter(|member| !mirrors.dead.contains(&member.address));
         mirrors.peers.send_heartbeats(alive);
         manifest.active().for_each(|member| mirrors.watch(member));

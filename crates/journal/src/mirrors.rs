@@ -1,6 +1,7 @@
 //! All that this process has heard of mirrors, whatever its role.
 
 mod directory;
+mod left;
 mod pauses;
 mod peer;
 mod peers;
@@ -24,6 +25,7 @@ pub(crate) struct Mirrors {
     pub peers: Peers,
     pub directory: Directory,
     pub pauses: Pauses,
+    pub left: left::Left,
     /// By the owner's word.
     pub dead: BTreeSet<Address>,
     /// A set of which a quorum holds each result, as last reported.
@@ -46,6 +48,7 @@ impl Mirrors {
             peers,
             directory,
             pauses: Pauses::new(now),
+            left: Default::default(),
             dead,
             filled: Vec::new(),
             own_may_be_old: false,

@@ -52,7 +52,7 @@ impl<D: Disk> Call<'_, D> {
             ToMirror::Read(from, held_from) => {
                 return Ok(Some((Answer::Done, self.read(from, held_from)?)));
             }
-            ToMirror::GetRecovery(_) => return Ok(None),
+            ToMirror::GetRecovery(_) | ToMirror::Left(..) => return Ok(None),
             ToMirror::Vote(ballot) if ballot.term <= self.worker().ballot.term => Answer::Done,
             ToMirror::Vote(ballot) => self.under(ballot, |_| Ok(Answer::Done))?,
             ToMirror::Append { ballot, restart, frees } => match parse_chain(data, ballot) {
@@ -105,6 +105,7 @@ impl<D: Disk> Call<'_, D> {
             restored: self.restored(),
             lacks_from: worker.lacks_from(),
             wall_ms: None,
+            left: None,
         }
     }
 

@@ -8,6 +8,7 @@ pub mod blobs;
 mod calls;
 mod checks;
 mod host;
+mod left;
 mod machine;
 mod mailbox;
 mod origin;
@@ -16,6 +17,7 @@ mod space;
 mod store;
 
 pub use host::{Config, Handle, Host, reclaim, refuse_after_failed_sync, run};
+pub use left::LeftQuota;
 pub use machine::{Download, Mirror, Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
 
 use std::{io, path::PathBuf, time::Duration};
@@ -32,6 +34,7 @@ pub struct Settings {
     /// no new work at twice this.
     pub min_free_bytes: u64,
     pub max_workers: usize,
+    pub left: LeftQuota,
     /// The size at which a file of the store is closed. At most 128 MiB.
     pub segment_bytes: u64,
     /// Roughly the most that a restart reads, besides the checkpoint.
@@ -100,6 +103,7 @@ impl Default for Settings {
             quota_bytes: 16 * 1024 * MIB,
             min_free_bytes: 64 * MIB,
             max_workers: 200_000,
+            left: LeftQuota::default(),
             segment_bytes: 64 * MIB,
             checkpoint_bytes: 512 * MIB,
             preallocate_bytes: MIB / 4,

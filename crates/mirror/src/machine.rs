@@ -2,6 +2,7 @@
 
 mod access;
 mod dispatch;
+mod left;
 mod maintenance;
 mod reclaim;
 
@@ -13,12 +14,14 @@ use crate::{
     Error, Settings, Stats,
     blobs::{Blobs, Gate},
     checks::Checks,
+    left::Left,
     registers::{self, Keeper},
     space::Space,
     store::{Cleaner, Place, Store, Worker},
 };
 use sealrun_protocol::{
     Address, Identity, Now, Rng,
+    left::is_tray,
     policy::Clearance,
     route::{Datagram, LinkCommand, LinkEvent},
     session::Responder,
@@ -43,6 +46,7 @@ pub struct Mirror<D> {
     sessions: Responder<()>,
     checks: Checks<access::Read>,
     registers: Keeper,
+    left: Left,
     downloads: VecDeque<(Download, Option<Clearance>)>,
     /// Replies in order, each with the place that must be synced first.
     held: VecDeque<(Place, Datagram)>,
@@ -71,6 +75,7 @@ impl<D: Disk> Mirror<D> {
             sessions: Responder::new(identity.clone(), settings.max_workers.min(1 << 16) + 16),
             checks: Checks::new(settings.lost_mirrors.clone(), rng.fork()),
             registers: Keeper::open(identity.address(), &mut store, rng.fork())?,
+            left: Left::open(&mut store, rng.u64())?,
             downloads: VecDeque::new(),
             identity,
             rng,
@@ -188,6 +193,7 @@ impl<D: Disk> Mirror<D> {
     /// The same mirror's results and inputs. Each reply tells its worker how much room they have.
     pub fn set_blobs(&mut self, blobs: Blobs) {
         self.blobs = Some(blobs);
+        self.name_left_inputs();
     }
 
     /// Names the latest restore of the store, by a random number that lasts until the next one.
@@ -200,19 +206,18 @@ impl<D: Disk> Mirror<D> {
     /// The bytes kept for each worker.
     pub fn usage(&self) -> impl Iterator<Item = (Address, u64)> {
         let payer = |address| self.registers.claimant(&address).unwrap_or(address);
-        self.store
-            .index
-            .workers
-            .iter()
-            .map(move |(&address, log)| (payer(address), log.used_bytes()))
+        let workers = self.store.index.workers.iter().filter(|(address, _)| !is_tray(address));
+        workers.map(move |(&address, worker)| (payer(address), worker.used_bytes() + self.left.bytes(address)))
     }
 
     /// Visits every worker, so call it for metrics and not for each message.
     pub fn stats(&self) -> Stats {
         let (log, index) = (&self.store.log, &self.store.index);
-        let is_journal = |log: &&Worker| log.bytes > 0 && !registers::is_register(log);
+        let is_journal = |(address, log): &(&Address, &Worker)| {
+            log.bytes > 0 && !registers::is_register(log) && !is_tray(address)
+        };
         Stats {
-            workers: index.workers.values().filter(is_journal).count() as u64,
+            workers: index.workers.iter().filter(is_journal).count() as u64,
             has_vote: self.registers.has_vote(),
             may_lose_a_disk: self.registers.may_lose_a_disk(),
             entries: index.workers.values().map(|worker| worker.entries().len() as u64).sum(),

@@ -17,6 +17,7 @@ mod invitation;
 pub mod job;
 pub mod job_key;
 pub mod keys;
+pub mod left;
 pub mod limits;
 pub mod mailbox;
 pub mod message;

@@ -7,7 +7,7 @@ mod entry;
 
 pub use entry::{Clear, Digest, Entry, Release, Tombstone};
 
-use crate::{Address, Hash};
+use crate::{Address, Hash, left::Mark};
 use minicbor::{Decode, Encode};
 
 /// Where a log ends. Logs compare by term, then by sequence number. The default is an empty log.
@@ -82,6 +82,9 @@ pub enum ToMirror {
     /// The mirror again holds all that it may have lost in this [`MirrorState::restored`].
     #[n(8)]
     Level(#[n(0)] Ballot, #[n(1)] u64),
+    /// Drops the [left items](crate::left) with these IDs, and asks for those after the mark.
+    #[n(40)]
+    Left(#[n(0)] Ballot, #[n(1)] Option<Mark>, #[n(2)] Vec<Hash>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -126,6 +129,9 @@ pub struct MirrorState {
     /// The first entry whose results it may lack, because they were withheld.
     #[n(13)]
     pub lacks_from: Option<u64>,
+    /// The newest item that users have left for the worker, if there is any.
+    #[n(14)]
+    pub left: Option<Mark>,
     /// The mirror's clock, in the answer to a probe. A worker sees from it that it has been paused.
     #[n(9)]
     pub wall_ms: Option<u64>,
@@ -149,4 +155,7 @@ pub enum Answer {
     Full,
     #[n(5)]
     Recovery(#[cbor(n(0), with = "minicbor::bytes")] Option<Vec<u8>>),
+    /// The data is a list of the left items up to the mark. Those with these IDs are gone.
+    #[n(40)]
+    Left(#[n(0)] Mark, #[n(1)] Vec<Hash>),
 }

@@ -46,6 +46,11 @@ pub enum Envelope {
     Policy(#[n(0)] Box<crate::policy::Message>),
     #[n(5)]
     Mailbox(#[n(0)] crate::mailbox::Message),
+    /// The data is an [`Item`](crate::left::Item) for a mirror to keep.
+    #[n(40)]
+    Leave,
+    #[n(41)]
+    Left(#[n(0)] Box<crate::left::SignedWord>),
     /// The data is a [`Query`](crate::fleet::Query) to a mirror. Its answer repeats the number.
     #[n(6)]
     FleetQuery(#[n(0)] u64),

@@ -60,6 +60,7 @@ struct Mailboxes(Arc<Mutex<Addressees>>);
 struct Addressees {
     by_transfer: HashMap<u64, Addressee>,
     was_up: bool,
+    listener: Option<mpsc::Sender<LinkEvent>>,
 }
 
 struct Addressee {
@@ -88,6 +89,17 @@ impl Exchange {
         let (transfer, mut addressees) = (Rng::system().u64(), self.mailboxes.lock());
         addressees.by_transfer.insert(transfer, Addressee { blob, sender });
         Mailbox { transfer, arrivals, was_up: addressees.was_up, mailboxes: self.mailboxes.clone() }
+    }
+
+    /// What the link says from now on that is not part of a pull. It takes the last listener's place.
+    pub fn listen(&self) -> mpsc::Receiver<LinkEvent> {
+        let ((sender, events), mut addressees) =
+            (mpsc::channel(QUEUED_ARRIVALS), self.mailboxes.lock());
+        addressees.listener = Some(sender);
+        if addressees.was_up {
+            addressees.pass_on(LinkEvent::Up);
+        }
+        events
     }
 
     pub fn downloads(&self) -> MutexGuard<'_, Shared> {
@@ -140,6 +152,10 @@ impl Addressees {
         }
     }
 
+    fn pass_on(&self, event: LinkEvent) {
+        let _ = self.listener.as_ref().map(|listener| listener.try_send(event));
+    }
+
     /// To each transfer of one blob, or of any.
     fn tell(&self, blob: Option<BlobId>, arrival: Arrival) {
         let chosen = self.by_transfer.values().filter(|to| blob.is_none_or(|blob| blob == to.blob));
@@ -158,17 +174,23 @@ async fn route(link: Link, lookup: Lookup, mailboxes: Mailboxes) {
                 let mut addressees = mailboxes.lock();
                 addressees.was_up = true;
                 addressees.tell(None, Arrival::Up);
+                addressees.pass_on(LinkEvent::Up);
                 continue;
             }
             LinkEvent::Absent(address) => {
-                mailboxes.lock().tell(None, Arrival::Absent(Route::bulk(address)));
+                let addressees = mailboxes.lock();
+                addressees.tell(None, Arrival::Absent(Route::bulk(address)));
+                addressees.pass_on(LinkEvent::Absent(address));
                 continue;
             }
             _ => continue,
         };
         let message = match Envelope::decode(&delivery.head) {
             Ok(Envelope::Bulk(bytes)) => codec::decode(&bytes),
-            Ok(_) => continue,
+            Ok(_) => {
+                mailboxes.lock().pass_on(LinkEvent::Delivery(delivery));
+                continue;
+            }
             Err(error) => Err(error),
         };
         let (from, data) = (delivery.from, delivery.data);

@@ -10,7 +10,7 @@ mod pushes;
 mod rush;
 mod sessions;
 
-pub use dispatch::{Outgoing, Prepared};
+pub use dispatch::{Outgoing, Prepared, dispatch};
 pub use sessions::{Reply, Sessions};
 
 use crate::{

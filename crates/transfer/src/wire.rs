@@ -106,6 +106,9 @@ pub struct Order {
     /// That of the last report that the worker had. Without it, nothing is dropped.
     #[n(6)]
     pub knows_of: Option<Moment>,
+    /// The caller is a user, and the blobs are inputs that they leave for this worker.
+    #[n(7)]
+    pub left_for: Option<Address>,
 }
 
 /// A point in one run of a mirror. An order to drop a blob counts only if the worker gave it after

@@ -34,6 +34,9 @@ pub struct Mirror {
     /// Another of the lab's mirrors that is gone for good. Reads and `worker recover` stop waiting for it
     #[arg(long, value_name = "ADDRESS")]
     lost: Vec<sealrun_protocol::Address>,
+    /// The large inputs that one user may leave here for a worker that is off [default: 64GiB]
+    #[arg(long, value_name = "SIZE")]
+    left_quota: Option<bytesize::ByteSize>,
     #[command(flatten)]
     relays: Relays,
     /// Serve /metrics for Prometheus here
@@ -60,6 +63,9 @@ pub async fn mirror(args: Mirror, format: Format) -> Result<()> {
     node::raise_file_limit();
     let mut config = Config::new(args.dir.context("give --dir D")?);
     config.settings.lost_mirrors = args.lost;
+    if let Some(quota) = args.left_quota {
+        config.settings.left.input_bytes = quota.as_u64();
+    }
     let host = Host::open(config.clone())
         .with_context(|| format!("cannot open {}", config.dir.display()))?;
     let (address, (opened, handle)) = (host.identity().address(), watch::channel(host.handle()));

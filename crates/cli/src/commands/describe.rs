@@ -1,7 +1,7 @@
 //! A job, in words. Whatever else is said, the reader learns whether the task may have started.
 
 use sealrun_client::{Job, JobState};
-use sealrun_protocol::job::Reason;
+use sealrun_protocol::{Now, job::Reason};
 
 use crate::text;
 
@@ -12,11 +12,28 @@ pub fn headline(job: &Job) -> String {
     details.extend(job.note.clone().filter(|note| !note.is_empty()));
     details.extend(job.queue_place.map(|ahead| format!("{ahead} ahead of it in the queue")));
     details.extend(job.waiting.clone());
+    details.extend(left(job));
     if job.cancel_requested && !job.state.is_over() {
         details.push("the cancel is not confirmed yet".into());
     }
     let details = if details.is_empty() { "".into() } else { format!(" ({})", details.join("; ")) };
     format!("job {:.12}: {}{}", job.job, job.state, text::line(&details))
+}
+
+/// What waits for the worker on its mirrors.
+pub fn left(job: &Job) -> Option<String> {
+    match job.left_until {
+        _ if job.cancel_left => Some("a cancel is left on its mirrors".into()),
+        until => Some(format!("left on its mirrors until {}", text::time(until?.0))),
+    }
+}
+
+/// Whether the worker will find the request or its cancel, with no help from this home.
+pub fn is_left(job: &Job) -> bool {
+    match job.cancel_requested {
+        true => job.cancel_left,
+        false => job.left_until.is_some_and(|until| until.0 > Now::system().wall_ms),
+    }
 }
 
 /// Whether the reagent may have been used. "Never will" is the permission to use it elsewhere.
@@ -51,6 +68,14 @@ pub fn next_step(job: &Job) -> Option<String> {
     let id = format!("{:.12}", job.job);
     Some(match job.state {
         JobState::Succeeded => return None,
+        _ if job.cancel_left => format!(
+            "the worker reads the cancel when it returns, and `sealrun wait {id}` gives its answer; \
+             until then, do not run this work elsewhere"
+        ),
+        JobState::Pending if is_left(job) => format!(
+            "it is not accepted yet, and needs nothing more from this machine; `sealrun wait {id}` \
+             collects it, and `sealrun cancel {id}` stops it"
+        ),
         JobState::Pending | JobState::Accepted | JobState::Running if job.cancel_requested => {
             format!("`sealrun wait {id}` goes on sending the cancel until the worker answers")
         }
@@ -113,7 +138,7 @@ pub fn next_step(job: &Job) -> Option<String> {
 /// Whether a request or a cancel of this home waits for a command to send it.
 pub fn is_unsent(job: &Job) -> bool {
     let is_pending = job.state == JobState::Pending && job.submitted_at.is_some();
-    is_pending || (job.cancel_requested && !job.state.is_over())
+    (is_pending || (job.cancel_requested && !job.state.is_over())) && !is_left(job)
 }
 
 /// Points out such jobs, if there are any.
@@ -137,7 +162,7 @@ pub fn verdict(job: &Job) -> String {
     let mut lines = vec![headline(job)];
     if let Some(next) = next_step(job) {
         lines.push(format!("  started: {}", started(job)));
-        if let Some(until) = job.may_start_until {
+        if let Some(until) = job.may_start_until.filter(|_| job.left_until.is_none()) {
             lines.push(format!("  may be accepted until: {}", text::moment(until.0)));
         }
         lines.push(format!("  next: {next}"));
@@ -182,6 +207,7 @@ fn facts(job: &Job) -> impl Iterator<Item = [String; 2]> {
         ("waiting", job.waiting.as_ref().map(|why| why.trim_start_matches("waiting ").into())),
         ("cancel", job.cancel_requested.then(|| "requested".into())),
         ("submitted", moment(job.submitted_at)),
+        ("left", left(job).map(|left| left.replace("left on", "on"))),
         ("may be accepted until", moment(job.may_start_until)),
         ("ran", ran.map(|(from, to)| format!("from {from} to {to}, by the worker's clock"))),
         ("ended", moment(job.ended_at)),

@@ -32,9 +32,12 @@ pub struct Request {
     /// Names the job, or what it uses up. On one worker, a key never leads to a second run
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     key: Option<String>,
-    /// How long the worker may take to accept the request [default: 1h; at most 7d]
+    /// How long the worker may take to accept the request [default: 1h, or 7d with --leave; at most 7d]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     ttl: Option<Duration>,
+    /// If the worker is off, leave the request and its inputs on its mirrors, to run when it returns
+    #[arg(long)]
+    leave: bool,
     /// A second run is meant: of an identical job with no key that has not ended, or of a task and
     /// key that another worker was given
     #[arg(long)]
@@ -83,7 +86,11 @@ pub async fn run(
     if to.out.is_some() {
         client.expect_transfer();
     }
+    let leaves = request.leave;
     let id = send(client, request, &stop).await?;
+    if leaves {
+        follow(client, id, client.leave(id), &stop).await?;
+    }
     let job = about(client, id, finish(client, id, to, &stop, format).await).await?;
     let is_earlier = job.job != job.request || job.submitted_at.is_some_and(|at| at.0 < began);
     if keyed && is_earlier && job.state != JobState::Conflict {
@@ -111,12 +118,18 @@ pub async fn submit(
     format: Format,
 ) -> Result<ExitCode> {
     let stop = limit.start(client)?;
+    let leaves = request.leave;
     let id = send(client, request, &stop).await?;
-    let job = follow(client, id, client.accepted(id), &stop).await?;
+    let goal = async { if leaves { client.leave(id).await } else { client.accepted(id).await } };
+    let job = follow(client, id, goal, &stop).await?;
     format.print(&job, || job.job.to_string())?;
     let accepted = is_accepted(&job);
     output::note(if accepted { describe::headline(&job) } else { describe::verdict(&job) });
-    Ok(if accepted { ExitCode::SUCCESS } else { exit_code(&job) })
+    Ok(if accepted || leaves && describe::is_left(&job) {
+        ExitCode::SUCCESS
+    } else {
+        exit_code(&job)
+    })
 }
 
 pub async fn status(client: &Client, job: Reference, format: Format) -> Result<ExitCode> {
@@ -129,11 +142,11 @@ pub async fn status(client: &Client, job: Reference, format: Format) -> Result<E
 pub async fn cancel(
     client: &Client,
     job: Reference,
-    limit: TimeLimit,
+    (limit, leave): (TimeLimit, bool),
     format: Format,
 ) -> Result<ExitCode> {
     let id = client.cancel(&job.job).await?;
-    let job = follow(client, id, client.wait(id), &limit.start(client)?).await?;
+    let job = follow(client, id, client.cancelled(id, leave), &limit.start(client)?).await?;
     if job.outcome_digest.is_some() && job.state != JobState::Cancelled {
         output::note("the job had ended before the cancel reached it");
     }
@@ -258,7 +271,11 @@ pub(super) fn table(jobs: &[Job], id_digits: usize) -> String {
             job.task.clone().unwrap_or_default(),
             job.key.clone().unwrap_or_default(),
             job.submitted_at.map(|time| text::time(time.0)).unwrap_or_default(),
-            if job.suspended { SUSPENDED.into() } else { job.note.clone().unwrap_or_default() },
+            if job.suspended {
+                SUSPENDED.into()
+            } else {
+                job.note.clone().or(describe::left(job)).unwrap_or_default()
+            },
         ]
     });
     text::table([heading].into_iter().chain(rows))
@@ -286,7 +303,7 @@ fn name_and_value(text: &str) -> Result<(String, String), String> {
 
 async fn send(client: &Client, request: Request, stop: &Stop) -> Result<JobId> {
     let readers = request.sharing.readers();
-    let Request { worker, task, key, ttl, again, .. } = request;
+    let Request { worker, task, key, ttl, again, leave, .. } = request;
     let mut params = Params::new();
     for (name, value) in request.params {
         if params.insert(name.clone(), value).is_some() {
@@ -295,7 +312,7 @@ async fn send(client: &Client, request: Request, stop: &Stop) -> Result<JobId> {
             return Err(failure::coded("usage", twice));
         }
     }
-    let spec = Spec { worker, task, params, key, readers, ttl, again, ..Spec::default() };
+    let spec = Spec { worker, task, params, key, readers, ttl, again, leave, ..Spec::default() };
     let Some(saved) = stop.unless_interrupted(client.submit(spec)).await else {
         let why = "stopped while preparing the request. It may run only if `sealrun jobs` lists it";
         return Err(failure::coded("stopped", anyhow!(why)));
@@ -362,6 +379,9 @@ async fn follow(
             client.job(id).await
         }
     };
+    if let Err(error @ (Error::NotLeft(..) | Error::CancelNotLeft(..))) = job {
+        return about(client, id, Err(error.into())).await;
+    }
     let lost = || format!("lost track of job {id:.12}, which may have started");
     about(client, id, job.with_context(lost)).await
 }

@@ -2,6 +2,7 @@
 
 use super::{
     Client, Shared,
+    left::BulkLane,
     state::{State, Uploading},
 };
 use crate::{
@@ -85,10 +86,10 @@ impl Client {
 }
 
 async fn drive(shared: Weak<Shared>, link: Link) {
-    let mut alarm = Alarm::default();
+    let (mut alarm, mut bulk) = (Alarm::default(), BulkLane::default());
     poll_fn(|cx| match shared.upgrade() {
         Some(shared) => {
-            shared.turn(cx, &link, &mut alarm);
+            shared.turn(cx, (&link, &mut bulk), &mut alarm);
             Poll::Pending
         }
         None => Poll::Ready(()),
@@ -97,7 +98,12 @@ async fn drive(shared: Weak<Shared>, link: Link) {
 }
 
 impl Shared {
-    fn turn(self: &Arc<Self>, cx: &mut Context<'_>, link: &Link, alarm: &mut Alarm) {
+    fn turn(
+        self: &Arc<Self>,
+        cx: &mut Context<'_>,
+        (link, bulk): (&Link, &mut BulkLane),
+        alarm: &mut Alarm,
+    ) {
         let (now, mut state) = (Now::system(), self.state());
         state.waker = Some(cx.waker().clone());
         let searches_ended = state.core.searches_ended();
@@ -113,10 +119,12 @@ impl Shared {
                 cx.waker().wake_by_ref();
             }
         }
+        bulk.receive(cx, &mut state.core, now);
         state.core.handle_timeout(now);
         while let Some(command) = state.core.poll_command(now) {
             link.send(command);
         }
+        let bulk_timeout = bulk.send(cx, self, &mut state.core, now);
         state.take_events();
         for job in mem::take(&mut state.with_inputs) {
             self.update_upload(&mut state, job);
@@ -130,7 +138,7 @@ impl Shared {
         let has_news = !state.unsaved.is_empty();
         drop(state);
         let retry = (has_news && !self.save_news()).then_some(now.tick + SAVE_RETRY);
-        if let Some(tick) = timeout.into_iter().chain(retry).min() {
+        if let Some(tick) = timeout.into_iter().chain(retry).chain(bulk_timeout).min() {
             alarm.set(cx, tick);
         }
     }
@@ -145,7 +153,7 @@ impl Shared {
             None => state.core.is_sent(job) && !entry.cancel && state.uploads.len() < EARLY_OFFERS,
             Some(_) => false,
         };
-        if fate != InputUse::Needed {
+        if fate != InputUse::Needed || entry.left && entry.hint.is_none() {
             state.uploads.remove(&job);
             if fate == InputUse::Done {
                 let _runtime = self.runtime.enter();

@@ -120,6 +120,7 @@ impl State {
         let upload = self.uploads.get(&id).map(|it| (it.progress.done, &it.failure));
         let link = (&self.down, self.core.is_absent(entry.worker));
         let known = (entry.receipt.is_some(), entry.running, entry.cancel, &entry.hint);
+        let known = (known, entry.left, entry.cancel_left);
         let waiting = (&entry.waiting, self.core.waiting(entry.worker));
         BuildHasherDefault::<DefaultHasher>::new().hash_one((upload, link, known, waiting))
     }

@@ -41,6 +41,8 @@ pub struct Spec {
     pub readers: Option<Vec<crate::Reader>>,
     /// For how long the worker may accept the request. An hour by default.
     pub ttl: Option<Duration>,
+    /// The caller goes on to [`Client::leave`] it, so `ttl` is 7 days by default.
+    pub leave: bool,
     /// A second run is meant, although an identical request without a key is still open.
     pub again: bool,
     /// A name that only this home knows, for resuming a batch without keys. Submitting it again
@@ -220,7 +222,7 @@ impl Client {
 
     /// A draft without its inputs, and the path that each file parameter was given.
     fn outline(&self, worker: Address, spec: Spec) -> Result<(Draft, BTreeMap<String, PathBuf>)> {
-        let Spec { task, mut params, dir, key, readers, ttl, again, intent, .. } = spec;
+        let Spec { task, mut params, dir, key, readers, ttl, again, leave, intent, .. } = spec;
         let mut files = BTreeMap::new();
         let of_kind = |kind| self.state().core.params_of_kind(worker, &task, kind);
         for name in of_kind("int") {
@@ -246,6 +248,7 @@ impl Client {
             readers,
             lifetime_ms,
             again,
+            leave,
             intent,
             ..Draft::new(worker, Action::Run(task))
         };

@@ -1,7 +1,7 @@
 //! Waiting for jobs to change.
 
 use super::Client;
-use crate::{Error, Job, JobState, Result};
+use crate::{Error, Job, JobState, Result, core::Entry};
 use sealrun_protocol::JobId;
 use std::{
     collections::{HashMap, HashSet},
@@ -34,6 +34,8 @@ pub(super) enum Goal {
     /// Every change, up to the end.
     Changes,
     Receipt,
+    /// The receipt, or else a majority of the mirrors. For a cancel, the end or that majority.
+    HandedOver,
     /// The end, if something else sends the request.
     Observed,
     Outcome,
@@ -47,6 +49,39 @@ impl Client {
     /// Sends the request if need be, and waits until the job has its receipt or is over.
     pub async fn accepted(&self, id: JobId) -> Result<Job> {
         self.reach(id, Goal::Receipt).await
+    }
+
+    /// Like [`Client::accepted`], but if the worker is off, leaves the request and its inputs on the
+    /// worker's mirrors, and returns once a majority has them: see [`Job::left_until`]. For a job that
+    /// is being cancelled, it waits until the job is over or the cancel is left.
+    pub async fn leave(&self, id: JobId) -> Result<Job> {
+        self.reach(id, Goal::HandedOver).await
+    }
+
+    /// Waits after a [`Client::cancel`]: until the job is over or, with `leave` or for a job that was
+    /// left, until the mirrors of a worker that is off have the cancel.
+    pub async fn cancelled(&self, id: JobId, leave: bool) -> Result<Job> {
+        let was_left = self.with_jobs(vec![id], move |state| {
+            let book = state.core.book();
+            let is_left = |(_, entry): (JobId, &Entry)| entry.left && entry.is_open();
+            // A cancel by key is a request of its own.
+            book.answering(id).is_some_and(|(job, entry)| match &entry.key {
+                Some(key) => book.keyed(entry.worker, key).any(is_left),
+                None => is_left((job, entry)),
+            })
+        });
+        if leave || was_left.await? {
+            let job = self.leave(id).await?;
+            if !job.state.is_over() {
+                return Ok(job);
+            }
+        }
+        self.wait(id).await
+    }
+
+    /// Gives each job once, as [`Client::leave`] would. An error is about one job: see [`Error::job`].
+    pub async fn leave_many(&self, ids: &[JobId]) -> Result<Updates> {
+        self.follow(ids, Goal::HandedOver).await
     }
 
     /// Sends the request if need be, and waits until the job is over. A failure or a refusal is no
@@ -101,6 +136,7 @@ impl Client {
                 state.watchers.entry(job).or_default().push(sender.clone());
                 match goal {
                     Goal::Reply | Goal::Observed => state.core.observe(job),
+                    Goal::HandedOver if is_open => state.core.leave(job),
                     _ if is_open => state.core.track(job),
                     _ => {}
                 }
@@ -153,9 +189,18 @@ impl Updates {
         let last = self.remaining.get_mut(&id).filter(|_| !self.unlisted.contains(&id))?;
         let state = self.client.state();
         let (_, entry) = state.core.book().answering(id)?;
+        if let Some(why) =
+            entry.not_left.filter(|_| self.goal == Goal::HandedOver && !entry.is_handed_over())
+        {
+            let error = if entry.cancel { Error::CancelNotLeft } else { Error::NotLeft };
+            drop(state);
+            self.finish(id);
+            return Some(Err(error(id, why)));
+        }
         let is_done = !entry.is_open()
             || match self.goal {
                 Goal::Receipt => entry.receipt.is_some(),
+                Goal::HandedOver => entry.is_handed_over(),
                 Goal::Reply => JobState::of(entry) != JobState::Pending || entry.is_held_up(),
                 Goal::Changes | Goal::Observed | Goal::Outcome | Goal::Described => false,
             };

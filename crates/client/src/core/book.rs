@@ -285,6 +285,8 @@ impl Book {
             Fact::Saved => self.set(job, |entry| entry.saved = true),
             Fact::Reported => self.set(job, |entry| entry.reported = true),
             Fact::Deleted => self.set(job, |entry| entry.deleted = true),
+            Fact::Left => self.set(job, |entry| entry.left = true),
+            Fact::CancelLeft => self.set(job, |entry| entry.cancel_left = true),
             Fact::Replaced => self.set(job, |entry| entry.replaced = true),
         }
     }

@@ -1,6 +1,6 @@
 //! One job, as far as this client knows. Its state only moves forward.
 
-use super::Fact;
+use super::{Fact, NotLeft};
 use sealrun_protocol::{
     Address, Hash, JobId, codec,
     job::{Blob, KeyScope, Payload, Request, Statement, Summary, Verdict},
@@ -30,6 +30,10 @@ pub struct Entry {
     pub reported: bool,
     pub deleted: bool,
     pub replaced: bool,
+    pub left: bool,
+    pub cancel_left: bool,
+    /// Why the last attempt to leave it failed. It is not saved.
+    pub not_left: Option<NotLeft>,
     /// Whether this process has added what its history knows. It is not saved.
     pub recalled: bool,
     pub hint: Option<Hint>,
@@ -194,6 +198,8 @@ impl Entry {
             (self.reported, Fact::Reported),
             (self.deleted, Fact::Deleted),
             (self.replaced, Fact::Replaced),
+            (self.left, Fact::Left),
+            (self.cancel_left, Fact::CancelLeft),
         ];
         facts.extend(flags.into_iter().filter_map(|(set, fact)| set.then_some(fact)));
         facts.extend(self.statements().cloned().map(Fact::Statement));

@@ -20,6 +20,7 @@ mod cards;
 mod custody;
 mod entry;
 mod incoming;
+mod left;
 mod mailbox;
 mod overtaken;
 mod path;
@@ -31,6 +32,7 @@ pub use book::{Book, Pinned};
 pub use cards::{CardChoice, CardNeed};
 pub use custody::{Handed, InputUse};
 pub use entry::{Entry, Hint, Said};
+pub use left::NotLeft;
 pub use plan::{Draft, Plan, PlanError};
 pub use record::{Fact, Record, key_form, key_tag, key_tags, work_tag};
 
@@ -64,6 +66,8 @@ pub struct Core {
     /// Workers for which there may be something to send.
     active: BTreeSet<Address>,
     link_is_up: bool,
+    /// Nothing is sent on the bulk lane before that, or its first connection would seem to have lost it.
+    bulk_was_up: bool,
     has_acted: bool,
     lost_at: Option<Duration>,
     /// When the link last went down, even if it is up again.
@@ -136,6 +140,7 @@ impl Core {
             sessions: BTreeMap::new(),
             active: BTreeSet::new(),
             link_is_up: false,
+            bulk_was_up: false,
             has_acted: false,
             lost_at: None,
             down_at: None,
@@ -303,6 +308,7 @@ impl Core {
             LinkEvent::Absent(worker) => {
                 if let Some(peer) = self.peers.get_mut(worker) {
                     (peer.absent, peer.absent_at) = (true, now.tick);
+                    self.active.extend((!peer.leaving.is_idle()).then_some(*worker));
                 }
                 self.search_without(*worker, now);
             }
@@ -310,11 +316,15 @@ impl Core {
                 Ok(Envelope::Mailbox(message)) => {
                     self.handle_mailbox(message, &delivery.data, now);
                 }
+                Ok(Envelope::Left(word)) => self.handle_word(&word, now),
                 Ok(Envelope::Attachments) => self.handle_attachments(delivery.data.clone(), now),
                 Ok(envelope) => self.handle_reply(envelope, now),
                 Err(_) => {}
             },
-            LinkEvent::Mirrors(list) => self.search_listed(list, now),
+            LinkEvent::Mirrors(list) => {
+                self.search_listed(list, now);
+                self.leave_on_listed(list);
+            }
             LinkEvent::Node(_)
             | LinkEvent::Rush(_)
             | LinkEvent::Forgotten(_)
@@ -393,6 +403,10 @@ impl Core {
             self.asked_at = None;
             self.backlog.exempt(worker);
             peer.ask_about(job, entry, may_send);
+            // Its request may be on the mirrors, or in the queue of a worker that returns first.
+            if entry.cancel && peer.sends(job) {
+                self.begin_leaving(job);
+            }
         }
     }
 
@@ -418,6 +432,9 @@ impl Core {
         {
             peer.answered(job, entry);
             self.active.insert(entry.worker);
+        }
+        if let Some(peer) = self.peers.get_mut(&entry.worker).filter(|_| entry.is_handed_over()) {
+            peer.leaving.end(job, entry);
         }
         match entry.alias() {
             Some(_) if entry.cancel => self.ask_about(job, may_send),
@@ -471,6 +488,7 @@ impl Core {
     }
 
     fn send_to(&mut self, worker: Address, now: Now) -> Option<()> {
+        self.advance_leaving(worker, now);
         let peer = self.peers.get_mut(&worker)?;
         let mut batch = peer.next_batch(&self.book, now.tick, &mut self.rng)?;
         if !peer.session.as_ref()?.is_open() {

@@ -5,8 +5,8 @@
 //! acknowledged and theirs is not, so a slow worker never gets more work from being slow.
 
 use super::{
-    Book, Entry, Hint, QueryId, cards::Refresh, mailbox::Mailbox, overtaken::Overtaken,
-    path::PathEstimate,
+    Book, Entry, Hint, QueryId, cards::Refresh, left::Leaving, mailbox::Mailbox,
+    overtaken::Overtaken, path::PathEstimate,
 };
 use sealrun_protocol::{
     JobId, Rng,
@@ -74,6 +74,7 @@ pub(super) struct Peer {
     missed: BTreeSet<u64>,
     pub path: PathEstimate,
     pub mailbox: Mailbox,
+    pub leaving: Leaving,
     pub overtaken: Overtaken,
     probe: bool,
     probe_at: Option<Duration>,
@@ -152,6 +153,7 @@ impl Peer {
             missed: BTreeSet::new(),
             path: PathEstimate::default(),
             mailbox: Mailbox::default(),
+            leaving: Leaving::default(),
             overtaken: Overtaken::default(),
             probe: false,
             probe_at: None,
@@ -323,6 +325,7 @@ impl Peer {
             self.retry_at,
             self.sweep_at,
             self.mailbox.timeout(),
+            self.leaving.timeout(),
             self.overtaken.timeout(),
         ]
         .into_iter()

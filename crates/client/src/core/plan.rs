@@ -27,6 +27,8 @@ pub struct Draft {
     pub readers: Option<Vec<Reader>>,
     pub lifetime_ms: Option<u64>,
     pub again: bool,
+    /// It may be [left](Core::leave), and so lives for 7 days by default.
+    pub leave: bool,
     pub intent: Option<Hash>,
 }
 
@@ -106,6 +108,7 @@ impl Draft {
             readers,
             lifetime_ms,
             again,
+            leave: false,
             intent,
         }
     }
@@ -132,14 +135,18 @@ impl Core {
         let (mut planned, mut consumers) = (BTreeMap::new(), Consumers::default());
         for (index, draft) in drafts.into_iter().enumerate() {
             let fail = |error| (index, error);
-            let (again, intent, lifetime_ms) = (draft.again, draft.intent, draft.lifetime_ms);
+            let (again, intent, leave) = (draft.again, draft.intent, draft.leave);
+            let lifetime_ms = draft.lifetime_ms.or(leave.then_some(MAX_LIFETIME_MS));
             let mut request = self.undated(draft).map_err(fail)?;
             let (work, keyed) = (work_tag(&request), request.key.is_some());
             // A key is a stronger name than an intent, and lets changed content show as a conflict.
             let name = if keyed { Some(work) } else { intent };
             if let Some(job) = name.and_then(|name| {
                 let known = || self.named(name, keyed, again).or_else(|| self.respelt(&request));
-                planned.get(&name).copied().or_else(known)
+                // Under one key, a second request is safe.
+                let serves =
+                    |job: &JobId| !(keyed && leave && self.ends_early(*job, lifetime_ms, now));
+                planned.get(&name).copied().or_else(|| known().filter(serves))
             }) {
                 self.check_readers(&request, job).map_err(fail)?;
                 jobs.push(job);
@@ -190,6 +197,17 @@ impl Core {
             false => !(keyed && again),
         };
         jobs.find(serves).map(|(job, _)| job)
+    }
+
+    /// Whether a pending request is no use to somebody who wants to leave one for that long, as after
+    /// a `run` that found the worker off.
+    fn ends_early(&self, job: JobId, lifetime_ms: Option<u64>, now: Now) -> bool {
+        let is_pending = |it: &&Entry| it.is_open() && it.receipt.is_none() && !it.cancel;
+        let Some(entry) = self.book.job(job).filter(is_pending) else { return false };
+        let least_ms = if entry.left { 0 } else { lifetime_ms.unwrap_or(0) / 2 };
+        entry.request.as_ref().is_some_and(|(request, _)| {
+            self.book.local_ms(entry.worker, request.deadline_ms) <= now.wall_ms + least_ms
+        })
     }
 
     /// An earlier identity's job may be suspended, and only a request of this one releases it.

@@ -78,6 +78,12 @@ pub enum Fact {
     /// The whole result is in the user's own files, which are synced.
     #[n(10)]
     Saved,
+    /// A majority of the worker's mirrors has said that it has the request and its inputs.
+    #[n(40)]
+    Left,
+    /// The same of its cancel.
+    #[n(41)]
+    CancelLeft,
 }
 
 impl Record {

@@ -229,15 +229,21 @@ impl Transfers {
         worker: Address,
         progress: impl FnMut(Progress) + Send,
     ) -> Result<(), Error> {
-        let spool = {
-            let mut spools = self.0.spools.lock().expect("no panic under this lock");
-            spools.retain(|_, spool| spool.strong_count() > 0);
-            let shared = spools.get(&blob.id).and_then(Weak::upgrade);
-            let spool = shared.map_or_else(|| upload::Spool::new(blob, spool), Ok)?;
-            spools.insert(blob.id, Arc::downgrade(&spool));
-            spool
-        };
-        spool.offer(&self.0.exchange, worker, progress).await
+        self.spool(blob, spool)?.offer(&self.0.exchange, worker, progress).await
+    }
+
+    /// Whoever reads from it adds to the progress of its [`Self::upload`].
+    pub(crate) fn spool(&self, blob: &Blob, path: &Path) -> Result<Arc<upload::Spool>, Error> {
+        let mut spools = self.0.spools.lock().expect("no panic under this lock");
+        spools.retain(|_, spool| spool.strong_count() > 0);
+        let shared = spools.get(&blob.id).and_then(Weak::upgrade);
+        let spool = shared.map_or_else(|| upload::Spool::new(blob, path), Ok)?;
+        spools.insert(blob.id, Arc::downgrade(&spool));
+        Ok(spool)
+    }
+
+    pub(crate) fn exchange(&self) -> &Exchange {
+        &self.0.exchange
     }
 
     fn early(&self) -> MutexGuard<'_, Vec<Weak<Early>>> {

@@ -233,7 +233,8 @@ impl Leader {
         let mut former = Vec::new();
         for old in &manifest.former {
             let retired = mirrors.peers.state(old.address).is_some_and(|state| !knows(state));
-            if !retired && !mirrors.is_gone(old) {
+            // It stays in the list until the worker has decided all that was left on it.
+            if (!retired || mirrors.has_left(old)) && !mirrors.is_gone(old) {
                 mirrors.peers.request(
                     old,
                     ToMirror::Retire(self.ballot, successors.clone(), log.manifest_seq()),

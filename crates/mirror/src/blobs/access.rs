@@ -86,7 +86,7 @@ impl Downloads {
         let download = Download { worker, blob, reader, transfer: ticket.transfer };
         let has_room = self.known.len() < MAX_DOWNLOADS;
         let is_allowed = match (&held.readers, self.known.get_mut(&download)) {
-            _ if reader == worker => true,
+            _ if lock(catalog).worker_of(worker) == Some(reader) => true,
             (None, _) => false,
             (Some(audiences), Some((Stage::Checked(clearance), _))) => {
                 clearance.as_ref().is_some_and(|it| it.covers(audiences.list()))

@@ -4,7 +4,10 @@
 //! that was promised to it survives a restart.
 
 use super::{Gate, Limits, readers};
-use sealrun_protocol::{Address, BlobId};
+use sealrun_protocol::{
+    Address, BlobId,
+    left::{is_tray, tray},
+};
 use sealrun_storage::{Capacity, folder::Folder};
 use sealrun_transfer::{
     piece_file::{PieceFile, SLOT_BYTES},
@@ -32,6 +35,8 @@ pub struct Catalog {
     folder: Arc<dyn Folder>,
     limits: Limits,
     entries: BTreeMap<Key, Entry>,
+    /// Each tray's worker, and the inputs that may be stored in it, with their pieces.
+    trays: BTreeMap<Address, (Address, BTreeMap<BlobId, u32>)>,
     /// The bytes promised to each worker, written or not.
     usage: BTreeMap<Address, u64>,
     /// Promised, and not yet on the disk.
@@ -60,9 +65,9 @@ impl Catalog {
     pub fn open(folder: Arc<dyn Folder>, limits: Limits) -> io::Result<Self> {
         let _ = folder.remove(AGES);
         let workers = folder.list()?.into_iter().filter_map(|found| found.name.parse().ok());
-        let (over_quota, gate, entries, usage, unwritten, free) = Default::default();
+        let (over_quota, gate, entries, trays, usage, unwritten, free) = Default::default();
         let mut catalog =
-            Self { over_quota, gate, folder, limits, entries, usage, unwritten, free };
+            Self { over_quota, gate, folder, limits, entries, trays, usage, unwritten, free };
         for worker in workers {
             let folder = catalog.folder_of(worker);
             let mut readers = readers::list(&*folder)?;
@@ -96,7 +101,33 @@ impl Catalog {
     }
 
     pub fn usage(&self) -> Vec<(Address, u64)> {
-        self.usage.iter().map(|(&worker, &bytes)| (worker, bytes)).collect()
+        let mut usage = BTreeMap::new();
+        for (&owner, bytes) in &self.usage {
+            self.worker_of(owner).inspect(|&worker| *usage.entry(worker).or_default() += bytes);
+        }
+        usage.into_iter().collect()
+    }
+
+    /// Whom the blobs under this address are for: itself, unless it is a tray.
+    pub fn worker_of(&self, owner: Address) -> Option<Address> {
+        if is_tray(&owner) { self.trays.get(&owner).map(|tray| tray.0) } else { Some(owner) }
+    }
+
+    pub fn set_left(&mut self, worker: Address, user: Address, inputs: BTreeMap<BlobId, u32>) {
+        match inputs.is_empty() {
+            true => self.trays.remove(&tray(worker, user)),
+            false => self.trays.insert(tray(worker, user), (worker, inputs)),
+        };
+    }
+
+    /// The blobs in trays that no left item names.
+    pub fn unnamed(&self) -> Vec<Key> {
+        let left = self.entries.keys().take_while(|(owner, _)| is_tray(owner));
+        left.filter(|&&key| !self.is_named(key, 0)).copied().collect()
+    }
+
+    fn is_named(&self, (tray, blob): Key, pieces: u32) -> bool {
+        self.trays.get(&tray).and_then(|tray| tray.1.get(&blob)).is_some_and(|&most| pieces <= most)
     }
 
     /// How many more bytes this worker could store now.
@@ -124,8 +155,11 @@ impl Catalog {
         if needed == 0 {
             return true;
         }
-        let fits = needed <= self.room(worker, now)
-            && self.gate.admits(worker, if take { needed } else { 0 });
+        let fits = (!is_tray(&worker) || self.is_named(key, item.count))
+            && needed <= self.room(worker, now)
+            && self
+                .worker_of(worker)
+                .is_some_and(|it| self.gate.admits(it, if take { needed } else { 0 }));
         if fits && take {
             self.insert(key);
             self.change(key, |entry| entry.promised = bytes(item.count));

@@ -2,6 +2,7 @@
 //!
 //! [`Blobs`] and [`Writer`] decide, with no I/O but their [`Folder`]. [`BlobServer`] runs them on
 //! threads and a link. A blob goes only at its worker's order, or when the host reclaims it.
+//! One that a user has left goes with the last item that names it.
 
 mod access;
 mod catalog;
@@ -23,7 +24,7 @@ use sealrun_protocol::{
 use sealrun_storage::folder::{Folder, unless_missing};
 use sealrun_transfer::{answer::Answer, wire::Message};
 use std::{
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
     io,
     sync::{Arc, Mutex, MutexGuard},
     task::Waker,
@@ -105,7 +106,20 @@ impl Blobs {
         let all = Vec::from_iter(self.catalog().list(worker, BlobId::default()));
         all.into_iter().try_for_each(|blob| self.remove(worker, blob).map(drop))?;
         let folder = self.catalog().folder_of(worker);
-        unless_missing(folder.sync_names()).map(drop)
+        unless_missing(folder.sync_names())?;
+        self.drop_unnamed()
+    }
+
+    /// From now on the user may store these inputs for the worker, with so many pieces, and no others.
+    pub(crate) fn set_left(&self, worker: Address, user: Address, inputs: BTreeMap<BlobId, u32>) {
+        self.catalog().set_left(worker, user, inputs);
+    }
+
+    /// Deletes the left inputs that no item names. Call it now and then, once the mirror has been
+    /// [given](crate::Mirror::set_blobs) this store. It blocks.
+    pub fn drop_unnamed(&self) -> io::Result<()> {
+        let unnamed = self.catalog().unnamed();
+        unnamed.into_iter().try_for_each(|(tray, blob)| self.remove(tray, blob).map(drop))
     }
 
     /// These workers get no room for a new blob.

@@ -24,6 +24,8 @@ const QUEUED_CALLS: usize = 64;
 const BATCH_CALLS: usize = QUEUED_CALLS / 2;
 /// A whole piece is seldom a blob's last, so it waits this long for more to share its sync.
 const LINGER: Duration = Duration::from_millis(5);
+/// How often left inputs are deleted that are no longer needed.
+const TIDY_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct BlobServerConfig {
@@ -70,6 +72,7 @@ impl BlobServer {
         let writers: Vec<_> = (0..WRITERS).map(start_writer).collect();
         let blobs = self.blobs.clone();
         let _scrub = Task::spawn(scrub_daily(move || blobs.catalog().all()));
+        let _tidy = Task::spawn(drop_unnamed(self.blobs.clone()));
         loop {
             tokio::select! {
                 event = link.recv() => {
@@ -97,6 +100,16 @@ impl Deref for BlobServer {
 
     fn deref(&self) -> &Blobs {
         &self.blobs
+    }
+}
+
+async fn drop_unnamed(blobs: Blobs) {
+    loop {
+        tokio::time::sleep(TIDY_EVERY).await;
+        let (is_due, blobs) = (!blobs.catalog().unnamed().is_empty(), blobs.clone());
+        if is_due && let Err(error) = on_disk(move || blobs.drop_unnamed()).await {
+            tracing::warn!(%error, "cannot delete a left input");
+        }
     }
 }
 

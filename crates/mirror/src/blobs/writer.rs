@@ -6,6 +6,7 @@ use bytes::Bytes;
 use sealrun_protocol::{
     Address, BlobId, Envelope, Rng, SessionId,
     blob::MAX_PIECES,
+    left::{is_tray, tray},
     route::{Datagram, Route},
     session::{DataDigest, Opening, Responder, Sealed, SessionError},
 };
@@ -167,7 +168,7 @@ impl Writer {
     }
 
     fn note_order(&mut self, key: (Address, BlobId)) {
-        if self.blobs.catalog().get(key.0, key.1).is_some() {
+        if !is_tray(&key.0) && self.blobs.catalog().get(key.0, key.1).is_some() {
             self.moment.keeps += 1;
             self.kept_at.insert(key, self.moment.keeps);
         } else {
@@ -188,6 +189,7 @@ impl Writer {
                 }
                 Err(error) => return tracing::debug!(%error, "dropped an order"),
             };
+        let worker = order.left_for.map_or(worker, |absent| tray(absent, worker));
         if order.more && self.waiting.len() < MAX_WAITING {
             return self.waiting.push(Waiting { session: id, since: now, order, data });
         }
@@ -204,7 +206,8 @@ impl Writer {
         let Change { item, readers, mut pieces, .. } = change;
         let done = |held: &Pieces, full| Ok(Begun::Done(holding(item, held, full)));
         if item.retention == Retention::Drop {
-            return match self.blobs.remove(worker, item.blob)? {
+            // Its user may only stop sending a left input.
+            return match !is_tray(&worker) && self.blobs.remove(worker, item.blob)? {
                 true => Ok(Begun::Dropped(item)),
                 false => done(&Pieces::new(), false),
             };

@@ -149,7 +149,10 @@ impl<D: Disk> Mirror<D> {
     }
 
     /// The newest in the worker's log, and its signed bytes.
-    fn held_policy(&mut self, worker: Address) -> Result<Option<(Policy, Vec<u8>)>, Error> {
+    pub(super) fn held_policy(
+        &mut self,
+        worker: Address,
+    ) -> Result<Option<(Policy, Vec<u8>)>, Error> {
         let slip = mailbox::filed_under(&mut self.store, worker, &Policy::tag())?;
         let Some(Slip(_, Some(deposit))) = slip else { return Ok(None) };
         Ok(Policy::verify(&deposit.letter, worker).map(|policy| (policy, deposit.letter)))

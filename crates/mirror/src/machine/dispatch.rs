@@ -19,6 +19,7 @@ impl<D: Disk> Mirror<D> {
             Ok(Envelope::Mailbox(Message::Search(search))) => {
                 return self.handle_read(Read::Search(search.into(), delivery.from), now);
             }
+            Ok(Envelope::Leave) => return self.handle_leave(delivery, now),
             Ok(Envelope::Policy(message)) => return self.handle_policy(*message, &delivery.data),
             Ok(Envelope::FleetQuery(number)) if let Ok(query) = codec::decode(&delivery.data) => {
                 self.registers.handle_query(query, (delivery.from, number), now);
@@ -74,6 +75,12 @@ impl<D: Disk> Mirror<D> {
         let (room, short_of_space) =
             (self.space.room_for(&self.store, &caller), self.space.is_short(&self.store, &caller));
         let wall_ms = (call == ToMirror::Probe).then_some(now.wall_ms);
+        let left = match &call {
+            ToMirror::Left(ballot, from, done) => {
+                Some(self.serve_left(caller, (*ballot, *from, done.clone()))?)
+            }
+            _ => None,
+        };
         let mut context = Call {
             store: &mut self.store,
             gate: &self.gate,
@@ -82,13 +89,14 @@ impl<D: Disk> Mirror<D> {
             room,
             restore: self.restore,
         };
-        let Some((answer, data)) = context.serve(call, &delivery.data)? else {
+        let Some((answer, data)) = left.or(context.serve(call, &delivery.data)?) else {
             return self.reject();
         };
         let is_full = answer == Answer::Full;
         let blob_room = self.blobs.as_ref().map(|blobs| blobs.room(caller, now.tick));
         let state = context.state(short_of_space || is_full, blob_room);
-        let reply = MirrorReply { call: number, state: MirrorState { wall_ms, ..state }, answer };
+        let state = MirrorState { wall_ms, left: self.left.mark(caller), ..state };
+        let reply = MirrorReply { call: number, state, answer };
         self.stats.calls += 1;
         self.stats.full_replies += u64::from(is_full);
         if let Some(worker) = self.store.index.workers.get_mut(&caller) {
@@ -112,7 +120,7 @@ impl<D: Disk> Mirror<D> {
         Ok(())
     }
 
-    fn reject(&mut self) -> Result<(), Error> {
+    pub(super) fn reject(&mut self) -> Result<(), Error> {
         self.stats.rejected += 1;
         Ok(())
     }

@@ -12,6 +12,10 @@ impl<D: Disk> Mirror<D> {
         if self.publishing {
             self.publish();
         }
+        if !self.store.is_blocked() {
+            self.left.drop_expired(&mut self.store)?;
+            self.name_left_inputs();
+        }
         self.space.measure(&self.store)?;
         // Only a checkpoint records the uptime, which a worker's silence is counted in.
         let is_stale = now.tick >= self.uptime_saved_at + DAY;

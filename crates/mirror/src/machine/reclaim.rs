@@ -6,7 +6,7 @@ use crate::{
     store::{Change, Record},
 };
 use minicbor::{Decode, Encode};
-use sealrun_protocol::{Address, Hash, Now, codec};
+use sealrun_protocol::{Address, Hash, Now, codec, left::is_tray};
 use sealrun_storage::Disk;
 use std::{collections::BTreeMap, time::Duration};
 
@@ -79,6 +79,8 @@ impl<D: Disk> Mirror<D> {
         let is_confirmed = order.code.as_ref() == Some(&code);
         for &Tenant { worker, .. } in tenants.iter().filter(|_| is_confirmed) {
             tracing::warn!(%worker, "dropping all of a worker's data, at the host's command");
+            self.left.drop(&mut self.store, worker, |_| true)?;
+            self.name_left_inputs();
             if let Some(log) = self.store.worker(&worker).filter(|log| log.bytes > 0) {
                 let call = log.newest_call.saturating_add(1);
                 self.store.add(&Record::Change(worker, Change::Call(call)))?;
@@ -116,12 +118,13 @@ impl<D: Disk> Mirror<D> {
         let index = &self.store.index;
         let logs =
             index.workers.iter().filter(|(_, log)| log.bytes > 0 && !registers::is_register(log));
+        let logs = logs.filter(|(address, _)| !is_tray(address));
         let mut blob_bytes = BTreeMap::from_iter(logs.map(|(&worker, _)| (worker, 0)));
         blob_bytes.extend(self.blobs.iter().flat_map(|blobs| blobs.usage()));
         blob_bytes.into_iter().map(|(worker, blob_bytes)| {
             let log = index.workers.get(&worker);
             let silent_ms = index.uptime_ms.saturating_sub(log.map_or(0, |log| log.heard_ms));
-            let journal_bytes = log.map_or(0, |log| log.used_bytes());
+            let journal_bytes = log.map_or(0, |log| log.used_bytes()) + self.left.bytes(worker);
             Tenant {
                 worker,
                 silent_for: Duration::from_millis(silent_ms),

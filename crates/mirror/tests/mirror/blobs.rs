@@ -50,6 +50,7 @@ impl Shelf {
         list: Option<BlobId>,
     ) -> io::Result<Report> {
         let order = Order {
+            left_for: None,
             stamp: 1,
             items,
             piece,
@@ -156,6 +157,7 @@ fn a_run_of_pieces_gets_one_report_even_if_its_last_is_lost() {
     for piece in [Some(0), Some(1)] {
         let items = vec![item(1, 3, Retention::Keep)];
         let order = Order {
+            left_for: None,
             stamp: 1,
             items,
             piece,

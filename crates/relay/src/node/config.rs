@@ -69,6 +69,9 @@ pub struct Config {
     /// What the mirror keeps of one worker's large results and inputs [default: 256GiB]
     #[arg(long, value_name = "SIZE")]
     pub result_quota: Option<ByteSize>,
+    /// The large inputs that one user may leave on the mirror for a worker that is off [default: 64GiB]
+    #[arg(long, value_name = "SIZE")]
+    pub left_quota: Option<ByteSize>,
 }
 
 /// What is read again on SIGHUP.

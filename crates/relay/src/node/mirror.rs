@@ -19,6 +19,9 @@ pub async fn host(shared: Arc<Shared>, dir: PathBuf) -> Error {
     if let Some(quota) = shared.config.result_quota {
         config.blob_quota_bytes = quota.as_u64();
     }
+    if let Some(quota) = shared.config.left_quota {
+        config.settings.left.input_bytes = quota.as_u64();
+    }
     loop {
         match serve(&shared, config.clone()).await {
             Ok(()) | Err(sealrun_mirror::Error::Damaged(_)) => {}

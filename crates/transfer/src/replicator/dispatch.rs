@@ -7,12 +7,19 @@ use crate::{
     wire::{MAX_PUSHED_PIECES, Message, Order, Readers},
 };
 use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use sealrun_link::LinkSender;
 use sealrun_protocol::{
     Address, BlobId,
     route::{Datagram, LinkCommand, Route},
     session::DataDigest,
 };
+use sealrun_storage::on_disk;
 use std::sync::Arc;
+use tokio::sync::mpsc;
+
+/// Runs that are read from the disk at once.
+const READ_AHEAD: usize = 3;
 
 /// A step whose pieces are yet to be read.
 pub struct Outgoing {
@@ -65,8 +72,16 @@ impl Outgoing {
                     let lists = lists.filter(|it| it.len() == 1 || position == 0);
                     let (readers, piece) = (lists.map(<[_]>::to_vec).collect(), Some(index));
                     let (items, more) = (vec![item], position + 1 < joined);
-                    let order =
-                        Order { stamp, items, piece, readers, list: None, more, knows_of: None };
+                    let order = Order {
+                        stamp,
+                        items,
+                        piece,
+                        readers,
+                        list: None,
+                        more,
+                        knows_of: None,
+                        left_for: None,
+                    };
                     let orders = to.iter().map(|&mirror| (mirror, order.clone())).collect();
                     let push = client.map(|to| (to, Message::Push(item.blob, index).head()));
                     let (digest, sessions) = (DataDigest::of(&data), sessions.clone());
@@ -82,7 +97,21 @@ impl Prepared {
     /// A session counts its messages, so seal each just before it is sent.
     pub fn seal(self) -> LinkCommand {
         let Self { orders, push, data, digest, sessions } = self;
-        let heads = orders.iter().filter_map(|(to, order)| sessions.seal(*to, order, digest));
+        let heads = orders.into_iter().filter_map(|(to, order)| sessions.seal(to, order, digest));
         LinkCommand::Send(Datagram { to: heads.chain(push).collect(), data })
+    }
+}
+
+/// Reads and sends the steps in order, until their queue is closed.
+pub async fn dispatch(mut queue: mpsc::UnboundedReceiver<Outgoing>, link: LinkSender) {
+    let read = async |outgoing: Outgoing| match outgoing.has_pieces() {
+        true => on_disk(move || outgoing.read()).await,
+        false => outgoing.read(),
+    };
+    let mut ready = stream::poll_fn(|cx| queue.poll_recv(cx)).map(read).buffered(READ_AHEAD);
+    while let Some(datagrams) = ready.next().await {
+        for datagram in datagrams {
+            link.send_wait(datagram.seal()).await;
+        }
     }
 }

@@ -152,6 +152,7 @@ impl Mirror {
             readers: lists.into_values().collect(),
             list: self.listing,
             knows_of: self.moment,
+            left_for: None,
         }
     }
 

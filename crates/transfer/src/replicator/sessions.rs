@@ -18,6 +18,8 @@ pub struct Sessions {
     identity: Arc<Identity>,
     peers: Arc<Mutex<BTreeMap<Address, Peer>>>,
     rng: Arc<Mutex<Rng>>,
+    /// See [`Order::left_for`].
+    pub left_for: Option<Address>,
 }
 
 pub enum Reply {
@@ -33,7 +35,7 @@ struct Peer {
 
 impl Sessions {
     pub fn new(identity: Arc<Identity>, rng: Rng) -> Self {
-        Self { identity, peers: Arc::default(), rng: Arc::new(rng.into()) }
+        Self { identity, peers: Arc::default(), rng: Arc::new(rng.into()), left_for: None }
     }
 
     /// Adds `mirrors`, and forgets any other that is not `in_use`.
@@ -66,14 +68,15 @@ impl Sessions {
         }
     }
 
-    pub fn seal(&self, mirror: Address, order: &Order, data: DataDigest) -> Option<(Route, Bytes)> {
+    pub fn seal(&self, mirror: Address, order: Order, data: DataDigest) -> Option<(Route, Bytes)> {
+        let order = Order { left_for: self.left_for, ..order };
         let mut peers = self.peers();
         let rng = &mut *self.rng.lock().expect("no panic under this lock");
         let peer = peers.get_mut(&mirror)?;
         if peer.session.is_none() {
             peer.session = Initiator::new(&self.identity, &peer.keys, rng).ok();
         }
-        Some((Route::bulk(mirror), peer.session.as_mut()?.seal(order, data, rng)))
+        Some((Route::bulk(mirror), peer.session.as_mut()?.seal(&order, data, rng)))
     }
 
     fn peers(&self) -> MutexGuard<'_, BTreeMap<Address, Peer>> {

@@ -3,15 +3,14 @@
 use super::{
     BlobEvent, Call, Event, Manager, Output, Shelf, Unpack, check_hashes, unpack::unpack_inputs,
 };
-use futures_util::{StreamExt, stream};
-use sealrun_link::{Link, LinkConfig, LinkEvent, LinkSender};
+use sealrun_link::{Link, LinkConfig, LinkEvent};
 use sealrun_protocol::{Identity, Rng, limits::CHUNK_BYTES, route::Lane};
 use sealrun_storage::{folder::RealFolder, on_disk, on_thread};
 use sealrun_transfer::{
     Task,
     exchange::{Connect, Running},
     now,
-    replicator::{Outgoing, Prepared},
+    replicator::{Outgoing, dispatch},
     server::Server,
     sleep_until,
     stored::{Stored, scrub_daily},
@@ -26,8 +25,6 @@ use tokio::{
     task::JoinSet,
 };
 
-/// Runs that are read from the disk at once.
-const READ_AHEAD: usize = 3;
 /// Beyond this many datagrams, the link is not read.
 const QUEUED_ARRIVALS: usize = 256;
 /// Small inputs have their own permits to unpack, so that they never wait for large ones.
@@ -178,21 +175,5 @@ impl Network {
         let scrubbing = Task::spawn(scrub_daily(move || shelf.all()));
         let server = Server::start(running.link.clone());
         Self { running, server, outgoing, _tasks: [sending, scrubbing] }
-    }
-}
-
-async fn dispatch(mut queue: mpsc::UnboundedReceiver<Outgoing>, link: LinkSender) {
-    let mut ready = stream::poll_fn(|cx| queue.poll_recv(cx)).map(read).buffered(READ_AHEAD);
-    while let Some(datagrams) = ready.next().await {
-        for datagram in datagrams {
-            link.send_wait(datagram.seal()).await;
-        }
-    }
-}
-
-async fn read(outgoing: Outgoing) -> Vec<Prepared> {
-    match outgoing.has_pieces() {
-        true => on_disk(move || outgoing.read()).await,
-        false => outgoing.read(),
     }
 }

@@ -251,7 +251,6 @@ impl<D: Disk> Worker<D> {
             },
             Spent::Held(name) => Verdict::Held(name.clone()),
         });
-        let can_record = self.journal.has_room() && !self.commits.is_backed_up();
         match (self.too_late(job, request, spent), by_key, grant) {
             // The user's own job says more than "unknown" does.
             (
@@ -260,7 +259,7 @@ impl<D: Disk> Worker<D> {
                 _,
             ) => Decision::Declare(own),
             (Some(verdict), ..) => Decision::Declare(verdict),
-            (None, Some(verdict), _) if can_record => Decision::Settle(verdict),
+            (None, Some(verdict), _) if self.can_record() => Decision::Settle(verdict),
             (None, Some(_), _) => Decision::NotNow(Wait::Busy),
             // This copy may be stale, and a newer one may know the grant.
             (.., None) => Decision::NotNow(Wait::NoGrant),
@@ -275,6 +274,10 @@ impl<D: Disk> Worker<D> {
                 },
             },
         }
+    }
+
+    pub(super) fn can_record(&self) -> bool {
+        self.journal.has_room() && !self.commits.is_backed_up()
     }
 
     /// Returns the digest of the task's definition.

@@ -255,7 +255,7 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    fn wake_keyless(&mut self) {
+    pub(super) fn wake_keyless(&mut self) {
         let (state, Mailbox { keyless, overdue, .. }) = (&self.state, &mut self.mailbox);
         overdue.extend(keyless.extract_if(.., |job| state.mailbox_key_for(job).is_some()));
     }

@@ -31,6 +31,7 @@ mod ending;
 mod fleet;
 mod grants;
 mod history;
+mod left;
 mod lookup;
 mod mailbox;
 mod metrics;
@@ -103,6 +104,7 @@ pub struct Worker<D: Disk> {
     claims: Option<Box<claims::Claims>>,
     compaction: compaction::Compaction,
     fleet: fleet::Fleet,
+    left: left::Left,
     mailbox: mailbox::Mailbox,
     packers: BTreeMap<JobId, packing::Packer>,
     policy: policy::Policy,
@@ -181,6 +183,7 @@ impl<D: Disk> Worker<D> {
             claims: None,
             compaction: Default::default(),
             fleet: Default::default(),
+            left: Default::default(),
             mailbox: Default::default(),
             packers: BTreeMap::new(),
             policy: Default::default(),
@@ -262,6 +265,7 @@ impl<D: Disk> Worker<D> {
         self.watch_starts();
         self.probe_for_fence();
         self.end_doubt()?;
+        self.advance_left()?;
         self.advance_claims()?;
         self.start_jobs()?;
         self.schedule_uploads();
@@ -292,10 +296,11 @@ impl<D: Disk> Worker<D> {
             true => self.recheck_at,
             false => self.recheck_at + Duration::from_millis(READING_INTERVAL_MS),
         });
-        let compact = self.compaction_can_go_on().then_some(self.now.tick);
+        let at_once =
+            (self.compaction_can_go_on() || self.left_can_go_on()).then_some(self.now.tick);
         let timers = [
             recheck,
-            compact,
+            at_once,
             self.flush_at(),
             self.deposits_due_at(),
             self.fleet_timeout(),
@@ -330,6 +335,7 @@ impl<D: Disk> Worker<D> {
     fn needs_rechecks(&self) -> bool {
         self.unlisted
             || !self.uploads.is_empty()
+            || self.left.needs_rechecks()
             || self.space.is_short()
             || self.scheduler.storing() > 0
             || self.scheduler.is_held_up()
@@ -342,6 +348,7 @@ impl<D: Disk> Worker<D> {
         if self.unlisted {
             self.publish_keys();
         }
+        self.left.recheck();
         self.expire_uploads()?;
         self.cancel_unreleased()?;
         self.scheduler.recheck_faults(self.now.tick);

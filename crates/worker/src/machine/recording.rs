@@ -3,6 +3,7 @@
 use super::{
     Result, Worker,
     commits::{self, Step},
+    sessions::NO_SESSION,
 };
 use crate::state::{UNWRITTEN, record::Record};
 use sealrun_protocol::{
@@ -55,7 +56,10 @@ impl<D: Disk> Worker<D> {
     /// Makes a statement that follows from what is recorded already, and so needs no record.
     pub(super) fn declare(&mut self, session: SessionId, job: JobId, verdict: Verdict) {
         let time_ms = self.state.clock.time_ms();
-        self.commits.declare(session, &Statement { job, time_ms, verdict });
+        match session {
+            NO_SESSION => self.left.is_declared = true,
+            _ => self.commits.declare(session, &Statement { job, time_ms, verdict }),
+        }
     }
 
     pub(super) fn after_commit(&mut self, step: Step) {
@@ -122,6 +126,7 @@ impl<D: Disk> Worker<D> {
         match step {
             Step::Reply(session, message) => self.sessions.send(session, message),
             Step::Erase(job, result) => self.erase(job, result),
+            Step::DropLeft(item) => self.journal.drop_left(item),
             Step::Effect(effect) => self.effects.push_back(effect),
         }
     }

@@ -5,7 +5,7 @@
 
 use super::commits::entry::Keys;
 use sealrun_protocol::{
-    Address, Identity, JobId, Rng, SessionId, codec,
+    Address, Identity, JobId, KeyProof, Rng, SessionId, codec,
     limits::BATCH_BYTES,
     mailbox::MailboxKey,
     message::{ClientMessage, WorkerMessage},
@@ -30,6 +30,9 @@ const MAX_WAITING_BYTES: usize = 32 << 20;
 const MAX_RIDERS: usize = 64;
 const MAX_WATCHERS: usize = 32;
 
+/// Of a user who has left their request on the mirrors. Nothing is sent to it.
+pub const NO_SESSION: SessionId = SessionId([0; 16]);
+
 pub type Call = (Sealed, Option<Opening>);
 
 /// Who is asking. The session proves the address.
@@ -48,6 +51,8 @@ pub struct Sessions {
     waiting_bytes: usize,
     /// The keys of the outcomes that went ahead of their commits, by a way that still stands.
     ahead: Keys,
+    /// The key of the user whom [`NO_SESSION`] stands for at present.
+    absent: Option<Verifier>,
     tidy_at: Duration,
 }
 
@@ -116,6 +121,7 @@ impl Sessions {
             waiting: HashMap::new(),
             waiting_bytes: 0,
             ahead: HashMap::new(),
+            absent: None,
             tidy_at: Duration::ZERO,
         }
     }
@@ -141,7 +147,15 @@ impl Sessions {
 
     /// Holds the key of the session's user.
     pub fn verifier(&mut self, session: SessionId) -> Option<&mut Verifier> {
-        Some(&mut self.open.get_mut(&session)?.state.verifier)
+        match session {
+            NO_SESSION => self.absent.as_mut(),
+            _ => Some(&mut self.open.get_mut(&session)?.state.verifier),
+        }
+    }
+
+    pub fn stand_in_for(&mut self, user: KeyProof) {
+        self.absent.take_if(|verifier| *verifier.key() != user);
+        self.absent.get_or_insert_with(|| Verifier::new(user));
     }
 
     pub fn offer_mailbox_key(&mut self, session: SessionId, key: MailboxKey) {
@@ -230,6 +244,9 @@ impl Sessions {
     }
 
     pub fn watch(&mut self, session: SessionId, job: JobId) {
+        if session == NO_SESSION {
+            return;
+        }
         let watchers = self.watchers.entry(job).or_default();
         if !watchers.contains(&session) {
             if watchers.len() == MAX_WATCHERS {
@@ -358,6 +375,9 @@ impl Sessions {
     }
 
     fn push(&mut self, session: SessionId, item: Item) {
+        if session == NO_SESSION {
+            return;
+        }
         self.waiting_bytes += item.bytes();
         let queue = self.queue_of(session);
         queue.push_back(item);

@@ -84,7 +84,8 @@ impl<D: Disk> Worker<D> {
             && !self.is_roster_stale()
             && !self.commits.is_backed_up()
             && self.journal.has_room()
-            && self.journal.can_commit(self.now);
+            && self.journal.can_commit(self.now)
+            && self.has_obeyed_left_cancels();
         let is_free = |task: &str| {
             self.space.shortage_of(task).is_none() && self.state.pauses.covering(task).is_none()
         };

@@ -44,9 +44,12 @@ pub struct Batch {
     /// Save each job's files in a folder under this one, named for its key or else its ID
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
-    /// How long workers may take to accept the requests [default: 1h; at most 7d]
+    /// How long workers may take to accept the requests [default: 1h, or 7d with --leave; at most 7d]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     ttl: Option<Duration>,
+    /// Return once each job is accepted, or left on the mirrors of a worker that is off. The same command without this collects them
+    #[arg(long, conflicts_with = "out")]
+    leave: bool,
     #[command(flatten)]
     sharing: super::sharing::Sharing,
     /// Check the sheet and print its jobs, but send nothing
@@ -103,7 +106,7 @@ pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
         args.blame(error, |index| &jobs[at_once[index]])
     })?;
     let stop = args.limit.start(client)?;
-    let mut report = Report::new(&jobs, args.out.as_deref());
+    let mut report = Report::new(&jobs, args.out.as_deref(), args.leave);
     let (sent, later) = (at_once.into_iter().zip(ids).collect(), send::in_turn(client, uploads));
     let followed = report.follow(client, sent, later, &stop).await;
     let is_new_series = args.again && jobs.iter().any(|job| job.key.is_none());
@@ -186,6 +189,7 @@ impl Batch {
             key: job.key.clone(),
             readers: self.sharing.readers(),
             ttl: self.ttl,
+            leave: self.leave,
             // Only its series can say whether a row without a key is a second run.
             again: self.again || job.key.is_none(),
             intent,

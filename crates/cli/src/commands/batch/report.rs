@@ -10,7 +10,7 @@ use anyhow::Result;
 use futures_util::stream::{self, FuturesUnordered, LocalBoxStream, SelectAll};
 use futures_util::{Stream, StreamExt};
 use sealrun_archive::{THIS_SYSTEM, folded_name};
-use sealrun_client::{Client, Job, JobState};
+use sealrun_client::{Client, Error, Job, JobState};
 use sealrun_protocol::JobId;
 use sealrun_protocol::job::Reason;
 use sealrun_sheet as sheet;
@@ -36,6 +36,8 @@ pub struct Report<'a> {
     /// Those of the rows that are not printed yet. Rows that repeat a key share a job.
     followed: HashMap<JobId, Vec<usize>>,
     out: Option<&'a Path>,
+    /// A row is printed once it is accepted or left, and not at its end.
+    leaves: bool,
     /// Keys that two workers, or a disk that ignores case, would give the same folder.
     shared_names: HashSet<String>,
     /// Each job counts once, however many rows it has.
@@ -44,6 +46,8 @@ pub struct Report<'a> {
     repeats: usize,
     worst: u8,
     open: bool,
+    /// Whether a job that is not over needs nothing more from this machine.
+    handed_over: bool,
     expired: bool,
     /// Whether a row could not be sent, or its result saved.
     failed: bool,
@@ -52,7 +56,7 @@ pub struct Report<'a> {
 type Endings = LocalBoxStream<'static, sealrun_client::Result<Job>>;
 
 impl<'a> Report<'a> {
-    pub fn new(rows: &'a [sheet::Job], out: Option<&'a Path>) -> Self {
+    pub fn new(rows: &'a [sheet::Job], out: Option<&'a Path>, leaves: bool) -> Self {
         let keys = rows.iter().filter_map(|row| Some((&row.worker, row.key.as_ref()?)));
         let names = HashSet::<_>::from_iter(keys).into_iter().map(|(_, key)| folded_name(key));
         let mut seen = HashSet::new();
@@ -61,6 +65,8 @@ impl<'a> Report<'a> {
             unsent: (0..rows.len()).collect(),
             followed: HashMap::new(),
             out,
+            leaves,
+            handed_over: false,
             shared_names: names.filter(|name| !seen.insert(name.clone())).collect(),
             states: BTreeMap::new(),
             counted: HashSet::new(),
@@ -89,8 +95,15 @@ impl<'a> Report<'a> {
                 Some(collected) = saves.next() => self.print(client, collected)?,
                 None = stop.within(pending::<()>()) => break,
                 Some(job) = endings.next(), if saves.len() < SAVES_AT_ONCE => {
-                    let job = job?;
-                    saves.push(saver.save(self.folder(&job), job));
+                    match job {
+                        Err(error @ (Error::NotLeft(id, _) | Error::CancelNotLeft(id, _))) => {
+                            self.print_not_left(client.job(id).await?, error)?;
+                        }
+                        job => {
+                            let job = job?;
+                            saves.push(saver.save(self.folder(&job), job));
+                        }
+                    }
                 }
                 Some((index, sent)) = later.next() => match sent {
                     Ok(id) => endings.push(self.add(client, vec![(index, id)]).await?),
@@ -140,11 +153,18 @@ impl<'a> Report<'a> {
         if self.open {
             lines.push(format!("jobs that are not over may still run; {resume} resumes"));
         }
+        if self.handed_over {
+            lines.push(format!(
+                "accepted and left jobs need nothing more from this machine; {resume} without --leave \
+                 collects them"
+            ));
+        }
         lines.join("\n")
     }
 
+    /// Whether a repeat of the command must find the same jobs.
     pub fn is_open(&self) -> bool {
-        self.open
+        self.open || self.leaves
     }
 
     pub fn exit_code(&self) -> ExitCode {
@@ -165,6 +185,7 @@ impl<'a> Report<'a> {
             sharing.push(index);
         }
         let endings = match self.out {
+            _ if self.leaves => client.leave_many(&new).await?,
             Some(_) => client.outcomes(&new).await?,
             None => client.endings(&new).await?,
         };
@@ -203,9 +224,13 @@ impl<'a> Report<'a> {
             }
             None => collect::warn_if_unlisted(&job),
         }
-        self.open |= !job.state.is_over();
+        let is_handed_over = self.leaves
+            && !job.state.is_over()
+            && (job.state != JobState::Pending || describe::is_left(&job));
+        self.handed_over |= is_handed_over;
+        self.open |= !job.state.is_over() && !is_handed_over;
         self.expired |= job.reason == Some(Reason::Expired);
-        self.worst = self.worst.max(job.state.exit_code());
+        self.worst = self.worst.max(if is_handed_over { 0 } else { job.state.exit_code() });
         rows.into_iter().try_for_each(|index| {
             self.count(index, Some(job.job), &mut line);
             match self.out {
@@ -213,6 +238,16 @@ impl<'a> Report<'a> {
                 Some(_) => output::json(&line),
                 None => collect::print_json(client, &job, &line),
             }
+        })
+    }
+
+    fn print_not_left(&mut self, job: Job, error: Error) -> Result<()> {
+        let (mut line, rows) = (serde_json::to_value(&job)?, self.followed.remove(&job.request));
+        let rows = rows.expect("each followed job is collected once");
+        self.fail(rows[0], &mut line, error.into());
+        rows.into_iter().try_for_each(|index| {
+            self.count(index, Some(job.job), &mut line);
+            output::json(&line)
         })
     }
 
@@ -240,7 +275,9 @@ impl<'a> Report<'a> {
 
     fn count(&mut self, index: usize, job: Option<JobId>, line: &mut Value) {
         if job.is_none_or(|job| self.counted.insert(job)) {
-            *self.states.entry(line["state"].as_str().unwrap_or_default().into()).or_default() += 1;
+            let left = line.get("left_until").is_some_and(Value::is_string).then_some("left");
+            let state = left.or(line["state"].as_str()).unwrap_or_default();
+            *self.states.entry(state.into()).or_default() += 1;
         } else {
             self.repeats += 1;
         }

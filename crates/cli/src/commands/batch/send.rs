@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::LocalBoxFuture;
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt};
-use sealrun_client::{Client, Spec};
+use sealrun_client::{Client, Error, Spec, core::NotLeft};
 use sealrun_protocol::JobId;
 use tokio::task::JoinSet;
 
@@ -30,7 +30,7 @@ pub struct Upload {
 }
 
 /// A row's index, and its job or why it has none.
-pub type Sent = (usize, Result<JobId, sealrun_client::Error>);
+pub type Sent = (usize, Result<JobId, Error>);
 
 struct WorkerQueue<'a> {
     client: &'a Client,
@@ -38,9 +38,13 @@ struct WorkerQueue<'a> {
     /// Each also gives its row's bytes. They are tasks, so that none holds the outbox while the
     /// report is busy elsewhere.
     seals: JoinSet<(Sent, u64)>,
-    /// Each gives its row's bytes, and how long they took.
-    receipts: FuturesUnordered<LocalBoxFuture<'a, (u64, Duration)>>,
+    /// Each gives its row's bytes, how long they took, and any error.
+    receipts: FuturesUnordered<LocalBoxFuture<'a, (u64, Duration, Option<Error>)>>,
     window: Window,
+    /// A row that is left on the mirrors needs no receipt.
+    leaves: bool,
+    /// Further rows would only fill the home with their sealed inputs.
+    refusal: Option<NotLeft>,
 }
 
 /// Counts the bytes that await their receipts.
@@ -57,7 +61,8 @@ pub fn in_turn(client: &Client, uploads: Vec<Upload>) -> impl Stream<Item = Sent
     stream::select_all(queues.into_values().map(|waiting| {
         let window = Window { allowed: WINDOW_BYTES[0], under_way: 0 };
         let (seals, receipts) = Default::default();
-        let queue = WorkerQueue { client, waiting, seals, receipts, window };
+        let leaves = waiting.iter().all(|upload| upload.spec.leave);
+        let queue = WorkerQueue { client, waiting, seals, receipts, window, leaves, refusal: None };
         Box::pin(stream::unfold(queue, async |mut queue| Some((queue.send_next().await?, queue))))
     }))
 }
@@ -65,13 +70,23 @@ pub fn in_turn(client: &Client, uploads: Vec<Upload>) -> impl Stream<Item = Sent
 impl WorkerQueue<'_> {
     async fn send_next(&mut self) -> Option<Sent> {
         loop {
+            if let Some(why) = self.refusal
+                && let Some(Upload { index, .. }) = self.waiting.pop_front()
+            {
+                return Some((index, Err(Error::EarlierNotLeft(why))));
+            }
             self.begin_rows();
             if self.seals.is_empty() && self.waiting.is_empty() {
                 return None;
             }
             tokio::select! {
                 biased;
-                Some((bytes, took)) = self.receipts.next() => self.window.release(bytes, took),
+                Some((bytes, took, error)) = self.receipts.next() => {
+                    self.window.release(bytes, took);
+                    if let Some(Error::NotLeft(_, why @ (NotLeft::Full(_) | NotLeft::NotListed))) = error {
+                        self.refusal = Some(why);
+                    }
+                }
                 Some(sealed) = self.seals.join_next() => {
                     let (sent, bytes) = sealed.expect("a submission does not panic");
                     match sent.1 {
@@ -99,7 +114,10 @@ impl WorkerQueue<'_> {
     /// The report follows the job too, and shows any error.
     fn await_receipt(&mut self, id: JobId, bytes: u64) {
         let began = Instant::now();
-        let receipt = self.client.accepted(id).map(move |_| (bytes, began.elapsed()));
+        let (client, leaves) = (self.client, self.leaves);
+        let receipt =
+            async move { if leaves { client.leave(id).await } else { client.accepted(id).await } };
+        let receipt = receipt.map(move |job| (bytes, began.elapsed(), job.err()));
         self.receipts.push(receipt.boxed_local());
     }
 }

@@ -28,6 +28,8 @@ pub enum Call {
     /// The same, for a blob that a client has yet to upload. Harmless to repeat. Whoever has the
     /// sealed pieces may supply them, since each is checked against the request.
     Expect(JobId, Blob),
+    /// The mirrors have the pieces of an upload, in this [tray](sealrun_protocol::left::tray).
+    Left(BlobId, Address),
     /// From the mirrors if need be. Answer: `Unpacked` or `UnpackLater`.
     Unpack(Unpack),
     /// Stops an upload. The mirrors drop their copies, and this disk keeps its own.

@@ -57,6 +57,8 @@ pub struct Manager {
     was_up: bool,
     /// Where to pull each upload from, and to say that it is complete.
     offers: LruCache<BlobId, Route>,
+    /// Where on the mirrors each upload is that was left there.
+    trays: LruCache<BlobId, Address>,
     /// Blobs that the mirrors can repair.
     to_repair: BTreeSet<BlobId>,
     /// Blobs whose files are being deleted, with the calls that must wait for that.
@@ -122,6 +124,7 @@ impl Manager {
             upkeep: Upkeep::new(now),
             was_up: false,
             offers: LruCache::sparse(REMEMBERED_OFFERS),
+            trays: LruCache::sparse(REMEMBERED_OFFERS),
             to_repair: BTreeSet::new(),
             removing: BTreeMap::new(),
             members: Vec::new(),
@@ -219,6 +222,13 @@ impl Manager {
                     None => self.emit(not_unpacked(unpack.job)),
                 },
             },
+            Call::Left(id, tray) => {
+                if self.trays.put(id, tray).is_none() {
+                    // It may have begun with its client as the only source.
+                    self.stop_filling(id);
+                    self.go_on(id);
+                }
+            }
             Call::Park(id) => self.park(id),
             Call::SetReaders(id, readers) => {
                 let readers = Readers::new(&readers).expect("a job has a user");

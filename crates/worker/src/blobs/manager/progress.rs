@@ -82,10 +82,11 @@ impl Manager {
         else {
             return;
         };
-        let (worker, shape) = (self.identity.address(), Shape { len: blob.len });
+        let tray = self.trays.peek(&id).copied().filter(|_| entry.upload);
+        let (worker, shape) = (tray.unwrap_or(self.identity.address()), Shape { len: blob.len });
         let mut download = Download::new(&self.identity, worker, id, blob.len, self.rng.u64());
         download.takes_offers = entry.upload;
-        if !entry.upload {
+        if !entry.upload || tray.is_some() {
             self.replicator.mirrors().for_each(|it| download.add_source(it, false, self.now));
         }
         // Whole chunks, since their hashes are checked as they pass.

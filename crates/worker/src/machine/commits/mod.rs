@@ -67,6 +67,8 @@ pub enum Step {
     Effect(Effect),
     /// The job's deletion counts, and this result of the journal's can go.
     Erase(JobId, Option<(u64, u16)>),
+    /// All the wishes of this left item are answered.
+    DropLeft(sealrun_protocol::Hash),
 }
 
 impl Commits {

@@ -1,0 +1,157 @@
+//! Sends items to a worker's mirrors, until a majority has each or cannot be had.
+
+use super::{NotLeft, Step};
+use bytes::Bytes;
+use sealrun_link::timing::backoff;
+use sealrun_protocol::{
+    Address, Envelope, Hash, JobId, PublicKeys, codec,
+    left::{Answer, Item, SignedWord},
+    policy::Version,
+    quorum,
+    route::{Datagram, LinkCommand, MirrorInfo, Route},
+};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+/// Items under way at once.
+const WINDOW: usize = 4;
+const PATIENCE: Duration = Duration::from_millis(500);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(8);
+/// The wait also lets a line this slow carry what is under way.
+const SLOW_BYTES_PER_MS: u64 = 100;
+/// After so many tries, a refusal counts although a silent mirror might still make up the majority.
+const TRIES: u32 = 4;
+const MAX_MIRRORS: usize = 64;
+const MIRRORS_IN_A_DATAGRAM: usize = 8;
+
+/// Which mirrors the worker has, by their own word. The saved card may be out of date.
+#[derive(Default)]
+pub struct Members {
+    /// Only these are believed: the card's, the relay's, and any that one of them names.
+    known: BTreeSet<Address>,
+    version: Version,
+    pub sets: Vec<Vec<Address>>,
+    pub keys: BTreeMap<Address, PublicKeys>,
+}
+
+#[derive(Default)]
+pub struct Items(Vec<Sent>);
+
+struct Sent {
+    id: Hash,
+    data: Bytes,
+    step: Step,
+    jobs: Vec<JobId>,
+    answers: BTreeMap<Address, Answer>,
+    /// In this try.
+    asked: BTreeSet<Address>,
+    tries: u32,
+    retry_at: Duration,
+}
+
+impl Members {
+    pub fn add(&mut self, mirrors: impl IntoIterator<Item = Address>) {
+        self.known.extend(mirrors.into_iter().take(MAX_MIRRORS.saturating_sub(self.known.len())));
+    }
+
+    pub fn add_listed(&mut self, list: &[MirrorInfo]) {
+        self.add(list.iter().filter_map(|it| Some(it.keys.as_ref()?.address())));
+    }
+
+    /// Returns whether the word is to be believed.
+    pub fn learn(&mut self, signed: &SignedWord) -> bool {
+        let (mirror, word) = (signed.mirror.address(), &signed.word);
+        if !self.known.contains(&mirror) || !signed.is_genuine() {
+            return false;
+        }
+        self.keys.insert(mirror, signed.mirror.clone());
+        self.add(word.members.concat());
+        if word.version > self.version {
+            (self.version, self.sets) = (word.version, word.members.clone());
+        }
+        true
+    }
+
+    fn have_majority(&self, counts: impl Fn(&Address) -> bool) -> bool {
+        let has_majority = |set: &Vec<Address>| {
+            set.iter().filter(|it| counts(it)).count() >= quorum::size(set.len())
+        };
+        !self.sets.is_empty() && self.sets.iter().all(has_majority)
+    }
+}
+
+impl Items {
+    pub fn has_room(&self) -> bool {
+        self.0.len() < WINDOW
+    }
+
+    pub fn add(&mut self, item: &Item, step: Step, jobs: Vec<JobId>) {
+        let (id, data) = (item.id(), codec::encode(item).into());
+        let (answers, asked, tries, retry_at) = Default::default();
+        self.0.push(Sent { id, data, step, jobs, answers, asked, tries, retry_at });
+    }
+
+    pub fn note(&mut self, SignedWord { word, mirror, .. }: &SignedWord) {
+        if let Some(sent) = self.0.iter_mut().find(|sent| sent.id == word.item) {
+            let answer = sent.answers.entry(mirror.address()).or_insert(word.answer);
+            *answer = if *answer == Answer::Kept { Answer::Kept } else { word.answer };
+        }
+    }
+
+    pub fn take_ended(&mut self, members: &Members) -> Vec<(JobId, Step, Result<(), NotLeft>)> {
+        let mut ended = Vec::new();
+        self.0.retain(|sent| {
+            let Some(result) = sent.result(members) else { return true };
+            ended.extend(sent.jobs.iter().map(|&job| (job, sent.step, result)));
+            false
+        });
+        ended
+    }
+
+    /// One datagram goes to all, so an item crosses the user's line once.
+    pub fn send(&mut self, members: &Members, commands: &mut VecDeque<LinkCommand>, now: Duration) {
+        let bytes: u64 = self.0.iter().map(|sent| sent.data.len() as u64).sum();
+        for sent in &mut self.0 {
+            if sent.retry_at <= now {
+                let patience = backoff(PATIENCE, sent.tries, LONGEST_PATIENCE);
+                sent.retry_at = now + patience + Duration::from_millis(bytes / SLOW_BYTES_PER_MS);
+                // All the members that anybody has named may have gone.
+                if sent.tries > 0 && !commands.contains(&LinkCommand::ListMirrors) {
+                    commands.push_back(LinkCommand::ListMirrors);
+                }
+                sent.tries += 1;
+                sent.asked.clear();
+            }
+            let is_lacking = |it: &&Address| sent.answers.get(it) != Some(&Answer::Kept);
+            let new = Vec::from_iter(members.known.difference(&sent.asked).filter(is_lacking));
+            let head = Envelope::Leave.encode();
+            for mirrors in new.chunks(MIRRORS_IN_A_DATAGRAM) {
+                let to = mirrors.iter().map(|&&it| (Route::control(it), head.clone())).collect();
+                commands.push_back(LinkCommand::Send(Datagram { to, data: sent.data.clone() }));
+            }
+            sent.asked.extend(&members.known);
+        }
+    }
+
+    pub fn timeout(&self) -> Option<Duration> {
+        self.0.iter().map(|sent| sent.retry_at).min()
+    }
+}
+
+impl Sent {
+    fn result(&self, members: &Members) -> Option<Result<(), NotLeft>> {
+        if members.have_majority(|mirror| self.answers.get(mirror) == Some(&Answer::Kept)) {
+            return Some(Ok(()));
+        }
+        let refusal = |mirror: &Address| match self.answers.get(mirror)? {
+            Answer::NotListed => Some(NotLeft::NotListed),
+            Answer::Full(limit) => Some(NotLeft::Full(*limit)),
+            Answer::Kept | Answer::Elsewhere => None,
+        };
+        let why = members.sets.iter().flatten().find_map(refusal)?;
+        let may_succeed = members.have_majority(|mirror| refusal(mirror).is_none());
+        (!may_succeed || self.tries >= TRIES).then_some(Err(why))
+    }
+}

@@ -1,0 +1,300 @@
+//! Leaves requests and cancels on the mirrors of a worker that is off.
+//!
+//! A request with large inputs takes three steps: it is announced, the inputs are stored, and then
+//! it is left itself. The worker is asked all the while, and its answer ends the attempt.
+
+mod inputs;
+mod items;
+
+use super::{Book, Core, Entry, Event, Fact, Record, peer::Peer};
+use inputs::Inputs;
+use items::{Items, Members};
+use sealrun_protocol::{
+    Address, JobId, Now,
+    blob::Shape,
+    job::Blob,
+    left::{Cover, Item, Limit, MAX_BLOBS, SignedWord, Wish},
+    limits::{BATCH_BYTES, MAX_LIFETIME_MS},
+    route::{LinkEvent, MirrorInfo},
+};
+use sealrun_transfer::{answer::ReadPieces, replicator::Outgoing};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+/// The relay is slow to notice a machine that lost power.
+const SILENCE: Duration = Duration::from_secs(3);
+const ITEM_BYTES: usize = 2 * BATCH_BYTES;
+
+/// Why a majority of the mirrors does not have a request or a cancel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum NotLeft {
+    NotListed,
+    Full(Limit),
+    Expired,
+}
+
+/// What is being left for one worker.
+#[derive(Default)]
+pub(super) struct Leaving {
+    /// The step that each job is at.
+    steps: BTreeMap<JobId, Step>,
+    /// Those whose step is in no item yet, in the order in which they were made.
+    due: BTreeSet<(Step, u64, JobId)>,
+    items: Items,
+    members: Members,
+    inputs: Option<Box<Inputs>>,
+}
+
+/// In the order of urgency.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    Cancel,
+    Submit,
+    Announce,
+    Upload,
+}
+
+impl Leaving {
+    pub fn is_idle(&self) -> bool {
+        self.steps.is_empty()
+    }
+
+    pub fn timeout(&self) -> Option<Duration> {
+        self.items.timeout()
+    }
+
+    fn begin(&mut self, job: JobId, entry: &Entry, step: Step) {
+        self.end(job, entry);
+        self.steps.insert(job, step);
+        self.due.extend((step != Step::Upload).then_some((step, entry.order, job)));
+    }
+
+    /// The worker has answered, or there is nothing more to do for another reason.
+    pub fn end(&mut self, job: JobId, entry: &Entry) {
+        let Some(step) = self.steps.remove(&job) else { return };
+        self.due.remove(&(step, entry.order, job));
+        self.inputs.iter_mut().for_each(|inputs| inputs.stop(job));
+        if self.steps.is_empty() {
+            (self.items, self.inputs) = Default::default();
+        }
+    }
+
+    /// The next item's wishes, all of one step.
+    fn pack(&mut self, book: &Book) -> Option<(Step, Vec<JobId>)> {
+        let (step, mut jobs, mut bytes) = (self.due.first()?.0, Vec::new(), 0);
+        while let Some(&(_, _, job)) = self.due.first().filter(|next| next.0 == step) {
+            let entry = book.job(job).filter(|_| step != Step::Announce);
+            bytes += entry.map_or(0, Entry::saved_bytes);
+            if !jobs.is_empty() && (bytes > ITEM_BYTES || jobs.len() == MAX_BLOBS) {
+                break;
+            }
+            self.due.pop_first();
+            jobs.push(job);
+        }
+        Some((step, jobs))
+    }
+}
+
+impl Entry {
+    /// Whether the worker has, or will find, all that this home wants of it.
+    pub fn is_handed_over(&self) -> bool {
+        !self.is_open()
+            || if self.cancel { self.cancel_left } else { self.left || self.receipt.is_some() }
+    }
+}
+
+impl Core {
+    /// Like [`Core::track`]. If the worker is off, this also leaves the request on its mirrors, until
+    /// the job [is handed over](Entry::is_handed_over) or has a [`Entry::not_left`].
+    pub fn leave(&mut self, job: JobId) {
+        self.track(job);
+        self.book.answering(job).map(|(job, _)| job).inspect(|&job| self.begin_leaving(job));
+    }
+
+    /// Takes an event of the bulk lane that is no part of a pull.
+    pub fn handle_bulk(&mut self, event: &LinkEvent, now: Now) {
+        self.bulk_was_up |= *event == LinkEvent::Up;
+        for (worker, peer) in &mut self.peers {
+            if let Some(inputs) = &mut peer.leaving.inputs {
+                inputs.handle_link(event, now.tick);
+                self.active.insert(*worker);
+            }
+        }
+    }
+
+    /// Whether to open the bulk lane, and pass its events to [`Core::handle_bulk`].
+    pub fn is_leaving_inputs(&self) -> bool {
+        self.peers.values().any(|peer| peer.leaving.inputs.is_some())
+    }
+
+    /// Pieces for the mirrors, which must leave in this order. Call it after [`Core::poll_command`].
+    pub fn poll_bulk(
+        &mut self,
+        open: impl Fn(&Blob) -> Option<Arc<dyn ReadPieces>>,
+        now: Now,
+    ) -> Option<Outgoing> {
+        let mut all = self.peers.values_mut().filter_map(|peer| peer.leaving.inputs.as_mut());
+        self.bulk_was_up.then(|| all.find_map(|inputs| inputs.poll(&open, now.tick)))?
+    }
+
+    /// When to call [`Core::poll_bulk`] again.
+    pub fn poll_bulk_timeout(&self) -> Option<Duration> {
+        let all = self.peers.values().filter_map(|peer| peer.leaving.inputs.as_ref());
+        all.filter_map(|inputs| inputs.timeout()).min().filter(|_| self.bulk_was_up)
+    }
+
+    pub(super) fn begin_leaving(&mut self, job: JobId) {
+        let Some(entry) = self.book.job_mut(job).filter(|it| !it.is_handed_over()) else { return };
+        let Some(Peer { leaving, .. }) = self.peers.get_mut(&entry.worker) else { return };
+        let step = match entry.inputs() {
+            _ if entry.cancel => Step::Cancel,
+            _ if entry.made_ms.is_none() => return,
+            Some(_) => Step::Announce,
+            None => Step::Submit,
+        };
+        if leaving.steps.get(&job).is_none_or(|&at| entry.cancel && at != step) {
+            entry.not_left = None;
+            leaving.begin(job, entry, step);
+            self.active.insert(entry.worker);
+        }
+    }
+
+    pub(super) fn handle_word(&mut self, word: &SignedWord, now: Now) {
+        let worker = word.word.worker;
+        let Some(Peer { leaving, .. }) = self.peers.get_mut(&worker) else { return };
+        if !leaving.is_idle() && leaving.members.learn(word) {
+            leaving.items.note(word);
+            let Leaving { inputs, members, .. } = leaving;
+            inputs.iter_mut().for_each(|inputs| inputs.set_members(members, now.tick));
+            self.active.insert(worker);
+        }
+    }
+
+    pub(super) fn leave_on_listed(&mut self, list: &[MirrorInfo]) {
+        for (worker, peer) in self.peers.iter_mut().filter(|(_, it)| !it.leaving.is_idle()) {
+            peer.leaving.members.add_listed(list);
+            self.active.insert(*worker);
+        }
+    }
+
+    pub(super) fn advance_leaving(&mut self, worker: Address, now: Now) -> Option<()> {
+        let peer = self.peers.get_mut(&worker).filter(|peer| !peer.leaving.is_idle())?;
+        let is_off = peer.absent || peer.silent_since().is_some_and(|at| now.tick >= at + SILENCE);
+        let Leaving { items, members, inputs, .. } = &mut peer.leaving;
+        let mut ended = items.take_ended(members);
+        ended.extend(inputs.iter().flat_map(|inputs| inputs.ended()));
+        for (job, step, result) in ended {
+            self.end_step(job, step, result, now);
+        }
+        while is_off && self.peers[&worker].leaving.items.has_room() {
+            let Some((step, jobs)) = self.peers.get_mut(&worker)?.leaving.pack(&self.book) else {
+                break;
+            };
+            self.seal_item(worker, step, jobs, now);
+        }
+        let Leaving { items, members, .. } = &mut self.peers.get_mut(&worker)?.leaving;
+        members.add(self.book.mirrors_of(worker));
+        items.send(members, &mut self.commands, now.tick);
+        Some(())
+    }
+
+    fn seal_item(&mut self, worker: Address, step: Step, jobs: Vec<JobId>, now: Now) -> Option<()> {
+        let cancels = step == Step::Cancel;
+        let mut cover = Cover { worker, lifetime_ms: 0, blobs: Vec::new(), cancels };
+        let (mut wishes, mut sealed) = (Vec::new(), Vec::new());
+        for job in jobs {
+            let entry = self.book.job(job)?;
+            let own = entry.request.as_ref().filter(|_| entry.made_ms.is_some());
+            let (wish, lifetime_ms) = match (step, own.filter(|_| entry.receipt.is_none())) {
+                (Step::Cancel, Some((_, signed))) => {
+                    (Wish::Cancel(signed.clone()), MAX_LIFETIME_MS)
+                }
+                (Step::Cancel, None) => (Wish::CancelId(job), MAX_LIFETIME_MS),
+                (_, None) => continue,
+                (_, Some((request, signed))) => (
+                    match step {
+                        Step::Announce => Wish::Announce(job, request.deadline_ms),
+                        _ => Wish::Submit(signed.clone()),
+                    },
+                    self.book.local_ms(worker, request.deadline_ms).saturating_sub(now.wall_ms),
+                ),
+            };
+            if lifetime_ms == 0 {
+                self.end_step(job, step, Err(NotLeft::Expired), now);
+                continue;
+            }
+            let blob = entry.inputs().filter(|_| !cancels).map(|(blob, _)| blob);
+            cover.blobs.extend(blob.map(|blob| (blob.id, Shape { len: blob.len }.pieces())));
+            cover.lifetime_ms = cover.lifetime_ms.max(lifetime_ms);
+            wishes.push(wish);
+            sealed.push(job);
+        }
+        let keys = &self.book.worker(worker).filter(|_| !wishes.is_empty())?.keys;
+        let item = Item::new(&self.identity, keys, cover, wishes, &mut self.rng).ok()?;
+        self.peers.get_mut(&worker)?.leaving.items.add(&item, step, sealed);
+        Some(())
+    }
+
+    fn end_step(
+        &mut self,
+        job: JobId,
+        step: Step,
+        result: Result<(), NotLeft>,
+        now: Now,
+    ) -> Option<()> {
+        let entry = self.book.job_mut(job)?;
+        let leaving = &mut self.peers.get_mut(&entry.worker)?.leaving;
+        // A cancel or the worker's answer may have come meanwhile.
+        (leaving.steps.get(&job) == Some(&step)).then_some(())?;
+        let fact = match (result, step) {
+            (Ok(()), Step::Announce) => {
+                leaving.begin(job, entry, Step::Upload);
+                let Leaving { inputs, members, .. } = leaving;
+                let mut new = || Inputs::new(self.identity.clone(), entry.worker, self.rng.fork());
+                let inputs = inputs.get_or_insert_with(|| new().into());
+                inputs.set_members(members, now.tick);
+                inputs.start(job, entry.inputs()?.0, now.tick);
+                return Some(());
+            }
+            (Ok(()), Step::Upload) => {
+                leaving.begin(job, entry, Step::Submit);
+                return Some(());
+            }
+            (Ok(()), Step::Submit) => Some(Fact::Left),
+            (Ok(()), Step::Cancel) => Some(Fact::CancelLeft),
+            (Err(_), _) => None,
+        };
+        leaving.end(job, entry);
+        entry.not_left = result.err();
+        fact.into_iter().for_each(|fact| self.save(Record::Job(job, fact)));
+        self.events.push_back(Event::Changed(job));
+        Some(())
+    }
+}
+
+impl NotLeft {
+    /// See [`crate::Error::code`].
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::NotListed => "not_allowed",
+            Self::Full(_) => "left_quota",
+            Self::Expired => "bad_ttl",
+        }
+    }
+}
+
+impl std::fmt::Display for NotLeft {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (what, most) = match *self {
+            Self::NotListed => return f.write_str("they do not list you as one of its users"),
+            Self::Expired => return f.write_str("its --ttl is over"),
+            Self::Full(Limit::Room) => return f.write_str("they have too little room"),
+            Self::Full(Limit::Requests(most)) => ("requests and small inputs", most),
+            Self::Full(Limit::Inputs(most)) => ("large inputs", most),
+        };
+        write!(f, "that would pass the quota of {} MiB of {what} for this worker", most >> 20)
+    }
+}

@@ -1,0 +1,95 @@
+//! Takes what users leave for a worker, and hands it to that worker.
+//!
+//! The mirror's own policy decides. A user needs a majority, and every majority has a mirror that
+//! knows of each confirmed revocation and change of members.
+
+use super::{MAX_PENDING_BYTES, Mirror};
+use crate::{Error, left::Left};
+use sealrun_protocol::{
+    Address, Envelope, Hash, Now, codec,
+    left::{Answer, Item, Limit, MAX_BLOBS, Mark, Word},
+    limits::MAX_ENTRY_PAYLOAD_BYTES,
+    mirror::{self, Ballot},
+    policy::Policy,
+    route::{Datagram, Delivery},
+};
+use sealrun_storage::Disk;
+
+impl<D: Disk> Mirror<D> {
+    pub(super) fn handle_leave(&mut self, delivery: &Delivery, now: Now) -> Result<(), Error> {
+        let is_sound = |item: &Item| {
+            delivery.data.len() <= MAX_ENTRY_PAYLOAD_BYTES
+                && item.cover.blobs.len() <= MAX_BLOBS
+                && item.is_genuine()
+        };
+        let Some(item) = codec::decode(&delivery.data).ok().filter(is_sound) else {
+            return self.reject();
+        };
+        if self.held_bytes > 2 * MAX_PENDING_BYTES {
+            return Ok(());
+        }
+        let (worker, id) = (item.cover.worker, item.id());
+        let successors = self.store.worker(&worker).and_then(|log| log.successors.clone());
+        let policy = self.held_policy(worker)?.filter(|_| successors.is_none());
+        let (answer, version, members) = match policy {
+            Some((policy, _)) => {
+                let sets = policy.members.iter().map(|set| set.iter().map(|it| it.0).collect());
+                (self.take(item, &policy, now)?, policy.version, sets.collect())
+            }
+            None => (Answer::Elsewhere, Default::default(), Vec::from_iter(successors)),
+        };
+        let word = Word { worker, item: id, answer, version, members }.sign(&self.identity);
+        let head = Envelope::Left(word.into()).encode();
+        self.reply(Left::log_of(worker), Datagram::new(delivery.from, head));
+        self.store.spill()
+    }
+
+    /// A copy of the worker that has been fenced may have misjudged an item, and so drops none.
+    pub(super) fn serve_left(
+        &mut self,
+        worker: Address,
+        (ballot, from, mut done): (Ballot, Option<Mark>, Vec<Hash>),
+    ) -> Result<(mirror::Answer, Vec<u8>), Error> {
+        if self.store.worker(&worker).is_some_and(|log| log.ballot.term > ballot.term) {
+            return Ok((mirror::Answer::Stale, Vec::new()));
+        }
+        if self.store.is_blocked() {
+            done.clear();
+        }
+        self.left.drop(&mut self.store, worker, |id| done.contains(&id))?;
+        self.name_left_inputs();
+        let (mark, items) = self.left.read(&mut self.store, worker, from)?;
+        Ok((mirror::Answer::Left(mark, done), codec::encode(&items)))
+    }
+
+    pub(super) fn name_left_inputs(&mut self) {
+        while let Some(blobs) = &self.blobs
+            && let Some((worker, user)) = self.left.poll_change()
+        {
+            blobs.set_left(worker, user, self.left.inputs(worker, user));
+        }
+    }
+
+    fn take(&mut self, item: Item, policy: &Policy, now: Now) -> Result<Answer, Error> {
+        let worker = item.cover.worker;
+        if !policy.names(self.identity.address()) {
+            return Ok(Answer::Elsewhere);
+        } else if policy.rules.readers.clearance(item.user.address()).is_none() {
+            return Ok(Answer::NotListed);
+        } else if self.left.has(worker, item.id()) {
+            return Ok(Answer::Kept);
+        }
+        let is_short = |log| match item.cover.cancels {
+            true => self.space.room_for(&self.store, &log) < Some(codec::encoded_len(&item) as u64),
+            false => self.space.is_short(&self.store, &log),
+        };
+        let spare_bytes = self.blobs.as_ref().map_or(0, |blobs| blobs.spare_bytes(now.tick));
+        let short = [worker, Left::log_of(worker)].into_iter().any(is_short).then_some(Limit::Room);
+        if let Some(limit) = self.left.obstacle(&item, self.settings.left, spare_bytes).or(short) {
+            return Ok(Answer::Full(limit));
+        }
+        self.left.keep(&mut self.store, item)?;
+        self.name_left_inputs();
+        Ok(Answer::Kept)
+    }
+}

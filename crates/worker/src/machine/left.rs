@@ -1,0 +1,186 @@
+//! Requests and cancels that users left on the mirrors while the worker was off.
+//!
+//! The worker stands in for the absent client: it repeats each wish until that is decided, and has
+//! the mirrors drop an item once all its answers are committed. Nothing else about it is recorded,
+//! so after a crash the items are simply read again.
+
+use super::{
+    Effect, Result, Worker,
+    commits::Step,
+    sessions::{Caller, NO_SESSION},
+};
+use crate::{
+    blobs::Call,
+    state::{filings::Note, record::Record},
+};
+use sealrun_protocol::{
+    BlobId, Hash, JobId, KeyProof,
+    job::{Payload, Request},
+    left::{Item, Wish, tray},
+    limits::MAX_LIFETIME_MS,
+    mailbox::MailboxKey,
+    signed::Verifier,
+};
+use sealrun_storage::Disk;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
+
+/// Each takes a lookup and a record, while the sockets wait.
+const WISHES_PER_STEP: usize = 256;
+
+#[derive(Default)]
+pub struct Left {
+    items: BTreeMap<Hash, Open>,
+    /// Cancels that have not been tried yet. No job starts until they have.
+    cancels: VecDeque<Undecided>,
+    due: VecDeque<Undecided>,
+    /// Until the next recheck.
+    waiting: Vec<Undecided>,
+    /// The wish that is being tried has had an answer that needs no record.
+    pub is_declared: bool,
+}
+
+struct Open {
+    user: KeyProof,
+    mailbox: MailboxKey,
+    undecided: usize,
+    /// The mirrors have dropped it by then.
+    until: Duration,
+}
+
+struct Undecided {
+    item: Hash,
+    job: JobId,
+    wish: Wish,
+    inputs: Option<BlobId>,
+}
+
+impl Left {
+    pub fn recheck(&mut self) {
+        if self.due.is_empty() {
+            self.due = mem::take(&mut self.waiting).into();
+        }
+    }
+
+    pub fn needs_rechecks(&self) -> bool {
+        !self.items.is_empty()
+    }
+}
+
+impl<D: Disk> Worker<D> {
+    pub(super) fn advance_left(&mut self) -> Result {
+        self.journal.take_left().into_iter().for_each(|item| self.open_left(&item));
+        for _ in 0..WISHES_PER_STEP {
+            let next = match self.left_can_go_on() {
+                true => self.left.cancels.pop_front().or_else(|| self.left.due.pop_front()),
+                false => None,
+            };
+            let Some(undecided) = next else { break };
+            self.try_wish(undecided)?;
+        }
+        // A change of members may be what gives the journal room again.
+        let has_tried = self.left.cancels.is_empty() || !self.can_record();
+        if self.journal.is_left_unrecorded() && has_tried {
+            self.append_batch()?;
+            self.journal.note_left_recorded();
+        }
+        Ok(())
+    }
+
+    pub(super) fn left_can_go_on(&self) -> bool {
+        !(self.left.cancels.is_empty() && self.left.due.is_empty())
+            && self.can_record()
+            && !self.awaits_roster()
+    }
+
+    pub(super) fn has_obeyed_left_cancels(&self) -> bool {
+        self.left.cancels.is_empty() && self.journal.has_read_left()
+    }
+
+    fn open_left(&mut self, item: &Item) {
+        let (id, user) = (item.id(), item.user);
+        if self.left.items.contains_key(&id) {
+            return;
+        }
+        let letter = self.state.has_had_grant(user.address()).then(|| item.open(&self.identity));
+        let Some(letter) = letter.flatten() else { return self.journal.drop_left(id) };
+        let (mut verifier, mut undecided) = (Verifier::new(user), 0);
+        for wish in letter.wishes {
+            let (job, inputs) = match &wish {
+                Wish::Announce(job, _) | Wish::CancelId(job) => (*job, None),
+                Wish::Submit(signed) | Wish::Cancel(signed) => {
+                    let request = Request::verify(signed, &mut verifier, self.identity.address());
+                    let Ok(request) = request else { continue };
+                    let inputs = request.inputs.as_ref().and_then(Payload::blob);
+                    (request.job(), inputs.map(|blob| blob.id))
+                }
+            };
+            let queue = match wish {
+                Wish::Cancel(_) | Wish::CancelId(_) => &mut self.left.cancels,
+                Wish::Announce(..) | Wish::Submit(_) => &mut self.left.due,
+            };
+            queue.push_back(Undecided { item: id, job, wish, inputs });
+            undecided += 1;
+        }
+        if undecided == 0 {
+            return self.journal.drop_left(id);
+        }
+        let until = self.now.tick + 2 * Duration::from_millis(MAX_LIFETIME_MS);
+        self.left.items.insert(id, Open { user, mailbox: letter.mailbox, undecided, until });
+    }
+
+    fn try_wish(&mut self, undecided: Undecided) -> Result {
+        let id = undecided.item;
+        if !self.is_decided(&undecided)? && self.now.tick < self.left.items[&id].until {
+            self.left.waiting.push(undecided);
+            return Ok(());
+        }
+        let open = self.left.items.get_mut(&id).expect("it has an undecided wish");
+        open.undecided -= 1;
+        if open.undecided == 0 {
+            self.left.items.remove(&id);
+            self.after_commit(Step::DropLeft(id));
+        }
+        Ok(())
+    }
+
+    /// Does what the user's own message would.
+    fn is_decided(&mut self, Undecided { item, job, wish, inputs }: &Undecided) -> Result<bool> {
+        let Open { user: key, mailbox, .. } = self.left.items[item];
+        let caller = Caller { session: NO_SESSION, user: key.address() };
+        let is_own = |worker: &Self| worker.state.job_of(caller.user, job).is_some();
+        self.sessions.stand_in_for(key);
+        self.left.is_declared = false;
+        self.update_grants()?;
+        if self.state.grant_of(caller.user).is_some()
+            && !self.state.filings.keys.contains_key(&caller.user)
+        {
+            self.record(Record::Mailbox(Note::Key(caller.user, mailbox)))?;
+            self.wake_keyless();
+        }
+        match wish {
+            Wish::Announce(_, deadline_ms) if *deadline_ms <= self.state.clock.time_ms() => {
+                return Ok(true);
+            }
+            Wish::Announce(..) => {}
+            Wish::Submit(_) if self.state.jobs.contains_key(job) => {}
+            Wish::Submit(signed) => {
+                self.submit(caller, signed.clone(), false)?;
+                if let Some(blob) = inputs.filter(|_| self.uploads.get(*job).is_some()) {
+                    let tray = tray(self.identity.address(), caller.user);
+                    self.effects.push_back(Effect::Blobs(Call::Left(blob, tray)));
+                }
+            }
+            Wish::Cancel(signed) => self.submit(caller, signed.clone(), true)?,
+            Wish::CancelId(_) if is_own(self) => self.cancel_known(caller, *job)?,
+            Wish::CancelId(_) => return Ok(true),
+        }
+        // Only an outcome records the cancel of a job that is running or being staged.
+        let is_cancel = matches!(wish, Wish::Cancel(_) | Wish::CancelId(_));
+        let known = self.state.jobs.get(job);
+        Ok(self.left.is_declared || known.is_some_and(|it| !is_cancel || it.phase.is_final()))
+    }
+}
