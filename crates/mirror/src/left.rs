@@ -105,6 +105,10 @@ impl Left {
         self.of(worker).map(|kept| kept.bytes).sum()
     }
 
+    pub fn all_bytes(&self) -> u64 {
+        self.items.keys().map(|&worker| self.bytes(worker)).sum()
+    }
+
     /// The limit that a new item would exceed. `spare_bytes` is the disk's room for blobs.
     pub fn obstacle(&self, item: &Item, quota: LeftQuota, spare_bytes: u64) -> Option<Limit> {
         let (worker, user) = (item.cover.worker, item.user.address());

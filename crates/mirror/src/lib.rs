@@ -56,6 +56,8 @@ pub struct Stats {
     pub entries: u64,
     /// The size of the entries that are still needed.
     pub live_bytes: u64,
+    /// Of the requests and cancels that wait for their workers, without large inputs.
+    pub left_bytes: u64,
     pub disk_bytes: u64,
     pub free_bytes: u64,
     /// It has merged the other nodes' registers, or has no other node.

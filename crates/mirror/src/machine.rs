@@ -222,6 +222,7 @@ impl<D: Disk> Mirror<D> {
             may_lose_a_disk: self.registers.may_lose_a_disk(),
             entries: index.workers.values().map(|worker| worker.entries().len() as u64).sum(),
             live_bytes: index.live_bytes(),
+            left_bytes: self.left.all_bytes(),
             disk_bytes: log.disk_bytes(),
             free_bytes: self.space.free_bytes(&self.store),
             written_bytes: log.written_bytes,

@@ -95,7 +95,7 @@ impl Story {
         self.delete_at_a_risky_moment(&jobs[..jobs.len() / 2])
     }
 
-    fn few_or_lagging(&mut self) -> Option<String> {
+    pub(super) fn few_or_lagging(&mut self) -> Option<String> {
         self.lagging_mirrors().or(self.may_have_few_members.then(|| "too few members".into()))
     }
 

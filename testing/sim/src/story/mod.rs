@@ -9,6 +9,7 @@ mod folders;
 mod grants;
 mod hoard;
 mod identities;
+mod left;
 mod listings;
 mod losses;
 mod questions;
@@ -65,6 +66,8 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
     }
     if seed % 10 == 8 {
         return quota::tell(dice);
+    } else if seed % 20 == 3 {
+        return left::tell(dice);
     } else if seed % 20 == 7 {
         return hoard::tell(dice);
     } else if seed % 20 == 15 {

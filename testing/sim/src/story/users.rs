@@ -122,6 +122,7 @@ impl Story {
         } else if dice.percent(15) {
             draft.inputs = Some(blob_of(Secret(dice.rng().bytes()), 2));
         }
+        draft.leave = dice.percent(30);
         // As under a card from before the task was changed.
         draft.files.extend(dice.percent(3).then(|| "n".into()));
         draft.lifetime_ms =

@@ -56,6 +56,7 @@ impl World {
             Who::Node(node) => self.call_blobs(node, event),
             Who::Copy(copy) => self.handle_store_link(copy, event),
             Who::Client(client) => {
+                self.step_client(client, |core, now| core.handle_bulk(&event, now));
                 self.answer_pull(client, &event);
                 self.feed_downloads(who, &event);
             }

@@ -123,7 +123,12 @@ impl Observer for Witness {
 impl World {
     /// Returns no job if the client would not make the requests.
     pub fn submit(&mut self, client: usize, drafts: Vec<Draft>) -> Vec<JobId> {
-        self.transact(client, |it| it.save(drafts)).unwrap_or_default()
+        let leaves = drafts.iter().all(|draft| draft.leave);
+        let jobs = self.transact(client, |it| it.save(drafts)).unwrap_or_default();
+        if leaves {
+            self.leave(client, &jobs);
+        }
+        jobs
     }
 
     /// Like [`World::submit`], but only once the core has chosen a card, as a command does.
@@ -326,6 +331,7 @@ impl World {
         };
         let (commands, timeout) =
             (iter::from_fn(|| core.poll_command(now)).collect(), core.poll_timeout());
+        let (bulk, bulk_timeout) = (super::left::poll_bulk(core, now), core.poll_bulk_timeout());
         let mut sent = Vec::new();
         for seen in seen.try_iter() {
             let signed = match seen {
@@ -350,7 +356,11 @@ impl World {
             self.with_store(client, |store, process| store.save_news(process));
         }
         self.send_all(who, commands);
-        self.wake_at(who, timeout.into_iter().chain(ends_at).min());
+        if let Some(commands) = bulk {
+            self.open_bulk(who);
+            commands.into_iter().for_each(|command| self.send_bulk(who, command));
+        }
+        self.wake_at(who, timeout.into_iter().chain(ends_at).chain(bulk_timeout).min());
         if let Some(ready) = ready {
             self.report.count("job: under a chosen card");
             self.submit(client, vec![ready.draft]);

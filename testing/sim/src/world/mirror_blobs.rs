@@ -79,6 +79,8 @@ impl World {
     /// Takes the answers that the store has released.
     pub(super) fn poll_blobs(&mut self, node: usize) {
         let Some(server) = self.nodes[node].blobs() else { return };
+        // After a failure it is tried again.
+        let _ = server.blobs.drop_unnamed();
         let was_idle = server.answers.is_empty();
         server.answers.extend(std::iter::from_fn(|| server.blobs.poll_answer()));
         if was_idle && !server.answers.is_empty() {

@@ -7,6 +7,7 @@ mod client;
 mod downloads;
 mod fleet;
 mod instruments;
+mod left;
 mod liar;
 mod links;
 mod mirror_blobs;
@@ -90,6 +91,7 @@ pub struct World {
     pub wiped_mirrors: Vec<Address>,
     /// The bytes of blobs that each mirror takes, from its next start.
     pub blob_quota: u64,
+    pub left_quota: sealrun_mirror::LeftQuota,
     /// What each mirror keeps free, from its next start. The worker's reserve grows with it.
     pub margin_bytes: u64,
     /// Who may log in at a node, from its next start.
@@ -127,6 +129,7 @@ pub enum Who {
 pub struct Machine {
     /// The number of the running process, or 0. An event for an earlier one is dropped.
     pub process: u64,
+    is_off: bool,
     pub skew_ms: i64,
     pub paused_until: Duration,
     pub slow_disk_until: Duration,
@@ -193,6 +196,7 @@ impl World {
             own_mirrors: Vec::new(),
             wiped_mirrors: Vec::new(),
             blob_quota: sealrun_mirror::blobs::Limits::default().quota_bytes,
+            left_quota: Default::default(),
             margin_bytes: node::Node::mirror_settings().min_free_bytes,
             relay_access: Access::Open,
             finder: None,
@@ -368,7 +372,7 @@ impl World {
     }
 
     fn boot(&mut self, who: Who) {
-        if !self.may_boot(who) {
+        if self[who].is_off || !self.may_boot(who) {
             return;
         }
         tracing::debug!("boots");

@@ -140,6 +140,10 @@ impl Node {
         })
     }
 
+    pub fn left_bytes(&self) -> u64 {
+        self.process.as_ref().map_or(0, |process| process.mirror.stats().left_bytes)
+    }
+
     pub(super) fn mirror_keys(&self) -> Option<PublicKeys> {
         Some(self.process.as_ref()?.mirror.identity().public().clone())
     }
@@ -206,7 +210,11 @@ impl World {
         let disk = self.nodes[node].disk.clone();
         let (mut rng, quota) = (self.dice.rng(), self.blob_quota);
         let min_free_bytes = self.margin_bytes;
-        let settings = sealrun_mirror::Settings { min_free_bytes, ..Node::mirror_settings() };
+        let settings = sealrun_mirror::Settings {
+            min_free_bytes,
+            left: self.left_quota,
+            ..Node::mirror_settings()
+        };
         let opened = Mirror::open(disk.clone(), settings, rng.fork(), now)
             .and_then(|mut it| Ok((BlobServer::open(&mut it, &disk, quota, rng)?, it)));
         let (blobs, mirror) = match opened {

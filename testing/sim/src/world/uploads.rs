@@ -25,7 +25,7 @@ pub struct Uploads {
     offering: u64,
 }
 
-struct Spool(Blob);
+pub struct Spool(pub Blob);
 
 /// Input files that take so many pieces.
 pub fn blob_of(key: Secret, pieces: u32) -> Payload {
