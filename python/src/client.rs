@@ -21,7 +21,16 @@ pub struct Client {
 }
 
 #[derive(FromPyObject)]
-struct Spec(String, String, Params, Option<String>, Option<Duration>, bool, Option<Vec<String>>, bool);
+struct Spec(
+    String,
+    String,
+    Params,
+    Option<String>,
+    Option<Duration>,
+    bool,
+    Option<Vec<String>>,
+    bool,
+);
 
 /// Checks a proof offline, and returns the job as JSON.
 #[pyfunction]
@@ -283,7 +292,9 @@ impl Drop for Client {
 impl TryFrom<Spec> for rust::Spec {
     type Error = PyErr;
 
-    fn try_from(Spec(worker, task, params, key, ttl, again, readers, leave): Spec) -> PyResult<Self> {
+    fn try_from(
+        Spec(worker, task, params, key, ttl, again, readers, leave): Spec,
+    ) -> PyResult<Self> {
         let readers = readers
             .map(|names| names.into_iter().map(rust::Reader::try_from).collect::<Result<_, _>>());
         let readers = readers.transpose().map_err(|why| PyValueError::new_err(why.to_string()))?;

@@ -207,7 +207,9 @@ impl<D: Disk> Mirror<D> {
     pub fn usage(&self) -> impl Iterator<Item = (Address, u64)> {
         let payer = |address| self.registers.claimant(&address).unwrap_or(address);
         let workers = self.store.index.workers.iter().filter(|(address, _)| !is_tray(address));
-        workers.map(move |(&address, worker)| (payer(address), worker.used_bytes() + self.left.bytes(address)))
+        workers.map(move |(&address, worker)| {
+            (payer(address), worker.used_bytes() + self.left.bytes(address))
+        })
     }
 
     /// Visits every worker, so call it for metrics and not for each message.

@@ -13,6 +13,7 @@ mod harness;
 mod hosting;
 mod jobs;
 mod keys;
+mod left;
 mod local;
 mod locks;
 mod mailbox;

@@ -16,6 +16,10 @@ params.name = { type = "string" }
 [tasks.small]
 command = ["head", "-c", "80000", "/dev/urandom"]
 
+[tasks.size]
+command = ["sh", "-c", '''echo >> "SCRATCH/size.used"; wc -c < "$0"''', "{input}"]
+params.input = { type = "file" }
+
 [tasks.echo]
 command = ["echo", "secret"]
 "#;
@@ -230,4 +234,20 @@ fn a_mirror_that_missed_a_rotation_learns_of_it_from_the_others_while_the_worker
     assert_eq!(site.dir.run_as("thief", "wait lab/small").exits(1).stdout, "");
     site.dir.run("wait lab/small").exits(0).prints("secret");
     site.dir.run("fetch lab/large --out own").exits(0);
+}
+
+#[test]
+fn a_job_that_was_left_on_two_mirrors_runs_after_the_loss_of_one() {
+    let mut site = Site::start();
+    site.wait_until_level();
+    site.switch_worker_off();
+    site.nodes[0] = None;
+    site.dir.write("input", "x".repeat(1_000_000));
+    site.dir.run("submit lab size input=input --key K --leave").exits(0);
+    site.stop_all();
+    fs::remove_dir_all(site.dir.path("n1")).unwrap();
+    site.start_nodes(&[0, 1, 2]);
+    site.start_worker();
+    eventually("the job starts", || site.dir.uses("size") == 1);
+    site.dir.run("wait lab/K").exits(0).prints("1000000");
 }

@@ -7,7 +7,7 @@ use super::{DAY, Story, TASKS, faults::Fault};
 use crate::{
     Promise, Report, Violation,
     dice::Dice,
-    world::{CLIENTS, Site, Stop, Who, World, blob_of},
+    world::{CLIENTS, Site, Stop, Trap, Who, World, blob_of},
 };
 use sealrun_client::core::{Draft, Entry, NotLeft};
 use sealrun_protocol::{JobId, Secret, message::ClientMessage};
@@ -70,7 +70,7 @@ impl Story {
         (0..self.world.nodes.len()).for_each(|node| self.world.set_draining(node, false));
         self.calm()?;
         for job in left {
-            let receipt = self.entry(0, job).and_then(|entry| entry.receipt.as_ref());
+            let receipt = self.entry_at(0, job).and_then(|entry| entry.receipt.as_ref());
             if receipt.is_none_or(|receipt| receipt.statement.time_ms > back_ms) {
                 return fail(Promise::Custody, format!("job {job:?} was left, and then lost"));
             }
@@ -116,11 +116,11 @@ impl Story {
         }
         self.world.weather = self.choose_weather();
         let give_up_at = self.world.now + PATIENCE;
-        let is_done = |story: &Self, job| story.entry(0, job).is_some_and(Entry::is_handed_over);
+        let is_done = |story: &Self, job| story.entry_at(0, job).is_some_and(Entry::is_handed_over);
         for step in 0.. {
             let Some(&job) = jobs.iter().find(|&&job| !is_done(self, job)) else { break };
             if self.world.now > give_up_at {
-                let why = self.entry(0, job).map(|entry| entry.not_left);
+                let why = self.entry_at(0, job).map(|entry| entry.not_left);
                 return fail(Promise::Progress, format!("job {job:?} is not left: {why:?}"));
             } else if step % 200 == 199 {
                 // As a user would repeat a command that was cut short.
@@ -164,6 +164,7 @@ impl Story {
         }
         self.world.switch_on(WORKER);
         self.world.weather = self.choose_weather();
+        let trap = self.world.dice.pick(&[None, Some(Trap::Append)]);
         let gap_ms = self.world.dice.pick(&[10, 100, 500]);
         for _ in 0..self.world.dice.pick(&[0, 20, 60]) {
             if self.world.dice.percent(25) {
@@ -172,6 +173,7 @@ impl Story {
                 let fault = self.world.dice.pick(&faults);
                 self.cause(fault);
             }
+            self.world.trap = self.world.trap.or(trap);
             self.world.end_a_pause(0);
             let gap = self.world.dice.millis(1, gap_ms);
             self.world.run_for(gap)?;
@@ -199,7 +201,7 @@ impl Story {
             let draft = Draft { leave: true, inputs, ..self.draft("quick") };
             let Some(job) = self.world.submit(client, vec![draft]).pop() else { continue };
             self.world.run_for(Duration::from_secs(15))?;
-            let entry = self.entry(client, job).expect("it was just made");
+            let entry = self.entry_at(client, job).expect("it was just made");
             let is_full = entry.not_left.map(|why| matches!(why, NotLeft::Full(_)));
             if (entry.left, is_full) != (refusal.is_none(), refusal) {
                 let (left, why) = (entry.left, entry.not_left);
@@ -228,7 +230,7 @@ impl Story {
         (0..world.nodes.len()).find(holds).map(|node| format!("node {node} keeps what was left"))
     }
 
-    fn entry(&self, client: usize, job: JobId) -> Option<&Entry> {
+    fn entry_at(&self, client: usize, job: JobId) -> Option<&Entry> {
         self.world.clients[client].book()?.job(job)
     }
 }

@@ -66,7 +66,7 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
     }
     if seed % 10 == 8 {
         return quota::tell(dice);
-    } else if seed % 20 == 3 {
+    } else if seed % 20 == 1 {
         return left::tell(dice);
     } else if seed % 20 == 7 {
         return hoard::tell(dice);

@@ -16,7 +16,7 @@ use std::{
 };
 
 /// Items under way at once.
-const WINDOW: usize = 4;
+const WINDOW: usize = 12;
 const PATIENCE: Duration = Duration::from_millis(500);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(8);
 /// The wait also lets a line this slow carry what is under way.

@@ -28,9 +28,13 @@ struct Fill {
     check: Check,
     stored: Arc<Stored>,
     has_stored: bool,
+    /// When it began, or last stored anything.
+    moved_at: Duration,
     poll_at: Option<Duration>,
 }
 
+/// A fill whose sources lack it, or are down, must not keep others from beginning.
+const STALLED_AFTER: Duration = Duration::from_secs(5);
 const AT_ONCE: Option<Duration> = Some(Duration::ZERO);
 
 impl Fills {
@@ -46,8 +50,29 @@ impl Fills {
         self.all.iter().filter(|(_, fill)| !fill.download.takes_offers).map(|(&id, _)| id)
     }
 
-    pub fn start(&mut self, download: Download, shape: Shape, check: Check, stored: Arc<Stored>) {
-        let fill = Fill { download, shape, check, stored, has_stored: false, poll_at: AT_ONCE };
+    /// The size of the blobs that are making progress.
+    pub fn moving_pieces(&self, now: Duration) -> u32 {
+        let moving = self.all.values().filter(|fill| now < fill.moved_at + STALLED_AFTER);
+        moving.map(|fill| fill.shape.pieces()).sum()
+    }
+
+    pub fn start(
+        &mut self,
+        download: Download,
+        shape: Shape,
+        check: Check,
+        stored: Arc<Stored>,
+        now: Duration,
+    ) {
+        let fill = Fill {
+            download,
+            shape,
+            check,
+            stored,
+            has_stored: false,
+            moved_at: now,
+            poll_at: AT_ONCE,
+        };
         self.all.insert(fill.download.blob, fill);
     }
 
@@ -74,14 +99,14 @@ impl Fills {
     pub fn handle_stored(&mut self, id: BlobId, batch: Batch, bad: &[u32], now: Duration) -> bool {
         let fill = self.all.get_mut(&id).expect("it is current");
         fill.download.handle_stored(batch, bad, now);
-        fill.poll_at = AT_ONCE;
+        (fill.poll_at, fill.moved_at) = (AT_ONCE, now);
         fill.download.is_done()
     }
 
     pub fn advance(&mut self, outputs: &mut VecDeque<Output>, now: Duration) {
         let is_due = |fill: &Fill| fill.poll_at.is_some_and(|at| at <= now);
         for (&id, fill) in self.all.iter_mut().filter(|(_, fill)| is_due(fill)) {
-            let Fill { download, shape, check, stored, has_stored, poll_at } = fill;
+            let Fill { download, shape, check, stored, has_stored, poll_at, .. } = fill;
             while let Some(batch) = download.poll_batch() {
                 let begins_upload = !mem::replace(has_stored, true) && download.takes_offers;
                 let (shape, transfer) = (*shape, download.transfer);

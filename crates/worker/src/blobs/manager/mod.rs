@@ -59,6 +59,8 @@ pub struct Manager {
     offers: LruCache<BlobId, Route>,
     /// Where on the mirrors each upload is that was left there.
     trays: LruCache<BlobId, Address>,
+    /// Those that wait for their turn to be pulled.
+    to_fetch: VecDeque<BlobId>,
     /// Blobs that the mirrors can repair.
     to_repair: BTreeSet<BlobId>,
     /// Blobs whose files are being deleted, with the calls that must wait for that.
@@ -125,6 +127,7 @@ impl Manager {
             was_up: false,
             offers: LruCache::sparse(REMEMBERED_OFFERS),
             trays: LruCache::sparse(REMEMBERED_OFFERS),
+            to_fetch: VecDeque::new(),
             to_repair: BTreeSet::new(),
             removing: BTreeMap::new(),
             members: Vec::new(),
@@ -178,6 +181,7 @@ impl Manager {
         self.replicator.place_blobs(now);
         self.announce();
         self.start_repairs();
+        self.fetch_left();
         if self.was_up {
             self.fills.advance(&mut self.outputs, now);
         }

@@ -15,6 +15,9 @@ use std::io::ErrorKind;
 
 /// Repairs at once, apart from those that a job is waiting for.
 const REPAIRS: usize = 4;
+/// No further left input is begun while this much is being pulled. A client paces its uploads, but
+/// mirrors would send a whole sheet's at once, and overflow the relay's queue for the worker.
+const LEFT_PIECES: u32 = 64;
 
 impl Manager {
     /// Does whatever a blob's state now allows.
@@ -58,6 +61,10 @@ impl Manager {
             let taken = |client| Output::Send(Message::Taken(id).to(client, Bytes::new()));
             self.outputs.extend(self.offers.pop(&id).map(taken));
             self.stop_filling(id);
+        } else if entry.upload && self.trays.contains(&id) && !self.offers.contains(&id) {
+            if !self.fills.contains(id) && !self.to_fetch.contains(&id) {
+                self.to_fetch.push_back(id);
+            }
         } else if entry.upload || (status.recoverable && !entry.unpacks.is_empty()) {
             self.fill(id);
         } else if status.recoverable {
@@ -71,6 +78,15 @@ impl Manager {
         while !self.to_repair.is_empty()
             && self.fills.repairs().count() < REPAIRS
             && let Some(id) = self.to_repair.pop_first()
+        {
+            self.fill(id);
+        }
+    }
+
+    pub(super) fn fetch_left(&mut self) {
+        while !self.to_fetch.is_empty()
+            && self.fills.moving_pieces(self.now) < LEFT_PIECES
+            && let Some(id) = self.to_fetch.pop_front()
         {
             self.fill(id);
         }
@@ -92,7 +108,7 @@ impl Manager {
         // Whole chunks, since their hashes are checked as they pass.
         let chunks = (0..shape.chunks()).map(|chunk| shape.pieces_of(chunk));
         download.want(chunks.filter(|chunk| !covers(held, chunk.clone())).collect(), Vec::new());
-        self.fills.start(download, shape, (self.checker)(blob), entry.stored.clone());
+        self.fills.start(download, shape, (self.checker)(blob), entry.stored.clone(), self.now);
         if let Some(&client) = self.offers.peek(&id) {
             self.fills.handle(Arrival::Offer(client), |it| it.blob == id, self.now);
         }
@@ -145,6 +161,7 @@ impl Manager {
 
     pub(super) fn stop_filling(&mut self, id: BlobId) {
         self.to_repair.remove(&id);
+        self.to_fetch.retain(|other| *other != id);
         self.fills.stop(id);
     }
 
