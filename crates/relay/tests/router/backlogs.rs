@@ -146,9 +146,12 @@ fn the_end_of_a_long_line_is_sent_to_a_node_that_has_none() {
 fn only_a_busy_node_lets_messages_wait_for_each_other() {
     let mut net = Net::new(1);
     let (worker, client) = (net.serve(0, 0, Lane::Control), net.client(0));
-    let mut linger_after = |datagrams| {
+    let clients = [(); 100].map(|()| net.client(0));
+    let mut linger_after = |(datagrams, senders)| {
         for _ in 0..10 {
-            (0..datagrams).for_each(|_| net.send(client, Route::control(address(0)), vec![0]));
+            for &client in clients[..senders].iter().cycle().take(datagrams) {
+                net.send(client, Route::control(address(0)), vec![0]);
+            }
             net.events(worker);
             net.run(TICK);
         }
@@ -156,8 +159,9 @@ fn only_a_busy_node_lets_messages_wait_for_each_other() {
         let now = net.now;
         net.router(0).lingers_until(worker.1, now).map(|until| until - now.tick)
     };
-    let [quiet, busy, flooded] = [200, 1000, 5000].map(&mut linger_after);
-    assert_eq!(quiet, None);
+    let loads = [(5000, 1), (200, 100), (1000, 100), (5000, 100)];
+    let [by_one, quiet, busy, flooded] = loads.map(&mut linger_after);
+    assert_eq!([by_one, quiet], [None, None]);
     assert!(None < busy && busy < flooded && flooded <= Some(TICK), "{busy:?} {flooded:?}");
 }
 

@@ -40,6 +40,7 @@ pub struct Load {
     announced: Duration,
     until: Duration,
     datagrams: u64,
+    logins: u64,
     lag: Duration,
     crowded_ticks: u32,
     linger: Duration,
@@ -75,13 +76,20 @@ impl Load {
 
     /// Returns whether the parties must be told: one whose answers come on time never pings, and so
     /// would never learn of a change.
-    pub fn handle_tick(&mut self, counters: &Counters, last_tick: Duration, now: Now) -> bool {
-        let datagrams = counters.received_datagrams + LOGIN_DATAGRAMS * counters.logins;
+    pub fn handle_tick(
+        &mut self,
+        (counters, demand): (&Counters, u64),
+        last_tick: Duration,
+        now: Now,
+    ) -> bool {
+        let logins = counters.logins - std::mem::replace(&mut self.logins, counters.logins);
+        let (datagrams, for_logins) = (counters.received_datagrams, LOGIN_DATAGRAMS * logins);
         let lag = now.tick.saturating_sub(last_tick + TICK);
         let lag = lag.min(std::mem::replace(&mut self.lag, lag));
-        let received = datagrams - std::mem::replace(&mut self.datagrams, datagrams);
+        let received = for_logins + datagrams - std::mem::replace(&mut self.datagrams, datagrams);
         self.crowded_ticks = if received < BUSY_DATAGRAMS { 0 } else { self.crowded_ticks + 1 };
-        let excess = u32::try_from(received.saturating_sub(QUIET_DATAGRAMS)).unwrap_or(u32::MAX);
+        let excess = (demand + for_logins).saturating_sub(QUIET_DATAGRAMS);
+        let excess = u32::try_from(excess).unwrap_or(u32::MAX);
         self.linger = (self.linger + (LINGER_PER_DATAGRAM * excess).min(LONGEST_LINGER)) / 2;
         let is_crowded = self.crowded_ticks >= CROWDED_TICKS;
         if now.tick >= self.until {

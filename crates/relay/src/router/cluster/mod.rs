@@ -440,7 +440,8 @@ impl Cluster {
         connections: &mut Connections,
         now: Now,
     ) {
-        if self.load.handle_tick(connections.counters(), last_tick, now) {
+        let demand = connections.demand.take();
+        if self.load.handle_tick((connections.counters(), demand), last_tick, now) {
             connections.pong_parties();
         }
         let mut doubted = Vec::new();

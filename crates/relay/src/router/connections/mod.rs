@@ -4,6 +4,7 @@
 //! only when the recipient has stopped taking any, or when the queue is full all the same.
 
 mod connection;
+mod demand;
 mod hold;
 mod links;
 mod queue;
@@ -14,6 +15,7 @@ pub use queue::{ENTRY_BYTES, Packet, Sender};
 
 use super::{ConnectionId, Counters, DropReason, Output, State, TICK};
 use crate::message::{Message, News, PeerFrame};
+use demand::Demand;
 use hold::Holds;
 use queue::Item;
 use sealrun_link::frame::Frame;
@@ -43,6 +45,7 @@ pub struct Connections {
     memory_bytes: usize,
     outputs: VecDeque<Output>,
     counters: Counters,
+    pub demand: Demand,
 }
 
 impl Connections {
@@ -56,6 +59,7 @@ impl Connections {
             memory_bytes,
             outputs: VecDeque::new(),
             counters: Counters::default(),
+            demand: Demand::default(),
         }
     }
 

@@ -85,6 +85,7 @@ impl<'a> Forwarder<'a> {
         };
         self.connections.count().received_datagrams += 1;
         self.connections.count().received_bytes += bytes as u64;
+        self.connections.demand.note(from, to.first().map(|(route, _)| *route));
         let bytes = bytes + ENTRY_BYTES + 64 * to.len();
         let is_mirror = self.is_here(from) && self.cluster.is_own_mirror(from.connection);
         let stream = match to.first() {
