@@ -56,3 +56,11 @@ handshakes at 34,000 packets a second. A standby connection for each party, or r
 The roofline is [6 to 8 s](flood-roofline.md). In the drain a node's four cores are 75% busy, and its host takes another 5%. The tunnel has three
 fifths of that, connections 30% and the mirror 10%. No function of ours has over 2.3% of the samples. Of the wait, the first 3 to 4 s are handshakes and sessions, before any
 result. The rest moves about 6 GB and a million packets into the nodes, at 120 to 200 MB/s each, where plain TCP moves 390. Half of those packets are TCP's acknowledgements.
+
+## One caller made everybody linger
+
+In F2's storms one connection replays 20,000 messages a second. The median job took 229 to 275 ms in each of eight stormy spells, and 11 to 37 ms between
+them. That had been put down to a busy machine, but the node counted the replays as load, and held every party's messages for the full 100 ms. Now
+each caller's datagrams, with the replies to it, count for at most 50 a tick, since so many already share packets. Counting connections instead would
+have passed the test, and left a real relay, with thousands of idle ones, as easy to slow. In a short run the medians were then 12.6 ms in both kinds of spell.
+The flood was not timed again with this change alone.

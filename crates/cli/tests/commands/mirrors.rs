@@ -99,6 +99,33 @@ impl Site {
         self.start_nodes(&[0, 1]);
     }
 
+    /// Returns its key and the third node. That gets the result too whenever a holder is slow.
+    fn stop_with_a_result_on_two_nodes(&mut self) -> (String, usize) {
+        for key in (0..10).map(|attempt| format!("key{attempt}")) {
+            self.wait_until_level();
+            // Only later entries go to the witness without their results.
+            self.dir.run("run lab echo").exits(0);
+            let before = [0, 1, 2].map(|node| self.stored(node));
+            self.dir.run(&format!("submit lab small --key {key}")).exits(0);
+            eventually("it ends", || self.dir.run("worker kept --dir lab").stdout.contains(&key));
+            self.wait_until_level();
+            self.stop_all();
+            if let Some(witness) = (0..3).find(|&it| self.stored(it) < before[it] + 60_000) {
+                return (key, witness);
+            }
+            self.start_nodes(&[0, 1, 2]);
+            self.start_worker();
+        }
+        panic!("every result went to all three");
+    }
+
+    /// The bytes of a mirror's log, but for the zeros that it writes ahead.
+    fn stored(&self, node: usize) -> usize {
+        let files = fs::read_dir(self.dir.path(&format!("n{node}/mirror/journals"))).unwrap();
+        let logs = files.map(|it| it.unwrap().path()).filter(|it| it.extension().is_some());
+        logs.flat_map(|it| fs::read(it).unwrap()).filter(|&byte| byte != 0).count()
+    }
+
     fn sees_wait_for(&self, reason: &str) {
         let status = || self.dir.run("worker status --dir lab --json").stdout;
         eventually(reason, || status().contains(reason));
@@ -116,20 +143,7 @@ fn a_live_worker_delivers_after_the_relay_is_rebuilt_without_one_node() {
 #[test]
 fn a_result_that_every_disk_has_lost_is_called_lost() {
     let mut site = Site::start();
-    site.wait_until_level();
-    // Only later entries go to the witness without their results.
-    site.dir.run("run lab echo").exits(0);
-    site.dir.run("submit lab small --key K").exits(0);
-    let dir = &site.dir;
-    eventually("it ends", || dir.run("worker kept --dir lab --json").stdout.contains("\"K\""));
-    site.wait_until_level();
-    site.stop_all();
-    let stored = |node: &usize| {
-        let files = fs::read_dir(site.dir.path(&format!("n{node}/mirror/journals"))).unwrap();
-        let logs = files.map(|it| it.unwrap().path()).filter(|it| it.extension().is_some());
-        logs.flat_map(|it| fs::read(it).unwrap()).filter(|&byte| byte != 0).count()
-    };
-    let witness = (0..3).min_by_key(stored).unwrap();
+    let (key, witness) = site.stop_with_a_result_on_two_nodes();
     let holders = (0..3).filter(|&node| node != witness).map(|node| format!("n{node}"));
     for folder in holders.chain(["lab".into()]) {
         fs::remove_dir_all(site.dir.path(&folder)).unwrap();
@@ -139,13 +153,13 @@ fn a_result_that_every_disk_has_lost_is_called_lost() {
     site.start_worker();
     site.wait_until_level();
 
-    let job = site.dir.run("status lab/K --json").json();
+    let job = site.dir.run(&format!("status lab/{key} --json")).json();
     assert_eq!(job["state"], "succeeded");
     assert_eq!([&job["lost"], &job["expired"]], [true, false]);
-    let fetch = site.dir.run("fetch lab/K --out out --json").exits(1).json();
+    let fetch = site.dir.run(&format!("fetch lab/{key} --out out --json")).exits(1).json();
     assert_eq!(fetch["error"]["code"], "lost");
-    site.dir.run("run lab small --key K").exits(1).says("was lost");
-    site.dir.run("status lab/K").prints("lost its result");
+    site.dir.run(&format!("run lab small --key {key}")).exits(1).says("was lost");
+    site.dir.run(&format!("status lab/{key}")).prints("lost its result");
 }
 
 #[test]
