@@ -2,8 +2,8 @@
 """Shows that the simulator's checks can fail.
 
 Applies each mutant of mutants/*.toml to a scratch copy of the source under target/, and prints the
-first seed at which a promise breaks. A stall does not count. A mutant that names a scripted `story`
-must fail that instead. Exits with 1 if a mutant survives.
+first seed at which a promise breaks. A mutant that names a scripted `story` must fail that instead.
+Exits with 1 if a mutant survives, or no longer applies.
 """
 
 import argparse
@@ -31,12 +31,16 @@ def copy_source() -> None:
         shutil.copy(ROOT / name, SCRATCH / name)
 
 
+def misfit(edits: list[list[str]]) -> str | None:
+    for file, old, _ in edits:
+        if not (ROOT / file).exists() or (ROOT / file).read_text().count(old) != 1:
+            return f"{file} no longer has exactly one {old!r}"
+    return None
+
+
 def apply(edits: list[list[str]]) -> None:
     for file, old, new in edits:
-        text = (SCRATCH / file).read_text()
-        if text.count(old) != 1:
-            sys.exit(f"{file} no longer has exactly one {old!r}; update its mutant")
-        (SCRATCH / file).write_text(text.replace(old, new))
+        (SCRATCH / file).write_text((SCRATCH / file).read_text().replace(old, new))
 
 
 def hunt(seeds: int, threads: int) -> str | None:
@@ -45,7 +49,8 @@ def hunt(seeds: int, threads: int) -> str | None:
     build = ["cargo", "build", "-q", "--profile", "sim", "-p", "sealrun-sim", "--target-dir", str(target)]
     built = subprocess.run(build, cwd=SCRATCH, capture_output=True, text=True)
     if built.returncode != 0:
-        sys.exit(built.stderr)
+        print(built.stderr, file=sys.stderr)
+        return None
     first = 0
     while first < seeds:
         count = min(max(first, 50), LARGEST_BATCH, seeds - first)
@@ -65,7 +70,8 @@ def tell(story: str) -> str | None:
         [*test, "--target-dir", SCRATCH / "target"], cwd=SCRATCH, capture_output=True, text=True
     )
     if "running 1 test\n" not in ran.stdout:
-        sys.exit(f"{ran.stderr}no single story is called {story}")
+        print(f"{ran.stderr}no single story is called {story}", file=sys.stderr)
+        return None
     failure = re.search(r"stdout ----\s+(.*)", ran.stdout)
     return f"{story}: {failure[1]}" if failure else None
 
@@ -77,12 +83,21 @@ def main() -> int:
     parser.add_argument("names", nargs="*", help="mutants to try; all by default")
     parser.add_argument("--seeds", type=int, default=20_000, help="most seeds for each mutant")
     parser.add_argument("--threads", type=int, default=2)
+    parser.add_argument("--part", default="1/1", metavar="I/N", help="for the Ith of N machines")
+    parser.add_argument("--check", action="store_true", help="only see that each mutant applies")
     args = parser.parse_args()
     if unknown := set(args.names) - set(mutants):
         parser.error(f"no such mutant: {', '.join(sorted(unknown))}")
+    part, parts = map(int, args.part.split("/"))
+    names = (args.names or list(mutants))[part - 1 :: parts]
+    stale = {name: why for name in names if (why := misfit(mutants[name]["edits"]))}
+    for name, why in stale.items():
+        print(f"{name:28} STALE: {why}", flush=True)
+    if args.check:
+        return 1 if stale else 0
     copy_source()
-    survivors = 0
-    for name in args.names or mutants:
+    survivors = len(stale)
+    for name in (name for name in names if name not in stale):
         edits = mutants[name]["edits"]
         originals = {file: (SCRATCH / file).read_text() for file, _, _ in edits}
         apply(edits)

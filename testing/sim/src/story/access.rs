@@ -102,7 +102,7 @@ impl Story {
 
     /// The log no longer has the deletion when the mirror catches up, and no order to drop the blob
     /// gets through. What is still owed must be served.
-    fn return_after_weeks(&mut self, away: usize, job: JobId) -> Result<(), Violation> {
+    pub(super) fn return_after_weeks(&mut self, away: usize, job: JobId) -> Result<(), Violation> {
         self.world.report.count("access: a mirror returns weeks after a deletion");
         self.world.nodes[away].deaf_until = self.world.now + 30 * DAY;
         for _ in 0..3 {
@@ -173,7 +173,7 @@ impl Story {
     }
 
     /// Gives a command, and reads from the mirrors the moment that it is confirmed.
-    fn take(&mut self, command: Command, taken: Taken) -> Result<(), Violation> {
+    pub(super) fn take(&mut self, command: Command, taken: Taken) -> Result<(), Violation> {
         let (copy, give_up_at) = (self.only_copy(), self.world.now + PATIENCE);
         let deleted = if let Taken::Result(job) = taken { Some(job) } else { None };
         deleted.into_iter().for_each(|job| self.world.checker.note_release(job, true));

@@ -1,6 +1,10 @@
 //! Stories that chance would seldom tell in full.
 
+mod erasures;
 mod holders;
+mod moves;
+mod outputs;
+mod witnesses;
 
 use super::{DAY, HOUR, Story, TASKS};
 use crate::{

@@ -370,6 +370,7 @@ impl World {
         let who = Who::Copy(copy);
         let percent = if self[who].io_errors_until > self.now { 30 } else { 0 };
         let fails = [(); 2].map(|()| self.dice.percent(percent));
+        let is_release = matches!(op, DiskOp::Release(_));
         let tampering = matches!(op, DiskOp::Open { .. }) && self.dice.percent(4);
         let with = Hash::of(&self.dice.u64().to_be_bytes());
         self.report.count(match &op {
@@ -388,6 +389,9 @@ impl World {
         let tried = op.perform(&JobDisk { job, outputs, shelf, is_full, fails });
         self.wake_store(copy);
         tracing::debug!("{job:?}: {tried:?}");
+        if is_release {
+            self.check_custody();
+        }
         self.spring(copy, Trap::DiskOp);
         let delay = self.dice.millis(1, 30);
         self.schedule(who, delay, Input::Tried(job, tried.into()));
@@ -404,7 +408,9 @@ impl World {
             let in_blob = |job, chunk| {
                 let has = |blob: &Blob| {
                     let held = whole_chunks(blob, &copy.site.durable(blob.id).held());
-                    held.iter().any(|&at| blob.chunks[at as usize] == chunk)
+                    // Without the listing, nobody could tell where its bytes belong.
+                    (0..listing_chunks(blob)).all(|at| held.contains(&at))
+                        && held.iter().any(|&at| blob.chunks[at as usize] == chunk)
                 };
                 open.get(&job).is_some_and(|blobs| blobs.iter().any(has))
             };

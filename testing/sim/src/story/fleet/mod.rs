@@ -51,6 +51,9 @@ pub fn tell(dice: Dice) -> Result<Report, Violation> {
     if fleet.story.world.dice.percent(25) {
         return fleet.expire_a_grant().map(|()| fleet.story.world.report);
     }
+    if fleet.story.world.nodes.len() == 3 && fleet.story.world.dice.percent(20) {
+        fleet.revoke_before_a_new_disk()?;
+    }
     for _ in 0..2 {
         if fleet.story.world.dice.percent(25) {
             fleet.steal_a_laptop()?;

@@ -43,6 +43,26 @@ impl FleetStory {
         }
     }
 
+    /// Two nodes confirm a revocation. One gets a new disk and the other goes away, so the two that
+    /// are left know nothing of it, and must not answer.
+    pub(super) fn revoke_before_a_new_disk(&mut self) -> Result<(), Violation> {
+        self.story.world.report.count("fleet: only a node that is away has a revocation");
+        let [behind, wiped, holder] = [0, 1, 2].map(Who::Node);
+        self.turn_off(behind);
+        self.people.is_guest_in_doubt = true;
+        self.edit(BOB, |edit| revoke(edit, "guest"))?;
+        self.turn_off(holder);
+        let world = &mut self.story.world;
+        world.swap_mirror_disk(1, &Default::default());
+        world.epoch_may_change = true;
+        world.resume(behind);
+        world.boot_later(wiped, 100);
+        world.run_for(Duration::from_secs(5))?;
+        self.read_afresh();
+        self.story.world.run_for(Duration::from_secs(15))?;
+        self.calm()
+    }
+
     /// Bob revokes Ada while a node is cut off from the rest. Whoever has her laptop tries to
     /// revoke him through that node, and then another node gets a new disk.
     pub(super) fn steal_a_laptop(&mut self) -> Result<(), Violation> {

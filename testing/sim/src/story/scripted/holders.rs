@@ -61,7 +61,7 @@ fn a_result_whose_holders_were_both_replaced_is_copied_again_at_once() -> Result
 }
 
 impl Story {
-    fn with_a_large_result(seed: u64) -> Result<(Self, Owed), Violation> {
+    pub(super) fn with_a_large_result(seed: u64) -> Result<(Self, Owed), Violation> {
         let mut story = Self::settled(seed)?;
         loop {
             story.send_job_of(3);
@@ -72,7 +72,7 @@ impl Story {
         }
     }
 
-    fn send_job_of(&mut self, pieces: u32) {
+    pub(super) fn send_job_of(&mut self, pieces: u32) {
         self.world.set_output_sizes(Sizes { percent: 100, pieces: vec![pieces] });
         let draft = self.draft("quick");
         self.world.submit(0, vec![draft]);

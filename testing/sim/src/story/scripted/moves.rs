@@ -1,0 +1,109 @@
+//! Stories of a large result while the worker's members change.
+
+use super::{HOUR, WORKER, witnesses::SECOND};
+use crate::{
+    Promise, Violation,
+    checker::Owed,
+    story::{Story, questions::require},
+    world::{Site, Stop, Taken, Who},
+};
+use sealrun_journal::MirrorRole;
+use sealrun_protocol::message::ClientMessage;
+use sealrun_transfer::answer::ReadPieces;
+use sealrun_worker::Command;
+
+#[test]
+fn holders_stay_until_the_member_that_is_left_has_the_result() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, owed, [left, ..]) = Story::with_holders(seed)?;
+        story.world.access.bulk_is_cut_at = Some(left);
+        story.drain_all_but(left);
+        story.world.run_for(60 * SECOND)?;
+        require(!story.holders(&owed).is_empty(), Promise::Custody, "no mirror has the result")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_worker_that_is_rebuilt_during_a_move_asks_the_members_that_leave() -> Result<(), Violation> {
+    for seed in 0..6 {
+        let (mut story, owed, [left, ..]) = Story::with_holders(seed)?;
+        story.world[Who::Node(left)].slow_disk_until = story.world.now + HOUR;
+        story.drain_all_but(left);
+        let last = story.world.status(0).map(|it| it.journal.committed);
+        story.step_until(|story| story.world.status(0).map(|it| it.journal.committed) > last)?;
+        story.world.install(0, Site::empty());
+        story.world.run_for(60 * SECOND)?;
+        require(!story.holders(&owed).is_empty(), Promise::Custody, "no mirror has the result")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_replayed_order_to_drop_a_result_that_has_come_back_is_ignored() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, owed, [other, holder, _]) = Story::with_holders(seed)?;
+        for home in [other, holder] {
+            story.drain_all_but(home);
+            story.step_until(|story| story.holders(&owed) == [home])?;
+        }
+        story.world.stop(WORKER, Stop::Kill);
+        story.world[WORKER].paused_until = story.world.now + HOUR;
+        story.world.stop(Who::Node(holder), Stop::Kill);
+        story.world.run_for(3 * SECOND)?;
+        for _ in 0..300 {
+            story.world.replay();
+            story.world.run_for(SECOND / 20)?;
+            require(story.holders(&owed) == [holder], Promise::Custody, "an old order was obeyed")?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_holder_that_leaves_before_it_hears_of_a_deletion_still_drops_it() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, owed, [_, holder, _]) = Story::with_holders(seed)?;
+        story.world.access.bulk_is_cut_at = Some(holder);
+        story.world.checker.note_release(owed.job, true);
+        story.ask(0, &ClientMessage::Delete(owed.job))?;
+        story.world.add_node();
+        story.world.set_draining(holder, true);
+        let address = story.world.nodes[holder].address;
+        story.step_until(|story| {
+            let mirrors = story.world.status(0).into_iter().flat_map(|it| it.journal.mirrors);
+            mirrors.filter(|it| it.address == address).all(|it| it.role == MirrorRole::Former)
+        })?;
+        story.world.run_for(5 * SECOND)?;
+        story.world.access.bulk_is_cut_at = None;
+        story.world.run_for(60 * SECOND)?;
+        require(story.holders(&owed).is_empty(), Promise::Custody, "a deleted result stays")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_holder_that_returns_weeks_after_a_deletion_does_not_serve_it() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, Owed { job, .. }, [_, away, _]) = Story::with_holders(seed)?;
+        story.world.nodes[away].deaf_until = story.world.now + HOUR;
+        story.take(Command::GiveUp { job }, Taken::Result(job))?;
+        story.return_after_weeks(away, job)?;
+    }
+    Ok(())
+}
+
+impl Story {
+    /// The nodes, with the one that lacks the result first.
+    fn with_holders(seed: u64) -> Result<(Self, Owed, [usize; 3]), Violation> {
+        let ((story, owed), mut nodes) = (Self::with_a_large_result(seed)?, [0, 1, 2]);
+        nodes.sort_by_key(|node| story.holders(&owed).contains(node));
+        Ok((story, owed, nodes))
+    }
+
+    fn holders(&self, owed: &Owed) -> Vec<usize> {
+        let has_it =
+            |&node: &usize| !self.world.durable_on_mirror(node, owed.blob.id).held().is_empty();
+        (0..self.world.nodes.len()).filter(has_it).collect()
+    }
+}

@@ -1,0 +1,143 @@
+//! Stories of small results, which go to two members and not to the third.
+
+use super::{DAY, HOUR, WORKER};
+use crate::{
+    Violation,
+    story::Story,
+    world::{Site, Sizes, Stop, Who},
+};
+use sealrun_client::core::Draft;
+use sealrun_protocol::JobId;
+use sealrun_storage::fake::FakeDisk;
+use std::time::Duration;
+
+pub(super) const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn results_with_different_witnesses_survive_compaction_and_a_rebuild() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let mut story = Story::settled(seed)?;
+        for slow in 0..3 {
+            story.world[Who::Node(slow)].slow_disk_until = Duration::MAX;
+            for _ in 0..3 {
+                story.leave_small_results(1)?;
+                story.world.leap(HOUR / 6);
+                story.world.run_for(4 * SECOND)?;
+            }
+            story.calm()?;
+        }
+        for time in [2 * HOUR, 8 * DAY, 2 * HOUR] {
+            story.world.leap(time);
+            story.world.run_for(6 * SECOND)?;
+        }
+        story.rebuild()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_clone_waits_for_a_holder_that_it_last_heard_before_a_result() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, [witness, wiped, holder]) = Story::with_a_witness(seed)?;
+        let (world, clone) = (&mut story.world, Who::Copy(1));
+        for node in [witness, wiped] {
+            world.nodes[node].deaf_until = world.now + 3 * SECOND;
+        }
+        world.install(1, world.copies[0].as_ref().expect("the original").site.copy());
+        world.run_for(3 * SECOND)?;
+        world.hang_up(clone);
+        world[clone].paused_until = world.now + HOUR;
+        world.hang_up(WORKER);
+        world.run_for(20 * SECOND)?;
+        story.leave_small_results(2)?;
+
+        let world = &mut story.world;
+        world.remove_copy(0);
+        world.swap_mirror_disk(wiped, &FakeDisk::new());
+        world.nodes[holder].deaf_until = world.now + HOUR;
+        world.resume(clone);
+        world.run_for(60 * SECOND)?;
+        story.calm()?;
+        story.audit()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_member_that_becomes_the_witness_while_it_is_behind_catches_up() -> Result<(), Violation> {
+    for behind in 0..3 {
+        let mut story = Story::settled(0)?;
+        story.world.nodes[behind].deaf_until = Duration::MAX;
+        story.leave_small_results(24)?;
+        story.world.stop(WORKER, Stop::PowerLoss);
+        story.world.nodes[behind].deaf_until = Duration::ZERO;
+        story.world[Who::Node(behind)].slow_disk_until = Duration::MAX;
+        for _ in 0..4 {
+            story.leave_small_results(1)?;
+        }
+        story.wait_for(Story::lagging_mirrors)?;
+    }
+    Ok(())
+}
+
+/// The owner lets the worker's disk go as soon as its status allows that.
+#[test]
+fn a_lone_member_that_was_the_witness_lags_until_it_has_the_results() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, [witness, others @ ..]) = Story::with_a_witness(seed)?;
+        let backup = story.world.nodes[witness].disk.copy();
+        story.drain_all_but(witness);
+        story.world.run_for(40 * SECOND)?;
+        story.world.epoch_may_change = true;
+        story.world.stop(WORKER, Stop::PowerLoss);
+        others.into_iter().for_each(|node| story.world.swap_mirror_disk(node, &FakeDisk::new()));
+        story.world.swap_mirror_disk(witness, &backup);
+        story.world.weather.latency = SECOND / 50;
+        story.step_until(|story| story.lagging_mirrors().is_none())?;
+        story.world.stop(Who::Node(witness), Stop::PowerLoss);
+        story.rebuild()?;
+    }
+    Ok(())
+}
+
+impl Story {
+    /// Each has a key and nearly fills a message. It stays owed, since nobody collects it.
+    pub(super) fn leave_small_results(&mut self, count: usize) -> Result<Vec<JobId>, Violation> {
+        self.world.set_output_sizes(Sizes { percent: 0, pieces: Vec::new() });
+        let draft = |_| Draft { key: Some(format!("K{}", self.drafts)), ..self.draft("quick") };
+        let drafts = (0..count).map(draft).collect();
+        self.world.large_outputs_percent = 100;
+        let jobs = self.world.submit(0, drafts);
+        self.wait_for(Self::open_work)?;
+        self.world.large_outputs_percent = 0;
+        Ok(jobs)
+    }
+
+    /// Looks every millisecond.
+    pub(super) fn step_until(
+        &mut self,
+        is_done: impl Fn(&mut Self) -> bool,
+    ) -> Result<(), Violation> {
+        let give_up_at = self.world.now + 120 * SECOND;
+        while !is_done(self) {
+            assert!(self.world.now < give_up_at, "the story does not get as far as it must");
+            self.world.run_for(SECOND / 1000)?;
+        }
+        Ok(())
+    }
+
+    /// The nodes, with the witness first.
+    fn with_a_witness(seed: u64) -> Result<(Self, [usize; 3]), Violation> {
+        let (mut story, mut nodes) = (Self::settled(seed)?, [0, 1, 2]);
+        story.leave_small_results(6)?;
+        story.wait_for(Self::lagging_mirrors)?;
+        nodes.sort_by_key(|&node| story.world.nodes[node].usage()[0]);
+        Ok((story, nodes))
+    }
+
+    fn rebuild(&mut self) -> Result<(), Violation> {
+        self.world.install(0, Site::empty());
+        self.calm()?;
+        self.audit()
+    }
+}
