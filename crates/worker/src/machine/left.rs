@@ -15,7 +15,7 @@ use crate::{
 };
 use sealrun_protocol::{
     BlobId, Hash, JobId, KeyProof,
-    job::{Payload, Request},
+    job::{Payload, Request, VerifiedRequest},
     left::{Item, Wish, tray},
     limits::MAX_LIFETIME_MS,
     mailbox::MailboxKey,
@@ -36,6 +36,8 @@ pub struct Left {
     items: BTreeMap<Hash, Open>,
     /// Cancels that have not been tried yet. No job starts until they have.
     cancels: VecDeque<Undecided>,
+    /// Those that were tried and have no record yet, as when their key must first be claimed.
+    unrecorded: Vec<Undecided>,
     due: VecDeque<Undecided>,
     /// Until the next recheck.
     waiting: Vec<Undecided>,
@@ -60,9 +62,14 @@ struct Undecided {
 
 impl Left {
     pub fn recheck(&mut self) {
+        self.cancels.extend(self.unrecorded.drain(..));
         if self.due.is_empty() {
             self.due = mem::take(&mut self.waiting).into();
         }
+    }
+
+    fn has_recorded_cancels(&self) -> bool {
+        self.cancels.is_empty() && self.unrecorded.is_empty()
     }
 
     pub fn needs_rechecks(&self) -> bool {
@@ -73,6 +80,8 @@ impl Left {
 impl<D: Disk> Worker<D> {
     pub(super) fn advance_left(&mut self) -> Result {
         self.journal.take_left().into_iter().for_each(|item| self.open_left(&item));
+        let Left { cancels, unrecorded, .. } = &mut self.left;
+        cancels.extend(unrecorded.extract_if(.., |it| self.state.jobs.contains_key(&it.job)));
         for _ in 0..WISHES_PER_STEP {
             let next = match self.left_can_go_on() {
                 true => self.left.cancels.pop_front().or_else(|| self.left.due.pop_front()),
@@ -82,16 +91,18 @@ impl<D: Disk> Worker<D> {
             self.try_wish(undecided)?;
         }
         // A change of members may be what gives the journal room again.
-        let has_tried = self.left.cancels.is_empty() || !self.can_record();
-        if self.journal.is_left_unrecorded() && has_tried {
+        let is_done = self.left.has_recorded_cancels() || !self.can_record();
+        if self.journal.is_left_unrecorded() && is_done {
             self.append_batch()?;
             self.journal.note_left_recorded();
         }
         Ok(())
     }
 
+    /// A request waits for every cancel, so that none overtakes its own.
     pub(super) fn left_can_go_on(&self) -> bool {
-        !(self.left.cancels.is_empty() && self.left.due.is_empty())
+        let may_submit = || self.left.unrecorded.is_empty() && self.journal.has_read_left();
+        (!self.left.cancels.is_empty() || !self.left.due.is_empty() && may_submit())
             && self.can_record()
             && !self.awaits_roster()
     }
@@ -113,7 +124,14 @@ impl<D: Disk> Worker<D> {
                 Wish::Announce(job, _) | Wish::CancelId(job) => (*job, None),
                 Wish::Submit(signed) | Wish::Cancel(signed) => {
                     let request = Request::verify(signed, &mut verifier, self.identity.address());
-                    let Ok(request) = request else { continue };
+                    // Only a fenced copy can lack a genuine grant, and no mirror obeys that one.
+                    let is_granted = |it: &VerifiedRequest| {
+                        self.state
+                            .grants
+                            .get(&it.grant)
+                            .is_some_and(|grant| grant.address == it.user)
+                    };
+                    let Some(request) = request.ok().filter(is_granted) else { continue };
                     let inputs = request.inputs.as_ref().and_then(Payload::blob);
                     (request.job(), inputs.map(|blob| blob.id))
                 }
@@ -135,7 +153,12 @@ impl<D: Disk> Worker<D> {
     fn try_wish(&mut self, undecided: Undecided) -> Result {
         let id = undecided.item;
         if !self.is_decided(&undecided)? && self.now.tick < self.left.items[&id].until {
-            self.left.waiting.push(undecided);
+            match undecided.wish {
+                Wish::Cancel(_) if !self.state.jobs.contains_key(&undecided.job) => {
+                    self.left.unrecorded.push(undecided);
+                }
+                _ => self.left.waiting.push(undecided),
+            }
             return Ok(());
         }
         let open = self.left.items.get_mut(&id).expect("it has an undecided wish");

@@ -3,6 +3,9 @@
 //! Whichever one disk is lost, the worker must accept each job that was called left, start none
 //! whose cancel was, and then free the mirrors' room.
 
+#[cfg(test)]
+mod scripted;
+
 use super::{DAY, Story, TASKS, faults::Fault};
 use crate::{
     Promise, Report, Violation,

@@ -1,0 +1,126 @@
+//! Races around left jobs that the random stories seldom reach.
+
+use super::*;
+use crate::world::Weather;
+use sealrun_journal::MirrorRole;
+
+const MOMENT: Duration = Duration::from_millis(1);
+
+/// The worker is off. Also returns the nodes of its members.
+fn begin(seed: u64, nodes: usize) -> Told<(Story, Vec<usize>)> {
+    let world = World::new(Dice::new(seed), nodes, format!("slots = 4\n{TASKS}"));
+    let mut story = Story::new(world, false);
+    story.calm()?;
+    if nodes > 1 {
+        story.wait_for(Story::few_or_lagging)?;
+    }
+    let members = story.member_nodes();
+    story.world.switch_off(WORKER);
+    Ok((story, members))
+}
+
+impl Story {
+    fn member_nodes(&self) -> Vec<usize> {
+        let mirrors = self.world.status(0).map(|it| it.journal.mirrors).unwrap_or_default();
+        let members = mirrors.iter().filter(|it| it.role == MirrorRole::Member);
+        let node_of = |address| self.world.nodes.iter().position(|node| node.address == address);
+        members.filter_map(|it| node_of(it.address)).collect()
+    }
+
+    fn leave_one(&mut self, zeros: usize) -> Told<JobId> {
+        let mut draft = Draft { leave: true, ..self.draft("quick") };
+        draft.params.insert("n".into(), format!("{}{}", "0".repeat(zeros), self.drafts));
+        draft.key = Some(format!("left{}", self.drafts));
+        let job = self.world.submit(0, vec![draft])[0];
+        self.go_on_until(|story| story.entry_at(0, job).is_some_and(|it| it.left)).map(|()| job)
+    }
+
+    fn go_on_until(&mut self, is_done: impl Fn(&Self) -> bool) -> Told {
+        let give_up_at = self.world.now + PATIENCE;
+        while !is_done(self) {
+            if self.world.now > give_up_at {
+                return fail(Promise::Progress, "a step of the script never ends".into());
+            }
+            self.world.run_for(MOMENT)?;
+        }
+        Ok(())
+    }
+
+    fn ensure_accepted(&mut self, job: JobId) -> Told {
+        self.wait_for(Self::left_on_mirrors)?;
+        match self.world.status(0).is_some_and(|status| status.keys > 0) {
+            true => Ok(()),
+            false => fail(Promise::Custody, format!("job {job:?} was left, and then lost")),
+        }
+    }
+}
+
+/// The mirror's order to drop it may arrive although the entry before it was lost.
+#[test]
+fn a_left_job_outlasts_a_power_cut_before_its_commit() -> Told {
+    for seed in 0..60 {
+        let (mut story, _) = begin(seed, 1)?;
+        let job = story.leave_one(0)?;
+        story.world.switch_off(Who::Client(0));
+        story.world.weather = Weather { lose: 30, ..Weather::default() };
+        story.world.switch_on(WORKER);
+        story.go_on_until(|story| story.world.status(0).is_some_and(|status| status.keys > 0))?;
+        story.world[WORKER].slow_disk_until = story.world.now + PATIENCE;
+        story.world.run_for(MOMENT)?;
+        story.world.install(0, story.worker_backups[0].copy());
+        story.end_faults();
+        story.ensure_accepted(job)?;
+    }
+    Ok(())
+}
+
+/// One mirror has the cancel, behind much else. It goes down as soon as a wiped one is replaced.
+#[test]
+fn a_change_of_members_loses_no_left_cancel() -> Told {
+    let (mut story, _) = begin(1, 3)?;
+    let job = story.leave_one(0)?;
+    story.world.run_for(Duration::from_secs(1))?;
+    story.world.switch_off(Who::Node(2));
+    (0..100).try_for_each(|_| story.leave_one(150_000).map(drop))?;
+    story.world.cancel(0, job);
+    story.go_on_until(|story| story.entry_at(0, job).is_some_and(|it| it.cancel_left))?;
+    story.world.switch_off(Who::Client(0));
+    story.world.swap_mirror_disk(0, &FakeDisk::new());
+    story.world.switch_on(Who::Node(2));
+    story.world.run_for(Duration::from_secs(10))?;
+    story.world.weather.latency = Duration::from_millis(20);
+    story.world.switch_on(WORKER);
+    story.go_on_until(|story| {
+        let status = story.world.status(0).map(|status| status.journal);
+        story.member_nodes().len() == 3 && status.is_some_and(|it| it.committed == it.last_seq)
+    })?;
+    story.world.switch_off(Who::Node(1));
+    story.world.stop(WORKER, Stop::PowerLoss);
+    story.world.run_for(Duration::from_secs(30))?;
+    match story.world.checker.has_run(job) {
+        true => fail(Promise::P4, format!("job {job:?} started although its cancel was left")),
+        false => Ok(()),
+    }
+}
+
+/// Its deadline is too far ahead, so it waits while both of its mirrors are drained.
+#[test]
+fn a_former_member_is_read_until_its_left_jobs_are_decided() -> Told {
+    let (mut story, members) = begin(1, 5)?;
+    story.world.switch_off(Who::Node(members[2]));
+    story.world[Who::Client(0)].skew_ms = DAY.as_millis() as i64;
+    let job = story.leave_one(0)?;
+    story.world.switch_off(Who::Client(0));
+    story.world.switch_on(Who::Node(members[2]));
+    story.world.switch_on(WORKER);
+    members[..2].iter().for_each(|&node| story.world.set_draining(node, true));
+    story.go_on_until(|story| {
+        let now = story.member_nodes();
+        now.len() == 3 && !now.iter().any(|node| members[..2].contains(node))
+    })?;
+    story.world.run_for(Duration::from_secs(30))?;
+    story.world.switch_off(WORKER);
+    story.world.leap(2 * DAY);
+    story.world.switch_on(WORKER);
+    story.ensure_accepted(job)
+}
