@@ -30,7 +30,7 @@ from ._errors import (
     Unreachable,
 )
 from ._operations import verify
-from ._types import History, Job, LogChunk, Param, Spec, State, Task, Worker
+from ._types import History, Job, LogChunk, Param, Source, Spec, State, Task, Worker
 
 __all__ = [
     "AlreadyOpen",
@@ -57,6 +57,7 @@ __all__ = [
     "Param",
     "Refused",
     "ResultWarning",
+    "Source",
     "Spec",
     "State",
     "Task",

@@ -81,6 +81,7 @@ def submit(
     """Saves and sends a request, and returns once the worker has accepted it.
 
     The value of a `file` parameter is a local path, and the file or folder is sent along.
+    It may also be another job's, as "sealrun://WORKER/KEY/PATH" or from `Job.url`.
     Repeating a `key` leads to the same job. Without one, a request identical to an open one
     raises `AlreadyOpen`. A `require_key` task and key that another worker was given raise
     `OtherWorker`. `again` says that a second run is meant. The worker may accept it for `ttl`.
@@ -127,6 +128,7 @@ def submit_many(
     One with `leave` may be left instead, as for `submit`.
     A refusal raises nothing here: it shows in `as_completed`, where `Job.request` is the ID.
     After `timeout`, raises `NotYetKnown` with all the IDs.
+    A request that takes files from another is saved only once that has its receipt.
     """
 
     def read(data: tuple[list[str], bool]) -> list[str]:

@@ -50,6 +50,18 @@ class Spec:
 
 
 @dataclass(frozen=True, slots=True)
+class Source:
+    """A file of another job's result, as an input."""
+
+    param: str
+    worker_address: str
+    job: str
+    path: str
+    outcome_digest: str | None
+    """Of the outcome that it came from, once the job has ended after starting with it."""
+
+
+@dataclass(frozen=True, slots=True)
 class Job:
     """What was known of a job at one moment. The fields are those of `sealrun status --json`."""
 
@@ -77,6 +89,8 @@ class Job:
     user: str | None = field(repr=False)
     task: str | None
     params: dict[str, str] = field(hash=False)
+    sources: list[Source] = field(hash=False, repr=False)
+    """The parameters that are other jobs' files."""
     note: str | None
     reason: str | None
     conflicts_with: str | None
@@ -120,6 +134,10 @@ class Job:
         is_for_all = self.key is None or self.key_scope == "worker"
         has_outcome = self.outcome_digest is not None and not self.contradiction
         return has_outcome and self.started is False and is_for_all and not self.other_worker
+
+    def url(self, path: str) -> str:
+        """Names a file or folder of its result, for another job's `file` parameter."""
+        return f"sealrun://{self.worker_address}/{self.job}/{path}"
 
     def check(self) -> Job:
         """Returns the job if it succeeded, and otherwise raises the exception for its state."""
@@ -198,6 +216,7 @@ _JOB_TIMES = [each.name for each in fields(Job) if each.type == "datetime | None
 def parse_job(data: dict[str, Any]) -> Job:
     for name in _JOB_TIMES:
         data[name] = _parse_time(data[name])
+    data["sources"] = [Source(**source) for source in data["sources"]]
     return Job(*(data[name] for name in _JOB_FIELDS))
 
 

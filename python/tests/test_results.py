@@ -138,3 +138,37 @@ def test_workers_are_asked_whether_they_are_online(client: sealrun.Client, home:
 def test_the_last_lines_of_a_log(client: sealrun.Client, script: Script) -> None:
     job = client.run("lab", "script", script("seq 5"))
     assert list(client.logs(job, tail=2)) == [("stdout", b"4\n5\n")]
+
+
+@pytest.mark.parametrize("size", [10, 9_000_000])
+def test_a_result_is_the_next_jobs_input(
+    client: sealrun.Client, script: Script, tmp_path: Path, size: int
+) -> None:
+    go = tmp_path / "go"
+    text = f"until [ -e {go} ]; do sleep 0.05; done; head -c {size} /dev/zero > data"
+    first = client.submit("lab", "script", script(text))
+    second = client.submit("lab", "copy", {"input": first.url("data")})
+    missing = client.submit("lab", "copy", {"input": first.url("other")})
+    assert (second.state, second.sources[0].outcome_digest) == ("accepted", None)
+    go.touch()
+    assert client.fetch(client.wait(second), tmp_path / "out")[0].read_bytes() == bytes(size)
+    digest = client.wait(first).outcome_digest
+    source = sealrun.Source("input", first.worker_address, first.job, "data", digest)
+    assert sealrun.verify(client.proof(second)).sources == [source]
+    with pytest.raises(sealrun.Failed, match="other") as failed:
+        client.wait(missing)
+    assert failed.value.job.started is False
+
+
+def test_specs_name_each_other(client: sealrun.Client, script: Script) -> None:
+    def copy(key: str, source: str) -> sealrun.Spec:
+        return sealrun.Spec("lab", "copy", {"input": f"sealrun://lab/{source}/data"}, key=key)
+
+    with pytest.raises(sealrun.Error) as circle:
+        client.submit_many([copy("a", "b"), copy("b", "a")])
+    assert (circle.value.code, client.jobs()) == ("bad_source", [])
+    make = sealrun.Spec("lab", "script", script("echo > data"), key="a")
+    ids = client.submit_many([copy("c", "b"), copy("b", "a"), make])
+    jobs = [client.wait(job) for job in ids]
+    assert [(job.key, job.files) for job in jobs] == [(key, ["data"]) for key in "cba"]
+    assert [job.sources[0].job for job in jobs[:2]] == ids[1:]

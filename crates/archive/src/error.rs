@@ -29,6 +29,8 @@ pub enum Error {
     Busy(PathBuf),
     #[error("the folder does not match the signed files: {0}")]
     Differs(String),
+    #[error("its result has no {0:?}")]
+    Missing(String),
     #[error("these inputs cannot be sent: {0}")]
     Inputs(String),
     #[error("{0:?} changed while it was being read; try again once nothing is writing to it")]

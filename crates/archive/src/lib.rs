@@ -11,6 +11,7 @@ mod link;
 mod manifest;
 mod names;
 mod os;
+mod selection;
 #[cfg(target_os = "linux")]
 mod source;
 mod staging;
@@ -22,6 +23,7 @@ pub use inputs::{Inputs, Keep, Layout};
 pub use manifest::{Entry, Header, Kind, Manifest};
 pub use names::{Renamed, System, folded_name};
 pub use os::THIS_SYSTEM;
+pub use selection::Selection;
 #[cfg(target_os = "linux")]
 pub use source::Source;
 pub use staging::Staging;

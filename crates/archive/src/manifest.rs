@@ -265,6 +265,10 @@ impl Manifest {
         &self.members
     }
 
+    pub(super) fn span(&self, member: usize) -> Range<u64> {
+        self.spans[member].clone()
+    }
+
     /// `None` for a stream.
     pub(super) fn detail(&self, member: usize) -> Option<&Detail> {
         self.details.get(member.checked_sub(STREAM_NAMES.len())?)

@@ -40,9 +40,15 @@ pub enum Error {
     Fleet(#[from] crate::FleetError),
     #[error("nothing was sent: {0}")]
     Plan(#[from] PlanError),
-    /// `index` counts from 0. No job of the batch was sent.
+    /// `index` counts from 0. No job of the batch was sent, unless one takes files from another.
     #[error("job {} of the batch: {source}", index + 1)]
     Spec { index: usize, source: Box<Error> },
+    #[error("{0:?} names no file; write another job's file as sealrun://WORKER/KEY/PATH")]
+    BadFileUrl(String),
+    #[error("it was not sent, since it cannot take files from {name}: {why}")]
+    BadSource { name: String, why: String },
+    #[error("it takes files from itself, or from jobs that wait for each other")]
+    SourceCycle,
     #[error("no job here matches {0:?}; see `sealrun jobs`, or name it as WORKER/KEY")]
     NoSuchJob(String),
     #[error(
@@ -136,6 +142,7 @@ impl Error {
             Self::Fleet(error) => error.code(),
             Self::Plan(error) => error.code(),
             Self::Spec { source, .. } => source.code(),
+            Self::BadFileUrl(_) | Self::BadSource { .. } | Self::SourceCycle => "bad_source",
             Self::NoSuchJob(_) => "no_such_job",
             Self::NoSuchKey(_) => "no_such_key",
             Self::KeyHeld { .. } => "key_held",

@@ -4,7 +4,7 @@ use crate::core::{Book, Entry, Hint, Said};
 use sealrun_archive::{self as archive, Inline};
 use sealrun_protocol::{
     Address, Hash, JobId,
-    job::{KeyScope, Params, Payload, Reason, State, Verdict},
+    job::{KeyScope, Params, Payload, Reason, Request, State, Verdict},
     limits::RETENTION_MS,
 };
 use serde::{Serialize, Serializer};
@@ -54,6 +54,8 @@ pub struct Job {
     pub user: Option<Address>,
     pub task: Option<String>,
     pub params: Params,
+    /// The parameters that are other jobs' files.
+    pub sources: Vec<Input>,
     /// The worker's words on why it ended so.
     pub note: Option<String>,
     /// Why it was refused.
@@ -122,6 +124,17 @@ pub enum JobState {
     Conflict,
 }
 
+/// A file of another job's result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Input {
+    pub param: String,
+    pub worker_address: Address,
+    pub job: JobId,
+    pub path: String,
+    /// Of the outcome that it came from, once this job has ended after starting with it.
+    pub outcome_digest: Option<Hash>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Renamed {
     /// As the task left it, with bytes that are not UTF-8 replaced.
@@ -139,6 +152,26 @@ pub struct Upload {
 /// Milliseconds since 1970. It is shown and serialised as RFC 3339.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Time(pub u64);
+
+impl Input {
+    fn all(request: &Request, entry: &Entry) -> Vec<Self> {
+        let digest = |index: usize| match entry.verdict()? {
+            Verdict::Ended(outcome) => outcome.sources.as_ref()?.get(index).copied(),
+            _ => None,
+        };
+        let sources = request.sources.iter().flatten().enumerate();
+        let inputs = sources.flat_map(|(index, source)| {
+            source.files.iter().map(move |(param, path)| Self {
+                param: param.clone(),
+                worker_address: source.worker,
+                job: source.job,
+                path: path.clone(),
+                outcome_digest: digest(index),
+            })
+        });
+        inputs.collect()
+    }
+}
 
 impl Job {
     /// The view of a job in a book, at `wall_ms` on this machine's clock.
@@ -162,6 +195,7 @@ impl Job {
             user: body.map(|body| body.user),
             task: content.and_then(|body| body.task()).map(Into::into),
             params: content.map(|body| body.params.clone()).unwrap_or_default(),
+            sources: content.map(|body| Input::all(body, entry)).unwrap_or_default(),
             cancel_requested: entry.cancel,
             cancel_left: entry.cancel_left && entry.is_open(),
             deleted: entry.deleted,

@@ -32,11 +32,11 @@ mod setup;
 pub mod transfers;
 
 pub use self::core::{Observed, Observer, PlanError};
-pub use client::{Client, HeadStart, Options, Spec, Updates, Worker, store};
+pub use client::{Client, FileUrl, HeadStart, Options, Rehearsal, Spec, Updates, Worker, store};
 pub use error::{Error, Result, io_code};
 pub use fleet::{Fleet, FleetError, use_ticket};
 pub use home::Home;
-pub use job::{Job, JobState, Renamed, Time, Upload};
+pub use job::{Input, Job, JobState, Renamed, Time, Upload};
 pub use proof::Proof;
 pub use sealrun_archive::Saved;
 pub use sealrun_link::LinkConfig;

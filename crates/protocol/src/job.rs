@@ -6,6 +6,7 @@ use crate::{
     Address, BlobId, Epoch, GrantId, Hash, JobId, Label, Reader, Secret, codec,
     limits::{MAX_NAME_BYTES, MAX_REQUEST_BYTES},
     signed::{Signed, Verifier, VerifyError},
+    source::Source,
 };
 use minicbor::{Decode, Encode};
 use std::{collections::BTreeMap, ops::Deref};
@@ -47,6 +48,9 @@ pub struct Request {
     /// as in the requests of 0.2.0 and before.
     #[n(12)]
     pub files: Option<Vec<String>>,
+    /// The jobs whose files it takes as inputs, if any.
+    #[n(13)]
+    pub sources: Option<Vec<Source>>,
 }
 
 /// A request whose signature, signer, addressee and size have been checked.
@@ -161,6 +165,9 @@ pub struct Outcome {
     /// `None` if it never ran, or its end was not seen.
     #[n(11)]
     pub ran: Option<Span>,
+    /// The digest of the outcome of each of the request's sources, if it was started with them.
+    #[n(12)]
+    pub sources: Option<Vec<Hash>>,
 }
 
 /// From a task's spawn until its last process was gone, on the clock of the worker's machine.
@@ -274,7 +281,7 @@ impl Outcome {
     /// With no exit code, note or output.
     pub fn new(state: State, started: Option<bool>) -> Self {
         let (exit_code, note, output, definition, key_scope, excerpt) = Default::default();
-        let (kept, limit, holders, ran) = Default::default();
+        let (kept, limit, holders, ran, sources) = Default::default();
         Self {
             state,
             started,
@@ -288,6 +295,7 @@ impl Outcome {
             limit,
             holders,
             ran,
+            sources,
         }
     }
 
@@ -357,10 +365,11 @@ impl Request {
 
     /// The digest of its input files without their metadata, and with their execute bits.
     pub fn input_contents(&self) -> [Option<Hash>; 2] {
-        match (&self.inputs, self.plain_inputs) {
+        let own = match (&self.inputs, self.plain_inputs) {
             (Some(_), Some(plain)) => plain.map(Some),
             (inputs, _) => [inputs.as_ref().map(Payload::content); 2],
-        }
+        };
+        own.map(|own| self.sources.as_ref().map(|all| Source::content(all, own)).or(own))
     }
 }
 

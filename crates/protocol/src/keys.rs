@@ -65,6 +65,7 @@ pub enum Label {
     Appointment,
     Succession,
     Claims,
+    Permit,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -215,6 +216,7 @@ impl Label {
             Self::Appointment => "sealrun/1/appointment",
             Self::Claims => "sealrun/1/claims",
             Self::Succession => "sealrun/1/succession",
+            Self::Permit => "sealrun/1/permit",
         }
     }
 

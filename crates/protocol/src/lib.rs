@@ -31,6 +31,7 @@ mod rng;
 pub mod route;
 pub mod session;
 pub mod signed;
+pub mod source;
 mod time;
 
 pub use ids::{

@@ -4,8 +4,10 @@
 //! answers an empty list too, so that a client can learn its counter and notice a loss.
 
 use crate::{
-    Address, Epoch, GrantId, JobId, PublicKeys, Reader, Secret, history, mailbox::MailboxKey,
+    Address, Epoch, GrantId, JobId, PublicKeys, Reader, Secret, history,
+    mailbox::MailboxKey,
     signed::Signed,
+    source::{Loan, Permit},
 };
 use minicbor::{Decode, Encode};
 
@@ -78,6 +80,10 @@ pub enum ClientMessage {
     /// [`WorkerMessage::Released`].
     #[n(24)]
     Release(#[n(0)] JobId, #[n(1)] GrantId),
+    /// From a worker: a ticket, and a job whose outcome it may read. Answered by
+    /// [`WorkerMessage::Loan`] once that job has ended.
+    #[n(27)]
+    Borrow(#[n(0)] JobId, #[n(1)] JobId, #[n(2)] Box<Permit>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -143,6 +149,9 @@ pub enum WorkerMessage {
     /// The job is not suspended, or else why it could not be released.
     #[n(24)]
     Released(#[n(0)] JobId, #[n(1)] Option<String>),
+    /// For this ticket.
+    #[n(27)]
+    Loan(#[n(0)] JobId, #[n(1)] Box<Loan>),
 }
 
 /// What a client needs before it signs a request.

@@ -90,6 +90,7 @@ fn make() -> Value {
         plain_inputs: None,
         readers: None,
         files: None,
+        sources: None,
     };
     let sign = |by, label, body| codec::encode(&Signed::batch(by, label, vec![body])[0]);
     let request = |by, request: &Request| sign(by, Label::Request, codec::encode(request));

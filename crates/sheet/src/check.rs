@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 
+use sealrun_client::FileUrl;
 use sealrun_client::core::key_form;
 use sealrun_protocol::Address;
 use sealrun_protocol::job::Params;
@@ -184,6 +185,8 @@ fn check_value(param: &ParamInfo, value: &str, dir: &Path) -> Result<(), String>
         Ok(())
     } else if param.kind == "file" && value.is_empty() {
         Err("the path is empty".into())
+    } else if let Some(url) = FileUrl::parse(value).filter(|_| param.kind == "file") {
+        url.map(drop).map_err(|why| why.to_string())
     } else if param.kind == "file" {
         let path = dir.join(value);
         path.metadata().map(drop).map_err(|why| format!("cannot read {}: {why}", path.display()))

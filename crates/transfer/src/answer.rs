@@ -35,7 +35,7 @@ pub struct Pulls {
 pub struct Read {
     pub from: Route,
     /// `None` if its pass is false.
-    pub asker: Option<Address>,
+    signer: Option<Address>,
     pub pull: Pull,
 }
 
@@ -66,12 +66,20 @@ impl Pulls {
         pull.pieces.0.truncate(MAX_PULL_PIECES);
         pull.pieces.0.shrink_to_fit();
         let claim = Hash::of(&codec::encode(&(pull.blob, pull.pass)));
-        let asker = *self.askers.get_or_insert(claim, || pull.pass.verify(pull.blob));
-        Some(Read { from, asker, pull })
+        let signer = *self.askers.get_or_insert(claim, || pull.pass.verify(pull.blob));
+        Some(Read { from, signer, pull })
     }
 }
 
 impl Read {
+    /// Whose rights it has, for a blob of this `owner`. Only the owner can speak for a user.
+    pub fn reader(&self, owner: Address) -> Option<Address> {
+        match self.pull.pass.user {
+            Some(user) => (self.signer? == owner).then_some(user),
+            None => self.signer,
+        }
+    }
+
     /// With no blob, it says that nothing is held.
     pub fn answer(self, blob: Option<Arc<dyn ReadPieces>>) -> Answer {
         let most = if blob.is_some() { MAX_PULL_PIECES } else { 0 };

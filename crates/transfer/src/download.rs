@@ -91,13 +91,17 @@ impl Shared {
 impl Download {
     /// `transfer` must be random.
     pub fn new(asker: &Identity, worker: Address, blob: BlobId, len: u64, transfer: u64) -> Self {
+        Self::with_pass(Pass::new(asker, blob), worker, blob, len, transfer)
+    }
+
+    pub fn with_pass(pass: Pass, worker: Address, blob: BlobId, len: u64, transfer: u64) -> Self {
         Self {
             received: 0,
             takes_offers: false,
             transfer,
             blob,
             worker,
-            pass: Pass::new(asker, blob),
+            pass,
             most_at_risk: (Shape { len }.pieces() as usize / AT_RISK_ONE_IN).max(LEAST_AT_RISK),
             puller: Puller::default(),
             waiting: BTreeMap::new(),

@@ -197,7 +197,8 @@ async fn route(link: Link, lookup: Lookup, mailboxes: Mailboxes) {
         match message {
             Ok(Message::Pull(pull)) => {
                 let Some(read) = pulls.admit(from, pull) else { continue };
-                let blob = read.asker.and_then(|it| lookup(read.pull.worker, read.pull.blob, it));
+                let (worker, blob) = (read.pull.worker, read.pull.blob);
+                let blob = read.reader(worker).and_then(|it| lookup(worker, blob, it));
                 server.send(read.answer(blob));
             }
             Ok(Message::Piece(ticket, index)) => {

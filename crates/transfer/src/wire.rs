@@ -27,6 +27,7 @@ pub const MAX_SPANS: usize = 8192;
 /// Travels in [`Envelope::Bulk`]. None of these is trusted: a false one can only cost time.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
+#[expect(clippy::large_enum_variant, reason = "each is taken apart as soon as it is decoded")]
 pub enum Message {
     #[n(0)]
     Pull(#[n(0)] Pull),
@@ -68,9 +69,12 @@ pub struct Pull {
 pub struct Pass {
     #[n(0)]
     pub key: KeyProof,
-    /// Of the blob's ID.
+    /// Of the blob's ID, and of any `user`.
     #[n(1)]
     pub signature: Signature,
+    /// The blob's own worker has signed it, for another worker that reads with this user's rights.
+    #[n(2)]
+    pub user: Option<Address>,
 }
 
 /// Chosen by the asker, and repeated in every answer.
@@ -198,11 +202,22 @@ impl Message {
 
 impl Pass {
     pub fn new(identity: &Identity, blob: BlobId) -> Self {
-        Self { key: identity.proof(), signature: identity.sign(Label::Read, &blob.0) }
+        Self::for_user(identity, blob, None)
     }
 
+    pub fn for_user(identity: &Identity, blob: BlobId, user: Option<Address>) -> Self {
+        let signature = identity.sign(Label::Read, &Self::signed(blob, user));
+        Self { key: identity.proof(), signature, user }
+    }
+
+    /// Returns its signer.
     pub fn verify(&self, blob: BlobId) -> Option<Address> {
-        self.key.verify(Label::Read, &blob.0, &self.signature).ok().map(|()| self.key.address())
+        let signed = Self::signed(blob, self.user);
+        self.key.verify(Label::Read, &signed, &self.signature).ok().map(|()| self.key.address())
+    }
+
+    fn signed(blob: BlobId, user: Option<Address>) -> Vec<u8> {
+        blob.0.into_iter().chain(user.into_iter().flat_map(|user| user.0)).collect()
     }
 }
 

@@ -58,6 +58,7 @@ fn segment() -> Vec<u8> {
         plain_inputs: None,
         readers: None,
         files: None,
+        sources: None,
     };
     let signed = Signed::batch(&user, Label::Request, vec![codec::encode(&request)]).remove(0);
     let job = Request::id(&signed);

@@ -4,6 +4,7 @@
 use crate::truth::Facts;
 mod known;
 mod owed;
+mod sources;
 
 pub use owed::Owed;
 
@@ -102,6 +103,9 @@ struct Job {
     unknown: bool,
     collected: bool,
     given_up: bool,
+    /// The content of the result that it was given for each source.
+    unpacked: BTreeMap<usize, Hash>,
+    is_judged: bool,
 }
 
 impl Checker {
@@ -166,6 +170,8 @@ impl Checker {
             unknown: false,
             collected: false,
             given_up: false,
+            unpacked: BTreeMap::new(),
+            is_judged: false,
         });
     }
 
@@ -202,6 +208,7 @@ impl Checker {
         } else if consumes {
             self.use_up_reagent(id);
         }
+        self.check_spawn_with_sources(id);
         self.review(id);
     }
 

@@ -36,6 +36,8 @@ fn fixed_seeds_keep_every_promise_and_reach_the_rare_states() {
         "loss: worker wiped and recovered",
         "owner: resumed after an interruption",
         "run: with jobs dropped behind the floor",
+        "source: a large result, borrowed",
+        "source: a permit outlived its user's grant",
         "state: a copy was fenced",
         "state: a new epoch",
         "state: a worker repaired damage",

@@ -125,6 +125,9 @@ pub fn next_step(job: &Job) -> Option<String> {
             "its key stays spent on this worker, and the work may go to another".into()
         }
         _ if job.never_will() => "to run the work after all, repeat the command".into(),
+        JobState::Failed if job.started == Some(false) && !job.sources.is_empty() => {
+            "your key stays spent; fix the cause, and repeat the command with a new key".into()
+        }
         _ if job.started == Some(false) => {
             "your key stays spent; ask the lab before you use its sample elsewhere".into()
         }
@@ -221,7 +224,12 @@ fn facts(job: &Job) -> impl Iterator<Item = [String; 2]> {
         ("outcome digest", job.outcome_digest.map(|digest| digest.to_string())),
         ("warning", job.contradiction.then(|| "the worker signed two different outcomes".into())),
     ];
-    fields.into_iter().filter_map(|(name, value)| Some([name.into(), value?]))
+    let sources = job.sources.iter().map(|it| {
+        let outcome = it.outcome_digest.map(|digest| format!(", outcome {digest}"));
+        let from = format!("{} of job {}", text::word(&it.path), it.job);
+        [format!("input {}", text::word(&it.param)), from + &outcome.unwrap_or_default()]
+    });
+    fields.into_iter().filter_map(|(name, value)| Some([name.into(), value?])).chain(sources)
 }
 
 pub fn some_of(files: &[String]) -> String {

@@ -26,7 +26,8 @@ pub struct Request {
     worker: String,
     /// A name from `sealrun tasks WORKER`
     task: String,
-    /// The task's parameters. The value of a `file` parameter is a local file or folder to send
+    /// The task's parameters. The value of a `file` parameter is a local file or folder to send, or
+    /// another job's, as sealrun://WORKER/KEY/PATH
     #[arg(value_name = "NAME=VALUE", value_parser = name_and_value)]
     params: Vec<(String, String)>,
     /// Names the job, or what it uses up. On one worker, a key never leads to a second run

@@ -20,6 +20,7 @@ mod mailbox;
 mod mirrors;
 mod offline;
 mod people;
+mod pipelines;
 mod proxy;
 mod questions;
 mod released;

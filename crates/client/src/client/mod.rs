@@ -12,6 +12,7 @@ mod read_ahead;
 mod results;
 mod retention;
 mod sharing;
+mod sources;
 mod spool;
 mod state;
 pub mod store;
@@ -24,7 +25,8 @@ mod updates;
 mod workers;
 
 pub use head_start::HeadStart;
-pub use submit::Spec;
+pub use sources::FileUrl;
+pub use submit::{Rehearsal, Spec};
 pub use updates::Updates;
 pub use workers::Worker;
 

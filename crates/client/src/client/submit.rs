@@ -3,6 +3,7 @@
 use super::{
     Client,
     deadline::Decision,
+    sources::{FileUrl, Urls, waves},
     spool::{self, Spool},
     store::Transaction,
 };
@@ -13,6 +14,7 @@ use sealrun_protocol::{
     Address, Hash, JobId,
     job::{Action, Params},
     limits::{MAX_INLINE_BYTES, MAX_SIGNED_BATCH},
+    source::Source,
 };
 use sealrun_storage::on_thread;
 use std::{
@@ -31,7 +33,8 @@ pub struct Spec {
     /// A local name or an address.
     pub worker: String,
     pub task: String,
-    /// The value of a `file` parameter is the path of a local file or folder, which is sent along.
+    /// The value of a `file` parameter is the path of a local file or folder, which is sent along,
+    /// or a [`FileUrl`].
     pub params: Params,
     /// What such paths are relative to, in place of the current folder.
     pub dir: Option<PathBuf>,
@@ -48,6 +51,23 @@ pub struct Spec {
     /// A name that only this home knows, for resuming a batch without keys. Submitting it again
     /// leads to the same job, unless that was refused.
     pub intent: Option<[u8; 32]>,
+}
+
+/// What [`Client::rehearse`] finds of one job.
+#[derive(Clone, Debug, Default)]
+pub struct Rehearsal {
+    /// What it would upload apart from its request.
+    pub upload_bytes: u64,
+    /// The parameters that name another of the jobs, with its index. See [`Spec::name_source`].
+    pub sources: Vec<(String, usize)>,
+}
+
+pub(super) struct Outline {
+    /// Without its inputs.
+    draft: Draft,
+    /// What each file parameter was given.
+    files: BTreeMap<String, PathBuf>,
+    pub urls: Urls,
 }
 
 /// One call's jobs, which are saved all or none.
@@ -83,8 +103,37 @@ impl Client {
     }
 
     /// Submits all or none, under one sync and one signature for every 256.
+    ///
+    /// If some take files from others, all are checked first, and then each waits for those receipts.
     pub async fn submit_many(&self, specs: Vec<Spec>) -> Result<Vec<JobId>> {
         let workers = self.prepare_workers(&specs).await?;
+        let sources = self.inner_sources(&specs, &workers).await?;
+        if sources.iter().all(|(inner, _)| inner.is_empty()) {
+            return self.submit_together(specs, &workers).await;
+        }
+        self.rehearse(specs.clone()).await?;
+        let mut jobs = vec![JobId::default(); specs.len()];
+        for wave in waves(sources.iter().map(|(inner, _)| inner))? {
+            let named = |&index: &usize| {
+                let mut spec = specs[index].clone();
+                sources[index].0.iter().for_each(|(param, at)| spec.name_source(param, jobs[*at]));
+                spec
+            };
+            let part = wave.iter().map(named).collect();
+            let ids = self.submit_together(part, &workers).await.map_err(|error| match error {
+                Error::Spec { index, source } => Error::Spec { index: wave[index], source },
+                other => other,
+            })?;
+            wave.into_iter().zip(ids).for_each(|(index, id)| jobs[index] = id);
+        }
+        Ok(jobs)
+    }
+
+    async fn submit_together(
+        &self,
+        specs: Vec<Spec>,
+        workers: &BTreeMap<String, Address>,
+    ) -> Result<Vec<JobId>> {
         let (mut drafts, mut spools) = (Vec::with_capacity(specs.len()), Vec::new());
         let draft = |spec: Spec| self.draft(workers[&spec.worker], spec);
         let mut drafted = stream::iter(specs).map(draft).buffered(DRAFTS_AT_ONCE);
@@ -99,7 +148,9 @@ impl Client {
     /// If the saved tasks suggest a large upload, dials for it while the fresh card is on its way.
     async fn expect_upload(&self, spec: &Spec) {
         let worker = self.state().core.book().names().get(&spec.worker).copied();
-        let Some(Ok((_, files))) = worker.map(|worker| self.outline(worker, spec.clone())) else {
+        let Some(Ok(Outline { files, .. })) =
+            worker.map(|worker| self.outline(worker, spec.clone()))
+        else {
             return;
         };
         let is_large = |path: &PathBuf| {
@@ -132,23 +183,28 @@ impl Client {
     }
 
     /// Finds what [`Client::submit_many`] would object to, but reads no file and saves nothing.
-    /// Returns how many bytes each job would upload apart from its request.
-    pub async fn rehearse(&self, specs: Vec<Spec>) -> Result<Vec<u64>> {
+    pub async fn rehearse(&self, specs: Vec<Spec>) -> Result<Vec<Rehearsal>> {
         let workers = self.prepare_workers(&specs).await?;
-        let (mut drafts, mut uploads) = (Vec::new(), Vec::new());
-        for (index, spec) in specs.into_iter().enumerate() {
-            let (draft, files) =
+        let sources = self.inner_sources(&specs, &workers).await?;
+        waves(sources.iter().map(|(inner, _)| inner))?;
+        let (mut drafts, mut found) = (Vec::new(), Vec::new());
+        for (index, (spec, (sources, others))) in specs.into_iter().zip(sources).enumerate() {
+            for url in others.values() {
+                self.source_job(url).await.map_err(Error::at_index(index))?;
+            }
+            let Outline { draft, files, urls } =
                 self.outline(workers[&spec.worker], spec).map_err(Error::at_index(index))?;
             let bytes = match files.is_empty() {
                 true => 0,
                 false => scan(files).await.map_err(Error::at_index(index))?.1,
             };
-            uploads.push(if bytes > MAX_INLINE_BYTES as u64 { bytes } else { 0 });
+            let upload_bytes = if bytes > MAX_INLINE_BYTES as u64 { bytes } else { 0 };
+            found.push(Rehearsal { upload_bytes, sources });
             // Without their inputs, jobs that differ may look the same.
-            let may_look_same = bytes > 0 && draft.key.is_none();
+            let may_look_same = (bytes > 0 || !urls.is_empty()) && draft.key.is_none();
             drafts.push(Draft { again: draft.again || may_look_same, ..draft });
         }
-        self.transact(move |transaction| transaction.plan(drafts).map(|_| uploads)).await
+        self.transact(move |transaction| transaction.plan(drafts).map(|_| found)).await
     }
 
     /// Cancels a job, given as for [`Client::resolve`]. Returns once the cancel is durable.
@@ -193,7 +249,8 @@ impl Client {
     }
 
     async fn draft(&self, worker: Address, spec: Spec) -> Result<(Draft, Option<Spool>)> {
-        let (mut draft, files) = self.outline(worker, spec)?;
+        let Outline { mut draft, files, urls } = self.outline(worker, spec)?;
+        draft.sources = self.named_sources(worker, urls).await?;
         let (mut contents, mut spool) = ([Hash::default(); 2], None);
         if !files.is_empty() {
             let (inputs, bytes) = scan(files).await?;
@@ -220,10 +277,9 @@ impl Client {
         Ok((draft, spool))
     }
 
-    /// A draft without its inputs, and the path that each file parameter was given.
-    fn outline(&self, worker: Address, spec: Spec) -> Result<(Draft, BTreeMap<String, PathBuf>)> {
+    pub(super) fn outline(&self, worker: Address, spec: Spec) -> Result<Outline> {
         let Spec { task, mut params, dir, key, readers, ttl, again, leave, intent, .. } = spec;
-        let mut files = BTreeMap::new();
+        let (mut files, mut urls) = (BTreeMap::new(), Urls::new());
         let of_kind = |kind| self.state().core.params_of_kind(worker, &task, kind);
         for name in of_kind("int") {
             // A data frame turns a column of whole numbers into floats if it has a blank cell.
@@ -235,6 +291,11 @@ impl Client {
             let Some(value) = params.get_mut(&name).filter(|value| !value.is_empty()) else {
                 continue;
             };
+            if let Some(url) = FileUrl::parse(value).transpose()? {
+                *value = Source::value(&name, &url.path);
+                urls.insert(name, url);
+                continue;
+            }
             let path = dir.as_deref().unwrap_or(Path::new("")).join(&*value);
             *value = Inputs::value(&name, &path);
             files.insert(name, path);
@@ -243,7 +304,7 @@ impl Client {
         let intent = intent.map(Hash);
         let draft = Draft {
             params,
-            files: files.keys().cloned().collect(),
+            files: files.keys().chain(urls.keys()).cloned().collect(),
             key,
             readers,
             lifetime_ms,
@@ -252,7 +313,7 @@ impl Client {
             intent,
             ..Draft::new(worker, Action::Run(task))
         };
-        Ok((draft, files))
+        Ok(Outline { draft, files, urls })
     }
 
     /// The caller knows only the paths of the inputs, and other contents are other work. A home may

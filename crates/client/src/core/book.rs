@@ -245,6 +245,11 @@ impl Book {
         self.tagged.retain(|(_, _, job)| self.jobs.contains_key(job));
     }
 
+    /// For an entry with no key, request or alias. Returns its worker.
+    pub(super) fn remove(&mut self, job: JobId) -> Option<Address> {
+        Some(self.jobs.remove(&job)?.worker)
+    }
+
     pub(super) fn job_mut(&mut self, job: JobId) -> Option<&mut Entry> {
         self.jobs.get_mut(&job).map(|entry| &mut **entry)
     }

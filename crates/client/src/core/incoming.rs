@@ -62,6 +62,7 @@ impl Core {
                 }
             }
             WorkerMessage::Rotated(..) => {}
+            WorkerMessage::Loan(ticket, loan) => _ = self.handle_loan(worker, ticket, *loan),
             WorkerMessage::Missing(job) => self.handle_missing(worker, job),
             WorkerMessage::Progress(job, progress, preview) => {
                 self.handle_progress(worker, job, progress, preview)

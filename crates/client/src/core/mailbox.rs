@@ -185,7 +185,8 @@ impl Core {
             None => peer.absent || silence >= FIRST_SILENCE,
             Some(_) => peer.absent && (peer.is_asked || silence >= RECONNECTING),
         };
-        if !is_doubted && silence < SILENCE {
+        // No deposit is left for a borrower.
+        if !is_doubted && silence < SILENCE || !peer.permits.is_empty() {
             return None;
         }
         // A request that was made a moment ago and has no receipt is hardly over.

@@ -21,6 +21,7 @@ mod custody;
 mod entry;
 mod incoming;
 mod left;
+mod loans;
 mod mailbox;
 mod overtaken;
 mod path;
@@ -46,6 +47,7 @@ use sealrun_protocol::{
     route::{Datagram, LinkCommand, LinkEvent, Route},
     session::{DataDigest, Initiator, SessionError},
     signed::{Signed, Verifier},
+    source::Loan,
 };
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -83,6 +85,7 @@ pub struct Core {
     last_query: u64,
     commands: VecDeque<LinkCommand>,
     events: VecDeque<Event>,
+    loans: VecDeque<(JobId, Statement, Loan)>,
 }
 
 /// Sees what is sent and received, as it happens. It must not call the client.
@@ -153,6 +156,7 @@ impl Core {
             last_query: 0,
             commands: VecDeque::new(),
             events: VecDeque::new(),
+            loans: VecDeque::new(),
         }
     }
 

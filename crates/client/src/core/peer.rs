@@ -15,6 +15,7 @@ use sealrun_protocol::{
     message::{ClientMessage, Wait},
     session::Initiator,
     signed::{Signed, Verifier},
+    source::Permit,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -52,6 +53,8 @@ pub(super) struct Peer {
     pub waiting: Option<String>,
     pub introduced: bool,
     pub queries: BTreeMap<QueryId, Query>,
+    /// For each tracked ticket, the job that is being borrowed.
+    pub permits: BTreeMap<JobId, (JobId, Permit)>,
     /// Sent once, with the next message.
     pub extras: Vec<ClientMessage>,
     /// Collected jobs that the worker must hear of, and those of them that are to be sent now.
@@ -137,6 +140,7 @@ impl Peer {
             waiting: None,
             introduced: false,
             queries: BTreeMap::new(),
+            permits: BTreeMap::new(),
             extras: Vec::new(),
             unreported: BTreeSet::new(),
             reports_due: BTreeSet::new(),
@@ -220,6 +224,11 @@ impl Peer {
             self.jobs.remove(&job);
             self.has_ended_jobs = true;
         }
+    }
+
+    pub fn end_borrowing(&mut self, ticket: JobId) {
+        self.permits.remove(&ticket);
+        self.jobs.remove(&ticket);
     }
 
     pub fn park(&mut self, job: JobId, why: Option<Wait>, now: Duration, rng: &mut Rng) {
@@ -441,6 +450,10 @@ impl Peer {
                     to.messages.push(ClientMessage::Cancel(signed.clone()))
                 }
                 Some(signed) => to.messages.push(ClientMessage::Submit(signed.clone())),
+                None if let Some(&(source, permit)) = self.permits.get(&job) => {
+                    to.messages.push(ClientMessage::Borrow(job, source, permit.into()));
+                    flight.bytes += size_of::<Permit>();
+                }
                 None => {
                     to.messages
                         .extend((entry.cancel && may_send).then_some(ClientMessage::CancelId(job)));

@@ -9,6 +9,7 @@ use sealrun_protocol::{
     job::{Action, Params, Payload, Request},
     limits::{DEFAULT_LIFETIME_MS, MAX_LIFETIME_MS, MAX_NAME_BYTES, MAX_REQUEST_BYTES},
     signed::Signed,
+    source::Source,
 };
 use std::collections::BTreeMap;
 
@@ -24,6 +25,7 @@ pub struct Draft {
     pub inputs: Option<Payload>,
     /// See [`Request::plain_inputs`].
     pub plain_inputs: Option<[Hash; 2]>,
+    pub sources: Option<Vec<Source>>,
     pub readers: Option<Vec<Reader>>,
     pub lifetime_ms: Option<u64>,
     pub again: bool,
@@ -105,6 +107,7 @@ impl Draft {
             key,
             inputs,
             plain_inputs,
+            sources: None,
             readers,
             lifetime_ms,
             again,
@@ -288,6 +291,7 @@ impl Core {
             inputs,
             plain_inputs,
             readers,
+            sources: draft.sources,
         })
     }
 

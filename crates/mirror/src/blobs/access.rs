@@ -80,7 +80,7 @@ impl Downloads {
     /// A blob is for its worker, and for whoever is in one of its audiences.
     fn judge(&mut self, read: Read, catalog: &Mutex<Catalog>) {
         let Pull { worker, blob, ticket, .. } = read.pull;
-        let Some((reader, held)) = read.asker.zip(lock(catalog).get(worker, blob)) else {
+        let Some((reader, held)) = read.reader(worker).zip(lock(catalog).get(worker, blob)) else {
             return self.answers.push_back(read.answer(None));
         };
         let download = Download { worker, blob, reader, transfer: ticket.transfer };

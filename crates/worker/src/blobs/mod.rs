@@ -6,18 +6,21 @@
 mod manager;
 mod operations;
 mod output;
+mod pick;
 mod shelf;
 mod store;
 mod unpack;
 
-pub use manager::{Call, Event, Manager, Output, Unpack};
+pub use manager::{Borrow, Call, Event, Lender, Manager, Output, Unpack};
 pub use operations::{Check, Operation, check_hashes};
 pub use output::{JobOutput, LARGE_BYTES, Opened, Survey, opened_blobs};
+pub use pick::{Extent, Pick};
 pub use shelf::Shelf;
 pub use store::{BlobStore, BlobStoreConfig};
 pub use unpack::save_stored;
 
 use sealrun_protocol::{Address, BlobId, JobId};
+use sealrun_transfer::pieces::Pieces;
 
 /// What a job needs a blob for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -42,6 +45,10 @@ pub enum BlobEvent {
     },
     /// A fault that may pass has stopped the unpacking, and what it had written is gone.
     UnpackLater(JobId, String),
+    /// These pieces of a copy, which the job asked for, are on the disk.
+    Borrowed(JobId, BlobId, Pieces),
+    /// What a job takes of its source with this index. `None` if the listing cannot be read just now.
+    Listed(JobId, usize, Result<Option<Extent>, String>),
     /// This many bytes of an upload are on the disk.
     Received(BlobId, u64),
     /// The sweep has found an upload that no request names, with this many bytes. It stays.

@@ -1,8 +1,12 @@
 //! What the manager asks of the disk. The shell does it on threads, and the simulator as an event.
 
-use super::{Shelf, manager::Event};
+use super::{BlobEvent, Pick, Shelf, manager::Event};
 use sealrun_archive::{At, Error};
-use sealrun_protocol::{BlobId, blob::Shape, job::Blob};
+use sealrun_protocol::{
+    BlobId, JobId,
+    blob::Shape,
+    job::{Blob, Payload},
+};
 use sealrun_transfer::{
     download::Batch,
     pieces::Piece,
@@ -19,6 +23,8 @@ pub enum Operation {
     Load(BlobId, Arc<Stored>),
     /// Finds out which blobs it has.
     List,
+    /// Reads a result's listing, to find what a job takes of it.
+    Find(JobId, Payload, Box<Pick>, Option<Arc<Stored>>),
     Store(Box<Store>),
     Remove(BlobId, Arc<Stored>),
 }
@@ -58,6 +64,11 @@ impl Operation {
                     (id, is_upload.then_some(file.allocated.min(file.len)))
                 });
                 shelf.tell(Event::Found(found.collect()));
+            }
+            Self::Find(job, payload, pick, stored) => {
+                let extent =
+                    pick.extent(&payload, stored.as_deref()).map_err(|why| why.to_string());
+                shelf.tell(Event::Answer(BlobEvent::Listed(job, pick.index, extent)));
             }
             Self::Store(store) => {
                 let bad = store.write(shelf);

@@ -7,7 +7,7 @@ use sealrun_protocol::{
     job::{Blob, Payload},
 };
 use sealrun_transfer::{seal::Opener, server::ReadPieces, stored::Stored};
-use std::path::Path;
+use std::{ops::Range, path::Path};
 
 /// Unpacks a result from a store's folder, which it only reads. Returns false if pieces are missing.
 pub fn save_stored(store_dir: &Path, payload: &Payload, dest: &Path) -> Result<bool, Error> {
@@ -19,8 +19,9 @@ pub fn save_stored(store_dir: &Path, payload: &Payload, dest: &Path) -> Result<b
 
 /// After an error, nothing of them is left.
 pub fn unpack_inputs(inputs: &Unpack, stored: Option<&Stored>) -> Result<bool, Error> {
-    let Unpack { payload, dest, .. } = inputs;
+    let Unpack { payload, pick, dest, .. } = inputs;
     let result = match (payload, stored) {
+        _ if let Some(pick) = pick => pick.unpack(payload, stored, dest),
         (Payload::Inline(bytes), _) => Inline::read(bytes)?.unpack(dest).map(|_| true),
         (Payload::Blob(blob), Some(stored)) => unpack(blob, stored, dest),
         (Payload::Blob(_), None) => Ok(false),
@@ -32,7 +33,7 @@ pub fn unpack_inputs(inputs: &Unpack, stored: Option<&Stored>) -> Result<bool, E
 fn unpack(blob: &Blob, stored: &Stored, dest: &Path) -> Result<bool, Error> {
     let opener = Opener::new(blob)?;
     let (mut head, mut staging) = (Vec::new(), None::<Staging>);
-    let mut take = |plain: &[u8], offset| {
+    let take = |plain: &[u8], offset| {
         if let Some(staging) = &staging {
             return staging.write_at(plain, offset);
         }
@@ -46,7 +47,20 @@ fn unpack(blob: &Blob, stored: &Stored, dest: &Path) -> Result<bool, Error> {
         }
         Ok(())
     };
-    for run in runs(0..opener.shape.pieces()) {
+    if !open_in_order(&opener, stored, 0..opener.shape.pieces(), take)? {
+        return Ok(false);
+    }
+    staging.ok_or(Error::Malformed("the listing is cut short"))?.finish().map(|_| true)
+}
+
+/// Passes the plaintext of these pieces to `take`. Returns false if one is missing or damaged.
+pub(super) fn open_in_order(
+    opener: &Opener,
+    stored: &Stored,
+    range: Range<u32>,
+    mut take: impl FnMut(&[u8], u64) -> Result<(), Error>,
+) -> Result<bool, Error> {
+    for run in runs(range) {
         let pieces = stored.read(run.clone());
         if pieces.len() < run.len() {
             return Ok(false);
@@ -65,5 +79,5 @@ fn unpack(blob: &Blob, stored: &Stored, dest: &Path) -> Result<bool, Error> {
             return Ok(false);
         }
     }
-    staging.ok_or(Error::Malformed("the listing is cut short"))?.finish().map(|_| true)
+    Ok(true)
 }

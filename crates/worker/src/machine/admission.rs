@@ -4,8 +4,13 @@
 //! job that ran is never called refused, and a late retry still gets its result.
 
 use super::{
-    Mode, Result, Worker, claims::Ruling, ending::unstarted, lookup::Spent, scheduler::Active,
-    sessions::Caller, space::Upload,
+    Mode, Result, Worker,
+    claims::Ruling,
+    ending::unstarted,
+    lookup::Spent,
+    scheduler::{Active, Stage},
+    sessions::Caller,
+    space::Upload,
 };
 use crate::state::{
     Phase,
@@ -205,15 +210,21 @@ impl<D: Disk> Worker<D> {
     pub(super) fn enqueue(
         &mut self,
         job: JobId,
-        request: Request,
+        mut request: Request,
         definition: Hash,
         request_bytes: usize,
         upload: Option<BlobId>,
     ) {
         let user = self.state.grants.get(&request.grant).map(|grant| grant.name.clone());
+        let sources = request.sources.take();
         let active =
             Active::new(user.unwrap_or_default(), request, request_bytes, definition, upload);
         self.scheduler.enqueue(job, active);
+        if let Some(sources) = sources {
+            self.sources.add(job, sources);
+            self.scheduler.job_mut(job).source_bytes = Some(0);
+            self.set_stage(job, Stage::Awaiting);
+        }
     }
 
     fn spent_for(&mut self, job: JobId, request: &Request, grant: &Grant) -> Result<Option<Spent>> {
@@ -320,6 +331,7 @@ impl<D: Disk> Worker<D> {
             .and_then(|()| task.check(&request.params))
             .map_err(|error| (Reason::BadParameters, clip(error.to_string())))?;
         self.check_readers(request).map_err(|why| (Reason::BadParameters, clip(why)))?;
+        self.check_sources(request).map_err(|why| (Reason::BadParameters, why))?;
         if let Some(blob) = request.inputs.as_ref().and_then(Payload::blob)
             && (blob.len > MAX_PAYLOAD_BYTES
                 || blob.len.div_ceil(CHUNK_BYTES as u64) != blob.chunks.len() as u64
@@ -343,7 +355,7 @@ impl<D: Disk> Worker<D> {
                 Wait::Busy
             })
         } else {
-            self.scheduler.is_full_for(&grant.name).then_some(Wait::Busy)
+            self.scheduler.is_full_for(&grant.name, request.sources.is_some()).then_some(Wait::Busy)
         }
     }
 }

@@ -73,8 +73,9 @@ impl<D: Disk> Worker<D> {
         match self.sessions.open_call(from, call, &mut self.rng) {
             Ok((caller, mut messages)) => {
                 if !self.state.has_had_grant(caller.user) {
-                    messages.truncate(MAX_STRANGER_MESSAGES);
+                    self.limit_stranger(&mut messages);
                 }
+                self.drop_false_permits(caller, &mut messages);
                 // Each page reads much of the journal. A client asks again for the others.
                 let mut has_page = false;
                 messages.retain(|it| {
@@ -113,6 +114,15 @@ impl<D: Disk> Worker<D> {
             Err(error) => tracing::debug!(%error, "dropped a call"),
         }
         Ok(())
+    }
+
+    /// Another worker asks on its users' behalf, and often for many jobs at once.
+    fn limit_stranger(&self, messages: &mut Vec<ClientMessage>) {
+        let mut left = 0..MAX_STRANGER_MESSAGES;
+        messages.retain(|message| match message {
+            ClientMessage::Borrow(.., it) if self.state.has_had_grant(it.user.address()) => true,
+            _ => left.next().is_some(),
+        });
     }
 
     pub(super) fn send_card(&mut self, caller: Caller, number: u64) {
@@ -199,6 +209,9 @@ impl<D: Disk> Worker<D> {
                 let grant = self.is_colleague(user, job).then(|| self.state.jobs[&job].grant);
                 let name = grant.and_then(|id| Some(self.state.grants.get(&id)?.name.clone()));
                 self.sessions.send(session, WorkerMessage::SharedBy(job, name));
+            }
+            ClientMessage::Borrow(ticket, job, permit) => {
+                self.lend(caller, (ticket, job), *permit)?
             }
             ClientMessage::History(query) => self.list_jobs(caller, query)?,
             ClientMessage::Watch(job, has_receipt) => self.watch(session, job, !has_receipt),

@@ -1,7 +1,7 @@
 //! What the state machine asks of its shell.
 
 use super::{Answer, DiskOp, Disposable, StartPermit};
-use crate::blobs::{Call, Purpose};
+use crate::blobs::{Call, Pick, Purpose};
 use sealrun_protocol::{
     Address, BlobId, JobId, PublicKeys, SessionId,
     job::{Blob, Payload},
@@ -48,7 +48,7 @@ pub enum Effect {
     /// This effect and the next two are answered through [`Worker::handle_blob_event`].
     Keep(Purpose, Blob),
     Expect(JobId, Blob),
-    Unpack(JobId, Payload),
+    Unpack(JobId, Payload, Option<Box<Pick>>),
     /// Stops an upload, and keeps its bytes.
     Park(BlobId),
     /// The audiences that may download the blob. The first is that of the job's user.

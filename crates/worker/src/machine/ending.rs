@@ -37,6 +37,7 @@ impl<D: Disk> Worker<D> {
         let mut outcome = outcome_of(end, active.cancelled);
         outcome.definition = (outcome.started != Some(false)).then(|| active.definition());
         outcome.ran = ran.filter(|_| outcome.started == Some(true));
+        outcome.sources = outcome.definition.and_then(|_| active.sources.clone());
         if oversize {
             outcome.limit = self.config.tasks.get(active.task()).map(|task| task.max_output());
             let note = mem::replace(&mut outcome.note, OVERSIZE.into());
@@ -81,6 +82,11 @@ impl<D: Disk> Worker<D> {
                 Some(Stage::Staging) => self.retry_staging(*job, why),
                 _ => Ok(()),
             },
+            BlobEvent::Borrowed(job, copy, pieces) => {
+                self.handle_borrowed(*job, *copy, pieces);
+                Ok(())
+            }
+            BlobEvent::Listed(job, index, it) => self.handle_listed((*job, *index), it.clone()),
             BlobEvent::Mirrored(mirrors) => {
                 self.journal.blobs_mirrored(mirrors);
                 Ok(())
@@ -99,10 +105,16 @@ impl<D: Disk> Worker<D> {
                 Ok(())
             }
             BlobEvent::Unpacked { job, result } => match (stage(job), result) {
-                (Some(Stage::Staging), Ok(())) => self.start(*job, self.scheduler.is_ahead(job)),
-                (Some(Stage::Staging), Err(why)) => {
-                    self.end(*job, unstarted(State::Failed, &format!("bad inputs: {why}")))
-                }
+                (Some(Stage::Staging), Ok(())) => match self.unpack_source(*job)? {
+                    true => Ok(()),
+                    false => self.start(*job, self.scheduler.is_ahead(job)),
+                },
+                (Some(Stage::Staging), Err(why)) => match self.fail_if_withdrawn(*job)? {
+                    true => Ok(()),
+                    false => {
+                        self.end(*job, unstarted(State::Failed, &format!("bad inputs: {why}")))
+                    }
+                },
                 _ => Ok(()),
             },
         }
@@ -111,7 +123,7 @@ impl<D: Disk> Worker<D> {
     pub(super) fn cancel(&mut self, job: JobId, why: &'static str) -> Result {
         let Some(active) = self.scheduler.get_mut(&job) else { return Ok(()) };
         match active.stage() {
-            Stage::Queued | Stage::Suspended | Stage::Starting(_) => {
+            Stage::Queued | Stage::Awaiting | Stage::Suspended | Stage::Starting(_) => {
                 self.end(job, unstarted(State::Cancelled, why))?
             }
             Stage::Staging => active.cancelled = Some(why),
@@ -128,6 +140,7 @@ impl<D: Disk> Worker<D> {
 
     pub(super) fn end(&mut self, job: JobId, outcome: Outcome) -> Result {
         self.pause_if_interrupted(job, &outcome)?;
+        self.forget_sources(job);
         let active = self.scheduler.remove(job);
         self.space.set_promise(job, Default::default());
         self.uploads.note_change();

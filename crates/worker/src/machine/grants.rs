@@ -66,9 +66,11 @@ impl<D: Disk> Worker<D> {
             return Ok(());
         }
         self.reserve(CHANGE_BYTES)?;
+        let borrowers = self.inherited_borrowers(name);
         self.end_grant(name, None)?;
         let (id, ended, replaced) = (GrantId(self.rng.bytes()), None, None);
-        let grant = Grant { id, name: name.into(), address, tasks, live: true, ended, replaced };
+        let grant =
+            Grant { id, name: name.into(), address, tasks, live: true, ended, replaced, borrowers };
         self.record(Record::Grant(grant))?;
         if name == OWNER && self.state.owner.as_ref().is_none_or(|owner| owner.address != address) {
             self.record(Record::Owner(Owner { address, envelope: None }))?;
@@ -178,8 +180,10 @@ impl<D: Disk> Worker<D> {
         let jobs = self.scheduler.jobs().filter(|&(job, _)| !self.may_start(job));
         for job in Vec::from_iter(jobs.map(|(job, _)| job)) {
             match (self.scheduler[&job].stage(), self.is_suspended(job)) {
-                (Stage::Queued | Stage::Starting(_), true) => self.suspend(job)?,
-                (Stage::Queued | Stage::Starting(_) | Stage::Staging, false) => {
+                (Stage::Queued | Stage::Awaiting | Stage::Starting(_), true) => {
+                    self.suspend(job)?
+                }
+                (Stage::Queued | Stage::Awaiting | Stage::Starting(_) | Stage::Staging, false) => {
                     self.cancel(job, REVOKED)?
                 }
                 // A fault has kept its program back, and it cannot be recalled.

@@ -32,6 +32,7 @@ mod fleet;
 mod grants;
 mod history;
 mod left;
+mod lending;
 mod lookup;
 mod mailbox;
 mod metrics;
@@ -45,6 +46,7 @@ mod replies;
 mod report;
 mod scheduler;
 mod sessions;
+mod sources;
 mod space;
 mod starting;
 mod suspension;
@@ -105,10 +107,12 @@ pub struct Worker<D: Disk> {
     compaction: compaction::Compaction,
     fleet: fleet::Fleet,
     left: left::Left,
+    lending: lending::Lending,
     mailbox: mailbox::Mailbox,
     packers: BTreeMap<JobId, packing::Packer>,
     policy: policy::Policy,
     readers: readers::Readers,
+    sources: sources::Sources,
     supervision: adoption::Supervision,
     suspended_under: BTreeSet<GrantId>,
     totals: metrics::Totals,
@@ -184,10 +188,12 @@ impl<D: Disk> Worker<D> {
             compaction: Default::default(),
             fleet: Default::default(),
             left: Default::default(),
+            lending: Default::default(),
             mailbox: Default::default(),
             packers: BTreeMap::new(),
             policy: Default::default(),
             readers: Default::default(),
+            sources: Default::default(),
             supervision: Default::default(),
             suspended_under: BTreeSet::new(),
             totals: Default::default(),
@@ -203,6 +209,7 @@ impl<D: Disk> Worker<D> {
         self.set_time(now);
         self.handle_fleet_link(&event);
         self.handle_claims_link(&event);
+        self.sources.asker.handle_link(&event, now);
         self.effects.extend(crate::blobs::Call::for_hint(&event).map(Effect::Blobs));
         match &event {
             LinkEvent::Delivery(delivery) => match Envelope::decode(&delivery.head) {
@@ -267,6 +274,8 @@ impl<D: Disk> Worker<D> {
         self.end_doubt()?;
         self.advance_left()?;
         self.advance_claims()?;
+        self.lend_ended()?;
+        self.advance_sources()?;
         self.start_jobs()?;
         self.schedule_uploads();
         self.obey_policy();
@@ -305,6 +314,7 @@ impl<D: Disk> Worker<D> {
             self.deposits_due_at(),
             self.fleet_timeout(),
             self.claims_timeout(),
+            self.sources.poll_timeout(self.now.tick).filter(|_| self.serving),
             self.scheduler.poll_timeout(self.now.tick),
             self.supervision.poll_timeout(),
             self.journal.poll_timeout(),
@@ -337,6 +347,7 @@ impl<D: Disk> Worker<D> {
             || !self.uploads.is_empty()
             || self.left.needs_rechecks()
             || self.space.is_short()
+            || self.sources.needs_rechecks()
             || self.scheduler.storing() > 0
             || self.scheduler.is_held_up()
             || self.policy.recoverers().next().is_none()
@@ -353,6 +364,7 @@ impl<D: Disk> Worker<D> {
         self.cancel_unreleased()?;
         self.scheduler.recheck_faults(self.now.tick);
         self.recheck_room();
+        self.commands.extend(self.sources.recheck());
         self.recheck_packing()?;
         self.sessions.tidy(self.now.tick);
         if self.state.clock.needs_saving() {

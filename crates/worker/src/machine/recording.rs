@@ -107,6 +107,10 @@ impl<D: Disk> Worker<D> {
                 if let Record::Stored(stored) = record {
                     self.sessions.publish_stored(stored.job);
                 }
+                if let Some(job) = record.ended() {
+                    self.lending.note_ended(job);
+                    self.sources.note_ended(job);
+                }
                 // A blob's list is dated by its job's first entry, which compaction moves.
                 if let Some(job) = record.ended()
                     && let Some(&blob) = self.state.blobs.get(&job)

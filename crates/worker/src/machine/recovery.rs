@@ -79,6 +79,7 @@ impl<D: Disk> Worker<D> {
             }
         }
         blobs.extend(self.scheduler.jobs().filter_map(|(_, active)| active.result_blob()));
+        blobs.extend(self.sources.copies());
         if self.supervision.id().is_some() {
             self.effects.push_front(Effect::Adopt(adoptees));
         }
@@ -128,20 +129,22 @@ impl<D: Disk> Worker<D> {
             Phase::Started { .. } => "the worker stopped as it was about to run, or while it ran",
             _ => "the worker's mirrors were lost, so it cannot tell whether the job ran",
         };
-        let (changed, supervisor, promise) = match known.phase {
+        let (changed, supervisor, promise, sources) = match known.phase {
             Phase::Started { .. } => self.find(known.last_seq, |record| match *record {
-                Record::Started { job: id, definition, supervisor, promise, .. } if id == job => {
-                    Some((definition, supervisor, promise))
-                }
+                Record::Started {
+                    job: id, definition, supervisor, promise, ref sources, ..
+                } if id == job => Some((definition, supervisor, promise, sources.clone())),
                 _ => None,
             })?,
-            _ => (None, None, None),
+            _ => Default::default(),
         };
         if let Some(promise) = promise {
             self.scheduler.job_mut(job).promise = promise;
         }
         let (note, definition) = (note.into(), changed.or(Some(accepted.task)));
-        let outcome = Outcome { note, definition, ..Outcome::new(State::Interrupted, None) };
+        self.scheduler.job_mut(job).sources.clone_from(&sources);
+        let outcome =
+            Outcome { note, definition, sources, ..Outcome::new(State::Interrupted, None) };
         if supervisor.and(self.supervision.id()).is_none() {
             self.interrupt(job, outcome)?;
             return Ok(None);
@@ -155,6 +158,7 @@ impl<D: Disk> Worker<D> {
             Record::Exited(id, outcome) if *id == job => Some(outcome.clone()),
             _ => None,
         })?;
+        self.scheduler.job_mut(job).sources.clone_from(&outcome.sources);
         if outcome.output.is_some() {
             self.set_stage(job, Stage::Exited(Box::new(outcome)));
             self.scheduler.job_mut(job).has_files = true;

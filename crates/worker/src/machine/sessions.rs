@@ -205,6 +205,13 @@ impl Sessions {
         }
     }
 
+    /// If it is lost, the session is told of that ID again.
+    pub fn send_about(&mut self, session: SessionId, id: JobId, message: WorkerMessage) {
+        if self.waiting_bytes < MAX_WAITING_BYTES {
+            self.push(session, Item::Ready(message, Some(id)));
+        }
+    }
+
     /// Leaves a message for the next reply. A client that waits for a job soon causes one.
     pub fn send_with_next(&mut self, session: SessionId, message: WorkerMessage) {
         let Some(open) = self.open.get_mut(&session) else { return };
@@ -412,6 +419,7 @@ fn message_bytes(message: &WorkerMessage) -> usize {
         WorkerMessage::Statement(signed) | WorkerMessage::Request(signed) => {
             signed.body.len() + 384
         }
+        WorkerMessage::Loan(..) => codec::encoded_len(message),
         WorkerMessage::Log(.., bytes) => bytes.len() + 64,
         WorkerMessage::Tasks(_) | WorkerMessage::History(..) => codec::encoded_len(message),
         WorkerMessage::SharedBy(_, name) => 64 + name.as_ref().map_or(0, String::len),

@@ -46,7 +46,10 @@ impl<D: Disk> Worker<D> {
     pub fn misfits(&self, tasks: &Tasks) -> Option<(usize, String)> {
         let jobs = self.scheduler.jobs();
         let waiting = jobs.filter(|(_, it)| {
-            matches!(it.stage(), Stage::Queued | Stage::Suspended | Stage::Staging)
+            matches!(
+                it.stage(),
+                Stage::Queued | Stage::Awaiting | Stage::Suspended | Stage::Staging
+            )
         });
         let fitted = waiting.filter(|&(job, it)| it.launch_under(&self.config.tasks, job).is_ok());
         let mut reasons = fitted.filter_map(|(job, it)| it.launch_under(tasks, job).err());
@@ -67,7 +70,12 @@ impl<D: Disk> Worker<D> {
                 Some(inputs) => {
                     self.set_stage(job, Stage::Staging);
                     self.scheduler.set_ahead(job, ahead);
-                    self.effects.push_back(Effect::Unpack(job, *inputs));
+                    self.effects.push_back(Effect::Unpack(job, *inputs, None));
+                }
+                None if self.scheduler[&job].has_sources() => {
+                    self.set_stage(job, Stage::Staging);
+                    self.scheduler.set_ahead(job, ahead);
+                    self.unpack_source(job)?;
                 }
                 None => self.start(job, ahead)?,
             }
@@ -121,7 +129,9 @@ impl<D: Disk> Worker<D> {
         let definition = self.scheduler.job_mut(job).start_under(Some(definition));
         let promise = Some(self.scheduler[&job].promise).filter(|it| *it != Default::default());
         let supervisor = self.supervision.id();
-        self.record(Record::Started { job, ahead, definition, supervisor, promise })?;
+        let sources = self.sources.digests(&job);
+        self.scheduler.job_mut(job).sources.clone_from(&sources);
+        self.record(Record::Started { job, ahead, definition, supervisor, promise, sources })?;
         self.set_stage(job, Stage::Starting(PendingStart::new(launch)));
         self.scheduler.set_ahead(job, ahead);
         Ok(())
@@ -157,6 +167,7 @@ impl<D: Disk> Worker<D> {
         }
         let reason = format!("its inputs to be unpacked, which failed: {why}");
         self.scheduler.block_until_recheck(active.task().into(), reason);
+        self.reset_sources(job);
         self.set_stage(job, Stage::Queued);
         Ok(())
     }
@@ -188,6 +199,8 @@ impl<D: Disk> Worker<D> {
 
     /// Moves a job on, and promises it the room that it needs there. Returns the stage that it left.
     pub(super) fn set_stage(&mut self, job: JobId, stage: Stage) -> Stage {
+        let is_early = matches!(stage, Stage::Queued) && !self.sources.are_ready(&job);
+        let stage = if is_early { Stage::Awaiting } else { stage };
         let active = &self.scheduler[&job];
         self.space.set_promise(job, self.promise(job, &stage));
         self.uploads.note_change();
@@ -200,7 +213,11 @@ impl<D: Disk> Worker<D> {
             self.space.note_result(active.task(), blob.len, outcome.state == State::Succeeded);
             self.name_readers(job, blob.id);
         }
-        self.scheduler.set_stage(job, stage)
+        let left = self.scheduler.set_stage(job, stage);
+        if self.scheduler[&job].has_sources() {
+            self.follow_stage(job);
+        }
+        left
     }
 
     pub(super) fn is_allowed(&self, job: &Active) -> bool {

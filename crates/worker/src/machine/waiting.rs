@@ -27,8 +27,11 @@ impl<D: Disk> Worker<D> {
         // Sealing gives the source's blocks back as it goes.
         let storing = |mirrors| Promise { room: Room { disk: mirrors / 16, mirrors }, caution: 0 };
         match stage {
-            Stage::Queued | Stage::Suspended => Promise::default(),
-            Stage::Staging => Promise { room: result.room + unpacked(active), ..result },
+            Stage::Queued | Stage::Awaiting if active.has_sources() => {
+                Promise { room: self.sources.promise(&job), caution: 0 }
+            }
+            Stage::Queued | Stage::Awaiting | Stage::Suspended => Promise::default(),
+            Stage::Staging => Promise { room: result.room + self.inputs_room(job), ..result },
             Stage::Starting(_) | Stage::Launched => result,
             Stage::Packing(_) => storing(self.space.promise_to(&job).room.mirrors),
             Stage::Exited(outcome) => storing(sealed(blob_len(outcome.output.as_ref()))),
@@ -56,17 +59,22 @@ impl<D: Disk> Worker<D> {
             return Err("room on the worker's mirrors for an earlier result".into());
         }
         let Need { ample, least } = self.space.need(name, &self.config.tasks);
-        let inputs = unpacked(&self.scheduler[&job]);
+        let inputs = self.inputs_room(job);
         let mut promise = ample;
         if ample.room + inputs != Room::default() {
             let left = left.get_or_insert_with(|| self.room_left());
             if !(*left + self.space.promised()).holds(ample.room + inputs) {
                 promise = least;
             }
-            left.take(promise.room + inputs)?;
+            left.take(promise.room + inputs - self.space.promise_to(&job).room)?;
         }
         self.scheduler.job_mut(job).promise = promise;
         Ok(())
+    }
+
+    /// What a job's inputs take as files.
+    pub(super) fn inputs_room(&self, job: JobId) -> Room {
+        unpacked(&self.scheduler[&job]) + self.sources.file_room(&job)
     }
 
     /// Nothing announces that room has come back.
@@ -87,6 +95,7 @@ impl<D: Disk> Worker<D> {
         let active = self.scheduler.get(job)?;
         match active.stage() {
             Stage::Queued => self.halt().or_else(|| self.blocking(active.task())),
+            Stage::Awaiting => self.sources.waiting_for(job),
             Stage::Launched if self.is_disk_full() => Some(DISK_FULL.into()),
             Stage::Exited(_) if self.space.are_mirrors_full() => Some(MIRRORS_FULL.into()),
             _ => None,
@@ -107,6 +116,7 @@ impl<D: Disk> Worker<D> {
             .or_else(|| is_storing.then(storing)?)
             .or(queued)
             .or_else(upload)
+            .or_else(|| self.sources.obstacle())
             .map(with_way_out)
     }
 

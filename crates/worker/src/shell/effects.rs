@@ -44,8 +44,9 @@ impl Shell {
             Effect::Rescue(job) => outputs.rescue_later(job),
             Effect::Keep(purpose, blob) => store.call(Call::Keep(purpose, blob)),
             Effect::Expect(job, blob) => store.call(Call::Expect(job, blob)),
-            Effect::Unpack(job, payload) => {
-                store.call(Call::Unpack(Unpack { job, payload, dest: runner.inputs_dir(job) }))
+            Effect::Unpack(job, payload, pick) => {
+                let dest = runner.inputs_dir(job);
+                store.call(Call::Unpack(Unpack { job, payload, pick, dest }))
             }
             Effect::SetAccess(access) => store.call(Call::SetAccess(access)),
             Effect::Park(blob) => store.call(Call::Park(blob)),

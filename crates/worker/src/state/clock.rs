@@ -35,6 +35,11 @@ impl Clock {
         self.current.time_ms
     }
 
+    /// The time of the newest reading in the journal, which may not be committed yet.
+    pub fn saved_ms(&self) -> u64 {
+        self.saved.time_ms
+    }
+
     pub fn ran_ms(&self) -> u64 {
         self.current.ran_ms
     }

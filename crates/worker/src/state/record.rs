@@ -45,6 +45,9 @@ pub enum Record {
         /// The room that its result is owed, if any. An older record does not say.
         #[n(4)]
         promise: Option<crate::machine::Promise>,
+        /// The digests of the outcomes that its inputs came from.
+        #[n(6)]
+        sources: Option<Vec<Hash>>,
     },
     /// Takes back a start, on the word of its supervisor that it is unused and can never be used.
     #[n(8)]
@@ -135,6 +138,21 @@ pub struct Grant {
     /// When its identity was replaced, which suspends the queued jobs that it vouches for.
     #[n(6)]
     pub replaced: Option<Reading>,
+    /// The workers that have brought its user's permits. Only a rotation passes them on.
+    #[n(7)]
+    pub borrowers: Option<Vec<Borrower>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Borrower {
+    #[n(0)]
+    pub worker: Address,
+    /// The key that signed the permits.
+    #[n(1)]
+    pub user: Address,
+    /// When that key was rotated. Its permits go on for the jobs that were accepted by then.
+    #[n(2)]
+    pub until_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

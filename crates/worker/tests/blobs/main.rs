@@ -257,6 +257,7 @@ async fn rot_in_every_copy_is_repaired_from_the_others() {
     // Reading finds the damage: the download on the mirrors, and the unpacking on the worker.
     world.download(&blob, 12 * MIB).await;
     world.store.call(Call::Unpack(Unpack {
+        pick: None,
         job: JOB,
         payload: Payload::Blob(blob.clone()),
         dest: world.path("unpacked"),
@@ -397,6 +398,7 @@ async fn an_upload_resumes_after_both_sides_restart() {
     assert_eq!(world.event().await, Kept(INPUTS));
     assert!(world.sent(None) < 56 * MIB, "{}", world.sent(None));
     world.store.call(Call::Unpack(Unpack {
+        pick: None,
         job: JOB,
         payload: Payload::Blob(blob),
         dest: world.path("inputs"),

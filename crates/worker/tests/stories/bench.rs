@@ -155,6 +155,7 @@ impl Bench {
     ) -> Signed {
         let card = self.card(user);
         let mut request = Request {
+            sources: None,
             user: self.users[user].address(),
             worker: self.identity.address(),
             epoch: card.epoch,

@@ -192,7 +192,7 @@ impl Story {
         )
     }
 
-    fn allow_the_guest(&mut self, tasks: &[&str]) -> Result<(), Violation> {
+    pub(super) fn allow_the_guest(&mut self, tasks: &[&str]) -> Result<(), Violation> {
         self.until("the guest's grant does not change", |story| {
             story
                 .world

@@ -112,7 +112,11 @@ impl Story {
     }
 
     /// The machine gets a new home, with this identity or a new one.
-    fn move_in(&mut self, client: usize, user: Option<Arc<Identity>>) -> Result<(), Violation> {
+    pub(super) fn move_in(
+        &mut self,
+        client: usize,
+        user: Option<Arc<Identity>>,
+    ) -> Result<(), Violation> {
         let world = &mut self.world;
         world.stop(Who::Client(client), Stop::Kill);
         let user = user.unwrap_or_else(|| Identity::generate(&mut world.dice.rng()).into());

@@ -12,6 +12,7 @@ mod identities;
 mod left;
 mod listings;
 mod losses;
+mod pipelines;
 mod questions;
 mod quota;
 mod relay;
@@ -72,6 +73,8 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
         return hoard::tell(dice);
     } else if seed % 20 == 15 {
         return fleet::claims::tell(dice);
+    } else if seed % 20 == 11 {
+        return pipelines::tell(dice);
     } else if seed % 20 == 13 {
         return relay::tell(dice);
     } else if seed % 40 == 3 {

@@ -21,6 +21,9 @@ impl Story {
         if !self.world.is_awake(Who::Client(client)) {
             return;
         }
+        if self.world.has_pipelines && self.world.dice.percent(45) {
+            return self.submit_taker(client);
+        }
         let old = self.world.dice.any(&self.world.clients[client].requests).cloned();
         match (self.world.dice.below(23), old) {
             (0, _) => {

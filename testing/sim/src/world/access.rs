@@ -123,11 +123,15 @@ impl World {
 
     pub fn pull_from_all(&mut self, reader: &Identity, job: JobId) {
         let Some(blob) = self.blob_of_job(job) else { return };
+        self.pull_with(Pass::new(reader, blob), job);
+    }
+
+    pub fn pull_with(&mut self, pass: Pass, job: JobId) {
+        let Some(blob) = self.blob_of_job(job) else { return };
         let ticket = Ticket { transfer: self.dice.u64(), source: 0, stamp: 0 };
-        let (worker, pieces, pass) =
-            (self.worker.address(), Spans(vec![(0, 1)]), Pass::new(reader, blob));
+        let (worker, pieces) = (self.worker.address(), Spans(vec![(0, 1)]));
         let head = wire::Message::Pull(Pull { ticket, worker, blob, pieces, pass }).head();
-        let from = self.add_probe(Probe::Download(reader.address(), job));
+        let from = self.add_probe(Probe::Download(pass.user.unwrap_or(pass.key.address()), job));
         for node in self.awake_nodes() {
             let delivery = Delivery { from, head: head.clone(), data: Default::default() };
             self.call_blobs(node, LinkEvent::Delivery(delivery));

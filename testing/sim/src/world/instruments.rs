@@ -63,6 +63,7 @@ impl World {
             (&self.lab.instruments[at], &self.clients[0].user);
         let card = card.as_ref()?;
         let request = Request {
+            sources: None,
             user: user.address(),
             worker: identity.address(),
             epoch: card.epoch,

@@ -16,6 +16,7 @@ mod net;
 mod node;
 mod output;
 mod runner;
+mod sources;
 mod uploads;
 mod worker;
 mod worker_blobs;
@@ -80,6 +81,8 @@ pub struct World {
     pub fleet: fleet::Fleet,
     pub lab: instruments::Lab,
     pub trap: Option<Trap>,
+    /// Whether large results have listings, and users name their files as inputs.
+    pub has_pipelines: bool,
     /// How many tasks print so much that three of them fill a message.
     pub large_outputs_percent: usize,
     /// How often a worker's supervisors outlive a kill of its process. At 100, none dies alone either.
@@ -190,6 +193,7 @@ impl World {
             fleet: Default::default(),
             lab: Default::default(),
             trap: None,
+            has_pipelines: false,
             large_outputs_percent: 2,
             supervisors_survive_percent: 75,
             epoch_may_change: false,

@@ -70,6 +70,7 @@ struct JobDisk<'a> {
     outputs: RefCell<&'a mut Outputs>,
     shelf: &'a Shelf,
     is_full: bool,
+    has_listing: bool,
     /// The disk operation fails before it has done anything, or after it has done everything.
     fails: [bool; 2],
 }
@@ -264,7 +265,7 @@ impl JobDisk<'_> {
 impl OutputDisk for JobDisk<'_> {
     fn survey(&self, _: u64) -> io::Result<Option<Survey>> {
         let survey = |folder: &Folder| Survey {
-            excerpt: None,
+            excerpt: super::sources::excerpt(folder.len).filter(|_| self.has_listing),
             len: folder.len,
             inline: Some(folder.payload(Secret([0; 32]))).filter(|it| it.blob().is_none()),
             note: folder.undeliverable.map(|_| "not delivered: a FIFO".into()),
@@ -371,6 +372,7 @@ impl World {
         let percent = if self[who].io_errors_until > self.now { 30 } else { 0 };
         let fails = [(); 2].map(|()| self.dice.percent(percent));
         let is_release = matches!(op, DiskOp::Release(_));
+        let has_listing = self.has_pipelines;
         let tampering = matches!(op, DiskOp::Open { .. }) && self.dice.percent(4);
         let with = Hash::of(&self.dice.u64().to_be_bytes());
         self.report.count(match &op {
@@ -386,7 +388,7 @@ impl World {
         }
         let is_full = site.disk.free_bytes().is_ok_and(|free| free < 8 * PIECE_BYTES as u64);
         let (outputs, shelf) = ((&mut site.outputs).into(), &process.store.shelf);
-        let tried = op.perform(&JobDisk { job, outputs, shelf, is_full, fails });
+        let tried = op.perform(&JobDisk { job, outputs, shelf, is_full, has_listing, fails });
         self.wake_store(copy);
         tracing::debug!("{job:?}: {tried:?}");
         if is_release {

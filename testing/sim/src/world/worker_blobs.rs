@@ -72,8 +72,8 @@ impl World {
                 self.begin_upload(job, blob.clone());
                 Call::Expect(job, blob)
             }
-            Effect::Unpack(job, payload) => {
-                Call::Unpack(Unpack { job, payload, dest: "in".into() })
+            Effect::Unpack(job, payload, pick) => {
+                Call::Unpack(Unpack { job, payload, pick, dest: "in".into() })
             }
             Effect::Park(blob) => Call::Park(blob),
             Effect::SetReaders(blob, readers) => Call::SetReaders(blob, readers),
@@ -129,7 +129,8 @@ impl World {
                 self.spring(copy, Trap::DiskOp);
             }
             Work::Unpack(unpack, stored) => {
-                let count = Shape { len: unpack.payload.size() }.pieces();
+                let (count, shelf) =
+                    (Shape { len: unpack.payload.size() }.pieces(), store.shelf.clone());
                 let is_whole = |it: Arc<Stored>| {
                     runs(0..count).all(|run| it.read(run.clone()).len() == run.len())
                 };
@@ -137,9 +138,12 @@ impl World {
                     true => {
                         sealrun_archive::At::at(Err(io::Error::other("an I/O error")), "inputs")
                     }
+                    false if let Some(pick) = &unpack.pick => {
+                        self.pick_files(&unpack, pick, stored.as_deref())
+                    }
                     false => Ok(stored.is_none_or(is_whole)),
                 };
-                store.shelf.tell(Event::Unpacked(unpack, result));
+                shelf.tell(Event::Unpacked(unpack, result));
             }
         }
         self.advance_store(copy);

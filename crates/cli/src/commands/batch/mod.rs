@@ -3,6 +3,7 @@
 mod report;
 mod save;
 mod send;
+mod takers;
 
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use futures_util::future::join_all;
-use sealrun_client::{Client, Error, Spec, Worker};
+use sealrun_client::{Client, Error, Rehearsal, Spec, Worker};
 use sealrun_protocol::Rng;
 use sealrun_sheet::{
     self as sheet, Catalogue, Checked, Columns, Job, Known, Problem, Rerun, Series, Sheet,
@@ -66,11 +67,11 @@ pub struct Batch {
 pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
     let Checked { jobs, repeats, has_files, .. } = checked_sheet(client, &args).await?;
     // Rows with large inputs are sent later, so all that can stop one must be found now.
-    let mut upload_bytes = vec![0; jobs.len()];
+    let mut found = vec![Rehearsal::default(); jobs.len()];
     if has_files || args.check {
         let rehearsed =
             client.rehearse(jobs.iter().map(|job| args.spec(job, None)).collect()).await;
-        upload_bytes = rehearsed.map_err(|error| args.blame(error, |index| &jobs[index]))?;
+        found = rehearsed.map_err(|error| args.blame(error, |index| &jobs[index]))?;
     }
     if args.check {
         for Job { row, worker, task, key, params } in &jobs {
@@ -89,9 +90,12 @@ pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
     }
     let series = args.series(client, &jobs)?;
     let (mut at_once, mut specs, mut uploads) = (Vec::new(), Vec::new(), Vec::new());
-    for (index, bytes) in upload_bytes.into_iter().enumerate() {
+    let mut takers = Vec::new();
+    for (index, Rehearsal { upload_bytes: bytes, sources }) in found.into_iter().enumerate() {
         let spec = args.spec(&jobs[index], series.intents[index]);
-        if bytes > 0 {
+        if !sources.is_empty() {
+            takers.push((Upload { index, spec, bytes }, sources));
+        } else if bytes > 0 {
             uploads.push(Upload { index, spec, bytes });
         } else {
             at_once.push(index);
@@ -107,7 +111,9 @@ pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
     })?;
     let stop = args.limit.start(client)?;
     let mut report = Report::new(&jobs, args.out.as_deref(), args.leave);
-    let (sent, later) = (at_once.into_iter().zip(ids).collect(), send::in_turn(client, uploads));
+    let sent = Vec::from_iter(at_once.into_iter().zip(ids));
+    let later = send::in_turn(client, uploads);
+    let later = takers::after_sources(client, &sent, later, takers);
     let followed = report.follow(client, sent, later, &stop).await;
     let is_new_series = args.again && jobs.iter().any(|job| job.key.is_none());
     let resume =

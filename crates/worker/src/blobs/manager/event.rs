@@ -1,6 +1,7 @@
 //! What the manager is told, and what it asks for.
 
-use crate::blobs::{BlobEvent, Operation, Purpose};
+use super::Borrow;
+use crate::blobs::{BlobEvent, Operation, Pick, Purpose};
 use sealrun_archive::Error;
 use sealrun_protocol::{
     Address, BlobId, JobId, PublicKeys,
@@ -32,6 +33,12 @@ pub enum Call {
     Left(BlobId, Address),
     /// From the mirrors if need be. Answer: `Unpacked` or `UnpackLater`.
     Unpack(Unpack),
+    /// Fetches pieces of another worker's blob. Harmless to repeat. Answer: `Borrowed`.
+    Borrow(Box<Borrow>),
+    /// The job no longer needs that copy, which goes with the last such job.
+    GiveBack(JobId, BlobId),
+    /// Finds a job's files in a result's listing. Answer: `Listed`.
+    List(JobId, Payload, Box<Pick>),
     /// Stops an upload. The mirrors drop their copies, and this disk keeps its own.
     Park(BlobId),
     /// The audiences that may download the blob, from this disk and from the mirrors. The first is
@@ -57,6 +64,8 @@ pub enum Call {
 pub struct Unpack {
     pub job: JobId,
     pub payload: Payload,
+    /// For a result that is one of the job's sources.
+    pub pick: Option<Box<Pick>>,
     pub dest: PathBuf,
 }
 
@@ -80,6 +89,8 @@ pub enum Event {
         bad: Result<Vec<u32>, Error>,
     },
     Removed(BlobId),
+    /// For the worker, as it is.
+    Answer(BlobEvent),
     /// `Ok(false)` if a piece was missing or damaged.
     Unpacked(Unpack, Result<bool, Error>),
 }
@@ -94,6 +105,12 @@ pub enum Output {
     Disk(Operation),
     /// With the blob, if the payload is one. Answer: [`Event::Unpacked`].
     Unpack(Unpack, Option<Arc<Stored>>),
+}
+
+impl Unpack {
+    pub(super) fn copy(&self) -> Option<BlobId> {
+        self.pick.as_ref()?.copy
+    }
 }
 
 impl Call {
@@ -112,7 +129,8 @@ impl Call {
         match self {
             Self::Keep(_, blob) | Self::Expect(_, blob) => Some(blob.id),
             Self::Unpack(unpack) => unpack.payload.blob().map(|blob| blob.id),
-            Self::Forget(id) | Self::Park(id) => Some(*id),
+            Self::Borrow(borrow) => Some(borrow.copy),
+            Self::Forget(id) | Self::Park(id) | Self::GiveBack(_, id) => Some(*id),
             _ => None,
         }
     }

@@ -1,4 +1,4 @@
-//! Blobs that this disk is pulling: uploads from their clients, and repairs from the mirrors.
+//! Blobs that this disk is pulling: uploads from their clients, repairs from the mirrors, and loans.
 
 use super::Output;
 use crate::blobs::{
@@ -8,6 +8,7 @@ use crate::blobs::{
 use sealrun_protocol::{BlobId, Rng, blob::Shape};
 use sealrun_transfer::{
     download::{Arrival, Batch, Download, Shared},
+    pieces::Pieces,
     stored::Stored,
 };
 use std::{
@@ -58,6 +59,7 @@ impl Fills {
 
     pub fn start(
         &mut self,
+        id: BlobId,
         download: Download,
         shape: Shape,
         check: Check,
@@ -73,7 +75,14 @@ impl Fills {
             moved_at: now,
             poll_at: AT_ONCE,
         };
-        self.all.insert(fill.download.blob, fill);
+        self.all.insert(id, fill);
+    }
+
+    pub fn want(&mut self, id: BlobId, pieces: Pieces) {
+        if let Some(fill) = self.all.get_mut(&id) {
+            fill.download.want(pieces, Vec::new());
+            fill.poll_at = AT_ONCE;
+        }
     }
 
     pub fn stop(&mut self, id: BlobId) {

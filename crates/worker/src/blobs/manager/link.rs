@@ -54,7 +54,8 @@ impl Manager {
             Message::Has(ticket, spans) => (ticket, Arrival::Has(ticket, spans)),
             Message::Pull(pull) => {
                 let Some(read) = self.pulls.admit(from, pull) else { return };
-                let blob = read.asker.and_then(|asker| self.readable(read.pull.blob, asker));
+                let reader = read.reader(self.identity.address());
+                let blob = reader.and_then(|reader| self.readable(read.pull.blob, reader));
                 return self.outputs.push_back(Output::Answer(read.answer(blob)));
             }
             Message::Offer(id) => {

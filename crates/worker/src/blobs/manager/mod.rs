@@ -6,10 +6,12 @@
 mod event;
 mod fills;
 mod link;
+mod loans;
 mod progress;
 mod upkeep;
 
 pub use event::{Call, Event, Output, Unpack};
+pub use loans::{Borrow, Lender};
 
 use super::{BlobEvent, Check, Operation, Purpose, Shelf};
 use fills::Fills;
@@ -45,6 +47,7 @@ pub struct Manager {
     shelf: Shelf,
     checker: fn(&Blob) -> Check,
     entries: BTreeMap<BlobId, Entry>,
+    loans: BTreeMap<BlobId, loans::Loan>,
     /// They may be named before their blob has an entry.
     readers: BTreeMap<BlobId, Readers>,
     access: Arc<sealrun_protocol::policy::Readers>,
@@ -118,6 +121,7 @@ impl Manager {
             shelf,
             checker,
             entries: BTreeMap::new(),
+            loans: BTreeMap::new(),
             readers: BTreeMap::new(),
             access: Arc::default(),
             replicator: Replicator::default(),
@@ -152,6 +156,9 @@ impl Manager {
                     self.insert(id, count, stored, true);
                 }
             }
+            Event::Held(id, held) if self.loans.contains_key(&id) => {
+                self.handle_loan_held(id, held)
+            }
             Event::Held(id, held) => {
                 if self.entries.get(&id).is_some_and(|entry| entry.upload || entry.parked) {
                     let count: usize = held.iter().map(|range| range.len()).sum();
@@ -161,11 +168,12 @@ impl Manager {
             }
             Event::Unreadable(id) => self.retry_later(id),
             Event::Found(found) => self.sweep(found),
-            Event::Stored { id, transfer, batch, bad } => {
-                if self.fills.is_current(id, transfer) {
-                    self.handle_stored(id, batch, bad);
-                }
+            Event::Stored { id, transfer, .. } if !self.fills.is_current(id, transfer) => {}
+            Event::Stored { id, batch, bad, .. } if self.loans.contains_key(&id) => {
+                self.handle_loan_stored(id, batch, bad)
             }
+            Event::Stored { id, batch, bad, .. } => self.handle_stored(id, batch, bad),
+            Event::Answer(event) => self.emit(event),
             Event::Removed(id) => {
                 let calls = self.removing.remove(&id).unwrap_or_default();
                 calls.into_iter().for_each(|call| self.handle_call(call));
@@ -191,6 +199,7 @@ impl Manager {
     pub fn needs_link(&self) -> bool {
         self.entries.len() > self.replicator.rush.count()
             || self.replicator.poll_timeout().is_some()
+            || !self.loans.is_empty()
     }
 
     /// Each order is stamped with `now`, which tells later ones from earlier ones.
@@ -219,6 +228,16 @@ impl Manager {
             Call::Keep(Purpose::Retained, blob) => _ = self.adopt(blob, false),
             Call::Keep(purpose, blob) => self.keep(purpose, blob, false),
             Call::Expect(job, blob) => self.keep(Purpose::Inputs(job), blob, true),
+            Call::Borrow(borrow) => self.borrow(*borrow),
+            Call::GiveBack(job, copy) => self.give_back(job, copy),
+            Call::List(job, payload, pick) => {
+                let id = pick.copy.or(payload.blob().map(|blob| blob.id));
+                let stored = id.and_then(|id| self.shelf.get(id));
+                self.outputs.push_back(Output::Disk(Operation::Find(job, payload, pick, stored)));
+            }
+            Call::Unpack(unpack) if let Some(copy) = unpack.copy() => {
+                self.outputs.push_back(Output::Unpack(unpack, self.shelf.get(copy)));
+            }
             Call::Unpack(unpack) => match &unpack.payload {
                 Payload::Inline(_) => self.outputs.push_back(Output::Unpack(unpack, None)),
                 Payload::Blob(blob) => match self.adopt(blob.clone(), false) {
@@ -260,7 +279,7 @@ impl Manager {
         self.replicator.set_mirrors(&self.members, &addresses(&former), self.now);
         let in_use: Vec<_> = self.replicator.mirrors().collect();
         self.sessions.set_mirrors([members, former].concat(), &in_use);
-        Vec::from_iter(self.fills.repairs()).into_iter().for_each(|id| self.stop_filling(id));
+        Vec::from_iter(self.repairs()).into_iter().for_each(|id| self.stop_filling(id));
         self.await_settling();
     }
 
@@ -349,6 +368,10 @@ impl Manager {
         for unpack in self.entries.remove(&id).into_iter().flat_map(|entry| entry.unpacks) {
             self.emit(not_unpacked(unpack.job));
         }
+        self.remove(id);
+    }
+
+    fn remove(&mut self, id: BlobId) {
         if let btree_map::Entry::Vacant(removing) = self.removing.entry(id) {
             removing.insert(Vec::new());
             self.outputs.push_back(Output::Disk(Operation::Remove(id, self.shelf.take(id))));

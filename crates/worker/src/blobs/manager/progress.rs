@@ -76,7 +76,7 @@ impl Manager {
 
     pub(super) fn start_repairs(&mut self) {
         while !self.to_repair.is_empty()
-            && self.fills.repairs().count() < REPAIRS
+            && self.repairs().count() < REPAIRS
             && let Some(id) = self.to_repair.pop_first()
         {
             self.fill(id);
@@ -90,6 +90,10 @@ impl Manager {
         {
             self.fill(id);
         }
+    }
+
+    pub(super) fn repairs(&self) -> impl Iterator<Item = BlobId> {
+        self.fills.repairs().filter(|id| !self.loans.contains_key(id))
     }
 
     fn fill(&mut self, id: BlobId) {
@@ -108,7 +112,7 @@ impl Manager {
         // Whole chunks, since their hashes are checked as they pass.
         let chunks = (0..shape.chunks()).map(|chunk| shape.pieces_of(chunk));
         download.want(chunks.filter(|chunk| !covers(held, chunk.clone())).collect(), Vec::new());
-        self.fills.start(download, shape, (self.checker)(blob), entry.stored.clone(), self.now);
+        self.fills.start(id, download, shape, (self.checker)(blob), entry.stored.clone(), self.now);
         if let Some(&client) = self.offers.peek(&id) {
             self.fills.handle(Arrival::Offer(client), |it| it.blob == id, self.now);
         }
@@ -144,7 +148,10 @@ impl Manager {
         match result {
             Ok(true) => self.emit(BlobEvent::Unpacked { job, result: Ok(()) }),
             // Reading it has shown damage, so this waits for the repair.
-            Ok(false) if unpack.payload.blob().is_some_and(|blob| self.lacks(blob.id)) => {
+            Ok(false)
+                if unpack.copy().is_none()
+                    && unpack.payload.blob().is_some_and(|blob| self.lacks(blob.id)) =>
+            {
                 self.handle_call(Call::Unpack(unpack));
             }
             Ok(false) => self.emit(BlobEvent::UnpackLater(job, "they cannot be read".into())),

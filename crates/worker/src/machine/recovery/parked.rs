@@ -118,6 +118,7 @@ mod tests {
                     definition: None,
                     supervisor: None,
                     promise: None,
+                    sources: None,
                 },
                 3 => Record::Settled(head, request),
                 _ => Record::Ended(job, request, None),

@@ -20,6 +20,10 @@ pub struct Active {
     accepted_under: Hash,
     started_under: Option<Hash>,
     pub inputs: Option<Box<Payload>>,
+    /// If it takes files from other jobs: their size, as far as that is known.
+    pub source_bytes: Option<u64>,
+    /// The digests of their outcomes, from when its start is recorded.
+    pub sources: Option<Vec<Hash>>,
     /// An uploaded blob, which goes when the job ends.
     pub upload: Option<BlobId>,
     /// The room for its result, from when it is chosen to start.
@@ -40,6 +44,8 @@ pub struct Active {
 
 pub enum Stage {
     Queued,
+    /// Out of the queue, until the files of its sources are on this disk.
+    Awaiting,
     /// Out of the queue, until its user releases it.
     Suspended,
     /// Has a slot, and its inputs are being unpacked.
@@ -71,6 +77,8 @@ impl Active {
             accepted_under: definition,
             started_under: None,
             inputs: request.inputs.map(Box::new),
+            source_bytes: None,
+            sources: None,
             upload,
             promise: Promise::default(),
             has_files: false,
@@ -92,6 +100,10 @@ impl Active {
 
     pub fn stage(&self) -> &Stage {
         &self.stage
+    }
+
+    pub fn has_sources(&self) -> bool {
+        self.source_bytes.is_some()
     }
 
     pub fn is_queued(&self) -> bool {

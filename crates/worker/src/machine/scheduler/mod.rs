@@ -26,6 +26,8 @@ pub struct Scheduler {
     /// Orders jobs.
     accepted: u64,
     queue: queue::Queue,
+    /// The jobs that await their sources. They have a limit of their own.
+    awaiting: queue::Queue,
     /// The jobs that are staging, starting or launched.
     started: BTreeMap<JobId, Start>,
     started_by_task: Tally,
@@ -87,13 +89,13 @@ impl Scheduler {
         self.queue.by_task().map(|(task, _)| task)
     }
 
-    pub fn is_full_for(&self, user: &str) -> bool {
-        self.queue.is_full_for(user)
+    pub fn is_full_for(&self, user: &str, has_sources: bool) -> bool {
+        self.queue.is_full_for(user) || has_sources && self.awaiting.is_full_for(user)
     }
 
-    /// Jobs that were started ahead of a slot count too.
+    /// Jobs that await their sources, or were started ahead of a slot, count too.
     pub fn queued(&self) -> usize {
-        self.queue.len() + self.started.len() - self.running()
+        self.queue.len() + self.awaiting.len() + self.started.len() - self.running()
     }
 
     pub fn running(&self) -> usize {
@@ -101,7 +103,7 @@ impl Scheduler {
     }
 
     pub fn storing(&self) -> usize {
-        self.jobs.len() - self.queue.len() - self.started.len() - self.suspended
+        self.jobs.len() - self.queued() - self.running() - self.suspended
     }
 
     pub fn suspended(&self) -> usize {
@@ -132,7 +134,7 @@ impl Scheduler {
         Some(match active.stage {
             Stage::Queued => Progress::Queued(self.queue.jobs_ahead(&active.place)),
             Stage::Suspended => Progress::Suspended,
-            Stage::Staging | Stage::Starting(_) => Progress::Queued(0),
+            Stage::Awaiting | Stage::Staging | Stage::Starting(_) => Progress::Queued(0),
             Stage::Launched if active.waiting.is_some() => Progress::Queued(0),
             Stage::Launched => Progress::Running,
             Stage::Packing(_) | Stage::Exited(_) => Progress::Storing,
@@ -152,6 +154,7 @@ impl Scheduler {
         let active = self.jobs.get_mut(&job).expect("only an unfinished job has a stage");
         match stage {
             Stage::Queued => self.queue.push(job, &active.place),
+            Stage::Awaiting => self.awaiting.push(job, &active.place),
             Stage::Suspended => self.suspended += 1,
             Stage::Staging | Stage::Starting(_) | Stage::Launched => {
                 self.started.insert(job, start.unwrap_or_default());
@@ -180,6 +183,7 @@ impl Scheduler {
         let active = &self.jobs[&job];
         match active.stage {
             Stage::Queued => self.queue.remove(&active.place),
+            Stage::Awaiting => self.awaiting.remove(&active.place),
             Stage::Suspended => self.suspended -= 1,
             Stage::Launched => self.launched -= 1,
             Stage::Packing(_) => *self.packing_by_task.of_mut(active.task()) -= 1,

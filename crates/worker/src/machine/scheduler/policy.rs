@@ -54,6 +54,7 @@ impl Scheduler {
                 && !consumes(task)
                 && tasks.get(task).is_some_and(|task| task.pause_on_interrupt.is_none())
                 && limit(task).is_none()
+                && active.source_bytes.is_none_or(|bytes| bytes <= MAX_AHEAD_INPUT_BYTES)
                 && active.inputs.as_ref().is_none_or(|it| it.size() <= MAX_AHEAD_INPUT_BYTES)
         };
         (self.started.len() < self.slots || may_go_ahead()).then_some(job)

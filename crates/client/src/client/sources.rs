@@ -1,0 +1,210 @@
+//! Inputs that name another job's file, as `sealrun://WORKER/JOB/PATH`.
+
+use super::{Client, Spec};
+use crate::{Error, JobState, Result, core::key_form};
+use sealrun_protocol::{
+    Address, JobId,
+    job::Params,
+    job_key::Case,
+    source::{Permit, Source, Terms},
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+const SCHEME: &str = "sealrun://";
+const NO_SUCH_KEY: &str = "no job has that key so far. Submit that job first, or give its whole ID \
+                           if it has no key, or one with a '/'";
+
+/// The value of a `file` parameter that is no local path.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FileUrl {
+    pub worker: String,
+    /// A key or an ID.
+    pub job: String,
+    pub path: String,
+}
+
+/// By parameter.
+pub(super) type Urls = BTreeMap<String, FileUrl>;
+
+/// Parameters that name another job of one batch, each with that job's index.
+pub(super) type Inner = Vec<(String, usize)>;
+
+impl Spec {
+    /// Makes a parameter's URL name this request, and not whichever job has its key.
+    pub fn name_source(&mut self, param: &str, job: JobId) {
+        if let Some(value) = self.params.get_mut(param)
+            && let Some(Ok(FileUrl { worker, path, .. })) = FileUrl::parse(value)
+        {
+            *value = format!("{SCHEME}{worker}/{job}/{path}");
+        }
+    }
+}
+
+impl FileUrl {
+    /// `None` for a local path. Nothing is escaped, so a path is written as it is.
+    pub fn parse(value: &str) -> Option<Result<Self>> {
+        let mut parts = value.strip_prefix(SCHEME)?.splitn(3, '/');
+        let [worker, job, path] = [(); 3].map(|()| parts.next().unwrap_or_default());
+        let path = path.strip_suffix('/').unwrap_or(path);
+        let is_plain = |name| !matches!(name, "" | "." | "..");
+        Some(match !worker.is_empty() && !job.is_empty() && path.split('/').all(is_plain) {
+            true => Ok(Self { worker: worker.into(), job: job.into(), path: path.into() }),
+            false => Err(Error::BadFileUrl(value.into())),
+        })
+    }
+
+    fn job_name(&self) -> String {
+        format!("{}/{}", self.worker, self.job)
+    }
+}
+
+impl Client {
+    /// Names each job by the ID on its receipt, which is the same from every machine.
+    pub(super) async fn named_sources(
+        &self,
+        worker: Address,
+        urls: Urls,
+    ) -> Result<Option<Vec<Source>>> {
+        let mut jobs = BTreeMap::<_, Params>::new();
+        for (param, url) in urls {
+            jobs.entry(self.source_job(&url).await?).or_default().insert(param, url.path);
+        }
+        let source = |((lender, job), files)| {
+            let terms = Terms { lender, job, borrower: worker };
+            let permit = (lender != worker).then(|| self.permit(terms));
+            Source { worker: lender, job, files, permit }
+        };
+        Ok(Some(Vec::from_iter(jobs.into_iter().map(source))).filter(|all| !all.is_empty()))
+    }
+
+    /// For each spec, the others whose files it takes, and the URLs that name no spec.
+    pub(super) async fn inner_sources(
+        &self,
+        specs: &[Spec],
+        workers: &BTreeMap<String, Address>,
+    ) -> Result<Vec<(Inner, Urls)>> {
+        let mut found = vec![(Vec::new(), Urls::new()); specs.len()];
+        let has_url = |spec: &Spec| spec.params.values().any(|value| value.starts_with(SCHEME));
+        if !specs.iter().any(has_url) {
+            return Ok(found);
+        }
+        let mut keyed = BTreeMap::new();
+        for (index, spec) in specs.iter().enumerate() {
+            let (worker, Some(key)) = (workers[&spec.worker], &spec.key) else { continue };
+            let is_caseless = self.state().core.book().requires_key(worker, &spec.task);
+            let case = if is_caseless { Case::Folded } else { Case::Kept };
+            keyed.entry((worker, is_caseless, key_form(key, case))).or_insert(index);
+        }
+        for (index, spec) in specs.iter().enumerate().filter(|(_, spec)| has_url(spec)) {
+            let outline = self.outline(workers[&spec.worker], spec.clone());
+            for (param, url) in outline.map_err(Error::at_index(index))?.urls {
+                let worker = self.find_worker(&url.worker).await.map_err(Error::at_index(index))?;
+                let named = |(is_caseless, case)| {
+                    keyed.get(&(worker, is_caseless, key_form(&url.job, case)))
+                };
+                match [(false, Case::Kept), (true, Case::Folded)].into_iter().find_map(named) {
+                    Some(&source) => found[index].0.push((param, source)),
+                    None => _ = found[index].1.insert(param, url),
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// Its worker and ID. It waits for the receipt only if this client is sending the request.
+    pub(super) async fn source_job(&self, url: &FileUrl) -> Result<(Address, JobId)> {
+        let worker = self.find_worker(&url.worker).await?;
+        let by_id = match url.job.parse::<JobId>() {
+            Ok(_) => self.resolve(&url.job).await.ok(),
+            Err(_) => None,
+        };
+        let id = match by_id {
+            Some(id) => id,
+            None => self.resolve(&url.job_name()).await.map_err(|error| match error {
+                Error::NoSuchKey(name) => Error::BadSource { name, why: NO_SUCH_KEY.into() },
+                other => other,
+            })?,
+        };
+        let mut job = self.job(id).await?;
+        let is_accepted = |job: &crate::Job| job.receipt_digest.or(job.outcome_digest).is_some();
+        if !is_accepted(&job) && !self.state().core.is_sent(id) {
+            job = self.catch_up(id).await?;
+        }
+        let is_due = |job: &crate::Job| job.state == JobState::Pending && job.left_until.is_none();
+        while is_due(&job) && self.state().core.is_sent(id) {
+            let (uploaded, answer) = (job.upload, self.patiently(worker, self.accepted(id)).await);
+            job = self.job(id).await?;
+            if job.upload == uploaded {
+                job = answer??;
+            }
+        }
+        let why = match is_accepted(&job) {
+            true if job.worker_address == worker => return Ok((worker, job.job)),
+            true => format!("it is a job of {}", job.worker),
+            false => format!("it has no receipt, and its state is {}", job.state),
+        };
+        let name = job.key.map_or(url.job_name(), |key| format!("{}/{key}", url.worker));
+        Err(Error::BadSource { name, why })
+    }
+
+    fn permit(&self, terms: Terms) -> Permit {
+        let state = self.state();
+        let book = state.core.book();
+        let receipt =
+            book.job(terms.job).and_then(|it| Some(it.receipt.as_ref()?.statement.time_ms));
+        let card = book.worker(terms.lender).and_then(|it| Some(it.card.as_ref()?.time_ms));
+        Permit::new(&self.home().identity(), terms, receipt.max(card).unwrap_or_default())
+    }
+}
+
+/// Groups specs so that each comes after those whose files it takes.
+pub(super) fn waves<'a>(sources: impl Iterator<Item = &'a Inner>) -> Result<Vec<Vec<usize>>> {
+    let mut lacking =
+        Vec::from_iter(sources.map(|it| BTreeSet::from_iter(it.iter().map(|it| it.1))));
+    let mut takers = vec![Vec::new(); lacking.len()];
+    for (index, sources) in lacking.iter().enumerate() {
+        sources.iter().for_each(|&source| takers[source].push(index));
+    }
+    let mut wave = Vec::from_iter((0..lacking.len()).filter(|&index| lacking[index].is_empty()));
+    let mut waves = Vec::new();
+    while !wave.is_empty() {
+        let mut next = Vec::new();
+        for &source in &wave {
+            let is_freed =
+                |&taker: &usize| lacking[taker].remove(&source) && lacking[taker].is_empty();
+            next.extend(takers[source].iter().copied().filter(is_freed));
+        }
+        next.sort_unstable();
+        waves.push(std::mem::replace(&mut wave, next));
+    }
+    match lacking.iter().position(|sources| !sources.is_empty()) {
+        Some(index) => Err(Error::at_index(index)(Error::SourceCycle)),
+        None => Ok(waves),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_url_has_a_worker_a_job_and_a_plain_path() {
+        let url = FileUrl::parse("sealrun://seq/FC 1/a b/%20#?/").unwrap().unwrap();
+        assert_eq!([url.worker, url.job, url.path], ["seq", "FC 1", "a b/%20#?"]);
+        assert!(FileUrl::parse("./sealrun://seq/FC1/a").is_none());
+        for rest in
+            ["", "seq", "seq/FC1", "seq/FC1/", "/FC1/a", "seq//a", "seq/FC1/../a", "s/k/a//b"]
+        {
+            assert!(FileUrl::parse(&format!("{SCHEME}{rest}")).unwrap().is_err(), "{rest}");
+        }
+    }
+
+    #[test]
+    fn each_job_follows_its_sources_and_a_circle_is_refused() {
+        let inner = |rows: &[usize]| Inner::from_iter(rows.iter().map(|&row| ("p".into(), row)));
+        let sources = [&[2, 3, 3][..], &[], &[1], &[]].map(inner);
+        assert_eq!(waves(sources.iter()).unwrap(), [vec![1, 3], vec![2], vec![0]]);
+        let circle = waves([&[][..], &[2], &[1]].map(inner).iter());
+        assert!(matches!(circle, Err(Error::Spec { index: 1, .. })));
+    }
+}

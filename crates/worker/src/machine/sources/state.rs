@@ -1,0 +1,93 @@
+//! How far each of a job's sources has come.
+
+use crate::blobs::{Extent, Lender, Pick};
+use sealrun_protocol::{
+    BlobId, Hash, codec,
+    job::{Outcome, Payload, State, Verdict},
+    source::Source,
+};
+use sealrun_transfer::piece_file::SLOT_BYTES;
+
+pub struct Wanted {
+    pub source: Source,
+    pub stage: Reach,
+}
+
+pub enum Reach {
+    Unasked,
+    Asked,
+    /// It has succeeded. Its outcome is asked for again when its job has a turn.
+    Succeeded,
+    Held(Box<Held>),
+}
+
+pub struct Held {
+    /// Of the signed outcome.
+    pub digest: Hash,
+    pub payload: Payload,
+    pub pick: Pick,
+    /// For a blob of another worker.
+    pub lender: Option<Lender>,
+    pub step: Step,
+}
+
+#[derive(PartialEq, Eq)]
+pub enum Step {
+    Unlisted,
+    FetchingListing,
+    ReadingListing,
+    Listed(Extent),
+    Fetching(Extent),
+    Ready(Extent),
+}
+
+impl Wanted {
+    /// What this disk calls its copy of the source's blob. A restart knows it from the request.
+    pub fn copy(&self) -> Option<BlobId> {
+        let Source { worker, job, permit, .. } = self.source;
+        let hash = Hash::labelled("sealrun/1/loan", &[&codec::encode(&(worker, job))]);
+        permit.map(|_| BlobId(*hash.0.first_chunk().expect("a digest is longer")))
+    }
+
+    pub fn held(&self) -> Option<&Held> {
+        if let Reach::Held(held) = &self.stage { Some(held) } else { None }
+    }
+
+    pub fn extent(&self) -> Option<&Extent> {
+        match &self.held()?.step {
+            Step::Listed(extent) | Step::Fetching(extent) | Step::Ready(extent) => Some(extent),
+            _ => None,
+        }
+    }
+
+    /// What its pieces will take of the disk, until they are there.
+    pub fn bytes_to_fetch(&self) -> u64 {
+        let is_fetched = self.held().is_some_and(|it| it.lender.is_some()) && !self.is_ready();
+        let pieces =
+            self.extent().filter(|_| is_fetched).into_iter().flat_map(|it| it.pieces.iter());
+        pieces.map(|range| (range.len() * SLOT_BYTES) as u64).sum()
+    }
+
+    pub fn has_succeeded(&self) -> bool {
+        matches!(self.stage, Reach::Succeeded | Reach::Held(_))
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.held().is_some_and(|held| matches!(held.step, Step::Ready(_)))
+    }
+}
+
+/// The outcome of a source that can serve, or else why it cannot.
+pub fn succeeded(verdict: Verdict) -> Result<Outcome, String> {
+    let state = match verdict {
+        Verdict::Ended(outcome) if outcome.state == State::Succeeded => return Ok(outcome),
+        Verdict::Expired(summary) if summary.state == State::Succeeded => {
+            return Err("its result has expired or was deleted".into());
+        }
+        Verdict::Ended(outcome) => outcome.state,
+        Verdict::Expired(summary) => summary.state,
+        Verdict::Refused(_, why) => return Err(why),
+        _ => return Err("it was never accepted".into()),
+    };
+    Err(format!("it ended as {state:?}").to_lowercase())
+}
