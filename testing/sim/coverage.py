@@ -44,7 +44,13 @@ def product() -> dict[Path, int]:
 
 def measure(seeds: int, processes: int, scratch: Path) -> str:
     """Returns an lcov report. Threads would fight over the counters, so it uses processes."""
-    env = os.environ | {"RUSTFLAGS": "-Cinstrument-coverage", "LLVM_PROFILE_FILE": str(scratch / "build-%p")}
+    # Counters in the libraries, which are not counted, would only slow the cryptography down.
+    wrapper = TARGET / "instrument"
+    if not wrapper.exists():
+        TARGET.mkdir(parents=True, exist_ok=True)
+        wrapper.write_text('#!/bin/sh\nexec "$@" -Cinstrument-coverage\n')
+        wrapper.chmod(0o755)
+    env = os.environ | {"RUSTC_WORKSPACE_WRAPPER": str(wrapper)}
     build = [
         "cargo",
         "build",

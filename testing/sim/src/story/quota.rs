@@ -14,6 +14,7 @@ use sealrun_protocol::{
     JobId, Secret, blob::Shape, job::Payload, limits::PIECE_BYTES, message::ClientMessage,
 };
 use sealrun_transfer::piece_file::SLOT_BYTES;
+use sealrun_worker::Command;
 use std::{collections::BTreeSet, time::Duration};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -46,6 +47,7 @@ pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
     match lab.story.world.dice.below(8) {
         0 => lab.upload_beside_an_adopted_run()?,
         1 => lab.go_on_after_a_runaway()?,
+        2 => lab.upload_before_any_result(output)?,
         _ => lab.drain_a_sheet(input, output)?,
     }
     Ok(lab.story.world.report)
@@ -74,6 +76,17 @@ impl Lab {
             owed.into_iter().take(count).for_each(|(job, _)| self.delete(job));
         }
         self.delete_the_rest(&jobs)
+    }
+
+    /// The worker is paused and has seen only tiny results, so nothing but a rule leaves them room.
+    fn upload_before_any_result(&mut self, output: u32) -> Result<(), Violation> {
+        self.story.order(&Command::Pause { task: None })?;
+        let drafts = Vec::from_iter((0..self.quota).map(|_| self.draft("quick", 1)));
+        let jobs = self.story.world.submit(0, drafts);
+        self.story.world.run_for(USERS_PATIENCE)?;
+        self.leave(output);
+        self.story.order(&Command::Resume { pause: None, task: None })?;
+        self.run_until_it_waits(&jobs).map(drop)
     }
 
     /// No mirror drops a blob unasked, and a crash may lose the worker's order to do so.

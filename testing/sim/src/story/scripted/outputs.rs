@@ -6,7 +6,10 @@ use crate::{
     story::Story,
     world::{Site, Sizes, Stop},
 };
-use sealrun_protocol::JobId;
+use sealrun_protocol::{
+    JobId,
+    message::{ClientMessage, Stream},
+};
 
 /// Two chunks, and enough to be sealed in place.
 const MEDIUM: u32 = 33;
@@ -24,15 +27,23 @@ fn a_job_whose_folder_was_restored_under_it_does_not_succeed() -> Result<(), Vio
     Ok(())
 }
 
+#[test]
+fn a_log_is_not_read_from_a_file_that_is_being_sealed() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, _, job) = Story::with_a_job_of(seed, LARGE)?;
+        story.step_until_it_has_holes(job)?;
+        story.world.query(0, ClientMessage::Log(job, Stream::Stdout, 0));
+        story.world.run_for(SECOND / 10)?;
+    }
+    Ok(())
+}
+
 /// The clone gives the job up, so only the original's half-sealed blob has the bytes of its holes.
 #[test]
 fn a_copy_that_is_overtaken_while_it_seals_keeps_the_output() -> Result<(), Violation> {
     for seed in 0..8 {
         let (mut story, backup, job) = Story::with_a_job_of(seed, LARGE)?;
-        story.step_until(|Story { world, .. }| {
-            world.report.counts.contains_key("output: released")
-                || world.checker.outcome(job).is_some()
-        })?;
+        story.step_until_it_has_holes(job)?;
         let world = &mut story.world;
         world.hang_up(WORKER);
         world[WORKER].paused_until = world.now + HOUR;
@@ -89,6 +100,13 @@ impl Story {
         world.set_output_sizes(Sizes { percent: 100, pieces: vec![pieces] });
         let job = world.submit(0, vec![draft])[0];
         Ok((story, backup, job))
+    }
+
+    fn step_until_it_has_holes(&mut self, job: JobId) -> Result<(), Violation> {
+        self.step_until(|Self { world, .. }| {
+            world.report.counts.contains_key("output: released")
+                || world.checker.outcome(job).is_some()
+        })
     }
 
     /// Returns at its start. Later jobs leave nothing.
