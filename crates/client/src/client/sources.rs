@@ -2,6 +2,7 @@
 
 use super::{Client, Spec};
 use crate::{Error, JobState, Result, core::key_form};
+use futures_util::{StreamExt, stream};
 use sealrun_protocol::{
     Address, JobId,
     job::Params,
@@ -11,6 +12,8 @@ use sealrun_protocol::{
 use std::collections::{BTreeMap, BTreeSet};
 
 const SCHEME: &str = "sealrun://";
+/// A job that was made on another machine takes a round trip or two.
+const LOOKUPS_AT_ONCE: usize = 64;
 const NO_SUCH_KEY: &str = "no job has that key so far. Submit that job first, or give its whole ID \
                            if it has no key, or one with a '/'";
 
@@ -77,13 +80,13 @@ impl Client {
         Ok(Some(Vec::from_iter(jobs.into_iter().map(source))).filter(|all| !all.is_empty()))
     }
 
-    /// For each spec, the others whose files it takes, and the URLs that name no spec.
+    /// For each spec, the others whose files it takes, by parameter. Any other source is looked up, and must be there.
     pub(super) async fn inner_sources(
         &self,
         specs: &[Spec],
         workers: &BTreeMap<String, Address>,
-    ) -> Result<Vec<(Inner, Urls)>> {
-        let mut found = vec![(Vec::new(), Urls::new()); specs.len()];
+    ) -> Result<Vec<Inner>> {
+        let (mut found, mut others) = (vec![Inner::new(); specs.len()], BTreeMap::new());
         let has_url = |spec: &Spec| spec.params.values().any(|value| value.starts_with(SCHEME));
         if !specs.iter().any(has_url) {
             return Ok(found);
@@ -103,16 +106,21 @@ impl Client {
                     keyed.get(&(worker, is_caseless, key_form(&url.job, case)))
                 };
                 match [(false, Case::Kept), (true, Case::Folded)].into_iter().find_map(named) {
-                    Some(&source) => found[index].0.push((param, source)),
-                    None => _ = found[index].1.insert(param, url),
+                    Some(&source) => found[index].push((param, source)),
+                    None => _ = others.entry(url.job_name()).or_insert((index, url)),
                 }
             }
         }
+        let look_up = |(index, url)| async move {
+            self.source_job(&url).await.map_err(Error::at_index(index))
+        };
+        let mut lookups = stream::iter(others.into_values()).map(look_up).buffered(LOOKUPS_AT_ONCE);
+        while lookups.next().await.transpose()?.is_some() {}
         Ok(found)
     }
 
     /// Its worker and ID. It waits for the receipt only if this client is sending the request.
-    pub(super) async fn source_job(&self, url: &FileUrl) -> Result<(Address, JobId)> {
+    async fn source_job(&self, url: &FileUrl) -> Result<(Address, JobId)> {
         let worker = self.find_worker(&url.worker).await?;
         let by_id = match url.job.parse::<JobId>() {
             Ok(_) => self.resolve(&url.job).await.ok(),

@@ -108,15 +108,15 @@ impl Client {
     pub async fn submit_many(&self, specs: Vec<Spec>) -> Result<Vec<JobId>> {
         let workers = self.prepare_workers(&specs).await?;
         let sources = self.inner_sources(&specs, &workers).await?;
-        if sources.iter().all(|(inner, _)| inner.is_empty()) {
+        if sources.iter().all(Vec::is_empty) {
             return self.submit_together(specs, &workers).await;
         }
         self.rehearse(specs.clone()).await?;
         let mut jobs = vec![JobId::default(); specs.len()];
-        for wave in waves(sources.iter().map(|(inner, _)| inner))? {
+        for wave in waves(sources.iter())? {
             let named = |&index: &usize| {
                 let mut spec = specs[index].clone();
-                sources[index].0.iter().for_each(|(param, at)| spec.name_source(param, jobs[*at]));
+                sources[index].iter().for_each(|(param, at)| spec.name_source(param, jobs[*at]));
                 spec
             };
             let part = wave.iter().map(named).collect();
@@ -186,12 +186,9 @@ impl Client {
     pub async fn rehearse(&self, specs: Vec<Spec>) -> Result<Vec<Rehearsal>> {
         let workers = self.prepare_workers(&specs).await?;
         let sources = self.inner_sources(&specs, &workers).await?;
-        waves(sources.iter().map(|(inner, _)| inner))?;
+        waves(sources.iter())?;
         let (mut drafts, mut found) = (Vec::new(), Vec::new());
-        for (index, (spec, (sources, others))) in specs.into_iter().zip(sources).enumerate() {
-            for url in others.values() {
-                self.source_job(url).await.map_err(Error::at_index(index))?;
-            }
+        for (index, (spec, sources)) in specs.into_iter().zip(sources).enumerate() {
             let Outline { draft, files, urls } =
                 self.outline(workers[&spec.worker], spec).map_err(Error::at_index(index))?;
             let bytes = match files.is_empty() {

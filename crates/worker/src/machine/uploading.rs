@@ -95,7 +95,7 @@ impl<D: Disk> Worker<D> {
         let for_result = |task: &str| self.space.need(task, &self.config.tasks).least.room;
         // Accepted inputs cannot give way, so each of their jobs must be sure of its result's room.
         let mut next_start =
-            self.scheduler.queued_tasks().map(for_result).fold(Room::default(), Room::max);
+            self.scheduler.unstarted_tasks().map(for_result).fold(Room::default(), Room::max);
         let mut is_alone = true;
         for (id, job) in self.scheduler.jobs().filter(|(_, it)| it.upload.is_some()) {
             let promised = self.space.promise_to(&id).room;

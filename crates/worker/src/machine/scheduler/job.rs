@@ -106,8 +106,9 @@ impl Active {
         self.source_bytes.is_some()
     }
 
+    /// Or awaits its sources.
     pub fn is_queued(&self) -> bool {
-        matches!(self.stage, Stage::Queued)
+        matches!(self.stage, Stage::Queued | Stage::Awaiting)
     }
 
     pub fn is_launched(&self) -> bool {

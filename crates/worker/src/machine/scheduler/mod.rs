@@ -89,6 +89,11 @@ impl Scheduler {
         self.queue.by_task().map(|(task, _)| task)
     }
 
+    /// Also those whose jobs await their sources.
+    pub fn unstarted_tasks(&self) -> impl Iterator<Item = &str> {
+        self.queued_tasks().chain(self.awaiting.by_task().map(|(task, _)| task))
+    }
+
     pub fn is_full_for(&self, user: &str, has_sources: bool) -> bool {
         self.queue.is_full_for(user) || has_sources && self.awaiting.is_full_for(user)
     }
