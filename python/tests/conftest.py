@@ -38,8 +38,15 @@ params.paired = { type = "bool" }
 @dataclass
 class Cluster:
     binary: str
-    worker_pid: int
+    pid: int
     worker_dir: str
+
+    @property
+    def worker_pid(self) -> int:
+        """The cluster starts its worker again if a test kills it."""
+        lists = Path(f"/proc/{self.pid}/task").glob("*/children")
+        pids = [int(pid) for each in lists for pid in each.read_text().split()]
+        return next(pid for pid in pids if "\0worker\0" in Path(f"/proc/{pid}/cmdline").read_text())
 
     def cli(self, *args: str, home: Path | None = None) -> str:
         env = {**os.environ, "SEALRUN_HOME": str(home or Path(self.worker_dir, "../client"))}
@@ -87,7 +94,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
         try:
             assert process.stdout
             ready = json.loads(process.stdout.readline())
-            cluster = Cluster(binary, ready["workers"][0]["pid"], ready["workers"][0]["dir"])
+            cluster = Cluster(binary, process.pid, ready["workers"][0]["dir"])
             with Path(cluster.worker_dir, "worker.toml").open("a") as settings:
                 settings.write(TASKS)
             cluster.cli("worker", "reload", "--dir", cluster.worker_dir)

@@ -135,6 +135,17 @@ fn a_request_that_found_the_worker_off_is_left_for_a_week_under_its_key() {
 }
 
 #[test]
+fn a_mistake_is_found_before_anything_is_left() {
+    let mut lab = Lab::start();
+    switch_off(&mut lab);
+    for (params, part) in [("name=a code=10", "code"), ("", "name"), ("name=a nmae=b", "nmae")] {
+        let ran = lab.run(&format!("submit lab use {params} --leave --json")).exits(1);
+        assert_eq!(ran.prints(part).json()["error"]["code"], "bad_input");
+    }
+    assert_eq!(lab.run("jobs --json").json(), json!([]));
+}
+
+#[test]
 fn a_left_request_expires_like_any_other() {
     let mut lab = Lab::start();
     switch_off(&mut lab);

@@ -70,6 +70,8 @@ pub enum PlanError {
     TwoWorkers(String),
     #[error("this repeats job {job:.12}, which may have started; {why}")]
     Readers { job: JobId, why: String },
+    #[error("the worker would refuse it, as it last described the task: {0}")]
+    Misfit(String),
     #[error("a request's lifetime must be between 1 ms and 7 days")]
     Lifetime,
     #[error("a key or a task's name must have between 1 and {MAX_NAME_BYTES} bytes")]
@@ -88,6 +90,7 @@ impl PlanError {
             Self::Repeated => "repeated_job",
             Self::Elsewhere { .. } | Self::TwoWorkers(_) => "other_worker",
             Self::Readers { .. } => "readers_fixed",
+            Self::Misfit(_) => "bad_input",
             Self::Lifetime => "bad_ttl",
             Self::Name => "bad_name",
             Self::TooLarge => "too_large",
@@ -165,6 +168,9 @@ impl Core {
             if !again {
                 self.check_other_workers(&request, &mut consumers).map_err(fail)?;
             }
+            if let Some(why) = leave.then(|| self.misfit(&request)).flatten() {
+                return Err(fail(PlanError::Misfit(why)));
+            }
             self.date(&mut request, lifetime_ms, now).map_err(fail)?;
             let body = codec::encode(&request);
             if body.len() > MAX_REQUEST_BYTES {
@@ -200,17 +206,6 @@ impl Core {
             false => !(keyed && again),
         };
         jobs.find(serves).map(|(job, _)| job)
-    }
-
-    /// Whether a pending request is no use to somebody who wants to leave one for that long, as after
-    /// a `run` that found the worker off.
-    fn ends_early(&self, job: JobId, lifetime_ms: Option<u64>, now: Now) -> bool {
-        let is_pending = |it: &&Entry| it.is_open() && it.receipt.is_none() && !it.cancel;
-        let Some(entry) = self.book.job(job).filter(is_pending) else { return false };
-        let least_ms = if entry.left { 0 } else { lifetime_ms.unwrap_or(0) / 2 };
-        entry.request.as_ref().is_some_and(|(request, _)| {
-            self.book.local_ms(entry.worker, request.deadline_ms) <= now.wall_ms + least_ms
-        })
     }
 
     /// An earlier identity's job may be suspended, and only a request of this one releases it.

@@ -5,6 +5,7 @@
 
 mod inputs;
 mod items;
+mod plan;
 
 use super::{Book, Core, Entry, Event, Fact, Record, peer::Peer};
 use inputs::Inputs;

@@ -1,0 +1,45 @@
+//! What is checked before a request is made that nobody will watch.
+
+use crate::core::{Core, Entry};
+use sealrun_protocol::{JobId, Now, job::Request, job_key, param::check_value};
+
+impl Core {
+    /// Whether a pending request is no use to somebody who wants to leave one for that long, as after
+    /// a `run` that found the worker off.
+    pub(in crate::core) fn ends_early(
+        &self,
+        job: JobId,
+        lifetime_ms: Option<u64>,
+        now: Now,
+    ) -> bool {
+        let is_pending = |it: &&Entry| it.is_open() && it.receipt.is_none() && !it.cancel;
+        let Some(entry) = self.book.job(job).filter(is_pending) else { return false };
+        let least_ms = if entry.left { 0 } else { lifetime_ms.unwrap_or(0) / 2 };
+        entry.request.as_ref().is_some_and(|(request, _)| {
+            self.book.local_ms(entry.worker, request.deadline_ms) <= now.wall_ms + least_ms
+        })
+    }
+
+    /// Why the request does not fit its task, of which its user would otherwise hear days later.
+    pub(in crate::core) fn misfit(&self, request: &Request) -> Option<String> {
+        let task = self.book.worker(request.worker)?.task(request.task()?)?;
+        match request.key.as_deref().map(job_key::check) {
+            None if task.require_key => return Some("it needs a key".into()),
+            Some(Err(why)) => return Some(why.to_string()),
+            _ => {}
+        }
+        let is_known = |name: &&String| task.params.iter().any(|param| param.name == **name);
+        if let Some(name) = request.params.keys().find(|name| !is_known(name)) {
+            return Some(format!("it has no parameter {name:?}"));
+        }
+        task.params.iter().find_map(|param| {
+            let why = match request.params.get(&param.name) {
+                None if param.default.is_some() || param.is_left_out(None) => return None,
+                None => "it is required".into(),
+                Some(_) if param.kind == "file" => return None,
+                Some(value) => check_value(param, value).err()?.to_string(),
+            };
+            Some(format!("parameter {:?}: {why}", param.name))
+        })
+    }
+}
