@@ -182,9 +182,9 @@ impl<'a> Locked<'a> {
         let Outbox { dir, number, segment, .. } = &*self.outbox;
         // Closed first: after a crash in between, the next holder finds no successor and reopens it.
         segment.set_header(Header { closed: true, ..segment.header()? })?;
+        // What is parked, and what is not carried, rests on what this segment says of each job.
+        segment.sync()?;
         if is_changed {
-            // The list relies on what this segment says of each job.
-            segment.sync()?;
             parked::save(&**dir, parked)?;
         }
         Segment::create(&**dir, number + 1, carried)?;
