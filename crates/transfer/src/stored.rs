@@ -309,8 +309,8 @@ impl Stored {
     }
 
     /// A file that says whose output the blob is being made from.
-    pub fn origin(&self) -> PathBuf {
-        self.folder.path().join(self.name(&format!(".{ORIGIN}")))
+    pub fn origin(&self) -> String {
+        self.name(&format!(".{ORIGIN}"))
     }
 
     fn name_at(&self, place: Place) -> String {

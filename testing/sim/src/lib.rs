@@ -8,6 +8,7 @@ mod checker;
 mod custody;
 mod dice;
 mod story;
+mod tree;
 mod truth;
 mod world;
 

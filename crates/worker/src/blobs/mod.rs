@@ -17,7 +17,7 @@ pub use output::{JobOutput, LARGE_BYTES, Opened, Survey, opened_blobs};
 pub use pick::{Extent, Pick};
 pub use shelf::Shelf;
 pub use store::{BlobStore, BlobStoreConfig};
-pub use unpack::save_stored;
+pub use unpack::{save_stored, unpack_inputs};
 
 use sealrun_protocol::{Address, BlobId, JobId};
 use sealrun_transfer::pieces::Pieces;

@@ -2,7 +2,8 @@
 //!
 //! The worker's state machine decides which of these calls to make. All of them block.
 
-use super::BlobStore;
+use super::Shelf;
+use crate::machine::OutputDisk;
 use sealrun_archive::{At, Error, Header, Manifest, Source, hash_chunk};
 use sealrun_protocol::{
     Hash, JobId,
@@ -12,6 +13,7 @@ use sealrun_protocol::{
     limits::{CHUNK_BYTES, PIECE_BYTES},
     message::Stream,
 };
+use sealrun_storage::folder::unless_missing;
 use sealrun_transfer::{
     pack,
     piece_file::SLOT_BYTES,
@@ -65,7 +67,7 @@ pub struct Opened {
 }
 
 pub struct JobOutput {
-    store: BlobStore,
+    shelf: Shelf,
     job: JobId,
     folder: Option<PathBuf>,
     aside: PathBuf,
@@ -79,12 +81,11 @@ struct State {
 }
 
 /// The blobs that may have bytes that their jobs' folders have given back.
-pub fn opened_blobs(store: &BlobStore) -> io::Result<Vec<(JobId, Blob)>> {
+pub fn opened_blobs(Shelf { folder, .. }: &Shelf) -> io::Result<Vec<(JobId, Blob)>> {
     let mut blobs = Vec::new();
-    for entry in fs::read_dir(store.dir())? {
-        let path = entry?.path();
-        if path.extension().is_some_and(|it| it == ORIGIN) {
-            blobs.extend(codec::decode::<(JobId, Blob)>(&fs::read(path)?));
+    for name in folder.names()? {
+        if Path::new(&name).extension().is_some_and(|it| it == ORIGIN) {
+            blobs.extend(codec::decode::<(JobId, Blob)>(&folder.read(&name)?));
         }
     }
     Ok(blobs)
@@ -92,8 +93,8 @@ pub fn opened_blobs(store: &BlobStore) -> io::Result<Vec<(JobId, Blob)>> {
 
 impl JobOutput {
     /// The output is in `folder` or, if that is gone, where [`Self::set_aside`] puts it: `aside`.
-    pub fn new(store: BlobStore, job: JobId, folder: Option<PathBuf>, aside: PathBuf) -> Self {
-        Self { store, job, folder, aside, state: Mutex::default() }
+    pub fn new(shelf: Shelf, job: JobId, folder: Option<PathBuf>, aside: PathBuf) -> Self {
+        Self { shelf, job, folder, aside, state: Mutex::default() }
     }
 
     pub fn survey(&self, limit: u64) -> Result<Option<Survey>, Error> {
@@ -122,8 +123,8 @@ impl JobOutput {
 
     pub fn open(&self, blob: &Blob, limit: u64) -> Result<Opened, Error> {
         let shape = Shape::of(blob)?;
-        let stored = self.store.shelf.to_seal(blob.id, shape.pieces());
-        let held = stored.rescan(shape.pieces()).at(self.store.dir())?;
+        let stored = self.shelf.to_seal(blob.id, shape.pieces());
+        let held = stored.rescan(shape.pieces()).at(self.shelf.folder.path())?;
         let surveyed = self.state().source.clone();
         // A survey cannot be repeated once there are holes, but by then the listing is sealed.
         let source = match (surveyed, self.listed(blob, &stored, &held)?) {
@@ -157,7 +158,7 @@ impl JobOutput {
         let read = |bytes: &mut [u8], at| source.read_at(bytes, at);
         match pack::seal_chunk(shape, &read, &PieceKey::new(&blob.key), chunk) {
             Ok((hash, pieces)) if hash == blob.chunks[chunk as usize] => {
-                stored.write(shape.pieces(), &pieces).map(|_| true).at(self.store.dir())
+                stored.write(shape.pieces(), &pieces).map(|_| true).at(self.shelf.folder.path())
             }
             Err(Error::Io { cause, .. }) if Source::is_lasting(&cause) => Ok(false),
             other => other.map(|_| false),
@@ -170,9 +171,9 @@ impl JobOutput {
         };
         // Another copy of the worker may take the blob out of the journal, but not off this disk.
         let (blob, stored) = &*open;
-        let origin = stored.origin();
-        if !origin.try_exists().at(&origin)? {
-            sealrun_storage::replace_file(&origin, &codec::encode(&(self.job, blob))).at(origin)?;
+        let (folder, origin) = (&self.shelf.folder, stored.origin());
+        if unless_missing(folder.open(&origin)).at(folder.path())?.is_none() {
+            folder.replace(&origin, &codec::encode(&(self.job, blob))).at(folder.path())?;
         }
         let offset = |chunk| source.manifest.len().min(u64::from(chunk) * CHUNK_BYTES as u64);
         // A hole in a small file costs more than sealing it does, so those wait if there is room.
@@ -184,8 +185,8 @@ impl JobOutput {
     /// Writes all that the disk has of a blob back into the folder, and syncs.
     pub fn restore(&self, blob: &Blob) -> Result<(), Error> {
         let opener = Opener::new(blob)?;
-        let stored = self.store.shelf.to_seal(blob.id, opener.shape.pieces());
-        let held = stored.rescan(opener.shape.pieces()).at(self.store.dir())?;
+        let stored = self.shelf.to_seal(blob.id, opener.shape.pieces());
+        let held = stored.rescan(opener.shape.pieces()).at(self.shelf.folder.path())?;
         // Nothing is released until the listing is sealed.
         let Some(source) = self.listed(blob, &stored, &held)? else { return Ok(()) };
         let root = self.root()?;
@@ -198,14 +199,14 @@ impl JobOutput {
 
     /// Deletes the files that may have holes, all of which the blob holds.
     pub fn prune(&self, blob: &Blob) -> Result<(), Error> {
-        let stored = self.store.shelf.to_seal(blob.id, Shape::of(blob)?.pieces());
-        let held = stored.try_held().at(self.store.dir())?;
+        let stored = self.shelf.to_seal(blob.id, Shape::of(blob)?.pieces());
+        let held = stored.try_held().at(self.shelf.folder.path())?;
         self.listed(blob, &stored, &held)?.map_or(Ok(()), |source| source.prune())
     }
 
     /// Up to `max` bytes of a log, from the blob alone. `None` unless the disk has all of them.
     pub fn read_log(&self, blob: &Blob, stream: Stream, offset: u64, max: u64) -> Option<Vec<u8>> {
-        let (opener, stored) = (Opener::new(blob).ok()?, self.store.shelf.get(blob.id)?);
+        let (opener, stored) = (Opener::new(blob).ok()?, self.shelf.get(blob.id)?);
         let source = self.listed(blob, &stored, &stored.try_held().ok()?).ok()??;
         let span = source.manifest.streams()[stream as usize].clone();
         let start = span.start.saturating_add(offset).min(span.end);
@@ -243,7 +244,7 @@ impl JobOutput {
     /// Its result is stored, so no folder will need anything back.
     pub fn close(&self) {
         if let Some(open) = &self.state().open {
-            let _ = fs::remove_file(open.1.origin());
+            let _ = self.shelf.folder.remove(&open.1.origin());
         }
     }
 
@@ -291,14 +292,16 @@ impl JobOutput {
         let bad = opener.open(&pieces, |_, plain, at| take(plain, at))?;
         match pieces.len() - bad.len() == run.len() {
             true => Ok(()),
-            false => Err(io::Error::other("a stored piece cannot be read")).at(self.store.dir()),
+            false => {
+                Err(io::Error::other("a stored piece cannot be read")).at(self.shelf.folder.path())
+            }
         }
     }
 
     /// Filling the disk, only to fail, would starve the journal each time.
     fn need_room(&self, bytes: u64) -> Result<(), Error> {
-        let dir = self.store.dir();
-        match sealrun_storage::free_bytes(dir).at(dir)? >= bytes {
+        let dir = self.shelf.folder.path();
+        match self.shelf.folder.capacity().at(dir)?.free >= bytes {
             true => Ok(()),
             false => Err(ErrorKind::StorageFull).at(dir),
         }
@@ -314,6 +317,51 @@ impl JobOutput {
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no panic under this lock")
+    }
+}
+
+impl OutputDisk for JobOutput {
+    fn survey(&self, limit: u64) -> io::Result<Option<Survey>> {
+        self.survey(limit).map_err(to_io)
+    }
+
+    fn hash(&self) -> io::Result<Vec<Hash>> {
+        self.hash().map_err(to_io)
+    }
+
+    fn open(&self, blob: &Blob, limit: u64) -> io::Result<Opened> {
+        self.open(blob, limit).map_err(to_io)
+    }
+
+    fn seal(&self, chunk: u32) -> io::Result<bool> {
+        self.seal(chunk).map_err(to_io)
+    }
+
+    fn release(&self, chunks: Range<u32>) -> io::Result<()> {
+        self.release(chunks).map_err(to_io)
+    }
+
+    fn restore(&self, blob: &Blob) -> io::Result<()> {
+        self.restore(blob).map_err(to_io)
+    }
+
+    fn prune(&self, blob: &Blob) -> io::Result<()> {
+        self.prune(blob).map_err(to_io)
+    }
+
+    fn set_aside(&self) -> io::Result<()> {
+        self.set_aside().map_err(to_io)
+    }
+}
+
+/// The job's user is told the cause, and has no use for the worker's paths.
+fn to_io(error: Error) -> io::Error {
+    match error {
+        Error::Io { path, cause } => {
+            tracing::debug!(?path, %cause, "a disk operation failed");
+            cause
+        }
+        other => io::Error::other(other),
     }
 }
 

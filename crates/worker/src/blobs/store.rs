@@ -15,11 +15,7 @@ use sealrun_transfer::{
     sleep_until,
     stored::{Stored, scrub_daily},
 };
-use std::{
-    io,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{io, path::PathBuf, sync::Arc};
 use tokio::{
     sync::{Semaphore, mpsc},
     task::JoinSet,
@@ -40,7 +36,7 @@ pub struct BlobStoreConfig {
 /// No call blocks. It has no connection until it needs one, and stops with its last clone.
 #[derive(Clone)]
 pub struct BlobStore {
-    pub(super) shelf: Shelf,
+    shelf: Shelf,
     _task: Arc<Task>,
 }
 
@@ -101,8 +97,8 @@ impl BlobStore {
         self.shelf.tell(Event::Call(call));
     }
 
-    pub(super) fn dir(&self) -> &Path {
-        self.shelf.folder.path()
+    pub fn shelf(&self) -> &Shelf {
+        &self.shelf
     }
 }
 

@@ -2,14 +2,14 @@
 
 use super::Event;
 use crate::{
-    blobs::{BlobStore, Call, JobOutput, Opened, Survey, opened_blobs},
+    blobs::{BlobStore, Call, JobOutput, Survey, opened_blobs},
     kept,
-    machine::{DiskOp, Disposable, OutputDisk},
+    machine::{DiskOp, Disposable},
 };
 use anyhow::Context;
-use sealrun_archive::{Error, Inline};
+use sealrun_archive::Inline;
 use sealrun_protocol::{
-    BlobId, Hash, JobId, SessionId,
+    BlobId, JobId, SessionId,
     job::{Blob, Payload},
     limits::BATCH_BYTES,
     message::Stream,
@@ -19,7 +19,6 @@ use sealrun_storage::{on_disk, on_thread};
 use std::{
     collections::{HashMap, HashSet},
     io, mem,
-    ops::Range,
     path::PathBuf,
     sync::Arc,
     time::Duration,
@@ -113,7 +112,8 @@ impl Outputs {
 
     /// A blob that cannot be written back stays, since the blob store now has it in hand.
     pub fn restore_strays(&self, live: &HashSet<BlobId>) -> anyhow::Result<()> {
-        let opened = opened_blobs(&self.folders.store).context("cannot read the folder `blobs`")?;
+        let opened =
+            opened_blobs(self.folders.store.shelf()).context("cannot read the folder `blobs`")?;
         for (job, blob) in opened.into_iter().filter(|(_, blob)| !live.contains(&blob.id)) {
             let folder = self.folders.folder(job)?;
             match self.folders.output(job, folder).restore(&blob) {
@@ -143,7 +143,7 @@ impl Outputs {
 
 impl Folders {
     fn output(&self, job: JobId, folder: Option<PathBuf>) -> JobOutput {
-        JobOutput::new(self.store.clone(), job, folder, kept::path(&self.dir, job))
+        JobOutput::new(self.store.shelf().clone(), job, folder, kept::path(&self.dir, job))
     }
 
     fn folder(&self, job: JobId) -> io::Result<Option<PathBuf>> {
@@ -175,50 +175,5 @@ impl Folders {
             }
         }
         Ok(())
-    }
-}
-
-impl OutputDisk for JobOutput {
-    fn survey(&self, limit: u64) -> io::Result<Option<Survey>> {
-        self.survey(limit).map_err(to_io)
-    }
-
-    fn hash(&self) -> io::Result<Vec<Hash>> {
-        self.hash().map_err(to_io)
-    }
-
-    fn open(&self, blob: &Blob, limit: u64) -> io::Result<Opened> {
-        self.open(blob, limit).map_err(to_io)
-    }
-
-    fn seal(&self, chunk: u32) -> io::Result<bool> {
-        self.seal(chunk).map_err(to_io)
-    }
-
-    fn release(&self, chunks: Range<u32>) -> io::Result<()> {
-        self.release(chunks).map_err(to_io)
-    }
-
-    fn restore(&self, blob: &Blob) -> io::Result<()> {
-        self.restore(blob).map_err(to_io)
-    }
-
-    fn prune(&self, blob: &Blob) -> io::Result<()> {
-        self.prune(blob).map_err(to_io)
-    }
-
-    fn set_aside(&self) -> io::Result<()> {
-        self.set_aside().map_err(to_io)
-    }
-}
-
-/// The job's user is told the cause, and has no use for the worker's paths.
-fn to_io(error: Error) -> io::Error {
-    match error {
-        Error::Io { path, cause } => {
-            tracing::debug!(?path, %cause, "a disk operation failed");
-            cause
-        }
-        other => io::Error::other(other),
     }
 }

@@ -39,7 +39,7 @@ async fn sealing_gives_blocks_back_and_resumes_under_the_same_key() {
     let (_, blob) = begin(&world, 3);
     assert!(used_bytes(&world, "job/out/data") < 11 * MIB);
     world.restart_store();
-    assert_eq!(opened_blobs(&world.store).unwrap(), [(JOB, blob.clone())]);
+    assert_eq!(opened_blobs(world.store.shelf()).unwrap(), [(JOB, blob.clone())]);
     let output = world.output();
     assert_eq!(output.open(&blob, u64::MAX).unwrap().missing, [3, 4, 5]);
     assert!((3..6).all(|chunk| output.seal(chunk).unwrap()));

@@ -215,7 +215,12 @@ impl World {
     }
 
     pub fn output(&self) -> JobOutput {
-        JobOutput::new(self.store.clone(), JOB, Some(self.path("job")), self.path("kept/job"))
+        JobOutput::new(
+            self.store.shelf().clone(),
+            JOB,
+            Some(self.path("job")),
+            self.path("kept/job"),
+        )
     }
 
     /// A result with one file, `data`, which the store has been told to keep.

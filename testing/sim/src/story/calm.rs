@@ -133,7 +133,7 @@ impl Story {
     }
 
     /// Its commit proves that the worker's view of its mirrors is newer than the last fault.
-    fn run_a_new_job(&mut self) -> Result<(), Violation> {
+    pub(super) fn run_a_new_job(&mut self) -> Result<(), Violation> {
         for _ in 0..4 {
             self.world.query(0, ClientMessage::Tasks);
             self.wait_for(Self::open_queries)?;

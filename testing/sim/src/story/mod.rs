@@ -4,6 +4,7 @@ mod access;
 mod calm;
 mod copies;
 mod faults;
+mod files;
 mod fleet;
 mod folders;
 mod grants;
@@ -77,6 +78,8 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
         return pipelines::tell(dice);
     } else if seed % 20 == 13 {
         return relay::tell(dice);
+    } else if seed % 40 == 37 {
+        return files::tell(dice);
     } else if seed % 40 == 3 {
         return sheets::tell(dice);
     } else if seed % 40 == 23 {

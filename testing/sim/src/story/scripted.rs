@@ -2,6 +2,7 @@
 
 mod erasures;
 mod holders;
+mod homes;
 mod moves;
 mod outputs;
 mod witnesses;

@@ -3,8 +3,9 @@
 use super::{Role, Who, World, mirror_blobs};
 use bytes::Bytes;
 use sealrun_protocol::{
-    blob::PIECES_PER_CHUNK,
+    blob::{PIECES_PER_CHUNK, Shape},
     job::Blob,
+    limits::PIECE_BYTES,
     route::{LinkCommand, LinkEvent},
 };
 use sealrun_transfer::seal::PieceKey;
@@ -22,7 +23,12 @@ pub fn piece(blob: &Blob, index: u32) -> Bytes {
 }
 
 pub fn is_genuine(blob: &Blob, index: u32, sealed: &[u8]) -> bool {
-    let mut plain = [0; 32];
+    let (mut plain, shape) = ([0; 32], Shape { len: blob.len });
+    // Only real files make a blob that is no whole number of pieces.
+    if !blob.len.is_multiple_of(PIECE_BYTES as u64) {
+        let open = |len| PieceKey::new(&blob.key).open(index, sealed, &mut vec![0; len]);
+        return index < shape.pieces() && open(shape.bytes_in(index..index + 1));
+    }
     PieceKey::new(&blob.key).open(index, sealed, &mut plain)
         && blob.chunks.get((index / PIECES_PER_CHUNK) as usize).is_some_and(|hash| hash.0 == plain)
 }

@@ -68,7 +68,9 @@ impl World {
 
     pub(super) fn advance_downloads(&mut self, who: Who) {
         let (now, is_up) = (self.clock(who).tick, self.is_bulk_up(who));
-        let Some(Downloads { shared, open, whole, timer }) = &mut self[who].downloads else {
+        let Some(Downloads { shared, open, whole, timer }) =
+            &mut self.machines[who.index()].downloads
+        else {
             return;
         };
         let (mut commands, before) = (Vec::new(), whole.len());
@@ -76,6 +78,9 @@ impl World {
             while let Some(batch) = download.poll_batch() {
                 let bad = batch.pieces.iter().filter(|it| !bulk::is_genuine(blob, it.0, &it.1));
                 let bad = Vec::from_iter(bad.map(|piece| piece.0));
+                if let Some(files) = &mut self.files {
+                    files.downloaded.entry(blob.id).or_default().extend_from_slice(&batch.pieces);
+                }
                 download.handle_stored(batch, &bad, now);
             }
             if download.is_done() || download.is_hopeless() {

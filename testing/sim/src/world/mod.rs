@@ -5,6 +5,7 @@ mod access;
 pub mod bulk;
 mod client;
 mod downloads;
+mod files;
 mod fleet;
 mod instruments;
 mod left;
@@ -23,6 +24,7 @@ mod worker_blobs;
 
 pub use access::{Served, Taken};
 pub use client::Client;
+pub use files::{Plan, RealFiles};
 pub use fleet::{Confirmed, LAPTOPS, Laptop};
 pub use instruments::Instrument;
 pub use liar::Liar;
@@ -80,6 +82,7 @@ pub struct World {
     pub clients: Vec<Client>,
     pub fleet: fleet::Fleet,
     pub lab: instruments::Lab,
+    pub files: Option<RealFiles>,
     pub trap: Option<Trap>,
     /// Whether large results have listings, and users name their files as inputs.
     pub has_pipelines: bool,
@@ -192,6 +195,7 @@ impl World {
                 .into(),
             fleet: Default::default(),
             lab: Default::default(),
+            files: None,
             trap: None,
             has_pipelines: false,
             large_outputs_percent: 2,

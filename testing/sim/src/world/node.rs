@@ -39,6 +39,8 @@ pub struct Node {
     pub mute_until: Duration,
     /// Until when the mirror takes nothing from the router, where its calls then queue.
     pub stuck_until: Duration,
+    /// How long each call to the mirror takes to reach it.
+    pub lag: Duration,
     pub crowd: crowd::Crowd,
     /// A bit has been flipped, so the mirror may report damage.
     pub is_damaged: bool,
@@ -413,7 +415,8 @@ impl World {
                 (None, Some(lane), Message::Party(frame)) => {
                     if let Some(event) = frame.into_event() {
                         self.capture(who, lane, &event);
-                        self.schedule(who, Duration::from_micros(20), Input::event(lane, event));
+                        let delay = self.nodes[node].lag + Duration::from_micros(20);
+                        self.schedule(who, delay, Input::event(lane, event));
                     }
                 }
                 _ => {}

@@ -17,7 +17,7 @@ use sealrun_transfer::{
 };
 use sealrun_worker::{
     blobs::{Call, Opened, Shelf, Survey},
-    machine::{DiskOp, Effect, Error, OutputDisk},
+    machine::{DiskOp, Effect, Error, OutputDisk, Tried},
 };
 use std::{
     cell::RefCell,
@@ -111,6 +111,11 @@ impl Outputs {
         begun.chunks[count as usize - 1] = HOLE;
         self.put(job, begun);
         Files(Some(all))
+    }
+
+    /// Says only that the job has a folder, since its files are real.
+    pub(super) fn stand_in_for(&mut self, job: JobId) {
+        self.put(job, Folder { chunks: vec![HOLE], is_synced: true, ..Folder::default() });
     }
 
     /// A restore may have taken away what it wrote before.
@@ -335,15 +340,20 @@ impl World {
             }
             Effect::Discard(proof) => {
                 outputs.discard(proof.job());
+                self.discard_real_files(copy, proof.job());
                 self.spring(copy, Trap::DiskOp);
             }
-            Effect::Rescue(job) => outputs.set_aside(job),
+            Effect::Rescue(job) => {
+                outputs.set_aside(job);
+                self.rescue_real_files(copy, job);
+            }
             Effect::ReadLog { session, job, stream, offset, blob } => {
                 process.worker.handle_log(session, (job, stream, offset), Vec::new());
                 if blob.is_none() && outputs.released.contains(&job) {
                     let what = format!("the log of job {job:?} was read from a file with holes");
                     self.checker.fail(Promise::Truth, what);
                 }
+                blob.into_iter().for_each(|blob| self.check_real_log(copy, job, &blob));
             }
             Effect::RestoreStrays(live) => {
                 let mut restored = Vec::new();
@@ -355,10 +365,12 @@ impl World {
                     }
                 }
                 restored.into_iter().for_each(|blob| self.call_store(copy, Call::Forget(blob)));
+                self.restore_real_strays(copy, &live);
             }
             Effect::Sweep { blobs } => {
                 let unproven = process.worker.handle_leftovers(outputs.leftovers())?;
-                unproven.into_iter().for_each(|job| outputs.set_aside(job));
+                unproven.iter().for_each(|&job| outputs.set_aside(job));
+                unproven.into_iter().for_each(|job| self.rescue_real_files(copy, job));
                 self.call_store(copy, Call::Sweep(blobs));
             }
             _ => {}
@@ -382,6 +394,10 @@ impl World {
             DiskOp::SetAside => "output: set aside",
             _ => "output: other disk operations",
         });
+        let op = match self.perform_on_real_files(copy, job, op) {
+            Ok(tried) => return self.report_disk_op(copy, job, tried),
+            Err(op) => *op,
+        };
         let Copy { site, process: Some(process), .. } = self.copy(copy) else { return };
         if tampering {
             site.outputs.tamper(job, with);
@@ -389,14 +405,18 @@ impl World {
         let is_full = site.disk.free_bytes().is_ok_and(|free| free < 8 * PIECE_BYTES as u64);
         let (outputs, shelf) = ((&mut site.outputs).into(), &process.store.shelf);
         let tried = op.perform(&JobDisk { job, outputs, shelf, is_full, has_listing, fails });
-        self.wake_store(copy);
-        tracing::debug!("{job:?}: {tried:?}");
         if is_release {
             self.check_custody();
         }
+        self.report_disk_op(copy, job, tried);
+    }
+
+    fn report_disk_op(&mut self, copy: usize, job: JobId, tried: Tried) {
+        self.wake_store(copy);
+        tracing::debug!("{job:?}: {tried:?}");
         self.spring(copy, Trap::DiskOp);
         let delay = self.dice.millis(1, 30);
-        self.schedule(who, delay, Input::Tried(job, tried.into()));
+        self.schedule(Who::Copy(copy), delay, Input::Tried(job, tried.into()));
     }
 
     pub(super) fn check_custody(&mut self) {

@@ -3,7 +3,7 @@
 use super::{CLIENTS, Who, World, bulk, worker_blobs::Work};
 use bytes::Bytes;
 use sealrun_protocol::{
-    Envelope, Hash, JobId, Secret,
+    BlobId, Envelope, Hash, JobId, Secret,
     blob::{Shape, id_of},
     codec,
     job::{Blob, Payload},
@@ -20,7 +20,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 /// One client's.
 #[derive(Default)]
 pub struct Uploads {
-    spools: BTreeMap<JobId, Arc<Spool>>,
+    spools: BTreeMap<JobId, (BlobId, Arc<dyn ReadPieces>)>,
     /// The process whose next offer is scheduled.
     offering: u64,
 }
@@ -52,7 +52,8 @@ impl World {
             |&client: &usize| self.clients[client].book().is_some_and(|it| it.is_open(job));
         let Some(client) = (0..CLIENTS).find(has_job) else { return };
         let (who, uploads) = (Who::Client(client), &mut self.uploads[client]);
-        uploads.spools.insert(job, Spool(blob).into());
+        let real = self.files.as_ref().and_then(|it| it.spools.get(&blob.id)).cloned();
+        uploads.spools.insert(job, (blob.id, real.unwrap_or_else(|| Arc::new(Spool(blob)))));
         if uploads.offering != self[who].process {
             self.uploads[client].offering = self[who].process;
             self.schedule_work(who, Duration::from_millis(1), Work::Offer);
@@ -69,7 +70,7 @@ impl World {
             uploads.offering = 0;
             return;
         }
-        for blob in Vec::from_iter(uploads.spools.values().map(|spool| spool.0.id)) {
+        for blob in Vec::from_iter(uploads.spools.values().map(|spool| spool.0)) {
             self.send_bulk(who, Message::Offer(blob).to(to, Bytes::new()));
         }
         let pause = self.dice.millis(100, 800);
@@ -80,8 +81,8 @@ impl World {
         let LinkEvent::Delivery(delivery) = event else { return };
         let Ok(Envelope::Bulk(bytes)) = Envelope::decode(&delivery.head) else { return };
         let Ok(Message::Pull(pull)) = codec::decode(&bytes) else { return };
-        let spool = self.uploads[client].spools.values().find(|spool| spool.0.id == pull.blob);
-        let spool = spool.map(|spool| spool.clone() as Arc<dyn ReadPieces>);
+        let spool = self.uploads[client].spools.values().find(|spool| spool.0 == pull.blob);
+        let spool = spool.map(|spool| spool.1.clone());
         let read = Pulls::default().admit(delivery.from, pull).expect("it is the first");
         for command in read.answer(spool).flatten() {
             self.send_bulk(Who::Client(client), command);

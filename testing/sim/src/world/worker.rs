@@ -290,6 +290,9 @@ impl World {
     }
 
     pub(super) fn handle_worker_link(&mut self, copy: usize, role: Role, event: LinkEvent) {
+        if event == LinkEvent::Up {
+            self.report.count("link: a worker logged in");
+        }
         let Some(Process { worker, failover, .. }) = self.process(copy) else { return };
         let is_back = role == Role::Control && event == LinkEvent::Up;
         let event = match role {

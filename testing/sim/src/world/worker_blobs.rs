@@ -11,7 +11,7 @@ use sealrun_protocol::{
 use sealrun_storage::fake::FakeDisk;
 use sealrun_transfer::{answer::ReadPieces, stored::Stored};
 use sealrun_worker::{
-    blobs::{Call, Check, Event, Manager, Operation, Output, Shelf, Unpack},
+    blobs::{Call, Check, Event, Manager, Operation, Output, Shelf, Unpack, unpack_inputs},
     machine::{Effect, Error},
 };
 use std::{
@@ -73,7 +73,8 @@ impl World {
                 Call::Expect(job, blob)
             }
             Effect::Unpack(job, payload, pick) => {
-                Call::Unpack(Unpack { job, payload, pick, dest: "in".into() })
+                let dest = self.files.as_ref().map_or("in".into(), |it| it.path("inputs", job));
+                Call::Unpack(Unpack { job, payload, pick, dest })
             }
             Effect::Park(blob) => Call::Park(blob),
             Effect::SetReaders(blob, readers) => Call::SetReaders(blob, readers),
@@ -138,6 +139,7 @@ impl World {
                     true => {
                         sealrun_archive::At::at(Err(io::Error::other("an I/O error")), "inputs")
                     }
+                    false if self.files.is_some() => unpack_inputs(&unpack, stored.as_deref()),
                     false if let Some(pick) = &unpack.pick => {
                         self.pick_files(&unpack, pick, stored.as_deref())
                     }

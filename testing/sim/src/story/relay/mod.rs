@@ -125,7 +125,9 @@ impl Relay {
         let is_held = world.take_junk_bytes() <= world.nodes.len() * (5 * RATE + RATE / 4);
         require(is_held, Promise::Access, "an institute sent faster than its rate")?;
         self.expect_end(job, 5 * SECOND, "another institute's rate held up a job")?;
-        self.set_rule(Rule::Quota(GUESTS.into(), Quota::Rate, None))
+        self.set_rule(Rule::Quota(GUESTS.into(), Quota::Rate, None))?;
+        // What is still unread must not count against a later limit.
+        self.story.world.run_for(SECOND)
     }
 
     /// New results wait on the worker, and go on once there is room.

@@ -28,9 +28,10 @@ fn holders_stay_until_the_member_that_is_left_has_the_result() -> Result<(), Vio
 fn a_worker_that_is_rebuilt_during_a_move_asks_the_members_that_leave() -> Result<(), Violation> {
     for seed in 0..6 {
         let (mut story, owed, [left, ..]) = Story::with_holders(seed)?;
-        story.world[Who::Node(left)].slow_disk_until = story.world.now + HOUR;
+        story.world.run_for(5 * SECOND)?;
+        story.world.nodes[left].lag = SECOND / 2;
         story.drain_all_but(left);
-        let last = story.world.status(0).map(|it| it.journal.committed);
+        let last = story.world.status(0).map(|it| it.journal.committed + seed % 2);
         story.step_until(|story| story.world.status(0).map(|it| it.journal.committed) > last)?;
         story.world.install(0, Site::empty());
         story.world.run_for(60 * SECOND)?;

@@ -18,13 +18,14 @@ fn results_with_different_witnesses_survive_compaction_and_a_rebuild() -> Result
     for seed in 0..3 {
         let mut story = Story::settled(seed)?;
         for slow in 0..3 {
-            story.world[Who::Node(slow)].slow_disk_until = Duration::MAX;
-            for _ in 0..3 {
-                story.leave_small_results(1)?;
-                story.world.leap(HOUR / 6);
-                story.world.run_for(4 * SECOND)?;
+            story.world.nodes[slow].lag = SECOND / 3;
+            for _ in 0..20 {
+                story.run_a_new_job()?;
+                story.world.run_for(SECOND)?;
             }
-            story.calm()?;
+            story.leave_small_results(2)?;
+            story.world.run_for(10 * SECOND)?;
+            story.world.nodes[slow].lag = Duration::ZERO;
         }
         for time in [2 * HOUR, 8 * DAY, 2 * HOUR] {
             story.world.leap(time);
@@ -37,7 +38,7 @@ fn results_with_different_witnesses_survive_compaction_and_a_rebuild() -> Result
 
 #[test]
 fn a_clone_waits_for_a_holder_that_it_last_heard_before_a_result() -> Result<(), Violation> {
-    for seed in 0..3 {
+    for seed in 0..6 {
         let (mut story, [witness, wiped, holder]) = Story::with_a_witness(seed)?;
         let (world, clone) = (&mut story.world, Who::Copy(1));
         for node in [witness, wiped] {
@@ -45,10 +46,9 @@ fn a_clone_waits_for_a_holder_that_it_last_heard_before_a_result() -> Result<(),
         }
         world.install(1, world.copies[0].as_ref().expect("the original").site.copy());
         world.run_for(3 * SECOND)?;
-        world.hang_up(clone);
         world[clone].paused_until = world.now + HOUR;
         world.hang_up(WORKER);
-        world.run_for(20 * SECOND)?;
+        world.run_for(3 * SECOND)?;
         story.leave_small_results(2)?;
 
         let world = &mut story.world;
@@ -68,11 +68,13 @@ fn a_member_that_becomes_the_witness_while_it_is_behind_catches_up() -> Result<(
     for behind in 0..3 {
         let mut story = Story::settled(0)?;
         story.world.nodes[behind].deaf_until = Duration::MAX;
-        story.leave_small_results(24)?;
+        for _ in 0..40 {
+            story.leave_small_results(1)?;
+        }
         story.world.stop(WORKER, Stop::PowerLoss);
         story.world.nodes[behind].deaf_until = Duration::ZERO;
-        story.world[Who::Node(behind)].slow_disk_until = Duration::MAX;
-        for _ in 0..4 {
+        story.world.nodes[behind].lag = SECOND / 3;
+        for _ in 0..30 {
             story.leave_small_results(1)?;
         }
         story.wait_for(Story::lagging_mirrors)?;

@@ -310,6 +310,9 @@ impl World {
         // A job that has its slot counts as running, and so is past any revocation.
         let process = if self.job(id).began == now { process } else { 0 };
         self.checker.note_spawn(job, process, now);
+        if self.run_real_task(job) {
+            self.copy(copy).site.outputs.stand_in_for(job);
+        }
         let site = &mut self.copies[copy].as_mut().expect("it has a shim").site;
         let written = site.outputs.run_task(job, !is_sure, &mut self.dice);
         let task = self.job(id);
@@ -355,7 +358,8 @@ impl World {
         if let End::Exited(code) = end {
             let is_large = self.dice.percent(self.large_outputs_percent);
             let stdout = job.0.repeat(if is_large { 2500 } else { 1 + self.dice.below(30) });
-            let payload = files.unwrap_or_else(|| {
+            let real = self.files.as_ref().and_then(|it| it.payload(job));
+            let payload = real.or(files).unwrap_or_else(|| {
                 let payload = archive::inline(&stdout, &[]).expect("it is small");
                 output = Output::Memory { stdout, stderr: Vec::new() };
                 payload
