@@ -17,6 +17,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 SCRATCH = ROOT / "target" / "mutants"
+UNMUTATED = SCRATCH / "unmutated"
 BROKEN_PROMISE = re.compile(r"^seed (\d+): ((?:P\d|custody|truth|access|progress): .*)$", re.MULTILINE)
 LARGEST_BATCH = 2000
 
@@ -43,22 +44,32 @@ def apply(edits: list[list[str]]) -> None:
         (SCRATCH / file).write_text((SCRATCH / file).read_text().replace(old, new))
 
 
-def hunt(seeds: int, threads: int) -> str | None:
-    """Returns the lowest seed that breaks a promise, and how."""
+def build() -> Path | None:
     target = SCRATCH / "target"
-    build = ["cargo", "build", "-q", "--profile", "sim", "-p", "sealrun-sim", "--target-dir", str(target)]
-    built = subprocess.run(build, cwd=SCRATCH, capture_output=True, text=True)
+    command = ["cargo", "build", "-q", "--profile", "sim", "-p", "sealrun-sim", "--target-dir", str(target)]
+    built = subprocess.run(command, cwd=SCRATCH, capture_output=True, text=True)
     if built.returncode != 0:
         print(built.stderr, file=sys.stderr)
+        return None
+    return target / "sim" / "sealrun-sim"
+
+
+def passes_unmutated(seed: int) -> bool:
+    return subprocess.run([UNMUTATED, f"--from={seed}", "--seeds=1"], capture_output=True).returncode == 0
+
+
+def hunt(seeds: int, threads: int) -> str | None:
+    """Returns the lowest seed that breaks a promise only with the mutant, and how."""
+    if not (simulator := build()):
         return None
     first = 0
     while first < seeds:
         count = min(max(first, 50), LARGEST_BATCH, seeds - first)
         flags = [f"--from={first}", f"--seeds={count}", f"--max-failures={count}", f"--threads={threads}"]
-        ran = subprocess.run([target / "sim" / "sealrun-sim", *flags], capture_output=True, text=True)
-        if found := BROKEN_PROMISE.findall(ran.stdout):
-            seed, how = min((int(seed), how) for seed, how in found)
-            return f"seed {seed}: {how}"
+        ran = subprocess.run([simulator, *flags], capture_output=True, text=True)
+        for seed, how in sorted((int(seed), how) for seed, how in BROKEN_PROMISE.findall(ran.stdout)):
+            if passes_unmutated(seed):
+                return f"seed {seed}: {how}"
         first += count
     return None
 
@@ -96,6 +107,7 @@ def main() -> int:
     if args.check:
         return 1 if stale else 0
     copy_source()
+    shutil.copy(build() or sys.exit(1), UNMUTATED)
     survivors = len(stale)
     for name in (name for name in names if name not in stale):
         edits = mutants[name]["edits"]
