@@ -56,11 +56,12 @@ impl World {
         let open = book.jobs().into_iter().filter(|(_, it)| it.is_open() && it.made_ms.is_some());
         let open = open.filter(|(_, it)| !it.cancel).filter_map(|(_, it)| it.request.as_ref());
         let plain = open.map(|it| &it.0).filter(|it| it.key.is_none() && it.user == user);
-        let Some(Request { worker, action, params, inputs, .. }) = self.dice.any(plain).cloned()
+        let Some(Request { worker, action, params, inputs, sources, .. }) =
+            self.dice.any(plain).cloned()
         else {
             return;
         };
-        let draft = Draft { params, inputs, ..Draft::new(worker, action) };
+        let draft = Draft { params, inputs, sources, ..Draft::new(worker, action) };
         if self.run_command(client, |it| it.save(vec![draft])).is_ok() {
             self.checker.fail(Promise::P1, "a repeated command made an open job again".into());
         }
