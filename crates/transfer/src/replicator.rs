@@ -3,6 +3,7 @@
 //! A piece goes to all its holders in one datagram, and so crosses the uplink once. The
 //! smallest blob goes first.
 
+mod deadlock;
 mod dispatch;
 mod holders;
 mod mirror;
@@ -45,6 +46,8 @@ pub struct Replicator {
     short: BTreeSet<BlobId>,
     /// Blobs whose holders are to be chosen afresh.
     to_place: BTreeSet<BlobId>,
+    /// Blobs that the mirrors are to drop for now, each with the one that it makes room for.
+    withdrawn: BTreeMap<BlobId, BlobId>,
 }
 
 /// Steps must leave in the order that they were polled.
@@ -93,6 +96,8 @@ struct Tracked {
     /// The mirrors that are being filled, and those that were replaced for their pace.
     chosen: Vec<Address>,
     too_slow: Vec<Address>,
+    /// Reports with an earlier stamp say nothing of it.
+    reports_from: u64,
 }
 
 impl Replicator {
@@ -152,8 +157,9 @@ impl Replicator {
         self.arrivals += 1;
         let known = self.blobs.get(&blob).map(|tracked| tracked.rank);
         let rank = known.unwrap_or(Rank { count, arrival: self.arrivals, blob });
-        let (readers, local, chosen, too_slow) = Default::default();
-        let tracked = Tracked { item, readers, rank, local, is_awaited: new, chosen, too_slow };
+        let (readers, local, chosen, too_slow, reports_from) = Default::default();
+        let tracked =
+            Tracked { item, readers, rank, local, is_awaited: new, chosen, too_slow, reports_from };
         self.blobs.insert(blob, tracked);
         self.to_place.insert(blob);
         if new {
@@ -203,6 +209,7 @@ impl Replicator {
         self.pushes.remove(blob);
         self.rush.release(blob);
         self.short.remove(&blob);
+        self.withdrawn.remove(&blob);
         self.to_place.remove(&blob);
         let tracked = self.blobs.remove(&blob);
         for mirror in &mut self.mirrors {
@@ -252,10 +259,14 @@ impl Replicator {
         let mut answered = false;
         for holding in &report.holdings {
             let (blob, held) = (holding.blob, holding.pieces.pieces());
-            let Some(Tracked { item, .. }) = self.blobs.get(&blob) else {
+            let tracked = self.blobs.get(&blob).filter(|_| !self.withdrawn.contains_key(&blob));
+            let Some(Tracked { item, reports_from, .. }) = tracked else {
                 answered |= held.is_empty() && mirror.questions.remove(&blob);
                 continue;
             };
+            if report.stamp < *reports_from {
+                continue;
+            }
             answered |= holding.readers == item.readers && mirror.questions.remove(&blob);
             let copy = mirror.copies.entry(blob).or_default();
             if is_latest {
@@ -275,6 +286,7 @@ impl Replicator {
             let is_refused = || report.holdings.iter().any(|held| held.blob == blob && held.full);
             copies.get(&blob).is_some_and(|copy| copy.contains(&piece))
                 || !blobs.contains_key(&blob)
+                || self.withdrawn.contains_key(&blob)
                 || is_refused()
         };
         mirror.window.handle_answer(report.stamp, settled, now);
@@ -318,6 +330,7 @@ impl Replicator {
             }
         }
         self.place_blobs(now);
+        let wanted = |blob| self.blobs.get(&blob).filter(|_| !self.withdrawn.contains_key(&blob));
         let mut orders = Vec::new();
         for mirror in &mut self.mirrors {
             if !mirror.refused.is_empty() && now >= mirror.retry_at {
@@ -329,7 +342,7 @@ impl Replicator {
             {
                 mirror.probed.get_or_insert(stamp(now));
                 mirror.has_unsent_questions = false;
-                orders.push((mirror.address, mirror.probe(&self.blobs, now)));
+                orders.push((mirror.address, mirror.probe(wanted, now)));
             }
         }
         if !orders.is_empty() {

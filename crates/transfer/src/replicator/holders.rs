@@ -51,6 +51,7 @@ impl Replicator {
 
     /// Acts on all that has changed since the last call.
     pub fn place_blobs(&mut self, now: Duration) {
+        self.resume_withdrawn(now);
         let mut has_changed = false;
         for mirror in &mut self.mirrors {
             let is_up = self.map.mirrors.get(&mirror.address).is_none_or(|&(_, is_up)| is_up);

@@ -124,11 +124,15 @@ impl Mirror {
     }
 
     /// Names the open questions. It also names what is in flight, so that a lost report repeats no piece.
-    pub fn probe(&self, blobs: &BTreeMap<BlobId, Tracked>, now: Duration) -> Order {
+    pub fn probe<'a>(
+        &self,
+        wanted: impl Fn(BlobId) -> Option<&'a Tracked>,
+        now: Duration,
+    ) -> Order {
         let flying: BTreeSet<_> = self.window.in_flight().map(|key| key.0).collect();
         let (mut items, mut lists, mut room) = (Vec::new(), BTreeMap::new(), MAX_READERS);
         for &blob in flying.iter().chain(self.questions.difference(&flying)).take(MAX_ORDER_ITEMS) {
-            let Some(tracked) = blobs.get(&blob).filter(|_| !self.retired) else {
+            let Some(tracked) = wanted(blob).filter(|_| !self.retired) else {
                 items.push(Item { blob, count: 0, retention: Retention::Drop, readers: None });
                 continue;
             };

@@ -28,6 +28,13 @@ impl World {
         (u64::from(pieces) * SLOT_BYTES as u64).checked_sub(counted).filter(|&bytes| bytes > 0)
     }
 
+    /// As if the worker were over its quota there.
+    #[cfg(test)]
+    pub fn refuse_blobs(&mut self, node: usize, refuses: bool) {
+        let workers = refuses.then(|| self.worker.address()).into_iter().collect();
+        self.nodes[node].blobs().expect("it is running").blobs.set_over_quota(workers);
+    }
+
     /// The host confirms whatever `reclaim` shows.
     pub fn reclaim(&mut self, node: usize) {
         let Some(blobs) = self.nodes[node].blobs().map(|it| it.blobs.clone()) else { return };

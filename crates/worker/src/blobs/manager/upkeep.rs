@@ -1,6 +1,6 @@
 //! What the manager does unasked: it tries failed work again, and checks what the mirrors have.
 
-use super::{Manager, Operation, Output};
+use super::{Manager, Operation, Output, Purpose};
 use sealrun_link::timing::backoff;
 use sealrun_protocol::BlobId;
 use std::time::Duration;
@@ -106,6 +106,11 @@ impl Manager {
             self.sessions.close(mirror);
             self.handle_restart(mirror);
         }
+        let is_result = |id: &BlobId| {
+            self.entries[id].waiting.iter().all(|purpose| matches!(purpose, Purpose::Result(_)))
+        };
+        let results = Vec::from_iter(self.refused.iter().copied().filter(is_result));
+        self.replicator.make_room_among(&results, now);
         // The others' answers show that a holder is silent, and not the line.
         let troubled = self.entries.iter().filter(|(id, entry)| {
             let is_awaited = !entry.waiting.is_empty() || !entry.unpacks.is_empty();

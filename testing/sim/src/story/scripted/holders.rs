@@ -4,11 +4,12 @@ use super::WORKER;
 use crate::{
     Promise, Violation,
     checker::Owed,
-    story::Story,
-    world::{Sizes, Stop},
+    dice::Dice,
+    story::{Story, TASKS},
+    world::{Sizes, Stop, World},
 };
 use sealrun_storage::fake::FakeDisk;
-use sealrun_transfer::answer::ReadPieces;
+use sealrun_transfer::{answer::ReadPieces, piece_file::SLOT_BYTES};
 use std::time::Duration;
 
 const MOMENT: Duration = Duration::from_millis(1);
@@ -57,6 +58,41 @@ fn a_result_whose_holders_were_both_replaced_is_copied_again_at_once() -> Result
             return Err(Violation { promise: Promise::Custody, what });
         }
     }
+    Ok(())
+}
+
+/// Once, each mirror stayed full of a result that had no outcome, and so could not be deleted.
+#[test]
+fn results_that_each_fill_one_mirror_do_not_block_each_other() -> Result<(), Violation> {
+    let tasks = ["a", "b", "c"];
+    let define =
+        |it| format!("tasks.{it} = {{ command = ['/t', '{{n}}'], params.n.type = 'int' }}\n");
+    let mut deadlocks = 0;
+    for seed in 0..20 {
+        let settings = format!("slots = 4\n{TASKS}{}", tasks.map(define).concat());
+        let mut world = World::new(Dice::new(seed), 3, settings);
+        world.blob_quota = 3 * SLOT_BYTES as u64;
+        world.set_output_sizes(Sizes { percent: 0, pieces: Vec::new() });
+        let mut story = Story::new(world, false);
+        story.calm()?;
+        story.world.set_output_sizes(Sizes { percent: 100, pieces: vec![3] });
+        for (node, task) in tasks.into_iter().enumerate() {
+            (0..3).for_each(|other| story.world.refuse_blobs(other, other != node));
+            let draft = story.draft(task);
+            story.world.submit(0, vec![draft]);
+            story.world.run_for(Duration::from_millis(300))?;
+        }
+        (0..3).for_each(|node| story.world.refuse_blobs(node, false));
+        story.world.run_for(Duration::from_secs(2))?;
+        let has_outcome =
+            |story: &Story| !story.world.checker.owed_blobs(story.world.now).is_empty();
+        if !has_outcome(&story) && story.world.status(0).is_some_and(|it| it.storing == 3) {
+            deadlocks += 1;
+            story.world.run_for(Duration::from_secs(15))?;
+            assert!(has_outcome(&story), "three results wait, and there is nothing to delete");
+        }
+    }
+    assert!(deadlocks > 0);
     Ok(())
 }
 
