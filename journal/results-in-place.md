@@ -47,3 +47,28 @@ The simulator's runs with full disks found two faults by themselves. A worker th
 its last entries back from a mirror with every result that they named. And a power cut could keep a tombstone and lose
 its release, so that the bytes stayed on every disk. A test on the folders of 0.2.0 found that moving an old result in
 the same entry as its job's first carry stopped the worker.
+
+## Files that never got shorter
+
+F2 failed at ae91080: the worker's files grew by about 135 KiB for each uncollected result of 4 KiB. The guess was that a result pins dead blocks. It pins
+its whole file. One job in 21 has a key there, so no segment was ever deleted, and the lab adds up lengths, which holes do not shorten.
+
+| Option | Why not |
+|---|---|
+| Have the lab count blocks | The length does harm. A worker's start reads every file whole, a plain copy writes the holes out, and some file systems have none. |
+| Append the result again | It crosses the network, needs room before it frees any, and lands among new entries, where it pins the next file. |
+| `FALLOC_FL_COLLAPSE_RANGE` | Only ext4 and XFS have it, and no crash-safe step can move the offsets with it. |
+| **Replace a file that has only results left by those results** | Chosen. Each disk decides alone, and a table in the file keeps every offset valid. |
+
+That copies results, which compaction otherwise never does. But nothing waits for it: without room the file gets holes as before. It is done only when the
+results take a quarter of the file or less, so the copies come to at most a third of what was written. A mirror's segment that still has any worker's
+entry is left as it is.
+
+| MiB, highest in each half of 90 days | Worker | Mirror |
+|---|---|---|
+| 0.2.0 | 111, 137 | 344, 385 |
+| Holes only | 543, 1,110 | 768, 1,544 |
+| With shrinking | 110, 135 | 316, 320 |
+
+A quarter of the simulator's runs with uncollected results now scatter tiny ones among large ones that expire, and bound the lengths of every disk's files.
+It catches a worker or a mirror that does not shrink, and a shrinking that drops a result.

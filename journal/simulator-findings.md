@@ -124,3 +124,12 @@ Of seeds 0 to 100,799, two failed at ae91080, where 57 did at 1c41283. Three of 
 - **94980: a deleted blob stayed.** It was deleted in the 5 ms in which leaving members were neither members nor former ones. 5d20285 closed that gap.
 
 The first two are now scripted stories in `testing/sim/src/story/scripted/holders.rs`, each with a mutant. The third has a test beside the replicator.
+
+## Full mirrors, at e08f78a
+
+- **64088 and 80778: a queue that stops for good under a quota.** Each of three mirrors was full of results that the other two had refused. None was on a
+  quorum, so none had an outcome that a user could delete. It came with two holders: when all three got every blob, they filled alike. The worker now
+  withdraws another result's lone copy from each mirror that stands in the way of the smallest, and sends that again afterwards. Dropping every lone
+  copy would be simpler, but one saves its result if the worker's disk is lost. Both seeds pass at that commit with this alone, and a scripted story has the mutant.
+- **30307: the check was wrong.** The mirrors had erased the deleted results, and used the room for copies that they lacked, so their disks did not
+  shrink. Where they do not, the check now searches every mirror for each erased result's bytes.

@@ -249,5 +249,9 @@ One run each of the release build, at the same time on one machine, and partly b
 | `replay` | **Failed** three checks. No job ran twice, and no answer was wrong. |
 
 In `replay` the worker's disk grew from 543 to 1,110 MiB between the halves, and the mirrors' from 768 to 1,544. That follows the keyed results that nobody
-collects, 3,620 and then 7,907, but at about 135 KiB each. 0.2.0 passed. The guess, not checked, is that a result which [stays in place](results-in-place.md)
-keeps much dead space around it. Replays also slowed jobs 27 times, but a flood started on the same machine meanwhile, so that figure needs a quiet run.
+collects, 3,620 and then 7,907, but at about 135 KiB each. 0.2.0 passed. Each such result
+[kept its file's whole length](results-in-place.md#files-that-never-got-shorter). Replays also slowed jobs 27 times, because
+[one caller made the node linger](fewer-packets.md#one-caller-made-everybody-linger).
+
+With both fixed (aa52b4f, optimised without link-time optimization, at load averages of 40 to 120), `replay` passed: 110 and 135 MiB on the worker, 316 and
+320 on a mirror, and a median job of 11.0 ms in the storms against 11.2. An earlier run, with only the first fix, was given up when the machine's disk filled.

@@ -61,3 +61,5 @@ source now loses its pieces only once another has answered. In virtual time, wit
 | 2 s, 500 MB/s | 139 | 0 |
 
 That explains 1.4% at most. The run on separate machines has not been repeated.
+With two holders, `sealrun-lab transfer --rtt-ms 2000 --downloads 0` received 1.013 bytes for each of 2 GiB, in one run on loopback and in memory. That loses
+1% of messages, and no TCP packets, so it does not settle the figure from separate machines.
