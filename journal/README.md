@@ -29,6 +29,7 @@ keeper is a shim.
 | [The mirror's store](mirror-store.md) | Why all of a mirror's workers share one log. |
 | [Outcomes on mirrors](outcomes-on-mirrors.md) | When a mirror may hand out an outcome. |
 | [Deposits](deposits.md) | Where an outcome waits while its worker is off, and when it is left there. |
+| [Leaving jobs](leaving-jobs.md) | Where a request waits while its worker is off, how the worker hears of it, and what that costs. |
 
 ## Messages and the relay
 

@@ -282,3 +282,16 @@ fn a_sheet_names_its_own_rows_in_any_order() {
         (&json!("unsent"), &json!("bad_source"))
     );
 }
+
+#[test]
+fn a_job_that_is_left_for_its_worker_can_take_a_file() {
+    let Pair { lab, cpu, .. } = &mut Pair::start();
+    make(lab, "K", 500_000);
+    cpu.kill();
+    let left = lab.run("submit cpu sum input=sealrun://lab/K/data --key sum --leave --json");
+    assert!(left.exits(0).json()["left_until"].is_string());
+    lab.release("K");
+    *cpu = lab.spawn("worker run --dir cpu");
+    eventually("it runs with no client", || lab.uses("sum") == 1);
+    lab.run("wait cpu/sum").exits(0).prints(&lab.read("K.sum"));
+}
