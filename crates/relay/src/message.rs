@@ -124,6 +124,9 @@ pub struct Report {
     /// The digest of the rules on its disk.
     #[n(4)]
     pub saved_rules: u64,
+    /// What waits to be sent to the receiver on this link.
+    #[n(5)]
+    pub queued_bytes: u64,
 }
 
 /// One run of one node.

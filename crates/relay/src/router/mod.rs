@@ -240,7 +240,7 @@ impl Router {
         }
         self.cluster.detect_failures(last_tick, &mut self.connections, now);
         self.connections.review_pauses(now);
-        let queue_bytes = self.cluster.longest_queue_bytes(&self.connections);
+        let queue_bytes = self.cluster.longest_queue_bytes(&self.connections, now);
         self.pacer.handle_tick(queue_bytes, &mut self.connections, now);
         let is_any_peer_pacing = self.cluster.is_any_peer_pacing(&self.connections, now);
         if self.pacer.review_rush(is_any_peer_pacing, now) {

@@ -21,8 +21,8 @@ const LARGEST_BACKLOG: u32 = 1000;
 const PROMPT: Duration = Duration::from_millis(300);
 /// A backlog that has had no answer by then loses its place, and narrows the window.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// While a peer link has this much waiting, nobody is let go. More would only lengthen that queue.
-const FULL_QUEUE_BYTES: usize = 768 << 10;
+/// While this much waits to reach this node or its mirror, nobody is let go.
+const FULL_QUEUE_BYTES: usize = 2 << 20;
 /// A line that is empty for less has not ended.
 const RUSH_OUTLASTS: Duration = Duration::from_millis(500);
 /// How many at the end of a long line are asked to try another node at a time.

@@ -401,12 +401,13 @@ impl Cluster {
         self.up(connections, now).any(|peer| is_healthy(peer) && !peer.report.is_pacing)
     }
 
-    /// The most control traffic that waits for a node or mirror that is no straggler.
-    pub fn longest_queue_bytes(&self, connections: &Connections) -> usize {
-        let own_mirror = self.mirror.lanes[Lane::Control as usize];
-        let ids = self.control_links().into_iter().chain(own_mirror);
-        let links = ids.filter_map(|id| connections.get(id));
-        links.filter(|link| !link.is_straggler()).map(Connection::queued_bytes).max().unwrap_or(0)
+    /// Of the queues that a backlog's results would join: this node's mirror's, and other nodes'
+    /// towards this one. Its own towards others are their clients' doing.
+    pub fn longest_queue_bytes(&self, connections: &Connections, now: Now) -> usize {
+        let mirror = self.mirror.lanes[Lane::Control as usize].and_then(|id| connections.get(id));
+        let own = mirror.filter(|it| !it.is_straggler()).map(Connection::queued_bytes);
+        let inbound = self.up(connections, now).map(|peer| peer.report.queued_bytes as usize);
+        inbound.chain(own).max().unwrap_or(0)
     }
 
     pub fn handle_beat(&mut self, url: &str, reaches: u32, report: Report) {
@@ -422,10 +423,17 @@ impl Cluster {
         for id in self.peers.iter().flat_map(Peer::outbound_lanes).flatten() {
             connections.wake_with(id, |connection| {
                 let is_straggler = connection.is_straggler();
+                let queued_bytes = connection.queued_bytes() as u64;
                 let Some(link) = connection.outbound() else { return };
                 let saved_rules = self.saved_rules;
-                let report =
-                    Report { patience_ms, mirror_rate, is_straggler, is_pacing, saved_rules };
+                let report = Report {
+                    patience_ms,
+                    mirror_rate,
+                    is_straggler,
+                    is_pacing,
+                    saved_rules,
+                    queued_bytes,
+                };
                 link.beat(self.connectivity.nodes(), report);
                 stuck.extend(link.is_stuck().then_some(id));
             });
