@@ -342,7 +342,8 @@ impl Line {
         PROBE_STEP + self.round_trip.min(Duration::from_secs(4)) + self.patience()
     }
 
-    fn patience(&self) -> Duration {
+    /// How much longer than usual a busy node asks to be waited for.
+    pub fn patience(&self) -> Duration {
         let asked = self.status.map_or(0, |status| status.patience_ms);
         Duration::from_millis(asked.into()).min(LONGEST_PATIENCE)
     }

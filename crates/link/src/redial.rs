@@ -17,8 +17,8 @@ const LONGEST_EAGER_DELAY: Duration = Duration::from_millis(320);
 const USUAL_URLS: u32 = 3;
 /// The head start of one dial over the next.
 const STAGGER: Duration = Duration::from_millis(250);
-/// The same after an outage, when everybody dials at once. Each dial then takes longer than a
-/// [`STAGGER`], and so would be repeated at every node.
+/// The same after an outage or the loss of a busy node, when thousands dial at once. Each dial then
+/// takes longer than a [`STAGGER`], and so would be repeated at every node.
 const STAGGER_IN_A_RUSH: Duration = Duration::from_secs(3);
 /// Failures in a row at every URL that show an outage. With their delays, they take about a second.
 const OUTAGE_FAILURES: u32 = 6;
@@ -46,6 +46,7 @@ pub struct Redial {
     longest_delay: Duration,
     content: bool,
     is_outage: bool,
+    was_busy: bool,
     chosen: Option<usize>,
     partner: Option<usize>,
     rng: Rng,
@@ -73,6 +74,7 @@ impl Redial {
             longest_delay: LONGEST_DELAY,
             content: false,
             is_outage: false,
+            was_busy: false,
             chosen: None,
             partner: None,
             rng,
@@ -96,7 +98,7 @@ impl Redial {
         let target = &mut self.targets[index];
         target.dialling += 1;
         target.not_before = now.tick + STAGGER * (1 << target.dialling);
-        let least = if self.is_outage { STAGGER_IN_A_RUSH } else { STAGGER };
+        let least = if self.is_outage || self.was_busy { STAGGER_IN_A_RUSH } else { STAGGER };
         self.next = index + 1;
         // Once every URL has a dial that hangs, the relay is busy rather than frozen.
         let stagger = doubled((self.dialling() + 1).saturating_sub(count as u32));
@@ -137,6 +139,11 @@ impl Redial {
     /// Whether the present node answers. Otherwise even one that was declined will do.
     pub fn set_content(&mut self, content: bool) {
         self.content = content;
+    }
+
+    /// What the present node asks for.
+    pub fn set_patience(&mut self, patience: Duration) {
+        self.was_busy = !patience.is_zero();
     }
 
     /// The URL of the party's other link, which is passed over if another is as good.

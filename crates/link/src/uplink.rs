@@ -12,7 +12,7 @@ use std::{collections::VecDeque, mem, sync::Arc, task::Waker, time::Duration};
 
 /// For the round trip, from a dial that may have been slow for other reasons.
 const LONGEST_GUESS: Duration = Duration::from_millis(500);
-const PLAIN_EVERY: usize = 8;
+const PLAIN_EVERY: u64 = 8;
 
 /// The caller runs the [`Line`] of [`Self::connection`] on its socket, which is an `S`. After that
 /// and after each `handle_*`, it calls [`Self::advance`] and drains [`Self::poll_output`].
@@ -207,6 +207,9 @@ impl<S> Uplink<S> {
             let node = self.line().and_then(Line::node);
             self.partner.iter().zip(node).for_each(|(partner, node)| partner.pass_doubt(node));
         }
+        if let Some(line) = self.line().filter(|line| line.is_open()) {
+            self.redial.set_patience(line.patience());
+        }
         self.redial.set_content(self.current.is_some() && !is_suspect);
         let is_searching = self.is_searching();
         if mem::replace(&mut self.was_searching, is_searching) && !is_searching {
@@ -242,7 +245,9 @@ impl<S> Uplink<S> {
             let early = is_failover || (self.early && turn == 0);
             // A firewall on the way may object to the shortcut, so some dials are always plain. And
             // only a plain one learns, before it logs in, whether its node is better than the last.
-            let is_promising = turn == 0 || (self.has_shortcut && turn % PLAIN_EVERY != 1);
+            // Parties that lost the relay together have had as many turns, so chance decides.
+            let is_promising =
+                turn == 0 || (self.has_shortcut && turn > 1 && self.rng.below(PLAIN_EVERY) > 0);
             let purpose = match is_promising && (early || self.current.is_none()) {
                 true => Purpose::EarlyLink,
                 false => Purpose::Link,

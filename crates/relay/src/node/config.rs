@@ -14,7 +14,7 @@ use std::{
 use tokio_rustls::{
     TlsAcceptor,
     rustls::{
-        ServerConfig,
+        CipherSuite, ServerConfig,
         crypto::aws_lc_rs,
         pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
     },
@@ -138,10 +138,18 @@ impl Config {
         let parsed = chain.iter().filter_map(|der| x509_parser::parse_x509_certificate(der).ok());
         let certificate_expiry = parsed.map(|(_, it)| it.validity().not_after.timestamp()).min();
         let private = PrivateKeyDer::from_pem_file(key).map_err(unusable(key))?;
-        let mut config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        // Processors have instructions for SHA-256, and SHA-384 was a tenth of a handshake.
+        let mut provider = aws_lc_rs::default_provider();
+        provider
+            .cipher_suites
+            .sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+        let mut config = ServerConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, private))
             .map_err(unusable(cert))?;
+        config.ignore_client_order = true;
+        // Resuming saves no round trip, and a node remembers too few sessions for a crowd.
+        config.send_tls13_tickets = 0;
         config.alpn_protocols = sealrun_link::shortcut::protocols();
         let tls = Some(TlsAcceptor::from(std::sync::Arc::new(config)));
         Ok(Credentials { tls, certificate_expiry, metrics_secrets })
