@@ -356,9 +356,7 @@ impl Router {
             }
             Frame::ListMirrors => {
                 cluster.subscribe(id, admission.policy(), connections, now);
-                if pacer.is_rush() {
-                    pacer.tell_of_rush(id, connections, now);
-                }
+                pacer.tell_of_rush(id, connections, now);
             }
             Frame::Publish(keys) if keys.address() == address => {
                 directory.publish(keys, &cluster.control_links(), connections, now);

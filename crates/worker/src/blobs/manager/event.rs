@@ -119,7 +119,7 @@ impl Call {
         match event {
             LinkEvent::Mirrors(nodes) => Some(Self::SetNodes(nodes.clone())),
             LinkEvent::Rush(is_on) => Some(Self::SetRush(*is_on)),
-            LinkEvent::Up | LinkEvent::Down(_) => Some(Self::SetRush(false)),
+            LinkEvent::Down(_) => Some(Self::SetRush(false)),
             _ => None,
         }
     }
