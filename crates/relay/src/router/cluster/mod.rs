@@ -406,7 +406,8 @@ impl Cluster {
     pub fn longest_queue_bytes(&self, connections: &Connections, now: Now) -> usize {
         let mirror = self.mirror.lanes[Lane::Control as usize].and_then(|id| connections.get(id));
         let own = mirror.filter(|it| !it.is_straggler()).map(Connection::queued_bytes);
-        let inbound = self.up(connections, now).map(|peer| peer.report.queued_bytes as usize);
+        let healthy = self.up(connections, now).filter(|peer| !peer.throughput.is_straggler());
+        let inbound = healthy.map(|peer| peer.report.queued_bytes as usize);
         inbound.chain(own).max().unwrap_or(0)
     }
 
