@@ -11,8 +11,10 @@ const FIRST_TIMEOUT: Duration = Duration::from_millis(250);
 /// A reply waits for a sync, whose time varies more than the network's.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(25);
 const LONGEST_MARGIN: Duration = Duration::from_millis(150);
-/// After an outage everybody calls at once, so a mirror is given this long before it is silent. It is
-/// probed as soon as ever, since a loss would otherwise stall commits.
+/// After an outage everybody calls at once, so a mirror's first reply is waited for this long.
+const FIRST_IN_A_RUSH: Duration = Duration::from_millis(700);
+/// It is then given this long before it is silent, but is probed as soon as ever, since a loss would
+/// otherwise stall commits.
 const SILENCE_IN_A_RUSH: Duration = Duration::from_secs(1);
 const RUSH: Duration = Duration::from_secs(10);
 const MAX_TIMED_CALLS: usize = 512;
@@ -140,6 +142,8 @@ impl Peer {
         let expected = |rtt: Rtt| rtt.mean + margin(rtt.deviation);
         let first =
             self.round_trip.get().map_or(FIRST_TIMEOUT, expected).min(Duration::from_secs(2));
+        let is_first_in_rush = now < self.rush_ends_at && self.heard_at + RUSH < self.rush_ends_at;
+        let first = if is_first_in_rush { first.max(FIRST_IN_A_RUSH) } else { first };
         // Its return is noticed within a small part of the time that it was away.
         let away = self.silent_since.map_or(Duration::ZERO, |since| now - since);
         backoff(first, self.strikes, (away / 8).min(heartbeat).max(first).max(FIRST_TIMEOUT * 2))

@@ -111,12 +111,8 @@ impl Peers {
                 let now = self.clock.now();
                 let silences = self.peers.values_mut().filter_map(|it| it.silent_since.as_mut());
                 silences.for_each(|since| *since = now.min(*since + away));
-                // New sessions cost less than finding out that the mirrors have restarted.
                 if std::mem::take(&mut self.had_outage) {
-                    for peer in self.peers.values_mut() {
-                        peer.session = None;
-                        peer.expect_rush(self.clock.now());
-                    }
+                    self.peers.values_mut().for_each(|peer| peer.expect_rush(now));
                 }
                 self.reset_timeouts();
             }
