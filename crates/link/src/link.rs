@@ -200,7 +200,9 @@ impl FarEnd {
             LinkEvent::Mirrors(mirrors) => mirrors.len() * 2048,
             LinkEvent::Forgotten(nodes) => nodes.iter().map(String::len).sum(),
             LinkEvent::Down(reason) => reason.len(),
-            LinkEvent::Up | LinkEvent::Node(_) | LinkEvent::Absent(_) => 0,
+            LinkEvent::Up | LinkEvent::Node(_) | LinkEvent::OtherNode(_) | LinkEvent::Absent(_) => {
+                0
+            }
             LinkEvent::Outage | LinkEvent::Rush(_) | LinkEvent::InLine | LinkEvent::GoAhead => 0,
         };
         self.0.events.push(event, bytes, 2 * EVENT_BYTES);

@@ -81,6 +81,8 @@ pub enum LinkEvent {
     Up,
     /// The ID of the node that the link is on. It follows each login.
     Node(u64),
+    /// That of a worker's other link.
+    OtherNode(u64),
     /// Not connected, and why. The link keeps trying.
     Down(String),
     /// No node can be had, so everybody will come back at once, to mirrors that have restarted.
@@ -97,8 +99,7 @@ pub enum LinkEvent {
     InLine,
     /// The backlog may be sent.
     GoAhead,
-    /// Whether clients wait in line at any node. Only workers are told, so that they keep their large
-    /// results until the small ones have passed.
+    /// Whether clients wait in line at any node. Workers are told, and then spare the relay.
     Rush(bool),
 }
 

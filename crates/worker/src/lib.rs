@@ -5,16 +5,16 @@
 
 pub mod blobs;
 mod config;
-mod failover;
 mod fleet;
 pub mod kept;
+mod links;
 pub mod machine;
 mod setup;
 mod shell;
 mod state;
 
 pub use config::{Config, ConfigError};
-pub use failover::Failover;
+pub use links::{Failover, Shares};
 pub use machine::Command;
 pub use setup::{InitOptions, address, check, identity, init, lock, release, unseal_recovery};
 pub use shell::{

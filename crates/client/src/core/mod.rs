@@ -330,6 +330,7 @@ impl Core {
                 self.leave_on_listed(list);
             }
             LinkEvent::Node(_)
+            | LinkEvent::OtherNode(_)
             | LinkEvent::Rush(_)
             | LinkEvent::Forgotten(_)
             | LinkEvent::Keys(_) => {}

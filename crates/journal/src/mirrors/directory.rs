@@ -18,6 +18,8 @@ pub(crate) struct Directory {
     worker: Address,
     /// The ID of the node that the link is on.
     pub here: Option<u64>,
+    /// That of the worker's other link.
+    pub beside: Option<u64>,
     /// In this worker's order of preference. `None` until the relay has answered.
     nodes: Option<Vec<Node>>,
     /// Nodes that the host has given up. That one is missing from a list proves nothing, since
@@ -51,6 +53,7 @@ impl Directory {
         Self {
             worker,
             here: None,
+            beside: None,
             nodes: None,
             forgotten: Vec::new(),
             named: BTreeMap::new(),
@@ -103,6 +106,7 @@ impl Directory {
         match event {
             LinkEvent::Up => (self.asked_at, self.eager_since) = (None, None),
             LinkEvent::Node(id) => self.here = Some(*id),
+            LinkEvent::OtherNode(id) => self.beside = Some(*id),
             LinkEvent::Keys(keys) => {
                 if let Some(slot) = self.named.get_mut(&keys.address()) {
                     *slot = Some(Member::new(keys.clone(), None));

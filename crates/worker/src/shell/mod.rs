@@ -17,7 +17,7 @@ pub use restore::recover;
 pub use stopping::{RunningTasks, stop};
 
 use crate::{
-    Command, Config, Failover,
+    Command, Config, Failover, Shares,
     blobs::{BlobEvent, BlobStore, BlobStoreConfig},
     machine::{Answer, Error, Tried, Worker},
     setup,
@@ -270,9 +270,10 @@ impl Shell {
     /// Returns whether replies are left waiting for the link.
     fn send(&mut self) -> Result<bool> {
         let link = self.link.sender();
-        let to_mirrors = if self.failover.is_active() { &self.link } else { &self.mirror_link };
         while let Some(command) = self.worker.poll_command() {
-            to_mirrors.send(command);
+            let Shares { serving_link, mirror_link } = self.failover.share(command);
+            serving_link.into_iter().for_each(|share| _ = link.send(share));
+            mirror_link.into_iter().for_each(|share| _ = self.mirror_link.send(share));
         }
         while link.queued_bytes() < LINK_BACKLOG_BYTES {
             let Some(reply) = self.worker.poll_reply()? else { return Ok(false) };
