@@ -228,6 +228,11 @@ impl<D: Disk> Journal<D> {
         self.log.has_half_its_reserve()
     }
 
+    /// Whether the relay says that it is working off an outage.
+    pub fn is_rush(&self) -> bool {
+        self.mirrors.peers.is_rush
+    }
+
     /// Whether an entry appended now is expected to commit: a majority of the members follows this
     /// copy and has answered in time. Silent members are probed, so it turns true again in
     /// [`Self::handle_link`] once they are back.

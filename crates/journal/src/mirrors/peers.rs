@@ -30,6 +30,8 @@ pub(crate) struct Peers {
     pub unsent: Unsent,
     /// When the link came up, or why it is down.
     pub link: Result<Duration, String>,
+    /// By the relay's word.
+    pub is_rush: bool,
     lost_at: Option<Duration>,
     had_outage: bool,
     identity: Arc<Identity>,
@@ -56,6 +58,7 @@ impl Peers {
             commands: VecDeque::new(),
             unsent: Unsent::default(),
             link: Err("not connected yet".into()),
+            is_rush: false,
             lost_at: None,
             had_outage: false,
             identity,
@@ -122,6 +125,7 @@ impl Peers {
                 self.reset_timeouts();
             }
             LinkEvent::Outage => self.had_outage = true,
+            LinkEvent::Rush(is_on) => self.is_rush = *is_on,
             LinkEvent::Absent(address) => {
                 if let Some(peer) = self.peers.get_mut(address).filter(|peer| peer.is_waiting()) {
                     peer.strikes = peer.strikes.max(SILENT_STRIKES);
