@@ -152,6 +152,9 @@ pub enum WorkerMessage {
     /// For this ticket.
     #[n(27)]
     Loan(#[n(0)] JobId, #[n(1)] Box<Loan>),
+    /// The relay is busy. See [`crate::mailbox::RUSH_DELAY`].
+    #[n(28)]
+    Rush,
 }
 
 /// What a client needs before it signs a request.

@@ -92,6 +92,11 @@ impl Core {
                     self.save(Record::Job(job, Fact::Body(signed)));
                 }
             }
+            WorkerMessage::Rush => {
+                if let Some(peer) = self.peers.get_mut(&worker) {
+                    peer.mailbox.handle_rush(now.tick);
+                }
+            }
             WorkerMessage::Resync => {
                 if let Some(peer) = self.peers.get_mut(&worker) {
                     peer.ask_about_all(&self.book);

@@ -7,7 +7,7 @@ use super::{Book, Core, Fact, Record, peer::Peer};
 use sealrun_link::timing::backoff;
 use sealrun_protocol::{
     Address, Envelope, JobId, Now,
-    mailbox::{ByteTag, Letter, MAX_SEARCH_TAGS, MailboxKey, Message, Name, Search},
+    mailbox::{ByteTag, Letter, MAX_SEARCH_TAGS, MailboxKey, Message, Name, RUSH_DELAY, Search},
     message::{ClientMessage, WorkerMessage},
     route::{Datagram, LinkCommand, MirrorInfo, Route},
 };
@@ -46,6 +46,7 @@ pub(super) struct Mailbox {
     /// Outcomes without a key that have come, and so need no deposit.
     received: Vec<JobId>,
     received_due_at: Option<Duration>,
+    quiet_until: Duration,
 }
 
 struct Round {
@@ -61,9 +62,13 @@ struct Round {
 }
 
 impl Mailbox {
+    pub fn handle_rush(&mut self, now: Duration) {
+        self.quiet_until = now + RUSH_DELAY;
+    }
+
     pub fn note_received(&mut self, job: JobId, now: Duration) {
         self.received.push(job);
-        let due_at = self.received_due_at.get_or_insert(now + RECEIVED_DELAY);
+        let due_at = self.received_due_at.get_or_insert(self.quiet_until.max(now + RECEIVED_DELAY));
         if self.received.len() >= MAX_RECEIVED {
             *due_at = now;
         }

@@ -92,6 +92,10 @@ impl<D: Disk> Worker<D> {
                 });
                 // Every request gets an answer, at once or at its commit.
                 let has_request = messages.iter().any(|it| matches!(it, ClientMessage::Submit(_)));
+                if has_request && self.journal.is_rush() {
+                    self.mailbox.note_rush(self.now.tick);
+                    self.sessions.send_with_next(id, WorkerMessage::Rush);
+                }
                 messages.into_iter().try_for_each(|message| match message {
                     ClientMessage::Card(number)
                         if has_request && is_small && self.may_name_grant(caller) =>

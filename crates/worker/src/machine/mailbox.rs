@@ -14,7 +14,7 @@ use crate::state::{
 use sealrun_protocol::{
     Address, JobId, codec,
     job::Request,
-    mailbox::{ByteTag, Deposit, Letter, MailboxKey, Name, Slip},
+    mailbox::{ByteTag, Deposit, Letter, MailboxKey, Name, RUSH_DELAY, Slip},
 };
 use sealrun_storage::Disk;
 use std::{
@@ -59,15 +59,22 @@ pub struct Mailbox {
     /// The last entry whose outcomes have been noted.
     noted: u64,
     rest_until: Duration,
+    /// Clients have been told that they need not say before then that an outcome came.
+    quiet_until: Duration,
 }
 
 struct Waiting {
     job: JobId,
     seq: u64,
-    since: Duration,
+    /// From when its wait is counted.
+    due: Duration,
 }
 
 impl Mailbox {
+    pub fn note_rush(&mut self, now: Duration) {
+        self.quiet_until = now + RUSH_DELAY;
+    }
+
     pub fn note_dropped(&mut self, job: &JobId) {
         self.keyless.remove(job);
     }
@@ -81,9 +88,9 @@ impl Mailbox {
                 continue;
             }
             if state.jobs.get(&job).is_some_and(|known| known.key_scope.is_some()) {
-                self.keyed.push_back(Waiting { job, seq, since: now });
+                self.keyed.push_back(Waiting { job, seq, due: now });
             } else if self.awaited.insert(job) {
-                self.waiting.push_back(Waiting { job, seq, since: now });
+                self.waiting.push_back(Waiting { job, seq, due: now.max(self.quiet_until) });
             }
         }
     }
@@ -95,7 +102,7 @@ impl Mailbox {
         {
             return Some(job);
         }
-        let job = self.waiting.pop_front_if(|waiting| Some(waiting.since) <= before)?.job;
+        let job = self.waiting.pop_front_if(|waiting| Some(waiting.due) <= before)?.job;
         self.forget(&job);
         Some(job)
     }
@@ -181,8 +188,8 @@ impl<D: Disk> Worker<D> {
     /// When [`Self::tend_mailbox`] has something to do that no other event brings about.
     pub(super) fn deposits_due_at(&self) -> Option<Duration> {
         let mailbox = &self.mailbox;
-        let keyed = mailbox.keyed.front().map(|first| first.since + self.stretched(SHARING));
-        let unheard = mailbox.waiting.front().map(|first| first.since + self.stretched(GRACE));
+        let keyed = mailbox.keyed.front().map(|first| first.due + self.stretched(SHARING));
+        let unheard = mailbox.waiting.front().map(|first| first.due + self.stretched(GRACE));
         let due_at =
             match keyed.into_iter().chain(unheard.map(|at| at.max(mailbox.rest_until))).min() {
                 _ if !mailbox.overdue.is_empty() => self.now.tick,
@@ -218,7 +225,7 @@ impl<D: Disk> Worker<D> {
 
     fn make_deposits(&mut self) -> Result {
         let before = match self.now.tick.checked_sub(self.stretched(GRACE)) {
-            _ if self.mode == Mode::Stopping => Some(self.now.tick),
+            _ if self.mode == Mode::Stopping => Some(Duration::MAX),
             before => before,
         };
         let mut last_read = (0, Vec::new());
