@@ -47,15 +47,15 @@ fn prompt_answers_widen_the_window_and_late_ones_narrow_it() {
 }
 
 #[test]
-fn nobody_is_let_go_while_a_peer_link_has_a_long_queue() {
+fn nobody_is_let_go_while_a_peer_has_a_long_queue_for_this_node() {
     let mut net = Net::new(2);
-    let [worker, _] = [0, 1].map(|node| net.serve(node, node as u8, Lane::Control));
+    let [_, worker] = [0, 1].map(|node| net.serve(node, node as u8, Lane::Control));
     let clients = line_up(&mut net, 5, 1000);
     assert!(released(&mut net, &clients) == clients[..4]);
-    net.budgets.insert(1, 0);
-    (0..40).for_each(|_| net.send(worker, Route::control(address(1)), vec![0; 100_000]));
+    net.budgets.insert(0, 0);
+    (0..40).for_each(|_| net.send(worker, Route::control(address(0)), vec![0; 100_000]));
     for _ in 0..15 {
-        net.budgets.insert(1, 1);
+        net.budgets.insert(0, 1);
         net.run(TICK);
         assert_eq!(released(&mut net, &clients).len(), 0);
     }
@@ -175,6 +175,7 @@ fn workers_at_every_node_hear_when_a_rush_begins_and_ends() {
         worker
     };
     let early = follow(&mut net, 1);
+    assert_eq!(net.events(early), [LinkEvent::Rush(false), LinkEvent::Rush(false)]);
     let clients = line_up(&mut net, 20, 1000);
     net.run(TICK * 3);
     let late = follow(&mut net, 0);

@@ -176,7 +176,8 @@ fn followers_are_told_of_a_wiped_mirror_and_of_a_drain() {
     let mut net = Net::new(2);
     let worker = net.serve(0, 1, Lane::Control);
     net.command(worker, Frame::ListMirrors);
-    let latest = |net: &mut Net| match net.events(worker).pop() {
+    let is_list = |event: &LinkEvent| matches!(event, LinkEvent::Mirrors(_));
+    let latest = |net: &mut Net| match net.events(worker).into_iter().rfind(is_list) {
         Some(LinkEvent::Mirrors(mut mirrors)) => mirrors.remove(1),
         other => panic!("{other:?}"),
     };
