@@ -14,6 +14,7 @@ use sealrun_protocol::route::{Datagram, LinkCommand, LinkEvent, Route};
 pub struct Failover {
     is_serving_link_up: bool,
     is_mirror_link_up: bool,
+    /// All calls go by the serving link.
     is_active: bool,
     serving_node: Option<u64>,
     mirror_node: Option<u64>,
@@ -30,11 +31,6 @@ pub struct Shares {
 }
 
 impl Failover {
-    /// Whether all calls go by the serving link.
-    pub fn is_active(&self) -> bool {
-        self.is_active
-    }
-
     /// Returns the event for the worker. `Up` also tells it that calls under way may be lost.
     pub fn handle_mirror_link(&mut self, event: LinkEvent) -> Option<LinkEvent> {
         match &event {
@@ -132,10 +128,10 @@ mod tests {
         assert_eq!(links.handle_serving_link(list.clone()), None);
         assert_eq!(links.handle_mirror_link(down()), Some(Up));
         assert_eq!(links.handle_mirror_link(down()), None);
-        assert!(links.is_active());
+        assert!(links.is_active);
         assert_eq!(links.handle_serving_link(list.clone()), Some(list));
         assert_eq!(links.handle_mirror_link(Up), Some(Up));
-        assert!(!links.is_active());
+        assert!(!links.is_active);
     }
 
     #[test]
@@ -143,7 +139,7 @@ mod tests {
         let mut links = both_up();
         links.handle_mirror_link(down());
         assert_eq!(links.handle_serving_link(down()), Some(down()));
-        assert!(!links.is_active());
+        assert!(!links.is_active);
 
         let mut links = both_up();
         assert_eq!(links.handle_serving_link(down()), None);

@@ -60,6 +60,8 @@ fn nobody_is_let_go_while_a_peer_has_a_long_queue_for_this_node() {
         assert_eq!(released(&mut net, &clients).len(), 0);
     }
     net.budgets.clear();
+    // The queue drains, the next beat says so, and the tick after that acts on it.
+    net.settle();
     net.run(TICK * 2);
     assert!(released(&mut net, &clients) == clients[4..]);
 }

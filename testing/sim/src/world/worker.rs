@@ -16,7 +16,7 @@ use sealrun_protocol::{
 use sealrun_runner::SupervisorId;
 use sealrun_storage::fake::FakeDisk;
 use sealrun_worker::{
-    Command, Config, Failover,
+    Command, Config, Failover, Shares,
     machine::{Effect, Error, Status, Worker},
     unseal_recovery,
 };
@@ -368,7 +368,7 @@ impl World {
         let replies =
             iter::from_fn(|| worker.poll_reply().transpose()).collect::<Result<Vec<_>, _>>()?;
         let (timeout, begins) = (worker.poll_timeout(), worker.is_serving() && !*has_served);
-        let to_mirrors = if failover.is_active() { Role::Control } else { Role::Mirrors };
+        let shares = Vec::from_iter(commands.into_iter().map(|command| failover.share(command)));
         *has_served |= begins;
         let is_done = *stopping && *has_served && worker.is_idle() && worker.is_all_committed();
         if begins {
@@ -379,7 +379,10 @@ impl World {
                 self.spring(copy, moment);
             }
         }
-        commands.into_iter().for_each(|command| self.send_on(who, to_mirrors, command));
+        for Shares { serving_link, mirror_link } in shares {
+            serving_link.into_iter().for_each(|share| self.send_on(who, Role::Control, share));
+            mirror_link.into_iter().for_each(|share| self.send_on(who, Role::Mirrors, share));
+        }
         self.send_all(who, replies);
         self.watch_syncs(who);
         self.wake_at(who, timeout);
