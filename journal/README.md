@@ -71,6 +71,7 @@ keeper is a shim.
 | [Collected means saved](collected-means-saved.md) | Which copies let a worker drop a keyed result. |
 | [Sample sheets](sample-sheets.md) | What identifies a row that has no key. |
 | [A pipeline from a sheet](a-pipeline-from-a-sheet.md) | How a sheet that names only samples feeds three steps. |
+| [Results as inputs](results-as-inputs.md) | How a job waits for another, who may read for it, and what that saves. |
 | [Windows and macOS](windows-and-macos.md) | Names, locks and durability on other systems, and what can be checked without them. |
 | [Inputs and links](inputs-and-links.md) | Links, metadata, uploads that expire, and sheets made for other programs. |
 

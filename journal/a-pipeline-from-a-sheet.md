@@ -10,7 +10,8 @@
 | **`--column PARAM=PATTERN`**, as `--key` has | Chosen. It shares the key's parser, and `--out` already names each result's folder for its key. |
 
 `examples/pipeline/check` runs it with seqtk, bwa under bubblewrap, and samtools. It stops the worker with SIGTERM during the first two steps
-and kills it during the third, and each time starts a new copy of the program. It took 7 s with a debug build.
+and kills it during the third, and each time starts a new copy of the program. It took 7 s with a debug build. The steps have since come
+to [name each other's files](results-as-inputs.md).
 
 ## A test that timed out
 
