@@ -32,7 +32,8 @@ def main() -> int:
             return max(_local(args.dir, each, args.keep) for each in checks)
         case "prepare":
             link = [f"--relay={url}" for url in args.relay] + ([f"--ca={args.ca}"] if args.ca else [])
-            Site.prepare(args.site, link, args.users, args.workers, args.counter, "\n".join(args.setting))
+            settings = "\n".join(args.setting)
+            Site.prepare(args.site, link, args.users, args.workers, args.counter, settings, args.fleet)
         case "enrol":
             Site.load(args.site).enrol(args.worker, args.dir, args.owner_home)
         case "count":
@@ -110,6 +111,7 @@ def _parser() -> argparse.ArgumentParser:
     sub.add_argument("--counter", required=True, metavar="HOST:PORT")
     sub.add_argument("--users", type=int, required=True)
     sub.add_argument("--workers", type=int, required=True)
+    sub.add_argument("--fleet", nargs="*", default=[], metavar="WORKER", help="these need the relay to be up")
     sub.add_argument("--setting", action="append", default=[], help="a line for each worker.toml")
 
     command("enrol", "Let the users in to a running worker", "site", "dir", "owner-home").add_argument(

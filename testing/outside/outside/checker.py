@@ -4,13 +4,16 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 
-from . import reagents, rules, timing, wholeness
+from . import hands_off, reagents, rules, timing, wholeness
 from .counter import NO_ROOM, WRITTEN, Start
 from .forgery import FORGERIES
 from .record import ENDED, OPEN, Json, Kind, intent_of
 from .site import Site
 
 DOCUMENTED_EXITS = {None, 1, *rules.EXIT_CODES.values()}
+LEFT = "requests left on the mirrors"
+RACED = "shared keys that went to several workers"
+CHAINED = "steps that read a file from another worker"
 
 
 @dataclass
@@ -53,6 +56,14 @@ def check(site: Site, events: Iterable[Json], starts: set[Start], never_crashed:
     for tag, history in histories.items():
         intent = history.intent
         parties = site.users[intent.user], site.workers[intent.worker]
+        if intent.source:
+            source = histories[intent.source.split("/")[3]]
+            intent.input_sha256 = hands_off.input_of(source)
+            chained = set(hands_off.follows(history, source))
+            where = "its own" if source.intent.worker == intent.worker else "another"
+            report.tally[f"steps that read a file from {where} worker"] += bool(history.starts)
+        else:
+            chained = set()
         unstored = rules.lost_unstored(history, losses[intent.worker], *parties)
         report.tally["large results lost with a disk before they were stored"] += unstored
         is_cut = rules.lost_unsynced(history, timeline.cuts[intent.worker])
@@ -61,6 +72,8 @@ def check(site: Site, events: Iterable[Json], starts: set[Start], never_crashed:
         )
         report.tally["late writers that found the disk full"] += history.found_no_room
         found = {
+            *chained,
+            *hands_off.was_left(history),
             *rules.at_most_once(history),
             *rules.ends_once(history, (intent.user, intent.worker) in revoked),
             *rules.truthful(history),
@@ -79,14 +92,13 @@ def check(site: Site, events: Iterable[Json], starts: set[Start], never_crashed:
         report.violations += [(rule, f"{tag} on {intent.worker}: {text}") for rule, text in sorted(found)]
         _count(history, report.tally)
         report.tally.update(timing.reached(history, timeline))
-    if timeline.crashes:
-        missed = [name for name in timing.NEEDED if not report.tally[name]]
-        report.violations += [("the check itself", f"there were no {name}") for name in missed]
     report.violations += rules.none_ahead(histories.values())
     report.violations += rules.few_uncounted(histories.values())
     for tag, reagent in shared.items():
         report.violations += [(rule, f"{tag}: {text}") for rule, text in sorted(set(reagents.judge(reagent)))]
         _count_reagent(reagent, report.tally)
+    needed = (timing.NEEDED if timeline.crashes else []) + ([LEFT, RACED, CHAINED] if site.fleet else [])
+    report.violations += [("the check itself", f"there were no {n}") for n in needed if not report.tally[n]]
     report.tally["starts counted"] = sum(start.nonce not in (WRITTEN, NO_ROOM) for start in starts)
     if not starts or not report.tally["proofs verified"]:
         report.violations.append(("the check itself", "no job ran, or none was proven"))
@@ -163,6 +175,8 @@ def _gather(
                 histories[event["tag"]].files.append(event)
             case "left":
                 histories[event["tag"]].left.append(event["sha256"])
+            case "left as":
+                histories[event["tag"]].left_as = event["job"]
             case "saved":
                 histories[event["tag"]].saved.append(event)
             case "kept":
@@ -236,6 +250,8 @@ def _gather(
 
 def _count_reagent(reagent: reagents.Reagent, tally: Counter[str]) -> None:
     tally["shared keys"] += 1
+    tally[RACED] += len(reagent.workers) > 1
+    tally["shared keys that were freed, and ran elsewhere"] += bool(reagent.starts and reagent.never_will)
     tally["shared keys that ran"] += bool(reagent.starts)
     tally['shared keys with "never will" in their status'] += bool(reagent.promised)
     for claim, job in reagent.last.items():
@@ -258,6 +274,7 @@ def _count(history: rules.History, tally: Counter[str]) -> None:
         tally["large results fetched under load"] += sum(not files["final"] for files in history.files)
     over = [job for job in history.seen if job["state"] not in OPEN]
     tally["jobs"] += 1
+    tally[LEFT] += bool(history.left_as)
     tally[f"jobs: {history.intent.kind}, {over[0]['state'] if over else 'open'}"] += 1
     tally["retries compared"] += max(0, len(history.ended) - 1)
     tally["receipts seen before the end"] += any(

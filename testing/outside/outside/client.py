@@ -52,6 +52,10 @@ class Client:
         """`run` or `submit`."""
         params = [f"{name}={value}" for name, value in {"tag": intent.tag, **intent.params}.items()]
         key = ["--key", intent.key] if intent.key else []
+        if intent.source:
+            if not self.add(intent.source.split("/")[2]):
+                return None
+            params.append(f"input={intent.source}")
         with tempfile.TemporaryDirectory(dir=self.home.parent) as scratch:
             if intent.input_sha256:
                 (Path(scratch) / "reads").write_bytes(input_of(intent.tag))
@@ -76,6 +80,13 @@ class Client:
     def accept(self, intent: Intent) -> None:
         """Submits until there is a receipt."""
         until("a receipt", lambda: bool((self.send("submit", intent) or {}).get("receipt_digest")))
+
+    def leave(self, intent: Intent) -> bool:
+        """Returns whether the mirrors have the request. Otherwise the worker may have it."""
+        job = self.send("submit", intent, "--leave") or {}
+        if is_left := (job.get("code"), job.get("state")) == (0, "pending"):
+            self.record.add("left as", tag=intent.tag, job=job["job"])
+        return is_left
 
     def finish(self, intent: Intent, verb: str = "run") -> Json:
         """Repeats `run` or `cancel` until the job has ended."""

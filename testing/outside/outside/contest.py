@@ -8,10 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 
 from .client import Client
-from .reagents import Claim
+from .reagents import NEVER_WILL, Claim
 from .stories import new_tag, soon
 
-NEVER_WILL = "no, and it never will"
 # These must be taken for the key. The others may be refused instead.
 PLAIN: list[Callable[[str], str]] = [str, str.upper, str.lower]
 LOOK_ALIKES: list[Callable[[str], str]] = [
@@ -30,19 +29,19 @@ LOOK_ALIKES: list[Callable[[str], str]] = [
 ]
 
 
-def contest(clients: Sequence[Client], plain: bool) -> None:
-    """`clients` holds one or more homes of each user.
+def contest(clients: Sequence[Client], plain: bool, workers: Sequence[str]) -> None:
+    """`clients` holds one or more homes of each user. Each goes to one of `workers`, which share their keys.
 
     With `plain`, all of them run a key that cannot be refused, so some user must meet a colleague's job.
     """
-    tag, worker = new_tag(), random.choice(list(clients[0].site.workers))
+    tag = new_tag()
     key = random.choice(["FC-", "FC-\N{LATIN SMALL LETTER E WITH ACUTE}-"]) + tag
     rivals = random.sample(clients, len(clients) if plain else min(4, len(clients)))
     claims = []
     for place, client in enumerate(rivals):
         spell = random.choice(PLAIN + LOOK_ALIKES if place and not plain else PLAIN)
         verb = "cancel" if random.random() < 0.25 and not plain else "run"
-        claims.append(Claim(tag, worker, client.user, verb, spell(key), plain=spell in PLAIN))
+        claims.append(Claim(tag, random.choice(workers), client.user, verb, spell(key), plain=spell in PLAIN))
     clients[0].record.add("claims", claims=[asdict(claim) for claim in claims])
 
     def later(client: Client, claim: Claim) -> None:

@@ -7,16 +7,18 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
 from .client import Client
 from .contest import contest, press
+from .daemon import until
 from .probes import Capture, Probes
 from .reagents import Claim
 from .record import ENDED, Intent, Kind, Record, events, intent_of
-from .site import Site
+from .site import CommandFailed, Site
 from .stories import Stories
 
 LAPTOP_SECONDS = 15
@@ -61,7 +63,10 @@ class Load:
                     choices = random.choice(people).singles()
                     due.append(choices[turn % len(choices)])
                 homes = [home for p in people for home in (p.desk, p.laptop)]
-                due.append(partial(contest, homes, plain=second == 0))
+                due.append(partial(contest, homes, plain=second == 0, workers=[random.choice(workers)]))
+                if fleet := [worker for worker in workers if worker in self.site.fleet]:
+                    due.append(partial(contest, homes, plain=second % 2 == 0, workers=fleet))
+                due += [random.choice(people).left, random.choice(people).pipeline]
                 due.append(random.choice(desks).note_open_jobs)
                 due.append(partial(self.probes.forge, random.choice(self.users), random.choice(workers)))
                 due.append(self.probes.replay_one)
@@ -81,11 +86,14 @@ class Load:
         sheets: dict[str, list[Intent]] = defaultdict(list)
         due: list[Callable[[], None]] = []
         desks = {user: self.client(user, user, final=True) for user in self.users}
+        left: set[str] = set()
         for event in events([self.folder]):
             if event["event"] == "capture":
                 due.append(partial(self.probes.replay, Capture.of(event), final=True))
             elif event["event"] == "saw" and "verb" not in event:
                 self.probes.recall(event["tag"], event)
+            elif event["event"] == "left as":
+                left.add(event["tag"])
             elif event["event"] == "claims":
                 due.append(partial(self._settle_claims, [Claim(**claim) for claim in event["claims"]]))
             elif event["event"] == "intent" and event["user"] in desks:
@@ -93,7 +101,7 @@ class Load:
                 if intent.sheet:
                     sheets[intent.sheet].append(intent)
                 else:
-                    due.append(partial(self._settle_single, intent))
+                    due.append(partial(self._settle_single, intent, left))
         for name, intents in sheets.items():
             due.append(partial(self._settle_sheet, self.sheets / name, intents, desks[intents[0].user]))
         random.shuffle(due)
@@ -120,8 +128,11 @@ class Load:
         for claim in claims:
             press(self.client(claim.user, final=True), claim)
 
-    def _settle_single(self, intent: Intent) -> None:
+    def _settle_single(self, intent: Intent, left: set[str]) -> None:
         fresh = self.client(intent.user, final=True)
+        if intent.tag in left:
+            with suppress(CommandFailed):  # Rule 84 then names the job.
+                until("a left request to arrive", lambda: bool(fresh.ask("wait", intent)))
         if intent.kind in (Kind.CANCELLED_FIRST, Kind.ABANDONED):
             fresh.ask("cancel", intent)
         if intent.due:

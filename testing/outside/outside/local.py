@@ -27,6 +27,8 @@ MESSAGE_FAULTS += ["--truncate=0.002", "--hold=0.002", "--hold-ms=2000"]
 USERS, REVOKED_USER, REPLACED_USER = ["u0", "u1"], "u2", "u3"
 # Each of these workers and its user take no part in the load.
 PACKER, STOLEN_FROM, CRAMPED, OUTLIVED = ("w3", "u4"), ("w4", "u5"), ("w5", "u6"), ("w6", "u7")
+# The load goes to these and to w1, which stands alone.
+FLEET = ["w0", "w2", "w7"]
 SWEEP_ROWS = 400
 SHORT_BYTES = 2 << 30
 
@@ -65,18 +67,18 @@ class World:
             seed = f"--seed={random.getrandbits(32)}"
             self._others.append(self._start(f"proxy{n}", "sealrun-lab", "proxy", *proxy, seed))
         link = [f"--relay=ws://{front}" for front in fronts]
-        self.site = Site.prepare(folder / "site", link, 8, 7, count, f"slots = {SLOTS}")
+        self.site = Site.prepare(folder / "site", link, 8, 8, count, f"slots = {SLOTS}", FLEET)
         self._may_mount = stack.enter_context(small_disk(folder / "disk", DISK_MIB))
         self._by_name: dict[str, Daemon] = {}
         for name in self.site.workers:
             place = f"disk/{name}" if name == CRAMPED[0] else name
             shutil.copytree(self.site.folder / "workers" / name, folder / place)
             self._by_name[name] = self._serve(place, "worker", "run")
-        self.workers = list(self._by_name.values())[:3]
+        loaded = self._only("w1", *FLEET)
+        self.workers = [self._by_name[name] for name in sorted(loaded.workers)]
         for name, worker in self._by_name.items():
             until("a worker to serve with three mirrors", worker.is_mirrored)
             self.site.enrol(name, worker.folder, folder / OWNER)
-        loaded = self._only("w0", "w1", "w2")
         self.load = Load(loaded, USERS, folder / "homes", folder / "record", 10, REVOKED_USER)
         self.side_loads: list[Load] = []
 
@@ -136,6 +138,7 @@ class World:
             self._outage("kill a worker and a relay node", old, second)
             self._lose_disk("roll a worker back", old, old.roll_back)
             self._lose_disk("wipe and recover a worker", lost, partial(self._recover, lost))
+            self._leave_and_recover(self.workers[3])
             third.back_up()
             with self._fault("pause a worker"):
                 self.workers[2].pause(2)
@@ -229,6 +232,21 @@ class World:
             with off():
                 absence.collect(earlier + latest)
             worker.start()
+
+    def _leave_and_recover(self, worker: Daemon) -> None:
+        """A fleet's worker loses its disk amid the races for keys, and requests are left for it meanwhile."""
+        desk = self.load.client(USERS[0])
+        desk.wait = 60
+        until("a user to have a worker's card", lambda: desk.add(worker.folder.name))
+        leave = partial(Stories(desk, desk, self.load.sheets, 0).left, worker.folder.name)
+
+        def meanwhile() -> None:
+            with ThreadPoolExecutor() as pool:
+                if not all(pool.map(lambda _: leave(), range(6))):
+                    self._violation("84 left", "a request could not be left for a worker that is off")
+            self._recover(worker)
+
+        self._lose_disk("leave requests for a fleet's worker, and wipe it", worker, meanwhile)
 
     def _strand_outcomes(self, worker: Daemon, wipe: bool) -> None:
         """Outcomes reach one node, with their clients. The other two mirrors then replace them."""

@@ -57,6 +57,8 @@ class Kind(StrEnum):
     OUTLIVING = "outliving"
     CALLED_OFF = "called-off"
     TIMED_OUT = "timed-out"
+    LEFT = "left"
+    STEP = "step"
 
 
 @dataclass(slots=True)
@@ -74,6 +76,7 @@ class Intent:
     sheet: str | None = None
     forgery: str | None = None
     due: dict[str, str] = field(default_factory=dict)  # The files that a `produce` task writes.
+    source: str | None = None  # Its input, as sealrun://WORKER/TAG/PATH.
 
 
 class Record:

@@ -34,6 +34,7 @@ ENDINGS = {
     Kind.CRAMPED: {"succeeded"},
     Kind.WITHDRAWN: {"cancelled"},
     Kind.ABANDONED: {"cancelled"},
+    Kind.STEP: {"succeeded", "interrupted", "failed"},
     Kind.REVOKED: {"refused"},
     Kind.FORGED: {"refused", "unknown"},
 }
@@ -61,6 +62,7 @@ class History:
     collected: list[bool] = field(default_factory=list)
     answer: str | None = None
     replays: int = 0
+    left_as: str | None = None  # The ID of its request, once the mirrors had that.
 
     @property
     def ended(self) -> list[Json]:

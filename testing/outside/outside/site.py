@@ -4,7 +4,8 @@ import json
 import os
 import shutil
 import subprocess
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from . import shapes
@@ -21,6 +22,7 @@ class Site:
     link: list[str]
     users: dict[str, str]
     workers: dict[str, str]
+    fleet: list[str] = field(default_factory=list)  # The workers that are in one, which the owner runs.
 
     @staticmethod
     def load(folder: Path) -> "Site":
@@ -28,21 +30,35 @@ class Site:
 
     @staticmethod
     def prepare(
-        folder: Path, link: list[str], users: int, workers: int, counter: str, settings: str
+        folder: Path,
+        link: list[str],
+        users: int,
+        workers: int,
+        counter: str,
+        settings: str,
+        fleet: Sequence[str] = (),
     ) -> "Site":
-        """`link` holds the relay options for `init`, and `settings` the top of each worker.toml."""
-        site = Site(folder, link, {}, {})
+        """`link` holds the relay options for `init`, and `settings` the top of each worker.toml.
+
+        With a `fleet`, the relay must be up.
+        """
+        site, owner = Site(folder, link, {}, {}, list(fleet)), folder / "users" / OWNER
         for user in [OWNER, *(f"u{n}" for n in range(users))]:
             site.users[user] = sealrun("init", *link, home=folder / "users" / user)
+        if fleet:
+            sealrun("fleet", "init", "core", home=owner)
         for worker in (f"w{n}" for n in range(workers)):
             place = folder / "workers" / worker
-            site.workers[worker] = sealrun(
-                "worker", "init", "--dir", place, *link, "--owner", site.users[OWNER]
-            )
+            if worker in fleet:
+                authority = [option for option in link if option.startswith("--ca=")]
+                options = ["--fleet", sealrun("fleet", "enrol", worker, home=owner), *authority]
+            else:
+                options = [*link, "--owner", site.users[OWNER]]
+            site.workers[worker] = sealrun("worker", "init", "--dir", place, *options)
             with (place / "worker.toml").open("a") as config:
                 config.write(f"\n{settings}\n{tasks(counter)}")
         (folder / "site.json").write_text(
-            json.dumps({"link": link, "users": site.users, "workers": site.workers})
+            json.dumps({"link": link, "users": site.users, "workers": site.workers, "fleet": site.fleet})
         )
         return site
 

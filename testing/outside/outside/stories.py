@@ -14,6 +14,7 @@ from pathlib import Path
 
 from . import package, shapes
 from .client import Client, input_of
+from .hands_off import FILE
 from .record import ENDED, Intent, Kind
 from .site import sealrun
 
@@ -137,6 +138,38 @@ class Stories:
         self.desk.record.intend(intent)
         self.desk.send("submit", intent, kill_after=soon())
         random.choice([self.desk, self.laptop]).send("run", intent)
+
+    def left(self, worker: str | None = None) -> bool:
+        """Returns whether it went to the mirrors, as it does if its worker is off just then."""
+        intent = self._intent(Kind.LEFT)
+        intent.worker, intent.task = (
+            worker or intent.worker,
+            random.choice(["effect", "needs-key", "with-input"]),
+        )
+        if intent.task == "with-input":
+            intent.input_sha256 = hashlib.sha256(input_of(intent.tag)).hexdigest()
+        self.desk.record.intend(intent)
+        return self.desk.leave(intent)
+
+    def pipeline(self) -> None:
+        """Two jobs are submitted at once, for any two workers. The second reads a file of the first."""
+        kind, params = random.choice(
+            [
+                (Kind.MEDIUM_RESULT, {"bytes": medium()}),
+                (Kind.LARGE_RESULT, {"bytes": str(random.randrange(100 << 10, self.largest_result))}),
+                (Kind.FAILING, {"bytes": medium(), "exit": "3"}),
+                (Kind.CANCELLED, {"bytes": medium()}),
+            ]
+        )
+        source = self._intend(kind, seconds=random.choice("012"), **params)
+        if not (self.desk.send("submit", source) or {}).get("receipt_digest"):
+            return
+        url = f"sealrun://{source.worker}/{source.tag}/{FILE if random.random() < 0.9 else 'absent'}"
+        step = replace(self._intent(Kind.STEP), task="with-input", source=url)
+        self.desk.record.intend(step)
+        self.desk.send("submit", step)
+        if kind == Kind.CANCELLED:
+            self.desk.ask("cancel", source)
 
     def conflicting(self) -> None:
         first = self._intend(Kind.SLOW)

@@ -13,7 +13,7 @@ from nacl.signing import VerifyKey
 REQUEST = "sealrun/1/request"
 STATEMENT = "sealrun/1/statement"
 ACCEPTED, ENDED, REFUSED = 0, 1, 2
-VERDICTS = ["accepted", "ended", "refused", "unknown", "alias", "conflict", "expired", "held"]
+VERDICTS = ["accepted", "ended", "refused", "unknown", "alias", "conflict", "expired", "held", "claimed"]
 STATES = ["succeeded", "failed", "cancelled", "interrupted"]
 
 

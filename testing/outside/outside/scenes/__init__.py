@@ -11,12 +11,16 @@ from pathlib import Path
 from .. import checker, record
 from . import (
     access,
+    claims,
     copies,
     custody,
     fleet,
     homes,
+    leaving,
     machine,
+    mistakes,
     moves,
+    pipelines,
     readers,
     retention,
     room,
@@ -28,8 +32,8 @@ from .rig import Rig
 
 Scene = Callable[[Rig], None]
 # The longest come first.
-MODULES = [weeks, withdrawals, custody, transfers, fleet, moves, access, copies, homes, machine, readers]
-MODULES += [retention, room]
+MODULES = [weeks, leaving, withdrawals, custody, claims, pipelines, transfers, fleet, moves, access, copies]
+MODULES += [homes, machine, mistakes, readers, retention, room]
 SCENES: dict[str, Scene] = {scene.__name__: scene for module in MODULES for scene in module.SCENES}
 AT_ONCE = 6
 

@@ -144,7 +144,7 @@ def lying_about_results(rig: Rig) -> None:
 
     for liars, relay in enumerate(holding, 1):
         for blob in blobs(relay.folder):
-            _alter(blob, range(1000, blob.stat().st_size - 1000, PIECE_SLOT))
+            alter(blob, range(1000, blob.stat().st_size - 1000, PIECE_SLOT))
         said, data = collect(90 if liars < len(holding) else 5)
         if liars < len(holding):
             rig.expect(39, "one honest mirror is enough for a result", data == past.data, said)
@@ -167,7 +167,7 @@ def damage(rig: Rig) -> None:
     until("every mirror to be level", lambda: worker.is_mirrored(level=True))
     worker.kill(shims=True)
     for path in [*worker.folder.glob("journal/*.log"), *blobs(worker.folder)]:
-        _alter(path, [path.stat().st_size // 2], b"\xff")
+        alter(path, [path.stat().st_size // 2], b"\xff")
     worker.start()
     past.expect(50, "after damage to the worker's disk")
     until("every mirror to be level", lambda: worker.is_mirrored(level=True))
@@ -175,7 +175,7 @@ def damage(rig: Rig) -> None:
     relay.kill()
     _alter_entries(relay.folder, rig.site.workers["w0"], b"\xff")
     for path in blobs(relay.folder):
-        _alter(path, [1000], b"\xff")
+        alter(path, [1000], b"\xff")
     relay.start()
     rig.recover()
     past.expect(50, "after damage to a mirror, and the loss of the worker's disk")
@@ -309,10 +309,10 @@ def _alter_entries(relay: Path, worker: str, pattern: bytes = UNSEEN_BY_CRC) -> 
     places = [found.start() for found in re.finditer(re.escape(from_text(worker)), log.read_bytes())]
     ends = [end - 80 for start, end in itertools.pairwise(places) if end - start > 400]
     assert ends, f"no entry to alter in {log}"
-    _alter(log, ends, pattern)
+    alter(log, ends, pattern)
 
 
-def _alter(path: Path, places: Iterable[int], pattern: bytes = UNSEEN_BY_CRC) -> None:
+def alter(path: Path, places: Iterable[int], pattern: bytes = UNSEEN_BY_CRC) -> None:
     with path.open("r+b") as file:
         for place in places:
             file.seek(place)

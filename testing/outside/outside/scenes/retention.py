@@ -44,7 +44,7 @@ def seven_days(rig: Rig) -> None:
         "uncollected": user.run("uncollected", LARGE),
     }
     files = {tag: user.fetch(first[tag]["job"])[1] for tag in ("large", "collected")}
-    user.lines("batch", rig.sheet("sweep", 300))
+    user.lines("batch", sweep := rig.sheet("sweep", 300))
     user.run("reports")  # A later command repeats any report of a collection that was not acknowledged.
 
     def advance(start: int, end: int) -> None:
@@ -76,7 +76,7 @@ def seven_days(rig: Rig) -> None:
     late = rig.person().run("collected", LARGE)
     rig.expect_same(37, "an expired key still shows its state and digest", late, first["collected"])
     rig.expect_job(37, "it says that its result has expired", late, expired=True)
-    rows = rig.person().lines("batch", rig.folder / "sweep.jsonl", "--wait=90s")
+    rows = rig.person().lines("batch", sweep, "--wait=90s")
     rig.expect(
         37, "an old sheet's keys stay spent", [r.get("state") for r in rows] == ["succeeded"] * 300, rows
     )
