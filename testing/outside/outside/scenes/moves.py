@@ -3,6 +3,7 @@
 import fcntl
 import json
 import shutil
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -160,4 +161,22 @@ def restored_after_the_exit(rig: Rig) -> None:
     run.finish(must_succeed=False)
 
 
-SCENES = [restored_folders, moved_folders, restored_after_the_exit]
+def restored_around_the_exit(rig: Rig) -> None:
+    """A restore puts the task's file back first. The task ends before it reaches the rest."""
+    _set_up(rig)
+    worker, run = rig.workers["w0"], Run(rig, "overtaken")
+    worker.back_up()
+    run.write_part(2)
+    worker.kill(shims=False)
+    backup = worker.folder.with_suffix(".old")
+    (data,) = backup.rglob("data")
+    shutil.copy2(data, worker.folder / data.relative_to(backup))
+    run.exit()
+    time.sleep(1)  # For its shim to hand over what it should not vouch for.
+    data.unlink()
+    copy_folder(backup, worker.folder)
+    worker.start()
+    run.finish(must_succeed=False)
+
+
+SCENES = [restored_folders, moved_folders, restored_after_the_exit, restored_around_the_exit]
