@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from ..daemon import until
 from ..record import Json
+from ..site import sealrun
 from .copies import PIECE_SLOT, alter, blobs
 from .custody import KIB, MIB
 from .retention import DAY, Clock
@@ -47,7 +48,7 @@ class Step:
         self.rig.expect_unstarted(88, f"{self.tag} does not start {why}", self.tag)
 
     def expect_waiting(self, when: str) -> None:
-        job = self.rig.person().wait(f"{self.on}/{self.tag}", seconds=3)
+        job = self.rig.person(adds=[self.on]).wait(f"{self.on}/{self.tag}", seconds=3)
         self.rig.expect_job(88, f"{self.tag} waits {when}", job, state="accepted")
         self.rig.expect(88, f"{self.tag} says for what", job.get("waiting"), job)
 
@@ -122,6 +123,10 @@ def sources_and_lost_disks(rig: Rig) -> None:
         second.roll_back()
         second.start()
 
+    def reuse() -> None:
+        rig.must("forget-keys", "u0", "key-reused")
+        assert rig.person(adds=["w0"]).run("new", "bytes=9", key="key-reused")["code"] == 0
+
     def lie() -> None:
         for blob in (blob for relay in rig.relays for blob in blobs(relay.folder)):
             alter(blob, range(1000, blob.stat().st_size - 1000, PIECE_SLOT))
@@ -131,10 +136,7 @@ def sources_and_lost_disks(rig: Rig) -> None:
         "reader-lost": lambda: rig.recover(on="w1"),
         "source-lost": rig.recover,
         "node-lost": lambda: rig.replace_disk(rig.relays[0]),
-        "key-reused": lambda: (
-            rig.must("forget-keys", "u0", "key-reused"),
-            rig.person().run("new", "bytes=9", key="key-reused"),
-        ),
+        "key-reused": reuse,
         "mirrors-lie": lie,
     }
     for name, fault in faults.items():
@@ -179,6 +181,20 @@ def sources_of_others(rig: Rig) -> None:
     rig.expect_unstarted(89, "a step's right to read ends with its user's", *(step.tag for step in steps))
 
 
+def sources_and_new_identities(rig: Rig) -> None:
+    """A user changes their identity while steps wait. Their right to read goes on."""
+    rig.set_up(workers=2)
+    home, gate = rig.person(), rig.gate()
+    for size in (10, MIB):
+        home.submit(f"size-{size}", f"bytes={size}", f"gate={gate.param}")
+    steps = [Step(rig, home, f"size-{size}", on) for size in (10, MIB) for on in rig.workers]
+    sealrun("rotate-key", home=home.client.home)
+    gate.open()
+    for step in steps:
+        job = home.wait(step.job["job"])
+        rig.expect_job(89, f"{step.tag} outlasts `rotate-key`", job, state="succeeded")
+
+
 def sources_stay_uncollected(rig: Rig) -> None:
     clock = Clock(rig, running=True)
     rig.set_up(workers=2)
@@ -193,4 +209,11 @@ def sources_stay_uncollected(rig: Rig) -> None:
     rig.expect(89, "a step's read does not count as collecting", data and len(data) == MIB, said)
 
 
-SCENES = [sources_and_lost_disks, failed_sources, pipeline, sources_of_others, sources_stay_uncollected]
+SCENES = [
+    sources_and_lost_disks,
+    failed_sources,
+    pipeline,
+    sources_of_others,
+    sources_and_new_identities,
+    sources_stay_uncollected,
+]
