@@ -120,12 +120,15 @@ def races_for_keys(rig: Rig) -> None:
 def claim_behind_a_node(rig: Rig) -> None:
     """One node misses a claim, and another loses it with its disk. Only the third knows, and it is down."""
     lab = Lab(rig, 2)
-    for n, is_merged in enumerate((False, True, False)):
+    for n, key in enumerate(("emptied", "merged", "restored")):
         away, lost, down = rig.relays[n:] + rig.relays[:n]
+        until("level mirrors", lambda: all(w.is_mirrored(level=True) for w in rig.workers.values()))
+        if key == "restored":
+            lost.back_up()
         away.kill()
-        lab.spend(key := f"missed-{n}")
+        lab.spend(key)
         rig.workers["w0"].stop()
-        if is_merged:
+        if key == "merged":
             away.start()
             rig.replace_disk(lost)
             until("three mirrors", lambda: rig.workers["w1"].is_mirrored(level=True))
@@ -133,11 +136,11 @@ def claim_behind_a_node(rig: Rig) -> None:
             lab.expect_held(82, key, "once the new disk has merged")
         else:
             down.kill()
-            lost.wipe()
+            lost.roll_back() if key == "restored" else lost.wipe()
             for relay in (away, lost):
                 relay.start()
             job = lab.home("bob").run(key, "--wait=5s", on="w1", task=TASK)
-            rig.expect_job(82, "nodes that cannot know give no key away", job, receipt_digest=None)
+            rig.expect_job(82, f"a node that was {key} gives no key away", job, receipt_digest=None)
         down.start()
         lab.expect_held(82, key, "when every node is back")
         rig.workers["w0"].start()

@@ -2,6 +2,8 @@
 
 import hashlib
 import random
+import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from ..daemon import until
@@ -112,8 +114,8 @@ def left_cancels(rig: Rig) -> None:
             Left(rig, home, tag)
         away.kill()
         for tag, canceller in unwanted.items():
-            said = canceller.call("cancel", f"w0/{tag}", "--wait=20s")
-            is_open = said["code"] == 14 and said.get("started") is not False
+            said = canceller.call("cancel", f"w0/{tag}", "--leave", "--wait=90s")
+            is_open = (said["code"], said.get("cancel_left"), said.get("started")) == (14, True, None)
             rig.expect(86, "a left cancel promises nothing", is_open, said)
         away.start()
         (down := rig.relays[n - 1]).kill()
@@ -163,6 +165,27 @@ def left_without_the_right(rig: Rig) -> None:
     )
 
 
+def left_as_it_returns(rig: Rig) -> None:
+    """Requests are left just before, while and just after the worker starts, and for one that is frozen."""
+    worker = rig.set_up()
+    homes = [rig.person() for _ in range(20)]
+    with worker.paused():
+        frozen = Left(rig, homes[0], "frozen")
+    frozen.expect_run(84, "when its worker thaws")
+    worker.stop()
+
+    def leave(n: int) -> Json:
+        time.sleep(n / 100)
+        if n == len(homes) // 2:
+            worker.start()
+        return homes[n].send("submit", f"racing-{n}", "--leave")
+
+    with ThreadPoolExecutor(len(homes)) as pool:
+        for job in pool.map(leave, range(len(homes))):
+            rig.expect_job(84, "a request is left or accepted", job, code=0)
+            rig.await_start(job["key"])
+
+
 def left_over_quota(rig: Rig) -> None:
     rig.start_relay("--left-quota=8MiB")
     worker, home, colleague = rig.set_up(), rig.person(), rig.person("u1")
@@ -202,6 +225,7 @@ SCENES = [
     left_cancels,
     left_without_the_right,
     left_and_replayed,
+    left_as_it_returns,
     left_over_quota,
     left_for_days,
 ]
