@@ -32,8 +32,21 @@ from .rig import Rig
 
 Scene = Callable[[Rig], None]
 # The longest come first.
-MODULES = [weeks, leaving, withdrawals, custody, claims, pipelines, transfers, fleet, moves, access, copies]
-MODULES += [homes, machine, mistakes, readers, retention, room]
+MODULES = [
+    mistakes,
+    weeks,
+    leaving,
+    withdrawals,
+    custody,
+    claims,
+    pipelines,
+    transfers,
+    fleet,
+    moves,
+    access,
+    copies,
+]
+MODULES += [homes, machine, readers, retention, room]
 SCENES: dict[str, Scene] = {scene.__name__: scene for module in MODULES for scene in module.SCENES}
 AT_ONCE = 6
 

@@ -48,6 +48,14 @@ def stray_output(rig: Rig) -> None:
     rig.expect_job(91, "it then runs", owner.wait("w0/absent"), state="succeeded", stdout="ran\n")
 
 
+def idle_writer(rig: Rig) -> None:
+    """Nothing shows that a process which sleeps will not write later."""
+    rig.set_up()
+    rig.configure(_shell("sleepy", "echo early >data; (sleep 600; echo late >>data) >/dev/null 2>&1 &"))
+    job = rig.person(OWNER).call("run", "w0", "sleepy", "--wait=90s")
+    rig.expect_job(90, "a job fails if such a process is stopped", job, state="failed", files=["data"])
+
+
 def stale_homes(rig: Rig) -> None:
     rig.set_up()
     owner, user, config = rig.person(OWNER), rig.person(), rig.workers["w0"].folder / "worker.toml"
@@ -108,4 +116,4 @@ def slots_and_tails(rig: Rig) -> None:
     rig.expect(93, "two jobs of a task have the slots 0 and 1", tails == [["100000", n] for n in "01"], tails)
 
 
-SCENES = [stray_output, stale_homes, seen_is_not_saved, slots_and_tails]
+SCENES = [idle_writer, stray_output, stale_homes, seen_is_not_saved, slots_and_tails]

@@ -1,7 +1,9 @@
 """One job's file is the next one's input, on the same worker and on another."""
 
+import importlib
 from dataclasses import dataclass
 
+from .. import package
 from ..daemon import until
 from ..record import Json
 from ..site import sealrun
@@ -195,6 +197,28 @@ def sources_and_new_identities(rig: Rig) -> None:
         rig.expect_job(89, f"{step.tag} outlasts `rotate-key`", job, state="succeeded")
 
 
+def left_step_from_python(rig: Rig) -> None:
+    """The step's worker is off, so the step is left for it."""
+    if not package.INSTALLED:
+        return rig.record.add("skipped", what="a pipeline from Python, since the package is not installed")
+    rig.set_up(workers=2)
+    home, gate = rig.person(), rig.gate()
+    rig.workers["w1"].stop()
+    with importlib.import_module("sealrun").Client(home.client.home) as python:
+        source = python.submit(
+            "w0", "effect", {"tag": "source", "bytes": MIB, "gate": gate.param}, key="source"
+        )
+        step = python.submit(
+            "w1", "with-input", {"tag": "step", "input": source.url("data")}, key="step", leave=True
+        )
+    rig.expect(84, "Python leaves a request", step.state == "pending" and step.left_until, step)
+    rig.workers["w1"].start()
+    gate.open()
+    rig.await_start("step")
+    read, written = (rig.person().wait(job)["stdout"].split("\n")[1] for job in ("w1/step", "w0/source"))
+    rig.expect(87, "a step that was left reads its source's bytes", read == written, (read, written))
+
+
 def sources_stay_uncollected(rig: Rig) -> None:
     clock = Clock(rig, running=True)
     rig.set_up(workers=2)
@@ -216,4 +240,5 @@ SCENES = [
     sources_of_others,
     sources_and_new_identities,
     sources_stay_uncollected,
+    left_step_from_python,
 ]
