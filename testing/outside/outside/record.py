@@ -16,7 +16,7 @@ Json = dict[str, Any]
 ENDED = {"succeeded", "failed", "cancelled", "interrupted"}
 OPEN = {"pending", "accepted", "running"}
 JOB_FIELDS = ["job", "state", "started", "exit_code", "stdout", "outcome_digest", "receipt_digest"]
-RARE_FIELDS = ["note", "reason", "conflicts_with", "contradiction", "expired"]
+RARE_FIELDS = ["note", "reason", "conflicts_with", "contradiction", "expired", "lost", "left_until"]
 
 
 class Kind(StrEnum):

@@ -104,8 +104,8 @@ def ends_once(h: History, is_revoked: bool) -> Findings:
         yield "5 identical retries", f"stdout was {values}"
     if len(values := {job["receipt_digest"] for job in h.seen} - {None}) > 1:
         yield "5 identical retries", f"receipts {values}"
-    if any(job.get("contradiction") or job.get("expired") for job in h.seen):
-        yield "5 identical retries", "the client reported a contradiction, or an expiry"
+    if any(job.get("contradiction") or job.get("expired") or job.get("lost") for job in h.seen):
+        yield "5 identical retries", "the client reported a contradiction, an expiry or a loss"
 
 
 def truthful(h: History) -> Findings:
@@ -166,8 +166,8 @@ def exit_codes(h: History) -> Findings:
     for job in h.seen:
         # 1 is any other error, such as a result that could not be saved.
         if job.get("code") not in (None, 1):
-            receipted = job["verb"] == "submit" and job["receipt_digest"]
-            if job["code"] != EXIT_CODES[job["state"]] and not (receipted and job["code"] == 0):
+            is_taken = job["verb"] == "submit" and (job["receipt_digest"] or job.get("left_until"))
+            if job["code"] != EXIT_CODES[job["state"]] and not (is_taken and job["code"] == 0):
                 yield "14 exit codes", f"{job['verb']} exited {job['code']} for {job['state']}"
 
 

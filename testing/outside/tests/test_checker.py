@@ -193,6 +193,11 @@ LIES: dict[str, tuple[int, Callable[[Run], object]]] = {
     "another worker's proof": (13, lambda run: run.proof.update(worker_key=run.proof["user_key"])),
     "a request for other work": (13, lambda run: run.intent.update(params={"seconds": "2"})),
     "a wrong exit code": (14, lambda run: run.first.update(code=12)),
+    "`submit` succeeded with nothing": (
+        14,
+        lambda run: run.first.update(verb="submit", state="pending", receipt_digest=None),
+    ),
+    "a result is reported as lost": (5, lambda run: run.retry.update(lost=True)),
     "a panic": (14, lambda run: run.command.update(code=101)),
     "half a file under its final name": (
         12,

@@ -48,7 +48,7 @@ MODULES = [
 ]
 MODULES += [homes, machine, readers, retention, room]
 SCENES: dict[str, Scene] = {scene.__name__: scene for module in MODULES for scene in module.SCENES}
-AT_ONCE = 6
+AT_ONCE = 8
 
 
 def run(folder: Path, names: Sequence[str], large_bytes: int) -> checker.Report:
