@@ -123,8 +123,10 @@ impl Lab {
     fn cancel_and_switch_off(&mut self) -> Result<(), Violation> {
         let key = self.new_key();
         let job = self.hold_in_queue(0, key)?;
+        self.fleet.story.world.weather.lose = 20;
         self.cancel(job);
         self.wait(Duration::from_micros(500), |lab| lab.is_over(job))?;
+        self.fleet.story.world.weather.lose = 0;
         self.fleet.turn_off(Who::Instrument(0));
         self.run(1, key);
         self.finish()?;
