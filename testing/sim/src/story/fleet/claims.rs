@@ -10,6 +10,7 @@ use crate::{
     story::DAY,
     world::{Confirmed, Instrument, Stop, Who},
 };
+use sealrun_journal::MirrorRole;
 use sealrun_protocol::{
     Identity, JobId,
     claims::{Family, Namer},
@@ -257,7 +258,9 @@ impl Lab {
         while !is_done(self) {
             if self.fleet.story.world.now > give_up_at {
                 let open = Vec::from_iter(self.orders.keys().filter(|&&job| !self.is_over(job)));
-                let what = format!("a fleet's workers get no further, with {open:?} open");
+                let all = self.fleet.story.world.lab.instruments.iter().map(Instrument::status);
+                let all = Vec::from_iter(all);
+                let what = format!("a fleet's workers get no further, with {open:?} open: {all:?}");
                 return Err(Violation { promise: Promise::Progress, what });
             }
             self.pass(step)?;
@@ -323,7 +326,8 @@ impl Lab {
         world.lab.instruments.iter_mut().for_each(|it| it.card = None);
         self.wait(Duration::from_millis(100), |lab| {
             let is_level = |it: &Instrument| {
-                let mirrors = it.status().map(|status| status.journal.mirrors).unwrap_or_default();
+                let mut mirrors = it.status().map(|it| it.journal.mirrors).unwrap_or_default();
+                mirrors.retain(|mirror| mirror.role != MirrorRole::Former);
                 it.card.is_some() && mirrors.len() == 3 && mirrors.iter().all(|it| it.lag == 0)
             };
             lab.fleet.story.world.lab.instruments[..WORKERS].iter().all(is_level)
