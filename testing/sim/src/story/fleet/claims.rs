@@ -108,7 +108,7 @@ impl Lab {
         Ok(())
     }
 
-    /// With no faults, exactly one of those that race runs.
+    /// With no fault but slow disks, exactly one of those that race runs.
     fn race(&mut self) -> Result<(), Violation> {
         let keys = [(); 6].map(|()| self.new_key());
         for key in keys {
@@ -116,6 +116,10 @@ impl Lab {
             let gap = self.fleet.story.world.dice.millis(1, 30);
             self.pass(gap)?;
         }
+        // A withdrawal waits for a commit, and a look does not.
+        let world = &mut self.fleet.story.world;
+        let until = world.now + Duration::from_secs(2);
+        (0..WORKERS).for_each(|at| world[Who::Instrument(at)].slow_disk_until = until);
         self.finish()?;
         keys.into_iter().try_for_each(|key| self.expect_start(key, "all that raced for it lost"))
     }
