@@ -92,6 +92,28 @@ fn a_batch_finishes_from_the_mirrors() {
 }
 
 #[test]
+fn a_request_that_was_signed_before_its_key_was_found_ends_with_that_job() {
+    let mut lab = Lab::start();
+    lab.laptop("other");
+    lab.run_as("other", "tasks lab").exits(0);
+    switch_off(&mut lab);
+    for asked in ["name=a --key K", "name=other --key L"] {
+        lab.run_as("other", &format!("run lab use {asked} --wait 1s")).exits(14);
+    }
+    // It would hold those requests for the worker.
+    lab.relay.kill();
+    lab.start_relay();
+    lab.start_worker();
+    let first = lab.run("run lab use name=a --key K --json").exits(0).rows().remove(0);
+    lab.run("run lab use name=b --key L").exits(0);
+    switch_off(&mut lab);
+    let repeat = lab.run_as("other", "run lab use name=a --key K --json").exits(0).rows().remove(0);
+    assert_eq!(repeat["outcome_digest"], first["outcome_digest"]);
+    assert_ne!(repeat["request"], first["request"]);
+    lab.run_as("other", "run lab use name=other --key L --wait 1s").exits(14);
+}
+
+#[test]
 fn what_is_not_found_proves_nothing_and_what_was_deleted_is_not_served() {
     let mut lab = Lab::start();
     lab.laptop("other");

@@ -151,10 +151,10 @@ impl Book {
     /// the key that counts.
     pub fn may_have_run(&self, job: JobId) -> bool {
         let holder = match self.job(job).and_then(|entry| entry.verdict()) {
-            Some(Verdict::Alias(first) | Verdict::Conflict(first, _)) => *first,
+            Some(Verdict::Conflict(first, _)) => *first,
             // The fleet answers for that key, and may have freed it since.
             Some(Verdict::Claimed(..)) => return false,
-            _ => job,
+            _ => self.job(job).and_then(Entry::alias).unwrap_or(job),
         };
         self.job(holder).is_none_or(|entry| !entry.never_started())
     }
@@ -259,7 +259,11 @@ impl Book {
         let job = statement.job;
         let Some(entry) = self.job_mut(job) else { return };
         entry.add(statement, signed);
-        if let Some(first) = entry.alias() {
+        self.note_alias(job);
+    }
+
+    fn note_alias(&mut self, job: JobId) {
+        if let Some((entry, first)) = self.job(job).and_then(|it| Some((it, it.alias()?))) {
             let (worker, key, cancel) = (entry.worker, entry.key.clone(), entry.cancel);
             self.entry(first, worker, key).cancel |= cancel;
             self.aliases.insert((first, job));
@@ -292,6 +296,10 @@ impl Book {
             Fact::Deleted => self.set(job, |entry| entry.deleted = true),
             Fact::Left => self.set(job, |entry| entry.left = true),
             Fact::CancelLeft => self.set(job, |entry| entry.cancel_left = true),
+            Fact::Repeats(first) => {
+                self.set(job, |entry| entry.repeats = Some(first));
+                self.note_alias(job);
+            }
             Fact::Replaced => self.set(job, |entry| entry.replaced = true),
         }
     }

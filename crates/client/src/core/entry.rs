@@ -32,6 +32,8 @@ pub struct Entry {
     pub replaced: bool,
     pub left: bool,
     pub cancel_left: bool,
+    /// See [`Fact::Repeats`].
+    pub(super) repeats: Option<JobId>,
     /// Why the last attempt to leave it failed. It is not saved.
     pub not_left: Option<NotLeft>,
     /// Whether this process has added what its history knows. It is not saved.
@@ -82,13 +84,14 @@ impl Entry {
 
     /// Whether the worker has still to settle it.
     pub fn is_open(&self) -> bool {
-        self.last_word.is_none() && self.contradiction.is_none()
+        self.last_word.is_none() && self.contradiction.is_none() && self.alias().is_none()
     }
 
     /// The job that answers for this one, because it had the key first.
     pub fn alias(&self) -> Option<JobId> {
         match self.verdict() {
             Some(Verdict::Alias(first)) => Some(*first),
+            None if self.receipt.is_none() => self.repeats,
             _ => None,
         }
     }
@@ -202,6 +205,7 @@ impl Entry {
             (self.cancel_left, Fact::CancelLeft),
         ];
         facts.extend(flags.into_iter().filter_map(|(set, fact)| set.then_some(fact)));
+        facts.extend(self.repeats.map(Fact::Repeats));
         facts.extend(self.statements().cloned().map(Fact::Statement));
         facts
     }
@@ -234,15 +238,14 @@ impl Entry {
         let is_same = || self.last_word.as_ref().is_some_and(|said| said.signed == *signed);
         match (self.verdict(), &statement.verdict) {
             (
-                Some(Refused(..) | Alias(_) | Conflict(..) | Held(_)),
+                Some(Refused(..) | Alias(_) | Conflict(..) | Held(_) | Claimed(..)),
                 Accepted | Ended(_) | Expired(_),
             ) => contradiction,
             (_, Accepted) => unless(self.receipt.is_some(), Fit::Receipt),
-            (None | Some(Unknown(_)), Refused(..) | Alias(_) | Conflict(..) | Held(_))
-                if self.receipt.is_some() =>
-            {
-                contradiction
-            }
+            (
+                None | Some(Unknown(_)),
+                Refused(..) | Alias(_) | Conflict(..) | Held(_) | Claimed(..),
+            ) if self.receipt.is_some() => contradiction,
             (Some(Unknown(_)), Unknown(_)) => Fit::Stale,
             (None | Some(Unknown(_)), _) => Fit::LastWord,
             (Some(Ended(_)), Ended(_)) if is_same() => Fit::Stale,

@@ -276,12 +276,13 @@ impl Core {
         if known.is_none() {
             self.save(Record::Job(job, Fact::Found(worker, key)));
         }
-        let keys = keys.into_iter().map(|key| WorkerMessage::Found(key, Some(job)));
+        let found = keys.iter().map(|key| WorkerMessage::Found(key.clone(), Some(job)));
         let rest = request.map(WorkerMessage::Request).into_iter();
-        for message in keys.chain(rest).chain(statements.into_iter().map(WorkerMessage::Statement))
+        for message in found.chain(rest).chain(statements.into_iter().map(WorkerMessage::Statement))
         {
             self.handle_message(worker, message, now);
         }
+        keys.iter().for_each(|key| self.link_repeats(worker, key, job));
         Some(())
     }
 }
@@ -301,7 +302,10 @@ fn wanted(peer: &Peer, book: &Book, made_before_ms: u64) -> Vec<Name> {
     let mut jobs = Vec::from_iter(peer.tracked().filter_map(|job| Some((job, book.job(job)?))));
     jobs.retain(|(_, entry)| entry.receipt.is_some() || entry.made_ms < Some(made_before_ms));
     jobs.sort_unstable_by_key(|(_, entry)| entry.order);
-    names.extend(jobs.into_iter().map(|(job, _)| Name::Outcome(job)));
+    for (job, entry) in jobs {
+        names.push(Name::Outcome(job));
+        names.extend(book.key_to_seek(entry).into_iter().flat_map(key_names));
+    }
     names
 }
 

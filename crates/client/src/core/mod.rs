@@ -28,6 +28,7 @@ mod path;
 mod peer;
 mod plan;
 mod record;
+mod repeats;
 
 pub use book::{Book, Pinned};
 pub use cards::{CardChoice, CardNeed};

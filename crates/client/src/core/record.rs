@@ -84,6 +84,9 @@ pub enum Fact {
     /// The same of its cancel.
     #[n(41)]
     CancelLeft,
+    /// A deposit has shown that this job has its key, for the same work. The worker's word overrides it.
+    #[n(42)]
+    Repeats(#[n(0)] JobId),
 }
 
 impl Record {

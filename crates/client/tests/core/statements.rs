@@ -22,6 +22,7 @@ fn after(verdicts: &[Verdict]) -> (Pair, JobId) {
 fn states_only_move_forward_and_contradictions_are_kept() {
     use {JobState as Is, Verdict::*};
     let refused = Refused(Reason::Expired, String::new());
+    let claimed = Claimed("other".into(), Default::default());
     let (unknown, good) = (Unknown(String::new()), ended(State::Succeeded));
     let (state, outcome_digest) = (State::Succeeded, Hash::default());
     let (started, exit_code, key_scope, lost) = Default::default();
@@ -43,6 +44,8 @@ fn states_only_move_forward_and_contradictions_are_kept() {
         (vec![Accepted, good, refused.clone()], Is::Succeeded, Some(true), true),
         (vec![Accepted, refused.clone()], Is::Accepted, None, true),
         (vec![refused, Accepted], Is::Refused, Some(false), true),
+        (vec![Accepted, claimed.clone()], Is::Accepted, None, true),
+        (vec![claimed, Accepted], Is::Conflict, None, true),
     ] {
         let (mut pair, job) = after(&verdicts);
         for _ in 0..2 {

@@ -1,7 +1,7 @@
 //! The last chapter: something is taken away behind one mirror's back, the worker goes off, and
 //! every mirror is asked for it. They must refuse that, and still serve the rest.
 
-use super::{DAY, HOUR, Story};
+use super::{DAY, HOUR, Story, questions::require};
 use crate::{
     Promise, Violation,
     world::{CLIENTS, Served, Stop, Taken, Who},
@@ -79,7 +79,7 @@ impl Story {
         let (plot, mut able) = self.turn_the_worker_off(away)?;
         self.world.access.served.clear();
         self.world.search_mirrors();
-        self.world.search_for(&owner, vec![(Name::Key(key), job)]);
+        self.world.search_for(&owner, vec![(Name::Key(key.clone()), job)]);
         self.world.pull_from_all(&owner, job);
         guests.iter().for_each(|(job, _)| self.world.pull_from_all(&guest, *job));
         [&owner, &holder].into_iter().for_each(|it| self.world.ask_for_backups(it));
@@ -96,8 +96,31 @@ impl Story {
         ];
         match owed.iter().flatten().find(|it| !self.world.access.served.contains(it)) {
             Some(it) => Err(stall(format!("no mirror serves {it:?} while the worker is off"))),
+            None if plot == Plot::AllUp && deed != 3 => self.repeat_elsewhere(job, key, deed == 0),
             None => Ok(()),
         }
+    }
+
+    /// Another home signs the job again, and other work under its key. Only the first is answered,
+    /// and only if the mirrors still have a deposit for the key.
+    fn repeat_elsewhere(
+        &mut self,
+        job: JobId,
+        key: String,
+        is_filed: bool,
+    ) -> Result<(), Violation> {
+        let Some(request) = self.world.checker.request(job).cloned() else { return Ok(()) };
+        let other = Draft { key: Some(key), again: true, ..self.draft("quick") };
+        let same = Draft { params: request.params, inputs: request.inputs, ..other.clone() };
+        let jobs = self.world.submit(1, vec![other, same]);
+        self.world.run_for(2 * PATIENCE)?;
+        let (Some(book), &[_, repeat]) = (self.world.clients[1].book(), &jobs[..]) else {
+            return Ok(());
+        };
+        self.world.report.count("access: a job is repeated while the worker is off");
+        let is_answered = book.answering(repeat).is_some_and(|(first, _)| first == job);
+        let what = format!("a repeat of job {job:?} is answered from the mirrors: {is_answered}");
+        require(is_answered == is_filed, Promise::P3, what)
     }
 
     /// The log no longer has the deletion when the mirror catches up, and no order to drop the blob

@@ -96,7 +96,13 @@ pub fn check_job(book: &Book, job: JobId, checker: &mut Checker) {
     else {
         return;
     };
-    let is_answered = entry.receipt.is_some() || entry.last_word.is_some();
+    let is_answered = entry.receipt.is_some() || !entry.is_open();
+    let first = entry.alias().filter(|_| entry.last_word.is_none());
+    if first
+        .is_some_and(|it| checker.request(it).is_none_or(|it| it.content() != request.content()))
+    {
+        checker.fail(Promise::P3, format!("job {job:?} is answered by other work"));
+    }
     if !is_answered && entry.inputs().is_some_and(|(_, fate)| fate != InputUse::Needed) {
         checker.fail(Promise::P6, format!("the inputs of job {job:?} go before it is accepted"));
     }

@@ -1,0 +1,47 @@
+//! Pending requests that repeat a job from another machine, while the worker cannot say so.
+//!
+//! A search for a key before signing can miss, since a mirror may be slow. So the key is sought for as
+//! long as its request is pending. The job that a deposit files under it then answers for the request,
+//! as it would have if that search had found it.
+
+use super::{Book, Core, Entry, Event, Fact, Record, key_tag};
+use sealrun_protocol::{Address, JobId, job::Verdict};
+
+impl Book {
+    /// The key of a pending request, unless it is known to belong to other work.
+    pub(super) fn key_to_seek<'a>(&self, entry: &'a Entry) -> Option<&'a str> {
+        let key = entry.key.as_deref().filter(|_| entry.may_repeat())?;
+        let mut others = self.keyed(entry.worker, key);
+        (!others.any(|(_, first)| entry.is_repeat_of(first) == Some(false))).then_some(key)
+    }
+}
+
+impl Core {
+    /// A deposit has said that `key` leads to the job `first`.
+    pub(super) fn link_repeats(&mut self, worker: Address, key: &str, first: JobId) {
+        let Some(holder) = self.book.job(first).filter(|it| it.worker == worker) else { return };
+        let keyed = self.book.tagged(key_tag(worker, key));
+        let repeats =
+            keyed.filter(|(_, it)| it.may_repeat() && it.is_repeat_of(holder) == Some(true));
+        for job in Vec::from_iter(repeats.map(|(job, _)| job)) {
+            let record = Record::Job(job, Fact::Repeats(first));
+            self.events.push_back(Event::Save(record.clone()));
+            self.apply(record);
+        }
+    }
+}
+
+impl Entry {
+    /// A cancel must still reach the worker.
+    fn may_repeat(&self) -> bool {
+        self.made_ms.is_some() && self.is_open() && self.receipt.is_none() && !self.cancel
+    }
+
+    /// `None` unless `first` has an outcome, and both requests are here.
+    fn is_repeat_of(&self, first: &Self) -> Option<bool> {
+        let ((own, _), (theirs, _)) = self.request.as_ref().zip(first.request.as_ref())?;
+        let readers = theirs.readers.as_deref().unwrap_or_default();
+        matches!(first.verdict(), Some(Verdict::Ended(_)))
+            .then(|| own.content() == theirs.content() && own.reader_change(readers).is_none())
+    }
+}
