@@ -228,6 +228,21 @@ fn the_read_ends_with_its_users_right_to_read() {
 }
 
 #[test]
+fn a_waiting_job_ends_with_its_users_right_to_run_it() {
+    let lab = Lab::start();
+    let invitation = lab.run("worker invite --dir lab bob").line();
+    lab.run_as("bob", &format!("join {invitation} lab")).exits(0);
+    lab.run_as("bob", "submit lab hold name=a --key a").exits(0);
+    lab.run_as("bob", "submit lab copy input=sealrun://lab/a/part --key b").exits(0);
+    let bob = lab.run_as("bob", "address").line();
+    let effect = lab.run(&format!("worker allow --dir lab bob {bob} --task hold --json")).json();
+    assert_eq!(effect["jobs_cancelled"], 1);
+    assert_eq!(lab.run_as("bob", "wait lab/b --json").exits(11).json()["started"], false);
+    lab.release("a");
+    lab.run_as("bob", "wait lab/a").exits(0);
+}
+
+#[test]
 fn a_waiting_job_outlasts_a_change_of_key() {
     let Pair { lab, cpu: _cpu, .. } = &Pair::start();
     make(lab, "K", 9_000_000);

@@ -297,7 +297,7 @@ impl<D: Disk> Worker<D> {
         };
         let all = self.config.tasks.describe().into_iter().map(|task| task.name);
         let unstarted = self.scheduler.jobs().map(|(_, active)| active).filter(|active| {
-            matches!(active.stage(), Stage::Queued | Stage::Staging | Stage::Starting(_))
+            active.is_queued() || matches!(active.stage(), Stage::Staging | Stage::Starting(_))
         });
         let theirs = unstarted.filter(|it| it.user() == name);
         let (cancelled, suspended) = match replaces {
