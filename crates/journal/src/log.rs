@@ -335,14 +335,14 @@ impl<D: Disk> Log<D> {
         [frames, scratch]: &mut [Vec<u8>; 2],
         mut visit: impl FnMut(u64, &[u8]),
     ) -> Result<u64> {
-        let frames = self.chain.read(&mut self.disk, from, max_bytes, frames)?;
-        for entry in frames.iter().map(|placed| placed.frame.entry) {
-            let opened = self.sealer.open(&entry, scratch);
+        let entries = self.chain.read_entries(&mut self.disk, from, max_bytes, frames)?;
+        for entry in &entries {
+            let opened = self.sealer.open(entry, scratch);
             if let (Kind::Payload, payload) = opened.ok_or(Error::Damaged(entry.seq))? {
                 visit(entry.seq, payload);
             }
         }
-        Ok(from + frames.len() as u64 - 1)
+        Ok(from + entries.len() as u64 - 1)
     }
 
     fn seal(

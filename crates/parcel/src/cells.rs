@@ -62,6 +62,9 @@ impl Wanted {
 }
 
 impl<'a> Cells<'a> {
+    /// Of the table, for each result.
+    pub const MAX_ROW_BYTES: usize = 24;
+
     /// Lays a parcel's results out in `buffer`. `kept` has the cell of each [`Part::Kept`], in order.
     pub fn lay_out(parcel: &Parcel<'a>, kept: &[Extent], buffer: &'a mut Vec<u8>) -> Self {
         let (digests, mut kept) = (parcel.entry.digests(), kept.iter());

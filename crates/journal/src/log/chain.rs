@@ -5,7 +5,7 @@ use crate::{Error, Result, manifest::Manifest};
 use sealrun_parcel::{Extent, Row, Shrinking, gaps};
 use sealrun_protocol::{
     Hash,
-    mirror::{Position, Release},
+    mirror::{Entry, Position, Release},
 };
 use sealrun_storage::{Disk, Reserve, frames};
 use std::{
@@ -16,6 +16,9 @@ use std::{
 
 /// More than a mirror's window of calls, so that a reply is checked without reading the disk.
 const RECENT_ENTRIES: usize = 256;
+
+/// Copying this much costs more than two further reads.
+const LONG_FRAME_BYTES: usize = 32 * 1024;
 
 #[derive(Default)]
 pub(super) struct Chain {
@@ -119,6 +122,28 @@ impl Chain {
         max_bytes: usize,
         buffer: &'a mut Vec<u8>,
     ) -> Result<Vec<Placed<'a>>> {
+        self.read_frames(disk, (from, max_bytes), true, buffer)
+    }
+
+    /// As [`Self::read`], but it skips a long frame's results, which are most of a busy log.
+    pub fn read_entries<'a>(
+        &self,
+        disk: &mut impl Disk,
+        from: u64,
+        max_bytes: usize,
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<Vec<Entry<'a>>> {
+        let frames = self.read_frames(disk, (from, max_bytes), false, buffer)?;
+        Ok(frames.into_iter().map(|placed| placed.frame.entry).collect())
+    }
+
+    fn read_frames<'a>(
+        &self,
+        disk: &mut impl Disk,
+        (from, max_bytes): (u64, usize),
+        needs_cells: bool,
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<Vec<Placed<'a>>> {
         if from < self.first_seq() || from > self.last.seq {
             return Err(Error::NotHeld(from));
         }
@@ -127,9 +152,15 @@ impl Chain {
         let start =
             index.checked_sub(1).map_or(segment.start, |before| segment.ends[before]) as usize;
         let ends = &segment.ends[index..];
-        let count = ends.partition_point(|&end| end as usize - start <= max_bytes).max(1);
+        let skips = !needs_cells && ends[0] as usize - start >= LONG_FRAME_BYTES;
+        let count = ends.partition_point(|&end| !skips && end as usize - start <= max_bytes).max(1);
         let bytes = room_in(buffer, ends[count - 1] as usize - start);
-        segment.read(disk, start, bytes)?;
+        match skips {
+            true => {
+                Frame::fill_up_to_cells(bytes, |at, part| segment.read(disk, start + at, part))?
+            }
+            false => segment.read(disk, start, bytes)?,
+        }
         let mut frames = frames::intact_prefix(bytes, Frame::parse);
         let next = |seq| {
             let frame = frames.next().filter(|(_, frame)| frame.entry.seq == seq);

@@ -57,6 +57,26 @@ impl<'a> Frame<'a> {
         intact.then_some((frame, frame.len()))
     }
 
+    /// Has `fill` read all of a frame that [`Self::parse`] looks at, which leaves out the cells.
+    pub fn fill_up_to_cells<E>(
+        bytes: &mut [u8],
+        mut fill: impl FnMut(usize, &mut [u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut filled = 0;
+        let mut fill_to = |bytes: &mut [u8], end: usize| {
+            let end = end.clamp(filled, bytes.len());
+            let start = std::mem::replace(&mut filled, end);
+            fill(start, &mut bytes[start..end])
+        };
+        fill_to(bytes, HEADER_BYTES + Entry::HEADER_BYTES)?;
+        let entry_len = bytes.get(HEADER_BYTES..).and_then(Entry::len_of).unwrap_or(0);
+        let entry_end = entry_len.saturating_add(HEADER_BYTES);
+        fill_to(bytes, entry_end)?;
+        let entry = bytes.get(HEADER_BYTES..).and_then(|it| Entry::parse(it).ok());
+        let rows = entry.map_or(0, |(entry, _)| entry.digests().len());
+        fill_to(bytes, entry_end.saturating_add(rows * Cells::MAX_ROW_BYTES))
+    }
+
     pub fn len(&self) -> usize {
         HEADER_BYTES + self.entry.bytes.len() + self.cells.stored_len()
     }

@@ -99,6 +99,12 @@ impl<'a> Entry<'a> {
         bytes
     }
 
+    /// The length that the entry at the start of these bytes claims.
+    pub fn len_of(bytes: &[u8]) -> Option<usize> {
+        let len = u32::from_be_bytes(*bytes.get(1..)?.first_chunk()?);
+        Self::HEADER_BYTES.checked_add(len as usize)
+    }
+
     /// The associated data, what is clear within that, and the ciphertext.
     pub fn parts(&self) -> Option<(&'a [u8], Clear<'a>, &'a [u8])> {
         let (mut rest, mut clear) = (&self.bytes[Self::HEADER_BYTES..], Clear::default());
@@ -137,7 +143,7 @@ impl<'a> Entry<'a> {
             let (seq, rest) = rest.split_first_chunk()?;
             let previous = Hash(*rest.first_chunk()?);
             let len = u32::from_be_bytes(*len) as usize;
-            let (bytes, rest) = bytes.split_at_checked(Self::HEADER_BYTES.checked_add(len)?)?;
+            let (bytes, rest) = bytes.split_at_checked(Self::len_of(bytes)?)?;
             let (term, seq) = (u64::from_be_bytes(*term), u64::from_be_bytes(*seq));
             (len >= OVERHEAD_BYTES).then_some((version, Self { term, seq, previous, bytes }, rest))
         };
