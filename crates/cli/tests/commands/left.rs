@@ -146,6 +146,28 @@ fn a_mistake_is_found_before_anything_is_left() {
 }
 
 #[test]
+fn a_relay_that_does_not_know_the_worker_says_so() {
+    let mut lab = Lab::start();
+    switch_off(&mut lab);
+    lab.relay.kill();
+    std::fs::remove_dir_all(lab.path("relay")).unwrap();
+    lab.start_relay();
+    let ran = lab.run("submit lab use name=a --leave --json").exits(1).prints("knows its users");
+    assert_eq!(ran.json()["error"]["code"], "unreachable");
+}
+
+#[test]
+fn a_cancel_by_key_outlasts_a_request_that_was_left_before_it() {
+    let mut lab = Lab::start();
+    lab.laptop("other");
+    switch_off(&mut lab);
+    let request = lab.run("submit lab use name=a --key K --leave --json").exits(0).json();
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let cancel = lab.run_as("other", "cancel lab/K --leave --json").exits(14).json();
+    assert!(cancel["may_start_until"].as_str() > request["left_until"].as_str(), "{cancel}");
+}
+
+#[test]
 fn a_left_request_expires_like_any_other() {
     let mut lab = Lab::start();
     switch_off(&mut lab);

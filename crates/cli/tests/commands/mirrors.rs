@@ -255,9 +255,12 @@ fn a_job_that_was_left_on_two_mirrors_runs_after_the_loss_of_one() {
     let mut site = Site::start();
     site.wait_until_level();
     site.switch_worker_off();
-    site.nodes[0] = None;
+    (site.nodes[0], site.nodes[1]) = (None, None);
     site.dir.write("input", "x".repeat(1_000_000));
-    site.dir.run("submit lab size input=input --key K --leave").exits(0);
+    let mut submit = site.dir.spawn("submit lab size input=input --key K --leave");
+    eventually("it says why it waits", || submit.stderr().contains("most of its mirrors"));
+    site.start_nodes(&[1]);
+    submit.finish().exits(0);
     site.stop_all();
     fs::remove_dir_all(site.dir.path("n1")).unwrap();
     site.start_nodes(&[0, 1, 2]);

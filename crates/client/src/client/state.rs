@@ -110,7 +110,9 @@ impl State {
                 }
                 (_, own, _) => own,
             };
-            job.waiting = failure.or(self.obstacle(job.worker_address)).or(own);
+            let is_stuck = self.down.is_none() && self.core.lacks_mirrors(job.worker_address);
+            let stuck = is_stuck.then(|| "the worker and most of its mirrors do not answer".into());
+            job.waiting = failure.or(stuck).or(self.obstacle(job.worker_address)).or(own);
         }
         Some(job)
     }

@@ -8,9 +8,6 @@ use crate::{
 use sealrun_protocol::{Address, JobId, job::Action};
 use std::mem;
 
-/// A cancel by key stays valid for as long as is safe against the worker's limit of 7 days.
-const CANCEL_LIFETIME_MS: u64 = 6 * 24 * 3600 * 1000;
-
 impl Transaction<'_> {
     pub fn plan(&mut self, drafts: Vec<Draft>) -> Result<Plan> {
         drafts.iter().flat_map(Draft::tags).try_for_each(|tag| self.recall_tagged(tag))?;
@@ -54,7 +51,8 @@ impl Transaction<'_> {
             return Ok(job);
         }
         // A pending request from here may yet lose the key to another, so name the key itself.
-        let lifetime_ms = Some(CANCEL_LIFETIME_MS);
+        // It must outlast any request that was left before it.
+        let lifetime_ms = Some(sealrun_protocol::limits::MAX_LIFETIME_MS);
         let draft = Draft { key: Some(key), lifetime_ms, ..Draft::new(worker, Action::CancelKey) };
         self.save(vec![draft]).map(|jobs| jobs[0]).map_err(Error::without_index)
     }

@@ -135,6 +135,10 @@ impl Items {
         }
     }
 
+    pub fn is_overdue(&self) -> bool {
+        self.0.iter().any(|sent| sent.tries >= TRIES)
+    }
+
     pub fn timeout(&self) -> Option<Duration> {
         self.0.iter().map(|sent| sent.retry_at).min()
     }
@@ -144,6 +148,9 @@ impl Sent {
     fn result(&self, members: &Members) -> Option<Result<(), NotLeft>> {
         if members.have_majority(|mirror| self.answers.get(mirror) == Some(&Answer::Kept)) {
             return Some(Ok(()));
+        }
+        if members.sets.is_empty() && !self.answers.is_empty() && self.tries >= TRIES {
+            return Some(Err(NotLeft::NoPolicy));
         }
         let refusal = |mirror: &Address| match self.answers.get(mirror)? {
             Answer::NotListed => Some(NotLeft::NotListed),

@@ -32,6 +32,8 @@ const ITEM_BYTES: usize = 2 * BATCH_BYTES;
 /// Why a majority of the mirrors does not have a request or a cancel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum NotLeft {
+    /// None that answers has a policy of the worker.
+    NoPolicy,
     NotListed,
     Full(Limit),
     Expired,
@@ -113,6 +115,11 @@ impl Core {
     pub fn leave(&mut self, job: JobId) {
         self.track(job);
         self.book.answering(job).map(|(job, _)| job).inspect(|&job| self.begin_leaving(job));
+    }
+
+    /// Whether something cannot be left for the worker because its mirrors are silent.
+    pub fn lacks_mirrors(&self, worker: Address) -> bool {
+        self.peers.get(&worker).is_some_and(|peer| peer.leaving.items.is_overdue())
     }
 
     /// Takes an event of the bulk lane that is no part of a pull.
@@ -280,6 +287,7 @@ impl NotLeft {
     /// See [`crate::Error::code`].
     pub fn code(self) -> &'static str {
         match self {
+            Self::NoPolicy => "unreachable",
             Self::NotListed => "not_allowed",
             Self::Full(_) => "left_quota",
             Self::Expired => "bad_ttl",
@@ -289,13 +297,17 @@ impl NotLeft {
 
 impl std::fmt::Display for NotLeft {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let (what, most) = match *self {
-            Self::NotListed => return f.write_str("they do not list you as one of its users"),
-            Self::Expired => return f.write_str("its --ttl is over"),
-            Self::Full(Limit::Room) => return f.write_str("they have too little room"),
-            Self::Full(Limit::Requests(most)) => ("requests and small inputs", most),
-            Self::Full(Limit::Inputs(most)) => ("large inputs", most),
-        };
+        let (what, most) =
+            match *self {
+                Self::NotListed => return f.write_str("they do not list you as one of its users"),
+                Self::NoPolicy => return f.write_str(
+                    "none that answers knows its users, as when it has not run since an upgrade",
+                ),
+                Self::Expired => return f.write_str("its --ttl is over"),
+                Self::Full(Limit::Room) => return f.write_str("they have too little room"),
+                Self::Full(Limit::Requests(most)) => ("requests and small inputs", most),
+                Self::Full(Limit::Inputs(most)) => ("large inputs", most),
+            };
         write!(f, "that would pass the quota of {} MiB of {what} for this worker", most >> 20)
     }
 }
