@@ -44,7 +44,9 @@ pub struct Spec {
     pub readers: Option<Vec<crate::Reader>>,
     /// For how long the worker may accept the request. An hour by default.
     pub ttl: Option<Duration>,
-    /// The caller goes on to [`Client::leave`] it, so `ttl` is 7 days by default.
+    /// The caller goes on to [`Client::leave`] it, so that it runs with no client, and `ttl` is 7 days
+    /// by default. It is off because such a job may start days later, when its reagent has gone
+    /// elsewhere. Turn it on if it should run whenever the worker returns. See journal/leaving-jobs.md.
     pub leave: bool,
     /// A second run is meant, although an identical request without a key is still open.
     pub again: bool,
