@@ -39,6 +39,9 @@ with `--leave`, in seconds. A worker with nothing left leads after about 0.6 s.
 | 96 × 80 kB | 1.56 | 1.57 | 5.79 | 7.03 |
 | 96 × 1 MB | 10.82 | 10.05 | 6.33 | 13.99 |
 
+Python's `submit` and `submit_many` left the same six in 0.58, 1.32, 9.08, 2.60, 1.37 and 8.79 s. With 96 calls under `asyncio.gather`, 1 kB each took 0.96 s
+and 1 MB each 8.81 s.
+
 - At first the last row took 65 s, and its 96 MB became 135 MB down and 150 MB up. The worker pulled all inputs at once, which no client would have
   offered. It now begins one only while under 8 MiB is on its way.
 - With four items under way in place of twelve, 96 × 80 kB took 2.97 s to leave.

@@ -104,14 +104,17 @@ impl Prepared {
 
 /// Reads and sends the steps in order, until their queue is closed.
 pub async fn dispatch(mut queue: mpsc::UnboundedReceiver<Outgoing>, link: LinkSender) {
-    let read = async |outgoing: Outgoing| match outgoing.has_pieces() {
-        true => on_disk(move || outgoing.read()).await,
-        false => outgoing.read(),
-    };
     let mut ready = stream::poll_fn(|cx| queue.poll_recv(cx)).map(read).buffered(READ_AHEAD);
     while let Some(datagrams) = ready.next().await {
         for datagram in datagrams {
             link.send_wait(datagram.seal()).await;
         }
+    }
+}
+
+async fn read(outgoing: Outgoing) -> Vec<Prepared> {
+    match outgoing.has_pieces() {
+        true => on_disk(move || outgoing.read()).await,
+        false => outgoing.read(),
     }
 }
