@@ -156,11 +156,6 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    /// Fails a job whose key another worker may have used, so that it says nothing of that key.
-    pub(super) fn veto(&mut self, job: JobId, why: &str) -> Result {
-        self.end(job, Outcome { key_scope: Some(KeyScope::User), ..unstarted(State::Failed, why) })
-    }
-
     /// Records the job's one outcome. Its uploaded inputs then go.
     pub(super) fn record_outcome(
         &mut self,
@@ -168,8 +163,12 @@ impl<D: Disk> Worker<D> {
         outcome: Outcome,
         upload: Option<BlobId>,
     ) -> Result {
-        let outcome = Outcome { key_scope: outcome.key_scope.or(self.key_scope(job)?), ..outcome };
+        let mut outcome = Outcome { key_scope: self.key_scope(job)?, ..outcome };
         if outcome.started == Some(false) {
+            // It must not send anybody elsewhere with a key that another worker may have used.
+            if self.veto(job)?.is_some() {
+                outcome.key_scope = Some(KeyScope::User);
+            }
             self.free_claim(job)?;
         }
         tracing::info!(%job, state = ?outcome.state, exit_code = outcome.exit_code, "ended");

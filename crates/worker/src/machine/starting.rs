@@ -105,14 +105,14 @@ impl<D: Disk> Worker<D> {
         let active = &self.scheduler[&job];
         if self.is_suspended(job) && active.cancelled.is_none() {
             return self.suspend(job);
-        } else if self.is_paused(active) && active.cancelled.is_none() {
+        } else if (self.is_paused(active) || self.awaits_upload(active.task()))
+            && active.cancelled.is_none()
+        {
             self.set_stage(job, Stage::Queued);
             return Ok(());
         }
-        if let Some(why) = self.key_clash(job)? {
+        if let Some(why) = self.key_clash(job)?.or(self.veto(job)?) {
             return self.end(job, unstarted(State::Failed, &why));
-        } else if self.is_given_away(job)? {
-            return self.veto(job, "the fleet's administrator has freed its key for other workers");
         }
         let active = &self.scheduler[&job];
         if let Some(why) = active.cancelled.or((!self.is_allowed(active)).then_some(REVOKED)) {

@@ -42,7 +42,7 @@ impl<D: Disk> Worker<D> {
     pub(super) fn find_room(&mut self, job: JobId, left: &mut Option<Room>) -> Result<(), String> {
         let name = self.scheduler[&job].task();
         let consumes = self.requires_key(name);
-        if consumes && !self.has_uploaded_keys() {
+        if self.awaits_upload(name) {
             return Err("the relay's mirrors to take the worker's spent keys for its fleet".into());
         }
         // Until that result's size is known, so is not what the next one needs.

@@ -1,8 +1,8 @@
 //! What a worker's journal holds of its claims in a fleet. The ledger says which keys it has won.
 
 use minicbor::{Decode, Encode};
-use sealrun_protocol::{Address, claims::Family};
-use std::collections::BTreeSet;
+use sealrun_protocol::{Address, JobId, claims::Family};
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Encode, Decode)]
 #[cbor(flat)]
@@ -14,6 +14,9 @@ pub enum Record {
     Settled(#[n(0)] Family),
     #[n(2)]
     Uploaded(#[n(0)] Option<Scope>),
+    /// The job was accepted with no claim, and this worker has its key too.
+    #[n(3)]
+    Rival(#[n(0)] JobId, #[n(1)] Address),
 }
 
 /// A fleet, and the `require_key` tasks whose keys it has.
@@ -23,6 +26,7 @@ pub type Scope = (Address, Vec<String>);
 pub struct Saved {
     pub doubts: BTreeSet<Family>,
     pub uploaded: Option<Scope>,
+    pub rivals: BTreeMap<JobId, Address>,
 }
 
 impl Saved {
@@ -31,6 +35,7 @@ impl Saved {
             Record::Doubt(key) => drop(self.doubts.insert(*key)),
             Record::Settled(key) => drop(self.doubts.remove(key)),
             Record::Uploaded(scope) => self.uploaded.clone_from(scope),
+            Record::Rival(job, worker) => drop(self.rivals.insert(*job, *worker)),
         }
     }
 }

@@ -91,6 +91,7 @@ pub enum Subject {
     Fleet(crate::fleet::Subject),
     Doubt(Family),
     Uploaded,
+    Rival(JobId),
 }
 
 impl State {
@@ -181,6 +182,10 @@ impl State {
             }
             Subject::Fleet(subject) => self.fleet.current(subject).map(Record::Fleet),
             Subject::Doubt(key) => Some(Record::Claims(claims::Record::Doubt(key))),
+            Subject::Rival(job) => {
+                self.jobs.get(&job).filter(|known| !known.phase.is_final())?;
+                Some(Record::Claims(claims::Record::Rival(job, *self.claims.rivals.get(&job)?)))
+            }
             Subject::Uploaded => {
                 Some(Record::Claims(claims::Record::Uploaded(self.claims.uploaded.clone())))
             }
@@ -345,6 +350,7 @@ impl Subject {
             Record::Fleet(record) => Some(Self::Fleet(record.subject())),
             Record::Claims(claims::Record::Doubt(key)) => Some(Self::Doubt(*key)),
             Record::Claims(claims::Record::Uploaded(_)) => Some(Self::Uploaded),
+            Record::Claims(claims::Record::Rival(job, _)) => Some(Self::Rival(*job)),
             Record::Released(job, _) => Some(Self::Release(*job)),
             Record::Invite(invite) => Some(Self::Invite(invite.secret_hash)),
             _ => None,

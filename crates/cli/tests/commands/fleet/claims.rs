@@ -118,3 +118,19 @@ fn keys_from_before_the_fleet_count_once_they_are_uploaded() {
     lab.run_as("bob", "run seq2 reagent name=b --key FC2").exits(0);
     assert_eq!(["a", "b", "c"].map(|name| lab.uses(name)), [1; 3]);
 }
+
+#[test]
+fn a_job_that_is_out_of_the_queue_when_its_task_gains_require_key_meets_its_rival() {
+    let (lab, [_first, mut second]) = two_sequencers();
+    lab.run_as("bob", "run seq1 reagent name=a --key FC1").exits(0);
+    lab.run("submit seq1 hold name=source --key S").exits(0);
+    lab.run("submit seq2 copy input=sealrun://seq1/S/part --key FC1").exits(0);
+    let marked = lab.read("tasks.toml").replace("[tasks.copy]", "[tasks.copy]\nrequire_key = true");
+    lab.write("tasks.toml", marked);
+    lab.run("worker reload --dir seq2").exits(0);
+    second.kill();
+    let _second = lab.run_worker("seq2");
+    lab.release("source");
+    let job = lab.run("wait seq2/FC1 --json").exits(10).json();
+    assert_eq!([&job["started"], &job["key_scope"]], [&json!(false), &json!("user")]);
+}

@@ -20,6 +20,7 @@ use requests::Waiters;
 use sealrun_protocol::{
     Address, JobId, KeyName, backoff,
     claims::{Batch, Claim, Family, Namer, Rounds, Seen, Step},
+    job::KeyScope,
     route::LinkEvent,
 };
 use sealrun_storage::Disk;
@@ -126,17 +127,21 @@ impl<D: Disk> Worker<D> {
         self.claims.as_ref().is_some_and(|claims| claims.withheld_jobs.contains(job))
     }
 
-    /// Whether an administrator has given this job's key to the other workers.
-    pub(super) fn is_given_away(&mut self, job: JobId) -> Result<bool> {
+    /// Why an accepted job must not start: another worker may have used its key.
+    pub(super) fn veto(&mut self, job: JobId) -> Result<Option<String>> {
+        if let Some(&rival) = self.state.claims.rivals.get(&job) {
+            let name = self.name_in_fleet(rival);
+            return Ok(Some(format!("the worker {name} has its key too, and may have run it")));
+        }
         let Some(&Claims { fleet, namer: Some(namer), .. }) = self.claims.as_deref() else {
-            return Ok(false);
+            return Ok(None);
         };
-        let key = match self.requires_key(self.scheduler[&job].task()) {
-            true => self.shared_family(job)?,
-            false => None,
-        };
+        let is_shared = self.state.jobs[&job].key_scope == Some(KeyScope::Worker)
+            || self.scheduler.get(&job).is_some_and(|it| self.requires_key(it.task()));
+        let key = if is_shared { self.shared_family(job)? } else { None };
         let (own, roster) = (self.identity.address(), self.state.fleet.roster(fleet));
-        Ok(key.zip(roster).is_some_and(|(key, roster)| roster.has_freed(own, namer.name(key))))
+        let is_freed = key.zip(roster).is_some_and(|(key, it)| it.has_freed(own, namer.name(key)));
+        Ok(is_freed.then(|| "the fleet's administrator has freed its key for other workers".into()))
     }
 
     fn claims(&mut self) -> &mut Claims {

@@ -1,13 +1,18 @@
 //! The requests that wait for a claim. Nothing is recorded of them, and each is judged anew.
 
 use super::{Claims, contest::Attempt};
-use crate::machine::{Result, Worker, admission::Inputs, scheduler::Stage, sessions::Caller};
+use crate::{
+    machine::{
+        Result, Worker, admission::Inputs, ending::unstarted, scheduler::Active, sessions::Caller,
+    },
+    state::{claims, record::Record},
+};
 use sealrun_protocol::{
     Address, JobId,
     claims::Family,
     codec,
     fleet::Kind,
-    job::VerifiedRequest,
+    job::{State, VerifiedRequest},
     message::{Wait, WorkerMessage},
 };
 use sealrun_storage::Disk;
@@ -145,10 +150,11 @@ impl<D: Disk> Worker<D> {
         }
         let is_used = mem::take(&mut self.claims().parked.verdict).is_some_and(|it| it.2);
         for (job, rival) in waiters.jobs.into_iter().filter_map(|job| Some((job, rival?))) {
-            let stage = self.scheduler.get(&job).map(|active| active.stage());
-            if matches!(stage, Some(Stage::Queued | Stage::Suspended)) {
-                let name = self.name_in_fleet(rival);
-                self.veto(job, &format!("the worker {name} has its key too, and may have run it"))?;
+            let Some(is_queued) = self.scheduler.get(&job).map(Active::is_queued) else { continue };
+            // Any other meets this at its start, which may follow a restart.
+            self.record(Record::Claims(claims::Record::Rival(job, rival)))?;
+            if is_queued && let Some(why) = self.veto(job)? {
+                self.end(job, unstarted(State::Failed, &why))?;
             }
         }
         if rival.is_some() || attempt.is_taken {
@@ -160,7 +166,7 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    fn name_in_fleet(&self, worker: Address) -> String {
+    pub(super) fn name_in_fleet(&self, worker: Address) -> String {
         let roster = self.claims.as_ref().and_then(|it| self.state.fleet.roster(it.fleet));
         let name = roster.and_then(|roster| roster.name_of(Kind::Worker, worker));
         name.map_or_else(|| worker.to_string(), Into::into)

@@ -46,7 +46,11 @@ impl Upload {
 }
 
 impl<D: Disk> Worker<D> {
-    pub(in crate::machine) fn has_uploaded_keys(&self) -> bool {
+    pub(in crate::machine) fn awaits_upload(&self, task: &str) -> bool {
+        !self.has_uploaded_keys() && self.requires_key(task)
+    }
+
+    fn has_uploaded_keys(&self) -> bool {
         let uploaded = self.state.claims.uploaded.as_ref().map(|(fleet, tasks)| (*fleet, tasks));
         uploaded == self.config.fleet.as_ref().map(|it| (it.fleet, &self.config.keyed_tasks))
     }
