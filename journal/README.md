@@ -80,6 +80,7 @@ keeper is a shim.
 | Entry | What it settles |
 |---|---|
 | [Registers that merge forwards](registers.md) | How rosters, successions and tokens outlive absent nodes and new disks. |
+| [One run in a fleet](claims.md) | How workers claim a reagent's key on the mirrors, and what that costs. |
 | [A fleet](fleet.md) | How one laptop manages many workers through a relay that is not trusted. |
 | [Colleagues, history and pauses](colleagues-and-history.md) | Who else may read a job, how jobs are listed, and what a resume ends. |
 | [Shared keys](shared-keys.md) | Which keys are one key, and where an uncollected result waits. |
