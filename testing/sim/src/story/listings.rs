@@ -16,10 +16,10 @@ impl Story {
     /// For a calm, after an audit.
     pub(super) fn check_listings(&mut self) -> Result<(), Violation> {
         self.world.report.count("run: with listings");
-        // A submission that was waiting for a card may still make a job meanwhile.
+        self.wait_for(Self::open_work)?;
+        // A submission that is waiting for a card may still make a job meanwhile.
         let ended =
-            self.world.checker.accepted(self.world.now).filter(|it| it.outcome_digest.is_some());
-        let ended = BTreeSet::from_iter(ended.map(|it| it.job));
+            BTreeSet::from_iter(self.world.checker.accepted(self.world.now).map(|it| it.job));
         self.check_history(0, &ended)?;
         self.check_history(CLIENTS - 1, &ended)?;
         self.check_export(&ended)?;

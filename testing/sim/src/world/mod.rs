@@ -88,6 +88,7 @@ pub struct World {
     pub has_pipelines: bool,
     /// How many tasks print so much that three of them fill a message.
     pub large_outputs_percent: usize,
+    pub large_output_bytes: usize,
     /// How often a worker's supervisors outlive a kill of its process. At 100, none dies alone either.
     pub supervisors_survive_percent: usize,
     /// Whether so many mirrors have been lost that a worker may begin a new epoch.
@@ -199,6 +200,7 @@ impl World {
             trap: None,
             has_pipelines: false,
             large_outputs_percent: 2,
+            large_output_bytes: 80_000,
             supervisors_survive_percent: 75,
             epoch_may_change: false,
             own_mirrors: Vec::new(),

@@ -39,7 +39,7 @@ pub struct Node {
     pub mute_until: Duration,
     /// Until when the mirror takes nothing from the router, where its calls then queue.
     pub stuck_until: Duration,
-    /// How long each call to the mirror takes to reach it.
+    /// How long each call on the control lane takes to reach the mirror.
     pub lag: Duration,
     pub crowd: crowd::Crowd,
     /// A bit has been flipped, so the mirror may report damage.
@@ -415,7 +415,8 @@ impl World {
                 (None, Some(lane), Message::Party(frame)) => {
                     if let Some(event) = frame.into_event() {
                         self.capture(who, lane, &event);
-                        let delay = self.nodes[node].lag + Duration::from_micros(20);
+                        let lag = self.nodes[node].lag * u32::from(lane == Lane::Control);
+                        let delay = lag + Duration::from_micros(20);
                         self.schedule(who, delay, Input::event(lane, event));
                     }
                 }

@@ -405,8 +405,13 @@ impl World {
         let is_full = site.disk.free_bytes().is_ok_and(|free| free < 8 * PIECE_BYTES as u64);
         let (outputs, shelf) = ((&mut site.outputs).into(), &process.store.shelf);
         let tried = op.perform(&JobDisk { job, outputs, shelf, is_full, has_listing, fails });
-        if is_release {
-            self.check_custody();
+        let has_listing = |blob: &Blob| {
+            let held = whole_chunks(blob, &site.durable(blob.id).held());
+            (0..listing_chunks(blob)).all(|at| held.contains(&at))
+        };
+        if is_release && !site.outputs.open.get(&job).is_some_and(|it| it.iter().any(has_listing)) {
+            let what = format!("job {job:?} has holes, and no listing to put their bytes back by");
+            self.checker.fail(Promise::P6, what);
         }
         self.report_disk_op(copy, job, tried);
     }

@@ -47,6 +47,28 @@ fn a_power_cut_during_a_deletion_damages_nothing_and_leaves_nothing() -> Result<
     Ok(())
 }
 
+#[test]
+fn a_power_cut_just_as_a_result_is_erased_leaves_no_damage() -> Result<(), Violation> {
+    for seed in 0..24 {
+        let mut story = Story::settled(seed)?;
+        let jobs = story.leave_small_results(4)?;
+        story.wait_for(Story::lagging_mirrors)?;
+        let node = (0..3).max_by_key(|&node| story.world.nodes[node].usage()[0]).expect("three");
+        let used = move |story: &Story| story.world.nodes[node].disk.used_bytes();
+        let before = used(&story);
+        for job in jobs {
+            story.world.checker.note_release(job, true);
+            story.world.query(0, ClientMessage::Delete(job));
+        }
+        story.world[Who::Node(node)].slow_disk_until = Duration::MAX;
+        story.step_until(|story| used(story) + RESULT_BYTES / 2 < before)?;
+        story.world.stop(Who::Node(node), Stop::PowerLoss);
+        let is_sound = !story.world.nodes[node].fails_scrub();
+        require(is_sound, Promise::P6, "a power cut left a mirror that looks damaged")?;
+    }
+    Ok(())
+}
+
 /// The mirrors have the entry that carries the results, and the worker has only the results.
 #[test]
 fn a_worker_that_lost_a_compaction_fetches_no_result_again() -> Result<(), Violation> {

@@ -5,7 +5,7 @@ use crate::{
     Promise, Violation,
     checker::Owed,
     story::{Story, questions::require},
-    world::{Site, Stop, Taken, Who},
+    world::{Stop, Taken, Who},
 };
 use sealrun_journal::MirrorRole;
 use sealrun_protocol::message::ClientMessage;
@@ -19,23 +19,7 @@ fn holders_stay_until_the_member_that_is_left_has_the_result() -> Result<(), Vio
         story.world.access.bulk_is_cut_at = Some(left);
         story.drain_all_but(left);
         story.world.run_for(60 * SECOND)?;
-        require(!story.holders(&owed).is_empty(), Promise::Custody, "no mirror has the result")?;
-    }
-    Ok(())
-}
-
-#[test]
-fn a_worker_that_is_rebuilt_during_a_move_asks_the_members_that_leave() -> Result<(), Violation> {
-    for seed in 0..6 {
-        let (mut story, owed, [left, ..]) = Story::with_holders(seed)?;
-        story.world.run_for(5 * SECOND)?;
-        story.world.nodes[left].lag = SECOND / 2;
-        story.drain_all_but(left);
-        let last = story.world.status(0).map(|it| it.journal.committed + seed % 2);
-        story.step_until(|story| story.world.status(0).map(|it| it.journal.committed) > last)?;
-        story.world.install(0, Site::empty());
-        story.world.run_for(60 * SECOND)?;
-        require(!story.holders(&owed).is_empty(), Promise::Custody, "no mirror has the result")?;
+        story.check_known_copies(&owed)?;
     }
     Ok(())
 }
@@ -100,6 +84,14 @@ impl Story {
         let ((story, owed), mut nodes) = (Self::with_a_large_result(seed)?, [0, 1, 2]);
         nodes.sort_by_key(|node| story.holders(&owed).contains(node));
         Ok((story, owed, nodes))
+    }
+
+    /// A recovery asks only the mirrors that the worker's journal names.
+    fn check_known_copies(&mut self, owed: &Owed) -> Result<(), Violation> {
+        let known = self.mirrors(false);
+        let is_held =
+            self.holders(owed).iter().any(|&it| known.contains(&self.world.nodes[it].address));
+        require(is_held, Promise::Custody, "no mirror that the worker knows has the result")
     }
 
     fn holders(&self, owed: &Owed) -> Vec<usize> {

@@ -38,6 +38,17 @@ fn a_log_is_not_read_from_a_file_that_is_being_sealed() -> Result<(), Violation>
     Ok(())
 }
 
+/// Errors make the chunks finish out of order.
+#[test]
+fn no_hole_is_made_before_the_listing_is_sealed() -> Result<(), Violation> {
+    for seed in 0..24 {
+        let (mut story, _, job) = Story::with_a_job_of(seed, LARGE)?;
+        story.world[WORKER].io_errors_until = story.world.now + 10 * SECOND;
+        story.step_until_it_has_holes(job)?;
+    }
+    Ok(())
+}
+
 /// The clone gives the job up, so only the original's half-sealed blob has the bytes of its holes.
 #[test]
 fn a_copy_that_is_overtaken_while_it_seals_keeps_the_output() -> Result<(), Violation> {

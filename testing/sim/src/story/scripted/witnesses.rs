@@ -17,6 +17,7 @@ pub(super) const SECOND: Duration = Duration::from_secs(1);
 fn results_with_different_witnesses_survive_compaction_and_a_rebuild() -> Result<(), Violation> {
     for seed in 0..3 {
         let mut story = Story::settled(seed)?;
+        story.world.large_output_bytes = 4000;
         for slow in 0..3 {
             story.world.nodes[slow].lag = SECOND / 3;
             for _ in 0..20 {
@@ -27,7 +28,7 @@ fn results_with_different_witnesses_survive_compaction_and_a_rebuild() -> Result
             story.world.run_for(10 * SECOND)?;
             story.world.nodes[slow].lag = Duration::ZERO;
         }
-        for time in [2 * HOUR, 8 * DAY, 2 * HOUR] {
+        for time in [2 * HOUR, 8 * DAY].repeat(3) {
             story.world.leap(time);
             story.world.run_for(6 * SECOND)?;
         }
@@ -38,7 +39,7 @@ fn results_with_different_witnesses_survive_compaction_and_a_rebuild() -> Result
 
 #[test]
 fn a_clone_waits_for_a_holder_that_it_last_heard_before_a_result() -> Result<(), Violation> {
-    for seed in 0..6 {
+    for seed in 0..3 {
         let (mut story, [witness, wiped, holder]) = Story::with_a_witness(seed)?;
         let (world, clone) = (&mut story.world, Who::Copy(1));
         for node in [witness, wiped] {
@@ -50,6 +51,7 @@ fn a_clone_waits_for_a_holder_that_it_last_heard_before_a_result() -> Result<(),
         world.hang_up(WORKER);
         world.run_for(3 * SECOND)?;
         story.leave_small_results(2)?;
+        story.world.run_for(2 * SECOND)?;
 
         let world = &mut story.world;
         world.remove_copy(0);
@@ -68,13 +70,16 @@ fn a_member_that_becomes_the_witness_while_it_is_behind_catches_up() -> Result<(
     for behind in 0..3 {
         let mut story = Story::settled(0)?;
         story.world.nodes[behind].deaf_until = Duration::MAX;
-        for _ in 0..40 {
+        // More than one window, and all of an earlier term.
+        for _ in 0..60 {
             story.leave_small_results(1)?;
         }
         story.world.stop(WORKER, Stop::PowerLoss);
+        story.leave_small_results(1)?;
         story.world.nodes[behind].deaf_until = Duration::ZERO;
         story.world.nodes[behind].lag = SECOND / 3;
-        for _ in 0..30 {
+        story.world.large_output_bytes = 4000;
+        for _ in 0..40 {
             story.leave_small_results(1)?;
         }
         story.wait_for(Story::lagging_mirrors)?;

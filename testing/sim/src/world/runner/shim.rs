@@ -357,7 +357,8 @@ impl World {
         let mut output = self.copy(copy).site.outputs.salvage(job).0;
         if let End::Exited(code) = end {
             let is_large = self.dice.percent(self.large_outputs_percent);
-            let stdout = job.0.repeat(if is_large { 2500 } else { 1 + self.dice.below(30) });
+            let large = self.large_output_bytes / job.0.len();
+            let stdout = job.0.repeat(if is_large { large } else { 1 + self.dice.below(30) });
             let real = self.files.as_ref().and_then(|it| it.payload(job));
             let payload = real.or(files).unwrap_or_else(|| {
                 let payload = archive::inline(&stdout, &[]).expect("it is small");
