@@ -358,14 +358,14 @@ Three exceptions in the manual went beyond the promises. They were found by read
 
 - A mirror that returned over 7 days after a deletion could serve that blob. e98bec9 fixed that.
 - After two racing uses of one invitation or key, one lost disk could undo the use that was confirmed. 7bd3237 fixed that.
-- Logs more than 128 KiB past `max_output` are dropped, and not kept on the worker. The job fails. This is still so.
+- Logs more than 128 KiB past `max_output` are dropped, and not kept on the worker. The job fails. ed1a4de fixed that.
 
 The new scenes were wrong at first. They expected small jobs to be accepted on full mirrors, and a request to outlive its
 deadline by weeks. They fetched a result twice, although it may expire after the first time. That mistake looked just like the
 loss above, which was told from it only by fetching each once. They also filled the worker's disk with a task that had no `require_key`, which is started with less room than its
 largest result needs. It failed truthfully with a full disk, and the scene now uses a reagent's task, which waits.
 
-### The final runs
+### Runs at ae91080
 
 These are single runs of release binaries at `ae91080`, on virtual machines. **The run on separate machines failed, by one refusal.** The others passed.
 The Python package took part only in CI's own run of that commit, which passed with 10,126 jobs.
@@ -383,7 +383,7 @@ The Python package took part only in CI's own run of that commit, which passed w
 | Large results that rule 12 excused | 0 | 0 | |
 | Violations | **1, of rule 11** | 0 | 0 |
 
-**The refusal is open.** A valid `run` with an input file, from a new home, was refused because the file "was sent as text". Its worker had been
+**The refusal was fixed later, in f13bbd3.** A valid `run` with an input file, from a new home, was refused because the file "was sent as text". Its worker had been
 restored from a backup 13 s earlier, and two relay nodes had just been cut apart. So the client seems to have lacked the task's definition, but the cause
 was not traced, and it was not reproduced. The key was not spent: the same command later ran once, with the right input. P5 allows a refusal, but rule 11
 does not allow this one, and was left as it is.
@@ -405,3 +405,39 @@ just after a backup. Then came these faults:
 | Clock 5 minutes ahead, and back; processes killed, with their tasks left running | The worker machine that never lost power |
 
 53 jobs were interrupted, none of them on that machine. An earlier run, of 120,749 jobs under most of these faults, passed before the last fixes.
+
+## Three new promises
+
+Another model, which wrote none of the product, listed the promises a third time. It wrote rules 81 to 89 for a fleet's keys, left requests and
+pipelines from their design, before it could run any of them. Rules 90 to 93 cover promises of the manual that had none.
+
+**Three checks had been eased, and are strict again.**
+
+| Check | How it was eased | Now |
+|---|---|---|
+| Rule 3 | Any earlier answer settled a revoked user's job. | One that never started must still be answered at the end, and each request under the old grant must be refused. |
+| Replays | Silence passed whenever the card had no grant. | It passes only for a job whose outcome was seen before, and after three tries. |
+| `retired_node` | Any two nodes could hold the result. | Both holders are retired. Exactly two members must then hold it whole, and it must outlast each, with the worker off. |
+
+Rule 12 does allow 10 s. Rule 30 changed the identity once, usually before the first fault of the relay, so it now does so again and again.
+
+Two tests of the product had been changed with no second reader. The simulator's quota story (5d20285) deletes later than before, under the same
+limit for a stall, so it is as strict. The restore test (67691b0) replaces the file that the shim now watches, and no longer waits for a timer, so it
+is too. Neither form of it let a task exit during a restore.
+
+- **One loaded worker stays outside the fleet.** Otherwise no reagent's job would run under load without a claim.
+- **A left request is known by its ID.** The last retry from a new home would run a lost one after all, and hide the loss. So that home first only waits.
+- **A step's input is compared with the file that was saved from its source**, and not with anything that the step's worker says of it.
+
+It found these:
+
+| Violation | How it showed | Fix |
+|---|---|---|
+| After two nodes were retired, one lost disk hid a stopped worker's results from new homes. | The stricter `retired_node`, in 4 runs of 8. The worker's public keys were copied only when it connected. | 3d6e386 refills a new node's directory. 8 runs of 8 then passed. |
+| A job `succeeded` with 400,000 of its 600,000 bytes. | The manual excused a restore that is under way when the task exits. | 4d79641. [Two narrower cases](vouching-for-output.md#why-no-design-rules-it-out) remain, which the promises do not allow. |
+| `rotate-key` failed a step that waited, and spent its key. | By hand, before the feature was merged. | In 64c4f84, unless the source's worker has not yet seen the step's permit. |
+| A key could be a conflict just after its first worker had signed that it never started. | The scene demanded what the first design did not give. | In 5ff15eb the outcome waits until the claim is freed. |
+| One finished row of 50 stayed `pending` for good while its worker was off. | Rule 34, in one run under load. The home had found the job, and not linked its own request to it. | 0b4b9e9. |
+
+The new rules can fail. `testing/outside/lint` has 17 more lies for them. Against the program of 7404e09, the scenes for claims counted up to three starts
+of a key, and those for logs and restores failed too. No program with a deliberate fault was run against the scenes for left requests or pipelines.
