@@ -2,14 +2,16 @@
 #![no_main]
 
 use sealrun_protocol::{
-    Address, Envelope, Invitation, Secret, attachment, codec,
+    Address, Envelope, Invitation, Secret, attachment, claims, codec,
     fleet::{Query, Registers},
     job::{Request, Statement},
+    left,
     mailbox::{Letter, Slip},
     message::{ClientMessage, WorkerMessage},
     mirror::{Entry, MirrorCall, MirrorReply},
     policy::{Policy, SignedPolicy},
     signed::Signed,
+    source,
 };
 use sealrun_runner::Finished;
 use sealrun_transfer::wire;
@@ -35,12 +37,21 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         SignedPolicy,
         Query,
         Registers,
+        claims::Batch,
+        Vec<left::Item>,
+        left::Letter,
+        left::SignedWord,
+        source::Source,
+        source::Loan,
         wire::Message,
         wire::Order,
         wire::Report,
         // The part of a handover file that is more than IDs and numbers.
         Finished
     );
+    let _ = codec::decode::<claims::Query>(bytes);
+    assert!(!codec::decode::<claims::Batch>(bytes).is_ok_and(|batch| batch.is_genuine()));
+    assert!(!codec::decode::<left::Item>(bytes).is_ok_and(|item| item.is_genuine()));
     if let Ok((entry, rest)) = Entry::parse(bytes) {
         assert_eq!(entry.bytes.len() + rest.len(), bytes.len());
         let _ = Slip::all_in(entry.attachments());

@@ -40,7 +40,7 @@ enum Step {
     /// Some of the writes with their times, then whether it is the last page and has a vote.
     Page(Vec<(u8, u64)>, Damage, bool, bool),
     Query(u8, Damage),
-    Poll(u64, u64, Damage),
+    Poll([u64; 3], Damage),
     Restart,
 }
 
@@ -73,8 +73,8 @@ fn drive_a_mirror(steps: Vec<Step>) {
                 let head = Envelope::FleetQuery(1).encode();
                 deliver(head.into(), damaged(codec::encode(write(at)), &damage))
             }
-            Step::Poll(run, next, damage) => {
-                let cursor = Cursor { run, next };
+            Step::Poll([run, next, batches], damage) => {
+                let cursor = Cursor { run, next, batches };
                 let poll =
                     Envelope::Registers(Exchange::Poll { mirror: PEER.address(), nonce, cursor });
                 deliver(damaged(poll.encode().into(), &damage), Vec::new())
