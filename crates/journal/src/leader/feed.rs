@@ -42,7 +42,6 @@ const ROLLBACK_REST: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(2);
 /// A witness is sent what it lacks this long after the commit, so that many entries share a datagram.
 const WITNESS_LAG: Duration = Duration::from_secs(1);
-const WITNESS_LAG_IN_A_RUSH: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(super) struct Feed {
@@ -261,8 +260,7 @@ impl Feed {
             return None;
         }
         let since = *follower.owed_since.get_or_insert(peers.clock.now());
-        let lag = if peers.is_rush { WITNESS_LAG_IN_A_RUSH } else { WITNESS_LAG };
-        let is_due = !is_resting || peers.clock.reached(since + lag);
+        let is_due = !is_resting || peers.clock.reached(since + WITNESS_LAG);
         (is_due && !peers.is_silent(member.address) && follower.has_window(committed, 100))
             .then_some(follower.next)
     }
