@@ -41,6 +41,9 @@ pub struct Settings {
     pub checkpoint_bytes: u64,
     /// Space is zeroed this far ahead of a slow trickle of appends, which makes their syncs faster.
     pub preallocate_bytes: u64,
+    /// A shorter gap between records is not punched. It would free no block, and a busy log has one
+    /// behind every entry.
+    pub least_hole_bytes: u64,
     /// How often to look for space to reclaim.
     pub maintenance_interval: Duration,
     /// The rest between two checks of every stored entry.
@@ -109,6 +112,7 @@ impl Default for Settings {
             segment_bytes: 64 * MIB,
             checkpoint_bytes: 512 * MIB,
             preallocate_bytes: MIB / 4,
+            least_hole_bytes: 4096,
             maintenance_interval: Duration::from_secs(10),
             scrub_interval: DAY,
             lost_mirrors: Vec::new(),

@@ -38,6 +38,7 @@ pub struct Log<D> {
     /// The results in those segments of `holes` that have nothing else left.
     pub cells: BTreeMap<u32, Vec<Range<u64>>>,
     pub eraser: Eraser,
+    pub least_hole_bytes: u64,
     segment_bytes: u64,
     preallocate_bytes: u64,
     /// Where the buffer will be written.
@@ -89,6 +90,7 @@ impl<D: Disk> Log<D> {
             holes: BTreeMap::new(),
             cells: BTreeMap::new(),
             eraser: Eraser::default(),
+            least_hole_bytes: settings.least_hole_bytes,
             segment_bytes: settings.segment_bytes.min(MAX_SEGMENT_BYTES),
             preallocate_bytes: settings.preallocate_bytes,
             written: from,

@@ -38,7 +38,9 @@ impl<D: Disk> Store<D> {
                 self.log.cells.insert(segment, live.clone());
             }
             let within = Log::<D>::START.offset.into()..self.log.swept[&segment].1;
-            self.log.holes.insert(segment, gaps(live, within));
+            let mut holes = gaps(live, within);
+            holes.retain(|hole| hole.end - hole.start >= self.log.least_hole_bytes);
+            self.log.holes.insert(segment, holes);
         }
     }
 

@@ -37,6 +37,7 @@ pub fn small() -> Settings {
         segment_bytes: 4096,
         checkpoint_bytes: 20_000,
         preallocate_bytes: 1024,
+        least_hole_bytes: 1,
         ..Settings::default()
     }
 }

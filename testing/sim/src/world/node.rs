@@ -88,6 +88,7 @@ impl Node {
             segment_bytes: 32 << 10,
             checkpoint_bytes: 96 << 10,
             preallocate_bytes: 2048,
+            least_hole_bytes: 1,
             maintenance_interval: Duration::from_secs(2),
             ..Default::default()
         }
