@@ -67,6 +67,17 @@ fn nobody_is_let_go_while_a_peer_has_a_long_queue_for_this_node() {
 }
 
 #[test]
+fn a_nodes_queue_for_another_does_not_stop_its_own_line() {
+    let mut net = Net::new(2);
+    let [worker, _] = [0, 1].map(|node| net.serve(node, node as u8, Lane::Control));
+    net.budgets.insert(1, 0);
+    (0..40).for_each(|_| net.send(worker, Route::control(address(1)), vec![0; 100_000]));
+    net.run(TICK * 2);
+    let clients = line_up(&mut net, 5, 1000);
+    assert!(net.gauges(0).queued_bytes > 3_000_000 && released(&mut net, &clients) == clients[..4]);
+}
+
+#[test]
 fn a_liar_gets_one_place_and_part_of_the_window() {
     let mut net = Net::new(1);
     let liar = line_up(&mut net, 1, u32::MAX)[0];

@@ -233,7 +233,8 @@ fn new_results_wait_for_the_end_of_a_rush_but_not_for_ever() {
     replicator.set_rush(false);
     assert_eq!(sent_at(&mut replicator, 30), [3]);
     assert_eq!(replicator.rush.poll_timeout(), Some(second * 33));
-    assert_eq!([32, 33].map(|at| sent_at(&mut replicator, at).contains(&2)), [false, true]);
+    // The 0s ask about the pieces that no mirror has confirmed.
+    assert_eq!([32, 33].map(|at| sent_at(&mut replicator, at)), [vec![0], vec![0, 2]]);
 }
 
 #[test]
