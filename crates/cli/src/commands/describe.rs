@@ -126,7 +126,9 @@ pub fn next_step(job: &Job) -> Option<String> {
         }
         _ if job.never_will() => "to run the work after all, repeat the command".into(),
         JobState::Failed if job.started == Some(false) && !job.sources.is_empty() => {
-            "your key stays spent; fix the cause, and repeat the command with a new key".into()
+            "your key stays spent; unless another job may have used its sample, fix the cause, and \
+             repeat the command with a new key"
+                .into()
         }
         _ if job.started == Some(false) => {
             "your key stays spent; ask the lab before you use its sample elsewhere".into()
