@@ -43,7 +43,7 @@ largest search, with every fault and two stamps against one, has 20 million stat
 | Free before the commit | The outcome is lost, and the job starts after all. |
 | No record of claiming | A restart leaves a claim that nobody frees. |
 
-The simulator runs three workers in one seed of twenty, and catches the 14 mutants of `mutants/claims.toml`. No seed aims
+The simulator runs three workers in one seed of twenty, and catches the 15 mutants of `mutants/claims.toml`. No seed aims
 at the late take. The model and a test of the mirror cover it.
 
 ## What was wrong at first
@@ -53,13 +53,15 @@ at the late take. The model and a test of the mirror cover it.
   once a majority has the free. A deposit and `jobs --worker` do not wait, and can only lead to a conflict.
 - **A job from before the upload was stopped only if it was queued.** A review ran one twice that awaited another job's
   result. Its rival is now journalled, and met at the start.
+- **A claimant whom a fresh roster lacked was ignored**, so that no member could sign claims. One key in 5,040 simulated
+  runs then started twice: a read of the roster is not authenticated, and can lack a new worker. Now every claim is a veto.
+  The price is that a member with a modified program can block keys until an administrator frees them.
 
 ## Smaller choices
 
 - **The secret** is the founder's entry, which every roster has. A new one in the roster would have stopped all reagents
   after an upgrade until an administrator had written it. The price is that a fleet from 0.2.0 has only 64 bits.
-- **A conflict reads the roster first.** That one read names a new worker, ignores a member who signs claims, and finds
-  what an administrator has freed.
+- **A conflict reads the roster first.** That one read names a new worker, and finds what an administrator has freed.
 - **A large input is uploaded before its claim.** The loser wastes the upload, but a worker that dies during one holds no key.
 - **`forget-keys` frees nothing**, since it also serves to make room. After it, a cancel by key does.
 

@@ -105,6 +105,7 @@ fn an_invitation_or_a_ticket_is_good_for_one_identity() {
     lab.run_as("eve", &format!("join {}", &invitation[..invitation.len() - 1])).says("cut short");
     lab.run_as("bob", "fleet invite eve").exits(1).says("not an administrator");
     lab.run("fleet invite bob").exits(1).says("--replace");
+    lab.run("fleet invite bbo --replace").exits(1).says("no person called");
 
     let late = lab.run("fleet invite cy --ttl 0s").line();
     lab.run_as("cy", &format!("join {late}")).exits(1).says("expired");

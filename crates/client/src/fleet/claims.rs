@@ -6,7 +6,6 @@ use sealrun_link::{Lane, Link, LinkCommand, LinkEvent};
 use sealrun_protocol::{
     Address, KeyName, Now, Rng,
     claims::{MAX_NAMES, Namer, Rounds, Seen, Step},
-    fleet::Kind,
 };
 use std::time::Duration;
 
@@ -21,9 +20,7 @@ impl Fleet {
                 let taken = claims.into_iter().filter(|(_, claim)| claim.step == Step::Take);
                 taken.map(move |(worker, _)| (worker, name))
             });
-            Vec::from_iter(claims.filter(|&(worker, name)| {
-                roster.name_of(Kind::Worker, worker).is_some() && !roster.has_freed(worker, name)
-            }))
+            Vec::from_iter(claims.filter(|&(worker, name)| !roster.has_freed(worker, name)))
         };
         Ok(names.into_iter().map(holders).collect())
     }

@@ -120,6 +120,10 @@ impl Edit {
         }
         self.remove(|fact| matches!(fact, Fact::Revoked(revoked) if revoked == name));
         let is_new = self.named(Kind::Person, name).next().is_none();
+        // The name is mistyped, or the relay has withheld its entry and with that its limits.
+        if is_new && *replace {
+            return Err(EditError::Unknown("person", name.into()));
+        }
         let ticket = self.admit(Kind::Person, name, *ttl_ms, replaces)?;
         if is_new || !groups.is_empty() {
             self.remove_access(name);

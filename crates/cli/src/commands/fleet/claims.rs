@@ -18,8 +18,8 @@ impl Admin<'_> {
             ensure!(!holders.is_empty(), "no worker has the key {key:?}, so nothing was freed");
             for (worker, name) in holders {
                 held.entry(worker).or_default().push(name);
-                let roster = self.fleet.roster();
-                freed.push((key, roster.name_of(Kind::Worker, worker).unwrap_or("").to_owned()));
+                let known = self.fleet.roster().name_of(Kind::Worker, worker);
+                freed.push((key, known.map_or_else(|| worker.to_string(), Into::into)));
             }
         }
         let mut present = self.all_workers();

@@ -7,9 +7,9 @@
 use sealrun_protocol::{
     Address, KeyName,
     claims::{Claim, Family, Seen, Step},
-    fleet::{Kind, Roster},
+    fleet::Roster,
 };
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 /// A rival that stopped after its intent must not hold a key up for good.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -47,14 +47,10 @@ pub enum Next {
     LookAfterRoster,
 }
 
-/// Whose claims count.
+/// A claim counts even if the roster lacks its worker, since the relay may have withheld that.
 pub struct Judge<'a> {
     pub own: Address,
     pub roster: &'a Roster,
-    /// When the last read of the roster that has ended began.
-    pub roster_at: Duration,
-    /// Claimants that the roster lacks, and when each was first seen.
-    pub unknown: &'a mut BTreeMap<Address, Duration>,
     pub now: Duration,
 }
 
@@ -67,7 +63,7 @@ impl Attempt {
 impl Judge<'_> {
     /// `seen` goes on with this attempt's names.
     pub fn next(
-        &mut self,
+        &self,
         group: &Group,
         attempt: &mut Attempt,
         seen: &mut <Seen as IntoIterator>::IntoIter,
@@ -77,7 +73,7 @@ impl Judge<'_> {
             for (worker, claim) in claims {
                 if worker == self.own {
                     is_overruled |= index == 0 && group.claim.is_some_and(|own| claim > own);
-                } else if claim.step != Step::Free && self.counts(worker, name) {
+                } else if claim.step != Step::Free && !self.roster.has_freed(worker, name) {
                     let first = if claim.step == Step::Take { &mut taker } else { &mut intender };
                     *first = Some(worker.min(first.unwrap_or(worker)));
                 }
@@ -89,9 +85,7 @@ impl Judge<'_> {
         match (taker, intender, step) {
             // Only a journal that has been lost can have written that.
             _ if is_overruled => Next::Lost(self.own),
-            (Some(rival), ..) if group.roster_after.is_some() && self.is_known(rival) => {
-                Next::Lost(rival)
-            }
+            (Some(rival), ..) if group.roster_after.is_some() => Next::Lost(rival),
             (Some(_), ..) => {
                 attempt.blocked_at = None;
                 Next::LookAfterRoster
@@ -105,17 +99,5 @@ impl Judge<'_> {
             (None, None, Some(Step::Intend)) => Next::Take,
             (None, None, Some(_)) => Next::Won,
         }
-    }
-
-    /// Anybody who can read the roster can sign a claim, but only a worker's is a veto.
-    fn counts(&mut self, worker: Address, name: KeyName) -> bool {
-        match self.is_known(worker) {
-            true => !self.roster.has_freed(worker, name),
-            false => *self.unknown.entry(worker).or_insert(self.now) >= self.roster_at,
-        }
-    }
-
-    fn is_known(&self, worker: Address) -> bool {
-        self.roster.name_of(Kind::Worker, worker).is_some()
     }
 }

@@ -51,7 +51,6 @@ pub struct Claims {
     /// Each waits for its commit, the roster or its time, and then has a round.
     errands: Vec<(Errand, Duration)>,
     rounds: Rounds<Errand>,
-    unknown: BTreeMap<Address, Duration>,
     /// Outcomes that send a reagent elsewhere, and so wait until its claim is free.
     withheld: BTreeSet<(Family, JobId)>,
     withheld_jobs: BTreeSet<JobId>,
@@ -246,10 +245,10 @@ impl<D: Disk> Worker<D> {
     }
 
     fn judge(&mut self, group: Group, pauses: u32, seen: Seen) -> Result {
-        let (own, now, roster_at) = (self.identity.address(), self.now.tick, self.roster_read_at());
+        let (own, now) = (self.identity.address(), self.now.tick);
         let claims = self.claims.as_mut().expect("the worker is in a fleet");
         let roster = self.state.fleet.roster(claims.fleet).expect("it has a namer");
-        let mut judge = Judge { own, roster, roster_at, unknown: &mut claims.unknown, now };
+        let judge = Judge { own, roster, now };
         let (mut seen, mut sorted) = (seen.into_iter(), BTreeMap::<_, Vec<_>>::new());
         for key in &group.keys {
             let (attempt, _) = claims.attempts.get_mut(key).expect("only its verdict ends it");
@@ -280,10 +279,6 @@ impl<D: Disk> Worker<D> {
                 }
             }
         }
-        self.claims
-            .iter_mut()
-            .filter(|it| it.attempts.is_empty())
-            .for_each(|it| it.unknown.clear());
         Ok(())
     }
 
@@ -324,7 +319,7 @@ impl<D: Disk> Worker<D> {
 impl Claims {
     fn new(fleet: Address, rounds: Rounds<Errand>) -> Self {
         let (namer, attempts, fresh, writing, unsettled, settling, errands) = Default::default();
-        let (unknown, withheld, withheld_jobs, parked) = Default::default();
+        let (withheld, withheld_jobs, parked) = Default::default();
         Self {
             fleet,
             namer,
@@ -335,7 +330,6 @@ impl Claims {
             settling,
             errands,
             rounds,
-            unknown,
             withheld,
             withheld_jobs,
             parked,

@@ -99,7 +99,10 @@ impl Lab {
             Ok(Confirmed { tickets, ..Confirmed::default() })
         })?;
         let identity = self.fleet.story.world.lab.instruments[at].identity.clone();
-        self.fleet.join(SHARED, &name(at), identity)?;
+        // To the others, that is as if the relay withheld the use of its ticket.
+        if at < WORKERS - 1 || self.fleet.story.world.dice.percent(80) {
+            self.fleet.join(SHARED, &name(at), identity)?;
+        }
         let settings = format!("fleet = '{}'{SETTINGS}", self.fleet.ticket(&name(at)).membership);
         let (config, world) =
             (Config::parse(&settings).expect("valid"), &mut self.fleet.story.world);
@@ -287,9 +290,15 @@ impl Lab {
             return Err(Violation { promise: Promise::P1, what });
         }
         for (job, verdict) in &self.fleet.story.world.lab.verdicts {
-            let (Verdict::Claimed(named, _), own) = (verdict, &self.orders[job]) else { continue };
+            let (Verdict::Claimed(named, address), own) = (verdict, &self.orders[job]) else {
+                continue;
+            };
             let is_rival = |it: &Order| it.key == own.key && it.worker != own.worker;
-            if !self.orders.values().any(|it| is_rival(it) && name(it.worker) == *named) {
+            let is_named = |worker: usize| {
+                self.fleet.story.world.lab.instruments[worker].identity.address() == *address
+                    && [name(worker), address.to_string()].contains(named)
+            };
+            if !self.orders.values().any(|it| is_rival(it) && is_named(it.worker)) {
                 let what = format!("job {job:?} lost its key to {named}, which never had it");
                 return Err(Violation { promise: Promise::Truth, what });
             }
