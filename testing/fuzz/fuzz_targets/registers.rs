@@ -5,7 +5,9 @@
 use arbitrary::Arbitrary;
 use sealrun_mirror::{Mirror, Settings};
 use sealrun_protocol::{
-    Envelope, Hash, Identity, Now, Rng, Secret, codec,
+    Envelope, Hash, Identity, KeyName, Now, Rng, Secret,
+    claims::{self, Batch, Claim},
+    codec,
     fleet::{Cursor, Exchange, Put, Query, Replica, Succession, Value},
     route::{Delivery, LinkCommand, LinkEvent, MirrorInfo, Route},
 };
@@ -41,6 +43,8 @@ enum Step {
     Page(Vec<(u8, u64)>, Damage, bool, bool),
     Query(u8, Damage),
     Poll([u64; 3], Damage),
+    /// A stamp, a step and names.
+    Claims(u8, u8, Vec<u8>, Damage),
     Restart,
 }
 
@@ -72,6 +76,15 @@ fn drive_a_mirror(steps: Vec<Step>) {
             Step::Query(at, damage) => {
                 let head = Envelope::FleetQuery(1).encode();
                 deliver(head.into(), damaged(codec::encode(write(at)), &damage))
+            }
+            Step::Claims(stamp, step, names, damage) => {
+                let steps = [claims::Step::Intend, claims::Step::Take, claims::Step::Free];
+                let claim = Claim { stamp: stamp.into(), step: steps[usize::from(step) % 3] };
+                let look = Vec::from_iter(names.into_iter().map(|name| KeyName([name; 16])));
+                let put = Some(Batch::new(claim, look.clone(), &PEER));
+                let query = claims::Query { put, look, voters: vec![PEER.address()] };
+                let head = Envelope::ClaimQuery(1).encode();
+                deliver(head.into(), damaged(codec::encode(&query), &damage))
             }
             Step::Poll([run, next, batches], damage) => {
                 let cursor = Cursor { run, next, batches };
