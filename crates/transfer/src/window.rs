@@ -48,6 +48,8 @@ pub struct Window<K> {
     /// Pieces in a row that were slow at the least size.
     slow_pieces: usize,
     rtt: RttEstimator,
+    /// When an answer last took too long to be believed.
+    slowed_at: Duration,
     /// The last answer, or the first request after a pause.
     quiet_since: Duration,
     probe_at: Duration,
@@ -76,6 +78,7 @@ impl<K: Copy + PartialEq> Window<K> {
             shortest_trip: Duration::MAX,
             rtt: RttEstimator::default(),
             quiet_since: now,
+            slowed_at: Duration::ZERO,
             probe_at: now,
             unanswered_probes: 0,
             patience: LEAST_PATIENCE,
@@ -144,7 +147,14 @@ impl<K: Copy + PartialEq> Window<K> {
         // Neither a probe that the relay held for an absent peer, nor an answer that waited while
         // this process was paused, may set the pace for long.
         let steady = self.usual_trip().filter(|_| self.live && !self.is_stalled());
-        self.rtt.update(trip.min(SILENCE.max(steady.unwrap_or_default() * MOST_SLOWING)));
+        let credible = SILENCE.max(steady.unwrap_or_default() * MOST_SLOWING);
+        // All that waited out one pause count once, or each would multiply the last.
+        if trip <= credible {
+            self.rtt.update(trip);
+        } else if Duration::from_micros(stamp) >= self.slowed_at {
+            self.rtt.update(credible);
+            self.slowed_at = now;
+        }
         (self.live, self.unanswered_probes) = (true, 0);
         self.handle_heard(now);
         self.probe_at = now + self.probe_gap();
@@ -317,6 +327,14 @@ mod tests {
         let (mut window, later) = (three_in_flight(), Duration::from_secs(7 * 3600));
         window.handle_answer(stamp(ms(41)), |piece| piece == 1, later);
         assert_eq!(window.poll_lost(later + ms(100)), Some(0));
+    }
+
+    #[test]
+    fn many_answers_that_waited_out_one_pause_count_once() {
+        let (mut window, later) = (Window::patient(ms(0)), Duration::from_secs(100_000));
+        (0..50).for_each(|piece| window.handle_sent(piece, ms(piece)));
+        (1..50).for_each(|piece| window.handle_answer(stamp(ms(piece)), |it| it == piece, later));
+        assert_eq!(window.poll_lost(later + ms(1000)), Some(0));
     }
 
     #[test]
