@@ -43,7 +43,10 @@ impl Story {
         let members = statuses.map(|it| {
             it.journal.mirrors.iter().filter(|mirror| mirror.role == MirrorRole::Member).count()
         });
-        self.has_lost_a_disk |= members.min().is_none_or(|it| it < 3) && self.may_have_few_members;
+        // A drain may shrink the set in that calm.
+        let has_few = members.min().is_none_or(|it| it < 3);
+        let is_draining = self.world.nodes.iter().any(|node| node.draining);
+        self.has_lost_a_disk |= (has_few || is_draining) && self.may_have_few_members;
         self.world.copies.iter_mut().flatten().for_each(|copy| copy.is_disabled = false);
         self.world.boot_later(Who::Copy(copy), 5000);
         self.calm()
