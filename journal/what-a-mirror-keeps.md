@@ -47,6 +47,7 @@ are single runs of release builds, some commits apart.
 | 300 of 130 KB | 14.0 s against 2.7, or 5.2 times | 5.7 s against 3.3, or 1.8 times |
 | 200 of 700 KB | 10.6 s against 3.1, or 3.5 times | 5.9 s against 3.1, or 1.9 times |
 
+At 4fb2f22, on three nodes with TLS and a busy machine, three runs each gave 1.9 to 2.2 times for the first sheet and 2.1 to 2.4 for the second.
 In a debug build at a load average of 110, one sheet of 300 results took 22.5 s. Ten more took 4.4 to 5.0 s, and the cause is not known.
 
 ## A stalled line
