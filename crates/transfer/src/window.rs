@@ -333,8 +333,10 @@ mod tests {
     fn many_answers_that_waited_out_one_pause_count_once() {
         let (mut window, later) = (Window::patient(ms(0)), Duration::from_secs(100_000));
         (0..50).for_each(|piece| window.handle_sent(piece, ms(piece)));
-        (1..50).for_each(|piece| window.handle_answer(stamp(ms(piece)), |it| it == piece, later));
-        assert_eq!(window.poll_lost(later + ms(1000)), Some(0));
+        for piece in (0..48).chain([49]) {
+            window.handle_answer(stamp(ms(piece)), |it| it == piece, later);
+        }
+        assert_eq!(window.poll_lost(later + ms(1000)), Some(48));
     }
 
     #[test]
