@@ -133,3 +133,10 @@ The first two are now scripted stories in `testing/sim/src/story/scripted/holder
   copy would be simpler, but one saves its result if the worker's disk is lost. Both seeds pass at that commit with this alone, and a scripted story has the mutant.
 - **30307: the check was wrong.** The mirrors had erased the deleted results, and used the room for copies that they lacked, so their disks did not
   shrink. Where they do not, the check now searches every mirror for each erased result's bytes.
+
+## Two repairs, at a051f02
+
+- **59814: a repair that stood still.** A worker was paused for days with many pieces on their way. Each late answer counted for at most eight usual trips,
+  but each also raised the usual trip, which became hours. A piece that was lost just then was given that long to arrive. A laptop that sleeps in a download
+  could do the same. Such answers now count once, the seed passes at that commit, and `many_answers_that_waited_out_one_pause_count_once` fails without the fix.
+- **11857: the story was wrong**, as for 58493, but here the set shrank to one mirror only in the calm.
