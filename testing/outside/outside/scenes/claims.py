@@ -1,5 +1,6 @@
 """A reagent's key is spent for every worker of a fleet."""
 
+import re
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -269,6 +270,30 @@ def freed_by_an_administrator(rig: Rig) -> None:
     rig.expect_job(83, "the worker that was gone does not start it", ada.wait("w0/stuck"), started=False)
 
 
+def keys_of_a_changed_task(rig: Rig) -> None:
+    """Tasks gain `require_key` under jobs that are queued or wait for a source. A rival has their keys."""
+    lab, gate = Lab(rig, 2), rig.gate()
+    bob, config = lab.home("bob"), rig.workers["w1"].folder / "worker.toml"
+    for key in ("queued", "awaiting"):
+        lab.spend(key)
+    bob.run("earlier", on="w1")
+    bob.submit("source", "bytes=10", f"gate={gate.param}")
+    bob.submit("awaiting", "input=sealrun://w0/source/data", on="w1", task="with-input")
+    rig.must("pause", on="w1")
+    bob.submit("queued", on="w1")
+    config.write_text(
+        re.sub(r"\[tasks.(effect|with-input)]\n", r"\g<0>require_key = true\n", config.read_text())
+    )
+    rig.must("reload", on="w1")
+    rig.must("resume", on="w1")
+    gate.open()
+    for key in ("queued", "awaiting"):
+        job = bob.wait(f"w1/{key}")
+        rig.expect_job(81, f"the {key} job then fails unstarted", job, state="failed", started=False)
+    until("its keys to be uploaded", lambda: not lab.fleet.status()["keys_not_uploaded"])
+    lab.expect_held(81, "earlier", "since its task now needs keys", on="w0", by="w1")
+
+
 def keys_from_before_the_fleet(rig: Rig) -> None:
     worker, user = rig.set_up(), rig.person()
     user.lines("batch", rig.sheet("old", 300, TASK), "--wait=90s")
@@ -299,5 +324,6 @@ SCENES = [
     freed_keys,
     claims_never_age,
     freed_by_an_administrator,
+    keys_of_a_changed_task,
     keys_from_before_the_fleet,
 ]
