@@ -8,7 +8,7 @@ use crate::{
 use sealrun_link::LinkEvent;
 use sealrun_protocol::{Address, JobId, Now, job::Blob, message::WorkerMessage};
 use std::{
-    collections::{BTreeMap, HashMap, HashSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     sync::Arc,
     task::Waker,
@@ -22,8 +22,8 @@ pub struct State {
     pub core: Core,
     /// Applied, but not yet in the outbox.
     pub unsaved: Vec<Record>,
-    /// Whether any such record could not be written, so that the outbox may lack an outcome.
-    pub has_lost_news: bool,
+    /// The jobs of such records that could not be written. The outbox may lack their outcomes.
+    pub lost_news: BTreeSet<JobId>,
     /// Results that the user has been given, and that wait for a turn at the outbox.
     pub handed: Vec<(JobId, Handed)>,
     pub has_collected: bool,
@@ -59,7 +59,7 @@ impl State {
         Self {
             core,
             unsaved: Vec::new(),
-            has_lost_news: false,
+            lost_news: BTreeSet::new(),
             handed: Vec::new(),
             has_collected: false,
             submissions: VecDeque::new(),

@@ -68,7 +68,8 @@ impl Store {
         let saved = self.begin(process, |outbox| outbox.lock(false)).map(|it| it.is_some());
         saved.unwrap_or_else(|error| {
             let mut state = process.state();
-            (state.unsaved, state.has_lost_news) = (Vec::new(), true);
+            let unsaved = mem::take(&mut state.unsaved);
+            state.lost_news.extend(unsaved.iter().filter_map(Record::job));
             tracing::warn!(%error, "cannot save what workers said; they can be asked again");
             true
         })
@@ -181,8 +182,10 @@ impl<'a> Transaction<'a> {
         state.take_events();
         let unsaved = self.outbox.is_held.then(|| mem::take(&mut state.unsaved));
         drop(state);
-        if let Some(Err(error)) = unsaved.map(|it| self.append(&it)) {
-            self.state().has_lost_news = true;
+        if let Some(unsaved) = unsaved
+            && let Err(error) = self.append(&unsaved)
+        {
+            self.state().lost_news.extend(unsaved.iter().filter_map(Record::job));
             tracing::warn!(%error, "cannot save what workers said; they can be asked again");
         }
         if self.outbox.moved {

@@ -64,7 +64,7 @@ impl Transaction<'_> {
             self.recall(job)?;
             let state = self.state();
             let Some(record) = state.core.plan_collection(job, how) else { continue };
-            if state.has_lost_news {
+            if !state.lost_news.is_empty() {
                 records.extend(state.core.book().records_of(job));
             }
             records.push(record);

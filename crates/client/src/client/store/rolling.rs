@@ -3,7 +3,7 @@
 use super::{Transaction, is_whole};
 use crate::{
     Result,
-    core::{Book, Entry, InputUse},
+    core::{Book, Entry, InputUse, Record},
     outbox::Parked,
 };
 use sealrun_protocol::JobId;
@@ -29,7 +29,13 @@ impl Transaction<'_> {
         *self.next_count_bytes = bytes + bytes / 4;
         let (earlier, state, now_ms) = (self.outbox.parked()?, self.state(), self.now().wall_ms);
         let book = state.core.book();
+        // An outcome that is not saved goes along, or history would hold its job as open.
+        let mut ahead = state.lost_news.clone();
+        ahead.extend(state.unsaved.iter().filter_map(Record::job));
         let mut carried = book.live(now_ms);
+        let mut over = ahead.clone();
+        carried.iter().for_each(|job| _ = over.remove(job));
+        carried.extend(over.into_iter().filter(|job| book.job(*job).is_some()));
         let live = HashSet::<_>::from_iter(&carried);
         // A job that is over, or whole in the newest segment, needs its row no longer.
         let stays = |row: &&Parked| {
@@ -41,7 +47,8 @@ impl Transaction<'_> {
         let still_parked = HashSet::<_>::from_iter(parked.iter().map(|row| row.job));
         carried.retain(|job| self.outbox.has(*job) || !still_parked.contains(job));
         let may_park = |job: &JobId| {
-            self.outbox.has(*job) && !still_parked.contains(job) && !needs_next_start(book, *job)
+            let is_saved = self.outbox.has(*job) && !ahead.contains(job);
+            is_saved && !still_parked.contains(job) && !needs_next_start(book, *job)
         };
         // Fewer live jobs are cheaper to read at every start than to look up.
         if self.is_last
@@ -55,10 +62,13 @@ impl Transaction<'_> {
             return Ok(());
         }
         let mut records = book.worker_records();
-        records.extend(carried.into_iter().flat_map(|job| book.records_of(job)));
+        records.extend(carried.iter().flat_map(|job| book.records_of(*job)));
         sweep(book);
         drop(state);
-        self.outbox.roll(&records, &parked)
+        self.outbox.roll(&records, &parked)?;
+        let mut state = self.process.state();
+        carried.iter().for_each(|job| _ = state.lost_news.remove(job));
+        Ok(())
     }
 }
 

@@ -106,10 +106,16 @@ impl Relay {
     fn is_guest_answered(&mut self) -> Result<bool, Violation> {
         let world = &mut self.story.world;
         world.abandon_queries(GUEST);
-        world.query(GUEST, ClientMessage::Tasks);
+        world.clients[GUEST].answer = None;
         // The worker may be logging in again too, after a wait of over 3 s.
-        world.run_for(10 * SECOND)?;
-        Ok(!world.clients[GUEST].has_queries())
+        for _ in 0..10 {
+            // A client that restarts has forgotten its question.
+            if world.clients[GUEST].answer.is_none() && !world.clients[GUEST].has_queries() {
+                world.query(GUEST, ClientMessage::Tasks);
+            }
+            world.run_for(SECOND)?;
+        }
+        Ok(world.clients[GUEST].answer.is_some())
     }
 
     /// A guest sends far more than its rate, and the lab's work goes on.

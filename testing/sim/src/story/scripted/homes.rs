@@ -19,3 +19,21 @@ fn a_job_that_was_left_in_history_has_its_outcome_after_a_power_cut() -> Result<
     }
     Ok(())
 }
+
+#[test]
+fn a_job_that_ended_while_the_disk_was_full_is_not_left_open_in_history() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let mut story = Story::settled(seed)?;
+        let draft = story.draft("quick");
+        story.world.submit(0, vec![draft]);
+        story.world.clients[0].disk.set_capacity(Some(0));
+        story.wait_for(Story::open_work)?;
+        story.world.clients[0].disk.set_capacity(None);
+        for _ in 0..20 {
+            story.leave_small_results(1)?;
+        }
+        story.world.stop(Who::Client(0), Stop::Kill);
+        story.calm()?;
+    }
+    Ok(())
+}
