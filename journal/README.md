@@ -117,7 +117,8 @@ keeper is a shim.
 
 | Entry | What it covers |
 |---|---|
-| [The simulator](simulator-findings.md) | Faults in elections and changes of members, and one that remains. |
+| [The simulator](simulator-findings.md) | Faults in elections, changes of members, repairs and the outbox. |
+| [The simulator's reach](simulator-reach.md) | How it came to run links, the outbox, sheets and real files, what that found, and what it leaves out. |
 | [The lab](lab-findings.md) | Faults under overload and loss, on real processes. |
 | [Measuring scale](scale.md) | Ten times the customer and its first collapse, shards, the perfect broker, and capacity. |
 | [The outside check](outside-check.md) | A checker written from the manual alone, and the missing receipts. |
