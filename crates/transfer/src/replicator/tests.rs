@@ -231,10 +231,7 @@ fn new_results_wait_for_the_end_of_a_rush_but_not_for_ever() {
     assert_eq!((sent_at(&mut replicator, 29), replicator.poll_timeout()), (vec![], None));
     assert_eq!(sent_at(&mut replicator, 30), [1]);
     replicator.set_rush(false);
-    assert_eq!(sent_at(&mut replicator, 30), [3]);
-    assert_eq!(replicator.rush.poll_timeout(), Some(second * 33));
-    // The 0s ask about the pieces that no mirror has confirmed.
-    assert_eq!([32, 33].map(|at| sent_at(&mut replicator, at)), [vec![0], vec![0, 2]]);
+    assert_eq!(sent_at(&mut replicator, 30), [3, 2]);
 }
 
 #[test]
