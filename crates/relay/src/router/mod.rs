@@ -248,9 +248,6 @@ impl Router {
                 self.pacer.tell_of_rush(id, &mut self.connections, now);
             }
         }
-        if self.pacer.is_pacing() && self.cluster.has_peer_with_room(&self.connections, now) {
-            self.pacer.redirect_tail(&mut self.connections);
-        }
         self.forwarder(now).handle_tick();
         self.cluster.review_reach(&mut self.connections, now);
         self.cluster.review_stragglers(&mut self.connections, now);

@@ -25,8 +25,6 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const FULL_QUEUE_BYTES: usize = 2 << 20;
 /// A line that is empty for less has not ended.
 const RUSH_OUTLASTS: Duration = Duration::from_millis(500);
-/// How many at the end of a long line are asked to try another node at a time.
-const REDIRECTED: usize = 128;
 
 #[derive(Default)]
 pub struct Pacer {
@@ -114,18 +112,6 @@ impl Pacer {
         self.is_full = queue_bytes >= FULL_QUEUE_BYTES;
         self.window.expire(now);
         self.release(connections, now);
-    }
-
-    /// Asks the last in line to move, for when another node has no line. They have sent nothing yet,
-    /// so it costs them only a login. They keep their places, in case they cannot.
-    pub fn redirect_tail(&self, connections: &mut Connections) {
-        let mut ahead: u64 = self.window.waiting.values().sum();
-        for (&(_, id), requests) in self.window.waiting.iter().rev().take(REDIRECTED) {
-            ahead -= requests;
-            if ahead >= LEAST_WINDOW {
-                connections.wake_with(id, Connection::redirect);
-            }
-        }
     }
 
     fn release(&mut self, connections: &mut Connections, now: Now) {

@@ -129,33 +129,6 @@ fn an_institute_with_a_long_line_takes_only_its_turns() {
 }
 
 #[test]
-fn the_end_of_a_long_line_is_sent_to_a_node_that_has_none() {
-    let last_advice = |net: &mut Net, client: End| {
-        let pongs = std::iter::from_fn(|| net.take(client)).filter_map(|message| match message {
-            Message::Party(Frame::Pong { draining, .. }) => Some(draining),
-            _ => None,
-        });
-        pongs.last()
-    };
-    for other_has_line in [false, true] {
-        let mut net = Net::new(2);
-        for _ in 0..if other_has_line { 50 } else { 0 } {
-            let client = net.client(1);
-            name(&mut net, client, 1000);
-        }
-        net.run(TICK);
-        let clients = line_up(&mut net, 10, 1000);
-        net.run(TICK);
-        let advice: Vec<_> = clients.iter().map(|&it| last_advice(&mut net, it)).collect();
-        assert_eq!(advice[..8], [None; 8], "under way, or within a window of it");
-        assert_eq!(advice[8..], [(!other_has_line).then_some(true); 2]);
-        net.run(SECOND * 2);
-        let withdrawn = (!other_has_line).then_some(false);
-        assert_eq!(last_advice(&mut net, clients[9]), withdrawn, "it stayed, and has had its turn");
-    }
-}
-
-#[test]
 fn only_a_busy_node_lets_messages_wait_for_each_other() {
     let mut net = Net::new(1);
     let (worker, client) = (net.serve(0, 0, Lane::Control), net.client(0));

@@ -395,12 +395,6 @@ impl Cluster {
         self.up(connections, now).any(|peer| peer.report.is_pacing)
     }
 
-    /// Whether a client that waits in line here could send at once through another node.
-    pub fn has_peer_with_room(&self, connections: &Connections, now: Now) -> bool {
-        let is_healthy = |peer: &Peer| !peer.draining && !peer.throughput.is_straggler();
-        self.up(connections, now).any(|peer| is_healthy(peer) && !peer.report.is_pacing)
-    }
-
     /// Of the queues that a backlog's results would join: this node's mirror's, and other nodes'
     /// towards this one. Its own towards others are their clients' doing.
     pub fn longest_queue_bytes(&self, connections: &Connections, now: Now) -> usize {

@@ -43,8 +43,6 @@ pub struct Connection {
     greeting: Option<Message>,
     greeting_due: bool,
     go_aheads_due: u8,
-    /// It is told that this node is draining, until its go-ahead.
-    is_redirected: bool,
     is_straggler: bool,
     last_word: Duration,
     unanswered_since: Option<Duration>,
@@ -110,7 +108,6 @@ impl Connection {
             greeting_due: true,
             pong_due: None,
             go_aheads_due: 0,
-            is_redirected: false,
             awake: false,
             last_heard: now.tick,
             last_progress: now.tick,
@@ -205,17 +202,6 @@ impl Connection {
     /// Said twice, in one packet, since a party that is in line seldom asks again.
     pub fn go_ahead(&mut self) {
         self.go_aheads_due = 2;
-        self.set_redirected(false);
-    }
-
-    pub fn redirect(&mut self) {
-        self.set_redirected(true);
-    }
-
-    fn set_redirected(&mut self, is_redirected: bool) {
-        if std::mem::replace(&mut self.is_redirected, is_redirected) != is_redirected {
-            self.pong_due.get_or_insert(0);
-        }
     }
 
     /// What goes ahead of its queue.
@@ -231,7 +217,6 @@ impl Connection {
             Kind::Party(_) => {
                 let id = self.pong_due.take()?;
                 self.told_patience = Duration::from_millis(status.patience_ms.into());
-                let draining = draining || self.is_redirected;
                 Some(Frame::Pong { id, draining, status: Some(status) }.into())
             }
             Kind::Inbound(link) => Some(link.echo(self.pong_due.take()?).into()),
