@@ -4,11 +4,14 @@ use crate::{
     Error, admin,
     node::{Config, Node},
 };
+use rustix::process::{getpriority_process, setpriority_process};
 use std::{io, num::NonZero};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// One lock guards the router, and the kernel does most of the rest, so more would mostly idle.
 const USUAL_THREADS: usize = 4;
+/// Every commit waits for a node's few threads, which must not queue behind its machine's other work.
+const NICE: i32 = -10;
 
 #[derive(Debug, clap::Args)]
 #[command(args_conflicts_with_subcommands = true, arg_required_else_help = true)]
@@ -31,6 +34,7 @@ pub async fn run(args: Args) -> Result<(), Error> {
         (None, Some(config)) => config,
         (None, None) => return Err(io::Error::other("give --listen HOST:PORT and --dir D").into()),
     };
+    raise_priority();
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let threads = args.threads.map_or(cores.min(USUAL_THREADS), NonZero::get);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
@@ -38,6 +42,15 @@ pub async fn run(args: Args) -> Result<(), Error> {
     let result = runtime.spawn(serve(config)).await;
     runtime.shutdown_background();
     result.map_err(io::Error::from)?
+}
+
+/// The threads that are started later inherit it. A value that the host has chosen stays.
+fn raise_priority() {
+    if getpriority_process(None) == Ok(0)
+        && let Err(error) = setpriority_process(None, NICE)
+    {
+        tracing::debug!(%error, "keeping the usual priority");
+    }
 }
 
 async fn serve(config: Config) -> Result<(), Error> {

@@ -228,9 +228,12 @@ impl Feed {
             return None;
         }
         let can_hold = |member: &Member| {
-            let is_refusing = |it: &Follower| it.setbacks >= FREE_SETBACKS;
+            // Making sure of a loss takes round trips, for which a commit must not wait.
+            let is_late = mirrors.peers.get(member.address).is_some_and(|peer| peer.strikes > 0);
+            let may_have_lost = |it: &Follower| it.may_have_lost(&mirrors.peers);
             witness::can_hold(member, mirrors)
-                && !self.followers.get(&member.address).is_some_and(is_refusing)
+                && !is_late
+                && !self.followers.get(&member.address).is_some_and(may_have_lost)
         };
         let holds =
             |witness| to.iter().filter(|it| Some(it.address) != witness).all(|it| can_hold(it));
@@ -329,6 +332,12 @@ impl Follower {
         let bytes = if self.next > committed { WINDOW_BYTES } else { CATCH_UP_BYTES };
         let calls = if self.setbacks < FREE_SETBACKS { WINDOW_CALLS } else { 1 };
         self.bytes < bytes * percent / 100 && self.flights.len() < calls * percent / 100
+    }
+
+    /// It has missed an entry lately, or has yet to confirm one that was sent on an earlier link.
+    fn may_have_lost(&self, peers: &Peers) -> bool {
+        let is_old = |flight: &Flight| peers.link.as_ref().is_ok_and(|up| flight.sent_at < *up);
+        self.setbacks > 0 || self.flights.front().is_some_and(is_old)
     }
 
     /// Treats this call and all later ones as lost, if it is unconfirmed.

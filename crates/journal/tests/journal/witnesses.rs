@@ -6,7 +6,8 @@ use crate::{
     },
     world::{MS, SECOND, World},
 };
-use sealrun_journal::{Attached, Phase};
+use sealrun_journal::{Attached, Attachments, Phase};
+use sealrun_protocol::route::LinkEvent;
 use sealrun_storage::fake::FakeDisk;
 use std::time::Duration;
 
@@ -41,6 +42,22 @@ fn the_witness_stands_in_for_a_silent_holder_with_the_bytes() {
     world.confine(0, &Vec::from_iter((0..3).filter(|&node| node != holder)));
     rebuild(&mut world);
     assert_eq!(results(&mut world, &seqs), [all(), vec![Some(result(COUNT))]].concat());
+}
+
+#[test]
+fn changes_of_link_do_not_keep_the_witness_from_standing_in() {
+    let (mut world, _) = with_results(3);
+    let silent = by_size(&world)[1];
+    world.nodes[silent].queueing = 10 * SECOND;
+    let attachments =
+        Attachments { results: vec![Attached::New(result(COUNT))], ..Default::default() };
+    let seq = world.journal(0).append_with(b"payload", attachments).unwrap();
+    // Each new link gives the silent holder a new hearing.
+    for _ in 0..10 {
+        world.run_for(10 * MS);
+        world.tell(0, LinkEvent::Up);
+    }
+    assert!(world.journal(0).status().committed >= seq);
 }
 
 #[test]
