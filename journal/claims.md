@@ -56,6 +56,8 @@ at the late take. The model and a test of the mirror cover it.
 - **A claimant whom a fresh roster lacked was ignored**, so that no member could sign claims. One key in 5,040 simulated
   runs then started twice: a read of the roster is not authenticated, and can lack a new worker. Now every claim is a veto.
   The price is that a member with a modified program can block keys until an administrator frees them.
+- **A batch's signature left out its signer's address.** One flipped bit in the proof then made a claimant that nobody was,
+  and 10 of 2,494 runs lost a key to one. Ignoring strangers had hidden this.
 
 ## Smaller choices
 

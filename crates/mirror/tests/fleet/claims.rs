@@ -60,6 +60,19 @@ fn nobody_else_frees_a_claim() {
 }
 
 #[test]
+fn a_batch_with_any_byte_changed_is_nobodys() {
+    let (mut net, _) = Net::new(1);
+    let genuine = batch(&net.identity(), 1, Step::Take).unwrap();
+    let bytes = codec::encode(&genuine);
+    for at in 0..bytes.len() {
+        let mut altered = bytes.clone();
+        altered[at] ^= 1;
+        let altered = codec::decode::<Batch>(&altered).ok().filter(|it| *it != genuine);
+        assert!(altered.is_none_or(|it| !it.is_genuine()), "byte {at}");
+    }
+}
+
+#[test]
 fn no_take_is_answered_that_a_new_disk_could_miss() {
     let (mut net, _) = Net::new(1);
     let (worker, before) = (net.identity(), voters(&net));

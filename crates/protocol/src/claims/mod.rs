@@ -79,7 +79,7 @@ pub struct Namer(Hash);
 
 impl Batch {
     pub fn new(claim: Claim, names: Vec<KeyName>, worker: &Identity) -> Self {
-        let signature = worker.sign(Label::Claims, &digest(claim, &names).0);
+        let signature = worker.sign(Label::Claims, &digest(worker.address(), claim, &names).0);
         Self { claim, names, signer: worker.proof(), signature }
     }
 
@@ -88,7 +88,7 @@ impl Batch {
     }
 
     pub fn is_genuine(&self) -> bool {
-        let signed = digest(self.claim, &self.names);
+        let signed = digest(self.worker(), self.claim, &self.names);
         self.names.len() <= MAX_NAMES
             && self.signer.verify(Label::Claims, &signed.0, &self.signature).is_ok()
     }
@@ -140,6 +140,7 @@ pub fn check(query: Hash, mirror: Address, answer: &[u8]) -> Hash {
     Hash::labelled("sealrun/1/claims/answer", &[&query.0, &mirror.0, answer])
 }
 
-fn digest(claim: Claim, names: &[KeyName]) -> Hash {
-    Hash::of(&codec::encode(&(claim, names)))
+/// With the address, since a signature does not cover all of its signer's proof.
+fn digest(worker: Address, claim: Claim, names: &[KeyName]) -> Hash {
+    Hash::of(&codec::encode(&(worker, claim, names)))
 }
