@@ -439,5 +439,9 @@ It found these:
 | A key could be a conflict just after its first worker had signed that it never started. | The scene demanded what the first design did not give. | In 5ff15eb the outcome waits until the claim is freed. |
 | One finished row of 50 stayed `pending` for good while its worker was off. | Rule 34, in one run under load. The home had found the job, and not linked its own request to it. | 0b4b9e9. |
 
+A reviewer found a second run that the check had missed: a step that waited for its source escaped the claim when its task gained `require_key`.
+544bef1 fixed that, and `keys_of_a_changed_task` fails without it.
+
 The new rules can fail. `testing/outside/lint` has 17 more lies for them. Against the program of 7404e09, the scenes for claims counted up to three starts
-of a key, and those for logs and restores failed too. No program with a deliberate fault was run against the scenes for left requests or pipelines.
+of a key, and those for logs and restores failed too. A real program with nine of the simulator's mutants, for left requests and
+pipelines, failed the scenes in eight ways. They missed `start-before-left-cancels`, probably since on loopback the cancels arrive before any start can.

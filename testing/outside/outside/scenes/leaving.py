@@ -129,6 +129,30 @@ def left_cancels(rig: Rig) -> None:
         rig.await_level()
 
 
+def left_cancel_of_a_queued_job(rig: Rig) -> None:
+    """The job is accepted, and next in line for its instrument, when the worker goes off again."""
+    worker, home = rig.set_up(), rig.person()
+    for n, away in enumerate(rig.relays):
+        gate, tag = rig.gate(), f"queued-{n}"
+        home.submit(f"running-{n}", f"gate={gate.param}", task="single")
+        rig.await_start(f"running-{n}")
+        worker.stop()
+        home.send("submit", tag, "--leave", task="single")
+        worker.start()
+        until("a left job to be accepted", lambda: bool(worker.status().get("queued")))
+        rig.await_level()
+        worker.stop()
+        gate.open()
+        away.kill()
+        rig.expect_job(
+            86, "its cancel is left", home.call("cancel", f"w0/{tag}", "--leave"), cancel_left=True
+        )
+        away.start()
+        worker.start()
+        job = rig.person().wait(f"w0/{tag}")
+        rig.expect_job(86, "it is cancelled before it starts", job, state="cancelled", started=False)
+
+
 def left_without_the_right(rig: Rig) -> None:
     fleet = Fleet(rig, 2)
     ada, bob, leaver, revoked = (fleet.join(name) for name in ("ada", "bob", "leaver", "revoked"))
@@ -223,6 +247,7 @@ def left_for_days(rig: Rig) -> None:
 SCENES = [
     left_and_a_lost_disk,
     left_cancels,
+    left_cancel_of_a_queued_job,
     left_without_the_right,
     left_and_replayed,
     left_as_it_returns,
