@@ -48,15 +48,8 @@ struct Batch {
     columns: Columns,
 }
 
-pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
-    let nodes = dice.pick(&[1, 3]);
-    let mut world = World::new(dice, nodes, format!("slots = 4\n{TASKS}"));
-    world.report.count("run: with a sample sheet");
-    let story = Story::new(world, false);
-    let mut lab = Lab { story, samples: Vec::new(), path: "/a.csv".into(), meant: BTreeMap::new() };
-    lab.story.calm()?;
-    lab.story.world.add_setting(0, ASSAY);
-    lab.story.calm()?;
+pub fn tell(dice: Dice) -> Result<Report, Violation> {
+    let mut lab = Lab::new(dice)?;
     let keyed_percent = lab.story.world.dice.pick(&[0, 0, 50, 100]);
     (0..6).for_each(|_| lab.add_row(keyed_percent));
     lab.send_what_is_wrong()?;
@@ -74,6 +67,17 @@ pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
 }
 
 impl Lab {
+    fn new(mut dice: Dice) -> Result<Self, Violation> {
+        let nodes = dice.pick(&[1, 3]);
+        let mut world = World::new(dice, nodes, format!("slots = 4\n{TASKS}"));
+        world.report.count("run: with a sample sheet");
+        let mut story = Story::new(world, false);
+        story.calm()?;
+        story.world.add_setting(0, ASSAY);
+        story.calm()?;
+        Ok(Self { story, samples: Vec::new(), path: "/a.csv".into(), meant: BTreeMap::new() })
+    }
+
     /// With it may come a replicate, and a row that is commented out.
     fn add_row(&mut self, keyed_percent: usize) {
         let (dice, n) = (&mut self.story.world.dice, self.samples.len() as u64);
@@ -174,7 +178,11 @@ impl Lab {
             ..Draft::new(world.worker.address(), Action::Run(row.task.clone()))
         };
         let drafts = Vec::from_iter(rows.iter().zip(&series.intents).map(draft));
-        let is_saved = !world.submit(0, drafts).is_empty();
+        // The running client has every job in its book. A new process must search history.
+        let is_saved = match world.dice.percent(50) {
+            true => world.run_command(0, |it| it.save(drafts)).is_ok(),
+            false => !world.submit(0, drafts).is_empty(),
+        };
         is_saved.then_some(series).ok_or_else(String::new)
     }
 
@@ -233,4 +241,27 @@ impl Lab {
         }
         require(warned == Some(large), Promise::Truth, "a reload's warning has the wrong count")
     }
+}
+
+#[test]
+fn a_sheet_that_is_run_again_through_a_kill_and_a_power_cut_runs_once_more() -> Result<(), Violation>
+{
+    for (seed, writes) in (0..3).flat_map(|seed| (0..12).map(move |writes| (seed, writes))) {
+        let mut lab = Lab::new(Dice::new(seed * 12 + writes))?;
+        lab.add_row(0);
+        lab.run_to_the_end(Rerun::Unspecified)?;
+        lab.story.calm()?;
+        lab.mean_each_row(|_| true);
+        let file = file::save(&lab.samples, None, &mut lab.story.world.dice);
+        let rows = lab.read(&file)?.expect("the sheet is sound");
+        lab.story.world.clients[0].disk.fail_after(writes);
+        let _ = lab.submit(&rows, Rerun::Again);
+        lab.story.world.stop(USER, Stop::Kill);
+        lab.story.world.clients[0].disk.mend();
+        let is_told_to_resume =
+            lab.submit(&rows, Rerun::Again).is_err_and(|why| why.contains("Resume it without"));
+        lab.story.world.stop(USER, Stop::PowerLoss);
+        lab.run_to_the_end(if is_told_to_resume { Rerun::Unspecified } else { Rerun::Again })?;
+    }
+    Ok(())
 }
