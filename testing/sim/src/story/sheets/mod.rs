@@ -246,7 +246,7 @@ impl Lab {
 #[test]
 fn a_sheet_that_is_run_again_through_a_kill_and_a_power_cut_runs_once_more() -> Result<(), Violation>
 {
-    for (seed, writes) in (0..3).flat_map(|seed| (0..12).map(move |writes| (seed, writes))) {
+    for (seed, writes) in (0..8).flat_map(|seed| (0..12).map(move |writes| (seed, writes))) {
         let mut lab = Lab::new(Dice::new(seed * 12 + writes))?;
         lab.add_row(0);
         lab.run_to_the_end(Rerun::Unspecified)?;
@@ -260,7 +260,7 @@ fn a_sheet_that_is_run_again_through_a_kill_and_a_power_cut_runs_once_more() -> 
         lab.story.world.clients[0].disk.mend();
         let is_told_to_resume =
             lab.submit(&rows, Rerun::Again).is_err_and(|why| why.contains("Resume it without"));
-        lab.story.world.stop(USER, Stop::PowerLoss);
+        lab.story.world.clients[0].disk.power_loss(seed);
         lab.run_to_the_end(if is_told_to_resume { Rerun::Unspecified } else { Rerun::Again })?;
     }
     Ok(())
