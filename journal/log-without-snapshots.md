@@ -51,3 +51,8 @@ lookups in the tree of jobs at 38%. One pass would also have to replay a log tha
 
 The runs are noisy, and the last two rows overlap. Two more pairs on a shared machine gave 1.61 and 1.64 against 1.42 and
 1.20. The faster comparison left the tree at 30% of the profile, since the cost is cache misses, so it was not kept.
+
+Once results lay beside their entries, copying from the kernel was two fifths of the profile. The replay now skips the results of any frame of 32 KiB or more
+(4fb2f22). In four runs each, in turn, the CPU time until `serving` went from 1.49 to 1.80 s to 1.31 to 1.61 s. `footprint --nodes 1 --jobs 333334 --slots 16` then took
+1.91, 2.16 and 2.24 s to a new job's result, so **2 s is still not shown**. All of that was in memory, without link-time optimization, at load averages of 25 to 70.
+The first pass still reads and checks every result.

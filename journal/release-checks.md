@@ -48,5 +48,8 @@ fleet, with a revocation that waited for a worker that was off, and four jobs wh
 In each run the old proofs verified what was fetched, and nobody who had been revoked ran or read anything, also once the workers had been rebuilt from
 their mirrors. Nodes ran without TLS or tokens, and not under systemd.
 
+With sheets of 1,000 rows and SIGTERM, it passed from both releases at aa52b4f, d1d377c and a881d3e, and with SIGKILL from 0.2.0 at 4fb2f22. Of
+2,032 jobs from 0.2.0 and 2,016 from 0.1.0, each started once.
+
 At 7b1d7d2, before the version changed, a fresh clone's program was installed from its crates' packages and from a git URL, as debug builds, and each ran
 the demo. The Python package was installed from a git URL, and through its source package and wheel.

@@ -238,6 +238,9 @@ valid files. Each target ran for two minutes on one core of a busy AMD EPYC mach
 The runs of `journal` and `mirror` follow the fixes for four arithmetic overflows, two in each. All four took damage that a
 CRC-32 misses. The tests whose names end in `under_a_good_checksum_is_damage` cover them.
 
+At 34334cd all thirteen targets ran for 60 s each, from 11,000 to 6 million inputs, and none crashed. Claims, left items and loans were only decoded there,
+and not fed to a mirror or a worker.
+
 ## At ae91080
 
 One run each of the release build, at the same time on one machine, and partly beside other tests.
