@@ -7,7 +7,10 @@ use sealrun_storage::{Disk, fake::FakeDisk};
 
 const FILE: &str = "1.log";
 
-libfuzzer_sys::fuzz_target!(|input: (Vec<(u8, Vec<u8>)>, Vec<Edit>, Vec<(u16, u8)>)| {
+/// The gap before it, in eights of bytes, and its bytes.
+type Cell = (u8, Vec<u8>);
+
+libfuzzer_sys::fuzz_target!(|input: (Vec<Cell>, Vec<Edit>, Vec<(u16, u8)>)| {
     let (contents, edits, uses) = input;
     let (mut fake, mut bytes, mut cells) = (FakeDisk::new(), Vec::new(), Vec::new());
     for (gap, cell) in contents.into_iter().filter(|(_, cell)| !cell.is_empty()) {
