@@ -43,7 +43,8 @@ tasks.reagent = { command = ["/reagent", "{n}"], params.n = { type = "int" }, re
 "#;
 
 struct Story {
-    world: World,
+    /// It is too large to be copied about on a test's stack.
+    world: Box<World>,
     /// The host is hostile and the worker's disk is safe. Otherwise any one disk may be lost.
     hostile: bool,
     /// The worker had fewer than three mirrors at the last calm, or a drain may have left it so.
@@ -144,7 +145,7 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
 impl Story {
     fn new(world: World, hostile: bool) -> Self {
         Self {
-            world,
+            world: Box::new(world),
             hostile,
             may_have_few_members: true,
             worker_is_damaged: false,
