@@ -26,6 +26,7 @@ pub struct Store {
     roll_bytes: u64,
     /// Counting what is live takes a pass over the book, so it waits for the segment to grow.
     next_count_bytes: u64,
+    has_rolled: bool,
 }
 
 /// The book is up to date. Except after [`Store::look`], no other process can add to the outbox.
@@ -34,6 +35,7 @@ pub struct Transaction<'a> {
     outbox: Locked<'a>,
     roll_bytes: u64,
     next_count_bytes: &'a mut u64,
+    has_rolled: &'a mut bool,
     /// A sheet may use one key on thousands of workers, whose jobs share a tag.
     recalled: HashSet<Hash>,
     /// Whether this process is done with its jobs, so that they may be parked.
@@ -50,7 +52,7 @@ pub struct Process<'a> {
 impl Store {
     /// See [`ROLL_BYTES`].
     pub fn new(outbox: Outbox, roll_bytes: u64) -> Self {
-        Self { outbox, roll_bytes, next_count_bytes: 0 }
+        Self { outbox, roll_bytes, next_count_bytes: 0, has_rolled: false }
     }
 
     /// Waits for other processes to finish their turns.
@@ -86,6 +88,7 @@ impl Store {
             outbox,
             roll_bytes: self.roll_bytes,
             next_count_bytes: &mut self.next_count_bytes,
+            has_rolled: &mut self.has_rolled,
             recalled: HashSet::new(),
             is_last: false,
         };

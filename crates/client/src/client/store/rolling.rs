@@ -17,6 +17,10 @@ impl Transaction<'_> {
     /// Leaves little for the next process to read. Parking any sooner would cost a copy of each job
     /// at its next statement.
     pub fn prepare_next_start(&mut self) {
+        // A process that has filled a segment can afford one more roll, wherever its last one fell.
+        if *self.has_rolled {
+            self.roll_bytes /= 4;
+        }
         (*self.next_count_bytes, self.is_last) = (0, true);
     }
 
@@ -66,6 +70,7 @@ impl Transaction<'_> {
         sweep(book);
         drop(state);
         self.outbox.roll(&records, &parked)?;
+        *self.has_rolled = true;
         let mut state = self.process.state();
         carried.iter().for_each(|job| _ = state.lost_news.remove(job));
         Ok(())
