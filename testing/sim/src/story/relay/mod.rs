@@ -29,11 +29,7 @@ struct Relay {
 
 pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
     let nodes = dice.pick(&[1, 2, 3, 3]);
-    let mut world = World::new(dice, nodes, format!("slots = 4\n{TASKS}"));
-    world.report.count("run: with tokens and quotas");
-    world.relay_access = Access::Tokens;
-    let mut relay = Relay { story: Story::new(world, false), token: String::new() };
-    relay.begin_without_a_place()?;
+    let mut relay = Relay::new(dice, nodes)?;
     let scenes = [
         Relay::rotate,
         Relay::shut_out_the_guests,
@@ -51,6 +47,14 @@ pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
 }
 
 impl Relay {
+    fn new(dice: Dice, nodes: usize) -> Result<Self, Violation> {
+        let mut world = World::new(dice, nodes, format!("slots = 4\n{TASKS}"));
+        world.report.count("run: with tokens and quotas");
+        world.relay_access = Access::Tokens;
+        let mut relay = Self { story: Story::new(world, false), token: String::new() };
+        relay.begin_without_a_place().map(|()| relay)
+    }
+
     fn begin_without_a_place(&mut self) -> Result<(), Violation> {
         self.set_rule(Rule::Quota(LAB.into(), Quota::Workers, Some(0)))?;
         for institute in [LAB, GUESTS] {

@@ -80,3 +80,20 @@ impl Relay {
         0..self.story.world.nodes.len()
     }
 }
+
+/// With one node down, a quorum needs the mirror that each of the worker's links serves.
+#[test]
+fn a_job_ends_in_a_rush_while_a_node_is_down() -> Result<(), Violation> {
+    for (seed, down) in (0..4).flat_map(|seed| (0..3).map(move |down| (seed, down))) {
+        let mut relay = Relay::new(crate::dice::Dice::new(seed), 3)?;
+        let world = &mut relay.story.world;
+        world.stop(Who::Node(down), Stop::Kill);
+        world[Who::Node(down)].paused_until = world.now + 60 * SECOND;
+        world.run_for(10 * SECOND)?;
+        world.gather_crowd((down + 1) % 3, &relay.token, LONG_LINE);
+        world.run_for(SECOND)?;
+        let job = relay.submit(0);
+        relay.expect_end(job, 10 * SECOND, "a rush kept a job from its quorum")?;
+    }
+    Ok(())
+}
