@@ -233,6 +233,18 @@ def freed_keys(rig: Rig) -> None:
     lab.expect_held(83, "moved", "after new disks, although it was once freed", on="w2", by="w1")
 
 
+def commands_of_one_home(rig: Rig) -> None:
+    """Each command also sends its home's open cancels, so one request arrives in several sessions."""
+    home = Lab(rig, 1).home("ada")
+    with ThreadPoolExecutor(6) as pool:
+        cancels = pool.map(lambda n: home.call("cancel", f"w0/unused-{n}", "--wait=30s"), range(60))
+        states = Counter(job["state"] for job in cancels)
+        rig.expect(3, "each cancel gets its answer", states == {"cancelled": 60}, states)
+        runs = pool.map(lambda n: home.run(f"raced-{n // 6}", "--wait=30s", task=TASK), range(60))
+        states = Counter(job["state"] for job in runs)
+        rig.expect(3, "so does each repeat of a run", states == {"succeeded": 60}, states)
+
+
 def claims_never_age(rig: Rig) -> None:
     """The winner is off for 60 days, with one job still in its queue."""
     clock = Clock(rig, running=True)
@@ -322,6 +334,7 @@ SCENES = [
     one_run_in_a_fleet,
     restored_winners,
     freed_keys,
+    commands_of_one_home,
     claims_never_age,
     freed_by_an_administrator,
     keys_of_a_changed_task,
