@@ -445,3 +445,38 @@ A reviewer found a second run that the check had missed: a step that waited for 
 The new rules can fail. `testing/outside/lint` has 17 more lies for them. Against the program of 7404e09, the scenes for claims counted up to three starts
 of a key, and those for logs and restores failed too. A real program with nine of the simulator's mutants, for left requests and
 pipelines, failed the scenes in eight ways. They missed `start-before-left-cancels`, probably since on loopback the cancels arrive before any start can.
+
+### On separate machines
+
+The ten machines were virtual (AMD EPYC, Linux 7.3): three relay nodes and four with three workers each (4 cores), two with three users each (8 cores), and
+the counter. Eight of the twelve workers were in one fleet. Links had TLS and a round trip of 20 ms. For 305 s, users offered 400 rows, 8 single jobs, 4 contested keys,
+2 pipelines and 2 jobs with `--leave` a second, and the Python package took part. A seventh user was revoked on every worker, just after a backup. Then came these faults:
+
+| Fault | Targets |
+|---|---|
+| Power cut, losing unsynced writes | Worker machines, four times; a relay node, four times; all relay nodes at once; a client machine |
+| With four of those cuts, a lost disk | Three workers restored from the backup; a relay node emptied; three workers wiped and recovered; a relay node restored |
+| Partition, 8 or 9 s | A relay node; a worker machine with a client machine; one way from a relay node; between two relay nodes |
+| Pause, 8 s | A worker machine; a relay node |
+| Full disk, 10 s | A worker machine; a relay node |
+| Clock 5 minutes ahead, and back; processes killed, with their tasks left running | The worker machine that never lost power |
+
+| One run of a release binary | a282973 |
+|---|---|
+| Jobs | 128,042 |
+| Starts counted, none of them a second one | 127,359 |
+| Jobs interrupted, none on the machine that kept its power | 20 |
+| Retries compared | 138,478 |
+| Proofs verified | 5,986 |
+| Results fetched; others compared file by file | 5,851; 1,332 |
+| Contested keys; those that went to several workers; those that were freed and ran elsewhere | 1,214; 607; 76 |
+| Requests left on the mirrors | 32 |
+| Steps that read their file; steps that failed unstarted, as they should | 337; 264 |
+| Bad requests; their replays | 13,938; 36,593 |
+| Commands killed | 1,368 |
+| Results that rule 12 excused | 0 |
+| Violations that the checker reported | 0 |
+
+**The checker passed that run, and the run had a fault.** 78 cancels waited out their 20 s, all but one on the fleet's workers, and many while nothing was failing.
+Every command also sends its home's open cancels, and a worker that was claiming a key answered only the last session that had sent the request. Rule 3 asks only
+for an answer to the last retry, so it saw nothing. The fault was found by reading the record for slow commands, and the scene `commands_of_one_home` now shows it.
