@@ -22,7 +22,7 @@ struct Args {
     from: u64,
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
-    /// From each seed to the next. Those that end in 9 run under a small quota.
+    /// From each seed to the next. Those that end in 8 run under a small quota.
     #[arg(long, default_value_t = 1)]
     step: u64,
     #[arg(long, default_value_t = 2)]
