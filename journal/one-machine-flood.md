@@ -27,3 +27,21 @@ each in the order 8d14afa, NATS, c38f3e9, c38f3e9 without turns. Cells give the 
 
 In turn, on a noisy host, the result's p99 was 30.8, 25.9 and 19.8 s at e304f17, and 24.9, 39.1 and 21.4 s at 9dcf9df. NATS took 35.5, 32.2 and 29.7 s.
 The runs differ by far more than the commits do, so this shows neither a gain nor a loss.
+
+## Where a job's CPU goes, and the roofline
+
+This is one profile of `bench --nodes 3 --jobs 50000 --workers 50 --users 1500`, on 8 cores of a busy machine, without link-time optimization.
+
+| Part | Share |
+|---|---|
+| The task, from its exec to its exit | 31% |
+| The shim's `clone` and `execve` | 6% |
+| The rest of the shim, with about 35 system calls a job | 18% |
+| The worker's loop | 17% |
+| Its other threads, and all syncs | 7% |
+| Clients | 9% |
+| Nodes and mirrors | 8% |
+| The kernel's own threads | 4% |
+
+Any broker pays the first two. At 1.72 ms a job they are 0.64 ms, so 300,000 jobs need 6 s of 32 cores. All the parts need 16 s, and half of NATS's
+28 s is 14. So the goal takes about 13% less CPU with no core ever idle, or nearly 40% less at today's use of the cores. No function of ours had 1% of the samples, and nothing was changed.

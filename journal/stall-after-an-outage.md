@@ -32,6 +32,18 @@ The host withheld 263 vCPU-seconds from the run that timed out, and at most 92 f
 **A wrong guess.** A task that ends within its first slice hardly feels its `nice 10`, so we had the shim ask for long slices, which Linux 6.12 serves
 later. Shims waited 60% longer for a core, and workers and nodes no less.
 
+## The full test
+**It still fails, in 2 runs of 17.** These are `flood --crash-hot --history 30000` at a282973, one after another, built and warmed as the last group was.
+Twenty were meant, and the machine's time ran out.
+
+Longest stall, ms: 731, **1,046**, **1,120**, 629, 450, 518, 718, 468, 688, 694, 628, 439, 615, 490, 955, 576, 536.
+
+Nothing else failed. The two failures were not traced. The host withheld 33 and 61 vCPU-seconds in them, and up to 144 in passes, so it is no excuse.
+In the short form, most of the longest waits that remain show a worker sending dozens of datagrams again after a loss or a node's death.
+
+Newcomers' receipts had a p99 of 1.4 to 7.7 s, and over 2 s in 13 runs. With `--crash-hot` that includes their worker's restart, and is not judged.
+The form that judges it was not run. The last job ended 9 to 20 s after the p99, which we did not trace either.
+
 ## The price
 - A doubt that was only a delay sends an entry's results to a third mirror. That was not measured on separate machines.
 - A node can raise its priority only as root or with `LimitNICE`, which its unit sets. The lab ran as root. Without that right, expect the second group's first row.
