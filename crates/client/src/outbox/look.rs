@@ -21,7 +21,8 @@ impl Outbox {
             if view.follow_roll(&header)? {
                 continue;
             } else if is_free {
-                break;
+                // On Windows, taking the lock again would wait for this process itself.
+                return view.read_to_end(header?).map(|()| view);
             }
             let Some(header) = header.ok().filter(|header| !header.closed) else { continue };
             // It may be damage, or a failed write being undone. Only the lock's holder can tell.

@@ -120,12 +120,17 @@ impl<'a> Locked<'a> {
             }
             let header = self.outbox.segment.header();
             if !self.follow_roll(&header)? {
-                self.moved = self.outbox.len == HEADER_BYTES;
-                self.catch_up(header?)?;
-                self.outbox.has_gap = false;
-                return Ok(true);
+                return self.read_to_end(header?).map(|()| true);
             }
         }
+    }
+
+    /// With the lock held.
+    fn read_to_end(&mut self, header: Header) -> Result<()> {
+        self.moved = self.outbox.len == HEADER_BYTES;
+        self.catch_up(header)?;
+        self.outbox.has_gap = false;
+        Ok(())
     }
 
     /// Moves to a later segment, if one has taken over.

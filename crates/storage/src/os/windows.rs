@@ -18,7 +18,7 @@ use std::{
 };
 use windows_sys::Win32::{
     Foundation::{
-        ERROR_ACCESS_DENIED, ERROR_INVALID_FUNCTION, ERROR_INVALID_PARAMETER, ERROR_LOCK_VIOLATION,
+        ERROR_ACCESS_DENIED, ERROR_INVALID_FUNCTION, ERROR_INVALID_PARAMETER, ERROR_LOCK_VIOLATION, ERROR_NOT_LOCKED,
         ERROR_NOT_SUPPORTED, ERROR_SHARING_VIOLATION,
     },
     Storage::FileSystem::{
@@ -121,9 +121,13 @@ pub fn try_lock(file: &File) -> Result<(), TryLockError> {
     })
 }
 
+/// As on Unix, it is no error if the lock is not held.
 pub fn unlock(file: &File) -> io::Result<()> {
     // SAFETY: the handle is open.
-    checked(unsafe { UnlockFile(file.as_raw_handle(), 0, LOCK_OFFSET_HIGH, 1, 0) })
+    match checked(unsafe { UnlockFile(file.as_raw_handle(), 0, LOCK_OFFSET_HIGH, 1, 0) }) {
+        Err(error) if is_code(&error, ERROR_NOT_LOCKED) => Ok(()),
+        other => other,
+    }
 }
 
 pub fn free_bytes(dir: &Path) -> io::Result<u64> {
