@@ -89,8 +89,14 @@ impl<D: Disk> Worker<D> {
         let waiters = attempts.get_mut(&family).into_iter().flat_map(|it| &mut it.1.requests);
         let why = match (waiters.into_iter().find(|it| it.request.job() == job), *namer) {
             (Some(known), _) => {
-                (known.caller, known.cancel) = (caller, known.cancel || cancel);
-                known.is_told.then_some(Wait::Claim)
+                let earlier = mem::replace(&mut known.caller, caller).session;
+                known.cancel |= cancel;
+                let why = known.is_told.then_some(Wait::Claim);
+                // Only the last caller hears the verdict, so the one before it must ask again.
+                if earlier != caller.session {
+                    self.sessions.send(earlier, WorkerMessage::NotNow(job, Wait::Claim));
+                }
+                why
             }
             _ if parked.bytes > MAX_PARKED_BYTES => Some(Wait::Busy),
             (None, Some(namer)) if can_claim => {
