@@ -86,6 +86,13 @@ These were not run alone, and their effects are from the counts:
 
 Two tries at freezing a node did not stop it, through a fault of the script. They are the first row here and the third run above.
 
+## Whole runs of the release build
+
+[The manual](../docs/performance.md#the-flood-on-separate-machines) has those of 544441a, on a sixth cluster. In turn with NATS, the ratios were 0.31, 0.35 and 0.22. **The first two were slower than
+the short runs above had led us to expect.** In the first the nodes' cores were at their ceiling throughout. In the second they had a fifth to spare for ten seconds, with idle disks and little stolen time,
+and we do not know what held it back. That build also has [the node's priority and an earlier witness](stall-after-an-outage.md). The priority is not the cause: two short runs just after the third
+gave 9.7 s with it and 10.2 s without.
+
 ## What is left
 
 - The first 1.5 s are 16,500 handshakes, with every core busy.
