@@ -140,3 +140,12 @@ The first two are now scripted stories in `testing/sim/src/story/scripted/holder
   but each also raised the usual trip, which became hours. A piece that was lost just then was given that long to arrive. A laptop that sleeps in a download
   could do the same. Such answers now count once, the seed passes at that commit, and `many_answers_that_waited_out_one_pause_count_once` fails without the fix.
 - **11857: the story was wrong**, as for 58493, but here the set shrank to one mirror only in the calm.
+
+## The long runs before 0.3.0
+
+| Commit | Of the first 100,800 seeds, these failed |
+|---|---|
+| e08f78a | 82 |
+| a051f02 | 46, one of them a key that [started twice in a fleet](claims.md#what-was-wrong-at-first) |
+| bbd309c | 9 |
+| 544441a | 0 |
