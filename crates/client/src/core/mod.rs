@@ -177,12 +177,17 @@ impl Core {
         }
         let Record::Job(job, fact) = &record else { return self.book.apply(record) };
         let (job, cancels) = (*job, *fact == Fact::Cancel);
+        // Another process's receipt ends a "not now", but the worker is telling only that process.
+        let was_parked = self.peer_of(job).is_some_and(|peer| peer.is_parked(job));
         self.book.apply(record);
         if self.is_tracked(job) {
             self.settle(job);
             self.events.push_back(Event::Changed(job));
         }
-        if cancels && self.book.answering(job).is_some_and(|(job, _)| self.is_tracked(job)) {
+        let is_unparked = was_parked && self.peer_of(job).is_some_and(|it| !it.is_parked(job));
+        if (cancels || is_unparked)
+            && self.book.answering(job).is_some_and(|(job, _)| self.is_tracked(job))
+        {
             self.ask_about(job, false);
         }
     }
