@@ -45,3 +45,11 @@ a missing system call, so the check links with Zig. Nothing has run on real Wind
 `--wait` did not limit the wait for the outbox. Polling the lock would have been simplest, but a process that works without
 pause frees it for only an instant at a time; that was reasoned, not measured. A thread still waits in the kernel, and an
 atomic flag settles whether it does its work or its caller has given up. That is what lets the error say that nothing was sent.
+
+## Two faults that only Wine showed
+
+Both came in with 0.3.0's last features, and passed every test on Linux.
+
+- **Every command hung.** Reading the outbox without waiting took its lock, and then took it again. `flock` allows that, and `LockFileEx` waits for itself. It is now taken once.
+- **An unoptimised build overflowed its stack** when it sent input files. Commands run on the main thread, which has 2 MiB under MinGW and 1 MiB under MSVC. A linker flag now gives it
+  Linux's 8. A thread of its own would have done too, but would have changed every platform. The flag for MSVC is untested.
