@@ -461,22 +461,35 @@ the counter. Eight of the twelve workers were in one fleet. Links had TLS and a 
 | Full disk, 10 s | A worker machine; a relay node |
 | Clock 5 minutes ahead, and back; processes killed, with their tasks left running | The worker machine that never lost power |
 
-| One run of a release binary | a282973 |
-|---|---|
-| Jobs | 128,042 |
-| Starts counted, none of them a second one | 127,359 |
-| Jobs interrupted, none on the machine that kept its power | 20 |
-| Retries compared | 138,478 |
-| Proofs verified | 5,986 |
-| Results fetched; others compared file by file | 5,851; 1,332 |
-| Contested keys; those that went to several workers; those that were freed and ran elsewhere | 1,214; 607; 76 |
-| Requests left on the mirrors | 32 |
-| Steps that read their file; steps that failed unstarted, as they should | 337; 264 |
-| Bad requests; their replays | 13,938; 36,593 |
-| Commands killed | 1,368 |
-| Results that rule 12 excused | 0 |
-| Violations that the checker reported | 0 |
+| One run each | a282973 | 0287a7a |
+|---|---|---|
+| Jobs | 128,042 | 127,908 |
+| Starts counted, none of them a second one | 127,359 | 127,182 |
+| Jobs interrupted, none on the machine that kept its power | 20 | 6 |
+| Tasks that failed by themselves on the full disk | 0 | 7 |
+| Retries compared | 138,478 | 139,568 |
+| Proofs verified | 5,986 | 6,157 |
+| Results fetched; others compared file by file | 5,851; 1,332 | 6,022; 1,328 |
+| Contested keys; those that went to several workers; those that were freed and ran elsewhere | 1,214; 607; 76 | 1,212; 606; 57 |
+| Requests left on the mirrors | 32 | 36 |
+| Steps that read their file; steps that failed unstarted, as they should | 337; 264 | 311; 293 |
+| Bad requests; their replays | 13,938; 36,593 | 13,938; 36,800 |
+| Commands killed | 1,368 | 1,327 |
+| Results that rule 12 excused | 0 | 0 |
+| Violations that the checker reported | 0 | 0 |
+| Cancels that took all of their 20 s | **78 of 2,491** | 9 of 2,485, each begun while some worker was out of reach |
 
-**The checker passed that run, and the run had a fault.** 78 cancels waited out their 20 s, all but one on the fleet's workers, and many while nothing was failing.
+In both runs the last two power cuts came as the offered load ended.
+
+**The checker passed the first run, and that run had a fault.** All but one of its slow cancels were on the fleet's workers, and many came while nothing was failing.
 Every command also sends its home's open cancels, and a worker that was claiming a key answered only the last session that had sent the request. Rule 3 asks only
 for an answer to the last retry, so it saw nothing. The fault was found by reading the record for slow commands, and the scene `commands_of_one_home` now shows it.
+
+| Code | Cancels from six processes of one home, on loopback |
+|---|---|
+| 544441a | 30 of 240 were still `pending` after 6 s. |
+| 0287a7a | None was, but 5 of 840 gave their answer only when `--wait` ended. |
+| b2cd0a9 | None of 1,440 was late. |
+
+**The last fix, b2cd0a9, was not run on separate machines**, since it came during the second run. On one machine, an optimised build of it passed the load, with
+10,491 jobs, and all 87 scenes, with 1,752 checks and transfers of 256 MiB. That took 318 s on 32 cores. The release binary of 0287a7a passed the same.
