@@ -149,3 +149,4 @@ The first two are now scripted stories in `testing/sim/src/story/scripted/holder
 | a051f02 | 46, one of them a key that [started twice in a fleet](claims.md#what-was-wrong-at-first) |
 | bbd309c | 9 |
 | 544441a | 0 |
+| b2cd0a9 | 0 |
