@@ -41,10 +41,9 @@ impl Relay {
         let (node, ends) = (world.dice.below(world.nodes.len()), world.dice.percent(70));
         world.gather_crowd(node, &self.token, LONG_LINE);
         world.run_for(SECOND)?;
-        let (before, logins, job) = (self.blob_bytes(), self.logins(), self.submit(2));
+        let (before, job) = (self.blob_bytes(), self.submit(2));
         self.story.world.run_for(3 * SECOND)?;
-        // A worker that moves to another node forgets what the last one said.
-        let is_held = self.blob_bytes() <= before || self.logins() > logins;
+        let is_held = self.blob_bytes() <= before;
         require(is_held, Promise::Progress, "a large result was sent into a rush")?;
         if ends {
             self.story.world.disperse_crowd(node);
@@ -70,10 +69,6 @@ impl Relay {
         world.disperse_crowd(node);
         require(has_stopped, Promise::Progress, "a backlog was let go into a full queue")?;
         require(has_moved, Promise::Progress, "a line stood still after its queue had gone")
-    }
-
-    fn logins(&self) -> u64 {
-        self.story.world.report.counts["link: a worker logged in"]
     }
 
     fn nodes(&self) -> Range<usize> {
