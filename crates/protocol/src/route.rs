@@ -85,7 +85,7 @@ pub enum LinkEvent {
     OtherNode(u64),
     /// Not connected, and why. The link keeps trying.
     Down(String),
-    /// No node can be had, so everybody will come back at once, to mirrors that have restarted.
+    /// No node can be had, so everybody will come back at once.
     /// A mere change of node is no outage, however long it takes.
     Outage,
     Delivery(Delivery),

@@ -68,7 +68,7 @@ fn explain(why: &CertificateError, url: &RelayUrl, config: &LinkConfig) -> DialE
     }
 }
 
-/// Built once for each CA file, so that later dials resume the session.
+/// Built once for each CA file, so that later dials do not read it again.
 fn tls_config(ca: Option<&Path>) -> Result<Arc<ClientConfig>, DialError> {
     static BUILT: Mutex<BTreeMap<Option<PathBuf>, Arc<ClientConfig>>> = Mutex::new(BTreeMap::new());
     let mut built = BUILT.lock().unwrap_or_else(PoisonError::into_inner);
