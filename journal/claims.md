@@ -89,3 +89,11 @@ had uploaded them 0.23 s after its start, on loopback.
 A mirror keeps every batch for good, which is some 700 bytes for a key that is claimed alone, and reads them all at its
 start. It takes 4 million names from a worker. An answer must fit in a datagram, so some 80 workers that each have claims
 to the same 256 keys would stall a round. Two takes can still collide after an intent has been ignored, and both then lose.
+
+## Cancels that hung
+
+Every command also sends its home's open cancels, so one request can wait for its claim in several sessions. Only the last was answered, and 15 of 120 concurrent cancels hung.
+Telling the earlier session "not now" left 5 of 840 waiting out their whole `--wait`.
+
+**A wrong guess.** We thought that reading the outbox without its lock settled a job and woke nobody. Draining the events there changed nothing: 12 of 960 were late. The cause was that a receipt which
+another process had saved ended this one's retries, although the worker had never subscribed its session. It now asks again, and none of 1,920 was late. Neither fix has a mutant.
