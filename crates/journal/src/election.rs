@@ -6,7 +6,7 @@ mod founding;
 mod rival;
 
 pub(crate) use founding::SILENT_MIRROR_ADVICE;
-pub(crate) use rival::{RIVAL_PATIENCE, ask_for_proof};
+pub(crate) use rival::ask_for_proof;
 
 use crate::{
     Result,
@@ -20,6 +20,7 @@ use sealrun_link::timing;
 use sealrun_protocol::{
     Epoch,
     mirror::{Ballot, MirrorState, ToMirror},
+    timers::{RIVAL_PATIENCE, RIVAL_PROBE},
 };
 use sealrun_storage::Disk;
 use std::time::Duration;
@@ -101,7 +102,7 @@ impl Election {
             return Ok(Outcome::Deposed);
         } else if self.incumbent {
             if mirrors.peers.clock.reached(self.probe_at) {
-                self.probe_at = mirrors.peers.clock.now() + rival::PROBE_INTERVAL;
+                self.probe_at = mirrors.peers.clock.now() + RIVAL_PROBE;
                 mirrors.peers.clock.wake_at(self.probe_at);
                 mirrors.peers.probe_all();
             }

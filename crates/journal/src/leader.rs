@@ -9,7 +9,7 @@ mod witness;
 
 use crate::{
     Result,
-    election::{RIVAL_PATIENCE, ask_for_proof},
+    election::ask_for_proof,
     log::Log,
     manifest::{Manifest, Member, contains},
     mirrors::{Mirrors, REPLICATION_FACTOR, Reply, has_majority, is_believable, knows},
@@ -22,6 +22,7 @@ use sealrun_protocol::{
     Address,
     mirror::{Ballot, MirrorState, Position, ToMirror},
     quorum,
+    timers::RIVAL_PATIENCE,
 };
 use sealrun_storage::Disk;
 use std::{

@@ -7,19 +7,12 @@ use crate::frame::{Frame, Login, Older, Status, VERSION};
 use sealrun_protocol::{
     Identity, Now,
     route::{Lane, LinkEvent},
+    timers::{GIVE_UP, IDLE_PING, LONGEST_PATIENCE, PROBE_STEP},
 };
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-/// Under the 20 s after which some proxies cut an idle connection.
-pub const IDLE_PING: Duration = Duration::from_secs(18);
-/// Silence for this long ends the connection, even with nowhere else to go.
-pub const GIVE_UP: Duration = Duration::from_secs(15);
-/// The step between probes, before allowing for the round trip.
-const PROBE_STEP: Duration = Duration::from_millis(90);
 /// Probes are counted rather than timed, so that a stall of this process accuses nobody.
 const PROBES_TO_SUSPECT: u32 = 3;
-/// The most that a busy node can add to it.
-const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
 /// Other nodes notice a frozen node, but not a broken path to it, behind which requests pile up. So
 /// a worker checks this long after its last one, and then ever less often.
 const FIRST_CHECK: Duration = Duration::from_millis(200);

@@ -5,11 +5,10 @@
 //! sign of slowness is acted on at once, and each further one doubles the wait.
 
 use crate::timing;
-use sealrun_protocol::{Now, Rng};
+use sealrun_protocol::{Now, Rng, timers::LONGEST_REDIAL};
 use std::time::Duration;
 
 const FIRST_DELAY: Duration = Duration::from_millis(20);
-pub const LONGEST_DELAY: Duration = Duration::from_secs(2);
 /// For a worker that was in use. Behind its clients, it would find its mirrors behind all their
 /// requests, and could start nothing until the relay had passed those on.
 const LONGEST_EAGER_DELAY: Duration = Duration::from_millis(320);
@@ -71,7 +70,7 @@ impl Redial {
             not_before: Duration::ZERO,
             chosen_at: Duration::ZERO,
             alarms: (0, Duration::ZERO),
-            longest_delay: LONGEST_DELAY,
+            longest_delay: LONGEST_REDIAL,
             content: false,
             is_outage: false,
             was_busy: false,
@@ -125,7 +124,7 @@ impl Redial {
     pub fn handle_declined(&mut self, index: usize, now: Now) {
         self.handle_failure(index, now);
         // A sole URL may be a load balancer's, and lead to another node next time.
-        let first = if self.targets.len() == 1 { FIRST_DELAY } else { LONGEST_DELAY };
+        let first = if self.targets.len() == 1 { FIRST_DELAY } else { LONGEST_REDIAL };
         let target = &mut self.targets[index];
         let wait = timing::backoff(first, target.declines, LONGEST_DECLINE);
         target.declines = target.declines.saturating_add(1);
@@ -190,7 +189,7 @@ impl Redial {
 
     /// Whether to keep dialling often, however long the relay stays away.
     pub fn set_eager(&mut self, eager: bool) {
-        self.longest_delay = if eager { LONGEST_EAGER_DELAY } else { LONGEST_DELAY };
+        self.longest_delay = if eager { LONGEST_EAGER_DELAY } else { LONGEST_REDIAL };
     }
 
     /// Forgets every delay.
@@ -219,7 +218,7 @@ impl Redial {
 
 /// How long to wait after this many failures in a row.
 pub fn backoff(failures: u32, rng: &mut Rng) -> Duration {
-    rng.jitter(delay(failures, LONGEST_DELAY))
+    rng.jitter(delay(failures, LONGEST_REDIAL))
 }
 
 fn delay(failures: u32, longest: Duration) -> Duration {
@@ -256,7 +255,7 @@ mod tests {
         }
         assert!(now.tick > 7 * LONGEST_DECLINE, "{now:?}");
         redial.set_content(false);
-        assert!(redial.poll_timeout().unwrap() <= now.tick + LONGEST_DELAY);
+        assert!(redial.poll_timeout().unwrap() <= now.tick + LONGEST_REDIAL);
     }
 
     #[test]

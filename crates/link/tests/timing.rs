@@ -4,9 +4,9 @@ use sealrun_link::{
     Lane, LinkEvent, RelayUrl, UrlError,
     frame::{Frame, Status, VERSION, Version},
     line::{Credentials, Line, LineError},
-    redial::{LONGEST_DELAY, Redial},
+    redial::Redial,
 };
-use sealrun_protocol::{Address, Identity, Now, Rng};
+use sealrun_protocol::{Address, Identity, Now, Rng, timers::LONGEST_REDIAL};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 const ATTEMPT: u64 = 7;
@@ -200,7 +200,7 @@ fn redials_start_quickly_level_off_and_can_be_hurried() {
     }
     let gaps: Vec<_> = times.windows(2).map(|pair| pair[1] - pair[0]).collect();
     assert!(gaps[0] <= Duration::from_millis(50));
-    assert!(gaps[10..].iter().all(|gap| (LONGEST_DELAY / 2..=LONGEST_DELAY).contains(gap)));
+    assert!(gaps[10..].iter().all(|gap| (LONGEST_REDIAL / 2..=LONGEST_REDIAL).contains(gap)));
     redial.handle_retry();
     assert_eq!(redial.poll_dial(at(1_200_000)), Some(0));
 }

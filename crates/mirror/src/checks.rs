@@ -9,6 +9,7 @@ use sealrun_protocol::{
     policy::{Claim, Message, Policy, Question, Seat, Word},
     quorum,
     route::{Datagram, LinkCommand, LinkEvent, MirrorInfo, Route},
+    timers::CHECK_PATIENCE,
 };
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -18,7 +19,6 @@ use std::{
 
 /// Readers ask again, so one that finds no room, or gets no verdict in this time, is dropped.
 const MAX_CHECKS: usize = 1024;
-pub const PATIENCE: Duration = Duration::from_secs(5);
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 
 /// The checks that are under way, each for a read `R`.
@@ -132,8 +132,10 @@ impl<R> Checks<R> {
 
     pub fn handle_timeout(&mut self, now: Duration) {
         let due = Vec::from_iter(self.open.extract_if(.., |_, check| check.retry_at <= now));
-        for (_, mut check) in due.into_iter().filter(|(_, check)| now < check.began_at + PATIENCE) {
-            check.retry_at = (now + (now - check.began_at)).min(check.began_at + PATIENCE);
+        for (_, mut check) in
+            due.into_iter().filter(|(_, check)| now < check.began_at + CHECK_PATIENCE)
+        {
+            check.retry_at = (now + (now - check.began_at)).min(check.began_at + CHECK_PATIENCE);
             check.asked.retain(|mirror| check.words.contains_key(mirror));
             // A silent member may have a new disk by now.
             self.list_mirrors();

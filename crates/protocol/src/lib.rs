@@ -33,6 +33,7 @@ pub mod session;
 pub mod signed;
 pub mod source;
 mod time;
+pub mod timers;
 
 pub use ids::{
     Address, BlobId, Epoch, GrantId, Hash, JobId, KeyName, Secret, SessionId, TextError,

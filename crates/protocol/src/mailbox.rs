@@ -20,13 +20,9 @@ use crate::{
     signed::Signed,
 };
 use minicbor::{Decode, Encode};
-use std::time::Duration;
 
 /// The most tags in one [`Search`].
 pub const MAX_SEARCH_TAGS: usize = 256;
-/// After [`crate::message::WorkerMessage::Rush`], a client may wait this long to say that outcomes
-/// came, and the worker waits as long to deposit them. The word costs the relay six packets.
-pub const RUSH_DELAY: Duration = Duration::from_secs(12);
 const SLIPS: Tag = [0; 16];
 
 /// Names and seals what one worker leaves for one user. It comes from the user's identity, so all

@@ -152,7 +152,7 @@ pub enum WorkerMessage {
     /// For this ticket.
     #[n(27)]
     Loan(#[n(0)] JobId, #[n(1)] Box<Loan>),
-    /// The relay is busy. See [`crate::mailbox::RUSH_DELAY`].
+    /// The relay is busy. See [`crate::timers::RUSH_DELAY`].
     #[n(28)]
     Rush,
 }

@@ -9,7 +9,7 @@ use super::{
     wire::MAX_PULL_PIECES,
 };
 use crate::pieces::{Pieces, pieces, subtract};
-use sealrun_protocol::{blob::MAX_PIECES, route::Route};
+use sealrun_protocol::{blob::MAX_PIECES, route::Route, timers::LACK_PATIENCE};
 use std::time::Duration;
 
 /// Beyond this, a new source takes the place of the one that has been quiet for longest.
@@ -20,8 +20,6 @@ const SHUN: Duration = Duration::from_millis(500);
 const GROWTH_PAUSE: Duration = Duration::from_millis(40);
 /// A source that gets this many pieces wrong between two reviews is not asked for any.
 const MAX_SPOILED: usize = 32;
-/// How long every source must go on saying that it lacks a piece. One may be starting or mending.
-const LACK_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Puller {

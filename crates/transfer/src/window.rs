@@ -6,7 +6,7 @@
 //! others only once one of those has shown that the line itself is moving.
 
 use sealrun_link::timing::{RttEstimator, SendWindow, WindowLimits, backoff};
-use sealrun_protocol::limits::PIECE_BYTES;
+use sealrun_protocol::{limits::PIECE_BYTES, timers::LONGEST_PROBE_GAP};
 use std::{collections::VecDeque, time::Duration};
 
 /// 32 MiB: enough for 800 MB/s at a 40 ms round trip.
@@ -26,7 +26,6 @@ const SLOW_PIECES_TO_ADAPT: usize = 8;
 const IDLE: Duration = Duration::from_secs(1);
 const LEAST_PROBE_GAP: Duration = Duration::from_millis(10);
 const FIRST_PROBE_GAP: Duration = Duration::from_millis(250);
-const LONGEST_PROBE_GAP: Duration = Duration::from_secs(1);
 /// The least silence after which a peer's pieces are given to others.
 const SILENCE: Duration = Duration::from_secs(1);
 /// One answer counts as no more than so many usual trips.

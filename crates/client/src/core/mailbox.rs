@@ -7,9 +7,10 @@ use super::{Book, Core, Fact, Record, peer::Peer};
 use sealrun_link::timing::backoff;
 use sealrun_protocol::{
     Address, Envelope, JobId, Now,
-    mailbox::{ByteTag, Letter, MAX_SEARCH_TAGS, MailboxKey, Message, Name, RUSH_DELAY, Search},
+    mailbox::{ByteTag, Letter, MAX_SEARCH_TAGS, MailboxKey, Message, Name, Search},
     message::{ClientMessage, WorkerMessage},
     route::{Datagram, LinkCommand, MirrorInfo, Route},
+    timers::{RECEIVED_DELAY, RECONNECTING, RUSH_DELAY},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,14 +21,10 @@ use std::{
 const FIRST_SILENCE: Duration = Duration::from_millis(700);
 /// A worker that has answered before is more likely busy than off.
 const SILENCE: Duration = Duration::from_secs(10);
-/// When a node dies, all its workers are absent for a moment. Only a user's question then starts a search.
-const RECONNECTING: Duration = Duration::from_secs(3);
 /// The wait for a mirror, and the rest before the same names are sought again. Both double each time.
 const PATIENCE: Duration = Duration::from_millis(500);
 const REST: Duration = Duration::from_secs(2);
 const MOST_GROWTH: u32 = 16;
-/// How long the word that an outcome came waits for a message to share. The worker waits longer.
-const RECEIVED_DELAY: Duration = Duration::from_secs(3);
 const MAX_RECEIVED: usize = 1024;
 const MAX_LISTED: usize = 64;
 

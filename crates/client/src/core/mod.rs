@@ -49,15 +49,13 @@ use sealrun_protocol::{
     session::{DataDigest, Initiator, SessionError},
     signed::{Signed, Verifier},
     source::Loan,
+    timers::ABSENT_GAP,
 };
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
-
-/// A node says that a worker is absent no more often than this.
-const ABSENT_GAP: Duration = Duration::from_millis(250);
 
 pub struct Core {
     identity: Arc<Identity>,

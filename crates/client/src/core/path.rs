@@ -1,16 +1,13 @@
 //! How long to wait for a worker before asking again, and how much to send it meanwhile.
 
 use sealrun_link::timing::{RttEstimator, backoff};
-use sealrun_protocol::{Rng, limits::BATCH_BYTES};
+use sealrun_protocol::{Rng, limits::BATCH_BYTES, timers::LONGEST_RETRY};
 use std::time::Duration;
 
 const FIRST_GUESS: Duration = Duration::from_millis(250);
 /// After an outage, everybody's backlog is ahead of the first answer.
 const GUESS_IN_A_RUSH: Duration = Duration::from_millis(1500);
 const SHORTEST: Duration = Duration::from_millis(100);
-/// Bounds how long a worker's return, or the loss of its last message, can go unnoticed,
-/// unless answers themselves take about as long.
-const LONGEST: Duration = Duration::from_secs(4);
 const FIRST_POLL: Duration = Duration::from_millis(800);
 /// What may be sent and not acknowledged. Only requests with inputs in them fill it.
 const LEAST_WINDOW_BYTES: usize = 8 * BATCH_BYTES;
@@ -72,13 +69,13 @@ impl PathEstimate {
 
     /// A probe costs the relay as much as an outcome's key, just when it is slow.
     fn longest(&self) -> Duration {
-        LONGEST.max(self.timeout() * 2)
+        LONGEST_RETRY.max(self.timeout() * 2)
     }
 
     fn timeout(&self) -> Duration {
         let measured = self.rtt.get().map(|rtt| rtt.mean + rtt.deviation * 4);
         let guess = if self.rush { GUESS_IN_A_RUSH } else { FIRST_GUESS };
-        measured.unwrap_or(guess).clamp(SHORTEST, LONGEST)
+        measured.unwrap_or(guess).clamp(SHORTEST, LONGEST_RETRY)
     }
 }
 

@@ -4,13 +4,7 @@
 use crate::{log::Log, mirrors::Mirrors};
 use sealrun_protocol::mirror::{MirrorState, ToMirror};
 use sealrun_storage::Disk;
-use std::time::Duration;
 
-/// How long a rival that has outbid a leader gets to finish its election.
-pub(crate) const RIVAL_PATIENCE: Duration = Duration::from_secs(10);
-/// How often a leader that cannot commit looks for the rival's first entry. The rival waits only a
-/// few seconds for this copy's tasks to be killed.
-pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) const UNPROVEN: &str = "mirrors that say another copy of this worker has taken over, \
     but show no proof. If this lasts and no other copy runs, restart this one";
 

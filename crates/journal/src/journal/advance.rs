@@ -3,12 +3,12 @@
 use super::{Journal, Role};
 use crate::{
     Result,
-    election::{Election, Outcome, RIVAL_PATIENCE},
+    election::{Election, Outcome},
     leader::Standing,
     manifest::contains,
     mirrors::REPLICATION_FACTOR,
 };
-use sealrun_protocol::Now;
+use sealrun_protocol::{Now, timers::RIVAL_PATIENCE};
 use sealrun_storage::Disk;
 use std::time::Duration;
 

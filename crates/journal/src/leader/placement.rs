@@ -4,11 +4,7 @@ use crate::{
     manifest::{Member, contains},
     mirrors::{Mirrors, REPLICATION_FACTOR},
 };
-use sealrun_protocol::{Address, Hash};
-use std::time::Duration;
-
-/// An unreachable member is waited for this long before a spare takes its place.
-const REPLACE_AFTER: Duration = Duration::from_secs(300);
+use sealrun_protocol::{Address, Hash, timers::REPLACE_AFTER};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Reason {

@@ -14,11 +14,10 @@ use crate::{
     },
 };
 use proxy::Proxy;
-use std::{io, path::PathBuf, time::Duration};
+use sealrun_protocol::timers::DIAL_TIMEOUT;
+use std::{io, path::PathBuf};
 use tokio_rustls::rustls::CertificateError;
 use tungstenite::handshake::{client::generate_key, derive_accept_key};
-
-const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
 pub enum DialError {

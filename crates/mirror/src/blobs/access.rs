@@ -4,8 +4,12 @@
 //! verdict then holds for the rest of that download.
 
 use super::{catalog::Catalog, lock};
-use crate::{Download, checks};
-use sealrun_protocol::{policy::Clearance, route::Route};
+use crate::Download;
+use sealrun_protocol::{
+    policy::Clearance,
+    route::Route,
+    timers::{CHECK_PATIENCE, REFUSAL_LASTS},
+};
 use sealrun_transfer::{
     answer::{Answer, Pulls, Read, ReadPieces},
     wire::Pull,
@@ -22,8 +26,6 @@ const MAX_DOWNLOADS: usize = 16_384;
 const MAX_WAITING_PULLS: usize = 16;
 /// The reader names the download, and could otherwise make one last for ever.
 const LONGEST_DOWNLOAD: Duration = Duration::from_secs(30);
-/// The mirror may only have been behind.
-const REFUSAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Downloads {
@@ -51,11 +53,11 @@ impl Downloads {
 
     pub fn poll_question(&mut self, now: Duration) -> Option<Download> {
         if self.tidy_at <= now {
-            self.tidy_at = now + REFUSAL / 2;
+            self.tidy_at = now + REFUSAL_LASTS / 2;
             self.known.retain(|_, (_, until)| now < *until);
         }
         let download = self.questions.pop_front()?;
-        self.known.entry(download).and_modify(|(_, until)| *until = now + checks::PATIENCE);
+        self.known.entry(download).and_modify(|(_, until)| *until = now + CHECK_PATIENCE);
         Some(download)
     }
 
@@ -65,7 +67,7 @@ impl Downloads {
         catalog: &Mutex<Catalog>,
         now: Duration,
     ) {
-        let until = now + if clearance.is_some() { LONGEST_DOWNLOAD } else { REFUSAL };
+        let until = now + if clearance.is_some() { LONGEST_DOWNLOAD } else { REFUSAL_LASTS };
         if let Some((Stage::Waiting(reads), _)) =
             self.known.insert(download, (Stage::Checked(clearance), until))
         {

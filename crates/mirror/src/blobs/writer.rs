@@ -9,6 +9,7 @@ use sealrun_protocol::{
     left::{is_tray, tray},
     route::{Datagram, Route},
     session::{DataDigest, Opening, Responder, Sealed, SessionError},
+    timers::UNPLACED_FOR,
 };
 use sealrun_storage::is_failed_sync;
 use sealrun_transfer::{
@@ -24,8 +25,6 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 const SESSIONS: usize = 4096;
 /// Orders that wait for their session's next one. Beyond this many, 6 MiB, none waits.
 const MAX_WAITING: usize = 48;
-/// By then a worker that is still there has sent a probe. It sends again what is dropped.
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 pub struct Call {
     pub from: Route,
@@ -102,7 +101,7 @@ impl Writer {
     pub fn write(&mut self, calls: Vec<Call>, now: Duration) -> io::Result<Written> {
         let mut batch = Written::default();
         calls.into_iter().for_each(|call| self.read(call, &mut batch, now));
-        self.waiting.retain(|waiting| now < waiting.since + LONGEST_WAIT);
+        self.waiting.retain(|waiting| now < waiting.since + UNPLACED_FOR);
         for Work { worker, changes, begun, .. } in batch.sessions.values_mut() {
             // Room that a batch frees serves the rest of it.
             let is_drop = |change: &Change| change.item.retention == Retention::Drop;

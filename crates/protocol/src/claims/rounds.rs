@@ -4,6 +4,7 @@ use super::{Answer, Batch, Claim, Query, check};
 use crate::{
     Address, Envelope, Hash, KeyName, Rng, backoff, codec, quorum,
     route::{Datagram, Delivery, LinkCommand, LinkEvent, MirrorInfo, Route},
+    timers::LONGEST_CLAIM_ROUND,
 };
 use bytes::Bytes;
 use std::{
@@ -13,7 +14,6 @@ use std::{
 };
 
 const FIRST_TIMEOUT: Duration = Duration::from_millis(500);
-const LONGEST_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// For each name that was looked at, each worker's latest claim that any answer showed.
 pub type Seen = Vec<BTreeMap<Address, Claim>>;
@@ -82,7 +82,7 @@ impl<T> Rounds<T> {
                 self.commands
                     .push_back(LinkCommand::Send(Datagram { to, data: round.data.clone() }));
             }
-            round.due_at = now + backoff(FIRST_TIMEOUT, round.timeouts, LONGEST_TIMEOUT);
+            round.due_at = now + backoff(FIRST_TIMEOUT, round.timeouts, LONGEST_CLAIM_ROUND);
             round.timeouts += 1;
         }
         self.commands.extend(asks_for_list.then_some(LinkCommand::ListMirrors));

@@ -12,11 +12,10 @@ use crate::{
     router::{ConnectionId, Dial, Party, Refusal},
 };
 use sealrun_link::{RelayUrl, dial::Purpose, frame::Frame, socket::Socket};
-use sealrun_protocol::{Rng, route::Lane};
+use sealrun_protocol::{Rng, route::Lane, timers::LOGIN_TIMEOUT};
 use std::{future::poll_fn, io, sync::Arc, time::Duration};
 use tokio::{sync::SemaphorePermit, time::timeout};
 
-const LOGIN_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_LOGIN_BYTES: usize = 4 << 10;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 const JOIN_REPEAT: Duration = Duration::from_millis(200);

@@ -8,15 +8,12 @@ use super::{
 use sealrun_protocol::{
     JobId,
     job::{Outcome, State},
+    timers::{FENCE_PROBE, FENCE_WAIT},
 };
 use sealrun_runner::{Adoptee, End, Finished, SupervisorId};
 use sealrun_storage::Disk;
 use std::time::Duration;
 
-/// How often a worker whose jobs are running asks its mirrors whether it is fenced.
-const PROBE_EVERY: Duration = Duration::from_secs(2);
-/// How long another copy gets to learn that, and to kill its tasks.
-const FENCE_WAIT: Duration = PROBE_EVERY.saturating_mul(2);
 /// The runner says at once which adopted jobs are lost. No start is recorded before that is heard.
 const FIRST_LOOK: Duration = Duration::from_millis(500);
 const UNVOUCHED: &str = "the task exited, but the worker stopped or its folder changed before the \
@@ -55,7 +52,7 @@ impl<D: Disk> Worker<D> {
 
     /// Each commit would show a fence too, so a busy worker sends no probe.
     pub(super) fn probe_for_fence(&mut self) {
-        let due = self.now.tick + PROBE_EVERY;
+        let due = self.now.tick + FENCE_PROBE;
         if !self.scheduler.has_launched() || !self.commits.is_empty() {
             self.supervision.probe_at = None;
         } else if self.now.tick >= *self.supervision.probe_at.get_or_insert(due) {

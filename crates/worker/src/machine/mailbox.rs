@@ -14,7 +14,8 @@ use crate::state::{
 use sealrun_protocol::{
     Address, JobId, codec,
     job::Request,
-    mailbox::{ByteTag, Deposit, Letter, MailboxKey, Name, RUSH_DELAY, Slip},
+    mailbox::{ByteTag, Deposit, Letter, MailboxKey, Name, Slip},
+    timers::{DEPOSIT_GRACE, RUSH_DELAY},
 };
 use sealrun_storage::Disk;
 use std::{
@@ -23,8 +24,6 @@ use std::{
     time::Duration,
 };
 
-/// How long a client has to say that an outcome came.
-const GRACE: Duration = Duration::from_secs(4);
 /// How long a keyed job's deposit waits for a commit to share.
 const SHARING: Duration = Duration::from_millis(250);
 /// Both waits grow by this many commits. Slow ones show that clients' words are slow too, and that
@@ -189,7 +188,8 @@ impl<D: Disk> Worker<D> {
     pub(super) fn deposits_due_at(&self) -> Option<Duration> {
         let mailbox = &self.mailbox;
         let keyed = mailbox.keyed.front().map(|first| first.due + self.stretched(SHARING));
-        let unheard = mailbox.waiting.front().map(|first| first.due + self.stretched(GRACE));
+        let unheard =
+            mailbox.waiting.front().map(|first| first.due + self.stretched(DEPOSIT_GRACE));
         let due_at =
             match keyed.into_iter().chain(unheard.map(|at| at.max(mailbox.rest_until))).min() {
                 _ if !mailbox.overdue.is_empty() => self.now.tick,
@@ -224,7 +224,7 @@ impl<D: Disk> Worker<D> {
     }
 
     fn make_deposits(&mut self) -> Result {
-        let before = match self.now.tick.checked_sub(self.stretched(GRACE)) {
+        let before = match self.now.tick.checked_sub(self.stretched(DEPOSIT_GRACE)) {
             _ if self.mode == Mode::Stopping => Some(Duration::MAX),
             before => before,
         };
@@ -238,7 +238,7 @@ impl<D: Disk> Worker<D> {
                 mailbox.is_catching_up = false;
                 return Ok(());
             };
-            mailbox.rest_until = self.now.tick + GRACE / 4;
+            mailbox.rest_until = self.now.tick + DEPOSIT_GRACE / 4;
             self.deposit(job, &mut last_read)?;
         }
         self.mailbox.rest_until = self.now.tick;

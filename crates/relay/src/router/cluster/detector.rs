@@ -4,7 +4,7 @@
 //! workers would each have to ping. A busy node says that it is, and is then given more time.
 
 use crate::router::{Counters, TICK};
-use sealrun_protocol::Now;
+use sealrun_protocol::{Now, timers::LONGEST_PATIENCE};
 use std::time::Duration;
 
 /// Received in one tick. A ping for each would take a tenth of a core.
@@ -16,7 +16,6 @@ const BUSY_LAG: Duration = Duration::from_millis(50);
 /// A burst must not slow failover.
 const CROWDED_TICKS: u32 = 5;
 const CROWDED_PATIENCE: Duration = Duration::from_millis(500);
-const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
 /// A node pays more for a packet than for a short message. For each datagram beyond these in a tick,
 /// it lets a party's messages wait a little longer, so that they share one. See
 /// `journal/fewer-packets.md`.

@@ -6,11 +6,13 @@ use super::{
 };
 use crate::{message::Message, router::admission::Login};
 use sealrun_link::frame::{Frame, Status};
-use sealrun_protocol::{Address, Now, route::Lane};
+use sealrun_protocol::{
+    Address, Now,
+    route::Lane,
+    timers::{ABSENT_GAP, PARTY_SILENCE, PONG_AFTER},
+};
 use std::time::Duration;
 
-/// Over twice the gap between keep-alives, each of which is repeated until it is answered.
-const PARTY_SILENCE: Duration = Duration::from_secs(45);
 /// Nothing waits for this: a frozen node's services outrank it as soon as they log in elsewhere.
 const PEER_SILENCE: Duration = Duration::from_secs(5);
 /// A crowded node that is short of CPU takes seconds to get round to a peer link. Closing it would
@@ -18,14 +20,11 @@ const PEER_SILENCE: Duration = Duration::from_secs(5);
 const PEER_SILENCE_PER_CONNECTION: Duration = Duration::from_millis(2);
 /// A connection that takes nothing for this long gives back its queue.
 const STUCK: Duration = Duration::from_secs(60);
-/// Shorter than the step between a party's probes.
-const PONG_AFTER: Duration = Duration::from_millis(60);
 /// Less than this delays a ping by under a tenth of a second, even at 500 kbit/s.
 const PING_DELAYING_BYTES: usize = 6 << 10;
 /// More than this fills packets by itself.
 const FULL_PACKET_BYTES: usize = 64 << 10;
 const CONGESTED_BYTES: usize = 512 << 10;
-const ABSENT_HINT_GAP: Duration = Duration::from_millis(250);
 
 pub struct Connection {
     pub(super) kind: Kind,
@@ -92,7 +91,7 @@ impl PartyState {
     pub fn note_absent(&mut self, address: Address, now: Now) -> bool {
         let is_news = self.last_absent.is_none_or(|(old, next)| old != address || next <= now.tick);
         if is_news {
-            self.last_absent = Some((address, now.tick + ABSENT_HINT_GAP));
+            self.last_absent = Some((address, now.tick + ABSENT_GAP));
         }
         is_news
     }

@@ -1,14 +1,12 @@
 //! Datagrams for recipients that are away just now. Senders retry, so any may be dropped.
 
 use super::queue::{Packet, Sender};
-use sealrun_protocol::{Now, route::Route};
+use sealrun_protocol::{Now, route::Route, timers::HOLD};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
-/// Long enough for a worker to restart or to find another node.
-const HOLD: Duration = Duration::from_secs(30);
 const ROUTE_BYTES: usize = 8 << 20;
 const SENDER_BYTES: usize = 2 << 20;
 

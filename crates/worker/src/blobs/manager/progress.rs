@@ -1,11 +1,9 @@
 //! What a blob's state calls for: answering jobs, and filling the disk.
 
-use super::{
-    BlobEvent, Call, Manager, Output, Purpose, Unpack, not_unpacked, upkeep::REVIEW_EVERY,
-};
+use super::{BlobEvent, Call, Manager, Output, Purpose, Unpack, not_unpacked};
 use bytes::Bytes;
 use sealrun_archive::Error;
-use sealrun_protocol::{BlobId, blob::Shape};
+use sealrun_protocol::{BlobId, blob::Shape, timers::REVIEW_EVERY};
 use sealrun_transfer::{
     download::{Arrival, Batch, Download},
     pieces::covers,

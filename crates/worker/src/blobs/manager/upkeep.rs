@@ -2,13 +2,10 @@
 
 use super::{Manager, Operation, Output, Purpose};
 use sealrun_link::timing::backoff;
-use sealrun_protocol::BlobId;
+use sealrun_protocol::{BlobId, timers::REVIEW_EVERY};
 use std::time::Duration;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// How often mirrors are asked about a blob under repair, and so how long a minority that does
-/// not answer is waited for before the blob is called lost.
-pub const REVIEW_EVERY: Duration = Duration::from_secs(5);
 /// Each mirror is asked about one blob now and then, which shows whether it has restarted.
 const FIRST_PING_GAP: Duration = Duration::from_secs(15);
 const LONGEST_PING_GAP: Duration = Duration::from_secs(120);

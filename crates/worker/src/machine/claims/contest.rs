@@ -8,11 +8,9 @@ use sealrun_protocol::{
     Address, KeyName,
     claims::{Claim, Family, Seen, Step},
     fleet::Roster,
+    timers::CLAIM_PATIENCE,
 };
 use std::time::Duration;
-
-/// A rival that stopped after its intent must not hold a key up for good.
-const PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Attempt {
     /// Its own comes first.
@@ -80,7 +78,7 @@ impl Judge<'_> {
             }
         }
         let step = group.claim.map(|claim| claim.step);
-        let is_patient = attempt.blocked_at.is_none_or(|since| self.now < since + PATIENCE);
+        let is_patient = attempt.blocked_at.is_none_or(|since| self.now < since + CLAIM_PATIENCE);
         let intender = intender.filter(|_| is_patient && step != Some(Step::Take));
         match (taker, intender, step) {
             // Only a journal that has been lost can have written that.

@@ -9,6 +9,7 @@ use sealrun_protocol::{
     BlobId, JobId,
     job::{Blob, VerifiedRequest},
     limits::RETENTION_MS,
+    timers::ABANDONED_AFTER,
 };
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -20,8 +21,6 @@ const MAX_UPLOADS: usize = 512;
 /// An upload takes several round trips however small it is, so a far user needs many at once.
 const MAX_UPLOADS_PER_USER: usize = 128;
 const MAX_PARKED: usize = 4096;
-/// A client that is still there repeats its request several times in this.
-const ABANDONED_AFTER: Duration = Duration::from_secs(15);
 
 type Effects = VecDeque<Effect>;
 
