@@ -52,12 +52,20 @@ warns if its clock is 15 minutes from the administrator's.
 
 ## `40117.0`
 
-A data frame adds `.0` to a column of whole numbers that has a blank cell. Ledgers keep only hashes of folded keys, so
-the fold could not change, and each spelling is looked up instead. Keys are usually made by a template such as
-`run7-{cartridge}`, so numbers inside a key count too. Each doubles the lookups, and so only the last three do.
+A data frame adds `.0` to a column of whole numbers that has a blank cell, and a spreadsheet exports a number as it shows
+it: `40117.00`, `40,117` or `40.117,00`. The first fix kept the ledger's hash and looked up each way of writing the last three numbers
+with or without `.0`. That cannot cover formats, which have no end. So new entries hash a form in which each whole number is its digits alone.
 
-That also joins `v1.0` with `v1`. A false join costs a conflict, whereas a missed one costs a reagent. `1.00` stays
-apart, as `1.10` does, since no data frame writes it.
+A release's entry has the hash of its numbers as typed. While its job is in the journal its key is known, and it is indexed under
+that form too. Once a release has dropped the job, only a guess finds it: as typed, the old `.0` combinations, and `.00`, `.000`, `,00` or
+commas for one of the last three numbers. A worker without such entries makes no guesses in its ledger.
+
+That also joins `v1.0` with `v1`, `1.250` with `1250`, and `7 100` with `7100`. A false join costs a conflict, whereas a missed one
+costs a reagent. Refusing such keys would have stopped a sweep over `0.50` and `1.00`. These stay apart:
+
+- `40.000` and `40000`, since `40.000` is `40`, and no key can be both;
+- `007` and `7`, or `1.1` and `1.10`, which name different tubes in many labs;
+- `4.0117E+04`, which a sheet refuses, since the format may have lost digits.
 
 ## What the simulator shows
 

@@ -1,6 +1,6 @@
 //! When two job keys are one key, and which keys are refused.
 //!
-//! Keys that a person cannot tell apart have the same [`fold`], or fail [`check`]. ASCII characters
+//! Keys that a person cannot tell apart have the same [`form`], or fail [`check`]. ASCII characters
 //! are never taken for one another, since wells `I1`, `L1` and `11` are all in use.
 //!
 //! Ledgers store hashes of folded keys for good, so a key's fold must never change.
@@ -10,11 +10,12 @@ use icu_properties::{
     CodePointMapData, CodePointSetData,
     props::{BidiControl, Dash, DefaultIgnorableCodePoint, GeneralCategory, Script},
 };
+use std::ops::Range;
 use unicode_normalization::UnicodeNormalization;
 
 /// Unicode counts it as a symbol, but it prints as a space.
 const BRAILLE_BLANK: char = '\u{2800}';
-/// Each number doubles the lookups of a key.
+/// Each number more than doubles the guesses at a key.
 const RESPELT_NUMBERS: usize = 3;
 
 /// Letter case is folded only for `require_key` tasks.
@@ -60,6 +61,11 @@ pub fn check(key: &str) -> Result<(), BadKey> {
 }
 
 /// The text that stands for all of a key's spellings. It is for comparing, not for showing.
+pub fn form(key: &str, case: Case) -> String {
+    plain(&fold(key, case))
+}
+
+/// The [`form`], but for its numbers. Release 0.2.0 went no further.
 pub fn fold(key: &str, case: Case) -> String {
     if key.bytes().all(|byte| byte.is_ascii_graphic()) {
         return if case == Case::Kept { key.into() } else { key.to_ascii_uppercase() };
@@ -81,48 +87,83 @@ pub fn fold(key: &str, case: Case) -> String {
     tidy(&folded).nfd().collect()
 }
 
-/// What a ledger keeps of a key.
-pub fn digest(key: &str, case: Case) -> Hash {
-    Hash::labelled("sealrun/1/key", &[fold(key, case).as_bytes()])
+/// What a ledger keeps of a [`form`], or kept of a [`fold`].
+pub fn digest(text: &str) -> Hash {
+    Hash::labelled("sealrun/1/key", &[text.as_bytes()])
 }
 
-/// The key as typed, then each way of writing its last three whole numbers with or without `.0`.
-///
-/// A data frame turns `40117` into `40117.0` when its column has a blank cell, so these are one
-/// key. They do not share a [`fold`], and must each be looked up.
+/// The key as typed, then the likeliest other ways in which its last whole numbers were written. A
+/// release kept the hash of one, and its entry can only be found by that.
 pub fn numberings(key: &str) -> Vec<String> {
-    let mut forms = vec![key.to_owned()];
-    // From the back, so that each form is still as typed up to the next number.
-    for (end, has_point) in whole_numbers(key).into_iter().rev().take(RESPELT_NUMBERS) {
+    let plain = plain(key);
+    let (mut forms, mut formatted) = (vec![plain.clone()], Vec::new());
+    // From the back, so that each form is still plain up to the next number.
+    for (digits, end) in whole_numbers(&plain).into_iter().rev().take(RESPELT_NUMBERS) {
+        // A data frame adds this to every column that has a blank cell.
         for index in 0..forms.len() {
-            let (before, after) = forms[index].split_at(end);
-            let (point, after) = if has_point { ("", &after[2..]) } else { (".0", after) };
-            forms.push([before, point, after].concat());
+            forms.push([&forms[index][..end], ".0", &forms[index][end..]].concat());
         }
+        let (before, number) = (&plain[..digits.start], &plain[digits]);
+        let groups = number.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy);
+        let grouped = &Vec::from_iter(groups).join(",")[..];
+        let formats =
+            [(number, ".00"), (number, ".000"), (number, ",00"), (grouped, ""), (grouped, ".00")];
+        formatted
+            .extend(formats.map(|(number, zeros)| [before, number, zeros, &plain[end..]].concat()));
     }
-    forms
+    let mut all = vec![key.to_owned()];
+    for form in forms.into_iter().chain(formatted) {
+        all.extend((!all.contains(&form)).then_some(form));
+    }
+    all
 }
 
-/// Where the digits of each end, and whether `.0` follows. `1.10` and `1.0.2` hold none.
-fn whole_numbers(key: &str) -> Vec<(usize, bool)> {
+/// With each whole number as its digits alone.
+fn plain(key: &str) -> String {
+    let is_mark = |at: usize, c| {
+        let digits = || key[at + 1..].bytes().take_while(u8::is_ascii_digit).count();
+        matches!(c, ',' | ' ' | '\'')
+            && key[..at].ends_with(|c: char| c.is_ascii_digit())
+            && digits() > 0
+            && digits() % 3 == 0
+    };
+    let kept =
+        String::from_iter(key.char_indices().filter(|&(at, c)| !is_mark(at, c)).map(|it| it.1));
+    let mut plain = String::new();
+    for part in kept.split_inclusive(|c: char| !c.is_ascii_digit() && c != '.') {
+        let number = part.trim_end_matches(|c: char| !c.is_ascii_digit());
+        let (first, rest) = number.split_once('.').unwrap_or_default();
+        // `40.117` has thousands in much of Europe, but `40.000` cannot be both 40 and 40000.
+        let is_grouped = matches!(first.as_bytes(), [b'1'..=b'9', more @ ..] if more.len() < 3)
+            && rest.split('.').all(|group| group.len() == 3)
+            && (rest != "000" || part.ends_with(','));
+        plain += &if is_grouped { number.replace('.', "") } else { number.into() };
+        plain += &part[number.len()..];
+    }
+    for (digits, end) in whole_numbers(&plain).into_iter().rev() {
+        plain.replace_range(digits.end..end, "");
+    }
+    plain
+}
+
+/// The digits of each, and where the zeros of its fraction end. `1.10` and `1.0.2` hold none.
+fn whole_numbers(key: &str) -> Vec<(Range<usize>, usize)> {
     let (mut found, mut start) = (Vec::new(), 0);
+    let is_numeric = |byte: &u8| byte.is_ascii_digit() || *byte == b'.';
     for run in key.as_bytes().chunk_by(|a, b| is_numeric(a) == is_numeric(b)) {
-        let margin = run.iter().take_while(|&&byte| byte == b'.').count();
-        let len = run.iter().rposition(u8::is_ascii_digit).map_or(margin, |last| last + 1);
-        let digits = run[margin..].iter().take_while(|byte| byte.is_ascii_digit()).count();
-        match &run[margin + digits..len] {
-            rest @ (b"" | b".0") if digits > 0 => {
-                found.push((start + margin + digits, !rest.is_empty()))
-            }
-            _ => {}
-        }
+        let first = start + run.iter().take_while(|&&byte| byte == b'.').count();
+        let end = run.iter().rposition(u8::is_ascii_digit).map_or(first, |last| start + last + 1);
+        let (digits, fraction) = key[first..end].split_once('.').unwrap_or((&key[first..end], ""));
+        let is_zero = |text: &str| text.bytes().all(|byte| byte == b'0');
         start += run.len();
+        match found.last_mut() {
+            _ if digits.is_empty() || !is_zero(fraction) => {}
+            // After a decimal comma.
+            Some((_, last)) if &key[*last..first] == "," && is_zero(digits) => *last = end,
+            _ => found.push((first..first + digits.len(), end)),
+        }
     }
     found
-}
-
-fn is_numeric(byte: &u8) -> bool {
-    byte.is_ascii_digit() || *byte == b'.'
 }
 
 /// The key as typed, then the likeliest other ways in which it was typed before. A ledger entry
@@ -278,23 +319,55 @@ mod tests {
     }
 
     #[test]
-    fn a_whole_number_is_the_same_with_a_decimal_point() {
-        assert_eq!(numberings("40117"), ["40117", "40117.0"]);
-        assert_eq!(numberings("é40117.0.csv"), ["é40117.0.csv", "é40117.csv"]);
-        assert_eq!(numberings("r7-0.0"), ["r7-0.0", "r7-0", "r7.0-0.0", "r7.0-0"]);
-        for key in ["1.10", "1.1", "1.00", "1.01", "1.0.2", "10.0.0.0", "a.b", ".", ""] {
-            assert_eq!(numberings(key), [key]);
+    fn a_whole_number_is_the_same_in_every_format() {
+        let formats = [
+            "40117",
+            "40117.0",
+            "40117.00",
+            "40117.0000000",
+            "40117,00",
+            "40,117",
+            "40,117.00",
+            "40.117",
+            "40.117,00",
+            "40 117,0",
+            "40\u{202f}117",
+            "40'117.00",
+            "40\u{2019}117",
+            "４０１１７．００",
+        ];
+        for (number, text) in
+            formats.iter().flat_map(|it| ["#", "é7_#.csv", "#-1-2-3-#"].map(|text| (it, text)))
+        {
+            let written = |number| form(&text.replace('#', number), Case::Kept);
+            assert_eq!(written(number), written("40117"), "{number} in {text}");
+        }
+        for key in [
+            "1.10", "0.125", "1.1", "1.01", "1.0.2", "10.0.0.0", "1,10", "1 00", "007", "a.0", ".",
+            "",
+        ] {
+            assert_eq!(form(key, Case::Kept), key);
         }
     }
 
     #[test]
-    fn every_numbering_of_a_key_leads_to_all_the_others() {
+    fn the_numberings_of_a_key_begin_with_its_own() {
+        assert_eq!(
+            numberings("é40117.0"),
+            ["é40117.0", "é40117", "é40117.00", "é40117.000", "é40117,00", "é40,117", "é40,117.00"]
+        );
+        assert_eq!(numberings("r7-0.0")[..4], ["r7-0.0", "r7-0", "r7.0-0", "r7.0-0.0"]);
+        assert_eq!(numberings("1.10"), ["1.10"]);
+    }
+
+    #[test]
+    fn every_numbering_of_a_key_has_its_form() {
         let mut rng = crate::Rng::seeded(1);
         for _ in 0..5000 {
             let pick = |_| ["0", "1", ".", ".0", "-", "é"][rng.below(6) as usize];
             let key = String::from_iter((0..10).map(pick));
-            let all = |key: &str| std::collections::BTreeSet::from_iter(numberings(key));
-            assert!(all(&key).iter().all(|form| all(form) == all(&key)), "{key}");
+            let all = numberings(&key);
+            assert!(all.iter().all(|it| form(it, Case::Kept) == form(&key, Case::Kept)), "{all:?}");
         }
     }
 

@@ -4,7 +4,7 @@ use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, Hash, JobId, PublicKeys, codec,
     job::Request,
-    job_key::{Case, fold, numberings},
+    job_key::{Case, form},
     message::{Card, TaskInfo},
     signed::Signed,
 };
@@ -128,7 +128,7 @@ pub fn key_tag(worker: Address, key: &str) -> Hash {
 
 /// Equal for two spellings that a worker takes for one key.
 pub fn key_form(key: &str, case: Case) -> String {
-    fold(numberings(key).iter().min_by_key(|form| form.len()).map_or(key, String::as_str), case)
+    form(key, case)
 }
 
 /// Shared by every job, at any worker, whose key a person might take for this one.

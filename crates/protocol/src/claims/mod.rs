@@ -96,7 +96,7 @@ impl Batch {
 
 impl Family {
     pub fn of(key: &str) -> Self {
-        Self::from(job_key::digest(key, Case::Folded))
+        Self::from(job_key::digest(&job_key::form(key, Case::Folded)))
     }
 }
 
@@ -120,10 +120,13 @@ impl Namer {
 
     /// Every name under which this key may be claimed, with its own first.
     pub fn names(self, key: &str) -> Vec<KeyName> {
-        let mut families = Vec::from_iter(job_key::numberings(key).iter().map(|it| Family::of(it)));
+        let folds = job_key::numberings(key).into_iter().map(|it| job_key::fold(&it, Case::Folded));
         // Release 0.1.0 hashed a key as it was typed.
-        for typed in [key.into(), key.to_uppercase(), key.to_lowercase()] {
-            let family = Family::from(Hash::of(typed.as_bytes()));
+        let typed = [key.into(), key.to_uppercase(), key.to_lowercase()];
+        let older =
+            folds.map(|it| job_key::digest(&it)).chain(typed.map(|it| Hash::of(it.as_bytes())));
+        let mut families = vec![Family::of(key)];
+        for family in older.map(Family::from) {
             families.extend((!families.contains(&family)).then_some(family));
         }
         families.into_iter().map(|family| self.name(family)).collect()

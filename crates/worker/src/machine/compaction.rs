@@ -166,8 +166,9 @@ impl<D: Disk> Worker<D> {
             let work = Work::of(&accepted, &self.config.tasks)?;
             let ([content, canonical], task) = (work.digests(), work.action().cloned());
             let (scope, canonical) = (accepted.scope, canonical.filter(|_| canonical != content));
-            let refolded = accepted.refolded();
-            let spent = SpentKey { key, job, content, summary, scope, task, canonical, refolded };
+            let (refolded, has_form) = (accepted.refolded(), Some(true));
+            let spent =
+                SpentKey { key, job, content, summary, scope, task, canonical, refolded, has_form };
             self.record(Record::SpentKey(spent))?;
         }
         self.state.jobs.remove(&job);

@@ -5,7 +5,7 @@ use sealrun_protocol::{
     Hash, JobId,
     claims::Family,
     job::KeyScope,
-    job_key::{Case, digest, fold, numberings, spellings},
+    job_key::{Case, digest, fold, form, numberings, spellings},
 };
 use std::{
     cmp::Ordering,
@@ -20,6 +20,7 @@ const SPELLING: Range<usize> = 32..40;
 
 /// Hashes of a user's name, of the key with its case folded, and of the key with its case kept.
 /// An entry without a scope is older, and has one hash of the key as typed in place of those two.
+/// Those of release 0.2.0 have the key's numbers as typed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
 pub struct KeyId(#[cbor(n(0), with = "minicbor::bytes")] [u8; 40]);
@@ -33,6 +34,8 @@ pub struct Ledger {
     /// For each older entry whose key is still known: its [`KeyId::folded`], and its ID.
     refolded: BTreeSet<(KeyId, KeyId)>,
     has_older_keys: bool,
+    /// Whether a release has left an entry that only a guess at its numbering finds.
+    pub needs_guesses: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,7 +85,16 @@ impl Ledger {
     /// Every user's entries for a key, in any case and numbering. One that was typed just so is
     /// first. `older` says whether to guess at the case of older ones too.
     pub fn matches(&self, key: &str, older: Case) -> Vec<Match> {
-        numberings(key).iter().flat_map(|key| self.matches_as_numbered(key, older)).collect()
+        let (id, mut all) = (KeyId::folded(key), Vec::new());
+        let guesses = if self.needs_guesses { numberings(key) } else { vec![key.into()] };
+        for guess in guesses {
+            all.extend(self.matches_as_numbered(&guess, older));
+        }
+        for current in self.cased_family(id) {
+            all.extend(all.iter().all(|it| it.id != current.id).then_some(current));
+        }
+        self.add_refolded(id, &mut all);
+        all
     }
 
     /// Every entry. An older one whose key is still known comes under both of its hashes.
@@ -106,9 +118,7 @@ impl Ledger {
     }
 
     fn matches_as_numbered(&self, key: &str, older: Case) -> Vec<Match> {
-        let id = KeyId::folded(key);
-        let mut current = self.family(id);
-        current.iter_mut().for_each(|it| it.same_case = it.id.0[SPELLING] == id.0[SPELLING]);
+        let mut current = self.cased_family(KeyId::of("").with_key(key, fold));
         if !self.has_older_keys {
             return current;
         }
@@ -120,7 +130,12 @@ impl Ledger {
             );
             all.append(&mut current);
         }
-        self.add_refolded(id, &mut all);
+        all
+    }
+
+    fn cased_family(&self, id: KeyId) -> Vec<Match> {
+        let mut all = self.family(id);
+        all.iter_mut().for_each(|it| it.same_case = it.id.0[SPELLING] == id.0[SPELLING]);
         all
     }
 
@@ -145,8 +160,7 @@ impl Ledger {
 
 impl KeyId {
     pub fn new(name: &str, key: &str) -> Self {
-        let hash = |case| digest(key, case);
-        Self::of(name).with(FAMILY, hash(Case::Folded)).with(SPELLING, hash(Case::Kept))
+        Self::of(name).with_key(key, form)
     }
 
     /// Stands for a key, whoever has it.
@@ -159,6 +173,10 @@ impl KeyId {
         (Self::of(name), Self::of(name).filled(FAMILY.start..SPELLING.end, 0xff))
     }
 
+    pub fn is_spelt_as(&self, other: Self) -> bool {
+        self.0[FAMILY.start..] == other.0[FAMILY.start..]
+    }
+
     pub fn name(&self) -> NameId {
         NameId(*self.0.first_chunk().expect("it begins with the name"))
     }
@@ -169,6 +187,11 @@ impl KeyId {
 
     fn family_bounds(self) -> (Self, Self) {
         [0, 0xff].map(|byte| self.filled(NAME, byte).filled(SPELLING, byte)).into()
+    }
+
+    fn with_key(self, key: &str, text: fn(&str, Case) -> String) -> Self {
+        let hash = |case| digest(&text(key, case));
+        self.with(FAMILY, hash(Case::Folded)).with(SPELLING, hash(Case::Kept))
     }
 
     fn as_typed(name: &str, key: &str) -> Self {
@@ -225,6 +248,20 @@ mod tests {
         }
         ledger.forget(id, id);
         assert!(ledger.matches("FLOW3X", Case::Folded).is_empty());
+    }
+
+    #[test]
+    fn a_number_that_a_release_kept_as_typed_is_found() {
+        let mut ledger = Ledger { needs_guesses: true, ..Ledger::default() };
+        for (typed, is_known) in [("a-1 234,0", true), ("b-1234.00", false), ("c-1,234", false)] {
+            let id = KeyId::of("ada").with_key(typed, fold);
+            ledger.insert(id, KeyHome::Spent(0), Some(KeyScope::Worker));
+            ledger.refold(id, is_known.then(|| KeyId::folded(typed)));
+            for key in [typed, &format!("{typed:.2}1234"), &format!("{typed:.2}1234.0000")] {
+                let found = ledger.matches(key, Case::Folded).into_iter();
+                assert_eq!(Vec::from_iter(found.map(|it| (it.id, it.same_case))), [(id, true)]);
+            }
+        }
     }
 
     #[test]

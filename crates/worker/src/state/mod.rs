@@ -164,6 +164,7 @@ impl State {
             Record::SpentKey(spent) => {
                 self.keys.insert(spent.key, KeyHome::Spent(seq), spent.scope);
                 self.keys.refold(spent.key, spent.refolded);
+                self.keys.needs_guesses |= spent.has_form.is_none();
             }
             Record::ForgetKeys(low, high) => self.keys.forget(*low, *high),
         }

@@ -249,6 +249,9 @@ pub struct SpentKey {
     /// See [`Accepted::refolded`].
     #[n(7)]
     pub refolded: Option<KeyId>,
+    /// Says that every numbering of the key finds it. No release before 0.3.0 wrote this.
+    #[n(8)]
+    pub has_form: Option<bool>,
 }
 
 /// What keeps an ended job's result.
@@ -304,8 +307,9 @@ impl Record {
 impl Accepted {
     /// The [`KeyId::folded`] of an older record, whose own ID is of the key as typed.
     pub fn refolded(&self) -> Option<KeyId> {
-        self.key.filter(|_| self.scope.is_none())?;
-        Some(KeyId::folded(&codec::decode::<Request>(&self.request.body).ok()?.key?))
+        let own = self.key?;
+        let folded = KeyId::folded(&codec::decode::<Request>(&self.request.body).ok()?.key?);
+        (!own.is_spelt_as(folded)).then_some(folded)
     }
 }
 

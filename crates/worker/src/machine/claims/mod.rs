@@ -31,7 +31,7 @@ use std::{
 };
 
 /// With every numbering of each, their names still fit in one query.
-const KEYS_PER_ROUND: usize = 256;
+const KEYS_PER_ROUND: usize = 128;
 /// Past this, keys gather for larger rounds.
 const MAX_ROUNDS: usize = 32;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);

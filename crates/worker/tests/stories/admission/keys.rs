@@ -54,9 +54,16 @@ fn held_by(name: &str) -> Verdict {
 }
 
 #[test]
-fn a_whole_number_is_one_key_with_or_without_a_decimal_point() {
+fn a_whole_number_is_one_key_in_every_format() {
     let mut bench = lab();
-    for (first, second) in [("40117", "40117.0"), ("run7-9.0", "run7-9")] {
+    let pairs = [
+        ("40117", "40117.0"),
+        ("run7-9.0", "run7-9"),
+        ("40118", "40118.00"),
+        ("40,119.00000", "40119,0"),
+        ("5.0-1-2-3", "5-1-2-3"),
+    ];
+    for (first, second) in pairs {
         let (job, _) = send(&mut bench, BOB, "sequence", first);
         assert_eq!(send(&mut bench, BOB, "sequence", second).1, Verdict::Alias(job));
         expire(&mut bench, BOB, job);

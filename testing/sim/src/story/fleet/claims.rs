@@ -218,8 +218,12 @@ impl Lab {
 
     fn order(&mut self, worker: usize, key: usize, action: Action) -> Option<JobId> {
         let world = &mut self.fleet.story.world;
-        let spelling =
-            world.dice.pick(&[format!("FC{key}"), format!("fc{key}"), format!("FC{key}.0")]);
+        let spelling = world.dice.pick(&[
+            format!("FC{key}"),
+            format!("fc{key}"),
+            format!("FC{key}.0"),
+            format!("FC{key}.0000"),
+        ]);
         let request = world.request_at(worker, action, &spelling)?;
         let job = Request::id(&request);
         tracing::debug!("{job:?} asks worker {worker} for {spelling}");
