@@ -49,6 +49,16 @@ So nothing can tell them apart, and only a place that restores do not reach woul
 | Memory | It does not survive a crash. |
 | A name that changes after each backup | The same race with the shim, and no help without a mount namespace. Backups and copies would fail on files that vanish. |
 
+A third look, at detection alone, also built nothing. Both cases stay open.
+
+| Idea | Why not |
+|---|---|
+| Lengthen the tripwire whenever a job's file changes | A restore only does harm if one has. But that needs a watch on every subfolder and a wake-up for each write, and still races the shim. It is a faster timer. |
+| A tripwire that no snapshot can match | A snapshot is equal to the folder until something changes, and `rsync` only calls `lstat` on the target, which raises no event. |
+| A second tripwire among the job's files | Tasks would list, pack and delete it, and a restore of single files would still leave it out. |
+| Flag a name whose time goes back, and not any old time | It spares `gzip` and a first `cp -p`, but not a task that puts back its own checkpoint, or unpacks over its files. It misses plain `cp`. |
+| Flag `rsync`'s temporary names | A task may use `rsync` itself, and `--inplace` has none. |
+
 ## Finding shims
 
 The hard `RLIMIT_LOCKS` of a task already named its folder's path, which a copy does not share. A mark made from the
