@@ -435,7 +435,7 @@ It found these:
 |---|---|---|
 | After two nodes were retired, one lost disk hid a stopped worker's results from new homes. | The stricter `retired_node`, in 4 runs of 8. The worker's public keys were copied only when it connected. | 3d6e386 refills a new node's directory. 8 runs of 8 then passed. |
 | A job `succeeded` with 400,000 of its 600,000 bytes. | The manual excused a restore that is under way when the task exits. | 4d79641. [Two narrower cases](vouching-for-output.md#why-no-design-rules-it-out) remain, which the promises do not allow. |
-| `rotate-key` failed a step that waited, and spent its key. | By hand, before the feature was merged. | In 64c4f84, unless the source's worker has not yet seen the step's permit. |
+| `rotate-key` failed a step that waited, and spent its key. | By hand, before the feature was merged. | In 64c4f84, and [later](results-as-inputs.md#rotation) for a permit that had not been shown. |
 | A key could be a conflict just after its first worker had signed that it never started. | The scene demanded what the first design did not give. | In 5ff15eb the outcome waits until the claim is freed. |
 | One finished row of 50 stayed `pending` for good while its worker was off. | Rule 34, in one run under load. The home had found the job, and not linked its own request to it. | 0b4b9e9. |
 

@@ -71,6 +71,9 @@ pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Add
     }
     // A fleet's workers follow its roster, so they need not be within reach.
     let (mut fleets, mut workers) = (Fleet::joined(&home).await?, old.workers());
+    let in_fleets = fleets.iter().flat_map(Fleet::workers).map(|(_, address)| address);
+    let all = workers.iter().map(|it| it.address).chain(in_fleets);
+    let borrowers = Some(Vec::from_iter(all.take(sealrun_protocol::source::MAX_BORROWERS)));
     workers.retain(|it| !fleets.iter().flat_map(Fleet::workers).any(|(_, at)| at == it.address));
     // Nobody moves until all are within reach, so a rotation is seldom left half done.
     let still = "the old identity may still read your results";
@@ -93,7 +96,8 @@ pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Add
     for worker in &workers {
         // With no grant, it has moved already or there is nothing to move.
         let Some(grant) = old.grant(worker.address) else { continue };
-        let message = ClientMessage::Rotate(grant, next.identity().public().clone());
+        let message =
+            ClientMessage::Rotate(grant, next.identity().public().clone(), borrowers.clone());
         if let WorkerMessage::Denied(why) =
             old.ask_to_confirm(worker.address, message, still).await?
         {

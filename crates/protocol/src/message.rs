@@ -53,8 +53,9 @@ pub enum ClientMessage {
     #[n(11)]
     Join(#[n(0)] Secret),
     /// Moves this grant's name, keys and jobs to a new identity. Answered by [`WorkerMessage::Rotated`].
+    /// The user's other workers may hold permits of the old one, which go on.
     #[n(12)]
-    Rotate(#[n(0)] GrantId, #[n(1)] PublicKeys),
+    Rotate(#[n(0)] GrantId, #[n(1)] PublicKeys, #[n(2)] Option<Vec<Address>>),
     /// The public keys of somebody who may rebuild the worker, if its card asks for them.
     #[n(13)]
     Introduce(#[n(0)] PublicKeys),

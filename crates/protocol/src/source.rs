@@ -14,6 +14,8 @@ use minicbor::{Decode, Encode};
 
 /// How many jobs one job may take files from. Its outcome names each of theirs.
 pub const MAX_SOURCES: usize = 256;
+/// How many of a user's other workers one remembers, so that their permits outlast a rotation.
+pub const MAX_BORROWERS: usize = 512;
 
 /// A job whose files a request takes.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -97,6 +97,27 @@ fn one_invitation_reaches_every_worker_and_one_revocation_waits_for_one_that_is_
 }
 
 #[test]
+fn a_step_outlasts_changes_of_key_while_its_sources_worker_is_off() {
+    let lab = fleet();
+    lab.add_tasks("[tasks.cat]\ncommand = ['cat', '{input}']\nparams.input.type = 'file'\n");
+    let (mut first, _second) = (lab.enrol("seq1"), lab.enrol("seq2"));
+    lab.admit("bob", "");
+    lab.run_as("bob", "run seq1 script 'text=echo reads > data' --key K").exits(0);
+    lab.run("worker stop --dir seq1").exits(0);
+    first.finish().exits(0);
+    // The source's worker never hears of the second key while it is the latest.
+    for key in ["A", "B"] {
+        let step = format!("submit seq2 cat input=sealrun://seq1/K/data --key {key}");
+        lab.run_as("bob", &step).exits(0);
+        lab.run_as("bob", "rotate-key").exits(0);
+    }
+    let _first = lab.run_worker("seq1");
+    for key in ["A", "B"] {
+        lab.run_as("bob", &format!("wait seq2/{key}")).exits(0).prints("reads");
+    }
+}
+
+#[test]
 fn an_invitation_or_a_ticket_is_good_for_one_identity() {
     let lab = fleet();
     let invitation = lab.admit("bob", "");

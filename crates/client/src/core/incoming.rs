@@ -315,7 +315,7 @@ fn answers(reply: &WorkerMessage, question: &ClientMessage) -> bool {
         (ClientMessage::SharedBy(job), WorkerMessage::SharedBy(of, _))
         | (ClientMessage::Release(job, _), WorkerMessage::Released(of, _)) => job == of,
         (ClientMessage::Introduce(_), WorkerMessage::Card(_, card)) => !card.wants_keys,
-        (ClientMessage::Rotate(_, keys), WorkerMessage::Rotated(address)) => {
+        (ClientMessage::Rotate(_, keys, _), WorkerMessage::Rotated(address)) => {
             keys.address() == *address
         }
         (

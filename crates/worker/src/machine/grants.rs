@@ -66,11 +66,11 @@ impl<D: Disk> Worker<D> {
             return Ok(());
         }
         self.reserve(CHANGE_BYTES)?;
-        let borrowers = self.inherited_borrowers(name);
+        let permits = self.inherited_permits(name, address);
         self.end_grant(name, None)?;
         let (id, ended, replaced) = (GrantId(self.rng.bytes()), None, None);
         let grant =
-            Grant { id, name: name.into(), address, tasks, live: true, ended, replaced, borrowers };
+            Grant { id, name: name.into(), address, tasks, live: true, ended, replaced, permits };
         self.record(Record::Grant(grant))?;
         if name == OWNER && self.state.owner.as_ref().is_none_or(|owner| owner.address != address) {
             self.record(Record::Owner(Owner { address, envelope: None }))?;
@@ -136,7 +136,13 @@ impl<D: Disk> Worker<D> {
     }
 
     /// Naming the grant makes a replay harmless, even after a change back to the old key.
-    pub(super) fn rotate(&mut self, caller: Caller, id: GrantId, keys: &PublicKeys) -> Result {
+    pub(super) fn rotate(
+        &mut self,
+        caller: Caller,
+        id: GrantId,
+        keys: &PublicKeys,
+        borrowers: &[Address],
+    ) -> Result {
         let address = keys.address();
         let grant =
             self.state.grants.get(&id).filter(|grant| grant.address == caller.user).cloned();
@@ -147,6 +153,7 @@ impl<D: Disk> Worker<D> {
                 let clash = self.name_clash(&grant.name, address);
                 let clash = clash.or_else(|| self.fleet_rotation_clash(caller.user, address));
                 if clash.is_none() {
+                    self.note_borrowers(caller.user, borrowers)?;
                     self.allow(&grant.name, address, grant.tasks.clone())?;
                     self.introduce(keys);
                 }
@@ -163,7 +170,7 @@ impl<D: Disk> Worker<D> {
         let Some(grant) = self.state.grant_named(name).cloned() else { return Ok(()) };
         self.narrow();
         let ended = Some(self.state.next_ended(name));
-        self.record(Record::Grant(Grant { live: false, ended, replaced, ..grant }))
+        self.record(Record::Grant(Grant { live: false, ended, replaced, permits: None, ..grant }))
     }
 
     /// New starts stop here and now, whether or not the change can be committed.

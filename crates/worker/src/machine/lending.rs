@@ -6,14 +6,15 @@
 use super::{Result, Worker, commits::Step, sessions::Caller};
 use crate::state::{
     Phase,
-    record::{Borrower, Grant, Record},
+    record::{Grant, Permits, Record},
 };
 use sealrun_protocol::{
     Address, JobId, Label, SessionId, codec,
+    fleet::{Kind, Roster},
     job::{Reason, Statement, Verdict},
     message::{ClientMessage, WorkerMessage},
     signed::Signed,
-    source::{Loan, Permit, Terms},
+    source::{Loan, MAX_BORROWERS, Permit, Terms},
 };
 use sealrun_storage::Disk;
 use sealrun_transfer::wire::Pass;
@@ -22,7 +23,7 @@ use std::{collections::BTreeMap, mem};
 /// Borrowers repeat themselves, so any beyond these only hear later.
 const MAX_WAITING: usize = 65_536;
 /// For one grant, whose record holds them.
-const MAX_BORROWERS: usize = 128;
+const MAX_FORMER_KEYS: usize = 32;
 pub const UNREADABLE: &str = "its worker no longer has it, or this user may no longer read it";
 
 #[derive(Default)]
@@ -64,13 +65,17 @@ impl<D: Disk> Worker<D> {
         (ticket, job): (JobId, JobId),
         permit: Permit,
     ) -> Result {
-        let borrower =
-            Borrower { worker: caller.user, user: permit.user.address(), until_ms: None };
-        let reader = self.reader_behind(borrower, job)?;
+        let signer = permit.user.address();
+        let reader = self.reader_behind(signer, job)?;
         let Some(user) = reader.filter(|&user| self.state.may_read(user, &job)) else {
             return self.refuse_permit(caller.session, ticket, permit);
         };
-        self.note_borrower(borrower)?;
+        if user == signer {
+            self.note_borrowers(user, &[caller.user])?;
+        } else if !self.is_borrower_of(user, caller.user) {
+            // It may be a thief's. A refusal would fail an honest job, so it waits to be named.
+            return Ok(());
+        }
         let known = self.state.jobs[&job];
         if !known.phase.is_final() || known.last_seq > self.journal.committed() {
             if self.lending.waiting.len() < MAX_WAITING {
@@ -86,28 +91,41 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    /// What a name's next grant takes over, if the name has a live one.
-    pub(super) fn inherited_borrowers(&self, name: &str) -> Option<Vec<Borrower>> {
-        let (all, now_ms) =
-            (self.state.grant_named(name)?.borrowers.as_ref()?, self.state.clock.time_ms());
-        let newest = &all[all.len().saturating_sub(MAX_BORROWERS / 2)..];
-        Some(
-            newest
-                .iter()
-                .map(|it| Borrower { until_ms: it.until_ms.or(Some(now_ms)), ..*it })
-                .collect(),
-        )
+    /// What a name's grant for `address` takes over, if the name has a live one.
+    pub(super) fn inherited_permits(&self, name: &str, address: Address) -> Option<Permits> {
+        let old = self.state.grant_named(name)?;
+        let mut permits = old.permits.clone().unwrap_or_default();
+        // A worker that was off may have missed some of the keys.
+        let mut people = self.roster().into_iter().flat_map(|it| it.present(Kind::Person));
+        let keys = people.find(|it| it.1 == address).map_or(&[][..], |it| it.0.addresses());
+        let missed = keys.iter().skip_while(|&&key| key != old.address).skip(1);
+        let former = [&old.address].into_iter().chain(missed).filter(|&&key| key != address);
+        permits.former_keys.extend(former.map(|&key| (key, self.state.clock.time_ms())));
+        permits.former_keys.drain(..permits.former_keys.len().saturating_sub(MAX_FORMER_KEYS));
+        Some(permits)
     }
 
-    /// Whose rights a permit has. A rotated key could sign new ones, so it counts only for workers
-    /// and jobs that it could have named before.
-    fn reader_behind(&mut self, borrower: Borrower, job: JobId) -> Result<Option<Address>> {
-        if self.state.grant_of(borrower.user).is_some() {
-            return Ok(Some(borrower.user));
+    pub(super) fn note_borrowers(&mut self, user: Address, workers: &[Address]) -> Result {
+        let Some(grant) = self.state.grant_of(user) else { return Ok(()) };
+        let known = grant.permits.as_ref().map_or(&[][..], |it| &it.borrowers);
+        let new = workers.iter().filter(|it| !known.contains(it));
+        let new = Vec::from_iter(new.take(MAX_BORROWERS - known.len()).copied());
+        if new.is_empty() || !self.journal.has_room() {
+            return Ok(());
         }
-        let is_same = |it: &&Borrower| (it.worker, it.user) == (borrower.worker, borrower.user);
-        let heir = self.state.live_grants().find_map(|grant| {
-            Some((grant.address, grant.borrowers.iter().flatten().rfind(is_same)?.until_ms?))
+        let mut grant = grant.clone();
+        grant.permits.get_or_insert_default().borrowers.extend(new);
+        self.record(Record::Grant(grant))
+    }
+
+    /// Whose rights a permit has. A rotated key could sign new ones, so it counts only for the jobs
+    /// that it could have named before.
+    fn reader_behind(&mut self, signer: Address, job: JobId) -> Result<Option<Address>> {
+        if self.state.grant_of(signer).is_some() {
+            return Ok(Some(signer));
+        }
+        let heir = self.state.live_grants().find_map(|Grant { address, permits, .. }| {
+            Some((*address, permits.as_ref()?.former_keys.iter().rfind(|it| it.0 == signer)?.1))
         });
         let known = self.state.jobs.get(&job).filter(|it| it.phase != Phase::Settled);
         let Some(((heir, until_ms), &known)) = heir.zip(known) else { return Ok(None) };
@@ -115,21 +133,26 @@ impl<D: Disk> Worker<D> {
         Ok((receipt.time_ms <= until_ms).then_some(heir))
     }
 
-    fn note_borrower(&mut self, borrower: Borrower) -> Result {
-        let Some(grant) = self.state.grant_of(borrower.user) else { return Ok(()) };
-        let known = grant.borrowers.as_deref().unwrap_or_default();
-        if known.contains(&borrower) || known.len() >= MAX_BORROWERS || !self.journal.has_room() {
-            return Ok(());
-        }
-        let borrowers = Some([known, &[borrower]].concat());
-        self.record(Record::Grant(Grant { borrowers, ..grant.clone() }))
+    /// Such a worker takes no new job from the user's rotated keys.
+    fn is_borrower_of(&self, user: Address, worker: Address) -> bool {
+        let named = self.state.grant_of(user).and_then(|grant| grant.permits.as_ref());
+        named.is_some_and(|it| it.borrowers.contains(&worker))
+            || self.roster().is_some_and(|it| it.present(Kind::Worker).any(|it| it.1 == worker))
+    }
+
+    fn roster(&self) -> Option<&Roster> {
+        self.state.fleet.roster(self.config.fleet.as_ref()?.fleet)
     }
 
     /// A refusal fails the borrower's job, so a copy that is out of date must make none. Such a copy
     /// can commit no time later than one that its successor has told a user.
     fn refuse_permit(&mut self, session: SessionId, ticket: JobId, permit: Permit) -> Result {
-        let clock = &self.state.clock;
-        let is_user = self.state.has_had_grant(permit.user.address());
+        let (clock, signer) = (&self.state.clock, permit.user.address());
+        let is_user = self.state.has_had_grant(signer);
+        // The next roster may show it to be a user's new key.
+        if !is_user && self.roster().is_some_and(|it| it.name_of(Kind::Person, signer).is_none()) {
+            return Ok(());
+        }
         if is_user && (clock.saved_ms()..clock.time_ms()).contains(&permit.known_ms) {
             self.append_batch()?;
             self.reserve(0)?;

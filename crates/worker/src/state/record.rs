@@ -138,21 +138,20 @@ pub struct Grant {
     /// When its identity was replaced, which suspends the queued jobs that it vouches for.
     #[n(6)]
     pub replaced: Option<Reading>,
-    /// The workers that have brought its user's permits. Only a rotation passes them on.
-    #[n(7)]
-    pub borrowers: Option<Vec<Borrower>>,
+    /// Only a rotation passes it on.
+    #[n(8)]
+    pub permits: Option<Permits>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Borrower {
+/// Which permits of a user's earlier keys still count.
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub struct Permits {
+    /// Each rotated key, and when this worker learned of that.
     #[n(0)]
-    pub worker: Address,
-    /// The key that signed the permits.
+    pub former_keys: Vec<(Address, u64)>,
+    /// The workers that the user's key of the time has named, in a permit or at a rotation.
     #[n(1)]
-    pub user: Address,
-    /// When that key was rotated. Its permits go on for the jobs that were accepted by then.
-    #[n(2)]
-    pub until_ms: Option<u64>,
+    pub borrowers: Vec<Address>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

@@ -129,7 +129,7 @@ fn a_change_of_key_suspends_nothing_and_does_not_escape_a_replacement() {
     bench.allow("bob", OLD);
     let [first, second, third] = [(); 3].map(|()| bench.start(OLD, "single"));
     let keys = bench.users[NEW].public().clone();
-    let rotate = ClientMessage::Rotate(bench.card(OLD).grant.unwrap(), keys);
+    let rotate = ClientMessage::Rotate(bench.card(OLD).grant.unwrap(), keys, None);
     bench.ask(OLD, rotate);
     bench.finish(first);
     replace(&mut bench, "bob", OLD);

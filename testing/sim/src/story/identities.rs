@@ -17,7 +17,7 @@ use sealrun_worker::Command;
 use std::sync::Arc;
 
 const GUEST: usize = CLIENTS - 1;
-const STRANGER: usize = 1;
+pub const STRANGER: usize = 1;
 
 pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
     let nodes = dice.pick(&[1, 3]);
@@ -83,8 +83,11 @@ impl Story {
         let first = self.world.submit(GUEST, vec![draft.clone()])[0];
         self.wait_for(Self::open_work)?;
         let next = Arc::new(Identity::generate(&mut self.world.dice.rng()));
-        let rotate = ClientMessage::Rotate(grant, next.public().clone());
-        self.ask(STRANGER, &ClientMessage::Rotate(grant, self.world.worker.public().clone()))?;
+        let rotate = ClientMessage::Rotate(grant, next.public().clone(), None);
+        self.ask(
+            STRANGER,
+            &ClientMessage::Rotate(grant, self.world.worker.public().clone(), None),
+        )?;
         self.world.query(GUEST, rotate.clone());
         self.trouble()?;
         let has_moved = matches!(self.ask(GUEST, &rotate)?, WorkerMessage::Rotated(_));

@@ -3,7 +3,7 @@
 //! There is one worker. A source with a permit is asked for and pulled through the relay all the
 //! same, so that worker both lends and borrows, and its copies do so from each other.
 
-use super::{Story, TASKS, grants::GUEST};
+use super::{Story, TASKS, grants::GUEST, identities::STRANGER};
 use crate::{
     Promise, Report, Violation,
     checker::Checker,
@@ -154,23 +154,36 @@ impl Story {
     fn rotate_under_permits(&mut self, terms: Terms) -> Result<(), Violation> {
         let (old, grant) = (self.world.clients[GUEST].user.clone(), self.guests_card()?.grant);
         let next = Arc::new(Identity::generate(&mut self.world.dice.rng()));
-        self.world
-            .query(GUEST, ClientMessage::Rotate(grant.unwrap_or_default(), next.public().clone()));
+        // It has shown no permit so far.
+        let named = self.world.clients[STRANGER].user.address();
+        let (keys, borrowers) = (next.public().clone(), Some(vec![named]));
+        self.world.query(GUEST, ClientMessage::Rotate(grant.unwrap_or_default(), keys, borrowers));
         self.until_answered()?;
         self.world.stop(Who::Copy(self.only_copy()), Stop::Kill);
         self.move_in(GUEST, Some(next.clone()))?;
         let draft = self.draft("quick");
         let later = self.world.submit(GUEST, vec![draft])[0];
         self.wait_for(Self::open_work)?;
-        let new = [
-            (GUEST, Terms { borrower: next.address(), ..terms }),
-            (0, Terms { job: later, ..terms }),
-        ];
-        new.into_iter().try_for_each(|(client, terms)| {
-            let said = self.ask_to_borrow(client, terms.job, Permit::new(&old, terms, 0))?;
-            let is_refused = said.is_some_and(|(it, _)| matches!(it.verdict, Verdict::Refused(..)));
-            self.require(is_refused, Promise::Access, "a former key made a new permit")
-        })
+        let is_refusal = |story: &mut Self, client, signer: &Identity, terms: Terms| {
+            let said = story.ask_to_borrow(client, terms.job, Permit::new(signer, terms, 0))?;
+            Ok(said.map(|(it, _)| matches!(it.verdict, Verdict::Refused(..))))
+        };
+        let said = is_refusal(self, 0, &old, Terms { job: later, ..terms })?;
+        self.require(said == Some(true), Promise::Access, "a former key named a later job")?;
+        let said = is_refusal(self, STRANGER, &old, Terms { borrower: named, ..terms })?;
+        self.require(
+            said == Some(false),
+            Promise::Truth,
+            "a change of key ended an unseen permit",
+        )?;
+
+        let unnamed = Terms { borrower: next.address(), ..terms };
+        let said = is_refusal(self, GUEST, &old, unnamed)?;
+        self.require(said != Some(false), Promise::Access, "a former key named a new worker")?;
+        self.require(said.is_none(), Promise::Truth, "a change of key may have failed a job")?;
+        is_refusal(self, GUEST, &next, unnamed)?;
+        let said = is_refusal(self, GUEST, &old, unnamed)?;
+        self.require(said == Some(false), Promise::Progress, "a new key cannot name a worker")
     }
 
     fn pass_for(&mut self, job: JobId, permit: Permit) -> Result<Option<Pass>, Violation> {
