@@ -46,7 +46,7 @@ def main() -> int:
             _load(args).settle(args.threads)
         case "judge":
             starts = counter.read(record.lines(args.starts))
-            events = itertools.chain(record.events(args.record), args.lost_disk, args.power_cut)
+            events = itertools.chain(record.events(args.record), args.lost_disk, args.power_cut, args.failing)
             report = checker.check(Site.load(args.site), events, starts, args.never_crashed)
             print(report)
             return bool(report.violations)
@@ -82,6 +82,11 @@ def _load(args: argparse.Namespace) -> Load:
 def _fault(event: str, text: str) -> record.Json:
     worker, at = text.split("@")
     return {"event": event, "of": worker, "at": float(at)}
+
+
+def _failing(text: str) -> record.Json:
+    began, ended = text.split("-")
+    return {"event": "failing", "began": float(began), "at": float(ended)}
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -134,6 +139,8 @@ def _parser() -> argparse.ArgumentParser:
     sub = command("judge", "Check records against the counter's log", "site", "starts")
     sub.add_argument("--record", type=Path, nargs="+", required=True)
     sub.add_argument("--never-crashed", nargs="*", default=[], metavar="WORKER")
+    about = "the Unix times of each fault and its repair; no command may stall outside these"
+    sub.add_argument("--failing", nargs="*", default=[], type=_failing, metavar="BEGAN-ENDED", help=about)
     for event, about in (("lost disk", "wipe or restore"), ("power cut", "loss of unsynced writes")):
         sub.add_argument(
             "--" + event.replace(" ", "-"),

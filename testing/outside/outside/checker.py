@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 
-from . import hands_off, reagents, rules, timing, wholeness
+from . import hands_off, reagents, rules, stalls, timing, wholeness
 from .counter import NO_ROOM, WRITTEN, Start
 from .forgery import FORGERIES
 from .record import ENDED, OPEN, Json, Kind, intent_of
@@ -97,7 +97,9 @@ def check(site: Site, events: Iterable[Json], starts: set[Start], never_crashed:
     for tag, reagent in shared.items():
         report.violations += [(rule, f"{tag}: {text}") for rule, text in sorted(set(reagents.judge(reagent)))]
         _count_reagent(reagent, report.tally)
+    report.violations += stalls.judge(timeline.commands, timeline.failing, report.tally)
     needed = (timing.NEEDED if timeline.crashes else []) + ([LEFT, RACED, CHAINED] if site.fleet else [])
+    needed.append(stalls.CANCELS)
     report.violations += [("the check itself", f"there were no {n}") for n in needed if not report.tally[n]]
     report.tally["starts counted"] = sum(start.nonce not in (WRITTEN, NO_ROOM) for start in starts)
     if not starts or not report.tally["proofs verified"]:
@@ -155,6 +157,8 @@ def _gather(
 ) -> dict[str, rules.History]:
     histories: dict[str, rules.History] = {}
     for event in events:
+        if event["event"] == "command":
+            timeline.commands.append(event)
         match event.pop("event"):
             case "intent":
                 histories[event["tag"]] = rules.History(intent_of(event), event.get("at", 0))
@@ -231,6 +235,8 @@ def _gather(
                 timeline.off[event["of"]].append((event["began"], event["at"]))
             case "no majority":
                 timeline.no_majority.append((event["began"], event["at"]))
+            case "failing":
+                timeline.failing.append((event["began"], event["at"]))
             case "opened":
                 timeline.opened[event["gate"]] = event["at"]
             case "collected":

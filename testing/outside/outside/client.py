@@ -202,6 +202,7 @@ class Client:
             "command",
             args=args,
             home=self.home.name,
+            final=self.final,
             code=code,
             hung=code is None and kill_after is None,
             seconds=round(time.monotonic() - began, 2),

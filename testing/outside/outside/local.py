@@ -11,7 +11,7 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from . import checker, counter, privacy, record
+from . import checker, counter, privacy, record, stalls
 from .absence import Absence
 from .daemon import Daemon, free_ports, until
 from .disks import small_disk
@@ -30,6 +30,7 @@ PACKER, STOLEN_FROM, CRAMPED, OUTLIVED = ("w3", "u4"), ("w4", "u5"), ("w5", "u6"
 # The load goes to these and to w1, which stands alone.
 FLEET = ["w0", "w2", "w7"]
 SWEEP_ROWS = 400
+CALM_SECONDS = 15  # Of load after the faults, in which the proxies still harm messages.
 SHORT_BYTES = 2 << 30
 
 
@@ -38,11 +39,18 @@ def run(folder: Path, rate: int, rounds: int) -> checker.Report:
         world = World(folder, stack)
         load = world.load
         with ThreadPoolExecutor(16) as pool:
-            faults = pool.submit(world.suffer, rounds)
-            trials = [pool.submit(world.attempt, step) for step in world.trials(lambda: not faults.done())]
-            load.offer(rate, singles=4, largest_result=6 << 20, going=lambda: not faults.done())
-            for future in [faults, *trials]:
-                future.result()
+
+            def harm_and_rest() -> None:
+                with load.record.span("failing"):
+                    faults = pool.submit(world.suffer, rounds)
+                    steps = world.trials(lambda: not faults.done())
+                    for future in [faults, *(pool.submit(world.attempt, step) for step in steps)]:
+                        future.result()
+                time.sleep(stalls.RECOVERY_SECONDS + CALM_SECONDS)
+
+            harm = pool.submit(harm_and_rest)
+            load.offer(rate, singles=4, largest_result=6 << 20, going=lambda: not harm.done())
+            harm.result()
         load.wait = 60
         with ThreadPoolExecutor() as pool:
             list(pool.map(lambda each: each.settle(threads=24), [load, *world.side_loads]))

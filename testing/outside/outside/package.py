@@ -2,6 +2,7 @@
 
 import importlib
 import importlib.util
+import time
 
 from .client import Client
 from .record import JOB_FIELDS, OPEN, RARE_FIELDS, Intent
@@ -19,6 +20,7 @@ def run(client: Client, intent: Intent) -> None:
         client.record.saw(intent.tag, fields)
         return str(fields["state"])
 
+    began = time.monotonic()
     with sealrun.Client(client.home) as python:
         try:
             job = python.submit(
@@ -30,3 +32,7 @@ def run(client: Client, intent: Intent) -> None:
             saw(error.job)
         except (sealrun.NotYetKnown, sealrun.Unreachable):
             pass  # Neither says anything about the job, which must still end once.
+    seconds = round(time.monotonic() - began, 2)
+    client.record.add(
+        "command", args=["python", intent.worker, intent.tag], code=0, hung=False, seconds=seconds
+    )

@@ -20,6 +20,8 @@ class Timeline:
     off: dict[str, list[Span]] = field(default_factory=lambda: defaultdict(list))
     cuts: dict[str, list[float]] = field(default_factory=lambda: defaultdict(list))  # Of power.
     no_majority: list[Span] = field(default_factory=list)
+    failing: list[Span] = field(default_factory=list)  # Whenever anything was.
+    commands: list[Json] = field(default_factory=list)
     opened: dict[str, float] = field(default_factory=dict)  # When each gate was.
 
 

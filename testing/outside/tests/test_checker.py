@@ -8,7 +8,7 @@ import pytest
 from blake3 import blake3
 from test_vectors import USER, WORKER, signing_key
 
-from outside import archive, checker, counter, wire
+from outside import archive, checker, counter, stalls, wire
 from outside.counter import Start
 from outside.forgery import FORGERIES
 from outside.record import Intent, Json, Kind
@@ -92,7 +92,7 @@ def honest() -> Run:
             "sha256": "",
             "litter": False,
         },
-        {"args": ["run"], "code": 0, "hung": False},
+        {"args": ["run"], "code": 0, "hung": False, "at": 1, "seconds": 1},
         {Start(JOB.hex(), "tag", "42")},
     )
 
@@ -336,6 +336,7 @@ def test_a_probe_that_never_got_through_fails_the_check(lost: str | None) -> Non
         "no job ran, or none was proven",
         "no user met a colleague's key",
         "no request was left pending",
+        f"there were no {stalls.CANCELS}",
     ]
     gaps = [text for promise, text in found if promise == "the check itself" and text not in others]
     assert [lost in text for text in gaps] == ([True] if lost else [])

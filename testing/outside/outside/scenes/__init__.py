@@ -25,6 +25,7 @@ from . import (
     retention,
     room,
     transfers,
+    upkeep,
     weeks,
     withdrawals,
 )
@@ -46,7 +47,7 @@ MODULES = [
     access,
     copies,
 ]
-MODULES += [homes, machine, readers, retention, room]
+MODULES += [homes, machine, readers, retention, room, upkeep]
 SCENES: dict[str, Scene] = {scene.__name__: scene for module in MODULES for scene in module.SCENES}
 AT_ONCE = 8
 
