@@ -1,6 +1,7 @@
 //! What parties say to each other. Whatever decodes must survive a round trip.
 #![no_main]
 
+use sealrun_client::FileUrl;
 use sealrun_protocol::{
     Address, Envelope, Invitation, Secret, attachment, claims, codec,
     fleet::{Query, Registers},
@@ -13,7 +14,7 @@ use sealrun_protocol::{
     signed::Signed,
     source,
 };
-use sealrun_runner::Finished;
+use sealrun_runner::machine::Handover;
 use sealrun_transfer::wire;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
@@ -46,8 +47,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         wire::Message,
         wire::Order,
         wire::Report,
-        // The part of a handover file that is more than IDs and numbers.
-        Finished
+        Handover
     );
     let _ = codec::decode::<claims::Query>(bytes);
     assert!(!codec::decode::<claims::Batch>(bytes).is_ok_and(|batch| batch.is_genuine()));
@@ -61,5 +61,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     assert_eq!(attachment::open(&Secret([0; 32]), bytes), None);
     if let Ok(text) = str::from_utf8(bytes) {
         let _ = (text.parse::<Address>(), text.parse::<Invitation>());
+        if let Some(Ok(url)) = FileUrl::parse(&format!("sealrun://{text}")) {
+            assert!(url.path.split('/').all(|name| !["", ".", ".."].contains(&name)));
+        }
     }
 });
