@@ -12,7 +12,7 @@ use super::{
     os::{self, THIS_SYSTEM},
 };
 use crate::{At, Error};
-use sealrun_protocol::{BlobId, Hash, Rng, limits::MAX_INLINE_BYTES};
+use sealrun_protocol::Hash;
 use sealrun_storage::direct::{self, Scratch};
 use std::{
     collections::BTreeSet,
@@ -23,7 +23,6 @@ use std::{
     time::Duration,
 };
 
-const EARLY_PREFIX: &str = ".sealrun-early-";
 /// In the staging folder, where members are called by their numbers.
 const LISTING: &[u8] = b"listing";
 
@@ -32,13 +31,11 @@ pub struct Staging {
     pub resumed: bool,
     manifest: Arc<Manifest>,
     placement: Placement,
-    /// `None` until the archive has been signed.
-    content: Option<Hash>,
+    content: Hash,
     dir: PathBuf,
     root: Folder,
     /// Locked.
     stage: Folder,
-    stage_name: String,
     /// For each member, whether it is already under its final name. It is then only compared.
     in_place: Vec<bool>,
 }
@@ -49,32 +46,15 @@ impl Staging {
 
     /// `content` names the archive, so that a later call finds the same partial files.
     pub fn open(dir: &Path, content: Hash, manifest: Arc<Manifest>) -> Result<Self, Error> {
-        Self::open_as(
-            dir,
-            Some(content),
-            stage_name(content),
-            Placement::new(manifest, THIS_SYSTEM),
-        )
+        Self::open_as(dir, content, Placement::new(manifest, THIS_SYSTEM))
     }
 
-    /// For a blob that has yet to be signed.
-    pub fn open_early(dir: &Path, blob: BlobId, manifest: Arc<Manifest>) -> Result<Self, Error> {
-        Self::open_as(dir, None, early_name(blob), Placement::new(manifest, THIS_SYSTEM))
-    }
-
-    pub(crate) fn open_as(
-        dir: &Path,
-        content: Option<Hash>,
-        stage_name: String,
-        placement: Placement,
-    ) -> Result<Self, Error> {
+    pub(crate) fn open_as(dir: &Path, content: Hash, placement: Placement) -> Result<Self, Error> {
         let manifest = placement.manifest.clone();
         std::fs::create_dir_all(dir).at(dir)?;
         let root = Folder::open(dir).at(dir)?;
-        let stage = lock(&root, &stage_name).at(dir)?.ok_or_else(|| Error::Busy(dir.into()))?;
-        if manifest.len() > MAX_INLINE_BYTES as u64 {
-            sweep_early(&root, &stage_name);
-        }
+        let stage =
+            lock(&root, &stage_name(content)).at(dir)?.ok_or_else(|| Error::Busy(dir.into()))?;
         let mut staging = Self {
             resumed: false,
             manifest,
@@ -83,7 +63,6 @@ impl Staging {
             dir: dir.into(),
             root,
             stage,
-            stage_name,
             in_place: Vec::new(),
         };
         staging.in_place = (0..staging.manifest.members().len())
@@ -93,23 +72,6 @@ impl Staging {
         let any_in_place = members.any(|(member, &in_place)| in_place && member.len > 0);
         staging.resumed = any_in_place || staging.stage.names().at(dir)?.next().is_some();
         Ok(staging)
-    }
-
-    /// Takes over what a dead process fetched early, unless there are partial files already.
-    pub fn inherit(dir: &Path, blob: BlobId, content: Hash) {
-        let (Ok(root), from) = (Folder::open(dir), early_name(blob)) else { return };
-        let Ok(mut stage) = root.folder(from.as_bytes()) else { return };
-        if stage.try_lock().is_ok() {
-            let _ = root.rename_child(&mut stage, [&from, &stage_name(content)], false);
-        }
-    }
-
-    /// Fails if that name is taken, even by a folder that its process has yet to write to.
-    pub fn rename(&mut self, content: Hash) -> io::Result<()> {
-        let name = stage_name(content);
-        self.root.rename_child(&mut self.stage, [&self.stage_name, &name], false)?;
-        (self.stage_name, self.content) = (name, Some(content));
-        Ok(())
     }
 
     /// Deletes the partial files.
@@ -207,11 +169,11 @@ impl Staging {
 
     /// Lets a folder be verified although it does not show every name, link or execute bit.
     fn save_listing(&self) -> io::Result<()> {
-        let Some(content) = self.content.filter(|_| !self.placement.is_lossless()) else {
+        if self.placement.is_lossless() {
             return Ok(());
-        };
+        }
         sealrun_storage::os::sync_all(&self.write_whole(LISTING, self.manifest.head())?)?;
-        match self.root.move_in(&self.stage, LISTING, listing_name(content).as_bytes()) {
+        match self.root.move_in(&self.stage, LISTING, listing_name(self.content).as_bytes()) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
             result => result,
         }
@@ -286,7 +248,7 @@ impl Staging {
 impl Drop for Staging {
     fn drop(&mut self) {
         // This fails, as it should, while there are partial files to resume from.
-        let _ = self.root.remove_folder(self.stage_name.as_bytes());
+        let _ = self.root.remove_folder(stage_name(self.content).as_bytes());
     }
 }
 
@@ -297,31 +259,6 @@ pub(super) fn stage_name(content: Hash) -> String {
 
 pub(super) fn listing_name(content: Hash) -> String {
     format!(".sealrun-listing-{content:.32}")
-}
-
-pub(super) fn early_name(blob: BlobId) -> String {
-    format!("{EARLY_PREFIX}{blob}")
-}
-
-/// Deletes what dead processes fetched early. If their worker has packed the result again, no
-/// download will ever ask for it.
-fn sweep_early(root: &Folder, own: &str) {
-    let names = root.names().into_iter().flatten().map_while(Result::ok);
-    let is_early = |name: &String| {
-        name != own
-            && name.strip_prefix(EARLY_PREFIX).is_some_and(|id| id.parse::<BlobId>().is_ok())
-    };
-    for name in Vec::from_iter(names.filter_map(|it| String::from_utf8(it).ok()).filter(is_early)) {
-        // Locks may not reach a process on another machine. Finding its folder gone, it starts
-        // again, but it would not miss single files.
-        let doomed = early_name(BlobId(Rng::system().bytes()));
-        let Ok(mut stage) = root.folder(name.as_bytes()) else { continue };
-        if stage.try_lock().is_ok() && root.rename_child(&mut stage, [&name, &doomed], true).is_ok()
-        {
-            let _ = stage.clear();
-            let _ = root.remove_folder(doomed.as_bytes());
-        }
-    }
 }
 
 /// `None` if another process has the folder, or has just finished with it and removed it.

@@ -8,7 +8,7 @@ use super::{
     },
     names::{Placement, System},
     os::{THIS_SYSTEM, native_path},
-    staging::{early_name, listing_name, stage_name},
+    staging::{listing_name, stage_name},
 };
 use crate::{At, Error, hash_chunk};
 use sealrun_protocol::{
@@ -37,8 +37,8 @@ pub fn verify(payload: &Payload, dir: &Path) -> Result<Vec<Entry>, Error> {
                 return verify_listed(blob, &listing, dir);
             }
             // Another process may be fetching the same result into this folder.
-            let stages = [stage_name(payload.content()), early_name(blob.id)];
-            let found = list(&root, |path| stages.iter().all(|stage| path != stage.as_bytes()));
+            let stage = stage_name(payload.content());
+            let found = list(&root, |path| path != stage.as_bytes());
             let as_found = |manifest| Placement::new(Arc::new(manifest), System::Linux);
             verify_blob(blob, &root, readings(&found.at(dir)?).map(as_found))
         }

@@ -74,7 +74,7 @@ pub enum Payload {
     Blob(#[n(0)] Blob),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Blob {
     #[n(0)]
     pub id: BlobId,

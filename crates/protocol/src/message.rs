@@ -5,6 +5,7 @@
 
 use crate::{
     Address, Epoch, GrantId, JobId, PublicKeys, Reader, Secret, history,
+    job::Blob,
     mailbox::MailboxKey,
     signed::Signed,
     source::{Loan, Permit},
@@ -99,8 +100,9 @@ pub enum WorkerMessage {
     /// Nothing was recorded, and the job may yet run.
     #[n(3)]
     NotNow(#[n(0)] JobId, #[n(1)] Wait),
+    /// The blob is a *preview*: enough to start fetching a large result. It promises nothing.
     #[n(4)]
-    Progress(#[n(0)] JobId, #[n(1)] Progress, #[n(2)] Option<Preview>),
+    Progress(#[n(0)] JobId, #[n(1)] Progress, #[n(2)] Option<Box<Blob>>),
     /// No record has this ID. That proves nothing: submit the saved request to get a statement.
     #[n(5)]
     Missing(#[n(0)] JobId),
@@ -227,15 +229,6 @@ pub enum Progress {
     Suspended,
 }
 
-/// Enough to start fetching a large result before its outcome is signed. It promises nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
-pub struct Preview {
-    #[n(0)]
-    pub key: Secret,
-    #[n(1)]
-    pub len: u64,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 #[cbor(index_only)]
 pub enum Stream {
@@ -284,25 +277,4 @@ pub struct ParamInfo {
     /// Whether it may be left out. Never `Some(false)`, so that older tasks keep their digests.
     #[n(8)]
     pub optional: Option<bool>,
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::codec;
-
-    #[test]
-    fn a_preview_is_an_extra_field_that_older_clients_skip() {
-        #[derive(Debug, PartialEq, Encode, Decode)]
-        #[cbor(flat)]
-        enum Older {
-            #[n(4)]
-            Progress(#[n(0)] JobId, #[n(1)] Progress),
-        }
-        let (job, preview) = (JobId([1; 32]), Preview { key: Secret([7; 32]), len: 9 });
-        let new = |preview| vec![WorkerMessage::Progress(job, Progress::Storing, preview); 2];
-        let old = [(); 2].map(|()| Older::Progress(job, Progress::Storing));
-        assert_eq!(codec::decode::<Vec<Older>>(&codec::encode(&new(Some(preview)))).unwrap(), old);
-        assert_eq!(codec::decode::<Vec<WorkerMessage>>(&codec::encode(&old)).unwrap(), new(None));
-    }
 }

@@ -9,14 +9,10 @@ use sealrun_protocol::{
     BlobId, Hash, Secret,
     blob::{PIECES_PER_CHUNK, Shape, TAG_BYTES, id_of},
     job::Blob,
-    limits::{MAX_PAYLOAD_BYTES, PIECE_BYTES},
-    message::Preview,
+    limits::PIECE_BYTES,
 };
 use sealrun_storage::direct::Scratch;
-use std::{
-    collections::BTreeMap,
-    sync::{Mutex, OnceLock},
-};
+use std::{collections::BTreeMap, sync::Mutex};
 
 // A piece must be a whole subtree of its chunk's BLAKE3 tree.
 const _: () = assert!(PIECE_BYTES.is_power_of_two() && PIECE_BYTES >= blake3::CHUNK_LEN);
@@ -33,8 +29,7 @@ pub struct PieceKey {
 pub struct Opener {
     pub shape: Shape,
     key: PieceKey,
-    /// As signed or, before anything is signed, as found.
-    hashes: Vec<OnceLock<Hash>>,
+    hashes: Vec<Hash>,
     open_chunks: Mutex<BTreeMap<u32, Vec<Option<ChainingValue>>>>,
 }
 
@@ -65,26 +60,7 @@ impl PieceKey {
 impl Opener {
     pub fn new(blob: &Blob) -> Result<Self, Error> {
         let (shape, key) = (Shape::of(blob)?, PieceKey::new(&blob.key));
-        let hashes = blob.chunks.iter().map(|&hash| hash.into()).collect();
-        Ok(Self { shape, key, hashes, open_chunks: Mutex::default() })
-    }
-
-    /// Notes the chunks' hashes, for [`Self::hash_of`], and has nothing to check them against.
-    pub fn unsigned(Preview { key, len }: Preview) -> Result<Self, Error> {
-        if !(1..=MAX_PAYLOAD_BYTES).contains(&len) {
-            return Err(Error::Malformed("the blob's length is out of range"));
-        }
-        let (shape, key) = (Shape { len }, PieceKey::new(&key));
-        let hashes = vec![OnceLock::new(); shape.chunks() as usize];
-        Ok(Self { shape, key, hashes, open_chunks: Mutex::default() })
-    }
-
-    pub fn id(&self) -> BlobId {
-        self.key.id
-    }
-
-    pub fn hash_of(&self, chunk: u32) -> Option<Hash> {
-        self.hashes.get(chunk as usize)?.get().copied()
+        Ok(Self { shape, key, hashes: blob.chunks.clone(), open_chunks: Mutex::default() })
     }
 
     /// Passes each stretch of genuine pieces to `take`, with its plaintext and offset. Returns
@@ -136,8 +112,7 @@ impl Opener {
             let (left, right) = halves(&all);
             hazmat::merge_subtrees_root(&left, &right, Mode::Hash)
         };
-        let expected = self.hashes[chunk as usize].get_or_init(|| Hash(hash.into()));
-        (hash == expected.0).then_some(()).ok_or(Error::Mismatch(chunk))
+        (hash == self.hashes[chunk as usize].0).then_some(()).ok_or(Error::Mismatch(chunk))
     }
 }
 

@@ -145,7 +145,7 @@ class Client:
                 fingerprint=archive.fingerprint(archive.build(stdout, stderr, files)),
                 stdout=stdout.decode(errors="replace"),
                 sha256=hashlib.sha256(files.get("data", b"")).hexdigest(),
-                litter=job["state"] == "succeeded" and any(out.glob(".sealrun-early-*")),
+                litter=job["state"] == "succeeded" and any(out.glob(".sealrun-partial-*")),
             )
             proven = self.prove(intent, job["job"])
         shutil.rmtree(out)

@@ -138,7 +138,7 @@ fn a_folder_that_another_system_saved_verifies_here_until_it_is_changed() {
         let (dir, content) = (tempfile::tempdir().unwrap(), payload.content());
         let save = || {
             let placement = Placement::new(manifest.clone(), system);
-            let staging = Staging::open_as(dir.path(), Some(content), "stage".into(), placement)?;
+            let staging = Staging::open_as(dir.path(), content, placement)?;
             staging.write_at(&bytes, 0).and_then(|()| staging.finish())
         };
         let saved = save().unwrap();

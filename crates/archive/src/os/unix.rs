@@ -105,20 +105,6 @@ impl Folder {
         })
     }
 
-    /// Renames the open `child`, which is called `from`. Unless `to` is `known_free`, it must not
-    /// be replaced, and some file systems then refuse.
-    pub fn rename_child(
-        &self,
-        _child: &mut Self,
-        [from, to]: [&str; 2],
-        known_free: bool,
-    ) -> io::Result<()> {
-        Ok(match known_free {
-            true => fs::renameat(&self.0, from, &self.0, to),
-            false => fs::renameat_with(&self.0, from, &self.0, to, RenameFlags::NOREPLACE),
-        }?)
-    }
-
     pub fn remove_file(&self, path: &[u8]) -> io::Result<()> {
         self.within(path, |dir, name| fs::unlinkat(dir, name, AtFlags::empty()))
     }

@@ -79,11 +79,6 @@ impl Folder {
         rename_new(&from.resolve(from_name)?, &self.resolve(path)?)
     }
 
-    pub fn rename_child(&self, child: &mut Self, [_, to]: [&str; 2], _: bool) -> io::Result<()> {
-        let to = self.resolve(to.as_bytes())?;
-        rename_new(&child.path, &to).map(|()| child.path = to)
-    }
-
     pub fn remove_file(&self, path: &[u8]) -> io::Result<()> {
         fs::remove_file(self.resolve(path)?)
     }

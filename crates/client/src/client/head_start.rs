@@ -3,7 +3,7 @@
 use super::Client;
 use crate::core::Hint;
 use futures_util::future::OptionFuture;
-use sealrun_protocol::{JobId, message::Preview};
+use sealrun_protocol::{JobId, job::Blob};
 use std::path::Path;
 use tokio::task::AbortHandle;
 
@@ -34,20 +34,22 @@ impl Client {
             if !job.state.is_over() {
                 self.expect_transfer();
             }
-            // A worker that restarts packs the result again, under another key.
-            if let Some(preview) = self.preview(id).filter(|&preview| current != Some(preview)) {
+            // A worker packs a result again if it changes while it is sealed.
+            if let Some(blob) = self.preview(id).filter(|blob| current != Some(blob.id)) {
                 let (transfers, sources) = (&self.0.transfers, self.sources(&job));
-                let download =
-                    async move { transfers.download_early(preview, &sources, dir).await };
-                (current, early) = (Some(preview), Some(Box::pin(download)));
+                current = Some(blob.id);
+                early =
+                    Some(Box::pin(
+                        async move { transfers.download_early(&blob, &sources, dir).await },
+                    ));
             }
         }
     }
 
-    fn preview(&self, id: JobId) -> Option<Preview> {
+    fn preview(&self, id: JobId) -> Option<Box<Blob>> {
         let state = self.state();
         match &state.core.book().answering(id).filter(|(_, entry)| entry.is_open())?.1.hint {
-            Some(Hint::Storing(preview)) => preview.as_deref().copied(),
+            Some(Hint::Storing(preview)) => preview.clone(),
             _ => None,
         }
     }

@@ -4,7 +4,7 @@ use super::{Fact, NotLeft};
 use sealrun_protocol::{
     Address, Hash, JobId, codec,
     job::{Blob, KeyScope, Payload, Request, Statement, Summary, Verdict},
-    message::{Preview, Wait},
+    message::Wait,
     signed::Signed,
 };
 use std::sync::OnceLock;
@@ -61,7 +61,7 @@ pub enum Hint {
     NotNow(Wait),
     Queued(u64),
     Suspended,
-    Storing(Option<Box<Preview>>),
+    Storing(Option<Box<Blob>>),
     /// The worker has no record of the job. This is the one hint that a settled job can have.
     Missing,
     Invalid(String),

@@ -4,8 +4,8 @@ use super::{Core, Entry, Event, Fact, Hint, Observed, Record, peer::Query};
 use bytes::Bytes;
 use sealrun_protocol::{
     Address, JobId, Now,
-    job::{Request, Statement, Verdict},
-    message::{Card, ClientMessage, Preview, Progress, WorkerMessage},
+    job::{Blob, Request, Statement, Verdict},
+    message::{Card, ClientMessage, Progress, WorkerMessage},
     signed::Signed,
 };
 use std::time::Duration;
@@ -209,13 +209,13 @@ impl Core {
         worker: Address,
         job: JobId,
         progress: Progress,
-        preview: Option<Preview>,
+        preview: Option<Box<Blob>>,
     ) {
         let hint = match progress {
             Progress::Queued(ahead) => Some(Hint::Queued(ahead)),
             Progress::Suspended => Some(Hint::Suspended),
             Progress::Running => None,
-            Progress::Storing => Some(Hint::Storing(preview.map(Box::new))),
+            Progress::Storing => Some(Hint::Storing(preview)),
         };
         let has_started = matches!(progress, Progress::Running | Progress::Storing);
         if self.hint(worker, job, hint).is_some_and(|entry| has_started && !entry.running) {

@@ -34,16 +34,13 @@ pub async fn download(
     mut fetch: Fetch,
     blob: &Blob,
     dir: &Path,
-    early: Option<Arc<Early>>,
+    early: Arc<Early>,
     mut progress: impl FnMut(Progress) + Send,
 ) -> Result<Saved, Error> {
     let shape = Shape::of(blob)?;
     progress(Progress { done: 0, total: blob.len, received: 0 });
-    let signed = blob.clone();
-    let taken_over = match early {
-        Some(early) => on_thread(move || early.hand_over(&signed)).await,
-        None => None,
-    };
+    let (head_start, to) = (early.clone(), dir.to_owned());
+    let taken_over = on_thread(move || head_start.hand_over(shape, &to)).await;
     let (mut wanted, opener) = (pieces(0..shape.pieces()), Arc::new(Opener::new(blob)?));
     let (staging, written) = match taken_over {
         Some(taken_over) => taken_over,
@@ -110,14 +107,10 @@ async fn start(
 ) -> Result<(Staging, Pieces), Error> {
     let (manifest, head) = manifest(fetch, opener).await?;
     let written = pieces(0..Shape { len: head.len() as u64 }.pieces());
-    let (content, early) = (Payload::Blob(blob.clone()).content(), blob.id);
+    let content = Payload::Blob(blob.clone()).content();
     let staging = loop {
         let (dir, manifest) = (dir.to_owned(), manifest.clone());
-        let open = move || {
-            Staging::inherit(&dir, early, content);
-            Staging::open(&dir, content, manifest)
-        };
-        match on_disk(open).await {
+        match on_disk(move || Staging::open(&dir, content, manifest)).await {
             Err(Error::Busy(_)) => tokio::time::sleep(Staging::BUSY_PAUSE).await,
             result => break result?,
         }

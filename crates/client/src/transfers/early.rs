@@ -1,14 +1,13 @@
 //! Fetches a result while its worker is still sealing and mirroring it.
 //!
-//! Nothing is signed yet, so nothing fetched here is believed. The pieces go into a hidden folder
-//! and their chunks' hashes are noted. The signed download takes the folder over, keeps the chunks
-//! whose hashes it then finds in the outcome, and fetches the others.
+//! It goes into the partial folder that is named for its chunks' hashes, and is checked against
+//! those. So only a download whose outcome signs the same hashes ever finds it.
 
 use super::reader::manifest;
 use sealrun_archive::{Error, Staging};
 use sealrun_protocol::{
+    blob::Shape,
     job::{Blob, Payload},
-    message::Preview,
 };
 use sealrun_storage::on_disk;
 use sealrun_transfer::{
@@ -23,80 +22,74 @@ use std::{
 };
 
 /// Unless it is taken over, what it fetched is deleted with it.
+#[derive(Default)]
 pub struct Early {
-    preview: Preview,
-    dir: PathBuf,
-    opener: Arc<Opener>,
     /// Read-locked while pieces are stored, so that none is written after the takeover.
     phase: RwLock<Phase>,
     written: Mutex<Pieces>,
 }
 
+#[derive(Default)]
 enum Phase {
+    #[default]
     Starting,
-    Fetching(Staging),
+    Fetching(PathBuf, Box<Staging>),
     Over,
 }
 
 impl Early {
-    pub fn new(preview: Preview, dir: &Path) -> Result<Arc<Self>, Error> {
-        let (opener, phase) = (Opener::unsigned(preview)?.into(), Phase::Starting.into());
-        Ok(Arc::new(Self { preview, dir: dir.into(), opener, phase, written: Mutex::default() }))
-    }
-
-    pub fn is_for(&self, blob: &Blob, dir: &Path) -> bool {
-        self.preview == Preview { key: blob.key, len: blob.len } && self.dir == dir
-    }
-
     /// Ends when all is fetched, when it is taken over, or when the folder is not free for it.
-    pub async fn run(self: &Arc<Self>, mut fetch: Fetch) -> Result<(), Error> {
+    pub async fn run(
+        self: Arc<Self>,
+        mut fetch: Fetch,
+        blob: &Blob,
+        dir: &Path,
+    ) -> Result<(), Error> {
         // An opener must see each piece once, and these come again below.
-        let (manifest, _) = manifest(&mut fetch, &Opener::unsigned(self.preview)?.into()).await?;
-        let this = self.clone();
+        let (manifest, _) = manifest(&mut fetch, &Opener::new(blob)?.into()).await?;
+        let (this, dir, content) =
+            (self.clone(), dir.to_owned(), Payload::Blob(blob.clone()).content());
         let open = move || {
             let mut phase = this.phase.write().expect("no panic under this lock");
             let Phase::Starting = *phase else { return Ok(false) };
-            let staging = Staging::open_early(&this.dir, this.opener.id(), manifest)?;
-            // What is there already can be checked only against signed hashes.
-            let is_empty = !staging.resumed;
-            *phase = Phase::Fetching(staging);
-            Ok::<_, Error>(is_empty)
+            let staging = Staging::open(&dir, content, manifest)?;
+            // What is there already is left for the download to read back.
+            if staging.resumed {
+                return Ok(false);
+            }
+            *phase = Phase::Fetching(dir, staging.into());
+            Ok::<_, Error>(true)
         };
         if !on_disk(open).await? {
             return Ok(());
         }
-        let this = self.clone();
-        let sink: Sink = Arc::new(move |batch: &[Piece]| this.store(batch));
-        fetch.run(&pieces(0..self.opener.shape.pieces()), sink, |_, _| {}).await
+        let opener = Opener::new(blob)?;
+        let all = pieces(0..opener.shape.pieces());
+        let sink: Sink = Arc::new(move |batch: &[Piece]| self.store(&opener, batch));
+        fetch.run(&all, sink, |_, _| {}).await
     }
 
-    /// Gives up the folder, with the pieces of those chunks that are as `blob` signs them. Blocks.
-    pub fn hand_over(&self, blob: &Blob) -> Option<(Staging, Pieces)> {
+    /// Stops it for good. If it was in `dir`, gives up the folder, with the pieces of its whole
+    /// chunks: the piece that would complete a wrong chunk is never written. Blocks.
+    pub fn hand_over(&self, shape: Shape, dir: &Path) -> Option<(Staging, Pieces)> {
         let mut phase = self.phase.write().expect("no panic under this lock");
-        let Phase::Fetching(mut staging) = mem::replace(&mut *phase, Phase::Over) else {
+        let Phase::Fetching(own, staging) = mem::replace(&mut *phase, Phase::Over) else {
             return None;
         };
         let written = self.written.lock().expect("no panic under this lock");
-        let is_right = |&chunk: &u32| {
-            covers(&written, self.opener.shape.pieces_of(chunk))
-                && self.opener.hash_of(chunk) == blob.chunks.get(chunk as usize).copied()
-        };
-        let shape = self.opener.shape;
-        let right = (0..shape.chunks()).filter(is_right).map(|chunk| shape.pieces_of(chunk));
-        // This fails if another process is already at the signed download.
-        match staging.rename(Payload::Blob(blob.clone()).content()) {
-            Ok(()) => Some((staging, right.collect())),
-            Err(_) => {
-                let _ = staging.clear();
-                None
-            }
+        let chunks = (0..shape.chunks()).map(|chunk| shape.pieces_of(chunk));
+        let whole = chunks.filter(|chunk| covers(&written, chunk.clone())).collect();
+        if own != dir {
+            let _ = staging.clear();
+            return None;
         }
+        Some((*staging, whole))
     }
 
-    fn store(&self, batch: &[Piece]) -> Result<Vec<u32>, Error> {
+    fn store(&self, opener: &Opener, batch: &[Piece]) -> Result<Vec<u32>, Error> {
         let phase = self.phase.read().expect("no panic under this lock");
-        let Phase::Fetching(staging) = &*phase else { return Err(Error::Busy(self.dir.clone())) };
-        self.opener.open(batch, |run, plain, offset| {
+        let Phase::Fetching(_, staging) = &*phase else { return Err(Error::Nowhere) };
+        opener.open(batch, |run, plain, offset| {
             staging.write_at(plain, offset)?;
             let mut written = self.written.lock().expect("no panic under this lock");
             written.extend(run.iter().map(|&(index, _)| index..index + 1));
@@ -107,7 +100,7 @@ impl Early {
 
 impl Drop for Early {
     fn drop(&mut self) {
-        if let Ok(Phase::Fetching(staging)) = self.phase.get_mut() {
+        if let Ok(Phase::Fetching(_, staging)) = self.phase.get_mut() {
             let _ = staging.clear();
         }
     }

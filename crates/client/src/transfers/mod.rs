@@ -14,12 +14,12 @@ use reader::Reader;
 use sealrun_archive::{At, Error, Manifest, Saved, Summary};
 use sealrun_link::{Link, LinkConfig};
 use sealrun_protocol::{
-    Address, BlobId, Envelope, Identity,
-    blob::{Shape, id_of},
+    Address, BlobId, Envelope, Hash, Identity,
+    blob::Shape,
     codec,
-    job::{Blob, Excerpt, Part},
+    job::{Blob, Excerpt, Part, Payload},
     limits::PIECE_BYTES,
-    message::{Preview, Stream},
+    message::Stream,
     route::{Delivery, Lane},
 };
 use sealrun_transfer::{
@@ -38,7 +38,7 @@ use std::{
     io,
     ops::Range,
     path::Path,
-    sync::{Arc, Mutex, MutexGuard, Weak},
+    sync::{Arc, Mutex, Weak},
 };
 
 /// Opens its connection on first use, and any number of transfers share it.
@@ -69,7 +69,8 @@ pub struct Progress {
 struct Inner {
     exchange: Exchange,
     spools: Spools,
-    early: Mutex<Vec<Weak<Early>>>,
+    /// By content. A download keeps its entry too, so that no head start begins beside it.
+    early: Mutex<HashMap<Hash, Weak<Early>>>,
     inbox: Inbox,
 }
 
@@ -124,8 +125,8 @@ impl Transfers {
         dir: &Path,
         progress: impl FnMut(Progress) + Send,
     ) -> Result<Saved, Error> {
-        let early = self.early().iter().filter_map(Weak::upgrade).find(|it| it.is_for(blob, dir));
-        let saved = download::download(self.fetch(blob, from), blob, dir, early, progress).await;
+        let saved =
+            download::download(self.fetch(blob, from), blob, dir, self.early(blob), progress).await;
         self.0.inbox.remove(blob.id);
         saved
     }
@@ -133,14 +134,13 @@ impl Transfers {
     /// Gives a later [`Self::download`] into `dir` a head start, with what the mirrors have of a
     /// result that is still being stored. It never ends: keep it until that download has begun.
     /// If it is dropped sooner, what it fetched is deleted.
-    pub async fn download_early(&self, preview: Preview, from: &Sources, dir: &Path) -> Infallible {
-        let Ok(early) = Early::new(preview, dir) else { return pending().await };
-        self.early().push(Arc::downgrade(&early));
-        let mut fetch = Fetch::new(&self.0.exchange, from.worker, id_of(&preview.key), preview.len);
+    pub async fn download_early(&self, blob: &Blob, from: &Sources, dir: &Path) -> Infallible {
+        let early = self.early(blob);
+        let mut fetch = Fetch::new(&self.0.exchange, from.worker, blob.id, blob.len);
         // The worker's uplink is busy with the mirrors.
         from.mirrors.iter().for_each(|&mirror| fetch.add_source(mirror, false));
         fetch.expect_growth();
-        if let Err(error) = early.run(fetch).await {
+        if let Err(error) = early.clone().run(fetch, blob, dir).await {
             // The download will meet this again if it matters.
             tracing::debug!(%error, "an early download has stopped");
         }
@@ -246,10 +246,13 @@ impl Transfers {
         &self.0.exchange
     }
 
-    fn early(&self) -> MutexGuard<'_, Vec<Weak<Early>>> {
+    fn early(&self, blob: &Blob) -> Arc<Early> {
+        let content = Payload::Blob(blob.clone()).content();
         let mut all = self.0.early.lock().expect("no panic under this lock");
-        all.retain(|early| early.strong_count() > 0);
-        all
+        all.retain(|_, early| early.strong_count() > 0);
+        let early = all.get(&content).and_then(Weak::upgrade).unwrap_or_default();
+        all.insert(content, Arc::downgrade(&early));
+        early
     }
 
     fn fetch(&self, blob: &Blob, from: &Sources) -> Fetch {

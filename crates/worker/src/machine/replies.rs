@@ -59,7 +59,7 @@ impl<D: Disk> Worker<D> {
     pub(super) fn watch(&mut self, session: SessionId, job: JobId, wants_receipt: bool) {
         self.answer(session, job, wants_receipt);
         if let Some(progress) = self.scheduler.progress(&job) {
-            let preview = self.scheduler[&job].preview.as_deref().copied();
+            let preview = self.preview(job);
             self.sessions.send(session, WorkerMessage::Progress(job, progress, preview));
             if let Some(reason) = self.waiting_for(&job) {
                 self.sessions.send(session, WorkerMessage::Waiting(job, reason));

@@ -3,24 +3,17 @@
 use crate::world::{MIB, World, noise, until, within};
 use sealrun_archive::{self as archive, Error};
 use sealrun_client::transfers::Transfers;
-use sealrun_protocol::{
-    job::{Blob, Payload},
-    message::Preview,
-};
+use sealrun_protocol::job::{Blob, Payload};
 use std::{convert::Infallible, fs, path::PathBuf};
 use tokio::task::JoinHandle;
 
 const LEN: usize = 24 * MIB;
 
 /// Returns once the early download has written to the file, and the mirrors have sent `bytes`.
-async fn start(
-    world: &World,
-    preview: Preview,
-    bytes: usize,
-) -> (Transfers, JoinHandle<Infallible>) {
+async fn start(world: &World, blob: &Blob, bytes: usize) -> (Transfers, JoinHandle<Infallible>) {
     let (client, sources, got) = (world.client(), world.sources(), world.path("got"));
-    let own = client.clone();
-    let task = tokio::spawn(async move { own.download_early(preview, &sources, &got).await });
+    let (own, blob) = (client.clone(), blob.clone());
+    let task = tokio::spawn(async move { own.download_early(&blob, &sources, &got).await });
     let is_written = || {
         let partial = contents(world).first().and_then(|stage| fs::read(stage.join("2")).ok());
         partial.is_some_and(|file| file.iter().filter(|&&byte| byte != 0).count() > bytes * 9 / 10)
@@ -46,7 +39,7 @@ async fn what_came_early_is_not_fetched_again() {
     let mut world = World::new();
     let blob = world.mirrored(LEN).await;
     world.net.state().data_allowance = Some(20 * MIB);
-    let (client, _task) = start(&world, world.preview.unwrap(), 19 * MIB).await;
+    let (client, _task) = start(&world, &blob, 19 * MIB).await;
     assert!(!world.path("got/data").exists());
     let before = world.sent_by_mirrors();
     world.net.state().data_allowance = None;
@@ -58,7 +51,7 @@ async fn what_came_early_is_not_fetched_again() {
 async fn what_came_early_counts_only_if_the_outcome_signs_it() {
     let mut world = World::new();
     let mut blob = world.mirrored(LEN).await;
-    let (client, _task) = start(&world, world.preview.unwrap(), LEN).await;
+    let (client, _task) = start(&world, &blob, LEN).await;
     blob.chunks[1].0[0] ^= 1;
     assert!(matches!(finish(&world, &client, &blob).await, Err(Error::Mismatch(1))));
     assert!(!world.path("got/data").exists());
@@ -67,15 +60,15 @@ async fn what_came_early_counts_only_if_the_outcome_signs_it() {
 #[tokio::test]
 async fn a_preview_that_comes_to_nothing_leaves_nothing() {
     let mut world = World::new();
-    world.mirrored(LEN).await;
-    let (_, task) = start(&world, world.preview.unwrap(), MIB).await;
+    let blob = world.mirrored(LEN).await;
+    let (_, task) = start(&world, &blob, MIB).await;
     task.abort();
     until(|| contents(&world).is_empty()).await;
 }
 
 /// Leaves what a process does that is killed when it has fetched all of a result early.
-async fn killed(world: &World) {
-    let (_, task) = start(world, world.preview.unwrap(), LEN).await;
+async fn killed(world: &World, blob: &Blob) {
+    let (_, task) = start(world, blob, LEN).await;
     let (stage, saved) = (contents(world).remove(0), world.path("saved"));
     fs::copy(stage.join("2"), &saved).unwrap();
     task.abort();
@@ -88,17 +81,30 @@ async fn killed(world: &World) {
 async fn what_a_killed_process_fetched_early_is_resumed() {
     let mut world = World::new();
     let blob = world.mirrored(LEN).await;
-    killed(&world).await;
+    killed(&world, &blob).await;
     let before = world.sent_by_mirrors();
     finish(&world, &world.client(), &blob).await.unwrap();
     assert!(world.sent_by_mirrors() - before < LEN / 2);
 }
 
 #[tokio::test]
-async fn what_a_killed_process_fetched_of_an_earlier_packing_is_deleted() {
+async fn what_a_killed_process_fetched_of_an_earlier_packing_is_not_left_behind() {
     let mut world = World::new();
-    world.mirrored(LEN).await;
-    killed(&world).await;
+    let blob = world.mirrored(LEN).await;
+    killed(&world, &blob).await;
     let again = world.packed(LEN).await;
     finish(&world, &world.client(), &again).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_head_start_under_another_key_or_path_does_not_hold_the_download_up() {
+    for path in ["got", "got/../got"] {
+        let mut world = World::new();
+        let blob = world.mirrored(LEN).await;
+        let (client, _task) = start(&world, &blob, MIB).await;
+        let again = world.packed(LEN).await;
+        within(client.download(&again, &world.sources(), &world.path(path), |_| {})).await.unwrap();
+        assert_eq!(contents(&world), [world.path("got/data")]);
+        archive::verify(&Payload::Blob(again), &world.path("got")).unwrap();
+    }
 }

@@ -7,7 +7,6 @@ use sealrun_mirror::blobs::{BlobServer, BlobServerConfig};
 use sealrun_protocol::{
     Address, Identity, JobId, Rng, Secret,
     job::{Blob, Payload},
-    message::Preview,
     route::Route,
 };
 use sealrun_storage::on_thread;
@@ -34,7 +33,6 @@ pub struct World {
     pub worker: Arc<Identity>,
     pub mirrors: Vec<Mirror>,
     /// Of the last result.
-    pub preview: Option<Preview>,
     /// Where a client waits for results.
     pub waiting: Option<Route>,
     /// Of new results.
@@ -95,7 +93,6 @@ impl World {
             events,
             worker,
             mirrors: Vec::new(),
-            preview: None,
             waiting: None,
             readers: vec![user().address()],
             named: Vec::new(),
@@ -196,7 +193,6 @@ impl World {
         let output = self.output();
         let Survey { len, inline, note, .. } = output.survey(u64::MAX).unwrap().unwrap();
         let key = Secret(Rng::system().bytes());
-        self.preview = Some(Preview { key, len });
         self.store
             .call(Call::SetReaders(sealrun_protocol::blob::id_of(&key), self.readers.clone()));
         self.waiting.inspect(|&client| {

@@ -41,7 +41,7 @@ use sealrun_protocol::{
     codec,
     job::{Blob, Kept, Outcome, Payload, State},
     limits::MAX_INLINE_BYTES,
-    message::{Preview, Progress, WorkerMessage},
+    message::{Progress, WorkerMessage},
 };
 use sealrun_runner::Output;
 use sealrun_storage::Disk;
@@ -87,9 +87,12 @@ impl<D: Disk> Worker<D> {
             }
             Done::Opened(opened) => {
                 let blob = self.blob(job);
-                self.preview(job, Preview { key: blob.key, len: blob.len });
                 let sealing = Sealing::new(&blob, opened);
                 self.packer(job).state = Packing::Sealing(sealing);
+                if let preview @ Some(_) = self.preview(job) {
+                    let progress = WorkerMessage::Progress(job, Progress::Storing, preview);
+                    self.sessions.send_to_watchers(job, &progress);
+                }
                 self.go_on_sealing(job, |_| {});
             }
             Done::Sealed(chunk) => self.go_on_sealing(job, |it| it.handle_sealed(chunk)),
@@ -307,14 +310,11 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    fn preview(&mut self, job: JobId, preview: Preview) {
-        if preview.len > LARGE_BYTES {
-            self.scheduler.job_mut(job).preview = Some(preview.into());
-            self.sessions.send_to_watchers(
-                job,
-                &WorkerMessage::Progress(job, Progress::Storing, Some(preview)),
-            );
-        }
+    /// Its large result, while that is being stored.
+    pub(super) fn preview(&self, job: JobId) -> Option<Box<Blob>> {
+        let is_stored =
+            matches!(self.packers.get(&job)?.state, Packing::Sealing(_) | Packing::Mirroring);
+        is_stored.then(|| self.blob(job)).filter(|blob| blob.len > LARGE_BYTES).map(Box::new)
     }
 
     fn enter(&mut self, job: JobId, state: Packing, op: DiskOp) {

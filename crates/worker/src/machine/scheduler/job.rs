@@ -5,7 +5,6 @@ use crate::machine::Promise;
 use sealrun_protocol::{
     BlobId, Hash, JobId,
     job::{Outcome, Params, Payload, Request},
-    message::Preview,
 };
 use sealrun_runner::{Launch, Tasks};
 
@@ -36,8 +35,6 @@ pub struct Active {
     pub cancelled: Option<&'static str>,
     /// Any pause that its interruption calls for has begun.
     pub was_interrupted: bool,
-    /// Its large result, while that is being stored.
-    pub preview: Option<Box<Preview>>,
     /// The fault that keeps it from being spawned or its output from being stored, while that lasts.
     pub waiting: Option<String>,
 }
@@ -85,7 +82,6 @@ impl Active {
             adopted: None,
             cancelled: None,
             was_interrupted: false,
-            preview: None,
             waiting: None,
         }
     }
