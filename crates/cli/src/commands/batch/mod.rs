@@ -3,7 +3,6 @@
 mod report;
 mod save;
 mod send;
-mod takers;
 
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
@@ -29,7 +28,7 @@ use crate::failure;
 use crate::output;
 use crate::text;
 use report::Report;
-use send::Upload;
+use send::Row;
 
 /// How many problems, or skipped rows, are listed.
 const SHOWN: usize = 50;
@@ -89,17 +88,14 @@ pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
         client.expect_transfer();
     }
     let series = args.series(client, &jobs)?;
-    let (mut at_once, mut specs, mut uploads) = (Vec::new(), Vec::new(), Vec::new());
-    let mut takers = Vec::new();
-    for (index, Rehearsal { upload_bytes: bytes, sources }) in found.into_iter().enumerate() {
+    let (mut at_once, mut specs, mut later) = (Vec::new(), Vec::new(), Vec::new());
+    for (index, needs) in found.into_iter().enumerate() {
         let spec = args.spec(&jobs[index], series.intents[index]);
-        if !sources.is_empty() {
-            takers.push((Upload { index, spec, bytes }, sources));
-        } else if bytes > 0 {
-            uploads.push(Upload { index, spec, bytes });
-        } else {
+        if needs.sources.is_empty() && needs.upload_bytes == 0 {
             at_once.push(index);
             specs.push(spec);
+        } else {
+            later.push(Row { index, spec, needs });
         }
     }
     let ids = client.submit_many(specs).await.map_err(|error| {
@@ -112,8 +108,7 @@ pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
     let stop = args.limit.start(client)?;
     let mut report = Report::new(&jobs, args.out.as_deref(), args.leave);
     let sent = Vec::from_iter(at_once.into_iter().zip(ids));
-    let later = send::in_turn(client, uploads);
-    let later = takers::after_sources(client, &sent, later, takers);
+    let later = send::in_turn(client, &sent, later);
     let followed = report.follow(client, sent, later, &stop).await;
     let is_new_series = args.again && jobs.iter().any(|job| job.key.is_none());
     let resume =

@@ -1,140 +1,229 @@
-//! Sends the rows that have large inputs, a window of bytes at a time for each worker.
+//! Sends the rows that cannot go at once: those that take files from other rows, which wait for
+//! their receipts, and those with large inputs, which go a window at a time for each worker.
 //!
-//! So they finish in turn, each request is signed only when its upload can begin, and the home
+//! So uploads finish in turn, each request is signed only when its upload can begin, and the home
 //! holds few sealed copies at once.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use futures_util::future::LocalBoxFuture;
-use futures_util::stream::{self, FuturesUnordered};
-use futures_util::{FutureExt, Stream, StreamExt};
-use sealrun_client::{Client, Error, Spec, core::NotLeft};
+use futures_util::stream::{self, FuturesUnordered, LocalBoxStream};
+use futures_util::{FutureExt, StreamExt};
+use sealrun_client::{Client, Error, Rehearsal, Spec, core::NotLeft};
 use sealrun_protocol::JobId;
 use tokio::task::JoinSet;
 
 /// The window stays in this range. No row is begun while it is full, so a larger row goes alone.
 const WINDOW_BYTES: [u64; 2] = [2 << 20, 64 << 20];
-/// A worker takes 128 uploads from a user at once, and other commands may want some.
-const WINDOW_ROWS: usize = 112;
-/// Sealing a small row is mostly waiting for syncs, which the disk can share.
-const SEALS_AT_ONCE: usize = 8;
 /// Rows that take longer than this to get their receipts are only in each other's way.
 const PROMPT: Duration = Duration::from_secs(2);
+/// A worker takes 128 uploads from a user at once, and other commands may want some.
+const WINDOW_ROWS: usize = 112;
+/// Each holds files open.
+const SEALS_AT_ONCE: usize = 8;
+/// Rows with no upload that wait for the outbox together share a sync and a signature.
+const SENDS_AT_ONCE: usize = 256;
 
-pub struct Upload {
+pub struct Row {
     /// Among the sheet's jobs.
     pub index: usize,
     pub spec: Spec,
-    pub bytes: u64,
+    pub needs: Rehearsal,
 }
 
 /// A row's index, and its job or why it has none.
 pub type Sent = (usize, Result<JobId, Error>);
 
-struct WorkerQueue<'a> {
+/// The worker, and the bytes that it is to be sent.
+type Upload = Option<(String, u64)>;
+
+struct Receipt {
+    index: usize,
+    id: JobId,
+    upload: Upload,
+    took: Duration,
+    /// Why there is none after all.
+    error: Option<Error>,
+}
+
+struct Sender<'a> {
     client: &'a Client,
-    waiting: VecDeque<Upload>,
-    /// Each also gives its row's bytes. They are tasks, so that none holds the outbox while the
-    /// report is busy elsewhere.
-    seals: JoinSet<(Sent, u64)>,
-    /// Each gives its row's bytes, how long they took, and any error.
-    receipts: FuturesUnordered<LocalBoxFuture<'a, (u64, Duration, Option<Error>)>>,
-    window: Window,
     /// A row that is left on the mirrors needs no receipt.
     leaves: bool,
+    /// Rows whose sources have no receipts yet.
+    takers: HashMap<usize, Row>,
+    /// For a row, those that name it.
+    named_by: HashMap<usize, Vec<usize>>,
+    /// One for each worker's uploads, and one for the rows that have none.
+    queues: BTreeMap<Option<String>, Queue>,
+    /// They are tasks, so that none holds the outbox while the report is busy elsewhere.
+    sends: JoinSet<(Sent, Upload)>,
+    receipts: FuturesUnordered<LocalBoxFuture<'a, Receipt>>,
+    failed: VecDeque<Sent>,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: VecDeque<Row>,
+    sending: usize,
+    /// The uploads that have been begun, and have no receipt.
+    rows: usize,
+    bytes: u64,
+    /// How far the window has opened beyond its least.
+    extra_bytes: u64,
     /// Further rows would only fill the home with their sealed inputs.
     refusal: Option<NotLeft>,
 }
 
-/// Counts the bytes that await their receipts.
-struct Window {
-    allowed: u64,
-    under_way: u64,
-}
-
-pub fn in_turn(client: &Client, uploads: Vec<Upload>) -> impl Stream<Item = Sent> + Unpin {
-    let mut queues = BTreeMap::<_, VecDeque<_>>::new();
-    for upload in uploads {
-        queues.entry(upload.spec.worker.clone()).or_default().push_back(upload);
+/// `sent` are the sheet's other rows.
+pub fn in_turn<'a>(
+    client: &'a Client,
+    sent: &[(usize, JobId)],
+    rows: Vec<Row>,
+) -> LocalBoxStream<'a, Sent> {
+    let leaves = rows.iter().any(|row| row.spec.leave);
+    let (takers, named_by, queues, sends, receipts, failed) = Default::default();
+    let mut sender = Sender { client, leaves, takers, named_by, queues, sends, receipts, failed };
+    for row in rows {
+        for (_, source) in &row.needs.sources {
+            sender.named_by.entry(*source).or_default().push(row.index);
+        }
+        sender.add(row);
     }
-    stream::select_all(queues.into_values().map(|waiting| {
-        let window = Window { allowed: WINDOW_BYTES[0], under_way: 0 };
-        let (seals, receipts) = Default::default();
-        let leaves = waiting.iter().all(|upload| upload.spec.leave);
-        let queue = WorkerQueue { client, waiting, seals, receipts, window, leaves, refusal: None };
-        Box::pin(stream::unfold(queue, async |mut queue| Some((queue.send_next().await?, queue))))
-    }))
+    sent.iter().for_each(|&(index, id)| sender.await_receipt(index, id, None));
+    stream::unfold(sender, async |mut it| Some((it.next().await?, it))).fuse().boxed_local()
 }
 
-impl WorkerQueue<'_> {
-    async fn send_next(&mut self) -> Option<Sent> {
+impl Sender<'_> {
+    async fn next(&mut self) -> Option<Sent> {
         loop {
-            if let Some(why) = self.refusal
-                && let Some(Upload { index, .. }) = self.waiting.pop_front()
-            {
-                return Some((index, Err(Error::EarlierNotLeft(why))));
-            }
             self.begin_rows();
-            if self.seals.is_empty() && self.waiting.is_empty() {
-                return None;
+            if let Some(failed) = self.failed.pop_front() {
+                self.fail_takers(failed.0);
+                return Some(failed);
             }
             tokio::select! {
                 biased;
-                Some((bytes, took, error)) = self.receipts.next() => {
-                    self.window.release(bytes, took);
-                    if let Some(Error::NotLeft(_, why @ (NotLeft::Full(_) | NotLeft::NotListed))) = error {
-                        self.refusal = Some(why);
-                    }
+                Some(Receipt { index, id, upload, took, error }) = self.receipts.next() => {
+                    self.queue(&upload).end_upload(&upload, Some(took), error.as_ref());
+                    // If it has no receipt after all, its takers say so.
+                    self.release_takers(index, id);
                 }
-                Some(sealed) = self.seals.join_next() => {
-                    let (sent, bytes) = sealed.expect("a submission does not panic");
-                    match sent.1 {
-                        Ok(id) => self.await_receipt(id, bytes),
-                        Err(_) => self.window.under_way -= bytes,
+                Some(ended) = self.sends.join_next() => {
+                    let (sent, upload) = ended.expect("a submission does not panic");
+                    self.queue(&upload).sending -= 1;
+                    if let (index, Ok(id)) = sent {
+                        self.await_receipt(index, id, upload);
+                        return Some(sent);
                     }
-                    return Some(sent);
+                    self.queue(&upload).end_upload(&upload, None, None);
+                    self.failed.push_back(sent);
                 }
+                else => return None,
             }
         }
     }
 
+    fn add(&mut self, row: Row) {
+        if row.needs.sources.is_empty() {
+            self.queue(&row.upload()).waiting.push_back(row);
+        } else {
+            self.takers.insert(row.index, row);
+        }
+    }
+
+    fn queue(&mut self, upload: &Upload) -> &mut Queue {
+        self.queues.entry(upload.as_ref().map(|(worker, _)| worker.clone())).or_default()
+    }
+
     fn begin_rows(&mut self) {
-        while !self.window.is_full()
-            && self.seals.len() < SEALS_AT_ONCE
-            && self.seals.len() + self.receipts.len() < WINDOW_ROWS
-            && let Some(Upload { index, spec, bytes }) = self.waiting.pop_front()
-        {
-            self.window.under_way += bytes;
-            let client = self.client.clone();
-            self.seals.spawn(async move { ((index, client.submit(spec).await), bytes) });
+        for (worker, queue) in &mut self.queues {
+            if let Some(why) = queue.refusal {
+                let refused = queue.waiting.drain(..);
+                self.failed.extend(refused.map(|row| (row.index, Err(Error::EarlierNotLeft(why)))));
+            }
+            while queue.sending < if worker.is_some() { SEALS_AT_ONCE } else { SENDS_AT_ONCE }
+                && queue.rows < WINDOW_ROWS
+                && queue.bytes < queue.window_bytes()
+                && let Some(row) = queue.waiting.pop_front()
+            {
+                let (client, upload) = (self.client.clone(), row.upload());
+                queue.sending += 1;
+                queue.rows += usize::from(upload.is_some());
+                queue.bytes += row.needs.upload_bytes;
+                self.sends
+                    .spawn(async move { ((row.index, client.submit(row.spec).await), upload) });
+            }
         }
     }
 
     /// The report follows the job too, and shows any error.
-    fn await_receipt(&mut self, id: JobId, bytes: u64) {
-        let began = Instant::now();
-        let (client, leaves) = (self.client, self.leaves);
-        let receipt =
-            async move { if leaves { client.leave(id).await } else { client.accepted(id).await } };
-        let receipt = receipt.map(move |job| (bytes, began.elapsed(), job.err()));
-        self.receipts.push(receipt.boxed_local());
+    fn await_receipt(&mut self, index: usize, id: JobId, upload: Upload) {
+        if upload.is_some() || self.named_by.contains_key(&index) {
+            let (client, leaves, began) = (self.client, self.leaves, Instant::now());
+            let receipt = async move {
+                if leaves { client.leave(id).await } else { client.accepted(id).await }
+            };
+            self.receipts.push(
+                receipt
+                    .map(move |job| Receipt {
+                        index,
+                        id,
+                        upload,
+                        took: began.elapsed(),
+                        error: job.err(),
+                    })
+                    .boxed_local(),
+            );
+        }
+    }
+
+    fn release_takers(&mut self, source: usize, id: JobId) {
+        for taker in self.named_by.remove(&source).unwrap_or_default() {
+            let Some(mut row) = self.takers.remove(&taker) else { continue };
+            for (param, _) in row.needs.sources.extract_if(.., |(_, named)| *named == source) {
+                row.spec.name_source(&param, id);
+            }
+            self.add(row);
+        }
+    }
+
+    fn fail_takers(&mut self, source: usize) {
+        for taker in self.named_by.remove(&source).unwrap_or_default() {
+            if self.takers.remove(&taker).is_some() {
+                let (name, why) = ("another row".into(), "that was not sent either".into());
+                self.failed.push_back((taker, Err(Error::BadSource { name, why })));
+            }
+        }
     }
 }
 
-impl Window {
-    fn is_full(&self) -> bool {
-        self.under_way >= self.allowed
+impl Queue {
+    fn window_bytes(&self) -> u64 {
+        WINDOW_BYTES[0] + self.extra_bytes
     }
 
-    fn release(&mut self, bytes: u64, took: Duration) {
-        let allowed = match took {
-            took if took < PROMPT / 2 => self.allowed + 2 * bytes,
-            took if took < PROMPT => self.allowed + bytes,
-            _ => self.allowed / 2,
+    /// `took` is the wait for its receipt, if it was sent.
+    fn end_upload(&mut self, upload: &Upload, took: Option<Duration>, error: Option<&Error>) {
+        let &Some((_, bytes)) = upload else { return };
+        (self.rows, self.bytes) = (self.rows - 1, self.bytes - bytes);
+        let window = match took {
+            None => self.window_bytes(),
+            Some(took) if took < PROMPT / 2 => self.window_bytes() + 2 * bytes,
+            Some(took) if took < PROMPT => self.window_bytes() + bytes,
+            Some(_) => self.window_bytes() / 2,
         };
-        self.allowed = allowed.clamp(WINDOW_BYTES[0], WINDOW_BYTES[1]);
-        self.under_way -= bytes;
+        self.extra_bytes = window.clamp(WINDOW_BYTES[0], WINDOW_BYTES[1]) - WINDOW_BYTES[0];
+        if let Some(&Error::NotLeft(_, why @ (NotLeft::Full(_) | NotLeft::NotListed))) = error {
+            self.refusal = Some(why);
+        }
+    }
+}
+
+impl Row {
+    fn upload(&self) -> Upload {
+        (self.needs.upload_bytes > 0).then(|| (self.spec.worker.clone(), self.needs.upload_bytes))
     }
 }
 
@@ -144,12 +233,11 @@ mod tests {
 
     #[test]
     fn the_window_opens_on_a_fast_line_and_closes_on_a_slow_one() {
-        let mut window = Window { allowed: WINDOW_BYTES[0], under_way: 200 << 20 };
+        let mut queue = Queue { rows: 20, bytes: 200 << 20, ..Queue::default() };
         for (took, allowed) in [(PROMPT / 2, WINDOW_BYTES[1]), (PROMPT * 2, WINDOW_BYTES[0])] {
-            assert!(window.is_full());
-            (0..10).for_each(|_| window.release(10 << 20, took));
-            assert_eq!(window.allowed, allowed);
+            (0..10).for_each(|_| queue.end_upload(&Some(("w".into(), 10 << 20)), Some(took), None));
+            assert_eq!(queue.window_bytes(), allowed);
         }
-        assert!(!window.is_full());
+        assert_eq!((queue.rows, queue.bytes), (0, 0));
     }
 }
