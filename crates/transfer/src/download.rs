@@ -130,13 +130,7 @@ impl Download {
         self.puller.want(&wanted);
     }
 
-    /// Returns a piece that was missing.
-    pub fn handle(
-        &mut self,
-        arrival: Arrival,
-        shared: &mut Shared,
-        now: Duration,
-    ) -> Option<Piece> {
+    pub fn handle(&mut self, arrival: Arrival, shared: &mut Shared, now: Duration) {
         match arrival {
             Arrival::Piece(Ticket { source, stamp, .. }, index, sealed) => {
                 self.received += sealed.len() as u64;
@@ -146,8 +140,7 @@ impl Download {
                     if let Some((route, _)) = self.puller.sources().nth(source as usize) {
                         shared.heard.put(route, now);
                     }
-                    self.waiting.insert(index, (source, sealed.clone()));
-                    return Some((index, sealed));
+                    self.waiting.insert(index, (source, sealed));
                 }
             }
             Arrival::Has(ticket, spans) => {
@@ -162,7 +155,6 @@ impl Download {
             Arrival::Offer(_) | Arrival::Taken | Arrival::Up => {}
             Arrival::Absent(route) => self.puller.handle_absent(route, now),
         }
-        None
     }
 
     pub fn poll_batch(&mut self) -> Option<Batch> {

@@ -25,8 +25,6 @@ pub struct Fetch {
     pub gives_up: bool,
     /// Where to look before pulling.
     pub inbox: Option<Inbox>,
-    /// Whether what is pulled goes into the inbox too.
-    pub fills_inbox: bool,
     exchange: Exchange,
     mailbox: Mailbox,
     download: Download,
@@ -39,7 +37,6 @@ impl Fetch {
             received: 0,
             gives_up: false,
             inbox: None,
-            fills_inbox: false,
             exchange: exchange.clone(),
             download: Download::new(&exchange.identity, worker, blob, len, mailbox.transfer),
             mailbox,
@@ -109,11 +106,8 @@ impl Fetch {
 
     fn handle(&mut self, arrival: Arrival) {
         self.mailbox.was_up |= matches!(arrival, Arrival::Up);
-        let new = self.download.handle(arrival, &mut self.exchange.downloads(), now());
+        self.download.handle(arrival, &mut self.exchange.downloads(), now());
         self.received = self.download.received;
-        if let Some((piece, inbox)) = new.zip(self.inbox.as_ref()).filter(|_| self.fills_inbox) {
-            inbox.keep(self.download.blob, piece);
-        }
     }
 
     fn rest(&mut self) {

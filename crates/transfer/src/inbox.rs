@@ -1,5 +1,5 @@
 //! Sealed pieces that a client has before a transfer asks for them: those that a worker pushed,
-//! and those that a summary pulled.
+//! and those that it read ahead.
 //!
 //! Anybody can push, so they are kept only for a while and within a limit, and a transfer checks
 //! them as it does any others.

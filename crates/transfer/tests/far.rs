@@ -59,7 +59,9 @@ fn download(line: Line, seed: u64) -> (Duration, u32) {
         let next = pipe.keys().next().copied().into_iter().chain(download.poll_timeout(now)).min();
         assert!(next > Some(now) && now < Duration::from_secs(3600), "stuck at {now:?}");
         now = next.unwrap();
-        pipe.remove(&now).map(|arrival| download.handle(arrival, &mut shared, now));
+        if let Some(arrival) = pipe.remove(&now) {
+            download.handle(arrival, &mut shared, now);
+        }
         while let Some(batch) = download.poll_batch() {
             download.handle_stored(batch, &[], now);
         }

@@ -84,9 +84,6 @@ pub async fn run(
 ) -> Result<ExitCode> {
     let stop = to.limit.start(client)?;
     let (began, keyed) = (Now::system().wall_ms, request.key.is_some());
-    if to.out.is_some() {
-        client.expect_transfer();
-    }
     let leaves = request.leave;
     let id = send(client, request, &stop).await?;
     if leaves {

@@ -149,10 +149,16 @@ impl Transfers {
 
     /// Pulls a small result into memory, as far as there is room, for a download that may follow.
     pub async fn prefetch(&self, blob: &Blob, from: &Sources) -> Result<(), Error> {
-        let (mut fetch, all) = (self.fetch(blob, from), pieces(0..Shape::of(blob)?.pieces()));
-        fetch.fills_inbox = true;
+        let (inbox, id) = (self.0.inbox.clone(), blob.id);
+        let runtime = tokio::runtime::Handle::current();
         // The download checks them.
-        fetch.run(&all, Arc::new(|_: &[Piece]| Ok(Vec::new())), |_, _| {}).await
+        let keep = move |batch: &[Piece]| {
+            let _inside = runtime.enter();
+            batch.iter().for_each(|piece| inbox.keep(id, piece.clone()));
+            Ok(Vec::new())
+        };
+        let all = pieces(0..Shape::of(blob)?.pieces());
+        self.fetch(blob, from).run(&all, Arc::new(keep), |_, _| {}).await
     }
 
     /// The listing, and each stream that is at most `limit` bytes, without fetching the files.
@@ -166,10 +172,7 @@ impl Transfers {
     ) -> Result<Summary, Error> {
         let is_quoted = excerpt.is_some_and(|it| matches!(it.listing, Part::Bytes(_)));
         let _permit = reserve_reader(if is_quoted { 0 } else { blob.len }).await;
-        let mut fetch = self.fetch(blob, from);
-        // A download often follows.
-        fetch.fills_inbox = true;
-        let mut reader = Reader::new(fetch, blob)?;
+        let mut reader = Reader::new(self.fetch(blob, from), blob)?;
         let manifest = match excerpt {
             Some(excerpt) => Manifest::decode(&reader.part(0, &excerpt.listing).await?, blob.len)?,
             None => reader.manifest().await?,

@@ -134,21 +134,6 @@ async fn a_download_resumes_and_does_not_trust_its_partial_files() {
 }
 
 #[tokio::test]
-async fn a_download_does_not_fetch_again_what_its_summary_did() {
-    let mut world = World::new();
-    for len in [200_000, 5 * MIB] {
-        let blob = world.mirrored(len).await;
-        let (client, sources, got) = (world.client(), world.sources(), world.path("got"));
-        within(client.summary(&blob, None, &sources, 0)).await.unwrap();
-        let mut received = 0;
-        within(client.download(&blob, &sources, &got, |p| received = p.received)).await.unwrap();
-        assert!(received < len as u64 / 2, "{received}");
-        assert!(fs::read(got.join("data")).unwrap() == noise(len));
-        fs::remove_dir_all(got).unwrap();
-    }
-}
-
-#[tokio::test]
 async fn an_excerpt_spares_the_chunks_and_still_vouches_for_what_is_shown() {
     for (stdout_len, pieces) in [(2000, 0), (60_000, 1), (70_000, 0)] {
         let mut world = World::new();
