@@ -45,6 +45,16 @@ impl From<MalformedBlob> for Error {
     }
 }
 
+/// Leaves out the path: a job's user is told the cause, and has no use for the worker's paths.
+impl From<Error> for io::Error {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Io { cause, .. } => cause,
+            other => Self::other(other),
+        }
+    }
+}
+
 /// Names the path that an I/O error is about.
 pub trait At<T> {
     fn at(self, path: impl AsRef<Path>) -> Result<T, Error>;

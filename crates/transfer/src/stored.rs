@@ -93,14 +93,6 @@ pub fn is_upload(folder: &dyn Folder, id: BlobId) -> bool {
 }
 
 impl Stored {
-    pub fn new(
-        dir: PathBuf,
-        id: BlobId,
-        on_change: impl Fn(&Pieces) + Send + Sync + 'static,
-    ) -> Arc<Self> {
-        Self::in_folder(RealFolder::at(dir), id, on_change)
-    }
-
     pub fn in_folder(
         folder: Arc<dyn Folder>,
         id: BlobId,

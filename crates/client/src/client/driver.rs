@@ -14,6 +14,7 @@ use sealrun_protocol::{
     Address, JobId, Now,
     message::{ClientMessage, Wait, WorkerMessage},
 };
+use sealrun_transfer::Task;
 use std::{
     future::poll_fn,
     mem,
@@ -156,7 +157,6 @@ impl Shared {
         if fate != InputUse::Needed || entry.left && entry.hint.is_none() {
             state.uploads.remove(&job);
             if fate == InputUse::Done {
-                let _runtime = self.runtime.enter();
                 drop(sealrun_storage::on_thread(|| std::fs::remove_file(spool)));
             }
         } else if is_wanted && state.uploads.get(&job).is_none_or(|it| it.task.is_finished()) {
@@ -172,14 +172,14 @@ impl Shared {
                 state.uploads.get_mut(&job).map(change);
                 state.notify(job);
             };
-            let task = self.runtime.spawn(async move {
+            let task = Task::spawn(async move {
                 let progress = |now: crate::Progress| {
                     report(&|upload| upload.progress = Upload { done: now.done, total: now.total });
                 };
                 let failure = transfers.upload(&blob, &spool, worker, progress).await.err();
                 report(&|upload| upload.failure = failure.as_ref().map(ToString::to_string));
             });
-            state.uploads.insert(job, Uploading { task: task.abort_handle(), progress, failure });
+            state.uploads.insert(job, Uploading { task, progress, failure });
         }
     }
 }

@@ -4,12 +4,14 @@ use super::Client;
 use crate::core::Hint;
 use futures_util::future::OptionFuture;
 use sealrun_protocol::{JobId, job::Blob};
+use sealrun_transfer::Task;
 use std::path::Path;
-use tokio::task::AbortHandle;
 
 /// See [`Client::head_start`]. Dropping it deletes whatever no `fetch` has taken over.
 #[must_use]
-pub struct HeadStart(AbortHandle);
+pub struct HeadStart {
+    _task: Task,
+}
 
 impl Client {
     /// Makes a later [`Client::fetch`] of the job into `dir` shorter, by fetching a large result as
@@ -17,9 +19,8 @@ impl Client {
     ///
     /// It changes only how long that takes: no file gets its name before the outcome vouches for it.
     pub fn head_start(&self, id: JobId, dir: &Path) -> HeadStart {
-        let (client, dir) = (self.clone(), dir.to_owned());
-        let task = self.0.runtime.spawn(async move { client.follow_previews(id, &dir).await });
-        HeadStart(task.abort_handle())
+        let (client, dir, _inside) = (self.clone(), dir.to_owned(), self.0.runtime.enter());
+        HeadStart { _task: Task::spawn(async move { client.follow_previews(id, &dir).await }) }
     }
 
     async fn follow_previews(&self, id: JobId, dir: &Path) {
@@ -52,11 +53,5 @@ impl Client {
             Some(Hint::Storing(preview)) => preview.clone(),
             _ => None,
         }
-    }
-}
-
-impl Drop for HeadStart {
-    fn drop(&mut self) {
-        self.0.abort();
     }
 }

@@ -7,16 +7,14 @@ use crate::{
 };
 use sealrun_link::LinkEvent;
 use sealrun_protocol::{Address, JobId, Now, job::Blob, message::WorkerMessage};
+use sealrun_transfer::Task;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     sync::Arc,
     task::Waker,
 };
-use tokio::{
-    sync::{Notify, mpsc::UnboundedSender, oneshot},
-    task::AbortHandle,
-};
+use tokio::sync::{Notify, mpsc::UnboundedSender, oneshot};
 
 pub struct State {
     pub core: Core,
@@ -49,7 +47,7 @@ pub struct State {
 }
 
 pub(super) struct Uploading {
-    pub task: AbortHandle,
+    pub task: Task,
     pub progress: Upload,
     pub failure: Option<String>,
 }
@@ -183,11 +181,5 @@ impl State {
             }
             _ => {}
         }
-    }
-}
-
-impl Drop for Uploading {
-    fn drop(&mut self) {
-        self.task.abort();
     }
 }

@@ -5,6 +5,7 @@ use sealrun_mirror::{Download, Settings};
 use sealrun_protocol::{
     Address, BlobId, Envelope, Identity, Rng,
     mailbox::{Deposit, Message, Search, Slip},
+    mirror::Clear,
     mirror::{Answer, Entry, Position, ToMirror},
     policy::{Backup, Policy, Rules, Seat, dated, tombstone},
     route::{Datagram, Delivery, LinkCommand, LinkEvent, MirrorInfo, Route},
@@ -58,7 +59,8 @@ impl Cluster {
     fn append(&mut self, slips: &[Slip]) {
         let end = |entry: &Vec<u8>| Entry::parse(entry).unwrap().0.position();
         let Position { seq, link, .. } = self.log.last().map(end).unwrap_or_default();
-        let header = Entry::header_with(1, seq + 1, link, &Slip::attach(slips), 600);
+        let clear = Clear { attachments: &Slip::attach(slips), ..Clear::default() };
+        let header = Entry::header_of(1, seq + 1, link, clear, 600);
         self.log.push([header, vec![1; 600]].concat());
     }
 

@@ -58,17 +58,6 @@ impl<'a> Entry<'a> {
         Self::header_of(term, seq, previous, Clear::default(), sealed_len)
     }
 
-    pub fn header_with(
-        term: u64,
-        seq: u64,
-        previous: Hash,
-        attachments: &[u8],
-        ciphertext_len: usize,
-    ) -> Vec<u8> {
-        let clear = Clear { attachments, ..Clear::default() };
-        Self::header_of(term, seq, previous, clear, ciphertext_len)
-    }
-
     pub fn header_of(
         term: u64,
         seq: u64,

@@ -97,111 +97,9 @@ impl JobOutput {
         Self { shelf, job, folder, aside, state: Mutex::default() }
     }
 
-    pub fn survey(&self, limit: u64) -> Result<Option<Survey>, Error> {
-        let Some(source) = self.look(limit)? else { return Ok(None) };
-        let len = source.manifest.len();
-        let inline = pack::inline(len, &|bytes: &mut [u8], at| source.read_at(bytes, at))?;
-        let excerpt = inline.is_none().then(|| excerpt(&source)).transpose()?;
-        let survey =
-            Survey { len, inline, excerpt, note: source.note.clone(), is_whole: source.is_whole };
-        self.state().source = Some(source.into());
-        Ok(Some(survey))
-    }
-
     /// False until its size is known.
     pub fn is_large(&self) -> bool {
         self.state().source.as_ref().is_some_and(|source| source.manifest.len() > LARGE_BYTES)
-    }
-
-    pub fn hash(&self) -> Result<Vec<Hash>, Error> {
-        let source = self.surveyed();
-        let shape = Shape { len: source.manifest.len() };
-        pack::each_chunk(shape, HASHING_THREADS, |chunk| {
-            hash_chunk(shape, chunk, |bytes, at| source.read_at(bytes, at))
-        })
-    }
-
-    pub fn open(&self, blob: &Blob, limit: u64) -> Result<Opened, Error> {
-        let shape = Shape::of(blob)?;
-        let stored = self.shelf.to_seal(blob.id, shape.pieces());
-        let held = stored.rescan(shape.pieces()).at(self.shelf.folder.path())?;
-        let surveyed = self.state().source.clone();
-        // A survey cannot be repeated once there are holes, but by then the listing is sealed.
-        let source = match (surveyed, self.listed(blob, &stored, &held)?) {
-            (Some(source), _) => Some(source),
-            (None, Some(source)) => Some(source.into()),
-            (None, None) => self.look(limit)?.map(Arc::new),
-        };
-        let source = source.filter(|source| source.manifest.len() == blob.len);
-        let is_missing = |chunk: &u32| !covers(&held, shape.pieces_of(*chunk));
-        let missing = Vec::from_iter((0..shape.chunks()).filter(is_missing));
-        // Sealing must not begin, and fill the disk, unless it can end.
-        let to_seal = missing.len() as u64 * CHUNK_BYTES as u64;
-        if let (Some(source), Some(&first), Err(_)) =
-            (&source, missing.first(), self.need_room(to_seal))
-        {
-            let pinned = source.pinned_bytes(u64::from(first) * CHUNK_BYTES as u64)?;
-            let padding = to_seal / PIECE_BYTES as u64 * (SLOT_BYTES - PIECE_BYTES) as u64;
-            self.need_room(pinned.min(to_seal) + padding)?;
-        }
-        let listing = source.as_ref().map_or(blob.len, |it| it.manifest.streams()[0].start);
-        *self.state() = State { source, open: Some((blob.clone(), stored).into()) };
-        Ok(Opened { missing, listing_chunks: Shape { len: listing }.chunks() })
-    }
-
-    /// Returns false, and stores nothing, unless the folder has the bytes that the chunk's hash names.
-    pub fn seal(&self, chunk: u32) -> Result<bool, Error> {
-        let (open, source) = (self.opened(), self.state().source.clone());
-        let ((blob, stored), Some(source)) = (&*open, source) else { return Ok(false) };
-        let shape = Shape { len: blob.len };
-        self.need_room((shape.pieces_of(chunk).len() * SLOT_BYTES) as u64)?;
-        let read = |bytes: &mut [u8], at| source.read_at(bytes, at);
-        match pack::seal_chunk(shape, &read, &PieceKey::new(&blob.key), chunk) {
-            Ok((hash, pieces)) if hash == blob.chunks[chunk as usize] => {
-                stored.write(shape.pieces(), &pieces).map(|_| true).at(self.shelf.folder.path())
-            }
-            Err(Error::Io { cause, .. }) if Source::is_lasting(&cause) => Ok(false),
-            other => other.map(|_| false),
-        }
-    }
-
-    pub fn release(&self, chunks: Range<u32>) -> Result<(), Error> {
-        let State { source: Some(source), open: Some(open) } = self.state().clone() else {
-            return Ok(());
-        };
-        // Another copy of the worker may take the blob out of the journal, but not off this disk.
-        let (blob, stored) = &*open;
-        let (folder, origin) = (&self.shelf.folder, stored.origin());
-        if unless_missing(folder.open(&origin)).at(folder.path())?.is_none() {
-            folder.replace(&origin, &codec::encode(&(self.job, blob))).at(folder.path())?;
-        }
-        let offset = |chunk| source.manifest.len().min(u64::from(chunk) * CHUNK_BYTES as u64);
-        // A hole in a small file costs more than sealing it does, so those wait if there is room.
-        let is_roomy = self.need_room(source.manifest.len() * AMPLE_ROOM).is_ok();
-        let min_len = if is_roomy { SMALL_FILE_BYTES } else { 0 };
-        source.release(offset(chunks.start)..offset(chunks.end), min_len)
-    }
-
-    /// Writes all that the disk has of a blob back into the folder, and syncs.
-    pub fn restore(&self, blob: &Blob) -> Result<(), Error> {
-        let opener = Opener::new(blob)?;
-        let stored = self.shelf.to_seal(blob.id, opener.shape.pieces());
-        let held = stored.rescan(opener.shape.pieces()).at(self.shelf.folder.path())?;
-        // Nothing is released until the listing is sealed.
-        let Some(source) = self.listed(blob, &stored, &held)? else { return Ok(()) };
-        let root = self.root()?;
-        sealrun_storage::create_private_dir(root).at(root)?;
-        for run in held.into_iter().flat_map(runs) {
-            self.read(&opener, &stored, run, |plain, at| source.restore(plain, at))?;
-        }
-        sealrun_storage::sync_file_system(root).at(root)
-    }
-
-    /// Deletes the files that may have holes, all of which the blob holds.
-    pub fn prune(&self, blob: &Blob) -> Result<(), Error> {
-        let stored = self.shelf.to_seal(blob.id, Shape::of(blob)?.pieces());
-        let held = stored.try_held().at(self.shelf.folder.path())?;
-        self.listed(blob, &stored, &held)?.map_or(Ok(()), |source| source.prune())
     }
 
     /// Up to `max` bytes of a log, from the blob alone. `None` unless the disk has all of them.
@@ -221,24 +119,6 @@ impl JobOutput {
             self.read(&opener, &stored, run, take).ok()?;
         }
         Some(bytes)
-    }
-
-    /// Durably moves the folder aside. It never replaces what is there.
-    pub fn set_aside(&self) -> Result<(), Error> {
-        let (root, parent) = (self.root()?, self.aside.parent().expect("it is in a folder"));
-        sealrun_storage::create_private_dir(parent).at(parent)?;
-        if root != self.aside {
-            let mut to = self.aside.clone();
-            for number in 1u32.. {
-                if !to.try_exists().at(&to)? {
-                    break;
-                }
-                to.set_extension(number.to_string());
-            }
-            fs::rename(root, to).at(root)?;
-        }
-        // One call covers files that cannot be opened, and any number of them.
-        sealrun_storage::sync_file_system(parent).at(parent)
     }
 
     /// Its result is stored, so no folder will need anything back.
@@ -321,47 +201,124 @@ impl JobOutput {
 }
 
 impl OutputDisk for JobOutput {
-    fn survey(&self, limit: u64) -> io::Result<Option<Survey>> {
-        self.survey(limit).map_err(to_io)
+    type Error = Error;
+
+    fn survey(&self, limit: u64) -> Result<Option<Survey>, Error> {
+        let Some(source) = self.look(limit)? else { return Ok(None) };
+        let len = source.manifest.len();
+        let inline = pack::inline(len, &|bytes: &mut [u8], at| source.read_at(bytes, at))?;
+        let excerpt = inline.is_none().then(|| excerpt(&source)).transpose()?;
+        let survey =
+            Survey { len, inline, excerpt, note: source.note.clone(), is_whole: source.is_whole };
+        self.state().source = Some(source.into());
+        Ok(Some(survey))
     }
 
-    fn hash(&self) -> io::Result<Vec<Hash>> {
-        self.hash().map_err(to_io)
+    fn hash(&self) -> Result<Vec<Hash>, Error> {
+        let source = self.surveyed();
+        let shape = Shape { len: source.manifest.len() };
+        pack::each_chunk(shape, HASHING_THREADS, |chunk| {
+            hash_chunk(shape, chunk, |bytes, at| source.read_at(bytes, at))
+        })
     }
 
-    fn open(&self, blob: &Blob, limit: u64) -> io::Result<Opened> {
-        self.open(blob, limit).map_err(to_io)
-    }
-
-    fn seal(&self, chunk: u32) -> io::Result<bool> {
-        self.seal(chunk).map_err(to_io)
-    }
-
-    fn release(&self, chunks: Range<u32>) -> io::Result<()> {
-        self.release(chunks).map_err(to_io)
-    }
-
-    fn restore(&self, blob: &Blob) -> io::Result<()> {
-        self.restore(blob).map_err(to_io)
-    }
-
-    fn prune(&self, blob: &Blob) -> io::Result<()> {
-        self.prune(blob).map_err(to_io)
-    }
-
-    fn set_aside(&self) -> io::Result<()> {
-        self.set_aside().map_err(to_io)
-    }
-}
-
-/// The job's user is told the cause, and has no use for the worker's paths.
-fn to_io(error: Error) -> io::Error {
-    match error {
-        Error::Io { path, cause } => {
-            tracing::debug!(?path, %cause, "a disk operation failed");
-            cause
+    fn open(&self, blob: &Blob, limit: u64) -> Result<Opened, Error> {
+        let shape = Shape::of(blob)?;
+        let stored = self.shelf.to_seal(blob.id, shape.pieces());
+        let held = stored.rescan(shape.pieces()).at(self.shelf.folder.path())?;
+        let surveyed = self.state().source.clone();
+        // A survey cannot be repeated once there are holes, but by then the listing is sealed.
+        let source = match (surveyed, self.listed(blob, &stored, &held)?) {
+            (Some(source), _) => Some(source),
+            (None, Some(source)) => Some(source.into()),
+            (None, None) => self.look(limit)?.map(Arc::new),
+        };
+        let source = source.filter(|source| source.manifest.len() == blob.len);
+        let is_missing = |chunk: &u32| !covers(&held, shape.pieces_of(*chunk));
+        let missing = Vec::from_iter((0..shape.chunks()).filter(is_missing));
+        // Sealing must not begin, and fill the disk, unless it can end.
+        let to_seal = missing.len() as u64 * CHUNK_BYTES as u64;
+        if let (Some(source), Some(&first), Err(_)) =
+            (&source, missing.first(), self.need_room(to_seal))
+        {
+            let pinned = source.pinned_bytes(u64::from(first) * CHUNK_BYTES as u64)?;
+            let padding = to_seal / PIECE_BYTES as u64 * (SLOT_BYTES - PIECE_BYTES) as u64;
+            self.need_room(pinned.min(to_seal) + padding)?;
         }
-        other => io::Error::other(other),
+        let listing = source.as_ref().map_or(blob.len, |it| it.manifest.streams()[0].start);
+        *self.state() = State { source, open: Some((blob.clone(), stored).into()) };
+        Ok(Opened { missing, listing_chunks: Shape { len: listing }.chunks() })
+    }
+
+    fn seal(&self, chunk: u32) -> Result<bool, Error> {
+        let (open, source) = (self.opened(), self.state().source.clone());
+        let ((blob, stored), Some(source)) = (&*open, source) else { return Ok(false) };
+        let shape = Shape { len: blob.len };
+        self.need_room((shape.pieces_of(chunk).len() * SLOT_BYTES) as u64)?;
+        let read = |bytes: &mut [u8], at| source.read_at(bytes, at);
+        match pack::seal_chunk(shape, &read, &PieceKey::new(&blob.key), chunk) {
+            Ok((hash, pieces)) if hash == blob.chunks[chunk as usize] => {
+                stored.write(shape.pieces(), &pieces).map(|_| true).at(self.shelf.folder.path())
+            }
+            Err(Error::Io { cause, .. }) if Source::is_lasting(&cause) => Ok(false),
+            other => other.map(|_| false),
+        }
+    }
+
+    fn release(&self, chunks: Range<u32>) -> Result<(), Error> {
+        let State { source: Some(source), open: Some(open) } = self.state().clone() else {
+            return Ok(());
+        };
+        // Another copy of the worker may take the blob out of the journal, but not off this disk.
+        let (blob, stored) = &*open;
+        let (folder, origin) = (&self.shelf.folder, stored.origin());
+        if unless_missing(folder.open(&origin)).at(folder.path())?.is_none() {
+            folder.replace(&origin, &codec::encode(&(self.job, blob))).at(folder.path())?;
+        }
+        let offset = |chunk| source.manifest.len().min(u64::from(chunk) * CHUNK_BYTES as u64);
+        // A hole in a small file costs more than sealing it does, so those wait if there is room.
+        let is_roomy = self.need_room(source.manifest.len() * AMPLE_ROOM).is_ok();
+        let min_len = if is_roomy { SMALL_FILE_BYTES } else { 0 };
+        source.release(offset(chunks.start)..offset(chunks.end), min_len)
+    }
+
+    fn restore(&self, blob: &Blob) -> Result<(), Error> {
+        let opener = Opener::new(blob)?;
+        let stored = self.shelf.to_seal(blob.id, opener.shape.pieces());
+        let held = stored.rescan(opener.shape.pieces()).at(self.shelf.folder.path())?;
+        // Nothing is released until the listing is sealed.
+        let Some(source) = self.listed(blob, &stored, &held)? else { return Ok(()) };
+        let root = self.root()?;
+        sealrun_storage::create_private_dir(root).at(root)?;
+        for run in held.into_iter().flat_map(runs) {
+            self.read(&opener, &stored, run, |plain, at| source.restore(plain, at))?;
+        }
+        sealrun_storage::sync_file_system(root).at(root)
+    }
+
+    /// Deletes the files that may have holes, all of which the blob holds.
+    fn prune(&self, blob: &Blob) -> Result<(), Error> {
+        let stored = self.shelf.to_seal(blob.id, Shape::of(blob)?.pieces());
+        let held = stored.try_held().at(self.shelf.folder.path())?;
+        self.listed(blob, &stored, &held)?.map_or(Ok(()), |source| source.prune())
+    }
+
+    /// It never replaces what is there.
+    fn set_aside(&self) -> Result<(), Error> {
+        let (root, parent) = (self.root()?, self.aside.parent().expect("it is in a folder"));
+        sealrun_storage::create_private_dir(parent).at(parent)?;
+        if root != self.aside {
+            let mut to = self.aside.clone();
+            for number in 1u32.. {
+                if !to.try_exists().at(&to)? {
+                    break;
+                }
+                to.set_extension(number.to_string());
+            }
+            fs::rename(root, to).at(root)?;
+        }
+        // One call covers files that cannot be opened, and any number of them.
+        sealrun_storage::sync_file_system(parent).at(parent)
     }
 }
 

@@ -2,35 +2,33 @@
 
 use super::Unpack;
 use sealrun_archive::{Error, Header, Inline, Manifest, Staging};
-use sealrun_protocol::{
-    blob::runs,
-    job::{Blob, Payload},
-};
+use sealrun_protocol::{blob::runs, job::Payload};
 use sealrun_transfer::{seal::Opener, server::ReadPieces, stored::Stored};
 use std::{ops::Range, path::Path};
 
 /// Unpacks a result from a store's folder, which it only reads. Returns false if pieces are missing.
 pub fn save_stored(store_dir: &Path, payload: &Payload, dest: &Path) -> Result<bool, Error> {
-    match payload {
-        Payload::Inline(bytes) => Inline::read(bytes)?.unpack(dest).map(|_| true),
-        Payload::Blob(blob) => unpack(blob, &Stored::borrowed(store_dir.into(), blob.id), dest),
-    }
+    let stored = payload.blob().map(|blob| Stored::borrowed(store_dir.into(), blob.id));
+    unpack(payload, stored.as_ref(), dest)
 }
 
 /// After an error, nothing of them is left.
 pub fn unpack_inputs(inputs: &Unpack, stored: Option<&Stored>) -> Result<bool, Error> {
     let Unpack { payload, pick, dest, .. } = inputs;
-    let result = match (payload, stored) {
-        _ if let Some(pick) = pick => pick.unpack(payload, stored, dest),
-        (Payload::Inline(bytes), _) => Inline::read(bytes)?.unpack(dest).map(|_| true),
-        (Payload::Blob(blob), Some(stored)) => unpack(blob, stored, dest),
-        (Payload::Blob(_), None) => Ok(false),
+    let result = match pick {
+        Some(pick) => pick.unpack(payload, stored, dest),
+        None => unpack(payload, stored, dest),
     };
     result.inspect_err(|_| drop(std::fs::remove_dir_all(dest)))
 }
 
 /// Returns false if a piece is missing or damaged.
-fn unpack(blob: &Blob, stored: &Stored, dest: &Path) -> Result<bool, Error> {
+fn unpack(payload: &Payload, stored: Option<&Stored>, dest: &Path) -> Result<bool, Error> {
+    let (blob, stored) = match (payload, stored) {
+        (Payload::Inline(bytes), _) => return Inline::read(bytes)?.unpack(dest).map(|_| true),
+        (Payload::Blob(blob), Some(stored)) => (blob, stored),
+        (Payload::Blob(_), None) => return Ok(false),
+    };
     let opener = Opener::new(blob)?;
     let (mut head, mut staging) = (Vec::new(), None::<Staging>);
     let take = |plain: &[u8], offset| {
@@ -39,11 +37,9 @@ fn unpack(blob: &Blob, stored: &Stored, dest: &Path) -> Result<bool, Error> {
         }
         head.extend_from_slice(plain);
         if head.len() >= Header::decode(&head)?.manifest_len() {
-            let (manifest, content) =
-                (Manifest::decode(&head, blob.len)?, Payload::Blob(blob.clone()).content());
-            staging
-                .insert(Staging::open_when_free(dest, content, manifest.into())?)
-                .write_at(&head, 0)?;
+            let manifest = Manifest::decode(&head, blob.len)?.into();
+            let opened = Staging::open_when_free(dest, payload.content(), manifest)?;
+            staging.insert(opened).write_at(&head, 0)?;
         }
         Ok(())
     };

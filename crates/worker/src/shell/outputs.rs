@@ -4,7 +4,7 @@ use super::Event;
 use crate::{
     blobs::{BlobStore, Call, JobOutput, Survey, opened_blobs},
     kept,
-    machine::{DiskOp, Disposable},
+    machine::{DiskOp, Disposable, OutputDisk},
 };
 use anyhow::Context;
 use sealrun_archive::Inline;

@@ -14,6 +14,7 @@ use sealrun_worker::blobs::{
     BlobEvent::{Full, Kept, Lost, Mirrored, Short, Unpacked},
     Call, Unpack,
 };
+use sealrun_worker::machine::OutputDisk;
 use std::{fs, os::unix::fs::symlink};
 use world::{INPUTS, JOB, MIB, RESULT, World, noise, rot, until, within};
 

@@ -8,7 +8,10 @@ use sealrun_protocol::{
     job::{Blob, Payload},
     message::Stream,
 };
-use sealrun_worker::blobs::{BlobEvent, Call, JobOutput, opened_blobs};
+use sealrun_worker::{
+    blobs::{BlobEvent, Call, JobOutput, opened_blobs},
+    machine::OutputDisk,
+};
 use std::{
     fs,
     os::unix::fs::{FileExt, MetadataExt},

@@ -10,7 +10,10 @@ use sealrun_protocol::{
     route::Route,
 };
 use sealrun_storage::on_thread;
-use sealrun_worker::blobs::{BlobEvent, BlobStore, Call, JobOutput, Purpose, Survey};
+use sealrun_worker::{
+    blobs::{BlobEvent, BlobStore, Call, JobOutput, Purpose, Survey},
+    machine::OutputDisk,
+};
 use std::{
     fs,
     os::unix::fs::{FileExt, MetadataExt},

@@ -32,6 +32,8 @@ impl Folder {
 }
 
 impl OutputDisk for Folder {
+    type Error = io::Error;
+
     fn survey(&self, _: u64) -> io::Result<Option<Survey>> {
         let (len, note) = (u64::from(CHUNKS) * CHUNK_BYTES as u64, Some("a FIFO".into()));
         Ok(Some(Survey { len, inline: None, excerpt: None, note, is_whole: false }))

@@ -163,6 +163,8 @@ pub enum Folder {
 }
 
 impl OutputDisk for Folder {
+    type Error = io::Error;
+
     fn survey(&self, _: u64) -> io::Result<Option<Survey>> {
         match self {
             Self::Small | Self::Changed => Ok(Some(Survey {

@@ -13,7 +13,7 @@ use sealrun_protocol::{
 use sealrun_transfer::{answer::ReadPieces, pack, pieces::Piece};
 use sealrun_worker::{
     blobs::{Call, JobOutput, Shelf, opened_blobs},
-    machine::{DiskOp, Tried},
+    machine::{DiskOp, OutputDisk, Tried},
 };
 use std::{
     collections::{BTreeMap, HashSet},

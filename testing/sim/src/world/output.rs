@@ -268,6 +268,8 @@ impl JobDisk<'_> {
 }
 
 impl OutputDisk for JobDisk<'_> {
+    type Error = io::Error;
+
     fn survey(&self, _: u64) -> io::Result<Option<Survey>> {
         let survey = |folder: &Folder| Survey {
             excerpt: super::sources::excerpt(folder.len).filter(|_| self.has_listing),

@@ -3,36 +3,38 @@
 use super::{Sealed, Stored};
 use crate::blobs::{Opened, Survey};
 use sealrun_protocol::{Hash, job::Blob};
-use std::{io, ops::Range};
+use std::{fmt::Display, io, ops::Range};
 
 /// One job's output, and the blob that it is sealed into. Any call may block, fail part-way and
 /// be made again. None decides anything.
 pub trait OutputDisk {
+    type Error: Into<io::Error> + Display;
+
     /// Lists what fits in an archive, with at most `limit` bytes of contents. `None` if the folder
     /// is gone.
-    fn survey(&self, limit: u64) -> io::Result<Option<Survey>>;
+    fn survey(&self, limit: u64) -> Result<Option<Survey>, Self::Error>;
 
     /// The hash of each chunk of what was surveyed.
-    fn hash(&self) -> io::Result<Vec<Hash>>;
+    fn hash(&self) -> Result<Vec<Hash>, Self::Error>;
 
     /// Finds which chunks of a blob the disk lacks. `limit` is that of the survey that it came from.
-    fn open(&self, blob: &Blob, limit: u64) -> io::Result<Opened>;
+    fn open(&self, blob: &Blob, limit: u64) -> Result<Opened, Self::Error>;
 
     /// Seals and syncs a chunk of the open blob. Returns false, and stores nothing, if the output
     /// no longer has the bytes that the blob's hash names.
-    fn seal(&self, chunk: u32) -> io::Result<bool>;
+    fn seal(&self, chunk: u32) -> Result<bool, Self::Error>;
 
     /// Gives back the blocks of output that these chunks hold.
-    fn release(&self, chunks: Range<u32>) -> io::Result<()>;
+    fn release(&self, chunks: Range<u32>) -> Result<(), Self::Error>;
 
     /// Undoes [`Self::release`] from what the disk has of this blob, and syncs.
-    fn restore(&self, blob: &Blob) -> io::Result<()>;
+    fn restore(&self, blob: &Blob) -> Result<(), Self::Error>;
 
     /// Deletes the files that this blob holds whole.
-    fn prune(&self, blob: &Blob) -> io::Result<()>;
+    fn prune(&self, blob: &Blob) -> Result<(), Self::Error>;
 
     /// Syncs the folder, and moves it to where only the worker's owner removes it.
-    fn set_aside(&self) -> io::Result<()>;
+    fn set_aside(&self) -> Result<(), Self::Error>;
 }
 
 /// One call of [`OutputDisk`]. Those that destroy output need a proof that it is stored.
@@ -84,6 +86,7 @@ impl DiskOp {
             Self::Prune(Stored(blob)) => disk.prune(blob).map(|()| Done::Pruned),
             Self::SetAside => disk.set_aside().map(|()| Done::SetAside),
         };
-        Tried { op: self, result }
+        let result = result.inspect_err(|error| tracing::debug!(%error, "a disk operation failed"));
+        Tried { op: self, result: result.map_err(Into::into) }
     }
 }
