@@ -1,0 +1,144 @@
+//! Brings the files of a source that has succeeded to this disk, and into the job's folder.
+
+use super::{
+    Borrower, Sources,
+    asker::Slot,
+    state::{Held, Reach, Step, Wanted},
+};
+use crate::{
+    blobs::{Borrow, Call, Extent},
+    machine::{Effect, Result, Worker, space::Room},
+};
+use sealrun_protocol::{BlobId, JobId};
+use sealrun_storage::Disk;
+use sealrun_transfer::pieces::Pieces;
+
+type Listed = std::result::Result<Option<Extent>, String>;
+
+impl<D: Disk> Worker<D> {
+    /// The pieces that the job last asked for are on the disk.
+    pub(in crate::machine) fn handle_borrowed(
+        &mut self,
+        job: JobId,
+        copy: BlobId,
+        pieces: &Pieces,
+    ) {
+        let found = self.sources.wanted(&job).enumerate().filter(|it| it.1.copy() == Some(copy));
+        for index in Vec::from_iter(found.map(|(index, _)| index)) {
+            let Some(held) = self.sources.held((job, index)) else { continue };
+            match &held.step {
+                Step::FetchingListing => self.read_listing((job, index)),
+                Step::Fetching(extent) if extent.pieces == *pieces => {
+                    held.step = Step::Ready(extent.clone());
+                    self.sources.asker.stop((job, index));
+                    self.sources.due.insert(job);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// `Ok(None)` if the listing could not be read.
+    pub(in crate::machine) fn handle_listed(&mut self, slot: Slot, extent: Listed) -> Result {
+        let Some(held) = self.sources.held(slot).filter(|it| it.step == Step::ReadingListing)
+        else {
+            return Ok(());
+        };
+        match extent {
+            Ok(Some(extent)) => {
+                held.step = Step::Listed(extent);
+                self.sources.due.insert(slot.0);
+            }
+            Ok(None) => {
+                self.sources.at(slot).stage = Reach::Succeeded;
+                self.sources.stuck.insert(slot.0, "the listing of its source's result".into());
+            }
+            Err(why) => self.fail_for(slot, &why)?,
+        }
+        Ok(())
+    }
+
+    /// Has the next of a staging job's sources unpacked. Returns false if there is none.
+    pub(in crate::machine) fn unpack_source(&mut self, job: JobId) -> Result<bool> {
+        let Some(borrower) = self.sources.jobs.get_mut(&job) else { return Ok(false) };
+        let index = borrower.unpacked;
+        let Some(held) = borrower.wanted.get(index).and_then(Wanted::held) else {
+            return Ok(false);
+        };
+        let effect = Effect::Unpack(job, held.payload.clone(), Some(held.pick.clone().into()));
+        borrower.unpacked += 1;
+        if !self.fail_if_withdrawn(job)? {
+            self.effects.push_back(effect);
+        }
+        Ok(true)
+    }
+
+    pub(super) fn list(&mut self, slot: Slot) -> Result {
+        let held = self.sources.held(slot).expect("it is unlisted");
+        if held.pick.listing_pieces(&held.payload).is_none() {
+            let extent = held.pick.extent(&held.payload, None).map_err(|why| why.to_string());
+            held.step = Step::ReadingListing;
+            return self.handle_listed(slot, extent);
+        } else if held.lender.is_some() {
+            held.step = Step::FetchingListing;
+            self.borrow(slot);
+        } else {
+            self.read_listing(slot);
+        }
+        Ok(())
+    }
+
+    /// Pieces cannot give way, so their job must be sure of the room to start in.
+    pub(super) fn find_room_to_fetch(&mut self, job: JobId) -> bool {
+        let Sources { jobs, turns, .. } = &mut self.sources;
+        let Borrower { wanted, line, room, .. } = &jobs[&job];
+        let bytes = wanted.iter().map(Wanted::bytes_to_fetch).sum();
+        if bytes == 0 || room.is_some() {
+            return true;
+        } else if !line
+            .as_ref()
+            .is_some_and(|it| turns.may_fetch(it, job, bytes, self.config.slots))
+        {
+            return false;
+        }
+        let result = self.space.need(self.scheduler[&job].task(), &self.config.tasks).least;
+        let room = self.inputs_room(job) + Room::on_disk(result.room.disk);
+        self.sources.jobs.entry(job).and_modify(|it| it.room = Some(room));
+        let Err(why) = self.room_left().take(self.sources.promise(&job)) else { return true };
+        self.sources.jobs.entry(job).and_modify(|it| it.room = None);
+        self.sources.stuck.insert(job, why);
+        false
+    }
+
+    pub(super) fn fetch(&mut self, slot: Slot) {
+        let Some(held) = self.sources.held(slot) else { return };
+        let Step::Listed(extent) = &held.step else { return };
+        if held.lender.is_some() {
+            held.step = Step::Fetching(extent.clone());
+            self.borrow(slot);
+        } else {
+            held.step = Step::Ready(extent.clone());
+            self.sources.asker.stop(slot);
+        }
+    }
+
+    pub(super) fn borrow(&mut self, slot: Slot) -> Option<()> {
+        let Held { payload, pick, lender, step, .. } = self.sources.held(slot)?;
+        let pieces = match step {
+            Step::FetchingListing => pick.listing_pieces(payload)?,
+            Step::Fetching(extent) => extent.pieces.clone(),
+            _ => return None,
+        };
+        let (copy, blob, lender) = (pick.copy?, payload.blob()?.clone(), lender.clone()?);
+        let borrow = Borrow { job: slot.0, copy, blob, lender, pieces };
+        self.effects.push_back(Effect::Blobs(Call::Borrow(borrow.into())));
+        Some(())
+    }
+
+    fn read_listing(&mut self, slot: Slot) {
+        let held = self.sources.held(slot).expect("it is being listed");
+        held.step = Step::ReadingListing;
+        let call = Call::List(slot.0, held.payload.clone(), held.pick.clone().into());
+        self.effects.push_back(Effect::Blobs(call));
+    }
+}

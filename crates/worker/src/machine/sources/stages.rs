@@ -1,0 +1,130 @@
+//! Takes a waiting job through its steps, and lets go of its sources when it leaves them.
+
+use super::{
+    Borrower, Sources,
+    state::{Reach, Step, Wanted},
+};
+use crate::{
+    blobs::Call,
+    machine::{Effect, Result, Worker, scheduler::Stage},
+};
+use sealrun_protocol::JobId;
+use sealrun_storage::Disk;
+
+impl<D: Disk> Worker<D> {
+    /// Call it when a job has changed stage.
+    pub(in crate::machine) fn follow_stage(&mut self, job: JobId) {
+        let Some(borrower) = self.sources.jobs.get_mut(&job) else { return };
+        match self.scheduler[&job].stage() {
+            Stage::Awaiting => _ = self.sources.due.insert(job),
+            Stage::Queued => borrower.unpacked = 0,
+            Stage::Suspended | Stage::Packing(_) | Stage::Exited(_) => self.release_sources(job),
+            Stage::Staging | Stage::Starting(_) | Stage::Launched => self.leave_line(job),
+        }
+    }
+
+    /// Call it before the scheduler forgets the job.
+    pub(in crate::machine) fn forget_sources(&mut self, job: JobId) {
+        if self.sources.has(&job) {
+            self.release_sources(job);
+            self.sources.jobs.remove(&job);
+        }
+    }
+
+    /// Its pieces stay, and each source is asked again.
+    pub(in crate::machine) fn reset_sources(&mut self, job: JobId) {
+        self.leave_line(job);
+        let Sources { jobs, asker, local, stuck, spare, .. } = &mut self.sources;
+        let Some(borrower) = jobs.get_mut(&job) else { return };
+        (borrower.room, borrower.unpacked) = (None, 0);
+        stuck.remove(&job);
+        for (index, wanted) in borrower.wanted.iter_mut().enumerate() {
+            wanted.stage = Reach::Unasked;
+            asker.stop((job, index));
+            spare.remove(&(job, index));
+            local.remove(&(wanted.source.job, job));
+        }
+    }
+
+    pub(in crate::machine) fn advance_sources(&mut self) -> Result {
+        while let Some((slot, statement, loan)) = self.sources.asker.poll_loan() {
+            self.handle_loan(slot, statement, loan)?;
+        }
+        while let Some(job) = self.sources.due.pop_first() {
+            if self.is_awaiting(job) {
+                self.gather(job)?;
+            }
+        }
+        self.sources.asker.advance(&mut self.commands, self.now);
+        Ok(())
+    }
+
+    pub(super) fn is_awaiting(&self, job: JobId) -> bool {
+        self.scheduler.get(&job).is_some_and(|it| matches!(it.stage(), Stage::Awaiting))
+    }
+
+    /// Takes every step that an awaiting job can.
+    fn gather(&mut self, job: JobId) -> Result {
+        // The review of the queue is about to suspend or cancel it.
+        if !self.may_start(job) {
+            self.sources.stuck.insert(job, "its user's grant".into());
+            return Ok(());
+        }
+        let slots = (0..self.sources.jobs[&job].wanted.len()).map(|index| (job, index));
+        for slot in slots.clone() {
+            if matches!(self.sources.at(slot).stage, Reach::Unasked) && !self.ask(slot)? {
+                return Ok(());
+            }
+        }
+        if !self.has_turn(job) {
+            slots.for_each(|slot| self.sources.set_aside(slot));
+            return Ok(());
+        }
+        slots.clone().for_each(|slot| _ = self.sources.spare.remove(&slot));
+        for slot in slots.clone() {
+            if matches!(self.sources.at(slot).stage, Reach::Succeeded) && !self.ask(slot)? {
+                return Ok(());
+            }
+            if self.sources.held(slot).is_some_and(|it| it.step == Step::Unlisted) {
+                self.list(slot)?;
+                if !self.is_awaiting(job) {
+                    return Ok(());
+                }
+            }
+        }
+        if self.sources.wanted(&job).all(|it| it.extent().is_some()) && self.find_room_to_fetch(job)
+        {
+            slots.for_each(|slot| self.fetch(slot));
+            let bytes = self.sources.file_room(&job).disk;
+            self.scheduler.job_mut(job).source_bytes = Some(bytes);
+            self.set_stage(job, Stage::Queued);
+            self.sources.due.remove(&job);
+        }
+        Ok(())
+    }
+
+    fn has_turn(&mut self, job: JobId) -> bool {
+        let (active, Sources { jobs, turns, .. }) = (&self.scheduler[&job], &mut self.sources);
+        let Borrower { wanted, line, .. } = jobs.get_mut(&job).expect("it has sources");
+        if line.is_none() && wanted.iter().all(Wanted::has_succeeded) {
+            let new = (active.user().into(), active.task().into(), wanted[0].source.worker);
+            turns.join(line.insert(new).clone(), job);
+        }
+        line.as_ref().is_some_and(|line| turns.with_turns(line).any(|it| it == job))
+    }
+
+    fn leave_line(&mut self, job: JobId) {
+        let Sources { jobs, turns, due, .. } = &mut self.sources;
+        let Some(line) = jobs.get_mut(&job).and_then(|it| it.line.take()) else { return };
+        turns.leave(&line, job);
+        let is_held_back =
+            |it: &Borrower| it.room.is_none() && !it.wanted.iter().all(Wanted::is_ready);
+        due.extend(turns.with_turns(&line).filter(|job| is_held_back(&jobs[job])));
+    }
+
+    fn release_sources(&mut self, job: JobId) {
+        self.reset_sources(job);
+        let copies = self.sources.wanted(&job).filter_map(Wanted::copy);
+        self.effects.extend(copies.map(|copy| Effect::Blobs(Call::GiveBack(job, copy))));
+    }
+}
