@@ -87,8 +87,9 @@ had uploaded them 0.23 s after its start, on loopback.
 ## Limits
 
 A mirror keeps every batch for good, which is some 700 bytes for a key that is claimed alone, and reads them all at its
-start. It takes 4 million names from a worker. An answer must fit in a datagram, so some 80 workers that each have claims
-to the same 256 keys would stall a round. Two takes can still collide after an intent has been ignored, and both then lose.
+start. That costs room and time, and never an answer: a mirror that cannot store a claim does not reply, so the request stays `pending` with
+nothing recorded. It takes 4 million names from a worker, and frees beyond that. An answer must fit in a datagram, so some 160 workers that each have claims
+to the same 128 keys would stall a round. Two takes can still collide after an intent has been ignored, and both then lose.
 
 ## Cancels that hung
 
@@ -96,4 +97,7 @@ Every command also sends its home's open cancels, so one request can wait for it
 Telling the earlier session "not now" left 5 of 840 waiting out their whole `--wait`.
 
 **A wrong guess.** We thought that reading the outbox without its lock settled a job and woke nobody. Draining the events there changed nothing: 12 of 960 were late. The cause was that a receipt which
-another process had saved ended this one's retries, although the worker had never subscribed its session. It now asks again, and none of 1,920 was late. Neither fix has a mutant.
+another process had saved ended this one's retries, although the worker had never subscribed its session. Asking again left none of 1,920 late.
+
+Both fixes were special cases, and were replaced. A request that waits for its claim now keeps all its callers, and each is judged as if it had
+just arrived. A client ends its retries only on a receipt that it was sent itself, since any "not now" can race another process's receipt.

@@ -169,7 +169,7 @@ impl Core {
         }
         self.events.push_back(Event::Changed(job));
         if self.is_tracked(job) {
-            self.settle(job);
+            self.settle(job, true);
         }
     }
 

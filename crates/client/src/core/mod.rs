@@ -175,17 +175,12 @@ impl Core {
         }
         let Record::Job(job, fact) = &record else { return self.book.apply(record) };
         let (job, cancels) = (*job, *fact == Fact::Cancel);
-        // Another process's receipt ends a "not now", but the worker is telling only that process.
-        let was_parked = self.peer_of(job).is_some_and(|peer| peer.is_parked(job));
         self.book.apply(record);
         if self.is_tracked(job) {
-            self.settle(job);
+            self.settle(job, false);
             self.events.push_back(Event::Changed(job));
         }
-        let is_unparked = was_parked && self.peer_of(job).is_some_and(|it| !it.is_parked(job));
-        if (cancels || is_unparked)
-            && self.book.answering(job).is_some_and(|(job, _)| self.is_tracked(job))
-        {
+        if cancels && self.book.answering(job).is_some_and(|(job, _)| self.is_tracked(job)) {
             self.ask_about(job, false);
         }
     }
@@ -433,11 +428,12 @@ impl Core {
     }
 
     /// Brings the conversation in line with what is signed about a job that was being followed.
-    fn settle(&mut self, job: JobId) {
+    /// Only a receipt that this core `was_told` shows that the outcome will come here too.
+    fn settle(&mut self, job: JobId, was_told: bool) {
         let Some(entry) = self.book.job(job) else { return };
         let may_send = self.is_sent(job);
         if let Some(peer) = self.peers.get_mut(&entry.worker)
-            && (entry.receipt.is_some() || !entry.is_open())
+            && (was_told && entry.receipt.is_some() || !entry.is_open())
         {
             peer.answered(job, entry);
             self.active.insert(entry.worker);

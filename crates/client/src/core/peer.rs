@@ -231,10 +231,6 @@ impl Peer {
         self.jobs.remove(&ticket);
     }
 
-    pub fn is_parked(&self, job: JobId) -> bool {
-        self.parked.contains(&job)
-    }
-
     pub fn park(&mut self, job: JobId, why: Option<Wait>, now: Duration, rng: &mut Rng) {
         self.unanswered.remove(&job);
         self.parked.insert(job);

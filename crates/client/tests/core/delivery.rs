@@ -139,6 +139,19 @@ fn a_busy_worker_is_asked_gently_and_a_cancel_goes_first() {
 }
 
 #[test]
+fn a_receipt_from_another_process_does_not_end_the_retries() {
+    let mut pair = Pair::new(7);
+    pair.busy = true;
+    let job = pair.submit_many(1)[0];
+    pair.run_for(Duration::from_millis(100));
+    let receipt = pair.record(job, Verdict::Accepted);
+    pair.record(job, ended(State::Succeeded));
+    pair.commit(vec![Record::Job(job, Fact::Statement(receipt))]);
+    pair.run(3);
+    assert_eq!(pair.view(job).state, JobState::Succeeded);
+}
+
+#[test]
 fn a_cancel_made_offline_survives_a_restart_and_replaces_the_request() {
     let mut pair = Pair::new(8);
     pair.core.handle_link(&LinkEvent::Down("gone".into()), pair.now);

@@ -51,18 +51,8 @@ impl<D: Disk> Worker<D> {
     pub(super) fn submit(&mut self, caller: Caller, signed: Signed, cancel: bool) -> Result {
         let job = Request::id(&signed);
         // The session proves who asks, so a retry needs no public-key work.
-        if self.state.job_of(caller.user, &job).is_some() {
-            if cancel {
-                return self.cancel_known(caller, job);
-            }
-            self.answer(caller.session, job, true);
+        if self.answer_known(caller, job, cancel)? {
             return Ok(());
-        }
-        if let Some(known) = self.state.jobs.get(&job)
-            && self.state.grants.get(&known.grant).is_some_and(|g| g.address == caller.user)
-        {
-            // It comes from a revoked or replaced key. Judged anew, a job that ran would be called refused.
-            return self.answer_former_user(caller.session, job);
         }
         let Some(verifier) = self.sessions.verifier(caller.session) else { return Ok(()) };
         match Request::verify(&signed, verifier, self.identity.address()) {
@@ -79,6 +69,26 @@ impl<D: Disk> Worker<D> {
             },
         }
         Ok(())
+    }
+
+    /// Returns false if the caller has no such job.
+    pub(super) fn answer_known(
+        &mut self,
+        caller: Caller,
+        job: JobId,
+        cancel: bool,
+    ) -> Result<bool> {
+        let sender = self.state.jobs.get(&job).and_then(|it| self.state.grants.get(&it.grant));
+        match (self.state.job_of(caller.user, &job), cancel) {
+            (Some(_), true) => self.cancel_known(caller, job)?,
+            (Some(_), false) => self.answer(caller.session, job, true),
+            // It comes from a revoked or replaced key. Judged anew, a job that ran would be called refused.
+            _ if sender.is_some_and(|it| it.address == caller.user) => {
+                self.answer_former_user(caller.session, job)?
+            }
+            _ => return Ok(false),
+        }
+        Ok(true)
     }
 
     /// A request from an earlier key of this user. Its grant has ended, so it can be told its fate

@@ -91,6 +91,15 @@ impl World {
         }
     }
 
+    /// From another process of the owner's, which hears no answer.
+    pub fn tell_instrument_anew(&mut self, at: usize, messages: Vec<ClientMessage>) {
+        let (worker, mut rng) = (self.lab.instruments[at].identity.public(), self.dice.rng());
+        let mut session = Initiator::new(&self.clients[0].user, worker, &mut rng).expect("sound");
+        let head = session.seal(&messages, DataDigest::NONE, &mut rng);
+        let call = Delivery { from: OWNER, head, data: Default::default() };
+        self.step_instrument(at, |it, now| it.handle_link(LinkEvent::Delivery(call), now));
+    }
+
     pub fn step_instrument(
         &mut self,
         at: usize,

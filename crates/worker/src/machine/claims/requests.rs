@@ -21,6 +21,8 @@ use std::{mem, time::Duration};
 const MAX_PARKED_BYTES: usize = 32 << 20;
 /// What a request takes besides its body, which is kept twice.
 const OVERHEAD_BYTES: usize = 2048;
+/// Any more ask again by themselves.
+const MAX_CALLERS: usize = 32;
 /// Until then a client takes the silence for a commit.
 const QUIET: Duration = Duration::from_secs(2);
 
@@ -49,7 +51,8 @@ pub struct Waiters {
 }
 
 struct Waiter {
-    caller: Caller,
+    /// Every command of a home sends its open requests, so there may be several.
+    callers: Vec<Caller>,
     request: VerifiedRequest,
     cancel: bool,
     since: Duration,
@@ -89,14 +92,11 @@ impl<D: Disk> Worker<D> {
         let waiters = attempts.get_mut(&family).into_iter().flat_map(|it| &mut it.1.requests);
         let why = match (waiters.into_iter().find(|it| it.request.job() == job), *namer) {
             (Some(known), _) => {
-                let earlier = mem::replace(&mut known.caller, caller).session;
                 known.cancel |= cancel;
-                let why = known.is_told.then_some(Wait::Claim);
-                // Only the last caller hears the verdict, so the one before it must ask again.
-                if earlier != caller.session {
-                    self.sessions.send(earlier, WorkerMessage::NotNow(job, Wait::Claim));
-                }
-                why
+                known.callers.retain(|it| it.session != caller.session);
+                let has_room = known.callers.len() < MAX_CALLERS;
+                known.callers.extend(has_room.then_some(caller));
+                (known.is_told || !has_room).then_some(Wait::Claim)
             }
             _ if parked.bytes > MAX_PARKED_BYTES => Some(Wait::Busy),
             (None, Some(namer)) if can_claim => {
@@ -106,13 +106,8 @@ impl<D: Disk> Worker<D> {
                 });
                 parked.bytes += bytes(&request);
                 parked.tell_at.get_or_insert(now + QUIET);
-                waiters.requests.push(Waiter {
-                    caller,
-                    request,
-                    cancel,
-                    since: now,
-                    is_told: false,
-                });
+                let (callers, since) = (vec![caller], now);
+                waiters.requests.push(Waiter { callers, request, cancel, since, is_told: false });
                 None
             }
             (None, _) => Some(Wait::Claim),
@@ -133,7 +128,10 @@ impl<D: Disk> Worker<D> {
             waiter.is_told = waiter.since + QUIET <= self.now.tick;
             if waiter.is_told {
                 let message = WorkerMessage::NotNow(waiter.request.job(), Wait::Claim);
-                self.sessions.send(waiter.caller.session, message);
+                waiter
+                    .callers
+                    .iter()
+                    .for_each(|it| self.sessions.send(it.session, message.clone()));
             } else {
                 parked.tell_at = Some(self.now.tick + QUIET);
             }
@@ -146,12 +144,14 @@ impl<D: Disk> Worker<D> {
         let (attempt, waiters) = claims.attempts.remove(&key).expect("it has one verdict");
         claims.upload.open -= waiters.jobs.len();
         claims.parked.verdict = Some((key, rival, false));
-        for Waiter { caller, request, cancel, .. } in waiters.requests {
+        for Waiter { callers, request, cancel, .. } in waiters.requests {
             let job = request.job();
             self.claims().parked.bytes -= bytes(&request);
             let inputs = if self.uploads.is_stored(job) { Inputs::Stored } else { Inputs::Unseen };
-            if !self.state.jobs.contains_key(&job) {
-                self.admit(caller, request, cancel, inputs)?;
+            for caller in callers {
+                if !self.answer_known(caller, job, cancel)? {
+                    self.admit(caller, request.clone(), cancel, inputs)?;
+                }
             }
         }
         let is_used = mem::take(&mut self.claims().parked.verdict).is_some_and(|it| it.2);

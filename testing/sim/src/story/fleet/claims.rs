@@ -54,6 +54,7 @@ pub fn tell(dice: Dice) -> Result<Report, Violation> {
         lab.calm()?;
     }
     lab.race()?;
+    lab.send_from_two_processes()?;
     lab.cancel_and_switch_off()?;
     lab.free_a_claim()?;
     lab.outlast_an_intent()?;
@@ -125,6 +126,17 @@ impl Lab {
         (0..WORKERS).for_each(|at| world[Who::Instrument(at)].slow_disk_until = until);
         self.finish()?;
         keys.into_iter().try_for_each(|key| self.expect_start(key, "all that raced for it lost"))
+    }
+
+    /// The first must get its answer without asking again.
+    fn send_from_two_processes(&mut self) -> Result<(), Violation> {
+        let key = self.new_key();
+        let job = self.run(2, key).expect("it has shown a card");
+        let (world, request) = (&mut self.fleet.story.world, self.orders[&job].request.clone());
+        world.tell_instrument_anew(2, vec![ClientMessage::Submit(request)]);
+        world.run_for(Duration::from_secs(10))?;
+        let what = "a request that waited for its claim got no answer".into();
+        self.is_over(job).then_some(()).ok_or(Violation { promise: Promise::Progress, what })
     }
 
     /// Whoever hears that a job never started can go elsewhere, whatever becomes of its worker.
