@@ -6,7 +6,6 @@ mod known;
 mod owed;
 mod sources;
 
-pub use known::Known;
 pub use owed::Owed;
 
 use sealrun_protocol::{

@@ -140,12 +140,10 @@ impl Story {
 
     fn delete_some(&mut self, jobs: &[JobId]) -> Result<(), Violation> {
         let (before, doomed) = (self.data_bytes(), &jobs[..jobs.len() / 2]);
-        let earlier = self.disks().pop().expect("the worker has one").copy();
         self.delete_at_a_risky_moment(doomed)?;
-        let is_erased = || erased_everywhere(earlier.clone(), self.disks()) == doomed.len();
         let freed = RESULT_BYTES * doomed.len() as u64;
         match self.data_bytes() {
-            now if !has_freed(&now, &before, freed, is_erased) => Err(Violation {
+            now if !has_freed(&now, &before, freed) => Err(Violation {
                 promise: Promise::Custody,
                 what: format!("{freed} deleted bytes took the disks from {before:?} to {now:?}"),
             }),
@@ -207,29 +205,12 @@ fn has_grown(now: &[u64], before: &[u64]) -> bool {
 }
 
 /// Whether the worker's disk has lost a copy of these bytes, and the mirrors' have too. Of a
-/// result's two holders, one may be full and lag. A mirror may also take other results in their place.
-fn has_freed(now: &[u64], before: &[u64], bytes: u64, is_erased: impl FnOnce() -> bool) -> bool {
+/// result's two holders, one may be full and lag.
+fn has_freed(now: &[u64], before: &[u64], bytes: u64) -> bool {
     let freed = now.iter().zip(before).map(|(now, before)| before.saturating_sub(*now));
     let mut freed = Vec::from_iter(freed);
     freed.pop().is_some_and(|freed| freed + WEEKLY_BYTES >= bytes)
-        && (freed.iter().sum::<u64>() + WEEKLY_BYTES >= bytes || is_erased())
-}
-
-/// How many results have become zeros on the worker's disk, which comes last, and lie on no other.
-fn erased_everywhere(mut earlier: FakeDisk, mut disks: Vec<FakeDisk>) -> usize {
-    let (mut worker, mut samples) = (disks.pop().expect("the worker has one"), Vec::new());
-    for name in earlier.list().unwrap_or_default() {
-        let (Ok(old), Ok(new)) = (earlier.read(&name), worker.read(&name)) else { continue };
-        let pairs = Vec::from_iter(old.into_iter().zip(new));
-        let holes = pairs.split(|&(_, new)| new != 0).filter(|it| it.len() as u64 > RESULT_BYTES);
-        samples.extend(holes.map(|hole| Vec::from_iter(hole[1000..1032].iter().map(|it| it.0))));
-    }
-    let files = |mut disk: FakeDisk| {
-        disk.list().unwrap_or_default().into_iter().flat_map(move |name| disk.read(&name))
-    };
-    let files = Vec::from_iter(disks.into_iter().flat_map(files));
-    samples.retain(|sample| !files.iter().any(|file| file.windows(32).any(|it| it == sample)));
-    samples.len()
+        && freed.iter().sum::<u64>() + WEEKLY_BYTES >= bytes
 }
 
 fn stall(what: String) -> Result<(), Violation> {

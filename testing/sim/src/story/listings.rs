@@ -1,7 +1,7 @@
 //! What the worker lists for its users and its owner must be what happened, after any history.
 
 use super::{Story, questions::require};
-use crate::{Promise, Violation, checker::Known, world::CLIENTS};
+use crate::{Promise, Violation, world::CLIENTS};
 use sealrun_protocol::{
     JobId, codec,
     history::{Filter, Query, Row},
@@ -10,20 +10,21 @@ use sealrun_protocol::{
 };
 use sealrun_worker::Command;
 use serde_json::{Value, json};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 impl Story {
     /// For a calm, after an audit.
     pub(super) fn check_listings(&mut self) -> Result<(), Violation> {
         self.world.report.count("run: with listings");
-        self.wait_for(Self::open_work)?;
-        // A submission that is waiting for a card may still make a job meanwhile.
-        let ended =
-            BTreeSet::from_iter(self.world.checker.accepted(self.world.now).map(|it| it.job));
-        self.check_history(0, &ended)?;
-        self.check_history(CLIENTS - 1, &ended)?;
-        self.check_export(&ended)?;
-        self.check_uncollected(&ended)
+        // A submission that waits for a card would make a job after its listing.
+        self.wait_for(|story| {
+            let is_making = story.world.clients.iter().any(|client| client.awaits_a_card());
+            story.open_work().or(is_making.then(|| "a submission gets no card".into()))
+        })?;
+        self.check_history(0)?;
+        self.check_history(CLIENTS - 1)?;
+        self.check_export()?;
+        self.check_uncollected()
     }
 
     pub(super) fn history(&mut self, client: usize, filter: Filter) -> Result<Vec<Row>, Violation> {
@@ -42,11 +43,11 @@ impl Story {
         }
     }
 
-    fn check_history(&mut self, client: usize, jobs: &BTreeSet<JobId>) -> Result<(), Violation> {
-        let rows = self.history(client, Filter::default())?;
+    fn check_history(&mut self, client: usize) -> Result<(), Violation> {
+        let (rows, now) = (self.history(client, Filter::default())?, self.world.now);
         let user = self.world.clients[client].user.address();
         let mut rows = BTreeMap::from_iter(rows.into_iter().map(|row| (row.job, row)));
-        for known in self.known(jobs).filter(|it| it.request.user == user) {
+        for known in self.world.checker.accepted(now).filter(|it| it.request.user == user) {
             let is_true = match rows.remove(&known.job) {
                 Some(Row { ending, params, .. }) => {
                     ending.map(|it| it.summary.outcome_digest) == known.outcome_digest
@@ -61,11 +62,11 @@ impl Story {
         require(is_own, Promise::Access, "a history lists another user's job")
     }
 
-    fn check_export(&mut self, jobs: &BTreeSet<JobId>) -> Result<(), Violation> {
+    fn check_export(&mut self) -> Result<(), Violation> {
         let next = |entry| Some(Command::ExportFrom { entry: serde_json::from_value(entry).ok()? });
         let rows = self.read_parts(Command::Export, next)?;
         let checker = &self.world.checker;
-        for known in self.known(jobs).filter(|it| it.is_owed) {
+        for known in checker.accepted(self.world.now).filter(|it| it.is_owed) {
             let Some(outcome) = checker.outcome(known.job) else { continue };
             let row = rows.get(&known.job).map(|it| json!([it["state"], it["started"], it["key"]]));
             let is_true = row == Some(json!([outcome.state, outcome.started, known.request.key]));
@@ -75,10 +76,10 @@ impl Story {
     }
 
     /// The owner can find and take every result that only the worker and its mirrors have.
-    fn check_uncollected(&mut self, jobs: &BTreeSet<JobId>) -> Result<(), Violation> {
+    fn check_uncollected(&mut self) -> Result<(), Violation> {
         let next = |from| Some(Command::Uncollected { from: serde_json::from_value(from).ok()? });
         let rows = self.read_parts(Command::Uncollected { from: JobId::default() }, next)?;
-        let known = self.known(jobs).filter(|it| it.is_uncollected);
+        let known = self.world.checker.accepted(self.world.now).filter(|it| it.is_uncollected);
         for job in Vec::from_iter(known.map(|it| it.job)) {
             let bytes = serde_json::from_value::<Vec<u8>>(self.order(&Command::Result { job })?);
             let result = bytes.ok().and_then(|bytes| codec::decode::<Payload>(&bytes).ok());
@@ -87,10 +88,6 @@ impl Story {
             require(is_kept && rows.contains_key(&job), Promise::Custody, what)?;
         }
         Ok(())
-    }
-
-    fn known(&self, jobs: &BTreeSet<JobId>) -> impl Iterator<Item = Known<'_>> {
-        self.world.checker.accepted(self.world.now).filter(|it| jobs.contains(&it.job))
     }
 
     fn read_parts(

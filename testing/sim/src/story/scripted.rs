@@ -69,6 +69,49 @@ fn the_keys_of_a_worker_that_is_off_outlast_every_nodes_directory() -> Result<()
 }
 
 #[test]
+fn no_node_calls_the_keys_copied_before_a_new_directory_has_them() -> Result<(), Violation> {
+    let mut story = Story::settled(0)?;
+    story.world.stop(WORKER, Stop::Kill);
+    story.world[WORKER].paused_until = story.world.now + HOUR;
+    for node in 0..3 {
+        story.world.stop(Who::Node(node), Stop::Kill);
+        story.world.boot_later(Who::Node(node), 100);
+        let keys = |world: &World| world.nodes[node].keys(world.clock(Who::Node(node)));
+        story.step_until(|story| {
+            keys(&story.world) > 0 && story.world.nodes.iter().all(|it| it.are_keys_copied())
+        })?;
+        assert_eq!(keys(&story.world), 4);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_folder_that_is_copied_after_any_event_loses_track_of_no_job() -> Result<(), Violation> {
+    for events in 0.. {
+        let mut story = Story::settled(events)?;
+        let drafts = ["quick"; 4].map(|task| story.draft(task));
+        let jobs = story.world.submit(0, drafts.into());
+        for _ in 0..events / 4 {
+            story.world.run_through_event_at(WORKER)?;
+        }
+        if story.open_work().is_none() {
+            break;
+        }
+        let world = &mut story.world;
+        world.supervisors_survive_percent = 100;
+        world.stop(WORKER, Stop::Kill);
+        let original = world.copies[0].as_mut().expect("it is the only one");
+        original.is_disabled = true;
+        let site = original.site.copy();
+        world.install_beside(0, 1, site);
+        story.wait_for(Story::open_work)?;
+        let is_known = |&job: &JobId| matches!(story.entry(job).verdict(), Some(Verdict::Ended(it)) if it.started.is_some());
+        assert!(jobs.iter().all(is_known), "a job was given up, although its shim lived");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_worker_stopped_after_any_event_repeats_and_loses_nothing() -> Result<(), Violation> {
     for (how, survive) in [(Stop::Kill, 0), (Stop::Kill, 100), (Stop::PowerLoss, 0)] {
         let mut states = Vec::new();

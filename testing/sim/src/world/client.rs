@@ -75,6 +75,10 @@ impl Client {
         }
     }
 
+    pub fn awaits_a_card(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.submission.is_some())
+    }
+
     pub fn book(&self) -> Option<&Book> {
         self.process.as_ref().map(|process| process.state.core.book())
     }

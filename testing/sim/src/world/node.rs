@@ -88,7 +88,6 @@ impl Node {
             segment_bytes: 32 << 10,
             checkpoint_bytes: 96 << 10,
             preallocate_bytes: 2048,
-            least_hole_bytes: 1,
             maintenance_interval: Duration::from_secs(2),
             ..Default::default()
         }
@@ -127,7 +126,11 @@ impl Node {
 
     /// What `sealrun relay status` would say.
     pub fn may_lose_a_disk(&self) -> bool {
-        self.process.as_ref().is_some_and(|process| process.mirror.stats().may_lose_a_disk)
+        self.are_keys_copied() && self.process.iter().all(|it| it.mirror.stats().may_lose_a_disk)
+    }
+
+    pub fn are_keys_copied(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.router().are_keys_copied())
     }
 
     /// How many parties' keys its directory has. A restart empties it.
@@ -213,11 +216,15 @@ impl World {
         let disk = self.nodes[node].disk.clone();
         let (mut rng, quota) = (self.dice.rng(), self.blob_quota);
         let min_free_bytes = self.margin_bytes;
-        let settings = sealrun_mirror::Settings {
+        let mut settings = sealrun_mirror::Settings {
             min_free_bytes,
             left: self.left_quota,
             ..Node::mirror_settings()
         };
+        // Most gaps in these short segments are under the default.
+        if node % 2 == 1 {
+            settings.least_hole_bytes = 1;
+        }
         let opened = Mirror::open(disk.clone(), settings, rng.fork(), now)
             .and_then(|mut it| Ok((BlobServer::open(&mut it, &disk, quota, rng)?, it)));
         let (blobs, mirror) = match opened {

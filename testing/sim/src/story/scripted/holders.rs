@@ -61,6 +61,34 @@ fn a_result_whose_holders_were_both_replaced_is_copied_again_at_once() -> Result
     Ok(())
 }
 
+#[test]
+fn holders_with_most_of_a_result_are_waited_for_through_a_stall() -> Result<(), Violation> {
+    for (seed, restarts) in (0..2).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut story = Story::settled(seed)?;
+        let slots = |story: &Story, node: usize| {
+            story.world.nodes[node].disk.used_bytes() / SLOT_BYTES as u64
+        };
+        let before = [0, 1, 2].map(|node| slots(&story, node));
+        let gained = |story: &Story, node: usize| slots(story, node).saturating_sub(before[node]);
+        story.send_job_of(200);
+        story.step_until(|story| (0..3).filter(|&node| gained(story, node) > 120).count() == 2)?;
+        let mut nodes = [0, 1, 2];
+        nodes.sort_by_key(|&node| gained(&story, node));
+        let [third, holders @ ..] = nodes;
+        story.world.access.bulk_is_cut_at = Some(holders[0]);
+        if restarts {
+            story.world.nodes[holders[1]].deaf_until = story.world.now + Duration::from_secs(9);
+            story.world.stop(WORKER, Stop::Kill);
+            story.world.boot_later(WORKER, 10);
+        }
+        story.world.run_for(Duration::from_secs(9))?;
+        story.world.access.bulk_is_cut_at = None;
+        story.wait_for(Story::open_work)?;
+        assert!(gained(&story, third) < 10, "the result was sent again, to a third mirror");
+    }
+    Ok(())
+}
+
 /// Once, each mirror stayed full of a result that had no outcome, and so could not be deleted.
 #[test]
 fn results_that_each_fill_one_mirror_do_not_block_each_other() -> Result<(), Violation> {

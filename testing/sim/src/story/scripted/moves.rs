@@ -5,7 +5,7 @@ use crate::{
     Promise, Violation,
     checker::Owed,
     story::{Story, questions::require},
-    world::{Stop, Taken, Who},
+    world::{Site, Stop, Taken, Who},
 };
 use sealrun_journal::MirrorRole;
 use sealrun_protocol::message::ClientMessage;
@@ -18,6 +18,25 @@ fn holders_stay_until_the_member_that_is_left_has_the_result() -> Result<(), Vio
         let (mut story, owed, [left, ..]) = Story::with_holders(seed)?;
         story.world.access.bulk_is_cut_at = Some(left);
         story.drain_all_but(left);
+        story.world.run_for(60 * SECOND)?;
+        story.check_known_copies(&owed)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_worker_that_is_rebuilt_during_a_move_asks_the_members_that_leave() -> Result<(), Violation> {
+    for seed in 0..24 {
+        let (mut story, owed, [left, holders @ ..]) = Story::with_holders(seed)?;
+        story.world.run_for(5 * SECOND)?;
+        // Slow holders keep the move open until the one that is left has denied the result.
+        for node in if seed < 6 { [left; 2] } else { holders } {
+            story.world.nodes[node].lag = SECOND / 2;
+        }
+        story.drain_all_but(left);
+        let last = story.world.status(0).map(|it| it.journal.committed + seed % 2);
+        story.step_until(|story| story.world.status(0).map(|it| it.journal.committed) > last)?;
+        story.world.install(0, Site::empty());
         story.world.run_for(60 * SECOND)?;
         story.check_known_copies(&owed)?;
     }

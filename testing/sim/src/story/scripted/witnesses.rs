@@ -39,7 +39,7 @@ fn results_with_different_witnesses_survive_compaction_and_a_rebuild() -> Result
 
 #[test]
 fn a_clone_waits_for_a_holder_that_it_last_heard_before_a_result() -> Result<(), Violation> {
-    for seed in 0..3 {
+    for (seed, pause) in (0..6).flat_map(|seed| [(seed, 0), (seed, 2)]) {
         let (mut story, [witness, wiped, holder]) = Story::with_a_witness(seed)?;
         let (world, clone) = (&mut story.world, Who::Copy(1));
         for node in [witness, wiped] {
@@ -51,7 +51,7 @@ fn a_clone_waits_for_a_holder_that_it_last_heard_before_a_result() -> Result<(),
         world.hang_up(WORKER);
         world.run_for(3 * SECOND)?;
         story.leave_small_results(2)?;
-        story.world.run_for(2 * SECOND)?;
+        story.world.run_for(pause * SECOND)?;
 
         let world = &mut story.world;
         world.remove_copy(0);

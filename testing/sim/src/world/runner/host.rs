@@ -93,8 +93,9 @@ impl machine::Host for Host<'_> {
         let Some(other) = self.world.copies[from].as_ref().map(|it| &it.site) else {
             return Ok(true);
         };
-        let mut all = other.handovers.iter();
-        let next = all.find(|(name, it)| it.supervisor == supervisor && !known.contains(*name));
+        let all = other.handovers.iter();
+        let new = all.filter(|(name, it)| it.supervisor == supervisor && !known.contains(*name));
+        let next = self.world.dice.any(new);
         let Some((name, handover)) = next.map(|(name, it)| (name.clone(), it.clone())) else {
             return Ok(true);
         };
