@@ -68,6 +68,8 @@ The docs said so, and nothing else warned. Reading what is looked up in history 
 | Keep a stub of each job | A second format, and a proof needs the outcome's bytes, which are most of the size. Not built. |
 | Remove nothing | Built. It deletes code. The old rule never bounded a busy home either, since it kept 30 days of any size. |
 
+A home that fills its disk gives no wrong answer: a request that cannot be saved is not sent, and a result that is not saved is not collected.
+
 The price is that a keyed submission reads every index. With one segment of 300 jobs and 427 KiB linked many times, on a busy machine, a whole `run`
 took these medians of 9. At the customer's 220 jobs a day for each scientist, 1,024 such segments take four years.
 

@@ -47,7 +47,9 @@ and 1 MB each 8.81 s.
 - With four items under way in place of twelve, 96 × 80 kB took 2.97 s to leave.
 
 ## Limits that stay
-- Nobody copies an item to a new disk while the worker is off.
+- Nobody copies an item to a new disk while the worker is off. It is on a majority, and the worker reads a majority of the old members, so one lost
+  disk loses nothing. A second, or a sole mirror's, loses only the mirrors' copy of a job that was never accepted: it stays `pending`, its key is
+  unspent, and the outbox still has it. A lost cancel had promised nothing.
 - A cancel frees no quota until the worker returns.
 - A job that takes another's file needs that job's receipt, so a left job cannot be a source.
 - A start waits until a majority's items have all been read, and each mirror sends its own copy, at 224 KiB a round trip.
