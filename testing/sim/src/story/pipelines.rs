@@ -154,7 +154,8 @@ impl Story {
     fn rotate_under_permits(&mut self, terms: Terms) -> Result<(), Violation> {
         let (old, grant) = (self.world.clients[GUEST].user.clone(), self.guests_card()?.grant);
         let next = Arc::new(Identity::generate(&mut self.world.dice.rng()));
-        // It has shown no permit so far.
+        // A worker that has shown no permit so far.
+        self.move_in(STRANGER, None)?;
         let named = self.world.clients[STRANGER].user.address();
         let (keys, borrowers) = (next.public().clone(), Some(vec![named]));
         self.world.query(GUEST, ClientMessage::Rotate(grant.unwrap_or_default(), keys, borrowers));
