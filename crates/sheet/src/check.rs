@@ -4,10 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 
 use sealrun_client::FileUrl;
-use sealrun_client::core::key_form;
 use sealrun_protocol::Address;
 use sealrun_protocol::job::Params;
-use sealrun_protocol::job_key::Case;
+use sealrun_protocol::job_key::{Case, form};
 use sealrun_protocol::limits::MAX_NAME_BYTES;
 use sealrun_protocol::message::{ParamInfo, TaskInfo};
 
@@ -201,7 +200,7 @@ fn repeated_keys(jobs: &[Job], places: &[(Address, &TaskInfo)]) -> (Vec<Problem>
     let mut firsts = HashMap::new();
     let clashes = jobs.iter().zip(places).filter_map(|(job, &(worker, task))| {
         let key = job.key.as_ref()?;
-        let folded = key_form(key, if task.require_key { Case::Folded } else { Case::Kept });
+        let folded = form(key, if task.require_key { Case::Folded } else { Case::Kept });
         let first = *firsts.entry((worker, folded)).or_insert(job);
         ((&first.task, &first.params) != (&job.task, &job.params)).then(|| {
             let message = format!("row {} gives the key {key:?} to other work", first.row);

@@ -1,12 +1,12 @@
 //! Inputs that name another job's file, as `sealrun://WORKER/JOB/PATH`.
 
 use super::{Client, Spec};
-use crate::{Error, JobState, Result, core::key_form};
+use crate::{Error, JobState, Result};
 use futures_util::{StreamExt, stream};
 use sealrun_protocol::{
     Address, JobId,
     job::Params,
-    job_key::Case,
+    job_key::{Case, form},
     source::{Permit, Source, Terms},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -96,15 +96,14 @@ impl Client {
             let (worker, Some(key)) = (workers[&spec.worker], &spec.key) else { continue };
             let is_caseless = self.state().core.book().requires_key(worker, &spec.task);
             let case = if is_caseless { Case::Folded } else { Case::Kept };
-            keyed.entry((worker, is_caseless, key_form(key, case))).or_insert(index);
+            keyed.entry((worker, is_caseless, form(key, case))).or_insert(index);
         }
         for (index, spec) in specs.iter().enumerate().filter(|(_, spec)| has_url(spec)) {
             let outline = self.outline(workers[&spec.worker], spec.clone());
             for (param, url) in outline.map_err(Error::at_index(index))?.urls {
                 let worker = self.find_worker(&url.worker).await.map_err(Error::at_index(index))?;
-                let named = |(is_caseless, case)| {
-                    keyed.get(&(worker, is_caseless, key_form(&url.job, case)))
-                };
+                let named =
+                    |(is_caseless, case)| keyed.get(&(worker, is_caseless, form(&url.job, case)));
                 match [(false, Case::Kept), (true, Case::Folded)].into_iter().find_map(named) {
                     Some(&source) => found[index].push((param, source)),
                     None => _ = others.entry(url.job_name()).or_insert((index, url)),

@@ -1,13 +1,13 @@
 //! All that a client knows: a pure function of the records that it has applied.
 
 use super::{
-    Entry, Fact, Record, Said, key_form, key_tags,
+    Entry, Fact, Record, Said, key_tags,
     record::{likeness_tag, work_tag},
 };
 use sealrun_protocol::{
     Address, Hash, JobId, PublicKeys, codec,
     job::{KeyScope, Request, Statement, Verdict},
-    job_key::Case,
+    job_key::{Case, form},
     limits::RETENTION_MS,
     message::{Card, TaskInfo},
     signed::Signed,
@@ -125,10 +125,10 @@ impl Book {
 
     /// Jobs at this worker whose key is this one in any spelling, newest first.
     pub fn keyed(&self, worker: Address, key: &str) -> impl Iterator<Item = (JobId, &Entry)> {
-        let folded = key_form(key, Case::Kept);
+        let folded = form(key, Case::Kept);
         self.tagged(likeness_tag(key)).filter(move |(_, entry)| {
             entry.worker == worker
-                && (entry.key.as_ref().is_some_and(|own| key_form(own, Case::Kept) == folded)
+                && (entry.key.as_ref().is_some_and(|own| form(own, Case::Kept) == folded)
                     || entry.task().is_some_and(|task| self.requires_key(worker, task)))
         })
     }

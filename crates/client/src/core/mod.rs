@@ -36,7 +36,7 @@ pub use custody::{Handed, InputUse};
 pub use entry::{Entry, Hint, Said};
 pub use left::NotLeft;
 pub use plan::{Draft, Plan, PlanError};
-pub use record::{Fact, Record, key_form, key_tag, key_tags, work_tag};
+pub use record::{Fact, Record, key_tag, key_tags, work_tag};
 
 use backlog::Backlog;
 use peer::{Peer, Query};

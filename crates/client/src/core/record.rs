@@ -126,14 +126,9 @@ pub fn key_tag(worker: Address, key: &str) -> Hash {
     Hash::labelled("sealrun/1/client/key", &[&worker.0, key.as_bytes()])
 }
 
-/// Equal for two spellings that a worker takes for one key.
-pub fn key_form(key: &str, case: Case) -> String {
-    form(key, case)
-}
-
 /// Shared by every job, at any worker, whose key a person might take for this one.
 pub(super) fn likeness_tag(key: &str) -> Hash {
-    Hash::labelled("sealrun/1/client/likeness", &[key_form(key, Case::Folded).as_bytes()])
+    Hash::labelled("sealrun/1/client/likeness", &[form(key, Case::Folded).as_bytes()])
 }
 
 /// Jobs with these tags must be in the book before anything is decided about the key.

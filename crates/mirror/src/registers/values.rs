@@ -51,7 +51,7 @@ pub fn rosters<D: Disk>(
 ) -> Result<Vec<(Address, SealedRoster)>, Error> {
     let mut held = Vec::new();
     for slot in Vec::from_iter(slots(store, fleet)) {
-        if let Some(Value::Roster(roster)) = read(store, slot)? {
+        if let Some(Value::Roster(roster)) = read_entry(store, slot, 1)? {
             held.push((slot, roster));
         }
     }
@@ -61,10 +61,6 @@ pub fn rosters<D: Disk>(
 /// What the key's first slot holds.
 pub fn held<D: Disk>(store: &mut Store<D>, key: Address) -> Result<Option<Value>, Error> {
     let Some(slot) = slots(store, key).next() else { return Ok(None) };
-    read(store, slot)
-}
-
-pub fn read<D: Disk>(store: &mut Store<D>, slot: Address) -> Result<Option<Value>, Error> {
     read_entry(store, slot, 1)
 }
 
@@ -102,7 +98,7 @@ pub fn merge<D: Disk>(
     else {
         return Ok(Writes::new());
     };
-    let held = read(store, first)?;
+    let held = read_entry(store, first, 1)?;
     // A slot under any other address than its key's could be charged to nobody.
     if from == Source::Party && held.is_none() && first != key {
         return Ok(Writes::new());

@@ -140,7 +140,7 @@ impl<D: Disk> Worker<D> {
             || self.roster().is_some_and(|it| it.present(Kind::Worker).any(|it| it.1 == worker))
     }
 
-    fn roster(&self) -> Option<&Roster> {
+    pub(super) fn roster(&self) -> Option<&Roster> {
         self.state.fleet.roster(self.config.fleet.as_ref()?.fleet)
     }
 

@@ -12,13 +12,14 @@ use sealrun_protocol::{
 };
 use std::time::Duration;
 
+#[derive(Default)]
 pub struct Attempt {
     /// Its own comes first.
     pub names: Vec<KeyName>,
     /// The job was accepted without a claim, and its take is uploaded. So a look decides.
     pub is_taken: bool,
     /// Since when intents have held it up.
-    blocked_at: Option<Duration>,
+    pub blocked_at: Option<Duration>,
 }
 
 /// The keys that share a round.
@@ -50,12 +51,6 @@ pub struct Judge<'a> {
     pub own: Address,
     pub roster: &'a Roster,
     pub now: Duration,
-}
-
-impl Attempt {
-    pub fn new(names: Vec<KeyName>, is_taken: bool) -> Self {
-        Self { names, is_taken, blocked_at: None }
-    }
 }
 
 impl Judge<'_> {

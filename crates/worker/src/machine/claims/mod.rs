@@ -71,7 +71,7 @@ impl<D: Disk> Worker<D> {
     pub(super) fn handle_claims_link(&mut self, event: &LinkEvent) {
         let Some(claims) = &mut self.claims else { return };
         claims.rounds.handle_link(event, self.now.tick);
-        claims.upload.needs_check |= *event == LinkEvent::Up;
+        claims.upload.is_checked &= *event != LinkEvent::Up;
     }
 
     pub(super) fn advance_claims(&mut self) -> Result {
@@ -333,7 +333,7 @@ impl Claims {
             withheld,
             withheld_jobs,
             parked,
-            upload: upload::Upload::new(),
+            upload: Default::default(),
         }
     }
 

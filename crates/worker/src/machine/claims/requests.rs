@@ -102,7 +102,7 @@ impl<D: Disk> Worker<D> {
             (None, Some(namer)) if can_claim => {
                 let (_, waiters) = attempts.entry(family).or_insert_with(|| {
                     fresh.push_back(family);
-                    (Attempt::new(namer.names(key), false), Waiters::default())
+                    (Attempt { names: namer.names(key), ..Attempt::default() }, Waiters::default())
                 });
                 parked.bytes += bytes(&request);
                 parked.tell_at.get_or_insert(now + QUIET);
@@ -173,8 +173,7 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn name_in_fleet(&self, worker: Address) -> String {
-        let roster = self.claims.as_ref().and_then(|it| self.state.fleet.roster(it.fleet));
-        let name = roster.and_then(|roster| roster.name_of(Kind::Worker, worker));
+        let name = self.roster().and_then(|roster| roster.name_of(Kind::Worker, worker));
         name.map_or_else(|| worker.to_string(), Into::into)
     }
 }

@@ -23,11 +23,12 @@ use std::{cmp::Reverse, mem, time::Duration};
 const KEYS_PER_STEP: usize = 1024;
 const MAX_OPEN: usize = 8;
 
+#[derive(Default)]
 pub struct Upload {
     run: Option<(Scope, Stage)>,
     /// The rounds and the jobs that the next stage waits for.
     pub open: usize,
-    pub needs_check: bool,
+    pub is_checked: bool,
 }
 
 enum Stage {
@@ -37,12 +38,6 @@ enum Stage {
     Queue,
     /// Tells `fleet status`.
     Mark,
-}
-
-impl Upload {
-    pub fn new() -> Self {
-        Self { run: None, open: 0, needs_check: true }
-    }
 }
 
 impl<D: Disk> Worker<D> {
@@ -84,7 +79,7 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn advance_upload(&mut self) -> Result {
-        if mem::take(&mut self.claims().upload.needs_check) && self.has_uploaded_keys() {
+        if !mem::replace(&mut self.claims().upload.is_checked, true) && self.has_uploaded_keys() {
             self.claims().errands.push((Errand::Check, Duration::ZERO));
         }
         if !self.can_upload() {
@@ -152,7 +147,10 @@ impl<D: Disk> Worker<D> {
             let (family, namer) = (Family::of(&key), claims.namer.expect("it can claim"));
             let (_, waiters) = claims.attempts.entry(family).or_insert_with(|| {
                 keys.push(family);
-                (Attempt::new(namer.names(&key), true), Default::default())
+                (
+                    Attempt { names: namer.names(&key), is_taken: true, blocked_at: None },
+                    Default::default(),
+                )
             });
             waiters.jobs.push(job);
             claims.upload.open += 1;
