@@ -36,4 +36,10 @@ All five are in code that no seed had run before. Each has a mutant.
 ## Mutants
 
 Of the 124 at the start, 15 survived 800 seeds. Most need a long, exact sequence, and now name a scripted story. `mutate.py` counts a seed only if it
-passes without the mutant. The fixes 5d20285, 5aa3013, 878f86b and 7dee568 have no mutant: a story for the first did not catch its own, and was dropped.
+passes without the mutant. It also tells every story without a mutant first, since one that failed anyway once seemed to catch its own.
+
+The fix 5d20285 has only a test of the journal. Four stories missed its mutant: a rebuild during a move, with the remaining member slow and with the
+leaving ones slow, a move under a worker that lacks the result, and a deletion during a slow move. The first is kept.
+
+Three checks had been eased, and passed unchanged once they were strict again: listings against every accepted job, six seeds for the clone
+that waits for a holder, and mirrors that must shrink after a deletion, which held in 12,000 runs of its story.

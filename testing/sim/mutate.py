@@ -20,6 +20,8 @@ SCRATCH = ROOT / "target" / "mutants"
 UNMUTATED = SCRATCH / "unmutated"
 BROKEN_PROMISE = re.compile(r"^seed (\d+): ((?:P\d|custody|truth|access|progress): .*)$", re.MULTILINE)
 LARGEST_BATCH = 2000
+PACKAGE = ["-q", "--profile", "sim", "-p", "sealrun-sim", "--target-dir", str(SCRATCH / "target")]
+STORIES = ["cargo", "test", *PACKAGE, "--lib"]
 
 
 def copy_source() -> None:
@@ -45,13 +47,11 @@ def apply(edits: list[list[str]]) -> None:
 
 
 def build() -> Path | None:
-    target = SCRATCH / "target"
-    command = ["cargo", "build", "-q", "--profile", "sim", "-p", "sealrun-sim", "--target-dir", str(target)]
-    built = subprocess.run(command, cwd=SCRATCH, capture_output=True, text=True)
+    built = subprocess.run(["cargo", "build", *PACKAGE], cwd=SCRATCH, capture_output=True, text=True)
     if built.returncode != 0:
         print(built.stderr, file=sys.stderr)
         return None
-    return target / "sim" / "sealrun-sim"
+    return SCRATCH / "target" / "sim" / "sealrun-sim"
 
 
 def passes_unmutated(seed: int) -> bool:
@@ -76,10 +76,7 @@ def hunt(seeds: int, threads: int) -> str | None:
 
 def tell(story: str) -> str | None:
     """Returns how a scripted story fails."""
-    test = ["cargo", "test", "-q", "--profile", "sim", "-p", "sealrun-sim", "--lib", story]
-    ran = subprocess.run(
-        [*test, "--target-dir", SCRATCH / "target"], cwd=SCRATCH, capture_output=True, text=True
-    )
+    ran = subprocess.run([*STORIES, story], cwd=SCRATCH, capture_output=True, text=True)
     if "running 1 test\n" not in ran.stdout:
         print(f"{ran.stderr}no single story is called {story}", file=sys.stderr)
         return None
@@ -108,6 +105,9 @@ def main() -> int:
         return 1 if stale else 0
     copy_source()
     shutil.copy(build() or sys.exit(1), UNMUTATED)
+    # A story that fails anyway would seem to catch its mutant.
+    if subprocess.run(STORIES, cwd=SCRATCH, stdout=subprocess.DEVNULL).returncode != 0:
+        sys.exit("a story fails without any mutant")
     survivors = len(stale)
     for name in (name for name in names if name not in stale):
         edits = mutants[name]["edits"]

@@ -89,6 +89,10 @@ fn no_node_calls_the_keys_copied_before_a_new_directory_has_them() -> Result<(),
 fn a_folder_that_is_copied_after_any_event_loses_track_of_no_job() -> Result<(), Violation> {
     for events in 0.. {
         let mut story = Story::settled(events)?;
+        // The calm's shim may have died by chance, and the next job starts another.
+        story.world.supervisors_survive_percent = 100;
+        story.run_a_new_job()?;
+        story.wait_for(Story::open_work)?;
         let drafts = ["quick"; 4].map(|task| story.draft(task));
         let jobs = story.world.submit(0, drafts.into());
         for _ in 0..events / 4 {
@@ -98,7 +102,6 @@ fn a_folder_that_is_copied_after_any_event_loses_track_of_no_job() -> Result<(),
             break;
         }
         let world = &mut story.world;
-        world.supervisors_survive_percent = 100;
         world.stop(WORKER, Stop::Kill);
         let original = world.copies[0].as_mut().expect("it is the only one");
         original.is_disabled = true;

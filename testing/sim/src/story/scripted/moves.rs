@@ -26,13 +26,10 @@ fn holders_stay_until_the_member_that_is_left_has_the_result() -> Result<(), Vio
 
 #[test]
 fn a_worker_that_is_rebuilt_during_a_move_asks_the_members_that_leave() -> Result<(), Violation> {
-    for seed in 0..24 {
-        let (mut story, owed, [left, holders @ ..]) = Story::with_holders(seed)?;
+    for seed in 0..6 {
+        let (mut story, owed, [left, ..]) = Story::with_holders(seed)?;
         story.world.run_for(5 * SECOND)?;
-        // Slow holders keep the move open until the one that is left has denied the result.
-        for node in if seed < 6 { [left; 2] } else { holders } {
-            story.world.nodes[node].lag = SECOND / 2;
-        }
+        story.world.nodes[left].lag = SECOND / 2;
         story.drain_all_but(left);
         let last = story.world.status(0).map(|it| it.journal.committed + seed % 2);
         story.step_until(|story| story.world.status(0).map(|it| it.journal.committed) > last)?;
