@@ -62,9 +62,11 @@ struct Follower {
     resent_blindly: bool,
     /// The last entry that it has ever been sent.
     highest_sent: u64,
+    /// The last that it has ever claimed to hold. No later one was committed with its help.
+    highest_held: u64,
     setbacks: u32,
     rest_until: Duration,
-    /// Since when it has lacked committed entries that it was never sent.
+    /// Since when it has lacked committed entries that it never held.
     owed_since: Option<Duration>,
     /// The last entry that [`Feed::complete`] began with, and when to try that again.
     completing: (u64, Duration),
@@ -96,6 +98,7 @@ impl Feed {
             (follower.acknowledged, follower.setbacks) = (flight.last, 0);
         }
         follower.resent_blindly = false;
+        follower.highest_held = follower.highest_held.max(state.last.seq);
         let (wanted, mut lost) = (state.last.seq.saturating_add(1), None);
         match follower.flights.front() {
             // It was rolled back.
@@ -167,15 +170,14 @@ impl Feed {
         }
         let to = Vec::from_iter(to.iter().copied().filter(|member| {
             let follower = self.followers.get(&member.address);
-            resting != Some(member.address) || follower.is_some_and(|it| it.next <= it.highest_sent)
+            resting != Some(member.address) || follower.is_some_and(|it| it.next <= it.highest_held)
         }));
         let mut resent_to = BTreeMap::new();
         while let Some((first, group)) = self.next_group(&to, (committed, end), quorum, peers) {
-            let has_had = |member: &&Member| first <= self.followers[&member.address].highest_sent;
-            let again = Vec::from_iter(group.iter().copied().filter(has_had));
+            let has_left = self.followers.values().any(|it| first <= it.highest_sent);
             let seqs = first..=peers.unsent.last_that_fits().max(first);
-            if send(self, &group, seqs, false, peers)? > committed {
-                resent_to.extend(again.into_iter().map(|member| (member.address, member)));
+            if send(self, &group, seqs, false, peers)? > committed && has_left {
+                resent_to.extend(group.into_iter().map(|member| (member.address, member)));
             }
         }
         // A commit has waited for one loss already. Replies come in order, so the probe's shows a
@@ -248,7 +250,7 @@ impl Feed {
         self.witness.filter(|_| may_lag.contains(&next) && holds(self.witness))
     }
 
-    /// The first committed entry that a mirror has never been sent, if it is time to send it.
+    /// The first committed entry that a mirror has never held, if it is time to send it.
     fn next_to_witness(
         &mut self,
         member: &Member,
@@ -257,13 +259,14 @@ impl Feed {
         peers: &Peers,
     ) -> Option<u64> {
         let follower = self.followers.get_mut(&member.address)?;
-        if !(self.whole_through.max(follower.highest_sent) + 1..=committed).contains(&follower.next)
+        if !(self.whole_through.max(follower.highest_held) + 1..=committed).contains(&follower.next)
         {
             follower.owed_since = None;
             return None;
         }
         let since = *follower.owed_since.get_or_insert(peers.clock.now());
-        let is_due = !is_resting || peers.clock.reached(since + WITNESS_LAG);
+        let lag = if is_resting { WITNESS_LAG } else { Duration::ZERO };
+        let is_due = peers.clock.reached(follower.rest_until.max(since + lag));
         (is_due && !peers.is_silent(member.address) && follower.has_window(committed, 100))
             .then_some(follower.next)
     }
