@@ -40,6 +40,9 @@ const FREE_SETBACKS: u32 = 3;
 const FIRST_REST: Duration = Duration::from_millis(10);
 const ROLLBACK_REST: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(2);
+/// How long a holder may lag behind the other, and its own round trip, before the witness stands in.
+const LEAST_GRACE: Duration = Duration::from_millis(25);
+const LONGEST_GRACE: Duration = Duration::from_millis(200);
 /// A witness is sent what it lacks this long after the commit, so that many entries share a datagram.
 const WITNESS_LAG: Duration = Duration::from_secs(1);
 
@@ -78,6 +81,8 @@ struct Flight {
     last: u64,
     bytes: usize,
     sent_at: Duration,
+    /// When a mirror first answered this call, or a later one.
+    overtaken_at: Option<Duration>,
 }
 
 impl Feed {
@@ -125,6 +130,10 @@ impl Feed {
         // It was one datagram, so those that have yet to confirm it have most likely lost it too.
         if let Some(call) = lost {
             self.followers.values_mut().for_each(|follower| follower.take_back(call));
+        }
+        let flights = self.followers.values_mut().flat_map(|follower| &mut follower.flights);
+        for flight in flights.filter(|flight| flight.call <= reply.body.call) {
+            flight.overtaken_at.get_or_insert(now);
         }
     }
 
@@ -180,7 +189,7 @@ impl Feed {
                 resent_to.extend(group.into_iter().map(|member| (member.address, member)));
             }
         }
-        // A commit has waited for one loss already. Replies come in order, so the probe's shows a
+        // A commit has waited once already. Replies come in order, so the probe's shows a
         // second loss after one round trip, and not after a longer timeout.
         if !resent_to.is_empty() {
             peers.send(
@@ -230,19 +239,15 @@ impl Feed {
             return None;
         }
         let can_hold = |member: &Member| {
-            // Making sure of a loss takes round trips, for which a commit must not wait.
-            let is_late = mirrors.peers.get(member.address).is_some_and(|peer| peer.strikes > 0);
-            let may_have_lost = |it: &Follower| it.may_have_lost(&mirrors.peers);
-            witness::can_hold(member, mirrors)
-                && !is_late
-                && !self.followers.get(&member.address).is_some_and(may_have_lost)
+            let follower = self.followers.get(&member.address);
+            follower.is_some_and(|follower| follower.can_hold(member.address, &mirrors.peers))
         };
         let holds =
             |witness| to.iter().filter(|it| Some(it.address) != witness).all(|it| can_hold(it));
         // A new choice in the middle of a commit would have its entries sent to all three.
         let is_between_commits = self.followers.values().all(|it| it.highest_sent <= committed);
         if is_between_commits || !holds(self.witness) {
-            self.witness = witness::choose(to, self.witness, mirrors);
+            self.witness = witness::choose(to, self.witness, can_hold, mirrors);
         }
         let next = self.followers.get(&self.witness?)?.next;
         // Only later entries can go to it without results. Until then it is fed like any other.
@@ -259,8 +264,8 @@ impl Feed {
         peers: &Peers,
     ) -> Option<u64> {
         let follower = self.followers.get_mut(&member.address)?;
-        if !(self.whole_through.max(follower.highest_held) + 1..=committed).contains(&follower.next)
-        {
+        let whole_through = self.whole_through.max(follower.highest_held);
+        if follower.next <= whole_through || follower.next > committed {
             follower.owed_since = None;
             return None;
         }
@@ -294,7 +299,8 @@ impl Feed {
         for member in group {
             let follower = self.followers.entry(member.address).or_default();
             follower.highest_sent = follower.highest_sent.max(last);
-            follower.flights.push_back(Flight { call, first, last, bytes, sent_at });
+            let overtaken_at = None;
+            follower.flights.push_back(Flight { call, first, last, bytes, sent_at, overtaken_at });
             (follower.next, follower.bytes) = (last + 1, follower.bytes + bytes);
         }
         Ok(last)
@@ -337,10 +343,21 @@ impl Follower {
         self.bytes < bytes * percent / 100 && self.flights.len() < calls * percent / 100
     }
 
-    /// It has missed an entry lately, or has yet to confirm one that was sent on an earlier link.
-    fn may_have_lost(&self, peers: &Peers) -> bool {
-        let is_old = |flight: &Flight| peers.link.as_ref().is_ok_and(|up| flight.sent_at < *up);
-        self.setbacks > 0 || self.flights.front().is_some_and(is_old)
+    /// Whether commits may wait for it. It is judged against the others, since a delay or a loss
+    /// that they share is the line's, and another copy would only add to that.
+    fn can_hold(&self, address: Address, peers: &Peers) -> bool {
+        let Some(peer) = peers.get(address) else { return false };
+        let trip = peer.round_trip().unwrap_or_default();
+        let is_late = |oldest: &Flight| {
+            let due = oldest.overtaken_at.map(|at| at.max(oldest.sent_at + trip));
+            let grace = (trip / 2).clamp(LEAST_GRACE, LONGEST_GRACE);
+            due.is_some_and(|due| peers.clock.reached(due + grace))
+        };
+        let has_room = peer.state.as_ref().is_some_and(|state| !state.short_of_space);
+        has_room
+            && !peer.is_overdue()
+            && self.setbacks <= 1
+            && !self.flights.front().is_some_and(is_late)
     }
 
     /// Treats this call and all later ones as lost, if it is unconfirmed.

@@ -15,6 +15,7 @@ const SLOW_MARGIN: Duration = Duration::from_millis(50);
 pub(super) fn choose(
     members: &[&Member],
     present: Option<Address>,
+    can_hold: impl Fn(&Member) -> bool,
     mirrors: &Mirrors,
 ) -> Option<Address> {
     let round_trip = |m: &Member| mirrors.peers.get(m.address).and_then(|peer| peer.round_trip());
@@ -24,7 +25,7 @@ pub(super) fn choose(
         let node = mirrors.directory.node_of(member);
         let is_on = |id: Option<u64>| id.is_some() && id == node.and_then(|node| node.id);
         (
-            !can_hold(member, mirrors),
+            !can_hold(member),
             round_trip(member) > Some(usual * 2 + SLOW_MARGIN),
             !is_on(mirrors.directory.here),
             !is_on(mirrors.peers.unsent.first_node()),
@@ -34,9 +35,4 @@ pub(super) fn choose(
         )
     };
     members.iter().max_by_key(merit).map(|member| member.address)
-}
-
-pub(super) fn can_hold(member: &Member, mirrors: &Mirrors) -> bool {
-    let peer = mirrors.peers.get(member.address).filter(|peer| !peer.is_overdue());
-    peer.and_then(|peer| peer.state.as_ref()).is_some_and(|state| !state.short_of_space)
 }
