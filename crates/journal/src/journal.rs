@@ -103,7 +103,10 @@ impl<D: Disk> Journal<D> {
             }
             (Some(reply), Role::Leader(leader)) => {
                 self.mirrors.left.handle_reply(&reply);
-                leader.handle_reply(&reply, &mut self.log, &self.mirrors)?
+                leader.handle_reply(&reply, &mut self.log, &self.mirrors)?;
+                // One pass follows all the replies that are waiting, so none of them seems late.
+                self.wake();
+                return Ok(());
             }
             _ => {}
         }
@@ -112,8 +115,9 @@ impl<D: Disk> Journal<D> {
 
     /// Call it when [`Disk::synced`] has news.
     pub fn handle_synced(&mut self, now: Now) -> Result<()> {
-        self.log.handle_synced()?;
-        self.advance(now)
+        self.mirrors.peers.clock.set(now.tick);
+        self.wake();
+        self.log.handle_synced()
     }
 
     pub fn handle_timeout(&mut self, now: Now) -> Result<()> {

@@ -15,7 +15,7 @@ use std::time::Duration;
 const SPACE_RETRY: Duration = Duration::from_millis(500);
 
 impl<D: Disk> Journal<D> {
-    /// Looks at all the state and does what is due. Every input ends here.
+    /// Looks at all the state and does what is due. Every input leads here.
     pub(super) fn advance(&mut self, now: Now) -> Result<()> {
         self.mirrors.peers.clock.set(now.tick);
         self.mirrors.pauses.check(now, &mut self.mirrors.peers);
