@@ -1,5 +1,6 @@
 //! The worker as a process: one loop that feeds the state machine and carries out its effects.
 
+mod calls;
 mod control;
 mod effects;
 mod headroom;
@@ -73,6 +74,7 @@ struct Shell {
     /// The journal has a connection of its own, so that no flood of calls delays a commit.
     mirror_link: Link,
     failover: Failover,
+    calls: calls::Calls,
     launcher: Arc<dyn Launcher>,
     outputs: outputs::Outputs,
     store: BlobStore,
@@ -188,6 +190,7 @@ pub async fn serve<L: Launcher + 'static>(
         link,
         mirror_link,
         failover: Default::default(),
+        calls: Default::default(),
         launcher,
         outputs,
         store,
@@ -227,17 +230,22 @@ impl Shell {
                 self.worker.handle_link(event, began)?;
             }
         }
-        while let Poll::Ready(event) = self.link.poll_recv(cx) {
-            let now = Now::system();
+        while let Some(event) = self.calls.read_past(|| self.link.poll_recv(cx)) {
             self.note_link(&event);
             if let Some(event) = self.failover.handle_serving_link(event) {
-                self.worker.handle_link(event, now)?;
+                self.worker.handle_link(event, began)?;
             }
+        }
+        while let Some(call) = self.calls.pop() {
+            let now = Now::system();
+            self.worker.handle_link(LinkEvent::Delivery(call), now)?;
             self.carry_out_effects()?;
             if now.tick > began.tick + TURN {
-                cx.waker().wake_by_ref();
                 break;
             }
+        }
+        if self.calls.has_more() {
+            cx.waker().wake_by_ref();
         }
         let now = Now::system();
         self.expect_starts();
