@@ -45,7 +45,7 @@ use tokio::{
     task::JoinSet,
 };
 
-/// Input is taken for this long at most before commits and starts get their turn.
+/// Calls are opened, or replies sealed, for this long at most before commits and starts get their turn.
 const TURN: Duration = Duration::from_millis(2);
 /// Replies wait in the state machine, which holds them more cheaply, while the link has this much.
 const LINK_BACKLOG_BYTES: usize = 1 << 20;
@@ -254,7 +254,7 @@ impl Shell {
         if self.carry_out_effects()? {
             cx.waker().wake_by_ref();
         }
-        let backlog = self.send()?.then_some(now.tick + TURN);
+        let backlog = self.send(cx)?.then_some(now.tick + TURN);
         if self.is_done(now) {
             return Poll::Ready(Ok(()));
         }
@@ -276,8 +276,8 @@ impl Shell {
     }
 
     /// Returns whether replies are left waiting for the link.
-    fn send(&mut self) -> Result<bool> {
-        let link = self.link.sender();
+    fn send(&mut self, cx: &Context<'_>) -> Result<bool> {
+        let (link, until) = (self.link.sender(), Now::system().tick + TURN);
         while let Some(command) = self.worker.poll_command() {
             let Shares { serving_link, mirror_link } = self.failover.share(command);
             serving_link.into_iter().for_each(|share| _ = link.send(share));
@@ -286,6 +286,10 @@ impl Shell {
         while link.queued_bytes() < LINK_BACKLOG_BYTES {
             let Some(reply) = self.worker.poll_reply()? else { return Ok(false) };
             link.send(reply);
+            if Now::system().tick > until {
+                cx.waker().wake_by_ref();
+                break;
+            }
         }
         Ok(true)
     }
