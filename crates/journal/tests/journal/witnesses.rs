@@ -61,6 +61,29 @@ fn changes_of_link_do_not_keep_the_witness_from_standing_in() {
 }
 
 #[test]
+fn a_timeout_that_both_holders_share_sends_no_third_copy() {
+    let (mut world, _) = with_results(3);
+    world.nodes.iter_mut().for_each(|node| node.queueing = 40 * MS);
+    let before = world.uplink_bytes;
+    commit(&mut world, vec![Attached::New(result(COUNT))]);
+    world.run_for(10 * SECOND);
+    assert!(world.uplink_bytes - before < BYTES * 3 / 2);
+}
+
+#[test]
+fn a_holder_that_missed_an_entry_gets_it_without_results_once_it_is_committed() {
+    let (mut world, _) = with_results(3);
+    let away = by_size(&world)[1];
+    world.confine(0, &Vec::from_iter((0..3).filter(|&node| node != away)));
+    commit(&mut world, vec![Attached::New(result(COUNT))]);
+    let before = world.uplink_bytes;
+    world.confine(0, &[0, 1, 2]);
+    world.run_for(10 * SECOND);
+    assert!(world.journal(0).status().mirrors.iter().all(|mirror| mirror.lag == 0));
+    assert!(world.uplink_bytes - before < BYTES / 2 && copies_of(&world, COUNT) == 3);
+}
+
+#[test]
 fn a_slow_member_becomes_the_witness() {
     for slow in 0..3 {
         let mut world = World::running(3);
