@@ -102,6 +102,10 @@ impl Feed {
             follower.bytes -= flight.bytes;
             (follower.acknowledged, follower.setbacks) = (flight.last, 0);
         }
+        if matched >= follower.next {
+            // What was given up for lost was only late.
+            (follower.acknowledged, follower.next) = (matched, matched + 1);
+        }
         follower.resent_blindly = false;
         follower.highest_held = follower.highest_held.max(state.last.seq);
         let (wanted, mut lost) = (state.last.seq.saturating_add(1), None);
