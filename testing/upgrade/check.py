@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Upgrades a loaded cluster of a released version by the changelog's steps.
 
-Exits with 1 if a job ran twice, a result changed or was lost, a proof no longer verifies, or
+Exits with 1 if a job or a key ran twice, a result changed or was lost, a proof no longer verifies, or
 somebody who was revoked got anything. The folders are then kept.
 """
 
@@ -20,6 +20,9 @@ from cluster import Cluster, Failure, expect, wait_until
 
 SIZES = {"small": 2000, "medium": 50_000, "large": 6_000_000}
 SHEETS = ("keyed", "keyless")
+# A release took these for different reagents. The first four are now spellings of one key.
+SPENT_KEYS = ["40117", "40117.0", "40,117", "40.117", "Fc-é-1", "lot-7.00", "5,000", "1.10", "1.1"]
+NEW_SPELLINGS = ["fC-É-1", "lot-7", "5000"]
 
 
 class Upgrade:
@@ -63,6 +66,9 @@ class Upgrade:
             if not self.is_first_release:
                 cluster.run("ada", f"wait {deleted}")
                 cluster.run("ada", f"delete {deleted}")
+        for key in SPENT_KEYS:
+            job = cluster.job("ada", f"run {worker} reagent tag={worker}-{key} --key {worker}-{key}")
+            self.digests[f"{worker}-{key}"] = job["outcome_digest"]
         eve = f"eve-{worker}"
         cluster.run(eve, f"run {worker} use tag={eve} bytes={SIZES['large']} --key eve")
         cluster.run(
@@ -168,6 +174,28 @@ class Upgrade:
                     self.expect_nothing(home, f"{worker}/{worker}-deleted-{size}")
             self.expect_nothing(f"eve-{worker}", f"{worker}/eve")
 
+    def check_keys(self, home: str) -> None:
+        cluster = self.cluster
+        for worker in self.workers:
+            for key in (f"{worker}-{key}" for key in SPENT_KEYS):
+                job = cluster.job(home, f"run {worker} reagent tag={key} --key {key} --wait 1m")
+                expect(job["outcome_digest"] == self.digests[key], f"{key} has another outcome now")
+            for key in NEW_SPELLINGS:
+                cluster.run(home, f"run {worker} reagent tag=respelt --key {worker}-{key} --wait 1m", 16)
+
+    def check_claims(self) -> None:
+        """Keys that were spent before the upgrade count on a worker that joins the fleet after it."""
+        cluster = self.cluster
+        cluster.run("nobody", f"worker init --dir newer --fleet {cluster.run('ada', 'fleet enrol newer')}")
+        cluster.add_tasks("newer")
+        cluster.start_worker("newer")
+        cluster.run("deputy", "run newer reagent tag=newer --key newer --wait 1m")
+        wait_until(
+            "all keys are uploaded", lambda: "upload" not in cluster.attempt("ada", "fleet status").stderr
+        )
+        for key in SPENT_KEYS + NEW_SPELLINGS:
+            cluster.run("deputy", f"run newer reagent tag=elsewhere --key seq-{key} --wait 1m", 16)
+
     def expect_nothing(self, home: str, job: str) -> None:
         self.cluster.attempt(home, f"fetch {job} --out forbidden --wait 3s")
         expect(not (self.cluster.folder / "forbidden/data").exists(), f"{home} fetched {job}")
@@ -194,6 +222,9 @@ class Upgrade:
         for home in ("first", "second", "third"):
             self.new_home(home)
         self.check_results("first")
+        self.check_keys("first")
+        if "seq" in self.workers:
+            self.check_claims()
         self.check_revocations()
         print("the upgraded workers have every result")
 
@@ -209,6 +240,7 @@ class Upgrade:
             cluster.start_worker(worker)
             cluster.run("ada", f"run {worker} use tag={worker}-rebuilt --key rebuilt")
         self.check_results("third")
+        self.check_keys("third")
         self.check_revocations()
         print("and the workers that were rebuilt from those")
         twice = [tag for tag, count in cluster.starts().items() if count > 1]

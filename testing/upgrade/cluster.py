@@ -25,6 +25,11 @@ params.tag = {{ type = "string" }}
 params.bytes = {{ type = "int", default = 2000 }}
 params.code = {{ type = "int", default = 0 }}
 
+[tasks.reagent]
+command = ["sh", "-ec", 'echo "$0" >> {lab}/starts; echo "$0"', "{{tag}}"]
+params.tag = {{ type = "string" }}
+require_key = true
+
 [tasks.copy]
 command = ["sh", "-ec", 'echo "$0" >> {lab}/starts; tee data < "$1" | sha256sum > "{lab}/$0.sum"',
   "{{tag}}", "{{input}}"]
