@@ -18,6 +18,8 @@ use crate::{os, text};
 
 /// Longer than a dial, so that the link's own explanation arrives first.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// The question or its answer may be lost.
+const ASK_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Serialize)]
 pub struct Finding {
@@ -106,10 +108,10 @@ pub async fn relays(config: LinkConfig, identity: Arc<Identity>) -> Vec<Finding>
 
 async fn count_mirrors(link: &Link) -> Result<String> {
     loop {
-        match link.recv().await {
-            LinkEvent::Up => drop(link.send(LinkCommand::ListMirrors)),
-            LinkEvent::Down(why) => bail!(why),
-            LinkEvent::Mirrors(mirrors) => {
+        match tokio::time::timeout(ASK_EVERY, link.recv()).await {
+            Ok(LinkEvent::Up) | Err(_) => drop(link.send(LinkCommand::ListMirrors)),
+            Ok(LinkEvent::Down(why)) => bail!(why),
+            Ok(LinkEvent::Mirrors(mirrors)) => {
                 let up = mirrors.iter().filter(|mirror| mirror.up).count();
                 return Ok(format!("connected; {up} of its {} mirrors are up", mirrors.len()));
             }
