@@ -191,12 +191,6 @@ impl Core {
         self.follow(job, true);
     }
 
-    /// Like [`Core::track`], but asks again even if the job is being followed.
-    pub fn refresh(&mut self, job: JobId) {
-        self.act();
-        self.ask_about(job, true);
-    }
-
     /// Asks about the job now, and follows it. That sends no pending request and no cancel.
     pub fn observe(&mut self, job: JobId) {
         let worker = self.book.job(job).filter(|_| self.book.is_open(job)).map(|it| it.worker);

@@ -50,7 +50,7 @@ fn a_relay_that_gives_no_go_ahead_only_delays_a_backlog() {
 fn what_the_user_asks_anew_does_not_wait() {
     let (mut pair, job) = after_outage(1, 1200);
     pair.run(1);
-    pair.core.refresh(job);
+    pair.core.observe(job);
     pair.run(1);
     assert_eq!((pair.view(job).state, pair.backlogs.last()), (JobState::Accepted, Some(&0)));
 }

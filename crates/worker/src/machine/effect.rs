@@ -3,14 +3,12 @@
 use super::{Answer, DiskOp, Disposable, StartPermit};
 use crate::blobs::{Call, Pick, Purpose};
 use sealrun_protocol::{
-    Address, BlobId, JobId, PublicKeys, SessionId,
+    BlobId, JobId, SessionId,
     job::{Blob, Payload},
     message::Stream,
-    policy::Readers,
-    route::Route,
 };
 use sealrun_runner::Adoptee;
-use std::{collections::HashSet, path::PathBuf, sync::Arc};
+use std::{collections::HashSet, path::PathBuf};
 
 /// Work for the shell's runner and blob store. Some have an answer, named here.
 #[derive(Debug)]
@@ -45,19 +43,9 @@ pub enum Effect {
     Discard(Disposable),
     /// Sets aside any output that a job's folder has, and deletes the rest.
     Rescue(JobId),
-    /// This effect and the next two are answered through [`Worker::handle_blob_event`].
+    /// This effect and the next are answered through [`Worker::handle_blob_event`].
     Keep(Purpose, Blob),
-    Expect(JobId, Blob),
     Unpack(JobId, Payload, Option<Box<Pick>>),
-    /// Stops an upload, and keeps its bytes.
-    Park(BlobId),
-    /// The audiences that may download the blob. The first is that of the job's user.
-    SetReaders(BlobId, Vec<Address>),
-    /// Who is in which audience from now on.
-    SetAccess(Arc<Readers>),
-    /// A client waits there for a result that is about to be sealed.
-    Push(BlobId, Route),
-    Delivered(BlobId),
     Forget(BlobId),
     /// Any other call on the blob store.
     Blobs(Call),
@@ -68,8 +56,6 @@ pub enum Effect {
     Sweep {
         blobs: HashSet<BlobId>,
     },
-    /// The members, and the former ones.
-    SetMirrors(Vec<PublicKeys>, Vec<PublicKeys>),
     /// The journal holds this text of `worker.toml`. With `restore`, the file is out of date.
     SettingsSaved {
         text: String,

@@ -4,7 +4,7 @@
 //! it in the journal is committed, since every mirror then finds it before it serves anything.
 
 use super::{Effect, Result, Worker, commits::Step, grants::OWNER};
-use crate::{setup::seal_recovery, state::record::Record};
+use crate::{blobs::Call, setup::seal_recovery, state::record::Record};
 use sealrun_protocol::{
     Address, BlobId, Hash, JobId, PublicKeys, Reader,
     policy::{Backup, Readers, Rules, dated},
@@ -115,7 +115,7 @@ impl<D: Disk> Worker<D> {
         let user = dated(user, known.first_seq.min(self.journal.committed()));
         let others = self.state.sharing.of(&job).iter().map(|reader| self.audience(reader));
         let list = [user].into_iter().chain(others).collect();
-        self.effects.push_back(Effect::SetReaders(blob, list));
+        self.effects.push_back(Effect::Blobs(Call::SetReaders(blob, list)));
     }
 
     /// A revoked identity loses the results at once, whether or not that can be committed.
@@ -131,7 +131,7 @@ impl<D: Disk> Worker<D> {
         let (readers, holders) = (self.readers(), self.holders());
         if readers != *self.policy.readers {
             self.policy.readers = readers.into();
-            self.effects.push_back(Effect::SetAccess(self.policy.readers.clone()));
+            self.effects.push_back(Effect::Blobs(Call::SetAccess(self.policy.readers.clone())));
         }
         if holders != self.policy.holders {
             self.policy.holders = holders;

@@ -1,6 +1,7 @@
 //! Tells the blob store which mirrors there are, and checks the readers that a request names.
 
 use super::{Effect, Worker};
+use crate::blobs::Call;
 use sealrun_protocol::{
     Address, JobId, MAX_NAMED_READERS, PublicKeys, Reader, fleet::Kind, job::Request,
 };
@@ -28,7 +29,7 @@ impl<D: Disk> Worker<D> {
                 [journal.mirrors().cloned().collect(), journal.former_mirrors().cloned().collect()];
             *mirror_addresses = mirrors.iter().flatten().map(PublicKeys::address).collect();
             let [members, former] = mirrors.clone();
-            self.effects.push_back(Effect::SetMirrors(members, former));
+            self.effects.push_back(Effect::Blobs(Call::SetMirrors(members, former)));
         }
     }
 

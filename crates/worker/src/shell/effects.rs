@@ -43,16 +43,10 @@ impl Shell {
             Effect::Discard(proof) => outputs.discard(proof),
             Effect::Rescue(job) => outputs.rescue_later(job),
             Effect::Keep(purpose, blob) => store.call(Call::Keep(purpose, blob)),
-            Effect::Expect(job, blob) => store.call(Call::Expect(job, blob)),
             Effect::Unpack(job, payload, pick) => {
                 let dest = runner.inputs_dir(job);
                 store.call(Call::Unpack(Unpack { job, payload, pick, dest }))
             }
-            Effect::SetAccess(access) => store.call(Call::SetAccess(access)),
-            Effect::Park(blob) => store.call(Call::Park(blob)),
-            Effect::SetReaders(blob, readers) => store.call(Call::SetReaders(blob, readers)),
-            Effect::Push(blob, client) => store.call(Call::Push(blob, client)),
-            Effect::Delivered(blob) => store.call(Call::Delivered(blob)),
             Effect::Forget(blob) => store.call(Call::Forget(blob)),
             Effect::Blobs(call) => store.call(call),
             Effect::RestoreStrays(live) => outputs.restore_strays(&live)?,
@@ -62,7 +56,6 @@ impl Shell {
                     outputs.rescue_now(job);
                 }
             }
-            Effect::SetMirrors(members, former) => store.call(Call::SetMirrors(members, former)),
             Effect::SettingsSaved { text, restore } => {
                 let text = crate::config::own_text(&text);
                 let names =

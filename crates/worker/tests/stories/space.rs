@@ -9,7 +9,7 @@ use sealrun_protocol::{
 };
 use sealrun_runner::SupervisorId;
 use sealrun_worker::{
-    blobs::{BlobEvent, Purpose},
+    blobs::{BlobEvent, Call, Purpose},
     machine::Effect,
 };
 use std::time::Duration;
@@ -34,8 +34,8 @@ fn with_inputs(bench: &mut Bench, id: u8, megabytes: u64) -> Signed {
 /// Whether the blob store's last order about this upload was to run it, and for which job.
 fn running_upload(bench: &Bench, id: u8) -> Option<JobId> {
     let last = bench.effects.iter().rev().find_map(|effect| match effect {
-        Effect::Expect(job, blob) if blob.id.0[0] == id => Some(Some(*job)),
-        Effect::Park(blob) | Effect::Forget(blob) if blob.0[0] == id => Some(None),
+        Effect::Blobs(Call::Expect(job, blob)) if blob.id.0[0] == id => Some(Some(*job)),
+        Effect::Blobs(Call::Park(blob)) | Effect::Forget(blob) if blob.0[0] == id => Some(None),
         _ => None,
     });
     last.flatten()

@@ -66,9 +66,8 @@ impl World {
     /// Carries out an effect on blobs or on tasks' output.
     pub(super) fn operate_on_blobs(&mut self, copy: usize, effect: Effect) -> Result<(), Error> {
         let call = match effect {
-            Effect::SetMirrors(members, former) => Call::SetMirrors(members, former),
             Effect::Keep(purpose, blob) => Call::Keep(purpose, blob),
-            Effect::Expect(job, blob) => {
+            Effect::Blobs(Call::Expect(job, blob)) => {
                 self.begin_upload(job, blob.clone());
                 Call::Expect(job, blob)
             }
@@ -76,11 +75,6 @@ impl World {
                 let dest = self.files.as_ref().map_or("in".into(), |it| it.path("inputs", job));
                 Call::Unpack(Unpack { job, payload, pick, dest })
             }
-            Effect::Park(blob) => Call::Park(blob),
-            Effect::SetReaders(blob, readers) => Call::SetReaders(blob, readers),
-            Effect::SetAccess(access) => Call::SetAccess(access),
-            Effect::Push(blob, client) => Call::Push(blob, client),
-            Effect::Delivered(blob) => Call::Delivered(blob),
             Effect::Forget(blob) => {
                 self.checker.note_forgotten(blob, self.now);
                 Call::Forget(blob)

@@ -1,6 +1,7 @@
 //! A keyed job's result is kept until its user has collected it, or it has been given up.
 
 use crate::{
+    blobs::Call,
     machine::{Effect, Result, Worker, commits::Step, sessions::Caller},
     state::{
         Job, Phase, UNWRITTEN,
@@ -19,7 +20,8 @@ impl<D: Disk> Worker<D> {
         if known.is_uncollected() && self.state.grant_of(caller.user).is_some() {
             self.record(Record::Claim(job, Claim::Lapsing))?;
         }
-        self.effects.extend(self.state.blobs.get(&job).copied().map(Effect::Delivered));
+        self.effects
+            .extend(self.state.blobs.get(&job).copied().map(Call::Delivered).map(Effect::Blobs));
         Ok(())
     }
 

@@ -28,7 +28,7 @@ pub use state::Packer;
 
 use super::{Effect, Result, Worker, commits::Step, scheduler::Stage};
 use crate::{
-    blobs::{LARGE_BYTES, Purpose, Survey},
+    blobs::{Call, LARGE_BYTES, Purpose, Survey},
     state::record::Record,
 };
 use disk::Done;
@@ -257,7 +257,8 @@ impl<D: Disk> Worker<D> {
         let key = Secret(self.rng.bytes());
         let payload = Payload::Blob(Blob { id: blob_id(&key), key, len: survey.len, chunks });
         let client = self.sessions.waiting_client(job);
-        self.effects.extend(client.map(|(_, route)| Effect::Push(blob_id(&key), route)));
+        self.effects
+            .extend(client.map(|(_, route)| Effect::Blobs(Call::Push(blob_id(&key), route))));
         let outcome = self.with_output(job, survey, payload);
         self.record(Record::Exited(job, outcome.clone()))?;
         self.set_stage(job, Stage::Exited(Box::new(outcome)));

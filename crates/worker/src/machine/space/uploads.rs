@@ -4,6 +4,7 @@
 //! request: they are parked, for a later request to name again, until their room is needed.
 
 use super::{MIRRORS, Room, sealed};
+use crate::blobs::Call;
 use crate::machine::{Effect, sessions::Caller};
 use sealrun_protocol::{
     BlobId, JobId,
@@ -155,7 +156,9 @@ impl Uploads {
             self.park(expired.job, tick, effects);
         }
         if let Some(known) = self.open.iter_mut().find(|open| open.job == job) {
-            effects.extend(known.running.then(|| Effect::Expect(job, upload.blob.clone())));
+            effects.extend(
+                known.running.then(|| Effect::Blobs(Call::Expect(job, upload.blob.clone()))),
+            );
             (known.upload, known.heard_at) = (upload, tick);
             return true;
         }
@@ -181,7 +184,7 @@ impl Uploads {
     /// The request will not be accepted, or not now. What it has uploaded stays.
     pub fn park(&mut self, job: JobId, tick: Duration, effects: &mut Effects) {
         let Some(open) = self.remove(job) else { return };
-        effects.push_back(Effect::Park(open.upload.blob.id));
+        effects.push_back(Effect::Blobs(Call::Park(open.upload.blob.id)));
         self.parked.insert(open.upload.blob.id, (open.received, tick));
     }
 
@@ -248,8 +251,8 @@ impl Uploads {
                 reclaim |= (left + Room::on_disk(parked)).take(needed).is_ok();
             }
             match (mem::replace(running, reason.is_none()), &reason) {
-                (false, None) => effects.push_back(Effect::Expect(*job, blob.clone())),
-                (true, Some(_)) => effects.push_back(Effect::Park(blob.id)),
+                (false, None) => effects.push_back(Effect::Blobs(Call::Expect(*job, blob.clone()))),
+                (true, Some(_)) => effects.push_back(Effect::Blobs(Call::Park(blob.id))),
                 _ => {}
             }
             *is_stored &= *running;
