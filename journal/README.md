@@ -17,6 +17,7 @@ keeper is a shim.
 | [Mirror writes on a thin uplink](thin-uplinks.md) | Who makes the three copies, and what a slow line showed. |
 | [A small result is sent once](results-sent-once.md) | How one parcel serves the mirrors and the client, and the commit releases it. |
 | [The third copy](the-third-copy.md) | Keeping three mirrors level in a flood, and why deferring one lost on healthy nodes. |
+| [Which head starts and throttles earn their place](head-starts.md) | Each way of a result, and each of the client's windows, measured alone. |
 | [Two holders for a blob](blob-holders.md) | Which mirrors get a large result, when one is replaced, and which head starts earn their place. |
 | [Failed rules](failed-rules.md) | Simpler rules that run a job twice, and the model that shows it. |
 | [Going back to an older release](going-back.md) | How an older program is kept away from a newer folder. |
