@@ -36,6 +36,9 @@ struct Checker<'a> {
     dir: &'a Path,
     checked: Checked,
     problems: Vec<Problem>,
+    has_decimal_commas: bool,
+    /// Numbers such as `1.500`, which are problems only beside decimal commas.
+    pointed: Vec<Problem>,
 }
 
 /// Respells each row's parameters as its task does, so that every way of saving a sheet gives
@@ -46,7 +49,8 @@ pub fn check(
     columns: &Columns,
     dir: &Path,
 ) -> Result<Checked, Vec<Problem>> {
-    let mut checker = Checker { columns, dir, checked: Checked::default(), problems: Vec::new() };
+    let (checked, problems, has_decimal_commas, pointed) = Default::default();
+    let mut checker = Checker { columns, dir, checked, problems, has_decimal_commas, pointed };
     let mut places = Vec::new();
     for row in rows {
         match find_task(&row.worker, &catalogue[&row.worker], &row.task) {
@@ -66,7 +70,8 @@ pub fn check(
             Err((column, why)) => checker.problems.push(Problem::in_cell(row.number, column, why)),
         }
     }
-    let Checker { mut checked, mut problems, .. } = checker;
+    let Checker { mut checked, mut problems, has_decimal_commas, pointed, .. } = checker;
+    problems.extend(pointed.into_iter().filter(|_| has_decimal_commas));
     if problems.is_empty() {
         (problems, checked.repeats) = repeated_keys(&checked.jobs, &places);
     }
@@ -111,6 +116,18 @@ impl Checker<'_> {
             if let Err(why) = value.clone().and_then(|value| check_value(param, &value, self.dir)) {
                 report(&cell.heading, why);
             }
+            if let (Ok(text), "int" | "float") = (&cell.value, param.kind.as_str()) {
+                self.has_decimal_commas |=
+                    row.has_semicolons || (text.contains(',') && !may_be_thousands(text, ','));
+                if param.kind == "float" && may_be_thousands(text, '.') {
+                    let why = format!(
+                        "in a sheet with semicolons or decimal commas, {text} may mean {}; write \
+                         that, or else {text}0",
+                        text.replace('.', "")
+                    );
+                    self.pointed.push(Problem::in_cell(row.number, &cell.heading, why));
+                }
+            }
             self.checked.has_files |= param.kind == "file";
             if params.insert(param.name.clone(), value.unwrap_or_default()).is_some()
                 && cell.value.is_ok()
@@ -120,8 +137,11 @@ impl Checker<'_> {
         }
         let unset = Vec::from_iter(task.params.iter().filter(|it| !params.contains_key(&it.name)));
         for heading in strays.into_iter().filter(|it| columns.is_mapped(it) || !columns.names(it)) {
-            let meant = unset.iter().find(|param| is_misspelt(heading, &param.name));
-            if columns.may_skip(heading) && !columns.is_mapped(heading) && meant.is_none() {
+            let is_meant = unset.iter().any(|param| {
+                is_misspelt(heading, &param.name)
+                    || (!is_needed(param) && shares_words(heading, &param.name))
+            });
+            if columns.may_skip(heading) && !columns.is_mapped(heading) && !is_meant {
                 self.checked.skipped.insert(heading.clone());
                 continue;
             }
@@ -133,7 +153,7 @@ impl Checker<'_> {
             );
             report(heading, why);
         }
-        for param in unset.iter().filter(|param| param.default.is_none() && !is_optional(param)) {
+        for param in unset.iter().filter(|param| is_needed(param)) {
             report(&param.name, format!("the task {} needs a value here", task.name));
         }
         params
@@ -157,18 +177,37 @@ fn is_misspelt(heading: &str, name: &str) -> bool {
         && strsim::osa_distance(&heading, &name) <= 1
 }
 
+/// Whether either has all the words of the other, as `n_cycles` and `Read1Cycles` have of `cycles`.
+fn shares_words(heading: &str, name: &str) -> bool {
+    let [heading, name] = [heading, name].map(words);
+    let has_all = |all: &[String], some: &[String]| {
+        let has = |word: &String| all.iter().any(|it| it == word || is_misspelt(it, word));
+        !some.is_empty() && some.iter().all(has)
+    };
+    has_all(&heading, &name) || has_all(&name, &heading)
+}
+
+fn words(text: &str) -> Vec<String> {
+    let chars = Vec::from_iter(text.chars());
+    let parts = chars.split(|c| !c.is_alphanumeric());
+    let words = parts.flat_map(|it| it.chunk_by(|a, b| a.is_uppercase() || !b.is_uppercase()));
+    words.map(|word| String::from_iter(word).to_lowercase()).collect()
+}
+
+/// Three digits after a comma or a point could be a group of thousands.
+fn may_be_thousands(cell: &str, mark: char) -> bool {
+    cell.trim_start_matches(['-', '+']).split_once(mark).is_some_and(|(whole, rest)| {
+        whole != "0" && rest.len() == 3 && rest.bytes().all(|digit| digit.is_ascii_digit())
+    })
+}
+
 /// Gives each value one spelling, whatever a spreadsheet has made of it: `TRUE`, `151.00`, `0,5`.
 /// What is unclear is left as it is, for the check to refuse.
 fn respell(kind: &str, cell: &str) -> String {
-    // Three digits after a comma or a point could be a group of thousands.
-    let may_be_thousands = |mark| {
-        let parts = cell.trim_start_matches(['-', '+']).split_once(mark);
-        parts.is_some_and(|(whole, rest)| whole != "0" && rest.len() == 3)
-    };
-    let pointed = if may_be_thousands(',') { cell.into() } else { cell.replace(',', ".") };
+    let pointed = if may_be_thousands(cell, ',') { cell.into() } else { cell.replace(',', ".") };
     let plain = match kind {
         "bool" => Some(cell.to_lowercase()),
-        "int" if !may_be_thousands('.') => {
+        "int" if !may_be_thousands(cell, '.') => {
             let (whole, fraction) = pointed.split_once('.').unwrap_or((&pointed, ""));
             let is_whole = fraction.bytes().all(|digit| digit == b'0');
             whole.parse::<i64>().ok().filter(|_| is_whole).map(|number| number.to_string())
@@ -208,6 +247,10 @@ fn repeated_keys(jobs: &[Job], places: &[(Address, &TaskInfo)]) -> (Vec<Problem>
         })
     });
     (clashes.collect(), jobs.iter().filter(|job| job.key.is_some()).count() - firsts.len())
+}
+
+fn is_needed(param: &ParamInfo) -> bool {
+    param.default.is_none() && !is_optional(param)
 }
 
 fn is_optional(param: &ParamInfo) -> bool {

@@ -47,6 +47,7 @@ pub struct Line {
     pub task: Option<Cell>,
     pub key: Option<Cell>,
     pub others: Vec<Cell>,
+    pub has_semicolons: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -121,7 +122,7 @@ impl Columns {
         params.append(&mut line.others);
         let (worker, task) =
             (worker.ok_or_else(|| empty("worker"))?, task.ok_or_else(|| empty("task"))?);
-        Ok(Row { number, worker, task, key, cells: params })
+        Ok(Row { number, worker, task, key, cells: params, has_semicolons: line.has_semicolons })
     }
 
     fn named(&self) -> impl Iterator<Item = &str> {

@@ -60,6 +60,7 @@ fn line(number: usize, text: &str) -> Result<Line, Problem> {
         task: object.task.map(|name| Cell::new("task", name)),
         key: object.key.map(|key| cell("key".into(), &key)),
         others: params.map(|(name, value)| cell(name, &value)).collect(),
+        has_semicolons: false,
     })
 }
 

@@ -49,6 +49,8 @@ pub struct Row {
     pub key: Option<String>,
     /// Those that may be parameters.
     cells: Vec<Cell>,
+    /// Spreadsheets separate cells with these where the comma is the decimal mark.
+    has_semicolons: bool,
 }
 
 /// One job, fitted to its task.

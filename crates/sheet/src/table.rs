@@ -64,7 +64,8 @@ fn entry(headings: &[(&str, bool)], separator: char, record: Record) -> Result<E
         );
         return Err(Problem::in_cell(number, &column(index), why));
     }
-    let (mut line, mut cells) = (Line { number, ..Line::default() }, record.cells.into_iter());
+    let mut line = Line { number, has_semicolons: separator == ';', ..Line::default() };
+    let mut cells = record.cells.into_iter();
     for (index, &(name, is_repeated)) in headings[..width].iter().enumerate() {
         let value = match cells.next() {
             Some(cell) if cell.is_empty() => continue,

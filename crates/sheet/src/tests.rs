@@ -9,7 +9,7 @@ use super::{Catalogue, Columns, Known, Problem};
 
 const CLEAN: &str = "worker,task,key,sample\nseq,run,A1,Zoë\nseq,run,,\"a,b\"\n";
 const AS_IT_CAME: &str = "--worker seq --task run --column sample=Sample_ID --key r7-{Sample_ID}";
-const PARAMS: [&str; 2] = ["sample", "cycles"];
+const PARAMS: [&str; 3] = ["sample", "cycles", "load_pm"];
 
 #[derive(Parser)]
 struct Flags {
@@ -21,7 +21,7 @@ struct Flags {
 fn catalogue() -> Catalogue {
     let param = |name: &str| ParamInfo {
         name: name.into(),
-        kind: "string".into(),
+        kind: if name == "load_pm" { "float" } else { "string" }.into(),
         optional: Some(name != "sample"),
         ..ParamInfo::default()
     };
@@ -132,6 +132,35 @@ fn options_never_override_or_lose_a_cell_in_silence() {
     }
     let found = problems("a,b\n1,2\n", "--worker seq --task run --column sample=a --column lane=b");
     assert!(found[0].starts_with("row 2, column lane: the task run has no such"), "{found:?}");
+}
+
+#[test]
+fn a_column_that_seems_meant_for_an_unset_parameter_is_not_skipped() {
+    for name in ["n_cycles", "Read cycles", "Read1Cycles", "CYCLES (R1)", "n_cycle", "Load"] {
+        let found = problems(format!("Sample_ID,{name}\nS1,300\n"), AS_IT_CAME);
+        let expected = format!("row 2, column {name}: the task run has no such parameter");
+        assert!(found[0].starts_with(&expected), "{found:?}");
+    }
+    let sheet = "Sample_ID,Sample_Name,cycles,Index cycles,Loaded by,%\nS1,a,75,8,b,1\n";
+    assert_eq!(jobs(sheet, AS_IT_CAME), ["seq run r7-S1 75 S1"]);
+}
+
+#[test]
+fn a_point_may_mark_thousands_where_commas_are_decimal() {
+    let sheet = |separator, first, second| {
+        format!("sample|load_pm\na|{first}\nb|{second}\n").replace('|', separator)
+    };
+    let flags = "--worker seq --task run";
+    for (separator, other) in [(";", "1,5"), (";", "750"), ("\t", "1,5"), (",", "\"0,125\"")] {
+        let found = problems(sheet(separator, "1.500", other), flags);
+        assert!(found[0].starts_with("row 2, column load_pm: in a sheet with"), "{found:?}");
+    }
+    for (separator, first, second) in
+        [(",", "1.500", "0.125"), ("\t", "1.500", "0.125"), (";", "1.5000", "0.125")]
+    {
+        let expected = ["seq run - 1.5 a", "seq run - 0.125 b"];
+        assert_eq!(jobs(sheet(separator, first, second), flags), expected);
+    }
 }
 
 #[test]
