@@ -58,7 +58,8 @@ class Step:
 def pipeline(rig: Rig) -> None:
     rig.set_up(workers=2, settings="slots = 4")
     laptop, gate = rig.person(), rig.gate()
-    meter = Meter(rig, laptop, limit=1 << 40)
+    meter = Meter(rig, limit=1 << 40)
+    meter.watch(laptop)
     sizes = {f"size-{size}": size for size in (10, 40 * KIB, 30 * MIB)}
     for tag, size in sizes.items():
         laptop.submit(tag, f"bytes={size}", f"gate={gate.param}")
