@@ -24,6 +24,8 @@ from .trials import DISK_MIB, Trials
 
 MESSAGE_FAULTS = ["--drop=0.01", "--reorder=0.02", "--replay=0.02", "--corrupt=0.002", "--splice=0.002"]
 MESSAGE_FAULTS += ["--truncate=0.002", "--hold=0.002", "--hold-ms=2000"]
+# Without a delay, a claim is over before another command can meet it.
+MESSAGE_FAULTS += ["--rtt-ms=20"]
 USERS, REVOKED_USER, REPLACED_USER = ["u0", "u1"], "u2", "u3"
 # Each of these workers and its user take no part in the load.
 PACKER, STOLEN_FROM, CRAMPED, OUTLIVED = ("w3", "u4"), ("w4", "u5"), ("w5", "u6"), ("w6", "u7")

@@ -1,6 +1,7 @@
 """A reagent's key is spent for every worker of a fleet."""
 
 import re
+import time
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -245,6 +246,27 @@ def commands_of_one_home(rig: Rig) -> None:
         rig.expect(3, "so does each repeat of a run", states == {"succeeded": 60}, states)
 
 
+def commands_on_a_poor_line(rig: Rig) -> None:
+    """The same, where some of the worker's answers are lost, and a claim takes a few round trips."""
+    rig.put_proxies("--rtt-ms=20", "--drop=0.05")
+    home = Lab(rig, 1).home("ada")
+
+    def timed(*args: str) -> tuple[str, float]:
+        began = time.monotonic()
+        return home.call(*args, "--wait=20s")["state"], time.monotonic() - began
+
+    def cancel(n: int) -> tuple[str, float]:
+        return timed("cancel", f"w0/unused-{n}")
+
+    def run(n: int) -> tuple[str, float]:
+        return timed("run", "w0", TASK, f"tag=raced-{n // 6}", f"--key=raced-{n // 6}")
+
+    with ThreadPoolExecutor(6) as pool:
+        for ask, state in ((cancel, "cancelled"), (run, "succeeded")):
+            late = [said for said in pool.map(ask, range(180)) if said[0] != state or said[1] >= 20]
+            rig.expect(94, f"each command is told `{state}` before its wait ends", not late, late)
+
+
 def claims_never_age(rig: Rig) -> None:
     """The winner is off for 60 days, with one job still in its queue."""
     clock = Clock(rig, running=True)
@@ -335,6 +357,7 @@ SCENES = [
     restored_winners,
     freed_keys,
     commands_of_one_home,
+    commands_on_a_poor_line,
     claims_never_age,
     freed_by_an_administrator,
     keys_of_a_changed_task,
