@@ -25,14 +25,19 @@ tests in virtual time, and were not tuned on a flood.
 
 | Sign | Wait | Why |
 |---|---|---|
-| It is full, or the relay says that it is down | None | |
+| It is full, or it is down with at most 8 MiB of the blob | None | A flood's results must not wait for a dead node. |
 | It is 24 MiB behind the other holder | 0.4 s | A holder that is only a little slower sets the pace. Starting again would cost more. |
 | It answers later than another member | 4 s | A busy relay holds back pieces for all other nodes alike, and a shorter wait would bring the third copy back. |
-| The same, when it has or may have part of the blob | 0.1 s a piece, up to a minute | All of that would be sent again. With 4 s, a busy disk made the transfer start again on the third. |
+| The same, when it has or may have part of the blob, or it is down with more | 0.1 s a piece, up to a minute | All of that would be sent again. With 4 s, a busy disk made the transfer start again on the third. |
 | It is silent about a result that no job waits for | 15 minutes | A node's restart must not send two thirds of a week's results up the lab's line again. |
 
 A holder that was replaced for its pace is not chosen again for that reason, or two slow ones would take turns. What it
 had stays until the blob is deleted. While the relay works off an outage, a new result waits on its worker for up to 30 s.
+
+A holder that was down used to be replaced at once. An outside check restarted all three nodes at 60% of a result, and in four runs of five the worker
+sent 1.6 times its size, because the empty mirror was back a moment before a holder. Waiting is not enough by itself: what the other holder
+gets meanwhile crosses the uplink twice, so it pauses too. The price is up to a minute, once, when such a holder is really dead. The wait runs from the
+holder's first silence, so one that went down well before a long outage can still be replaced as that ends.
 
 **What went wrong.** The journal took "these mirrors have every blob" to hold for any subset of them. When three members
 shrank to one, it retired both holders at once. The simulator found that. An outside check also found that nothing told

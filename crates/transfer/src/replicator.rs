@@ -256,6 +256,8 @@ impl Replicator {
         let is_latest = report.stamp > mirror.latest_stamp;
         mirror.latest_stamp = mirror.latest_stamp.max(report.stamp);
         (mirror.probed, mirror.absent, mirror.moment) = (None, false, Some(report.moment));
+        // The relay's list may be seconds old.
+        self.map.mirrors.entry(from).and_modify(|(_, is_up)| *is_up = true);
         let mut answered = false;
         for holding in &report.holdings {
             let (blob, held) = (holding.blob, holding.pieces.pieces());

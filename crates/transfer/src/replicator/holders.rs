@@ -13,6 +13,8 @@ use std::{cmp::Reverse, collections::BTreeMap, mem, time::Duration};
 /// To replace a holder is to send again all that it has, so the more that is, the longer it may lag.
 const WAIT_PER_PIECE: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
+/// A holder that is down is seldom back before so few pieces, 8 MiB, could be sent again.
+const FEW_PIECES: usize = 64;
 
 /// What the relay says of where everybody is. It is only a hint.
 #[derive(Default)]
@@ -66,8 +68,7 @@ impl Replicator {
     fn place(&mut self, blob: BlobId, now: Duration) {
         let lacking = quorum::size(self.members().count()).saturating_sub(self.holders(blob).len());
         let is_due = lacking > 0 && !self.rush.holds(blob);
-        let chosen = if is_due { self.candidates(blob, now) } else { Vec::new() };
-        let chosen = &chosen[..lacking.min(chosen.len())];
+        let chosen = if is_due { self.candidates(blob, lacking, now) } else { Vec::new() };
         let Some(tracked) = self.blobs.get_mut(&blob) else { return };
         match lacking {
             0 => self.short.remove(&blob),
@@ -80,27 +81,34 @@ impl Replicator {
                 tracked.too_slow.push(mirror.address);
             }
             mirror.assign(tracked, is_chosen);
+            if is_due && chosen.is_empty() && mirror.absent {
+                mirror.ask([blob], now);
+            }
             if lacking == 0 {
                 mirror.refused.remove(&blob);
             }
         }
-        tracked.chosen = chosen.into();
+        tracked.chosen = chosen;
     }
 
-    /// The members that lack some of it, best first. None while one may yet say that it has it.
-    fn candidates(&self, blob: BlobId, now: Duration) -> Vec<Address> {
+    /// The `lacking` best members that lack some of it. None while one may yet say that it has it.
+    fn candidates(&self, blob: BlobId, lacking: usize, now: Duration) -> Vec<Address> {
         let Some(tracked) = self.blobs.get(&blob) else { return Vec::new() };
         // No job waits for a retained result, and a node's restart must not move them all.
         let written_off = if tracked.is_awaited { Health::Failing } else { Health::Gone };
         // A mirror that has restarted reads what it has of a partial blob before it answers.
         // Until a quorum has answered, every holder may be among the silent, with nearly all of it.
-        let answered = self.members().filter(|it| it.copies.contains_key(&blob)).count();
-        let begun = match answered < quorum::size(self.members().count()) {
-            true => tracked.item.count as usize,
-            false => self.members().map(|it| it.pieces_of(blob)).max().unwrap_or(0),
+        // After that, a silent one can only spare the emptiest of the quorum from catching up.
+        let answered = self.members().filter(|it| it.copies.contains_key(&blob));
+        let mut held = Vec::from_iter(answered.map(|it| it.pieces_of(blob)));
+        held.sort_by_key(|&pieces| Reverse(pieces));
+        let begun = match held.get(quorum::size(self.members().count()) - 1) {
+            None => tracked.item.count as usize,
+            Some(least) => held[0] - least,
         };
         let is_worth_waiting_for = |mirror: &Mirror, pieces: usize| {
-            !mirror.is_down && mirror.lag(now) < (WAIT_PER_PIECE * pieces as u32).min(LONGEST_WAIT)
+            (!mirror.is_down || pieces > FEW_PIECES)
+                && mirror.lag(now) < (WAIT_PER_PIECE * pieces as u32).min(LONGEST_WAIT)
         };
         let mut silent = self.members().filter(|it| !it.copies.contains_key(&blob));
         if silent.any(|it| it.health < written_off || is_worth_waiting_for(it, begun)) {
@@ -124,6 +132,11 @@ impl Replicator {
                 Hash::labelled("holder", &[&blob.0, &mirror.address.0]),
             )
         });
+        members.truncate(lacking);
+        // What the other holder got meanwhile would cross the uplink twice.
+        if members.iter().any(|it| it.absent && is_worth_waiting_for(it, it.pieces_of(blob))) {
+            return Vec::new();
+        }
         members.into_iter().map(|mirror| mirror.address).collect()
     }
 }

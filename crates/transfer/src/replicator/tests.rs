@@ -179,6 +179,40 @@ fn a_retained_result_is_copied_again_only_once_its_holder_is_long_gone() {
 }
 
 #[test]
+fn a_mirror_that_is_down_is_waited_for_only_if_much_would_be_sent_again() {
+    // What mirrors 0, 1 and 2 say that they have. Mirror 1 then goes down.
+    for (held, is_waited_for) in [
+        ([Some(150), Some(150), Some(0)], true),
+        ([Some(150), None, Some(0)], true),
+        ([Some(64), Some(64), Some(0)], false),
+        ([Some(150), None, Some(150)], false),
+    ] {
+        let (mut replicator, now) = (replicator(), Duration::from_secs(1));
+        replicator.track(BLOB, 200, false, now);
+        replicator.set_awaited(BLOB, true);
+        replicator.set_local(BLOB, pieces(0..200));
+        assert!(matches!(replicator.poll_step(now), Some(Step::Probe(_))));
+        for (n, held) in (0..).zip(held).filter_map(|(n, held)| Some((n, held?))) {
+            replicator.handle_report(Address([n; 32]), &report(now, held), now);
+        }
+        replicator.handle_absent(Address([1; 32]));
+        let later = now + Duration::from_secs(5);
+        let mut steps = std::iter::from_fn(|| replicator.poll_step(later));
+        assert_eq!(
+            !steps.any(|step| matches!(step, Step::Write { .. })),
+            is_waited_for,
+            "{held:?}"
+        );
+    }
+}
+
+fn report(now: Duration, held: u32) -> Report {
+    let pieces = Spans::of(&pieces(0..held));
+    let holdings = vec![Holding { blob: BLOB, pieces, full: false, readers: None }];
+    Report { stamp: stamp(now), holdings, listed: None, moment: Default::default() }
+}
+
+#[test]
 fn a_holder_that_is_slow_to_say_what_it_has_is_waited_for() {
     resumes_on_both_holders(true);
 }
@@ -194,11 +228,6 @@ fn resumes_on_both_holders(is_first_prompt: bool) {
     replicator.track(BLOB, 200, false, second);
     replicator.set_awaited(BLOB, true);
     replicator.set_local(BLOB, pieces(0..200));
-    let report = |now, held| {
-        let pieces = Spans::of(&pieces(0..held));
-        let holdings = vec![Holding { blob: BLOB, pieces, full: false, readers: None }];
-        Report { stamp: stamp(now), holdings, listed: None, moment: Default::default() }
-    };
     assert!(matches!(replicator.poll_step(second), Some(Step::Probe(_))));
     if is_first_prompt {
         replicator.handle_report(Address([0; 32]), &report(second, 150), second);
