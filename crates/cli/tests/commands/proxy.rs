@@ -2,6 +2,7 @@
 //! reads. It leads to one relay and nowhere else.
 
 mod cuts;
+mod losses;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
