@@ -25,9 +25,9 @@ accepted before the rotation, and only at a worker that will take no new job fro
 
 At first those were the workers that had shown a permit, which still failed a step whose permit was yet to be shown. Now they are also
 the workers of the lender's fleet, and those that `rotate-key` lists, which are all that its home knows, up to 512. Any other worker
-gets silence and not a refusal, since a thief gains nothing by either, and a refusal would spend an honest job's key. Such a step waits
+is told to wait and not refused, since a thief gains nothing by either, and a refusal would spend an honest job's key. Such a step waits
 until the new key sends any step from that lender to that worker. That takes a lender in a fleet which was off from the step until the
-rotation, with a borrower outside that fleet, or a borrower that only another home knows. Its status does not say so.
+rotation, with a borrower outside that fleet, or a borrower that only another home knows. Its status says so.
 
 Putting the list in a fleet's succession would have covered the first case, but lets any user fill the roster. A lender in a fleet also
 refuses no key that its roster lacks, since that may be a new one. A replaced key's permits still fail, since a thief may have signed them.

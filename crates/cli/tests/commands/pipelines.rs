@@ -260,6 +260,25 @@ fn a_waiting_job_outlasts_a_change_of_key() {
 }
 
 #[test]
+fn a_step_on_a_worker_that_a_change_of_key_left_out_waits_for_the_new_key() {
+    let Pair { lab, cpu, cpu_address } = &mut Pair::start();
+    lab.run("run lab script 'text=echo reads > data' --key K").exits(0);
+    lab.run("tasks cpu").exits(0);
+    cpu.kill();
+    lab.run("submit cpu sum input=sealrun://lab/K/data --key S --leave").exits(0);
+    lab.laptop("laptop");
+    lab.run_as("laptop", "rotate-key").exits(0);
+    *cpu = lab.spawn("worker run --dir cpu");
+    waits_for(lab, "cpu/S", "new key");
+
+    let new = lab.run_as("laptop", "address").line();
+    lab.run(&format!("worker allow --dir cpu new {new}")).exits(0);
+    lab.run_as("laptop", &format!("add cpu {cpu_address}")).exits(0);
+    let sum = lab.run_as("laptop", "run cpu sum input=sealrun://lab/K/data").exits(0).stdout;
+    lab.run("wait cpu/S").exits(0).prints(&sum);
+}
+
+#[test]
 fn a_sheet_names_its_own_rows_in_any_order() {
     let Pair { lab, cpu: _cpu, .. } = &Pair::start();
     lab.write("big", vec![7; 300_000]);

@@ -24,6 +24,7 @@ use std::{collections::BTreeMap, mem};
 const MAX_WAITING: usize = 65_536;
 /// For one grant, whose record holds them.
 const MAX_FORMER_KEYS: usize = 32;
+const UNNAMED: &str = "its user's new key to send any job here that takes a file from that worker";
 pub const UNREADABLE: &str = "its worker no longer has it, or this user may no longer read it";
 
 #[derive(Default)]
@@ -72,9 +73,14 @@ impl<D: Disk> Worker<D> {
         };
         if user == signer {
             self.note_borrowers(user, &[caller.user])?;
-        } else if !self.is_borrower_of(user, caller.user) {
+        } else {
             // It may be a thief's. A refusal would fail an honest job, so it waits to be named.
-            return Ok(());
+            let is_named = self.is_borrower_of(user, caller.user);
+            let why = if is_named { format!("job {job:.12} to end") } else { UNNAMED.into() };
+            self.sessions.send(caller.session, WorkerMessage::Waiting(ticket, why));
+            if !is_named {
+                return Ok(());
+            }
         }
         let known = self.state.jobs[&job];
         if !known.phase.is_final() || known.last_seq > self.journal.committed() {

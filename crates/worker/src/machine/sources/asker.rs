@@ -74,6 +74,11 @@ impl Asker {
         Some(self.core.as_ref()?.book().worker(worker)?.keys.proof())
     }
 
+    /// What the source's worker says that its answer waits for.
+    pub fn obstacle(&self, slot: Slot) -> Option<&str> {
+        self.core.as_ref()?.book().job(ticket(slot))?.waiting.as_ref()?.strip_prefix("waiting for ")
+    }
+
     /// Whether the relay's last word was that this worker is not there.
     pub fn is_absent(&self, worker: Address) -> bool {
         self.unpinned.contains(&worker) || self.core.as_ref().is_some_and(|it| it.is_absent(worker))

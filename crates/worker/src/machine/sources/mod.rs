@@ -16,7 +16,10 @@ mod stages;
 mod state;
 mod turns;
 
-use super::space::{Room, sealed};
+use super::{
+    admission::clip,
+    space::{Room, sealed},
+};
 use asker::{Asker, Slot};
 use sealrun_protocol::{BlobId, Hash, JobId, route::LinkCommand, source::Source};
 use state::{Held, Reach, Wanted};
@@ -113,16 +116,17 @@ impl Sources {
     }
 
     pub fn waiting_for(&self, job: &JobId) -> Option<String> {
-        let unended = self.wanted(job).find(|it| !it.has_succeeded());
-        let wanted = unended.or_else(|| self.wanted(job).find(|it| !it.is_ready()))?;
-        let Source { worker, job: source, permit, .. } = wanted.source;
+        let unended = self.wanted(job).position(|it| !it.has_succeeded());
+        let index = unended.or_else(|| self.wanted(job).position(|it| !it.is_ready()))?;
+        let Source { worker, job: source, permit, .. } = self.jobs[job].wanted[index].source;
         Some(match self.stuck.get(job) {
             Some(why) => why.clone(),
             None if permit.is_some() && self.asker.is_absent(worker) => {
                 format!("the worker of job {source:.12}, which is off")
             }
-            None if unended.is_some() => format!("job {source:.12} to end"),
-            None => format!("the files of job {source:.12}"),
+            None if unended.is_none() => format!("the files of job {source:.12}"),
+            None if let Some(why) = self.asker.obstacle((*job, index)) => clip(why.into()),
+            None => format!("job {source:.12} to end"),
         })
     }
 
