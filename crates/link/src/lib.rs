@@ -17,9 +17,11 @@ pub mod redial;
 pub mod shortcut;
 pub mod socket;
 pub mod timing;
+mod turn;
 pub mod uplink;
 
 pub use alarm::Alarm;
 pub use config::{LinkConfig, MAX_TOKENS, RelayUrl, Reload, UrlError};
 pub use link::{FarEnd, Link, LinkSender};
 pub use sealrun_protocol::route::{Lane, LinkCommand, LinkEvent};
+pub use turn::Turn;

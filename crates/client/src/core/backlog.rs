@@ -1,5 +1,6 @@
 //! What piled up during an outage waits for the relay's go-ahead, since everybody's comes at once.
 
+use sealrun_link::Turn;
 use sealrun_protocol::{Address, Rng, route::LinkCommand};
 use std::{collections::BTreeSet, time::Duration};
 
@@ -8,11 +9,6 @@ use std::{collections::BTreeSet, time::Duration};
 const LONGEST_HOLD: Duration = Duration::from_secs(300);
 /// Whoever asked a moment ago is probably still watching, and is held for less.
 const HOLD_PER_WAIT: u32 = 8;
-/// In case the question or its answer was lost. Jitter may halve it.
-const FIRST_REPEAT: Duration = Duration::from_millis(600);
-const LONGEST_REPEAT: Duration = Duration::from_secs(2);
-/// The node sends its go-ahead twice, so this is only for when both are lost.
-const REPEAT_IN_LINE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -20,12 +16,9 @@ pub(super) struct Backlog {
     held: BTreeSet<Address>,
     held_until: Duration,
     requests: u32,
-    ask_at: Duration,
-    attempts: u32,
+    turn: Turn,
     /// Workers that have been sent their part, and have yet to answer.
     awaited: BTreeSet<Address>,
-    /// The node keeps a place for this backlog until it is told otherwise.
-    has_place: bool,
 }
 
 impl Backlog {
@@ -47,12 +40,12 @@ impl Backlog {
 
     /// A new connection has no place in any line.
     pub fn reconnected(&mut self) {
-        (self.ask_at, self.attempts, self.has_place) = (Duration::ZERO, 0, false);
+        self.turn = Turn::default();
         self.awaited.clear();
     }
 
     pub fn handle_in_line(&mut self, now: Duration) {
-        self.ask_at = now + REPEAT_IN_LINE;
+        self.turn.handle_in_line(now);
     }
 
     pub fn holds(&self, worker: Address) -> bool {
@@ -79,19 +72,14 @@ impl Backlog {
     }
 
     pub fn timeout(&self) -> Option<Duration> {
-        (!self.held.is_empty()).then(|| self.ask_at.min(self.held_until))
+        (!self.held.is_empty()).then(|| self.turn.ask_at().min(self.held_until))
     }
 
     pub fn poll_command(&mut self, now: Duration, rng: &mut Rng) -> Option<LinkCommand> {
-        if self.held.is_empty() {
-            let is_done = self.awaited.is_empty() && std::mem::take(&mut self.has_place);
-            return is_done.then_some(LinkCommand::Backlog(0));
-        } else if now < self.ask_at {
-            return None;
+        match (self.held.is_empty(), self.awaited.is_empty()) {
+            (false, _) => self.turn.ask(self.requests, now, rng),
+            (true, false) => None,
+            (true, true) => self.turn.end(),
         }
-        self.attempts += 1;
-        self.ask_at = now + rng.jitter((FIRST_REPEAT * self.attempts).min(LONGEST_REPEAT));
-        self.has_place = true;
-        Some(LinkCommand::Backlog(self.requests))
     }
 }

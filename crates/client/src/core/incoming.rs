@@ -95,6 +95,7 @@ impl Core {
             WorkerMessage::Rush => {
                 if let Some(peer) = self.peers.get_mut(&worker) {
                     peer.mailbox.handle_rush(now.tick);
+                    peer.rush_poll_at = now.tick + self.rng.jitter(sealrun_protocol::xms!("X_POLL", 10000));
                 }
             }
             WorkerMessage::Resync => {

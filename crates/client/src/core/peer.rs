@@ -79,6 +79,7 @@ pub(super) struct Peer {
     pub mailbox: Mailbox,
     pub leaving: Leaving,
     pub overtaken: Overtaken,
+    pub rush_poll_at: Duration,
     probe: bool,
     probe_at: Option<Duration>,
     retry_at: Option<Duration>,
@@ -159,6 +160,7 @@ impl Peer {
             mailbox: Mailbox::default(),
             leaving: Leaving::default(),
             overtaken: Overtaken::default(),
+            rush_poll_at: Duration::ZERO,
             probe: false,
             probe_at: None,
             retry_at: None,
@@ -513,7 +515,7 @@ impl Peer {
             return;
         }
         self.probe_at.get_or_insert_with(|| match self.flights.is_empty() {
-            true => now + self.path.poll(self.polls, rng),
+            true => (now + self.path.poll(self.polls, rng)).max(self.rush_poll_at),
             false => now + self.path.retry(self.probes, rng),
         });
         let interval = SWEEP + SWEEP_PER_JOB * self.jobs.len() as u32;

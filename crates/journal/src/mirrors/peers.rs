@@ -237,6 +237,7 @@ impl Peers {
     /// Sends one datagram to all these mirrors, and returns the call's number.
     pub fn send(&mut self, mirrors: &[&Member], message: &ToMirror, data: Bytes) -> u64 {
         self.calls += 1;
+        sealrun_protocol::x::add("mcall", match message { ToMirror::Probe => "probe", ToMirror::Append{..} if mirrors.len() == 1 => "append1", ToMirror::Append{..} if mirrors.len() == 2 => "append2", ToMirror::Append{..} => "append3", _ => "other" }, data.len() as u64); // X
         let (call, digest) = (MirrorCall(self.calls, message.clone()), DataDigest::of(&data));
         let mut to = Vec::with_capacity(mirrors.len());
         for mirror in mirrors {

@@ -102,7 +102,11 @@ fn turn(
     let drained = ended.and_then(|()| Ok(port.poll_drained(cx)?.is_ready()));
 
     let id = attached.id;
+    let mut xk = ("", ""); // X
     let (after, linger) = attached.with(|router, now| {
+        xk = router.xkind(id); // X
+        if !incoming.messages.is_empty() { sealrun_protocol::x::add("read", xk.0, incoming.bytes as u64); } // X
+        for m in &incoming.messages { match m { Message::Party(Frame::Ping{..}) => sealrun_protocol::x::add("ping", xk.0, 0), Message::Party(Frame::ListMirrors) => sealrun_protocol::x::add("list", xk.0, 0), _ => {} } } // X
         incoming.messages.into_iter().for_each(|message| router.handle_message(id, message, now));
         (0..malformed).for_each(|_| router.count_drop(DropReason::Malformed));
         if active {
@@ -123,6 +127,7 @@ fn turn(
 
     let mut again = more_to_read && after == State::Open;
     if !outgoing.messages.is_empty() {
+        sealrun_protocol::x::add("write", xk.0, outgoing.bytes as u64); // X
         let more_to_write = outgoing.is_full();
         outgoing.messages.into_iter().for_each(|message| port.write(message));
         again |= port.poll_drained(cx)?.is_ready() && more_to_write;

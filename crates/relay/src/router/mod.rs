@@ -115,6 +115,7 @@ impl Router {
     /// Its first message is the welcome.
     pub fn attach_party(&mut self, party: Party, now: Now) -> Result<ConnectionId, Refusal> {
         let (login, expiry) = self.admission.admit(&party, now)?;
+        sealrun_protocol::x::add("login", if party.lane == Lane::Bulk { "bulk" } else if login.serve.is_some() { "serve" } else { "other" }, 0); // X
         self.connections.count().logins += 1;
         let id = self.attach(login, party.lane, party.attempt, now);
         expiry.into_iter().for_each(|at| self.connections.hint(id, Frame::TokenExpires(at), now));

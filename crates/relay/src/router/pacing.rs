@@ -89,7 +89,7 @@ impl Pacer {
     ) {
         let Some(party) = connections.get(id).and_then(Connection::party) else { return };
         match self.places.get(&id).copied() {
-            place if requests == 0 => self.window.handle_answer(id, place, now),
+            _ if requests == 0 => self.window.handle_answer(id, self.places.remove(&id), now),
             None => {
                 let (institute, requests) =
                     (party.login().institute.clone(), requests.min(LARGEST_BACKLOG));
@@ -109,7 +109,8 @@ impl Pacer {
     }
 
     pub fn handle_tick(&mut self, queue_bytes: usize, connections: &mut Connections, now: Now) {
-        self.is_full = queue_bytes >= FULL_QUEUE_BYTES;
+        self.is_full = queue_bytes >= sealrun_protocol::xv!("X_FULL", 2 << 20) as usize;
+        for (k, v) in [("queue_kb", queue_bytes as u64 >> 10), ("full", self.is_full as u64 * 100), ("rush", self.is_rush() as u64 * 100), ("waiting", self.window.waiting.len() as u64), ("under_way", self.window.under_way_requests), ("growth", self.window.growth)] { sealrun_protocol::x::add("p", k, v); } // X
         self.window.expire(now);
         self.release(connections, now);
     }
@@ -147,8 +148,9 @@ impl Window {
         let wait = self.under_way.get(&id).map(|&(_, since)| now.tick - since);
         let requests = self.remove(id, place);
         let Some(wait) = wait else { return };
+        sealrun_protocol::x::add("p", "answer_ms", wait.as_millis() as u64); // X
         let quickest = *self.quickest.insert(self.quickest.map_or(wait, |it| it.min(wait)));
-        if wait >= quickest + PROMPT {
+        if wait >= quickest + sealrun_protocol::xms!("X_PROMPT", 300) {
             self.growth = self.growth.saturating_sub(requests / 2);
         } else if !self.waiting.is_empty() {
             // Only a window that holds somebody back has shown that a larger one would do.
@@ -157,8 +159,9 @@ impl Window {
     }
 
     fn expire(&mut self, now: Now) {
-        let late = self.under_way.iter().filter(|(_, (_, since))| now.tick >= *since + PATIENCE);
+        let late = self.under_way.iter().filter(|(_, (_, since))| now.tick >= *since + sealrun_protocol::xms!("X_PATIENCE", 1000));
         for id in late.map(|(id, _)| *id).collect::<Vec<_>>() {
+            sealrun_protocol::x::add("p", "expired", 1); // X
             let requests = self.remove(id, None);
             self.growth = self.growth.saturating_sub(requests / 2);
         }
@@ -168,7 +171,7 @@ impl Window {
     }
 
     fn next(&mut self, now: Now) -> Option<ConnectionId> {
-        if self.under_way_requests >= LEAST_WINDOW + self.growth {
+        if self.under_way_requests >= sealrun_protocol::xv!("X_WIN", 12000) + self.growth {
             return None;
         }
         let ((place, id), requests) = self.waiting.pop_first()?;

@@ -44,6 +44,7 @@ mod recording;
 mod recovery;
 mod replies;
 mod report;
+mod rush;
 mod scheduler;
 mod sessions;
 mod sources;
@@ -112,6 +113,7 @@ pub struct Worker<D: Disk> {
     packers: BTreeMap<JobId, packing::Packer>,
     policy: policy::Policy,
     readers: readers::Readers,
+    rush: rush::Rush,
     sources: sources::Sources,
     supervision: adoption::Supervision,
     suspended_under: BTreeSet<GrantId>,
@@ -193,6 +195,7 @@ impl<D: Disk> Worker<D> {
             packers: BTreeMap::new(),
             policy: Default::default(),
             readers: Default::default(),
+            rush: Default::default(),
             sources: Default::default(),
             supervision: Default::default(),
             suspended_under: BTreeSet::new(),
@@ -207,6 +210,7 @@ impl<D: Disk> Worker<D> {
 
     pub fn handle_link(&mut self, event: LinkEvent, now: Now) -> Result {
         self.set_time(now);
+        self.rush.handle_link(&event, now.tick);
         self.handle_fleet_link(&event);
         self.handle_claims_link(&event);
         self.sources.asker.handle_link(&event, now);
@@ -277,6 +281,7 @@ impl<D: Disk> Worker<D> {
         self.lend_ended()?;
         self.advance_sources()?;
         self.start_jobs()?;
+        self.advance_rush()?;
         self.schedule_uploads();
         self.obey_policy();
         self.compact()?;
@@ -312,6 +317,7 @@ impl<D: Disk> Worker<D> {
             at_once,
             self.flush_at(),
             self.deposits_due_at(),
+            self.rush_timeout(),
             self.fleet_timeout(),
             self.claims_timeout(),
             self.sources.poll_timeout(self.now.tick).filter(|_| self.serving),

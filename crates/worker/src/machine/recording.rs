@@ -140,6 +140,7 @@ impl<D: Disk> Worker<D> {
         match step {
             Step::Reply(session, message) => self.sessions.send(session, message),
             Step::Erase(job, result) => self.erase(job, result),
+            Step::EndTurn => self.end_turn(),
             Step::DropLeft(item) => self.journal.drop_left(item),
             Step::Effect(effect) => self.effects.push_back(effect),
         }

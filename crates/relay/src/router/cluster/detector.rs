@@ -89,7 +89,7 @@ impl Load {
         self.crowded_ticks = if received < BUSY_DATAGRAMS { 0 } else { self.crowded_ticks + 1 };
         let excess = (demand + for_logins).saturating_sub(QUIET_DATAGRAMS);
         let excess = u32::try_from(excess).unwrap_or(u32::MAX);
-        self.linger = (self.linger + (LINGER_PER_DATAGRAM * excess).min(LONGEST_LINGER)) / 2;
+        self.linger = (self.linger + (LINGER_PER_DATAGRAM * excess).min(sealrun_protocol::xms!("X_LINGER", 100))) / 2;
         let is_crowded = self.crowded_ticks >= CROWDED_TICKS;
         if now.tick >= self.until {
             self.patience = Duration::ZERO;

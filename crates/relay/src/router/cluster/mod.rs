@@ -366,6 +366,7 @@ impl Cluster {
         self.subscribers.iter().copied()
     }
 
+    pub fn xsub(&self, id: ConnectionId) -> bool { self.subscribers.contains(&id) } // X
     pub fn unsubscribe(&mut self, id: ConnectionId) {
         self.subscribers.remove(&id);
     }

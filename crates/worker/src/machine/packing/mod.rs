@@ -302,6 +302,10 @@ impl<D: Disk> Worker<D> {
     /// The outcome holds all of the output, or the rest has been set aside.
     fn finish(&mut self, job: JobId, outcome: Outcome) -> Result {
         self.packers.remove(&job);
+        self.hold_for_turn(job, outcome).map_or(Ok(()), |outcome| self.end_packed(job, outcome))
+    }
+
+    pub(super) fn end_packed(&mut self, job: JobId, outcome: Outcome) -> Result {
         let active = self.scheduler.job_mut(job);
         let has_files = mem::take(&mut active.has_files);
         self.end(job, mention_kept(outcome))?;

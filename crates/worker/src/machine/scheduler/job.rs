@@ -53,6 +53,8 @@ pub enum Stage {
     Packing(Box<Outcome>),
     /// The journal names its result's blob, which is being sealed or mirrored.
     Exited(Box<Outcome>),
+    /// Its small result waits for a turn at a busy relay.
+    Held(Box<Outcome>),
 }
 
 impl Active {

@@ -81,6 +81,14 @@ impl Scheduler {
         self.jobs.iter().map(|(&job, active)| (job, active))
     }
 
+    pub fn len(&self) -> usize {
+        self.jobs.len()
+    }
+
+    pub fn take_stage(&mut self, job: JobId) -> Stage {
+        self.set_stage(job, Stage::Suspended)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.jobs.is_empty()
     }
@@ -142,7 +150,7 @@ impl Scheduler {
             Stage::Awaiting | Stage::Staging | Stage::Starting(_) => Progress::Queued(0),
             Stage::Launched if active.waiting.is_some() => Progress::Queued(0),
             Stage::Launched => Progress::Running,
-            Stage::Packing(_) | Stage::Exited(_) => Progress::Storing,
+            Stage::Packing(_) | Stage::Exited(_) | Stage::Held(_) => Progress::Storing,
         })
     }
 
@@ -168,7 +176,7 @@ impl Scheduler {
                 active.has_files |= matches!(stage, Stage::Staging);
             }
             Stage::Packing(_) => *self.packing_by_task.of_mut(active.task()) += 1,
-            Stage::Exited(_) => {}
+            Stage::Exited(_) | Stage::Held(_) => {}
         }
         mem::replace(&mut active.stage, stage)
     }
