@@ -53,7 +53,8 @@ impl Unsent {
         let (_, Recipient { route: Route::Back { node, .. }, .. }) = self.0.front()? else {
             return None;
         };
-        Some(*node)
+        let is_there = |(_, it): &(u64, Recipient)| matches!(it.route, Route::Back { node: at, .. } if at == *node);
+        (sealrun_protocol::xv!("X_SOLE", 1) == 0 || self.0.iter().all(is_there)).then_some(*node)
     }
 
     /// The last entry that can share a datagram with all the unsent ones before it.

@@ -93,6 +93,9 @@ impl Redial {
         let mut index = free.next()?;
         if Some(index) == self.partner {
             index = free.find(|&other| Some(other) != self.chosen).unwrap_or(index);
+            if Some(index) == self.partner && self.is_outage && sealrun_protocol::xv!("X_APART", 1) == 1 && self.rng.below(16) > 0 {
+                index = (index + 1 + self.rng.below(count as u64 - 1) as usize) % count;
+            }
         }
         let target = &mut self.targets[index];
         target.dialling += 1;

@@ -8,7 +8,6 @@ mod dispatch;
 mod holders;
 mod mirror;
 mod pushes;
-mod rush;
 mod sessions;
 
 pub use dispatch::{Outgoing, Prepared, dispatch};
@@ -38,7 +37,8 @@ pub struct Replicator {
     mirrors: Vec<Mirror>,
     blobs: BTreeMap<BlobId, Tracked>,
     pub pushes: Pushes,
-    pub rush: rush::Rush,
+    /// Blobs that are not sent yet, since they would only wait in a busy relay.
+    held: BTreeSet<BlobId>,
     /// How many blobs have been tracked.
     arrivals: u64,
     map: holders::Map,
@@ -163,11 +163,20 @@ impl Replicator {
         self.blobs.insert(blob, tracked);
         self.to_place.insert(blob);
         if new {
-            self.rush.hold(blob, now);
             self.mirrors.iter_mut().for_each(|it| _ = it.copies.insert(blob, Pieces::new()));
         } else {
             self.survey(blob, now);
         }
+    }
+
+    /// The blob need not be tracked yet.
+    pub fn set_held(&mut self, blob: BlobId, is_held: bool) {
+        _ = if is_held { self.held.insert(blob) } else { self.held.remove(&blob) };
+        self.to_place.insert(blob);
+    }
+
+    pub fn is_held(&self, blob: BlobId) -> bool {
+        self.held.contains(&blob)
     }
 
     pub fn set_awaited(&mut self, blob: BlobId, is_awaited: bool) {
@@ -207,7 +216,7 @@ impl Replicator {
     /// Has the mirrors drop a blob, tracked or not.
     pub fn forget(&mut self, blob: BlobId, now: Duration) {
         self.pushes.remove(blob);
-        self.rush.release(blob);
+        self.held.remove(&blob);
         self.short.remove(&blob);
         self.withdrawn.remove(&blob);
         self.to_place.remove(&blob);
@@ -222,7 +231,7 @@ impl Replicator {
 
     /// Asks every mirror afresh what it has.
     pub fn survey(&mut self, blob: BlobId, now: Duration) {
-        if !self.rush.holds(blob) {
+        if !self.is_held(blob) {
             self.mirrors.iter_mut().for_each(|mirror| mirror.ask([blob], now));
         }
     }

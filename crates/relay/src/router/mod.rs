@@ -239,7 +239,7 @@ impl Router {
         if now.tick.saturating_sub(last_tick) > SWEEP {
             self.connections.reset_timeouts(now);
         }
-        self.cluster.detect_failures(last_tick, &mut self.connections, now);
+        self.cluster.detect_failures((last_tick, self.pacer.is_rush()), &mut self.connections, now);
         self.connections.review_pauses(now);
         let queue_bytes = self.cluster.longest_queue_bytes(&self.connections, now);
         self.pacer.handle_tick(queue_bytes, &mut self.connections, now);
@@ -332,7 +332,7 @@ impl Router {
         let Self { connections, admission, cluster, directory, pacer, .. } = self;
         match frame {
             Frame::Backlog(requests) => {
-                return pacer.handle_backlog(id, requests, connections, now);
+                return pacer.handle_backlog(id, (requests, cluster.xsub(id)), connections, now);
             }
             Frame::Ping { id: ping } => return connections.wake_with(id, |it| it.answer(ping)),
             _ => {}

@@ -41,9 +41,9 @@ struct Window {
     waiting: BTreeMap<(u64, ConnectionId), u64>,
     /// Each institute's next place. Its backlogs lie as far apart as they are large, so institutes
     /// take turns, and one with many false backlogs mostly delays its own.
-    ends: BTreeMap<Option<String>, u64>,
+    ends: BTreeMap<(bool, Option<String>), u64>,
     /// The place of the last to be let go.
-    head: u64,
+    head: [u64; 2],
     /// Each one's size, and when it was let go.
     under_way: BTreeMap<ConnectionId, (u64, Duration)>,
     under_way_requests: u64,
@@ -83,7 +83,7 @@ impl Pacer {
     pub fn handle_backlog(
         &mut self,
         id: ConnectionId,
-        requests: u32,
+        (requests, is_worker): (u32, bool),
         connections: &mut Connections,
         now: Now,
     ) {
@@ -93,7 +93,7 @@ impl Pacer {
             None => {
                 let (institute, requests) =
                     (party.login().institute.clone(), requests.min(LARGEST_BACKLOG));
-                self.places.insert(id, self.window.add(id, institute, requests.into()));
+                self.places.insert(id, self.window.add(id, (is_worker, institute), requests.into()));
             }
             Some(place) if self.window.waiting.contains_key(&(place, id)) => {}
             // Its go-ahead was lost.
@@ -116,7 +116,7 @@ impl Pacer {
     }
 
     fn release(&mut self, connections: &mut Connections, now: Now) {
-        while !self.is_full
+        while !(self.is_full && (sealrun_protocol::xv!("X_BRAKE", 0) == 1 || self.window.waiting.first_key_value().is_some_and(|(it, _)| it.0 >> 48 > 0)))
             && let Some(id) = self.window.next(now)
         {
             connections.wake_with(id, Connection::go_ahead);
@@ -126,9 +126,10 @@ impl Pacer {
 
 impl Window {
     /// Returns its place.
-    fn add(&mut self, id: ConnectionId, institute: Option<String>, requests: u64) -> u64 {
+    fn add(&mut self, id: ConnectionId, institute: (bool, Option<String>), requests: u64) -> u64 {
+        let class = usize::from(institute.0);
         let end = self.ends.entry(institute).or_default();
-        let place = self.head.max(*end);
+        let place = self.head[class].max(*end).max((class as u64) << 48);
         *end = place + requests;
         self.waiting.insert((place, id), requests);
         place
@@ -175,7 +176,7 @@ impl Window {
             return None;
         }
         let ((place, id), requests) = self.waiting.pop_first()?;
-        self.head = place;
+        self.head[(place >> 48) as usize] = place;
         self.under_way.insert(id, (requests, now.tick));
         self.under_way_requests += requests;
         Some(id)

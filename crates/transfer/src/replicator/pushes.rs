@@ -3,7 +3,7 @@
 //! A client confirms nothing but the collection of a result, and may have a thin line or no use
 //! for the files. So little is pushed to it that it has not collected. It pulls whatever it lacks.
 
-use super::rush::LONGEST_HOLD;
+const LONGEST_HOLD: Duration = Duration::from_secs(30);
 use crate::{
     pieces::{Pieces, covers},
     wire::{MAX_PUSHED_PIECES, UNCOLLECTED_PIECES},

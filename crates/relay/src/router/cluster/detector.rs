@@ -77,7 +77,7 @@ impl Load {
     /// would never learn of a change.
     pub fn handle_tick(
         &mut self,
-        (counters, demand): (&Counters, u64),
+        (counters, demand, is_rush): (&Counters, u64, bool),
         last_tick: Duration,
         now: Now,
     ) -> bool {
@@ -90,12 +90,12 @@ impl Load {
         let excess = (demand + for_logins).saturating_sub(QUIET_DATAGRAMS);
         let excess = u32::try_from(excess).unwrap_or(u32::MAX);
         self.linger = (self.linger + (LINGER_PER_DATAGRAM * excess).min(sealrun_protocol::xms!("X_LINGER", 100))) / 2;
-        let is_crowded = self.crowded_ticks >= CROWDED_TICKS;
+        let is_crowded = is_rush || self.crowded_ticks >= CROWDED_TICKS;
         if now.tick >= self.until {
             self.patience = Duration::ZERO;
         }
         if is_crowded || lag >= BUSY_LAG {
-            let least = if is_crowded { CROWDED_PATIENCE } else { Duration::ZERO };
+            let least = if is_crowded { sealrun_protocol::xms!("X_CROWD", 500) } else { Duration::ZERO };
             let wanted = (4 * lag).clamp(least, LONGEST_PATIENCE);
             self.patience = wanted.max(self.patience - self.patience / 16);
             self.until = now.tick + BUSY_FOR;

@@ -440,12 +440,12 @@ impl Cluster {
     /// Tells the parties how busy this node is, and the workers which nodes have fallen silent.
     pub fn detect_failures(
         &mut self,
-        last_tick: Duration,
+        (last_tick, is_rush): (Duration, bool),
         connections: &mut Connections,
         now: Now,
     ) {
         let demand = connections.demand.take();
-        if self.load.handle_tick((connections.counters(), demand), last_tick, now) {
+        if self.load.handle_tick((connections.counters(), demand, is_rush), last_tick, now) {
             connections.pong_parties();
         }
         let mut doubted = Vec::new();

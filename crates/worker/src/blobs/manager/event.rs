@@ -21,8 +21,8 @@ pub enum Call {
     SetMirrors(Vec<PublicKeys>, Vec<PublicKeys>),
     /// Where the relay says that its mirrors are, and which are up.
     SetNodes(Vec<MirrorInfo>),
-    /// Whether the relay is working off an outage. New results then wait here for a while.
-    SetRush(bool),
+    /// Whether a new result is to stay on this disk for now, since the relay is busy.
+    Hold(BlobId, bool),
     /// From now on the blob is kept whole on this disk and on a quorum of the mirrors. It
     /// is repeated after each start. Answer: `Kept` or `Lost`.
     Keep(Purpose, Blob),
@@ -118,8 +118,6 @@ impl Call {
     pub fn for_hint(event: &LinkEvent) -> Option<Self> {
         match event {
             LinkEvent::Mirrors(nodes) => Some(Self::SetNodes(nodes.clone())),
-            LinkEvent::Rush(is_on) => Some(Self::SetRush(*is_on)),
-            LinkEvent::Down(_) => Some(Self::SetRush(false)),
             _ => None,
         }
     }

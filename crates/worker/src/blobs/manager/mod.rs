@@ -184,7 +184,6 @@ impl Manager {
 
     pub fn advance(&mut self, now: Duration) {
         self.now = now;
-        self.replicator.end_holds(now);
         self.keep_up();
         self.replicator.place_blobs(now);
         self.announce();
@@ -197,7 +196,7 @@ impl Manager {
 
     /// Whether the shell must open the link, if it has not yet.
     pub fn needs_link(&self) -> bool {
-        self.entries.len() > self.replicator.rush.count()
+        self.entries.keys().any(|id| !self.replicator.is_held(*id))
             || self.replicator.poll_timeout().is_some()
             || !self.loans.is_empty()
     }
@@ -214,7 +213,7 @@ impl Manager {
     pub fn poll_timeout(&self) -> Option<Duration> {
         let on_link = [self.replicator.poll_timeout(), self.fills.poll_timeout()];
         let on_link = on_link.into_iter().flatten().filter(|_| self.was_up);
-        on_link.chain([self.upkeep_at()]).chain(self.replicator.rush.poll_timeout()).min()
+        on_link.chain([self.upkeep_at()]).min()
     }
 
     fn handle_call(&mut self, call: Call) {
@@ -223,7 +222,7 @@ impl Manager {
         }
         match call {
             Call::SetMirrors(members, former) => self.set_mirrors(members, former),
-            Call::SetRush(is_on) => self.replicator.set_rush(is_on),
+            Call::Hold(id, is_held) => self.replicator.set_held(id, is_held),
             Call::SetNodes(nodes) => self.replicator.set_nodes(&nodes),
             Call::Keep(Purpose::Retained, blob) => _ = self.adopt(blob, false),
             Call::Keep(purpose, blob) => self.keep(purpose, blob, false),

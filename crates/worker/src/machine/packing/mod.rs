@@ -255,7 +255,9 @@ impl<D: Disk> Worker<D> {
             unreachable!("only hashing makes a blob")
         };
         let key = Secret(self.rng.bytes());
-        let payload = Payload::Blob(Blob { id: blob_id(&key), key, len: survey.len, chunks });
+        let blob = Blob { id: blob_id(&key), key, len: survey.len, chunks };
+        self.hold_blob(&blob);
+        let payload = Payload::Blob(blob);
         let client = self.sessions.waiting_client(job);
         self.effects
             .extend(client.map(|(_, route)| Effect::Blobs(Call::Push(blob_id(&key), route))));
@@ -302,7 +304,7 @@ impl<D: Disk> Worker<D> {
     /// The outcome holds all of the output, or the rest has been set aside.
     fn finish(&mut self, job: JobId, outcome: Outcome) -> Result {
         self.packers.remove(&job);
-        self.hold_for_turn(job, outcome).map_or(Ok(()), |outcome| self.end_packed(job, outcome))
+        self.hold_outcome(job, outcome).map_or(Ok(()), |outcome| self.end_packed(job, outcome))
     }
 
     pub(super) fn end_packed(&mut self, job: JobId, outcome: Outcome) -> Result {
