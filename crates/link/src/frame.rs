@@ -25,7 +25,7 @@ use sealrun_protocol::{
     Address, Identity, KeyProof, Label, PublicKeys, Signature,
     codec::DecodeError,
     limits::{MAX_DATAGRAM_BYTES, MAX_MESSAGE_BYTES},
-    route::{Datagram, Delivery, Lane, LinkCommand, LinkEvent, MirrorInfo, Route},
+    route::{Cargo, Datagram, Delivery, Lane, LinkCommand, LinkEvent, MirrorInfo, Route},
 };
 
 /// The first byte of every message, in every [`Version`].
@@ -113,17 +113,17 @@ pub enum Frame {
     Forgotten(#[n(0)] Vec<String>),
     /// See [`LinkCommand::Backlog`].
     #[n(15)]
-    Backlog(#[n(0)] u32),
+    Backlog(#[n(0)] Cargo, #[n(1)] u32),
     /// That other node has fallen silent, so a worker with a link to it should check that link.
     #[n(16)]
     Doubt(#[n(0)] u64),
     #[n(17)]
-    GoAhead,
+    GoAhead(#[n(0)] Cargo),
     /// When the party's token stops working, in milliseconds since 1970.
     #[n(18)]
     TokenExpires(#[n(0)] u64),
     #[n(19)]
-    InLine,
+    InLine(#[n(0)] Cargo),
     #[n(20)]
     Rush(#[n(0)] bool),
 }
@@ -211,9 +211,9 @@ impl Frame {
             Self::Deliver { from, head, data } => {
                 LinkEvent::Delivery(Delivery { from, head, data })
             }
-            Self::InLine => LinkEvent::InLine,
+            Self::InLine(cargo) => LinkEvent::InLine(cargo),
             Self::Rush(is_on) => LinkEvent::Rush(is_on),
-            Self::GoAhead => LinkEvent::GoAhead,
+            Self::GoAhead(cargo) => LinkEvent::GoAhead(cargo),
             Self::Absent(address) => LinkEvent::Absent(address),
             Self::Keys(keys) => LinkEvent::Keys(keys),
             Self::Mirrors(mirrors) => LinkEvent::Mirrors(mirrors),
@@ -230,7 +230,7 @@ impl From<LinkCommand> for Frame {
             LinkCommand::ListMirrors => Self::ListMirrors,
             LinkCommand::Publish(keys) => Self::Publish(keys),
             LinkCommand::Lookup(address) => Self::Lookup(address),
-            LinkCommand::Backlog(size) => Self::Backlog(size),
+            LinkCommand::Backlog(cargo, size) => Self::Backlog(cargo, size),
         }
     }
 }

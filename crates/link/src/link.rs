@@ -156,7 +156,7 @@ impl LinkSender {
                 }
             }
             LinkCommand::Publish(keys) => keys.sealing.len(),
-            LinkCommand::ListMirrors | LinkCommand::Lookup(_) | LinkCommand::Backlog(_) => 0,
+            LinkCommand::ListMirrors | LinkCommand::Lookup(_) | LinkCommand::Backlog(..) => 0,
         };
         self.0.commands.push(command, bytes, COMMAND_BYTES)
     }
@@ -203,7 +203,7 @@ impl FarEnd {
             LinkEvent::Up | LinkEvent::Node(_) | LinkEvent::OtherNode(_) | LinkEvent::Absent(_) => {
                 0
             }
-            LinkEvent::Outage | LinkEvent::Rush(_) | LinkEvent::InLine | LinkEvent::GoAhead => 0,
+            LinkEvent::Outage | LinkEvent::Rush(_) | LinkEvent::InLine(_) | LinkEvent::GoAhead(_) => 0,
         };
         self.0.events.push(event, bytes, 2 * EVENT_BYTES);
     }

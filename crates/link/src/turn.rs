@@ -1,6 +1,9 @@
-//! A party's place in its node's line, for a client's backlog or a worker's results.
+//! A party's place in its node's line, for a client's requests or a worker's results.
 
-use sealrun_protocol::{Rng, route::LinkCommand};
+use sealrun_protocol::{
+    Rng,
+    route::{Cargo, LinkCommand},
+};
 use std::time::Duration;
 
 /// In case the question or its answer was lost. Jitter may halve it.
@@ -13,14 +16,24 @@ const REPEAT_IN_LINE: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Turn {
     ask_at: Duration,
+    /// After the first, the node keeps a place until it is told otherwise.
     attempts: u32,
-    /// The node keeps a place until it is told otherwise.
-    has_place: bool,
+    is_spent: bool,
 }
 
 impl Turn {
     pub fn handle_in_line(&mut self, now: Duration) {
-        self.ask_at = now + REPEAT_IN_LINE;
+        if self.attempts > 0 {
+            self.ask_at = now + REPEAT_IN_LINE;
+        }
+    }
+
+    pub fn spend(&mut self) {
+        self.is_spent = true;
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.is_spent
     }
 
     pub fn ask_at(&self) -> Duration {
@@ -28,17 +41,21 @@ impl Turn {
     }
 
     /// Asks for a go-ahead, if that is due.
-    pub fn ask(&mut self, size: u32, now: Duration, rng: &mut Rng) -> Option<LinkCommand> {
+    pub fn ask(
+        &mut self,
+        (cargo, size): (Cargo, u32),
+        now: Duration,
+        rng: &mut Rng,
+    ) -> Option<LinkCommand> {
         (now >= self.ask_at).then(|| {
             self.attempts += 1;
             self.ask_at = now + rng.jitter((FIRST_REPEAT * self.attempts).min(LONGEST_REPEAT));
-            self.has_place = true;
-            LinkCommand::Backlog(size)
+            LinkCommand::Backlog(cargo, size)
         })
     }
 
-    /// Gives the place to the next party.
-    pub fn end(&mut self) -> Option<LinkCommand> {
-        std::mem::take(self).has_place.then_some(LinkCommand::Backlog(0))
+    /// Gives the place up.
+    pub fn end(&mut self, cargo: Cargo) -> Option<LinkCommand> {
+        (std::mem::take(self).attempts > 0).then_some(LinkCommand::Backlog(cargo, 0))
     }
 }

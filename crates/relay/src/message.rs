@@ -120,7 +120,9 @@ pub struct Report {
     pub is_straggler: bool,
     /// It has clients that wait for a go-ahead.
     #[n(3)]
-    pub is_pacing: bool,
+    pub line: Option<sealrun_protocol::route::Cargo>,
+    #[n(9)]
+    pub is_full: bool,
     /// The digest of the rules on its disk.
     #[n(4)]
     pub saved_rules: u64,

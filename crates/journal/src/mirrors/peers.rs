@@ -125,7 +125,7 @@ impl Peers {
                 self.reset_timeouts();
             }
             LinkEvent::Outage => self.had_outage = true,
-            LinkEvent::Rush(is_on) => self.is_rush = *is_on,
+            LinkEvent::Rush(is_on) => { self.is_rush = *is_on; self.peers.values_mut().for_each(|it| it.xrush = *is_on) }
             LinkEvent::Absent(address) => {
                 if let Some(peer) = self.peers.get_mut(address).filter(|peer| peer.is_waiting()) {
                     peer.strikes = peer.strikes.max(SILENT_STRIKES);

@@ -242,9 +242,9 @@ impl Router {
         self.cluster.detect_failures((last_tick, self.pacer.is_rush()), &mut self.connections, now);
         self.connections.review_pauses(now);
         let queue_bytes = self.cluster.longest_queue_bytes(&self.connections, now);
-        self.pacer.handle_tick(queue_bytes, &mut self.connections, now);
-        let is_any_peer_pacing = self.cluster.is_any_peer_pacing(&self.connections, now);
-        if self.pacer.review_rush(is_any_peer_pacing, now) {
+        let peers = self.cluster.peers_lines(&self.connections, now);
+        self.pacer.handle_tick(queue_bytes, peers, &mut self.connections, now);
+        if self.pacer.review_rush(now) {
             for id in self.cluster.subscribers() {
                 self.pacer.tell_of_rush(id, &mut self.connections, now);
             }
@@ -252,7 +252,7 @@ impl Router {
         self.forwarder(now).handle_tick();
         self.cluster.review_reach(&mut self.connections, now);
         self.cluster.review_stragglers(&mut self.connections, now);
-        for stuck in self.cluster.beat(self.pacer.is_pacing(), &mut self.connections) {
+        for stuck in self.cluster.beat(self.pacer.report(), &mut self.connections) {
             self.handle_closed(stuck, now);
         }
         self.cluster.publish_mirrors(self.admission.policy(), &mut self.connections, now);
@@ -331,8 +331,8 @@ impl Router {
     fn handle_party_frame(&mut self, id: ConnectionId, frame: Frame, now: Now) {
         let Self { connections, admission, cluster, directory, pacer, .. } = self;
         match frame {
-            Frame::Backlog(requests) => {
-                return pacer.handle_backlog(id, (requests, cluster.xsub(id)), connections, now);
+            Frame::Backlog(cargo, size) => {
+                return pacer.handle_backlog((id, cargo), size, connections, now);
             }
             Frame::Ping { id: ping } => return connections.wake_with(id, |it| it.answer(ping)),
             _ => {}

@@ -93,6 +93,7 @@ impl<D: Disk> Worker<D> {
                 // Every request gets an answer, at once or at its commit.
                 let has_request = messages.iter().any(|it| matches!(it, ClientMessage::Submit(_)));
                 sealrun_protocol::x::add("call", if has_request { "submit" } else if messages.iter().all(|m| matches!(m, ClientMessage::Received(_))) { "received" } else if messages.iter().all(|m| matches!(m, ClientMessage::Card(_) | ClientMessage::Received(_))) { "poll" } else { "other" }, messages.len() as u64); // X
+                let is_lone = messages.iter().filter(|it| matches!(it, ClientMessage::Submit(_) | ClientMessage::Cancel(_))).count() == 1;
                 if has_request && self.journal.is_rush() {
                     self.mailbox.note_rush(self.now.tick);
                     self.sessions.send_with_next(id, WorkerMessage::Rush);
@@ -107,6 +108,7 @@ impl<D: Disk> Worker<D> {
                     }
                     message => self.handle_message(caller, message),
                 })?;
+                if is_lone { self.commits.hurry(); }
                 self.keep_mailbox_key(caller, is_greeting)?;
                 if self.state.grant_of(caller.user).is_none() {
                     self.sessions.demote(id);

@@ -1,62 +1,105 @@
 //! While the relay works off an outage, results wait here for their turns.
 //!
-//! Requests are a tenth of the bytes, so everybody has their receipts before results fill the network.
-//! Then each worker sends a quantum at a time, so that a busy one does not keep the others waiting.
-//! See `journal/receipts-first.md`.
+//! Requests are a fifth of the relay's work, so everybody has their receipts first. Each worker then
+//! sends a quantum of small results at a time, so that a busy one does not keep the others waiting.
+//! Blobs go last, the smallest first. See `journal/receipts-first.md`.
 
-use super::{Effect, Mode, Result, Worker, commits::Step, scheduler::Stage};
+use super::{Effect, Mode, Result, Worker, scheduler::Stage};
 use crate::blobs::Call;
 use sealrun_link::Turn;
 use sealrun_protocol::{
-    BlobId, JobId, codec,
+    JobId, codec,
     job::{Blob, Outcome, Payload, State},
-    route::LinkEvent,
+    route::{BACKLOG_UNIT_BYTES, Cargo, LinkEvent},
 };
 use sealrun_protocol::{x, xms, xv}; // X
 use sealrun_storage::Disk;
 use std::{collections::VecDeque, mem, time::Duration};
 
-/// The relay's word is only a hint, and a power cut loses what is held.
+/// The relay's word is only a hint, and a power cut loses the small results that are held.
 const LONGEST_HOLD: Duration = Duration::from_secs(30);
 const MAX_HELD_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
 pub struct Rush {
     is_on: bool,
+    small: Line,
+    blobs: Line,
+}
+
+#[derive(Default)]
+struct Line {
     held: VecDeque<Held>,
-    held_bytes: usize,
-    large: Vec<BlobId>,
+    bytes: usize,
+    oldest: Option<Duration>,
     turn: Turn,
-    /// The results of the last turn are not committed yet.
-    is_under_way: bool,
     has_go_ahead: bool,
+    /// Those of the last turn whose outcomes are not committed yet.
+    under_way: Vec<JobId>,
 }
 
 struct Held {
-    what: What,
+    job: JobId,
     bytes: usize,
     since: Duration,
 }
 
-enum What {
-    Outcome(JobId),
-    Blob(BlobId),
-}
-
 impl Rush {
+    pub fn is_on(&self) -> bool {
+        self.is_on
+    }
+
     pub fn handle_link(&mut self, event: &LinkEvent, now: Duration) {
-        match event {
-            LinkEvent::Rush(is_on) => self.is_on = *is_on,
-            LinkEvent::Up => self.turn = Turn::default(),
-            LinkEvent::InLine if !self.held.is_empty() => self.turn.handle_in_line(now),
-            LinkEvent::GoAhead => self.has_go_ahead = !self.held.is_empty() && !self.is_under_way,
+        match *event {
+            LinkEvent::Rush(is_on) => self.is_on = is_on,
+            LinkEvent::Down(_) => self.is_on = false,
+            LinkEvent::Up => (self.small.turn, self.blobs.turn) = Default::default(),
+            LinkEvent::InLine(cargo) => self.line(cargo).turn.handle_in_line(now),
+            LinkEvent::GoAhead(cargo) => self.line(cargo).has_go_ahead = true,
             _ => {}
         }
     }
 
-    fn push(&mut self, what: What, bytes: usize, since: Duration) {
-        self.held.push_back(Held { what, bytes, since });
-        self.held_bytes += bytes;
+    pub fn note_ended(&mut self, job: JobId) {
+        self.small.under_way.retain(|it| *it != job);
+        self.blobs.under_way.retain(|it| *it != job);
+    }
+
+    fn line(&mut self, cargo: Cargo) -> &mut Line {
+        if cargo == Cargo::Blobs { &mut self.blobs } else { &mut self.small }
+    }
+}
+
+impl Line {
+    fn insert(&mut self, index: usize, held: Held) {
+        self.bytes += held.bytes;
+        self.oldest.get_or_insert(held.since);
+        self.held.insert(index, held);
+    }
+
+    /// How many results fit in these bytes, if only the first, and their size.
+    fn next(&self, most_bytes: usize) -> (usize, usize) {
+        let mut next = (0, 0);
+        for held in &self.held {
+            if next.0 > 0 && next.1 + held.bytes > most_bytes {
+                break;
+            }
+            next = (next.0 + 1, next.1 + held.bytes);
+        }
+        next
+    }
+
+    fn take(&mut self, most_bytes: usize) -> Vec<JobId> {
+        let (count, bytes) = self.next(most_bytes);
+        let jobs = self.held.drain(..count).map(|held| held.job).collect();
+        self.bytes -= bytes;
+        self.oldest = self.held.iter().map(|held| held.since).min();
+        jobs
+    }
+
+    fn ask_at(&self, gathering: Duration) -> Option<Duration> {
+        let oldest = self.oldest.filter(|_| self.under_way.is_empty())?;
+        Some(self.turn.ask_at().max(oldest + gathering))
     }
 }
 
@@ -66,7 +109,6 @@ impl<D: Disk> Worker<D> {
     pub(super) fn hold_outcome(&mut self, job: JobId, outcome: Outcome) -> Option<Outcome> {
         let user = self.scheduler[&job].user();
         let may_wait = self.rush.is_on
-            && xv!("X_HOLD", 1) == 1 // X
             && outcome.state == State::Succeeded
             && matches!(outcome.output, Some(Payload::Inline(_)))
             && self.state.jobs[&job].key_scope.is_none()
@@ -74,76 +116,75 @@ impl<D: Disk> Worker<D> {
         if !may_wait {
             return Some(outcome);
         }
-        self.rush.push(What::Outcome(job), codec::encoded_len(&outcome), self.now.tick);
+        let (line, bytes) = (&mut self.rush.small, codec::encoded_len(&outcome));
+        line.insert(line.held.len(), Held { job, bytes, since: self.now.tick });
         self.set_stage(job, Stage::Held(Box::new(outcome)));
         None
     }
 
-    pub(super) fn hold_blob(&mut self, blob: &Blob) {
+    pub(super) fn hold_blob(&mut self, job: JobId, blob: &Blob) {
         if self.rush.is_on {
+            let (line, bytes) = (&mut self.rush.blobs, blob.len as usize);
+            let index = line.held.partition_point(|held| held.bytes <= bytes);
+            line.insert(index, Held { job, bytes, since: self.now.tick });
             self.effects.push_back(Effect::Blobs(Call::Hold(blob.id, true)));
-            match blob.len <= xv!("X_BLOB", 0) << 10 {
-                true => self.rush.push(What::Blob(blob.id), blob.len as usize, self.now.tick),
-                false => self.rush.large.push(blob.id),
-            }
         }
     }
 
     pub(super) fn advance_rush(&mut self) -> Result {
-        let (rush, now) = (&mut self.rush, self.now.tick);
-        if !rush.is_on {
-            self.effects.extend(rush.large.drain(..).map(|it| Effect::Blobs(Call::Hold(it, false))));
+        for job in self.take_turn(Cargo::Blobs) {
+            let blob = self.scheduler.get(&job).and_then(|active| active.result_blob());
+            self.effects.extend(blob.map(|blob| Effect::Blobs(Call::Hold(blob, false))));
         }
-        let Some(oldest) = rush.held.front() else { return Ok(()) };
-        let may_wait = rush.is_on
-            && rush.held_bytes < MAX_HELD_BYTES
-            && now < oldest.since + LONGEST_HOLD
-            && self.mode != Mode::Stopping;
-        let quantum = (xv!("X_Q", 384) << 10) as usize;
-        if may_wait && !mem::take(&mut rush.has_go_ahead) {
-            if self.ask_at().is_some_and(|at| at <= now) {
-                let bytes = self.rush.held_bytes / self.rush.held.len() * self.scheduler.len();
-                let size = (bytes.min(quantum) / xv!("X_UNIT", 2048) as usize) as u32;
-                self.commands.extend(self.rush.turn.ask(size.max(1), now, &mut self.rng));
-            }
-            return Ok(());
+        for job in self.take_turn(Cargo::Results) {
+            let Stage::Held(outcome) = self.scheduler.take_stage(job) else { unreachable!() };
+            self.end_packed(job, *outcome)?;
+            self.commits.hurry();
         }
-        x::add("w", "held_ms", (now - oldest.since).as_millis() as u64); // X
-        (rush.is_under_way, rush.has_go_ahead) = (true, false);
-        let keep_bytes = if may_wait { rush.held_bytes.saturating_sub(quantum) } else { 0 };
-        while self.rush.held_bytes > keep_bytes
-            && let Some(Held { what, bytes, .. }) = self.rush.held.pop_front()
-        {
-            x::add("w", if may_wait { "turn_jobs" } else { "unturned_jobs" }, 1); // X
-            self.rush.held_bytes -= bytes;
-            match what {
-                What::Blob(blob) => self.effects.push_back(Effect::Blobs(Call::Hold(blob, false))),
-                What::Outcome(job) => {
-                    let Stage::Held(outcome) = self.scheduler.take_stage(job) else { unreachable!() };
-                    self.end_packed(job, *outcome)?;
-                }
-            }
-        }
-        self.commits.hurry();
-        self.after_commit(Step::EndTurn);
         Ok(())
     }
 
-    pub(super) fn end_turn(&mut self) {
-        self.rush.is_under_way = false;
-        self.commands.extend(self.rush.turn.end());
-    }
-
     pub(super) fn rush_timeout(&self) -> Option<Duration> {
-        let until = self.rush.held.front()?.since + LONGEST_HOLD;
-        Some(self.ask_at().map_or(until, |at| at.min(until)))
+        let Rush { small, blobs, .. } = &self.rush;
+        let limits = [small.oldest, blobs.oldest].map(|since| Some(since? + LONGEST_HOLD));
+        let asks = [small.ask_at(self.gathering()), blobs.ask_at(Duration::ZERO)];
+        limits.into_iter().chain(asks).flatten().min()
     }
 
-    /// While more results are coming, they gather for a moment first.
-    fn ask_at(&self) -> Option<Duration> {
-        let is_flowing = self.scheduler.running() > 0;
-        let gathering = if is_flowing { xms!("X_GATHER", 500) } else { Duration::ZERO };
-        let oldest = self.rush.held.front().filter(|_| !self.rush.is_under_way)?;
-        Some(self.rush.turn.ask_at().max(oldest.since + gathering))
+    /// Returns the results that may go now.
+    fn take_turn(&mut self, cargo: Cargo) -> Vec<JobId> {
+        let is_small = cargo == Cargo::Results;
+        let gathering = if is_small { self.gathering() } else { Duration::ZERO };
+        let (now, is_on) = (self.now.tick, self.rush.is_on && self.mode != Mode::Stopping);
+        let line = self.rush.line(cargo);
+        let has_go_ahead = mem::take(&mut line.has_go_ahead) && line.under_way.is_empty();
+        if line.under_way.is_empty() && (line.turn.is_spent() || line.held.is_empty()) {
+            self.commands.extend(line.turn.end(cargo));
+        }
+        let Some(oldest) = line.oldest else { return Vec::new() };
+        let quantum = (xv!("X_Q", 384) << 10) as usize;
+        if !is_on || now >= oldest + LONGEST_HOLD || is_small && line.bytes > MAX_HELD_BYTES {
+            x::add("w", "unturned_jobs", line.held.len() as u64); // X
+            return line.take(usize::MAX);
+        } else if has_go_ahead {
+            x::add("w", if is_small { "held_ms" } else { "bheld_ms" }, (now - oldest).as_millis() as u64); // X
+            line.under_way = line.take(quantum);
+            x::add("w", if is_small { "turn_jobs" } else { "turn_blobs" }, line.under_way.len() as u64); // X
+            line.turn.spend();
+            return line.under_way.clone();
+        } else if line.ask_at(gathering).is_some_and(|at| at <= now) {
+            let bytes = match is_small {
+                true => (line.bytes / line.held.len() * self.scheduler.len()).min(quantum),
+                false => line.next(quantum).1 * xv!("X_BW", 2) as usize,
+            };
+            let size = u32::try_from(bytes.div_ceil(xv!("X_UNIT", BACKLOG_UNIT_BYTES as u64) as usize)).unwrap_or(u32::MAX);
+            self.commands.extend(line.turn.ask((cargo, size), now, &mut self.rng));
+        }
+        Vec::new()
+    }
+
+    /// While more small results are coming, they gather for a moment before they get in line.
+    fn gathering(&self) -> Duration {
+        if self.scheduler.running() > 0 { xms!("X_GATHER", 500) } else { Duration::ZERO }
     }
 }

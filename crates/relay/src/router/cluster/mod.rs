@@ -392,8 +392,8 @@ impl Cluster {
         (self.peers.iter().count(), self.up(connections, now).count(), stragglers)
     }
 
-    pub fn is_any_peer_pacing(&self, connections: &Connections, now: Now) -> bool {
-        self.up(connections, now).any(|peer| peer.report.is_pacing)
+    pub fn peers_lines(&self, connections: &Connections, now: Now) -> (Option<sealrun_protocol::route::Cargo>, bool) {
+        (self.up(connections, now).filter_map(|peer| peer.report.line).min(), self.up(connections, now).any(|peer| peer.report.is_full && !peer.throughput.is_straggler()))
     }
 
     /// Of the queues that a backlog's results would join: this node's mirror's, and other nodes'
@@ -403,6 +403,7 @@ impl Cluster {
         let own = mirror.filter(|it| !it.is_straggler()).map(Connection::queued_bytes);
         let healthy = self.up(connections, now).filter(|peer| !peer.throughput.is_straggler());
         let inbound = healthy.map(|peer| peer.report.queued_bytes as usize);
+        sealrun_protocol::x::add("p", "mirror_kb", own.unwrap_or(0) as u64 >> 10); // X
         inbound.chain(own).max().unwrap_or(0)
     }
 
@@ -413,7 +414,7 @@ impl Cluster {
     }
 
     /// Returns the links that are not being read, and should be closed.
-    pub fn beat(&self, is_pacing: bool, connections: &mut Connections) -> Vec<ConnectionId> {
+    pub fn beat(&self, (line, is_full): (Option<sealrun_protocol::route::Cargo>, bool), connections: &mut Connections) -> Vec<ConnectionId> {
         let (patience_ms, mirror_rate) = (self.load.patience_ms(), self.mirror.throughput.rate());
         let mut stuck = Vec::new();
         for id in self.peers.iter().flat_map(Peer::outbound_lanes).flatten() {
@@ -426,7 +427,8 @@ impl Cluster {
                     patience_ms,
                     mirror_rate,
                     is_straggler,
-                    is_pacing,
+                    line,
+                    is_full,
                     saved_rules,
                     queued_bytes,
                 };

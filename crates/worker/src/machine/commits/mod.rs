@@ -71,8 +71,6 @@ pub enum Step {
     Effect(Effect),
     /// The job's deletion counts, and this result of the journal's can go.
     Erase(JobId, Option<(u64, u16)>),
-    /// The results that were sent in a turn have arrived.
-    EndTurn,
     /// All the wishes of this left item are answered.
     DropLeft(sealrun_protocol::Hash),
 }
@@ -131,7 +129,7 @@ impl Commits {
     }
 
     pub fn open(&mut self, reading: Reading, now: Duration) {
-        self.open.gathers_until = Some(now + sealrun_protocol::xms!("X_CGATHER", 500));
+        self.open.gathers_until = Some(if sealrun_protocol::xv!("X_LAZY", 0) == 1 { self.flushed_at } else { now } + sealrun_protocol::xms!("X_CGATHER", 500));
         self.open.records.push(Record::Clock(reading));
     }
 

@@ -256,7 +256,7 @@ impl<D: Disk> Worker<D> {
         };
         let key = Secret(self.rng.bytes());
         let blob = Blob { id: blob_id(&key), key, len: survey.len, chunks };
-        self.hold_blob(&blob);
+        self.hold_blob(job, &blob);
         let payload = Payload::Blob(blob);
         let client = self.sessions.waiting_client(job);
         self.effects
