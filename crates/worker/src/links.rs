@@ -56,7 +56,7 @@ impl Failover {
 
     /// Returns the event for the worker.
     pub fn handle_serving_link(&mut self, event: LinkEvent) -> Option<LinkEvent> {
-        let is_wanted = self.is_active || matches!(event, LinkEvent::Delivery(_));
+        let is_wanted = self.is_active || matches!(event, LinkEvent::Delivery(_) | LinkEvent::InLine(_) | LinkEvent::GoAhead(_));
         match event {
             LinkEvent::Up => self.is_serving_link_up = true,
             LinkEvent::Down(_) => {
@@ -77,7 +77,7 @@ impl Failover {
 
     pub fn share(&self, command: LinkCommand) -> Shares {
         match (command, self.shortcut()) {
-            (command, _) if self.is_active => {
+            (command, _) if self.is_active || matches!(command, LinkCommand::Backlog(..)) => {
                 Shares { serving_link: Some(command), mirror_link: None }
             }
             (LinkCommand::Send(Datagram { to, data }), Some((node, mirror)))

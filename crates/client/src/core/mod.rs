@@ -307,6 +307,7 @@ impl Core {
                     (peer.absent, peer.absent_at) = (true, now.tick);
                     self.active.extend((!peer.leaving.is_idle()).then_some(*worker));
                 }
+                self.backlog.answered(*worker);
                 self.search_without(*worker, now);
             }
             LinkEvent::Delivery(delivery) => match Envelope::decode(&delivery.head) {

@@ -2,12 +2,13 @@
 
 use crate::router::{ConnectionId, Dial, Output, Router};
 use sealrun_protocol::Now;
-use std::{collections::HashMap, sync::Mutex, task::Waker};
-use tokio::sync::mpsc;
+use std::{collections::HashMap, sync::{Arc, Mutex}, task::Waker};
+use tokio::{runtime::Handle, sync::mpsc};
 
 pub struct Hub {
     inner: Mutex<Inner>,
     dials: mpsc::UnboundedSender<Dial>,
+    pub express: Handle,
 }
 
 struct Inner {
@@ -16,14 +17,14 @@ struct Inner {
 }
 
 /// A connection's place in the router, given up when this is dropped.
-pub struct Attached<'a> {
-    pub hub: &'a Hub,
+pub struct Attached {
+    pub hub: Arc<Hub>,
     pub id: ConnectionId,
 }
 
 impl Hub {
-    pub fn new(router: Router, dials: mpsc::UnboundedSender<Dial>) -> Self {
-        Self { inner: Mutex::new(Inner { router, tasks: HashMap::new() }), dials }
+    pub fn new(router: Router, dials: mpsc::UnboundedSender<Dial>, express: Handle) -> Self {
+        Self { inner: Mutex::new(Inner { router, tasks: HashMap::new() }), dials, express }
     }
 
     /// Runs `call` on the router, and then acts on its outputs.
@@ -49,7 +50,7 @@ impl Hub {
     }
 }
 
-impl Attached<'_> {
+impl Attached {
     pub fn register(&self, task: &Waker) {
         self.hub.enter(None, |inner, _| inner.tasks.insert(self.id, task.clone()));
     }
@@ -60,7 +61,7 @@ impl Attached<'_> {
     }
 }
 
-impl Drop for Attached<'_> {
+impl Drop for Attached {
     fn drop(&mut self) {
         self.hub.enter(None, |inner, now| {
             inner.tasks.remove(&self.id);

@@ -11,6 +11,7 @@ use std::{
     io,
     task::{Context, Poll, ready},
 };
+use tokio::task::JoinSet;
 
 const BATCH_MESSAGES: usize = 128;
 const BATCH_BYTES: usize = 128 << 10;
@@ -30,11 +31,28 @@ pub trait Port {
 }
 
 /// Runs until the port or the router ends the connection.
-pub async fn pump(port: &mut impl Port, attached: Attached<'_>) -> io::Result<()> {
+pub async fn pump(port: impl Port + Send + 'static, attached: Attached) -> io::Result<()> {
+    let id = attached.id;
+    if sealrun_protocol::xv!("X_EXPRESS", 1) == 0 { return run(port, attached).await; } // X
+    if attached.with(|router, _| router.is_shared(id) && router.lane(id) == Some(Lane::Control)) {
+        let (mut task, express) = (JoinSet::new(), attached.hub.express.clone());
+        task.spawn_on(run(port, attached), &express);
+        return match task.join_next().await {
+            Some(Err(error)) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            ended => ended.expect("it was just spawned")?,
+        };
+    }
+    run(port, attached).await
+}
+
+async fn run(mut port: impl Port, attached: Attached) -> io::Result<()> {
+    let port = &mut port;
     let id = attached.id;
     let (lane, is_outbound) = attached.with(|router, _| (router.lane(id), router.is_outbound(id)));
     let is_control = lane == Some(Lane::Control);
-    let turns = match attached.with(|router, _| router.is_shared(id)) {
+    let is_shared = attached.with(|router, _| router.is_shared(id));
+    let turns = match is_shared {
+        true if is_control && sealrun_protocol::xv!("X_EXPRESS", 1) == 1 => 2, // X
         _ if is_control => CONTROL_TURNS,
         true => SHARED_BULK_TURNS,
         false => 1,
@@ -55,8 +73,10 @@ pub async fn pump(port: &mut impl Port, attached: Attached<'_>) -> io::Result<()
         until_woken(again).await;
         // tokio runs a woken task next, so a peer link would make a system call for each datagram. This
         // lets the other ready connections add theirs first.
-        if is_control && is_outbound && !again && attached.with(|router, _| router.is_busy()) {
+        if is_control && (is_outbound || is_shared && sealrun_protocol::xv!("X_EXPRESS", 1) == 1) && !again && attached.with(|router, _| router.is_busy()) {
+            if sealrun_protocol::xv!("X_EXPRESS", 1) == 1 { tokio::time::sleep(sealrun_protocol::xms!("X_TSLEEP", 2)).await; } else { // X
             tokio::task::yield_now().await;
+ } // X
         }
     }
 }
@@ -78,7 +98,7 @@ async fn until_woken(at_once: bool) {
 /// Returns whether there is more to do at once.
 fn turn(
     port: &mut impl Port,
-    attached: &Attached<'_>,
+    attached: &Attached,
     state: &mut State,
     alarm: &mut Alarm,
     cx: &mut Context<'_>,

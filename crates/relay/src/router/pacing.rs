@@ -129,10 +129,10 @@ impl Pacer {
     fn release(&mut self, connections: &mut Connections, now: Now) {
         let Some(first) = self.first_in_line().into_iter().chain(self.elsewhere).min() else { return };
         for line in &mut self.lines {
-            let least = [xv!("X_WIN", 16000), xv!("X_RWIN", 8000), xv!("X_BWIN", 16000)][line.cargo as usize];
+            let least = [xv!("X_WIN", 12000), xv!("X_RWIN", 8000), xv!("X_BWIN", 16000)][line.cargo as usize];
             let mut window = match line.cargo {
                 cargo if cargo == first => least + line.growth,
-                Cargo::Results => least * xv!("X_SHARE", 40) / 100,
+                Cargo::Results => least * xv!("X_SHARE", 70) / 100,
                 _ => 0,
             };
             if (self.is_full || self.peers_full) && line.cargo != Cargo::Requests { window /= 2; }
@@ -189,7 +189,7 @@ impl Line {
     }
 
     fn expire(&mut self, now: Now) {
-        let late = self.under_way.extract_if(.., |_, (_, since)| now.tick >= *since + PATIENCE);
+        let late = self.under_way.extract_if(.., |_, (_, since)| now.tick >= *since + xms!("X_PATIENCE", 3000));
         for (_, (size, _)) in late {
             x::add("p", "expired", 1); // X
             self.under_way_size -= size;

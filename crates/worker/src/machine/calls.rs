@@ -50,6 +50,7 @@ impl<D: Disk> Worker<D> {
     /// The link that clients' calls come by is new, so calls and replies may have been lost.
     pub fn handle_reconnected(&mut self) {
         self.sessions.wake_watchers();
+        self.rush.handle_reconnected();
     }
 
     /// Commands go first, since a revocation that waited must come before any start.

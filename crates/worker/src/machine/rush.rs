@@ -53,11 +53,15 @@ impl Rush {
         match *event {
             LinkEvent::Rush(is_on) => self.is_on = is_on,
             LinkEvent::Down(_) => self.is_on = false,
-            LinkEvent::Up => (self.small.turn, self.blobs.turn) = Default::default(),
             LinkEvent::InLine(cargo) => self.line(cargo).turn.handle_in_line(now),
             LinkEvent::GoAhead(cargo) => self.line(cargo).has_go_ahead = true,
             _ => {}
         }
+    }
+
+    /// Its places were on the serving link's last connection.
+    pub fn handle_reconnected(&mut self) {
+        (self.small.turn, self.blobs.turn) = Default::default();
     }
 
     pub fn note_ended(&mut self, job: JobId) {
