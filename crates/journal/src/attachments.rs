@@ -48,13 +48,13 @@ impl Unsent {
         self.0.extend(recipients.into_iter().map(|recipient| (seq, recipient)));
     }
 
-    /// The node of the first.
-    pub fn first_node(&self) -> Option<u64> {
+    /// The node that they are all on, if there is one.
+    pub fn sole_node(&self) -> Option<u64> {
         let (_, Recipient { route: Route::Back { node, .. }, .. }) = self.0.front()? else {
             return None;
         };
         let is_there = |(_, it): &(u64, Recipient)| matches!(it.route, Route::Back { node: at, .. } if at == *node);
-        (sealrun_protocol::xv!("X_SOLE", 1) == 0 || self.0.iter().all(is_there)).then_some(*node)
+        self.0.iter().all(is_there).then_some(*node)
     }
 
     /// The last entry that can share a datagram with all the unsent ones before it.

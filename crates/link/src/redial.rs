@@ -48,6 +48,8 @@ pub struct Redial {
     was_busy: bool,
     chosen: Option<usize>,
     partner: Option<usize>,
+    /// Since the partner took that URL, which may be the only one that works.
+    has_sidestepped: bool,
     rng: Rng,
 }
 
@@ -76,6 +78,7 @@ impl Redial {
             was_busy: false,
             chosen: None,
             partner: None,
+            has_sidestepped: false,
             rng,
         }
     }
@@ -92,10 +95,11 @@ impl Redial {
         });
         let mut index = free.next()?;
         if Some(index) == self.partner {
-            index = free.find(|&other| Some(other) != self.chosen).unwrap_or(index);
-            if Some(index) == self.partner && self.is_outage && sealrun_protocol::xv!("X_APART", 1) == 1 && self.rng.below(16) > 0 {
-                index = (index + 1 + self.rng.below(count as u64 - 1) as usize) % count;
-            }
+            // In an outage, a URL that has just failed is as likely to work as any other.
+            let is_as_good = self.is_outage && !self.has_sidestepped;
+            let fallback = if is_as_good { (index + 1) % count } else { index };
+            index = free.find(|&other| Some(other) != self.chosen).unwrap_or(fallback);
+            self.has_sidestepped = true;
         }
         let target = &mut self.targets[index];
         target.dialling += 1;
@@ -150,7 +154,7 @@ impl Redial {
 
     /// The URL of the party's other link, which is passed over if another is as good.
     pub fn set_partner(&mut self, url: Option<usize>) {
-        self.partner = url;
+        self.has_sidestepped &= std::mem::replace(&mut self.partner, url) == url;
     }
 
     /// A dial has won, and the others were dropped.
@@ -278,6 +282,18 @@ mod tests {
         redial.handle_chosen(index, now);
         dial(&mut redial, &mut now);
         assert_eq!(redial.poll_timeout(), Some(now.tick + STAGGER));
+    }
+
+    #[test]
+    fn in_an_outage_the_partners_url_is_passed_over_once_though_only_it_is_due() {
+        let (mut redial, now) = (Redial::new(3, Rng::seeded(1)), Now::default());
+        redial.is_outage = true;
+        redial.targets[1..].iter_mut().for_each(|target| target.not_before = LONGEST_REDIAL);
+        redial.set_partner(Some(0));
+        assert_eq!(redial.poll_dial(now), Some(1));
+        redial.handle_failure(1, now);
+        redial.set_partner(Some(0));
+        assert_eq!(redial.poll_dial(now), Some(0));
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! A party's place in its node's line, for a client's requests or a worker's results.
+//! A party's place in one of its node's lines.
 
 use sealrun_protocol::{
     Rng,
@@ -16,9 +16,8 @@ const REPEAT_IN_LINE: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Turn {
     ask_at: Duration,
-    /// After the first, the node keeps a place until it is told otherwise.
+    /// From the first, the node keeps a place until it is told otherwise.
     attempts: u32,
-    is_spent: bool,
 }
 
 impl Turn {
@@ -26,14 +25,6 @@ impl Turn {
         if self.attempts > 0 {
             self.ask_at = now + REPEAT_IN_LINE;
         }
-    }
-
-    pub fn spend(&mut self) {
-        self.is_spent = true;
-    }
-
-    pub fn is_spent(&self) -> bool {
-        self.is_spent
     }
 
     pub fn ask_at(&self) -> Duration {

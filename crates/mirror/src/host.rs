@@ -311,8 +311,6 @@ fn drive(mut mirror: Mirror<RealDisk>, link: &Link, handle: &Handle) -> Result<(
             blobs.wake();
         }
         send(&mut mirror, link);
-        sealrun_protocol::x::add("m", "busy_us", (Now::system().tick - now.tick).as_micros() as u64); // X
-        sealrun_protocol::x::add("m", "calls", taken as u64); // X
         if taken < MAX_BATCH {
             let wake_at = mirror.poll_timeout().map_or(report_at, |at| at.min(report_at));
             thread::park_timeout(wake_at.saturating_sub(Now::system().tick));

@@ -44,4 +44,3 @@ pub use reader::{MAX_NAMED_READERS, Reader, ReaderError};
 pub use rng::Rng;
 pub use session::Envelope;
 pub use time::{Now, backoff};
-pub mod x; // X

@@ -17,7 +17,7 @@ use sealrun_link::frame::{self, Frame, Version, recipients, shared};
 use sealrun_protocol::{
     Address, Hash, PublicKeys,
     codec::DecodeError,
-    route::{Lane, Route},
+    route::{Cargo, Lane, Route},
 };
 
 const FIRST_PEER_TAG: u64 = 32;
@@ -118,17 +118,12 @@ pub struct Report {
     /// The receiver takes datagrams far more slowly than another node does.
     #[n(2)]
     pub is_straggler: bool,
-    /// It has clients that wait for a go-ahead.
+    /// The earliest cargo that waits there for a go-ahead.
     #[n(3)]
-    pub line: Option<sealrun_protocol::route::Cargo>,
-    #[n(9)]
-    pub is_full: bool,
+    pub first_in_line: Option<Cargo>,
     /// The digest of the rules on its disk.
     #[n(4)]
     pub saved_rules: u64,
-    /// What waits to be sent to the receiver on this link.
-    #[n(5)]
-    pub queued_bytes: u64,
 }
 
 /// One run of one node.

@@ -6,6 +6,8 @@
 //!   second. It stands in until then.
 //! - In a rush, the links between nodes are the narrowest part. It then takes its own node's mirror
 //!   a copy of its own. See `journal/around-the-trunks.md`.
+//!
+//! Places in line are always the serving link's, so that none is left behind when it stands in.
 
 use sealrun_protocol::route::{Datagram, LinkCommand, LinkEvent, Route};
 
@@ -56,7 +58,11 @@ impl Failover {
 
     /// Returns the event for the worker.
     pub fn handle_serving_link(&mut self, event: LinkEvent) -> Option<LinkEvent> {
-        let is_wanted = self.is_active || matches!(event, LinkEvent::Delivery(_) | LinkEvent::InLine(_) | LinkEvent::GoAhead(_));
+        let is_wanted = self.is_active
+            || matches!(
+                event,
+                LinkEvent::Delivery(_) | LinkEvent::InLine(_) | LinkEvent::GoAhead(_)
+            );
         match event {
             LinkEvent::Up => self.is_serving_link_up = true,
             LinkEvent::Down(_) => {

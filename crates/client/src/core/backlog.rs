@@ -1,7 +1,10 @@
 //! What piled up during an outage waits for the relay's go-ahead, since everybody's comes at once.
 
 use sealrun_link::Turn;
-use sealrun_protocol::{Address, Rng, route::{Cargo, LinkCommand}};
+use sealrun_protocol::{
+    Address, Rng,
+    route::{Cargo, LinkCommand},
+};
 use std::{collections::BTreeSet, time::Duration};
 
 /// The relay is not trusted to give a go-ahead, but the line for millions of requests takes

@@ -95,7 +95,8 @@ impl Core {
             WorkerMessage::Rush => {
                 if let Some(peer) = self.peers.get_mut(&worker) {
                     peer.mailbox.handle_rush(now.tick);
-                    peer.rush_poll_at = now.tick + self.rng.jitter(sealrun_protocol::xms!("X_POLL", 10000));
+                    peer.quiet_until =
+                        now.tick + self.rng.jitter(sealrun_protocol::timers::RUSH_DELAY);
                 }
             }
             WorkerMessage::Resync => {

@@ -79,7 +79,8 @@ pub(super) struct Peer {
     pub mailbox: Mailbox,
     pub leaving: Leaving,
     pub overtaken: Overtaken,
-    pub rush_poll_at: Duration,
+    /// Outcomes wait for their turns in a rush, so silence until then is no sign of a loss.
+    pub quiet_until: Duration,
     probe: bool,
     probe_at: Option<Duration>,
     retry_at: Option<Duration>,
@@ -160,7 +161,7 @@ impl Peer {
             mailbox: Mailbox::default(),
             leaving: Leaving::default(),
             overtaken: Overtaken::default(),
-            rush_poll_at: Duration::ZERO,
+            quiet_until: Duration::ZERO,
             probe: false,
             probe_at: None,
             retry_at: None,
@@ -515,7 +516,7 @@ impl Peer {
             return;
         }
         self.probe_at.get_or_insert_with(|| match self.flights.is_empty() {
-            true => (now + self.path.poll(self.polls, rng)).max(self.rush_poll_at),
+            true => (now + self.path.poll(self.polls, rng)).max(self.quiet_until),
             false => now + self.path.retry(self.probes, rng),
         });
         let interval = SWEEP + SWEEP_PER_JOB * self.jobs.len() as u32;

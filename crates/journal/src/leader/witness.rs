@@ -28,7 +28,7 @@ pub(super) fn choose(
             !can_hold(member),
             round_trip(member) > Some(usual * 2 + SLOW_MARGIN),
             !is_on(mirrors.directory.here),
-            !is_on(mirrors.peers.unsent.first_node()),
+            !is_on(mirrors.peers.unsent.sole_node()),
             mirrors.peers.is_rush && !is_on(mirrors.directory.beside),
             present == Some(member.address),
             node.map(|node| node.rank),

@@ -44,7 +44,6 @@ pub(crate) struct Peer {
     unanswered: VecDeque<(u64, Duration)>,
     round_trip: RttEstimator,
     rush_ends_at: Duration,
-    pub xrush: bool,
     /// Its timeouts are put down to a rush.
     pub is_excused: bool,
     /// By the relay's word.
@@ -144,7 +143,7 @@ impl Peer {
         let first =
             self.round_trip.get().map_or(FIRST_TIMEOUT, expected).min(Duration::from_secs(2));
         let is_first_in_rush = now < self.rush_ends_at && self.heard_at + RUSH < self.rush_ends_at;
-        let first = if is_first_in_rush { first.max(FIRST_IN_A_RUSH) } else if self.xrush { first.max(sealrun_protocol::xms!("X_MTO", 700)) } else { first };
+        let first = if is_first_in_rush { first.max(FIRST_IN_A_RUSH) } else { first };
         // Its return is noticed within a small part of the time that it was away.
         let away = self.silent_since.map_or(Duration::ZERO, |since| now - since);
         backoff(first, self.strikes, (away / 8).min(heartbeat).max(first).max(FIRST_TIMEOUT * 2))

@@ -121,11 +121,11 @@ impl Peers {
             }
             LinkEvent::Down(reason) => {
                 self.lost_at.get_or_insert(self.clock.now());
-                self.link = Err(reason.clone());
+                (self.link, self.is_rush) = (Err(reason.clone()), false);
                 self.reset_timeouts();
             }
             LinkEvent::Outage => self.had_outage = true,
-            LinkEvent::Rush(is_on) => { self.is_rush = *is_on; self.peers.values_mut().for_each(|it| it.xrush = *is_on) }
+            LinkEvent::Rush(is_on) => self.is_rush = *is_on,
             LinkEvent::Absent(address) => {
                 if let Some(peer) = self.peers.get_mut(address).filter(|peer| peer.is_waiting()) {
                     peer.strikes = peer.strikes.max(SILENT_STRIKES);
@@ -237,7 +237,6 @@ impl Peers {
     /// Sends one datagram to all these mirrors, and returns the call's number.
     pub fn send(&mut self, mirrors: &[&Member], message: &ToMirror, data: Bytes) -> u64 {
         self.calls += 1;
-        sealrun_protocol::x::add("mcall", match message { ToMirror::Probe => "probe", ToMirror::Append{..} if mirrors.len() == 1 => "append1", ToMirror::Append{..} if mirrors.len() == 2 => "append2", ToMirror::Append{..} => "append3", _ => "other" }, data.len() as u64); // X
         let (call, digest) = (MirrorCall(self.calls, message.clone()), DataDigest::of(&data));
         let mut to = Vec::with_capacity(mirrors.len());
         for mirror in mirrors {

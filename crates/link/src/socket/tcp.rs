@@ -38,7 +38,6 @@ pub fn tune(tcp: &TcpStream, unsent_bytes: u32) -> io::Result<()> {
     let _ = socket2::SockRef::from(tcp).set_tcp_notsent_lowat(unsent_bytes);
     #[cfg(not(target_os = "linux"))]
     let _ = unsent_bytes;
-    #[cfg(target_os = "linux")] if sealrun_protocol::xv!("X_QA", 0) == 1 { let _ = socket2::SockRef::from(tcp).set_tcp_quickack(false); } // X
     tcp.set_nodelay(true)
 }
 

@@ -225,7 +225,7 @@ impl Net {
     pub fn deliver(&mut self, mirror: usize, delivery: Delivery) -> Vec<Delivery> {
         let mut answers = self.feed(mirror, LinkEvent::Delivery(delivery));
         self.now.tick += Duration::from_millis(100);
-        answers.extend(self.feed(mirror, LinkEvent::GoAhead));
+        answers.extend(self.feed(mirror, LinkEvent::Outage));
         answers
     }
 

@@ -31,7 +31,7 @@ pub async fn welcome(shared: &Shared, mut socket: Socket, arrival: Arrival) {
     match login {
         Ok(Ok(Ok((id, _place)))) => {
             socket.keep_at_most(usize::MAX);
-            let ended = pump(socket, Attached { hub: shared.hub.clone(), id }).await;
+            let ended = pump(&mut socket, Attached { hub: &shared.hub, id }).await;
             tracing::debug!(%from, ?ended, "a connection has ended");
         }
         Ok(Ok(Err(refusal))) => {
@@ -51,7 +51,7 @@ pub async fn join(shared: Arc<Shared>, dial: Dial) {
             let id = shared.hub.with(|router, now| router.handle_dialled(&dial, member, now));
             let Some(id) = id else { return };
             tracing::info!(peer = url, ?lane, "joined a node");
-            let ended = pump(socket, Attached { hub: shared.hub.clone(), id }).await;
+            let ended = pump(&mut socket, Attached { hub: &shared.hub, id }).await;
             let why = ended.err().map_or("it went silent or restarted".into(), |e| e.to_string());
             tracing::warn!(peer = url, ?lane, why, "lost a node");
         }

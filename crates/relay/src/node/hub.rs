@@ -2,13 +2,12 @@
 
 use crate::router::{ConnectionId, Dial, Output, Router};
 use sealrun_protocol::Now;
-use std::{collections::HashMap, sync::{Arc, Mutex}, task::Waker};
-use tokio::{runtime::Handle, sync::mpsc};
+use std::{collections::HashMap, sync::Mutex, task::Waker};
+use tokio::sync::mpsc;
 
 pub struct Hub {
     inner: Mutex<Inner>,
     dials: mpsc::UnboundedSender<Dial>,
-    pub express: Handle,
 }
 
 struct Inner {
@@ -17,14 +16,14 @@ struct Inner {
 }
 
 /// A connection's place in the router, given up when this is dropped.
-pub struct Attached {
-    pub hub: Arc<Hub>,
+pub struct Attached<'a> {
+    pub hub: &'a Hub,
     pub id: ConnectionId,
 }
 
 impl Hub {
-    pub fn new(router: Router, dials: mpsc::UnboundedSender<Dial>, express: Handle) -> Self {
-        Self { inner: Mutex::new(Inner { router, tasks: HashMap::new() }), dials, express }
+    pub fn new(router: Router, dials: mpsc::UnboundedSender<Dial>) -> Self {
+        Self { inner: Mutex::new(Inner { router, tasks: HashMap::new() }), dials }
     }
 
     /// Runs `call` on the router, and then acts on its outputs.
@@ -50,7 +49,7 @@ impl Hub {
     }
 }
 
-impl Attached {
+impl Attached<'_> {
     pub fn register(&self, task: &Waker) {
         self.hub.enter(None, |inner, _| inner.tasks.insert(self.id, task.clone()));
     }
@@ -61,7 +60,7 @@ impl Attached {
     }
 }
 
-impl Drop for Attached {
+impl Drop for Attached<'_> {
     fn drop(&mut self) {
         self.hub.enter(None, |inner, now| {
             inner.tasks.remove(&self.id);

@@ -39,16 +39,16 @@ async fn serve(shared: &Arc<Shared>, config: Config) -> Result<(), sealrun_mirro
     tracing::info!(address = %keys.address(), "the mirror is open");
     *lock(&shared.mirror) = Some(host.handle());
 
-    let ((control, control_end), (bulk, bulk_end)) = (Link::pair(), Link::pair());
+    let ((control, mut control_end), (bulk, mut bulk_end)) = (Link::pair(), Link::pair());
     let [bulk_place, control_place] = shared.hub.with(|router, now| {
         let attach =
-            |lane| Attached { hub: shared.hub.clone(), id: router.attach_mirror(&keys, lane, now) };
+            |lane| Attached { hub: &shared.hub, id: router.attach_mirror(&keys, lane, now) };
         [Lane::Bulk, Lane::Control].map(attach)
     });
     let pumps = async {
         // They end when the mirror drops its links, and it is the mirror that knows why.
         let _ =
-            tokio::join!(pump(control_end, control_place), pump(bulk_end, bulk_place));
+            tokio::join!(pump(&mut control_end, control_place), pump(&mut bulk_end, bulk_place));
         std::future::pending().await
     };
     tokio::select! {

@@ -1,7 +1,6 @@
 //! A running node: the router behind a lock, and a task for each connection.
 
 mod config;
-mod express;
 mod greet;
 mod http;
 mod hub;
@@ -25,7 +24,6 @@ use crate::{
     store::Store,
 };
 use config::Credentials;
-use express::Express;
 use hub::Hub;
 use prometheus_client::metrics::counter::Counter;
 use room::Room;
@@ -56,11 +54,10 @@ pub struct Node {
     address: SocketAddr,
     tasks: JoinSet<Error>,
     maintenance: maintenance::Maintenance,
-    _express: Express,
 }
 
 struct Shared {
-    hub: Arc<Hub>,
+    hub: Hub,
     room: Room,
     me: Member,
     config: Config,
@@ -106,10 +103,9 @@ impl Node {
         let listener = socket.listen(BACKLOG).map_err(unusable)?;
         tracing::info!(url = me.url, %address, open = router.is_open(), "the relay is listening");
 
-        let express = Express::start()?;
         let (dials, to_dial) = mpsc::unbounded_channel();
         let shared = Arc::new(Shared {
-            hub: Arc::new(Hub::new(router, dials, express.handle().clone())),
+            hub: Hub::new(router, dials),
             room: Room::take(),
             me,
             key,
@@ -125,12 +121,9 @@ impl Node {
         let mut tasks = JoinSet::new();
         tasks.spawn(mirror::host(shared.clone(), store.mirror_dir()));
         tasks.spawn(accept(shared.clone(), listener));
-        tasks.spawn(dial(shared.clone(), to_dial));
-        if sealrun_protocol::xv!("X_XTICK", 0) == 0 { tasks.spawn(keep_ticking(shared.clone())); } else { // X
-        tasks.spawn_on(keep_ticking(shared.clone()), express.handle());
-        } // X
+        tasks.spawn(tick_and_dial(shared.clone(), to_dial));
         let maintenance = maintenance::Maintenance::start(shared.clone(), store, folder)?;
-        Ok(Self { shared, address, tasks, maintenance, _express: express })
+        Ok(Self { shared, address, tasks, maintenance })
     }
 
     /// Its name in the cluster.
@@ -227,24 +220,17 @@ async fn accept(shared: Arc<Shared>, listener: TcpListener) -> Error {
     }
 }
 
-async fn keep_ticking(shared: Arc<Shared>) -> Error {
+async fn tick_and_dial(shared: Arc<Shared>, mut to_dial: mpsc::UnboundedReceiver<Dial>) -> Error {
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    loop {
-        ticks.tick().await;
-        tick(&shared);
-    }
-}
-
-async fn dial(shared: Arc<Shared>, mut to_dial: mpsc::UnboundedReceiver<Dial>) -> Error {
     let mut links = JoinSet::new();
     loop {
         tokio::select! {
+            _ = ticks.tick() => tick(&shared),
             Some(dial) = to_dial.recv() => drop(links.spawn(greet::join(shared.clone(), dial))),
             Some(ended) = links.join_next() => if let Err(panic) = ended {
                 return Error::Io(panic.into());
             },
-            else => std::future::pending().await,
         }
     }
 }

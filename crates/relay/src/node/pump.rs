@@ -11,7 +11,6 @@ use std::{
     io,
     task::{Context, Poll, ready},
 };
-use tokio::task::JoinSet;
 
 const BATCH_MESSAGES: usize = 128;
 const BATCH_BYTES: usize = 128 << 10;
@@ -31,28 +30,11 @@ pub trait Port {
 }
 
 /// Runs until the port or the router ends the connection.
-pub async fn pump(port: impl Port + Send + 'static, attached: Attached) -> io::Result<()> {
-    let id = attached.id;
-    if sealrun_protocol::xv!("X_EXPRESS", 1) == 0 { return run(port, attached).await; } // X
-    if attached.with(|router, _| router.is_shared(id) && router.lane(id) == Some(Lane::Control)) {
-        let (mut task, express) = (JoinSet::new(), attached.hub.express.clone());
-        task.spawn_on(run(port, attached), &express);
-        return match task.join_next().await {
-            Some(Err(error)) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            ended => ended.expect("it was just spawned")?,
-        };
-    }
-    run(port, attached).await
-}
-
-async fn run(mut port: impl Port, attached: Attached) -> io::Result<()> {
-    let port = &mut port;
+pub async fn pump(port: &mut impl Port, attached: Attached<'_>) -> io::Result<()> {
     let id = attached.id;
     let (lane, is_outbound) = attached.with(|router, _| (router.lane(id), router.is_outbound(id)));
     let is_control = lane == Some(Lane::Control);
-    let is_shared = attached.with(|router, _| router.is_shared(id));
-    let turns = match is_shared {
-        true if is_control && sealrun_protocol::xv!("X_EXPRESS", 1) == 1 => 2, // X
+    let turns = match attached.with(|router, _| router.is_shared(id)) {
         _ if is_control => CONTROL_TURNS,
         true => SHARED_BULK_TURNS,
         false => 1,
@@ -73,10 +55,8 @@ async fn run(mut port: impl Port, attached: Attached) -> io::Result<()> {
         until_woken(again).await;
         // tokio runs a woken task next, so a peer link would make a system call for each datagram. This
         // lets the other ready connections add theirs first.
-        if is_control && (is_outbound || is_shared && sealrun_protocol::xv!("X_EXPRESS", 1) == 1) && !again && attached.with(|router, _| router.is_busy()) {
-            if sealrun_protocol::xv!("X_EXPRESS", 1) == 1 { tokio::time::sleep(sealrun_protocol::xms!("X_TSLEEP", 2)).await; } else { // X
+        if is_control && is_outbound && !again && attached.with(|router, _| router.is_busy()) {
             tokio::task::yield_now().await;
- } // X
         }
     }
 }
@@ -98,7 +78,7 @@ async fn until_woken(at_once: bool) {
 /// Returns whether there is more to do at once.
 fn turn(
     port: &mut impl Port,
-    attached: &Attached,
+    attached: &Attached<'_>,
     state: &mut State,
     alarm: &mut Alarm,
     cx: &mut Context<'_>,
@@ -122,11 +102,7 @@ fn turn(
     let drained = ended.and_then(|()| Ok(port.poll_drained(cx)?.is_ready()));
 
     let id = attached.id;
-    let mut xk = ("", ""); // X
     let (after, linger) = attached.with(|router, now| {
-        xk = router.xkind(id); // X
-        if !incoming.messages.is_empty() { sealrun_protocol::x::add("read", xk.0, incoming.bytes as u64); } // X
-        for m in &incoming.messages { match m { Message::Party(Frame::Ping{..}) => sealrun_protocol::x::add("ping", xk.0, 0), Message::Party(Frame::ListMirrors) => sealrun_protocol::x::add("list", xk.0, 0), _ => {} } } // X
         incoming.messages.into_iter().for_each(|message| router.handle_message(id, message, now));
         (0..malformed).for_each(|_| router.count_drop(DropReason::Malformed));
         if active {
@@ -147,7 +123,6 @@ fn turn(
 
     let mut again = more_to_read && after == State::Open;
     if !outgoing.messages.is_empty() {
-        sealrun_protocol::x::add("write", xk.0, outgoing.bytes as u64); // X
         let more_to_write = outgoing.is_full();
         outgoing.messages.into_iter().for_each(|message| port.write(message));
         again |= port.poll_drained(cx)?.is_ready() && more_to_write;

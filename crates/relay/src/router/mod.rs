@@ -14,7 +14,7 @@
 //! | `forward`     | where a datagram goes                                        |
 //! | `cluster`     | which nodes to dial, and which are frozen, slow or cut off   |
 //! | `directory`   | which public keys are kept                                   |
-//! | `pacing`      | which client may send its backlog after an outage            |
+//! | `pacing`      | which party may send its backlog after an outage             |
 
 mod admission;
 mod cluster;
@@ -115,7 +115,6 @@ impl Router {
     /// Its first message is the welcome.
     pub fn attach_party(&mut self, party: Party, now: Now) -> Result<ConnectionId, Refusal> {
         let (login, expiry) = self.admission.admit(&party, now)?;
-        sealrun_protocol::x::add("login", if party.lane == Lane::Bulk { "bulk" } else if login.serve.is_some() { "serve" } else { "other" }, 0); // X
         self.connections.count().logins += 1;
         let id = self.attach(login, party.lane, party.attempt, now);
         expiry.into_iter().for_each(|at| self.connections.hint(id, Frame::TokenExpires(at), now));
@@ -241,10 +240,8 @@ impl Router {
         }
         self.cluster.detect_failures((last_tick, self.pacer.is_rush()), &mut self.connections, now);
         self.connections.review_pauses(now);
-        let queue_bytes = self.cluster.longest_queue_bytes(&self.connections, now);
-        let peers = self.cluster.peers_lines(&self.connections, now);
-        self.pacer.handle_tick(queue_bytes, peers, &mut self.connections, now);
-        if self.pacer.review_rush(now) {
+        let elsewhere = self.cluster.first_in_line(&self.connections, now);
+        if self.pacer.handle_tick(elsewhere, &mut self.connections, now) {
             for id in self.cluster.subscribers() {
                 self.pacer.tell_of_rush(id, &mut self.connections, now);
             }
@@ -252,7 +249,7 @@ impl Router {
         self.forwarder(now).handle_tick();
         self.cluster.review_reach(&mut self.connections, now);
         self.cluster.review_stragglers(&mut self.connections, now);
-        for stuck in self.cluster.beat(self.pacer.report(), &mut self.connections) {
+        for stuck in self.cluster.beat(self.pacer.first_in_line(), &mut self.connections) {
             self.handle_closed(stuck, now);
         }
         self.cluster.publish_mirrors(self.admission.policy(), &mut self.connections, now);
@@ -332,7 +329,7 @@ impl Router {
         let Self { connections, admission, cluster, directory, pacer, .. } = self;
         match frame {
             Frame::Backlog(cargo, size) => {
-                return pacer.handle_backlog((id, cargo), size, connections, now);
+                return pacer.handle_backlog(id, (cargo, size), connections, now);
             }
             Frame::Ping { id: ping } => return connections.wake_with(id, |it| it.answer(ping)),
             _ => {}

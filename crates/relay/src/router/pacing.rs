@@ -10,31 +10,53 @@ use super::{
     connections::{Connection, Connections},
 };
 use sealrun_link::frame::Frame;
-use sealrun_protocol::{Now, route::Cargo};
-use sealrun_protocol::{x, xms, xv}; // X
+use sealrun_protocol::{Now, route::Cargo, timers::TURN_LASTS};
 use std::{collections::BTreeMap, time::Duration};
 
 /// No backlog counts for more, so a false size leaves most of the window to others.
 const LARGEST_BACKLOG: u64 = 1000;
-/// A backlog that has had no answer by then loses its place, and narrows the window.
-const PATIENCE: Duration = Duration::from_secs(1);
 /// A line that is empty for less has not ended.
 const RUSH_OUTLASTS: Duration = Duration::from_millis(500);
 
+/// How one cargo is paced. Sizes are those of [`sealrun_protocol::route::LinkCommand::Backlog`].
+#[derive(Clone, Copy)]
+struct Pace {
+    cargo: Cargo,
+    least_window: u64,
+    /// The window while an earlier cargo waits at any node, since every job loads several.
+    window_behind: u64,
+    /// An answer that takes this much longer than the quickest is a sign of queues, which may be on
+    /// the workers' machines, where no node sees them.
+    prompt: Duration,
+}
+
+const fn pace(cargo: Cargo, least_window: u64, window_behind: u64, prompt_ms: u64) -> Pace {
+    Pace { cargo, least_window, window_behind, prompt: Duration::from_millis(prompt_ms) }
+}
+
+/// Each least window keeps a node of four cores busy at a round trip of 40 ms.
+const PACES: [Pace; 3] = [
+    pace(Cargo::Requests, 12_000, 0, 300),
+    pace(Cargo::Results, 8000, 4000, 200),
+    pace(Cargo::Blobs, 16_000, 0, 300),
+];
+
 pub struct Pacer {
-    /// In the order of their cargoes.
     lines: [Line; 3],
     /// The earliest cargo that waits at another node.
     elsewhere: Option<Cargo>,
     rush_until: Option<Duration>,
-    is_full: bool,
-    peers_full: bool,
 }
 
 struct Line {
-    cargo: Cargo,
+    pace: Pace,
     /// A connection gets only one place, however often it asks.
     places: BTreeMap<ConnectionId, u64>,
+    window: Window,
+}
+
+#[derive(Default)]
+struct Window {
     /// Each one's size, by its place.
     waiting: BTreeMap<(u64, ConnectionId), u64>,
     /// Each institute's next place. Its backlogs lie as far apart as they are large, so institutes
@@ -53,34 +75,22 @@ struct Line {
 
 impl Default for Pacer {
     fn default() -> Self {
-        let lines = [Cargo::Requests, Cargo::Results, Cargo::Blobs].map(Line::new);
-        Self { lines, elsewhere: None, rush_until: None, is_full: false, peers_full: false }
+        let line = |pace| Line { pace, places: BTreeMap::new(), window: Window::default() };
+        Self { lines: PACES.map(line), elsewhere: None, rush_until: None }
     }
 }
 
 impl Pacer {
-    /// The earliest cargo that waits here.
+    /// The earliest cargo that waits at this node.
     pub fn first_in_line(&self) -> Option<Cargo> {
-        self.lines.iter().find(|line| !line.waiting.is_empty()).map(|line| line.cargo)
-    }
-
-    pub fn report(&self) -> (Option<Cargo>, bool) { (self.first_in_line(), self.is_full) } // X
-
-    /// Returns whether a rush has begun or ended. Workers are told, and then get in line too.
-    pub fn review_rush(&mut self, now: Now) -> bool {
-        let was_rush = self.is_rush();
-        if self.first_in_line().or(self.elsewhere).is_some() {
-            self.rush_until = Some(now.tick + RUSH_OUTLASTS);
-        }
-        self.rush_until.take_if(|until| *until <= now.tick);
-        was_rush != self.is_rush()
+        self.lines.iter().find(|line| !line.window.waiting.is_empty()).map(|line| line.pace.cargo)
     }
 
     pub fn is_rush(&self) -> bool {
         self.rush_until.is_some()
     }
 
-    /// Twice, in one packet, since a worker that misses the end keeps its results waiting.
+    /// Twice, in one packet, since a worker that misses the end keeps asking for turns.
     pub fn tell_of_rush(&self, id: ConnectionId, connections: &mut Connections, now: Now) {
         (0..2).for_each(|_| connections.hint(id, Frame::Rush(self.is_rush()), now));
     }
@@ -88,8 +98,8 @@ impl Pacer {
     /// See [`sealrun_protocol::route::LinkCommand::Backlog`].
     pub fn handle_backlog(
         &mut self,
-        (id, cargo): (ConnectionId, Cargo),
-        size: u32,
+        id: ConnectionId,
+        (cargo, size): (Cargo, u32),
         connections: &mut Connections,
         now: Now,
     ) {
@@ -98,7 +108,7 @@ impl Pacer {
         match line.places.get(&id) {
             _ if size == 0 => line.handle_answer(id, now),
             None => line.add(id, party.login().institute.clone(), size.into()),
-            Some(&place) if line.waiting.contains_key(&(place, id)) => {}
+            Some(&place) if line.window.waiting.contains_key(&(place, id)) => {}
             // Its go-ahead was lost.
             Some(_) => connections.wake_with(id, |it| it.go_ahead(cargo)),
         }
@@ -111,57 +121,76 @@ impl Pacer {
         self.lines.iter_mut().for_each(|line| _ = line.remove(id));
     }
 
+    /// Returns whether a rush has begun or ended. Workers are told, and then get in line too.
     pub fn handle_tick(
         &mut self,
-        queue_bytes: usize,
-        elsewhere: (Option<Cargo>, bool),
+        elsewhere: Option<Cargo>,
         connections: &mut Connections,
         now: Now,
-    ) {
-        (self.elsewhere, self.peers_full) = elsewhere;
-        self.is_full = queue_bytes >= xv!("X_FULL", 1000000) as usize * 1024;
-        for (k, v) in [("queue_kb", queue_bytes as u64 >> 10), ("full", self.is_full as u64 * 100), ("rush", self.is_rush() as u64 * 100)] { x::add("p", k, v); } // X
-        for (l, k) in self.lines.iter().zip([["wait0", "way0"], ["wait1", "way1"], ["wait2", "way2"]]) { x::add("p", k[0], l.waiting.len() as u64); x::add("p", k[1], l.under_way_size); } // X
-        self.lines.iter_mut().for_each(|line| line.expire(now));
+    ) -> bool {
+        self.elsewhere = elsewhere;
+        self.lines.iter_mut().for_each(|line| line.window.expire(now));
         self.release(connections, now);
+        let was_rush = self.is_rush();
+        if self.first_in_line().or(elsewhere).is_some() {
+            self.rush_until = Some(now.tick + RUSH_OUTLASTS);
+        }
+        self.rush_until.take_if(|until| *until <= now.tick);
+        was_rush != self.is_rush()
     }
 
     fn release(&mut self, connections: &mut Connections, now: Now) {
-        let Some(first) = self.first_in_line().into_iter().chain(self.elsewhere).min() else { return };
-        for line in &mut self.lines {
-            let least = [xv!("X_WIN", 12000), xv!("X_RWIN", 8000), xv!("X_BWIN", 16000)][line.cargo as usize];
-            let mut window = match line.cargo {
-                cargo if cargo == first => least + line.growth,
-                Cargo::Results => least * xv!("X_SHARE", 70) / 100,
-                _ => 0,
-            };
-            if (self.is_full || self.peers_full) && line.cargo != Cargo::Requests { window /= 2; }
-            while line.under_way_size < window
-                && let Some(id) = line.next(now)
-            {
-                connections.wake_with(id, |it| it.go_ahead(line.cargo));
+        let mut first = self.elsewhere.unwrap_or(Cargo::Blobs);
+        for Line { pace, window, .. } in &mut self.lines {
+            let is_behind = first < pace.cargo;
+            // Answers under a narrower window do not show that this one would do.
+            window.growth *= u64::from(!is_behind);
+            let size = if is_behind { pace.window_behind } else { pace.least_window };
+            while let Some(id) = window.next(size, now) {
+                connections.wake_with(id, |it| it.go_ahead(pace.cargo));
             }
-            line.growth = line.growth.min(window.saturating_sub(least));
+            if !window.waiting.is_empty() {
+                first = first.min(pace.cargo);
+            }
         }
     }
 }
 
 impl Line {
-    fn new(cargo: Cargo) -> Self {
-        let (places, waiting, ends, head, under_way, under_way_size, growth, quickest) =
-            Default::default();
-        Self { cargo, places, waiting, ends, head, under_way, under_way_size, growth, quickest }
-    }
-
     fn add(&mut self, id: ConnectionId, institute: Option<String>, size: u64) {
-        let end = self.ends.entry(institute).or_default();
-        let place = if self.cargo == Cargo::Blobs { size } else { self.head.max(*end) };
+        let Window { waiting, ends, head, .. } = &mut self.window;
+        let end = ends.entry(institute).or_default();
+        let place = if self.pace.cargo == Cargo::Blobs { size } else { (*head).max(*end) };
         *end = place + size.min(LARGEST_BACKLOG);
+        waiting.insert((place, id), size.min(LARGEST_BACKLOG));
         self.places.insert(id, place);
-        self.waiting.insert((place, id), size.min(LARGEST_BACKLOG));
     }
 
-    fn next(&mut self, now: Now) -> Option<ConnectionId> {
+    /// Returns its size and when it was let go, if it was under way.
+    fn remove(&mut self, id: ConnectionId) -> Option<(u64, Duration)> {
+        let Window { waiting, under_way, under_way_size, .. } = &mut self.window;
+        waiting.remove(&(self.places.remove(&id)?, id));
+        under_way.remove(&id).inspect(|(size, _)| *under_way_size -= size)
+    }
+
+    fn handle_answer(&mut self, id: ConnectionId, now: Now) {
+        let Some((size, since)) = self.remove(id) else { return };
+        let (Window { waiting, growth, quickest, .. }, wait) = (&mut self.window, now.tick - since);
+        let quickest = *quickest.insert(quickest.map_or(wait, |it| it.min(wait)));
+        if wait >= quickest + self.pace.prompt {
+            *growth = growth.saturating_sub(size / 2);
+        } else if !waiting.is_empty() {
+            // Only a window that holds somebody back has shown that a larger one would do.
+            *growth += size / 2;
+        }
+    }
+}
+
+impl Window {
+    fn next(&mut self, least_size: u64, now: Now) -> Option<ConnectionId> {
+        if self.under_way_size >= least_size + self.growth {
+            return None;
+        }
         let ((place, id), size) = self.waiting.pop_first()?;
         self.head = place;
         self.under_way.insert(id, (size, now.tick));
@@ -169,34 +198,15 @@ impl Line {
         Some(id)
     }
 
-    /// Returns its size and when it was let go, if it was under way.
-    fn remove(&mut self, id: ConnectionId) -> Option<(u64, Duration)> {
-        self.waiting.remove(&(self.places.remove(&id)?, id));
-        self.under_way.remove(&id).inspect(|(size, _)| self.under_way_size -= size)
-    }
-
-    fn handle_answer(&mut self, id: ConnectionId, now: Now) {
-        let Some((size, since)) = self.remove(id) else { return };
-        let wait = now.tick - since;
-        x::add("p", ["answer_ms", "ranswer_ms", "banswer_ms"][self.cargo as usize], wait.as_millis() as u64); // X
-        let quickest = *self.quickest.insert(self.quickest.map_or(wait, |it| it.min(wait)));
-        if wait >= quickest + if self.cargo == Cargo::Results { xms!("X_PROMPT", 200) } else { xms!("X_RPROMPT", 300) } {
-            self.growth = self.growth.saturating_sub(size / 2);
-        } else if !self.waiting.is_empty() {
-            // Only a window that holds somebody back has shown that a larger one would do.
-            self.growth += size / 2;
-        }
-    }
-
+    /// A backlog that has had no answer loses its part of the window, and narrows it.
     fn expire(&mut self, now: Now) {
-        let late = self.under_way.extract_if(.., |_, (_, since)| now.tick >= *since + xms!("X_PATIENCE", 3000));
+        let late = self.under_way.extract_if(.., |_, (_, since)| now.tick >= *since + TURN_LASTS);
         for (_, (size, _)) in late {
-            x::add("p", "expired", 1); // X
             self.under_way_size -= size;
             self.growth = self.growth.saturating_sub(size / 2);
         }
         if self.under_way.is_empty() && self.waiting.is_empty() {
-            *self = Self { places: std::mem::take(&mut self.places), ..Self::new(self.cargo) };
+            *self = Self::default();
         }
     }
 }

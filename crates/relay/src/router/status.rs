@@ -76,7 +76,6 @@ impl Router {
         self.connections.state(id)
     }
 
-    pub fn xkind(&self, id: ConnectionId) -> (&'static str, &'static str) { let Some(c) = self.connections.get(id) else { return ("gone", "") }; (match (c.party(), c.lane()) { (None, Lane::Control) => "trunk", (None, _) => "btrunk", (Some(p), l) if p.is_own_mirror() => if l == Lane::Control { "mirror" } else { "bmirror" }, (_, Lane::Bulk) => "bulk", (Some(p), _) if p.login().serve.is_some() => "serve", _ if self.cluster.xsub(id) => "mlink", _ => "client" }, "") } // X
     pub fn lane(&self, id: ConnectionId) -> Option<Lane> {
         Some(self.connections.get(id)?.lane())
     }

@@ -5,11 +5,14 @@ use crate::{
     net::*,
 };
 use sealrun_link::frame::Frame;
-use sealrun_protocol::route::{Lane, LinkCommand, LinkEvent, Route};
+use sealrun_protocol::{
+    route::{Cargo, Lane, LinkCommand, LinkEvent, Route},
+    timers::TURN_LASTS,
+};
 use sealrun_relay::{message::Message, router::TICK};
 
 fn name(net: &mut Net, client: End, requests: u32) {
-    net.command(client, LinkCommand::Backlog(requests).into());
+    net.command(client, LinkCommand::Backlog(Cargo::Requests, requests).into());
 }
 
 /// So many clients log in, and each names a backlog of this size.
@@ -19,16 +22,27 @@ fn line_up(net: &mut Net, count: usize, requests: u32) -> Vec<End> {
     clients
 }
 
+/// Each names a backlog of that cargo and size at this node.
+fn line_up_with(net: &mut Net, node: usize, cargo: Cargo, sizes: &[u32]) -> Vec<End> {
+    let join = |&size: &u32| {
+        let worker = net.client(node);
+        net.command(worker, LinkCommand::Backlog(cargo, size).into());
+        worker
+    };
+    sizes.iter().map(join).collect()
+}
+
 /// Those that have had a go-ahead since the last call.
 fn released(net: &mut Net, clients: &[End]) -> Vec<End> {
-    let is_released = |client: &End| net.events(*client).contains(&LinkEvent::GoAhead);
+    let is_released =
+        |client: &End| net.events(*client).iter().any(|it| matches!(it, LinkEvent::GoAhead(_)));
     clients.iter().copied().filter(is_released).collect()
 }
 
 #[test]
 fn prompt_answers_widen_the_window_and_late_ones_narrow_it() {
     let mut net = Net::new(1);
-    let clients = line_up(&mut net, 400, 200);
+    let clients = line_up(&mut net, 400, 600);
     let mut round = released(&mut net, &clients);
     assert!(round == clients[..20]);
     for expected in [30, 45] {
@@ -40,78 +54,85 @@ fn prompt_answers_widen_the_window_and_late_ones_narrow_it() {
     round.iter().for_each(|&client| name(&mut net, client, 0));
     assert_eq!(released(&mut net, &clients).len(), 23);
 
-    net.run(SECOND - TICK);
+    net.run(TURN_LASTS - TICK);
     assert_eq!(released(&mut net, &clients).len(), 0);
     net.run(TICK);
     assert_eq!(released(&mut net, &clients).len(), 20);
 }
 
 #[test]
-fn nobody_is_let_go_while_a_peer_has_a_long_queue_for_this_node() {
+fn results_get_half_their_window_and_blobs_none_while_requests_wait_at_any_node() {
     let mut net = Net::new(2);
-    let [_, worker] = [0, 1].map(|node| net.serve(node, node as u8, Lane::Control));
-    let clients = line_up(&mut net, 5, 1000);
-    assert!(released(&mut net, &clients) == clients[..4]);
-    net.budgets.insert(0, 0);
-    (0..40).for_each(|_| net.send(worker, Route::control(address(0)), vec![0; 100_000]));
-    for _ in 0..15 {
-        net.budgets.insert(0, 1);
-        net.run(TICK);
-        assert_eq!(released(&mut net, &clients).len(), 0);
-    }
-    net.budgets.clear();
-    // The queue drains, the next beat says so, and the tick after that acts on it.
-    net.settle();
+    let clients = line_up(&mut net, 13, 1000);
     net.run(TICK * 2);
-    assert!(released(&mut net, &clients) == clients[4..]);
+    let results = line_up_with(&mut net, 1, Cargo::Results, &[1000; 9]);
+    let blobs = line_up_with(&mut net, 1, Cargo::Blobs, &[100]);
+    assert!(released(&mut net, &results) == results[..4]);
+
+    name(&mut net, clients[0], 0);
+    net.run(TICK * 2);
+    assert!(released(&mut net, &results) == results[4..8]);
+    assert!(released(&mut net, &blobs).is_empty());
+    net.command(results[0], LinkCommand::Backlog(Cargo::Results, 0).into());
+    assert!(released(&mut net, &results) == results[8..] && released(&mut net, &blobs) == blobs);
 }
 
 #[test]
-fn a_nodes_queue_for_another_does_not_stop_its_own_line() {
-    let mut net = Net::new(2);
-    let [worker, _] = [0, 1].map(|node| net.serve(node, node as u8, Lane::Control));
-    net.budgets.insert(1, 0);
-    (0..40).for_each(|_| net.send(worker, Route::control(address(1)), vec![0; 100_000]));
-    net.run(TICK * 2);
-    let clients = line_up(&mut net, 5, 1000);
-    assert!(net.gauges(0).queued_bytes > 3_000_000 && released(&mut net, &clients) == clients[..4]);
+fn the_smallest_blob_goes_first() {
+    let mut net = Net::new(1);
+    let first = line_up_with(&mut net, 0, Cargo::Blobs, &[1000; 16]);
+    let later = line_up_with(&mut net, 0, Cargo::Blobs, &[90_000, 2000, 50_000]);
+    for (done, next) in [(0, 1), (1, 2), (2, 0)] {
+        net.close(first[done]);
+        net.run(TICK);
+        assert!(released(&mut net, &later) == [later[next]]);
+    }
+}
+
+#[test]
+fn a_party_that_has_had_its_turn_goes_to_the_end_of_the_line() {
+    let mut net = Net::new(1);
+    let clients = line_up(&mut net, 14, 1000);
+    released(&mut net, &clients);
+    [0, 1000].into_iter().for_each(|size| name(&mut net, clients[0], size));
+    assert!(released(&mut net, &clients) == clients[12..]);
 }
 
 #[test]
 fn a_liar_gets_one_place_and_part_of_the_window() {
     let mut net = Net::new(1);
     let liar = line_up(&mut net, 1, u32::MAX)[0];
-    let clients = line_up(&mut net, 100, 200);
-    assert_eq!(released(&mut net, &clients).len(), 15);
-    for _ in 0..10 {
+    let clients = line_up(&mut net, 300, 200);
+    assert_eq!(released(&mut net, &clients).len(), 55);
+    for _ in 0..30 {
         net.run(TICK);
         name(&mut net, liar, u32::MAX);
     }
-    assert_eq!(released(&mut net, &clients).len(), 20);
-    net.run(SECOND);
-    assert_eq!(released(&mut net, &clients).len(), 20);
+    assert_eq!(released(&mut net, &clients).len(), 60);
+    net.run(TURN_LASTS);
+    assert_eq!(released(&mut net, &clients).len(), 60);
 }
 
 #[test]
 fn a_repeat_recovers_a_lost_go_ahead_and_does_not_jump_the_line() {
     let mut net = Net::new(1);
-    let clients = line_up(&mut net, 5, 1000);
-    assert!(released(&mut net, &clients) == clients[..4]);
-    [clients[0], clients[4]].into_iter().for_each(|client| name(&mut net, client, 1000));
+    let clients = line_up(&mut net, 13, 1000);
+    assert!(released(&mut net, &clients) == clients[..12]);
+    [clients[0], clients[12]].into_iter().for_each(|client| name(&mut net, client, 1000));
     assert!(released(&mut net, &clients) == clients[..1]);
 }
 
 #[test]
 fn those_who_leave_give_up_their_places() {
     let mut net = Net::new(1);
-    let clients = line_up(&mut net, 8, 1000);
+    let clients = line_up(&mut net, 16, 1000);
     released(&mut net, &clients);
-    net.close(clients[4]);
-    name(&mut net, clients[5], 0);
+    net.close(clients[12]);
+    name(&mut net, clients[13], 0);
     net.run(TICK * 3);
     net.close(clients[0]);
     net.run(TICK);
-    assert!(released(&mut net, &clients) == clients[6..7]);
+    assert!(released(&mut net, &clients) == clients[14..15]);
 }
 
 #[test]
@@ -124,7 +145,7 @@ fn an_institute_with_a_long_line_takes_only_its_turns() {
         clients.iter().for_each(|&client| name(&mut net, client, 1000));
         clients
     });
-    net.run(SECOND * 2);
+    net.run(TURN_LASTS);
     assert_eq!(released(&mut net, &honest), honest);
 }
 

@@ -3,12 +3,11 @@
 //! A client confirms nothing but the collection of a result, and may have a thin line or no use
 //! for the files. So little is pushed to it that it has not collected. It pulls whatever it lacks.
 
-const LONGEST_HOLD: Duration = Duration::from_secs(30);
 use crate::{
     pieces::{Pieces, covers},
     wire::{MAX_PUSHED_PIECES, UNCOLLECTED_PIECES},
 };
-use sealrun_protocol::{BlobId, route::Route};
+use sealrun_protocol::{BlobId, route::Route, timers::LONGEST_HOLD};
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
 /// So long after its first piece, a result is not pushed, and no longer counts.

@@ -243,24 +243,23 @@ fn resumes_on_both_holders(is_first_prompt: bool) {
 }
 
 #[test]
-fn new_results_wait_for_the_end_of_a_rush_but_not_for_ever() {
-    let (mut replicator, second) = (replicator(), Duration::from_secs(1));
-    replicator.set_rush(true);
-    for (name, count, at) in [(1, 3, 0), (2, 2, 10), (3, 1, 20)] {
-        replicator.track(BlobId([name; 16]), count, true, second * at);
+fn a_held_result_is_neither_sent_nor_asked_about_until_it_is_let_go() {
+    let (mut replicator, now) = (replicator(), Duration::ZERO);
+    for (name, count) in [(1, 3), (2, 2), (3, 1)] {
+        replicator.set_held(BlobId([name; 16]), true);
+        replicator.track(BlobId([name; 16]), count, true, now);
         replicator.set_local(BlobId([name; 16]), pieces(0..count));
-        replicator.survey(BlobId([name; 16]), second * at);
+        replicator.survey(BlobId([name; 16]), now);
     }
-    let sent_at = |replicator: &mut Replicator, at| {
-        replicator.end_holds(second * at);
-        let steps = std::iter::from_fn(|| replicator.poll_step(second * at));
+    let sent_after = |replicator: &mut Replicator, names: &[u8]| {
+        names.iter().for_each(|&name| replicator.set_held(BlobId([name; 16]), false));
+        let steps = std::iter::from_fn(|| replicator.poll_step(now));
         let name = |step| if let Step::Write { item, .. } = step { item.blob.0[0] } else { 0 };
         Vec::from_iter(steps.map(name))
     };
-    assert_eq!((sent_at(&mut replicator, 29), replicator.poll_timeout()), (vec![], None));
-    assert_eq!(sent_at(&mut replicator, 30), [1]);
-    replicator.set_rush(false);
-    assert_eq!(sent_at(&mut replicator, 30), [3, 2]);
+    assert_eq!((sent_after(&mut replicator, &[]), replicator.poll_timeout()), (vec![], None));
+    assert_eq!(sent_after(&mut replicator, &[1]), [1]);
+    assert_eq!(sent_after(&mut replicator, &[2, 3]), [3, 2]);
 }
 
 #[test]

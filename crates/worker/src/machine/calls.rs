@@ -3,6 +3,7 @@
 use super::{
     Command, Result, Worker,
     commits::Step,
+    scheduler::Active,
     sessions::{Call, Caller, Stored},
 };
 use crate::state::{Phase, Subject};
@@ -93,8 +94,6 @@ impl<D: Disk> Worker<D> {
                 });
                 // Every request gets an answer, at once or at its commit.
                 let has_request = messages.iter().any(|it| matches!(it, ClientMessage::Submit(_)));
-                sealrun_protocol::x::add("call", if has_request { "submit" } else if messages.iter().all(|m| matches!(m, ClientMessage::Received(_))) { "received" } else if messages.iter().all(|m| matches!(m, ClientMessage::Card(_) | ClientMessage::Received(_))) { "poll" } else { "other" }, messages.len() as u64); // X
-                let is_lone = messages.iter().filter(|it| matches!(it, ClientMessage::Submit(_) | ClientMessage::Cancel(_))).count() == 1;
                 if has_request && self.journal.is_rush() {
                     self.mailbox.note_rush(self.now.tick);
                     self.sessions.send_with_next(id, WorkerMessage::Rush);
@@ -109,7 +108,6 @@ impl<D: Disk> Worker<D> {
                     }
                     message => self.handle_message(caller, message),
                 })?;
-                if is_lone { self.commits.hurry(); }
                 self.keep_mailbox_key(caller, is_greeting)?;
                 if self.state.grant_of(caller.user).is_none() {
                     self.sessions.demote(id);
@@ -230,6 +228,12 @@ impl<D: Disk> Worker<D> {
             ClientMessage::Request(job) => self.sessions.send_stored(session, job, Stored::Request),
             // Its log is in its outcome now, and an empty answer would pass for all of it.
             ClientMessage::Log(job, ..) if self.state.jobs[&job].phase == Phase::Ended => {
+                self.watch(session, job, true);
+            }
+            ClientMessage::Log(job, ..)
+                if self.scheduler.get(&job).is_some_and(Active::is_held) =>
+            {
+                self.stop_holding(job)?;
                 self.watch(session, job, true);
             }
             ClientMessage::Log(job, stream, offset) => {

@@ -12,6 +12,7 @@
 //! | `State` | what the journal's records add up to |
 //! | `Commits` | the records on their way into the journal, and what waits for them |
 //! | `Scheduler` | the stage of each unfinished job, the queue and the slots |
+//! | `Rush` | the results that wait for a turn at a busy relay |
 //! | `Sessions` | clients' sessions, who watches which job, and what waits to be sent |
 //! | `Space`, `Uploads` | the room that is promised, and input files that are on their way |
 //!
@@ -281,7 +282,7 @@ impl<D: Disk> Worker<D> {
         self.lend_ended()?;
         self.advance_sources()?;
         self.start_jobs()?;
-        self.advance_rush()?;
+        self.take_turns()?;
         self.schedule_uploads();
         self.obey_policy();
         self.compact()?;
@@ -317,7 +318,7 @@ impl<D: Disk> Worker<D> {
             at_once,
             self.flush_at(),
             self.deposits_due_at(),
-            self.rush_timeout(),
+            self.next_turn_at(),
             self.fleet_timeout(),
             self.claims_timeout(),
             self.sources.poll_timeout(self.now.tick).filter(|_| self.serving),

@@ -19,13 +19,9 @@ impl<D: Disk> Worker<D> {
     pub(super) fn record(&mut self, record: Record) -> Result {
         let bytes = commits::stored_len(&record);
         self.reserve(bytes)?;
-        let lazy = self.rush.is_on() && sealrun_protocol::xv!("X_LAZY", 0) == 1;
         match record {
             Record::Ended(..) | Record::Mailbox(_) => {}
             Record::Started { .. } if self.scheduler.has_work_in_hand() => {}
-            Record::Exited(..) if lazy => {}
-            Record::Accepted(ref it) if lazy && it.key.is_none() => {}
-            Record::Started { job, .. } if lazy && self.state.jobs[&job].key_scope.is_none() => {}
             _ => self.commits.hurry(),
         }
         self.policy.note_record(&record);
@@ -82,7 +78,7 @@ impl<D: Disk> Worker<D> {
 
     pub(super) fn flush_at(&self) -> Option<Duration> {
         let at = self.commits.flush_at(self.scheduler.has_work_in_hand())?;
-        let expects_more = self.rush.is_on() && (self.scheduler.has_launched() || sealrun_protocol::xv!("X_LAZY", 0) == 1);
+        let expects_more = self.journal.is_rush() && self.scheduler.has_launched();
         Some(at.max(self.commits.gathers_until().filter(|_| expects_more).unwrap_or(at)))
     }
 
@@ -122,7 +118,7 @@ impl<D: Disk> Worker<D> {
                     self.sessions.publish_stored(stored.job);
                 }
                 if let Some(job) = record.ended() {
-                    self.rush.note_ended(job);
+                    self.end_turn_of(job);
                     self.lending.note_ended(job);
                     self.sources.note_ended(job);
                 }

@@ -30,7 +30,8 @@ impl<D: Disk> Worker<D> {
             Stage::Queued | Stage::Awaiting if active.has_sources() => {
                 Promise { room: self.sources.promise(&job), caution: 0 }
             }
-            Stage::Queued | Stage::Awaiting | Stage::Suspended | Stage::Held(_) => Promise::default(),
+            Stage::Queued | Stage::Awaiting | Stage::Suspended => Promise::default(),
+            &Stage::Held(bytes) => Promise { room: Room::both(bytes), caution: 0 },
             Stage::Staging => Promise { room: result.room + self.inputs_room(job), ..result },
             Stage::Starting(_) | Stage::Launched => result,
             Stage::Packing(_) => storing(self.space.promise_to(&job).room.mirrors),

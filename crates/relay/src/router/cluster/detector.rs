@@ -21,7 +21,7 @@ const CROWDED_PATIENCE: Duration = Duration::from_millis(500);
 /// `journal/fewer-packets.md`.
 const QUIET_DATAGRAMS: u64 = 250;
 const LINGER_PER_DATAGRAM: Duration = Duration::from_micros(60);
-const LONGEST_LINGER: Duration = Duration::from_millis(100);
+const LONGEST_LINGER: Duration = Duration::from_millis(50);
 /// Floods come in waves.
 const BUSY_FOR: Duration = Duration::from_secs(5);
 /// Ticks are counted rather than timed, so that a stall of this node accuses nobody.
@@ -89,13 +89,14 @@ impl Load {
         self.crowded_ticks = if received < BUSY_DATAGRAMS { 0 } else { self.crowded_ticks + 1 };
         let excess = (demand + for_logins).saturating_sub(QUIET_DATAGRAMS);
         let excess = u32::try_from(excess).unwrap_or(u32::MAX);
-        self.linger = (self.linger + (LINGER_PER_DATAGRAM * excess).min(sealrun_protocol::xms!("X_LINGER", 100))) / 2;
+        self.linger = (self.linger + (LINGER_PER_DATAGRAM * excess).min(LONGEST_LINGER)) / 2;
+        // Results come in few datagrams, and are as much work.
         let is_crowded = is_rush || self.crowded_ticks >= CROWDED_TICKS;
         if now.tick >= self.until {
             self.patience = Duration::ZERO;
         }
         if is_crowded || lag >= BUSY_LAG {
-            let least = if is_crowded { sealrun_protocol::xms!("X_CROWD", 500) } else { Duration::ZERO };
+            let least = if is_crowded { CROWDED_PATIENCE } else { Duration::ZERO };
             let wanted = (4 * lag).clamp(least, LONGEST_PATIENCE);
             self.patience = wanted.max(self.patience - self.patience / 16);
             self.until = now.tick + BUSY_FOR;

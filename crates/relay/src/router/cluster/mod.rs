@@ -24,7 +24,7 @@ use reach::Connectivity;
 use sealrun_link::frame::{Frame, Status};
 use sealrun_protocol::{
     Now, PublicKeys, Rng,
-    route::{Lane, MirrorInfo},
+    route::{Cargo, Lane, MirrorInfo},
 };
 use std::{collections::BTreeSet, time::Duration};
 use stragglers::Throughput;
@@ -366,7 +366,6 @@ impl Cluster {
         self.subscribers.iter().copied()
     }
 
-    pub fn xsub(&self, id: ConnectionId) -> bool { self.subscribers.contains(&id) } // X
     pub fn unsubscribe(&mut self, id: ConnectionId) {
         self.subscribers.remove(&id);
     }
@@ -392,19 +391,13 @@ impl Cluster {
         (self.peers.iter().count(), self.up(connections, now).count(), stragglers)
     }
 
-    pub fn peers_lines(&self, connections: &Connections, now: Now) -> (Option<sealrun_protocol::route::Cargo>, bool) {
-        (self.up(connections, now).filter_map(|peer| peer.report.line).min(), self.up(connections, now).any(|peer| peer.report.is_full && !peer.throughput.is_straggler()))
-    }
-
-    /// Of the queues that a backlog's results would join: this node's mirror's, and other nodes'
-    /// towards this one. Its own towards others are their clients' doing.
-    pub fn longest_queue_bytes(&self, connections: &Connections, now: Now) -> usize {
-        let mirror = self.mirror.lanes[Lane::Control as usize].and_then(|id| connections.get(id));
-        let own = mirror.filter(|it| !it.is_straggler()).map(Connection::queued_bytes);
-        let healthy = self.up(connections, now).filter(|peer| !peer.throughput.is_straggler());
-        let inbound = healthy.map(|peer| peer.report.queued_bytes as usize);
-        sealrun_protocol::x::add("p", "mirror_kb", own.unwrap_or(0) as u64 >> 10); // X
-        inbound.chain(own).max().unwrap_or(0)
+    /// The earliest cargo that waits at another node. A straggler's line holds nobody else's up.
+    pub fn first_in_line(&self, connections: &Connections, now: Now) -> Option<Cargo> {
+        let first = |peer: &Peer| {
+            let cargo = peer.report.first_in_line?;
+            Some(if peer.throughput.is_straggler() { Cargo::Blobs } else { cargo })
+        };
+        self.up(connections, now).filter_map(first).min()
     }
 
     pub fn handle_beat(&mut self, url: &str, reaches: u32, report: Report) {
@@ -414,24 +407,20 @@ impl Cluster {
     }
 
     /// Returns the links that are not being read, and should be closed.
-    pub fn beat(&self, (line, is_full): (Option<sealrun_protocol::route::Cargo>, bool), connections: &mut Connections) -> Vec<ConnectionId> {
+    pub fn beat(
+        &self,
+        first_in_line: Option<Cargo>,
+        connections: &mut Connections,
+    ) -> Vec<ConnectionId> {
         let (patience_ms, mirror_rate) = (self.load.patience_ms(), self.mirror.throughput.rate());
         let mut stuck = Vec::new();
         for id in self.peers.iter().flat_map(Peer::outbound_lanes).flatten() {
             connections.wake_with(id, |connection| {
                 let is_straggler = connection.is_straggler();
-                let queued_bytes = connection.queued_bytes() as u64;
                 let Some(link) = connection.outbound() else { return };
                 let saved_rules = self.saved_rules;
-                let report = Report {
-                    patience_ms,
-                    mirror_rate,
-                    is_straggler,
-                    line,
-                    is_full,
-                    saved_rules,
-                    queued_bytes,
-                };
+                let report =
+                    Report { patience_ms, mirror_rate, is_straggler, first_in_line, saved_rules };
                 link.beat(self.connectivity.nodes(), report);
                 stuck.extend(link.is_stuck().then_some(id));
             });

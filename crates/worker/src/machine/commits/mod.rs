@@ -129,7 +129,7 @@ impl Commits {
     }
 
     pub fn open(&mut self, reading: Reading, now: Duration) {
-        self.open.gathers_until = Some(if sealrun_protocol::xv!("X_LAZY", 0) == 1 { self.flushed_at } else { now } + sealrun_protocol::xms!("X_CGATHER", 500));
+        self.open.gathers_until = Some(now + GATHERING);
         self.open.records.push(Record::Clock(reading));
     }
 
@@ -232,11 +232,6 @@ impl Commits {
         let batch = self.pending.pop_front_if(|batch| batch.seq <= journal.committed())?;
         self.pending_bytes -= batch.bytes;
         let took = now.tick - batch.appended_at;
-        sealrun_protocol::x::add("w", "commit_ms", took.as_millis() as u64); // X
-        sealrun_protocol::x::add("w", "commit_bytes", batch.bytes as u64); // X
-        { let has = |f: fn(&Record) -> bool| batch.records.iter().any(f); let k = if has(|r| matches!(r, Record::Accepted(..))) { "accept" } else if has(|r| matches!(r, Record::Ended(..))) { "end" } else if has(|r| matches!(r, Record::Started{..})) { "start" } else if has(|r| matches!(r, Record::Exited(..))) { "exit" } else { "other" }; sealrun_protocol::x::add("commit", k, batch.records.len() as u64); } // X
-        sealrun_protocol::x::add("w", "starts", batch.starts().count() as u64); // X
-        if took.as_millis() > 700 { sealrun_protocol::x::add("w", "slow_commit", 1); } // X
         self.times.note(batch.appended_at, now.tick);
         self.window.note_commit(took, batch.bytes, batch.in_flight_bytes);
         Some(batch)

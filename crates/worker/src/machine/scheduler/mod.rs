@@ -81,12 +81,8 @@ impl Scheduler {
         self.jobs.iter().map(|(&job, active)| (job, active))
     }
 
-    pub fn len(&self) -> usize {
+    pub fn unfinished(&self) -> usize {
         self.jobs.len()
-    }
-
-    pub fn take_stage(&mut self, job: JobId) -> Stage {
-        self.set_stage(job, Stage::Suspended)
     }
 
     pub fn is_empty(&self) -> bool {

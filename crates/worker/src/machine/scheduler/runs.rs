@@ -73,7 +73,7 @@ impl RecentRuns {
 
     /// How many jobs `slots` get through in two commits.
     pub fn lookahead(&self, commits: CommitTimes, slots: usize) -> usize {
-        let horizon = 2 * (commits.average + commits.busy_gap().max(sealrun_protocol::xms!("X_AHEAD", 0)));
+        let horizon = 2 * (commits.average + commits.busy_gap());
         let rounds = horizon.div_duration_f64(self.run_time.max(Duration::from_micros(100)));
         ((rounds * slots as f64) as usize).min(MAX_AHEAD)
     }

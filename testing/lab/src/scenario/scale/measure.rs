@@ -137,7 +137,6 @@ impl Measures {
 
     /// A cancel's wait counts from when it was due.
     fn add_newcomer(&mut self, job: &Job, event: &Event, is_first: bool, wait_us: u64) {
-        if is_first { eprintln!("NEW {} {}", job.at_us / 1000, wait_us / 1000); } // X
         match job.cancel_after_ms {
             None if is_first => self.add_wait("newcomer_receipt_ms", wait_us),
             Some(after_ms) if matches!(event, Event::End(_)) => {

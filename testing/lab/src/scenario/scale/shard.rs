@@ -85,7 +85,6 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
     let attendance = options.rendezvous.meet(stage, &mut verdict).await?;
     let start_us = attendance.start_us;
     attendance.start().await;
-    sealrun_protocol::x::add("START", "", start_us / 1000); // X
     let open = gates.open(faults)?;
     let before = cpu_ms(&cluster, &crowd)?;
     let newcomers = newcomers.into_iter().map(|job| Job { at_us: start_us + job.at_us, ..job });

@@ -37,7 +37,6 @@ pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
         Relay::limit_storage,
         Relay::rush_after_an_outage,
         Relay::hold_a_blob,
-        Relay::brake_for_a_queue,
     ];
     for _ in 0..3 {
         relay.story.world.dice.pick(&scenes)(&mut relay)?;

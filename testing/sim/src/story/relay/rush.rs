@@ -54,23 +54,6 @@ impl Relay {
         Ok(())
     }
 
-    /// Nobody is let go into a long queue, and the line moves again once that has gone.
-    pub(super) fn brake_for_a_queue(&mut self) -> Result<(), Violation> {
-        self.story.world.report.count("relay: a line stopped for a queue");
-        let world = &mut self.story.world;
-        let node = world.dice.below(world.nodes.len());
-        world.nodes[node].stuck_until = world.now + SECOND / 2;
-        world.swamp_mirror(node, &self.token, 40, 60_000);
-        world.run_for(SECOND / 5)?;
-        world.gather_crowd(node, &self.token, 3);
-        let has_stopped = world.nodes[node].crowd.under_way.is_empty();
-        world.run_for(SECOND)?;
-        let has_moved = world.nodes[node].crowd.waiting.is_empty();
-        world.disperse_crowd(node);
-        require(has_stopped, Promise::Progress, "a backlog was let go into a full queue")?;
-        require(has_moved, Promise::Progress, "a line stood still after its queue had gone")
-    }
-
     fn nodes(&self) -> Range<usize> {
         0..self.story.world.nodes.len()
     }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use sealrun_link::frame::Frame;
 use sealrun_protocol::{
     Address,
-    route::{Datagram, Lane, LinkCommand, Route},
+    route::{Cargo, Datagram, Lane, LinkCommand, Route},
 };
 use sealrun_relay::router::{ConnectionId, Party};
 use std::collections::BTreeSet;
@@ -24,7 +24,7 @@ pub struct Crowd {
 
 impl Crowd {
     pub(super) fn hear(&mut self, id: ConnectionId, frame: &Frame) {
-        if *frame == Frame::GoAhead && self.waiting.remove(&id) {
+        if *frame == Frame::GoAhead(Cargo::Requests) && self.waiting.remove(&id) {
             self.under_way.insert(id);
         }
     }
@@ -36,13 +36,13 @@ impl World {
         for _ in 0..count {
             let Some(id) = self.log_in_stranger(node, token) else { return };
             self.nodes[node].crowd.waiting.insert(id);
-            self.send_as(node, id, LinkCommand::Backlog(BACKLOG_REQUESTS));
+            self.send_as(node, id, LinkCommand::Backlog(Cargo::Requests, BACKLOG_REQUESTS));
         }
     }
 
     pub fn answer_crowd(&mut self, node: usize) {
         for id in std::mem::take(&mut self.nodes[node].crowd.under_way) {
-            self.send_as(node, id, LinkCommand::Backlog(0));
+            self.send_as(node, id, LinkCommand::Backlog(Cargo::Requests, 0));
         }
     }
 
@@ -50,14 +50,6 @@ impl World {
         let Crowd { waiting, under_way } = std::mem::take(&mut self.nodes[node].crowd);
         for id in waiting.into_iter().chain(under_way) {
             self.step_router(node, |router, _, now| router.handle_closed(id, now));
-        }
-    }
-
-    /// So many strangers each send the node's own mirror this much.
-    pub fn swamp_mirror(&mut self, node: usize, token: &str, count: usize, bytes: usize) {
-        for _ in 0..count {
-            let Some(id) = self.log_in_stranger(node, token) else { return };
-            self.send_as(node, id, junk(self.nodes[node].address, bytes));
         }
     }
 
