@@ -24,6 +24,7 @@ from . import (
     readers,
     retention,
     room,
+    rush,
     transfers,
     upkeep,
     weeks,
@@ -35,6 +36,7 @@ Scene = Callable[[Rig], None]
 # The longest come first.
 MODULES = [
     mistakes,
+    rush,
     weeks,
     leaving,
     withdrawals,
