@@ -146,7 +146,7 @@ impl Measures {
         }
     }
 
-    fn add_wait(&mut self, name: &str, wait_us: u64) {
+    pub fn add_wait(&mut self, name: &str, wait_us: u64) {
         self.histograms.entry(name.into()).or_default().add_us(wait_us);
     }
 

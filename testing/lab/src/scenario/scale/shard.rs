@@ -13,7 +13,8 @@ use crate::{
     scenario::{Stage, Verdict},
     workload::Job,
 };
-use anyhow::Result;
+use anyhow::{Context, Result};
+use sealrun_worker::Command;
 use serde_json::json;
 use std::fs;
 
@@ -106,6 +107,10 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
     let ideal = Ideal::new(&crowd.jobs[..flood_jobs], &counter, slots, spawn_us);
     let mut measures = Measures::new(&crowd.jobs, &ideal, &record, start_us);
     measures.timelines.absorb(machine);
+    for worker in &cluster.workers {
+        let longest = worker.admin(Command::Status).await?["longest_commit_ms"].as_u64();
+        measures.add_wait("longest_commit_ms", longest.context("no longest commit")? * 1000);
+    }
     measures.sums.extend([
         ("workers", share.workers as u64),
         ("users", users as u64),
