@@ -95,8 +95,6 @@ impl Core {
             WorkerMessage::Rush => {
                 if let Some(peer) = self.peers.get_mut(&worker) {
                     peer.mailbox.handle_rush(now.tick);
-                    peer.quiet_until =
-                        now.tick + self.rng.jitter(sealrun_protocol::timers::RUSH_DELAY);
                 }
             }
             WorkerMessage::Resync => {

@@ -79,8 +79,6 @@ pub(super) struct Peer {
     pub mailbox: Mailbox,
     pub leaving: Leaving,
     pub overtaken: Overtaken,
-    /// Outcomes wait for their turns in a rush, so silence until then is no sign of a loss.
-    pub quiet_until: Duration,
     probe: bool,
     probe_at: Option<Duration>,
     retry_at: Option<Duration>,
@@ -161,7 +159,6 @@ impl Peer {
             mailbox: Mailbox::default(),
             leaving: Leaving::default(),
             overtaken: Overtaken::default(),
-            quiet_until: Duration::ZERO,
             probe: false,
             probe_at: None,
             retry_at: None,
@@ -516,7 +513,7 @@ impl Peer {
             return;
         }
         self.probe_at.get_or_insert_with(|| match self.flights.is_empty() {
-            true => (now + self.path.poll(self.polls, rng)).max(self.quiet_until),
+            true => now + self.path.poll(self.polls, rng),
             false => now + self.path.retry(self.probes, rng),
         });
         let interval = SWEEP + SWEEP_PER_JOB * self.jobs.len() as u32;

@@ -174,13 +174,8 @@ impl<D: Disk> Worker<D> {
         }
         tracing::info!(%job, state = ?outcome.state, exit_code = outcome.exit_code, "ended");
         let blob = outcome.output.as_ref().and_then(Payload::blob).map(|blob| blob.id);
-        // A power cut before the commit loses an outcome, and a keyed job cannot be repeated.
-        let is_urgent = outcome.state != State::Succeeded || outcome.key_scope.is_some();
         let statement = self.draft(job, Verdict::Ended(outcome));
         self.record(Record::Ended(job, statement, blob))?;
-        if is_urgent {
-            self.commits.hurry();
-        }
         let acknowledge = self.supervision.id().map(|_| Effect::Acknowledge(job));
         for effect in acknowledge.into_iter().chain(upload.map(Effect::Forget)) {
             self.after_commit(Step::Effect(effect));

@@ -19,11 +19,6 @@ impl<D: Disk> Worker<D> {
     pub(super) fn record(&mut self, record: Record) -> Result {
         let bytes = commits::stored_len(&record);
         self.reserve(bytes)?;
-        match record {
-            Record::Ended(..) | Record::Mailbox(_) => {}
-            Record::Started { .. } if self.scheduler.has_work_in_hand() => {}
-            _ => self.commits.hurry(),
-        }
         self.policy.note_record(&record);
         self.doubt_deposits(&record)?;
         self.state.apply(&record, UNWRITTEN);
@@ -47,7 +42,7 @@ impl<D: Disk> Worker<D> {
         if !self.commits.is_open() {
             let reading = self.state.clock.reading(self.journal.committed());
             self.state.clock.apply(reading);
-            self.commits.open(reading, self.now.tick);
+            self.commits.open(reading);
         }
         Ok(())
     }
@@ -68,18 +63,13 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn after_commit(&mut self, step: Step) {
-        if let Step::Reply(..) = step {
-            self.commits.hurry();
-        }
         if let Some(step) = self.commits.defer(step) {
             self.take_step(step);
         }
     }
 
     pub(super) fn flush_at(&self) -> Option<Duration> {
-        let at = self.commits.flush_at(self.scheduler.has_work_in_hand())?;
-        let expects_more = self.journal.is_rush() && self.scheduler.has_launched();
-        Some(at.max(self.commits.gathers_until().filter(|_| expects_more).unwrap_or(at)))
+        self.commits.flush_at(self.scheduler.has_work_in_hand())
     }
 
     /// Whether the next flush will make an entry of the open batch.

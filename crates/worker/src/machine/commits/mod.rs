@@ -29,8 +29,6 @@ const PATH_BYTES: usize = 8 * 34 + entry::ATTACHMENT_OVERHEAD_BYTES;
 /// Past this, mirrors are slow or away, and new work waits.
 const MAX_UNCOMMITTED_BYTES: usize = 16 << 20;
 const MAX_WAITING_STEPS: usize = 16_384;
-/// In a rush, each commit costs the relay about 14 packets, whatever its size.
-const GATHERING: Duration = Duration::from_millis(500);
 const UNSIGNED: Signature = Signature([0; 64]);
 
 pub struct Commits {
@@ -58,8 +56,6 @@ pub struct Batch {
     pub steps: Vec<Step>,
     slips: Vec<Slip>,
     bytes: usize,
-    /// Until when it may wait for more results, as long as nobody waits for anything else in it.
-    gathers_until: Option<Duration>,
     appended_at: Duration,
     /// What was uncommitted then, itself included.
     in_flight_bytes: usize,
@@ -128,18 +124,8 @@ impl Commits {
         self.times
     }
 
-    pub fn open(&mut self, reading: Reading, now: Duration) {
-        self.open.gathers_until = Some(now + GATHERING);
+    pub fn open(&mut self, reading: Reading) {
         self.open.records.push(Record::Clock(reading));
-    }
-
-    /// The open batch has more in it than the results of a sweep.
-    pub fn hurry(&mut self) {
-        self.open.gathers_until = None;
-    }
-
-    pub fn gathers_until(&self) -> Option<Duration> {
-        self.open.gathers_until.filter(|_| !self.unflushed)
     }
 
     /// `bytes` is the record's [`stored_len`].

@@ -78,7 +78,7 @@ impl<D: Disk> Worker<D> {
 
     /// Lets a small result go out of turn.
     pub(super) fn stop_holding(&mut self, job: JobId) -> Result {
-        self.rush.small.remove(job).map_or(Ok(()), |outcome| self.end_held(job, outcome))
+        self.rush.small.remove(job).map_or(Ok(()), |outcome| self.end_packed(job, outcome))
     }
 
     /// The job's outcome is committed.
@@ -92,7 +92,7 @@ impl<D: Disk> Worker<D> {
             (self.journal.is_rush() && self.mode != Mode::Stopping, self.now.tick);
         let has_room = self.rush.small.bytes() <= MAX_HELD_BYTES;
         for Held { job, result, .. } in self.rush.small.take(may_wait && has_room, now) {
-            self.end_held(job, result)?;
+            self.end_packed(job, result)?;
         }
         for Held { result, .. } in self.rush.blobs.take(may_wait, now) {
             self.effects.push_back(Effect::Blobs(Call::Hold(result, false)));
@@ -106,12 +106,6 @@ impl<D: Disk> Worker<D> {
     pub(super) fn next_turn_at(&self) -> Option<Duration> {
         let small = self.rush.small.poll_timeout(self.gathering());
         small.into_iter().chain(self.rush.blobs.poll_timeout(Duration::ZERO)).min()
-    }
-
-    fn end_held(&mut self, job: JobId, outcome: Outcome) -> Result {
-        self.end_packed(job, outcome)?;
-        self.commits.hurry();
-        Ok(())
     }
 
     fn gathering(&self) -> Duration {
