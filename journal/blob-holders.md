@@ -34,10 +34,14 @@ tests in virtual time, and were not tuned on a flood.
 A holder that was replaced for its pace is not chosen again for that reason, or two slow ones would take turns. What it
 had stays until the blob is deleted. While the relay works off an outage, a new result waits on its worker for up to 30 s.
 
-A holder that was down used to be replaced at once. An outside check restarted all three nodes at 60% of a result, and in four runs of five the worker
-sent 1.6 times its size, because the empty mirror was back a moment before a holder. Waiting is not enough by itself: what the other holder
+A holder that was down used to be replaced at once. So a result was sent again whenever a holder's node was the last
+to come back from a restart. Waiting is not enough by itself: what the other holder
 gets meanwhile crosses the uplink twice, so it pauses too. The price is up to a minute, once, when such a holder is really dead. The wait runs from the
 holder's first silence, so one that went down well before a long outage can still be replaced as that ends.
+
+That was also our guess when an outside check killed all three nodes at 60% of a result, under 1% loss, and the worker sent 1.6 times its size. The
+guess was wrong, and the run failed just as before. One holder was 24 MiB behind when the line broke, and 0.4 s into the outage it was judged too slow, for
+good. A new connection now forgets that judgement.
 
 **What went wrong.** The journal took "these mirrors have every blob" to hold for any subset of them. When three members
 shrank to one, it retired both holders at once. The simulator found that. An outside check also found that nothing told

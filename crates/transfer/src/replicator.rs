@@ -239,6 +239,10 @@ impl Replicator {
     /// What is under way to this mirror, or to all, is lost. If the mirror `restarted`, it may
     /// also have lost what it had.
     pub fn handle_reset(&mut self, restarted: Option<Address>, now: Duration) {
+        if restarted.is_none() {
+            // A holder that was a little behind when the line broke has only seemed slow since.
+            self.blobs.values_mut().for_each(|tracked| tracked.too_slow.clear());
+        }
         for mirror in &mut self.mirrors {
             if restarted == Some(mirror.address) {
                 mirror.copies.clear();

@@ -230,9 +230,10 @@ impl Mirror {
         Some(self.behind?.1 + LAGS.iter().find(|it| is_next(it.0))?.1)
     }
 
-    /// Whether it may share in a run that another sets the pace for.
+    /// Whether it may share in a run that another sets the pace for. After a reset, nothing is
+    /// really in flight.
     pub fn has_slack(&self) -> bool {
-        self.window.in_flight().len() < self.window.size() + LAG_PIECES
+        self.window.size() == 0 || self.window.in_flight().len() < self.window.size() + LAG_PIECES
     }
 
     /// Whether others wait for it.

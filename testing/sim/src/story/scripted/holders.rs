@@ -92,20 +92,26 @@ fn holders_with_most_of_a_result_are_waited_for_through_a_stall() -> Result<(), 
 /// Once, the holder whose node came back last was replaced, and the whole result was sent again.
 #[test]
 fn a_result_goes_on_to_the_same_holders_after_the_relay_restarts() -> Result<(), Violation> {
-    for (seed, comes_back) in (0..3).flat_map(|seed| [(seed, true), (seed, false)]) {
+    let cases = [(0, false), (0, true), (5, true), (10, true), (20, true), (100, true)];
+    for (seed, (behind_ms, comes_back)) in (0..3).flat_map(|seed| cases.map(|it| (seed, it))) {
         let mut story = Story::settled(seed)?;
         let slots = |story: &Story| {
             [0, 1, 2].map(|node| story.world.nodes[node].disk.used_bytes() / SLOT_BYTES as u64)
         };
         let before = slots(&story);
         let gained = |story: &Story, node: usize| slots(story)[node].saturating_sub(before[node]);
-        story.send_job_of(1000);
+        story.send_job_of(1500);
         story.step_until(|story| (0..3).filter(|&node| gained(story, node) > 400).count() == 2)?;
         let mut nodes = [0, 1, 2];
         nodes.sort_by_key(|&node| gained(&story, node));
         let [third, prompt, late] = nodes;
-        nodes.into_iter().for_each(|node| story.world.stop(Who::Node(node), Stop::Kill));
-        story.world[Who::Node(late)].paused_until = story.world.now + Duration::from_secs(600);
+        story.world.access.bulk_is_cut_at = Some(late);
+        story.world.run_for(Duration::from_millis(behind_ms))?;
+        story.world.access.bulk_is_cut_at = None;
+        for (node, away) in [(third, 1), (prompt, 1), (late, 600)] {
+            story.world.stop(Who::Node(node), Stop::Kill);
+            story.world[Who::Node(node)].paused_until = story.world.now + Duration::from_secs(away);
+        }
         let at_restart = gained(&story, prompt);
         story.world.run_for(Duration::from_secs(8))?;
         assert!(gained(&story, prompt) < at_restart + 20, "a holder went on without the other");
