@@ -1,53 +1,46 @@
-//! Keeps the tree of jobs small while a long journal is replayed. In a large one, each record
-//! would cost several cache misses, although most jobs are never named again once they have ended.
+//! Keeps the tree of jobs all but empty while a long journal is replayed. In a large one, each record
+//! would cost several cache misses.
 
 use crate::state::{Job, State, record::Record};
 use sealrun_protocol::JobId;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashMap;
 
-/// How many records are applied between two sweeps of the tree.
-const SWEEP_EVERY: usize = 2048;
-
-/// Ended jobs that have been taken out of the state. Each goes back before a record that names it.
+/// The jobs that have been taken out of the state. Each goes back for a record that names it.
 #[derive(Default)]
 pub struct Parked {
-    /// The start of each one's ID, which clears nearly every new job in one probe.
-    prefixes: HashSet<u64>,
-    unsorted: Vec<(JobId, Job)>,
-    /// They are moved here only if one has to be found.
-    sorted: BTreeMap<JobId, Job>,
-    applied: usize,
+    jobs: Vec<(JobId, Job)>,
+    /// By the start of the ID. A job whose start is taken stays in the state.
+    places: HashMap<u64, u32>,
 }
 
 impl Parked {
     /// Has the effect of [`State::apply`], once [`Self::put_back`] has followed.
     pub fn apply(&mut self, state: &mut State, record: &Record, seq: u64) {
-        if let Some(id) = job_of(record)
-            && !state.jobs.contains_key(&id)
-            && self.prefixes.contains(&prefix(id))
-        {
-            self.sorted.extend(self.unsorted.drain(..));
-            state.jobs.extend(self.sorted.remove_entry(&id));
-        }
-        state.apply(record, seq);
-        self.applied += 1;
-        // A sweep passes over the open jobs too, so a long queue makes sweeps rarer.
-        if self.applied >= SWEEP_EVERY.max(state.jobs.len()) {
-            self.applied = 0;
-            for (id, job) in state.jobs.extract_if(.., |_, job| job.phase.is_final()) {
-                self.prefixes.insert(prefix(id));
-                self.unsorted.push((id, job));
+        let Some(id) = job_of(record) else { return state.apply(record, seq) };
+        match self.places.get(&prefix(id)).map(|&place| &mut self.jobs[place as usize]) {
+            Some((parked, job)) if *parked == id => {
+                state.jobs.insert(id, *job);
+                state.apply(record, seq);
+                *job = state.jobs.remove(&id).expect("no record removes a job");
+            }
+            Some(_) => state.apply(record, seq),
+            None => {
+                state.apply(record, seq);
+                if let Some(new) = state.jobs.remove_entry(&id) {
+                    self.places.insert(prefix(id), self.jobs.len() as u32);
+                    self.jobs.push(new);
+                }
             }
         }
     }
 
     pub fn put_back(self, state: &mut State) {
-        let Self { prefixes, mut unsorted, sorted, .. } = self;
-        drop(prefixes);
-        unsorted.extend(sorted.into_iter().chain(std::mem::take(&mut state.jobs)));
+        let Self { mut jobs, places } = self;
+        drop(places);
+        jobs.extend(std::mem::take(&mut state.jobs));
         // In place. The tree's own sort then finds nothing to do.
-        unsorted.sort_unstable_by_key(|&(id, _)| (prefix(id), id));
-        state.jobs = unsorted.into_iter().collect();
+        jobs.sort_unstable_by_key(|&(id, _)| (prefix(id), id));
+        state.jobs = jobs.into_iter().collect();
     }
 }
 
@@ -126,7 +119,7 @@ mod tests {
             plain.apply(&record, seq);
             parked.apply(&mut state, &record, seq);
         }
-        assert!(!parked.sorted.is_empty() && state.jobs.len() < plain.jobs.len());
+        assert!((1..plain.jobs.len()).contains(&state.jobs.len()));
         parked.put_back(&mut state);
         let row = |(id, job): (&JobId, &Job)| (*id, job.phase, job.first_seq, job.last_seq);
         assert!(state.jobs.iter().map(row).eq(plain.jobs.iter().map(row)));
