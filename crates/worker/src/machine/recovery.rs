@@ -34,7 +34,7 @@ impl<D: Disk> Worker<D> {
         let (state, mut failure, mut order) = (&mut self.state, Ok(()), Vec::new());
         let mut parked = Parked::default();
         self.journal.replay(|seq, payload| match entry::decode(seq, payload) {
-            Ok(records) => records.iter().for_each(|record| parked.apply(state, record, seq)),
+            Ok(records) => parked.apply_all(state, &records, seq),
             Err(error) => failure = Err(error),
         })?;
         parked.put_back(state);

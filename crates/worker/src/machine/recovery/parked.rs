@@ -3,7 +3,7 @@
 
 use crate::state::{Job, State, record::Record};
 use sealrun_protocol::JobId;
-use std::collections::HashMap;
+use std::{collections::HashMap, hint::black_box};
 
 /// The jobs that have been taken out of the state. Each goes back for a record that names it.
 #[derive(Default)]
@@ -14,8 +14,17 @@ pub struct Parked {
 }
 
 impl Parked {
-    /// Has the effect of [`State::apply`], once [`Self::put_back`] has followed.
-    pub fn apply(&mut self, state: &mut State, record: &Record, seq: u64) {
+    /// Has the effect of [`State::apply`] for each, once [`Self::put_back`] has followed.
+    pub fn apply_all(&mut self, state: &mut State, records: &[Record], seq: u64) {
+        // In a tight loop, the table's cache misses overlap.
+        records
+            .iter()
+            .filter_map(job_of)
+            .for_each(|id| _ = black_box(self.places.get(&prefix(id))));
+        records.iter().for_each(|record| self.apply(state, record, seq));
+    }
+
+    fn apply(&mut self, state: &mut State, record: &Record, seq: u64) {
         let Some(id) = job_of(record) else { return state.apply(record, seq) };
         match self.places.get(&prefix(id)).map(|&place| &mut self.jobs[place as usize]) {
             Some((parked, job)) if *parked == id => {
