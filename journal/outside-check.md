@@ -493,3 +493,37 @@ for an answer to the last retry, so it saw nothing. The fault was found by readi
 
 **The last fix, b2cd0a9, was not run on separate machines**, since it came during the second run. On one machine, an optimised build of it passed the load, with
 10,491 jobs, and all 87 scenes, with 1,752 checks and transfers of 256 MiB. That took 318 s on 32 cores. The release binary of 0287a7a passed the same.
+
+## Stalls, and a fourth reading
+
+A further model, which wrote none of the product, listed the promises again at ca8a6e1. It added rules 94 to 99.
+
+**Rule 94 fails a command that waits for 9 s while nothing is failing.** The faults used to follow one another with no pause, so the load now goes on after the last.
+
+| Option | Why not, or why |
+|---|---|
+| Limit every command's time | A fault may cost time, so the limit would have to outlast the longest outage. |
+| Excuse only the commands that a fault touches | Claims and steps tie workers together, so that needs a model of the product. |
+| Any fault excuses everything, for its length and 5 s (chosen) | It is simple. A delay that only shows beside a fault goes unseen. |
+
+**The rule alone was not enough.** On bare loopback it passed 544441a, whose cancels had hung, because a claim is over before another command can meet it. With a round trip of 20 ms
+in the proxies it found 9 hung cancels in that program. That delay is now part of the load.
+
+| Violation | How it showed | Fix |
+|---|---|---|
+| A cancel still hung for all of its `--wait`, if the one message that told it to ask again was lost. | Rule 94, for 1 of 38 cancels. At 5% loss, 2 of 180. | e01baa2 keeps every caller. None of 900 then hung. |
+| `doctor` waited 20 s for one lost message, and then blamed the network. | Rule 94. Alone, 4 runs of 200 at 1% loss. | It asks again. |
+| A result's way from its worker to the mirrors began again when the relay restarted (F3). | In 4 runs of 5 the worker sent 1.6 times the size. A holder that came back a moment late was replaced by the empty third mirror. Only the client's line had ever been metered. | A holder that has much of a blob is waited for, up to 60 s. `result_on_its_way` checks it. |
+| With `--task`, a column `n_cycles` was skipped, and the reagent's job got the default for `cycles`. In a sheet with decimal commas, `1.500` was 1.5. | By hand. | Both are errors now. |
+
+Other trials found nothing:
+
+- Thirty other commands ran 24 times each at 5% loss, and none took over 4.3 s.
+- All scenes were played once behind proxies with 20 ms and 3% loss. Two met the hung cancel. Three failed in the check's own parts, which do not expect a proxy.
+- The commands of the scientist's, administrator's and host's guides were run with TLS and a token, but for those that need systemd, nginx or a lost disk.
+- Two parsers that are new since 0.2.0 had no fuzz target: a message's references, and parcels. Source URLs and whole handover files were added to another. All 15 targets then ran for 60 s each, with no crash.
+  The five that drive a whole mirror, journal or outbox managed only 12,000 to 37,000 inputs.
+- In a fresh clone of ca8a6e1, the demo passed, and `cargo test --workspace` built and was stopped after 40 s. That clone's target folder reached 12 GB. The program was installed from its path, and as debug builds from its crates' packages
+  and from a git URL, which both ran the demo. The Python package was installed from a git URL and through its source package and wheel, and imported. `deploy/package` was not run.
+- The upgrade check had no `require_key` task. It now spends nine keys of odd spellings beforehand, and tries them again on the upgraded worker, a rebuilt one, and a new worker of the fleet.
+- F2 at full size, `sealrun-lab replay`, passed once at 9a6acc5: 389,000 jobs in 90 faked days, none run twice, and storms of a million replays.
