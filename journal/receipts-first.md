@@ -53,12 +53,12 @@ Each row takes one thing from the last row above.
 | Without | Added p99, s | Its own count, without and with | |
 |---|---|---|---|
 | The quantum | 13.4 | | Kept |
-| Gathering for 500 ms before getting in line | 12.4 | @GATHER | Kept |
-| Keeping a worker's links apart after an outage | 11.4 | @APART | Kept for that count |
-| Holders on the worker's two nodes, unless all the clients are on the third | 11.1 | @SOLE | Kept for that count |
+| Gathering for 500 ms before getting in line | 12.4 | Commits: 93,800 and 91,300 | Kept, on thin evidence |
+| Keeping a worker's links apart after an outage | 11.4 | Workers that moved a link: 647 and 64 | Kept for that count |
+| Holders on the worker's two nodes, unless all the clients are on the third | 11.1 | MB over the trunks: 2,225 and 2,037 | Kept for that count |
 | Lingering for 50 ms in place of 100 | 11.7 | A newcomer's median: 0.8 and 0.7 s | Kept |
-| Letting commits gather for 500 ms | 10.0 | @CG | Deleted in 483743e |
-| Putting off a client's polls | 12.0 | @POLL | Deleted in 483743e |
+| Letting commits gather for 500 ms | 10.0 | Commits: 93,700 and 91,300 | Deleted in 483743e |
+| Putting off a client's polls | 12.0 | Polls: 3,190 and 2,540 | Deleted in 483743e |
 
 ## Losers
 
@@ -72,8 +72,9 @@ Each row takes one thing from the last row above.
 
 ## The price
 
-- A small result that is held is only in memory, for up to 30 s, so a power cut makes its job `interrupted`. A job with a key is never held, since it cannot be repeated.
-  Writing it to the worker's log at once was not built: the log is one order, and starts behind it could not commit.
+- A held result has only its worker's disk for up to 30 s, so a job with a key, which cannot be repeated, is never held. At first it had only memory. The outside check
+  then killed a worker and its shims 20 s after four tasks had exited, and all four were `interrupted`. The log could not take them, since it is one order, and the starts behind
+  them could not commit. A shim's handover could have, but its presence tells other copies that the worker has gone. So they go in files of their own, one each 500 ms.
 - A party that asks for a turn and says no more keeps its part of the window for 3 s, where it was 1. The window is three times as large, so it costs the line as much.
 
 ## What is left

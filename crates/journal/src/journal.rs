@@ -249,6 +249,11 @@ impl<D: Disk> Journal<D> {
             && leader.reaches_majority(manifest, &self.mirrors, now.tick)
     }
 
+    /// For files of the caller's own, whose names must not end in `.log`.
+    pub fn disk(&mut self) -> &mut impl Disk {
+        self.log.disk()
+    }
+
     pub fn capacity(&self) -> std::io::Result<sealrun_storage::Capacity> {
         self.log.capacity()
     }

@@ -188,6 +188,10 @@ impl<D: Disk> Log<D> {
         Ok(())
     }
 
+    pub fn disk(&mut self) -> &mut impl Disk {
+        &mut self.disk
+    }
+
     pub fn capacity(&self) -> std::io::Result<sealrun_storage::Capacity> {
         self.disk.capacity()
     }

@@ -50,6 +50,7 @@ mod scheduler;
 mod sessions;
 mod sources;
 mod space;
+mod spill;
 mod starting;
 mod suspension;
 mod uploading;
@@ -116,6 +117,7 @@ pub struct Worker<D: Disk> {
     readers: readers::Readers,
     rush: rush::Rush,
     sources: sources::Sources,
+    spill: spill::Spill,
     supervision: adoption::Supervision,
     suspended_under: BTreeSet<GrantId>,
     totals: metrics::Totals,
@@ -140,6 +142,8 @@ enum Mode {
 pub enum Error {
     #[error(transparent)]
     Journal(#[from] sealrun_journal::Error),
+    #[error("a held result cannot be read or written: {0}")]
+    Spill(#[from] std::io::Error),
     #[error("a journal record cannot be read: {0}")]
     Record(#[from] DecodeError),
     #[error("the journal's copy of worker.toml cannot be used: {0}")]
@@ -198,6 +202,7 @@ impl<D: Disk> Worker<D> {
             readers: Default::default(),
             rush: Default::default(),
             sources: Default::default(),
+            spill: Default::default(),
             supervision: Default::default(),
             suspended_under: BTreeSet::new(),
             totals: Default::default(),
@@ -283,6 +288,7 @@ impl<D: Disk> Worker<D> {
         self.advance_sources()?;
         self.start_jobs()?;
         self.take_turns()?;
+        self.advance_spill()?;
         self.schedule_uploads();
         self.obey_policy();
         self.compact()?;
@@ -319,6 +325,7 @@ impl<D: Disk> Worker<D> {
             self.flush_at(),
             self.deposits_due_at(),
             self.next_turn_at(),
+            self.spill.poll_timeout(),
             self.fleet_timeout(),
             self.claims_timeout(),
             self.sources.poll_timeout(self.now.tick).filter(|_| self.serving),

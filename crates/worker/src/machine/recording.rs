@@ -109,6 +109,7 @@ impl<D: Disk> Worker<D> {
                 }
                 if let Some(job) = record.ended() {
                     self.end_turn_of(job);
+                    self.spill.note_ended(&job);
                     self.lending.note_ended(job);
                     self.sources.note_ended(job);
                 }

@@ -58,12 +58,13 @@ impl<D: Disk> Worker<D> {
         self.state.blobs.retain(|job, _| self.state.jobs.contains_key(job));
         self.recall_result_sizes()?;
         let (mut blobs, mut adoptees) = (HashSet::new(), Vec::new());
+        let mut held = self.read_spilled()?;
         for (job, seq) in order {
             if let Some(&known) = self.state.jobs.get(&job)
                 && known.first_seq == seq
                 && !known.phase.is_final()
             {
-                adoptees.extend(self.recover_job(job, known)?);
+                adoptees.extend(self.recover_job(job, known, held.remove(&job))?);
             }
         }
         for job in self.state.blobs.keys().copied().collect::<Vec<_>>() {
@@ -109,13 +110,22 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    fn recover_job(&mut self, job: JobId, known: Job) -> Result<Option<Adoptee>> {
+    /// `held` is its outcome, if that was waiting for a turn.
+    fn recover_job(
+        &mut self,
+        job: JobId,
+        known: Job,
+        held: Option<Outcome>,
+    ) -> Result<Option<Adoptee>> {
         let accepted = self.accepted(job, known)?;
         let request: Request = codec::decode(&accepted.request.body)?;
         let same_epoch = request.epoch == self.journal.epoch();
         let inputs = request.inputs.as_ref().and_then(Payload::blob).cloned();
         let upload = inputs.as_ref().map(|blob| blob.id);
         self.enqueue(job, request, accepted.task, accepted.request.body.len(), upload);
+        if let Some(outcome) = held {
+            return self.end_packed(job, outcome).map(|()| None);
+        }
         // Unless its start says what it was promised.
         let need = self.space.need(self.scheduler[&job].task(), &self.config.tasks);
         self.scheduler.job_mut(job).promise = need.ample;

@@ -61,6 +61,7 @@ impl<D: Disk> Worker<D> {
         if !may_wait {
             return Some(outcome);
         }
+        self.spill.add(job, outcome.clone(), self.now.tick);
         let bytes = codec::encoded_len(&outcome);
         self.rush.small.push(Held { job, result: outcome, bytes, since: self.now.tick });
         self.set_stage(job, Stage::Held(bytes as u64));
