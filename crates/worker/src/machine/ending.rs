@@ -132,7 +132,7 @@ impl<D: Disk> Worker<D> {
                     self.effects.push_back(Effect::Cancel(job));
                 }
             }
-            Stage::Held(_) => {}
+            Stage::Held(_) => self.stop_holding(job)?,
             Stage::Packing(_) | Stage::Exited(_) if why == REVOKED => {}
             Stage::Packing(_) | Stage::Exited(_) => self.cancel_packing(job)?,
         }

@@ -105,6 +105,7 @@ impl Story {
         for node in &mut world.nodes {
             (node.liar, node.deaf_until, node.mute_until) = Default::default();
         }
+        (0..world.nodes.len()).for_each(|node| world.disperse_crowd(node));
         for who in world.everyone() {
             world[who].slow_disk_until = Duration::ZERO;
             world.resume(who);

@@ -1,7 +1,8 @@
 //! Faults that may come in any number at once, since none of them takes away what was synced.
 
 use super::{DAY, HOUR, Story};
-use crate::world::{COPIES, Stop, Trap, Weather, Who};
+use crate::world::{CLIENTS, COPIES, Stop, Trap, Weather, Who};
+use sealrun_protocol::route::Cargo;
 use std::time::Duration;
 
 const MINUTE_MS: i64 = 60_000;
@@ -25,6 +26,7 @@ pub enum Fault {
     Clock,
     Leap,
     Cluster,
+    Rush,
 }
 
 impl Story {
@@ -54,6 +56,7 @@ impl Story {
             Cluster,
             OutputErrors,
             OutputErrors,
+            Rush,
         ];
         (0..2 + self.world.dice.below(7)).map(|_| self.world.dice.pick(&all)).collect()
     }
@@ -66,6 +69,22 @@ impl Story {
             hold: dice.pick(&[0, 0, 2, 10]),
             alter: dice.pick(&[0, 0, 0, 3]),
             latency: Duration::from_millis(dice.pick(&[0, 0, 2, 20])),
+        }
+    }
+
+    /// A crowd comes or goes at one node. It never answers, so its line moves only as turns expire.
+    fn meet_a_rush(&mut self, node: usize) {
+        if self.world.dice.percent(20) {
+            return self.world.disperse_crowd(node);
+        }
+        let cargo = self.world.dice.pick(&[Cargo::Requests, Cargo::Results, Cargo::Blobs]);
+        let count = self.world.dice.pick(&[20, 20, 120]);
+        self.world.gather_crowd(node, "", cargo, count);
+        // Only a sweep's results are held.
+        let client = self.world.dice.below(CLIENTS);
+        if self.world.is_awake(Who::Client(client)) {
+            let sweep = ["quick", "slow", "quick", "slow"].map(|task| self.draft(task));
+            self.world.submit(client, sweep.into());
         }
     }
 
@@ -135,6 +154,7 @@ impl Story {
                 world.set_draining(node, !world.nodes[node].draining);
                 self.may_have_few_members = true;
             }
+            Fault::Rush => self.meet_a_rush(node),
         }
     }
 }
@@ -154,6 +174,7 @@ impl Fault {
             Self::Clock => "fault: clock skew or jump",
             Self::Leap => "fault: leap of time",
             Self::Cluster => "fault: node added or drained",
+            Self::Rush => "fault: a rush at the relay",
         }
     }
 }

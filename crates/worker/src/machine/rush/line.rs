@@ -68,7 +68,7 @@ impl<T> Line<T> {
         self.turn = Turn::default();
     }
 
-    /// The job's outcome is committed. The turn ends with its last.
+    /// The job has no more to send. The turn ends with its last.
     pub fn handle_ended(&mut self, job: JobId) -> Option<LinkCommand> {
         self.under_way.swap_remove(self.under_way.iter().position(|it| *it == job)?);
         self.under_way.is_empty().then(|| self.turn.end(self.cargo))?

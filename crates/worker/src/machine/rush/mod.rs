@@ -50,14 +50,16 @@ impl Rush {
 
 impl<D: Disk> Worker<D> {
     /// Gives the outcome back unless it can wait. A power cut would make it `interrupted`, so only a
-    /// job that can be repeated waits. And somebody is probably watching one that is their only job.
+    /// job that can be repeated waits. And somebody is probably watching one that is their only job,
+    /// or that they have tried to cancel.
     pub(super) fn hold_outcome(&mut self, job: JobId, outcome: Outcome) -> Option<Outcome> {
-        let user = self.scheduler[&job].user();
+        let active = &self.scheduler[&job];
         let may_wait = self.journal.is_rush()
             && outcome.state == State::Succeeded
             && matches!(outcome.output, Some(Payload::Inline(_)))
             && self.state.jobs[&job].key_scope.is_none()
-            && self.scheduler.jobs().any(|(other, it)| other != job && it.user() == user);
+            && active.cancelled.is_none()
+            && self.scheduler.jobs().any(|(other, it)| other != job && it.user() == active.user());
         if !may_wait {
             return Some(outcome);
         }
@@ -65,6 +67,7 @@ impl<D: Disk> Worker<D> {
         let bytes = codec::encoded_len(&outcome);
         self.rush.small.push(Held { job, result: outcome, bytes, since: self.now.tick });
         self.set_stage(job, Stage::Held(bytes as u64));
+        self.scheduler.job_mut(job).waiting = None;
         None
     }
 
@@ -82,8 +85,9 @@ impl<D: Disk> Worker<D> {
         self.rush.small.remove(job).map_or(Ok(()), |outcome| self.end_packed(job, outcome))
     }
 
-    /// The job's outcome is committed.
+    /// The job's outcome is committed, or its blob is given up.
     pub(super) fn end_turn_of(&mut self, job: JobId) {
+        self.rush.blobs.remove(job);
         self.commands.extend(self.rush.small.handle_ended(job));
         self.commands.extend(self.rush.blobs.handle_ended(job));
     }
@@ -91,7 +95,9 @@ impl<D: Disk> Worker<D> {
     pub(super) fn take_turns(&mut self) -> Result {
         let (may_wait, now) =
             (self.journal.is_rush() && self.mode != Mode::Stopping, self.now.tick);
-        let has_room = self.rush.small.bytes() <= MAX_HELD_BYTES;
+        // Starts stop once the journal lacks room, and it knows nothing of what is held.
+        let held = self.rush.small.bytes();
+        let has_room = held == 0 || held <= MAX_HELD_BYTES && self.room_left().disk > 0;
         for Held { job, result, .. } in self.rush.small.take(may_wait && has_room, now) {
             self.end_packed(job, result)?;
         }

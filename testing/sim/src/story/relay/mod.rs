@@ -1,5 +1,7 @@
 //! Runs on a relay that admits only institutes with a token, and holds each to its quotas.
 
+#[cfg(test)]
+mod held;
 mod rush;
 
 use super::{Story, TASKS, questions::require};

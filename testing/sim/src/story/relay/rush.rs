@@ -5,10 +5,11 @@ use crate::{
     Promise, Violation,
     world::{Stop, Who},
 };
+use sealrun_protocol::route::Cargo;
 use std::{ops::Range, time::Duration};
 
 /// A node needs a minute for so many backlogs that are never answered.
-const LONG_LINE: usize = 240;
+pub(super) const LONG_LINE: usize = 240;
 
 impl Relay {
     /// Another institute's crowd is first in line, and the lab's backlog still gets an early turn.
@@ -21,7 +22,9 @@ impl Relay {
         }
         let (job, world) = (self.submit(0), &mut self.story.world);
         world.run_for(8 * SECOND)?;
-        nodes.clone().for_each(|node| world.gather_crowd(node, &self.token, LONG_LINE));
+        nodes
+            .clone()
+            .for_each(|node| world.gather_crowd(node, &self.token, Cargo::Requests, LONG_LINE));
         let is_paced = world.nodes.iter().all(|it| it.crowd.under_way.len() < LONG_LINE / 4);
         require(is_paced, Promise::Progress, "a node let a whole rush go at once")?;
         self.expect_end(job, 12 * SECOND, "a backlog waited behind another institute's line")?;
@@ -39,7 +42,7 @@ impl Relay {
         self.story.world.report.count("relay: a result waited for a rush");
         let world = &mut self.story.world;
         let (node, ends) = (world.dice.below(world.nodes.len()), world.dice.percent(70));
-        world.gather_crowd(node, &self.token, LONG_LINE);
+        world.gather_crowd(node, &self.token, Cargo::Requests, LONG_LINE);
         world.run_for(SECOND)?;
         let (before, job) = (self.blob_bytes(), self.submit(2));
         self.story.world.run_for(3 * SECOND)?;
@@ -68,7 +71,7 @@ fn a_job_ends_in_a_rush_while_a_node_is_down() -> Result<(), Violation> {
         world.stop(Who::Node(down), Stop::Kill);
         world[Who::Node(down)].paused_until = world.now + 60 * SECOND;
         world.run_for(10 * SECOND)?;
-        world.gather_crowd((down + 1) % 3, &relay.token, LONG_LINE);
+        world.gather_crowd((down + 1) % 3, &relay.token, Cargo::Requests, LONG_LINE);
         world.run_for(SECOND)?;
         let job = relay.submit(0);
         relay.expect_end(job, 10 * SECOND, "a rush kept a job from its quorum")?;

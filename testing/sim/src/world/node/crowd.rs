@@ -1,4 +1,4 @@
-//! Other institutes' clients, of which a node sees only their backlogs and their bytes.
+//! Other institutes' clients and workers, of which a node sees only their backlogs and their bytes.
 
 use crate::world::{Role, Who, World};
 use bytes::Bytes;
@@ -8,49 +8,57 @@ use sealrun_protocol::{
     route::{Cargo, Datagram, Lane, LinkCommand, Route},
 };
 use sealrun_relay::router::{ConnectionId, Party};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 /// The head of a datagram that only takes up the line.
 pub const JUNK: &[u8] = b"junk";
-const BACKLOG_REQUESTS: u32 = 1000;
+const BACKLOG_SIZE: u32 = 1000;
 
 /// At one node.
 #[derive(Default)]
 pub struct Crowd {
-    pub waiting: BTreeSet<ConnectionId>,
+    pub waiting: BTreeMap<ConnectionId, Cargo>,
     /// They have had their go-ahead, and have not said that they were answered.
-    pub under_way: BTreeSet<ConnectionId>,
+    pub under_way: BTreeMap<ConnectionId, Cargo>,
 }
 
 impl Crowd {
     pub(super) fn hear(&mut self, id: ConnectionId, frame: &Frame) {
-        if *frame == Frame::GoAhead(Cargo::Requests) && self.waiting.remove(&id) {
-            self.under_way.insert(id);
+        if let Frame::GoAhead(cargo) = *frame
+            && self.waiting.remove(&id).is_some()
+        {
+            self.under_way.insert(id, cargo);
         }
     }
 }
 
 impl World {
-    /// So many clients log in, and each asks for a place in the line.
-    pub fn gather_crowd(&mut self, node: usize, token: &str, count: usize) {
+    /// So many parties log in, and each asks for a place in that cargo's line.
+    pub fn gather_crowd(&mut self, node: usize, token: &str, cargo: Cargo, count: usize) {
         for _ in 0..count {
             let Some(id) = self.log_in_stranger(node, token) else { return };
-            self.nodes[node].crowd.waiting.insert(id);
-            self.send_as(node, id, LinkCommand::Backlog(Cargo::Requests, BACKLOG_REQUESTS));
+            self.nodes[node].crowd.waiting.insert(id, cargo);
+            self.send_as(node, id, LinkCommand::Backlog(cargo, BACKLOG_SIZE));
         }
     }
 
     pub fn answer_crowd(&mut self, node: usize) {
-        for id in std::mem::take(&mut self.nodes[node].crowd.under_way) {
-            self.send_as(node, id, LinkCommand::Backlog(Cargo::Requests, 0));
+        for (id, cargo) in std::mem::take(&mut self.nodes[node].crowd.under_way) {
+            self.send_as(node, id, LinkCommand::Backlog(cargo, 0));
         }
     }
 
     pub fn disperse_crowd(&mut self, node: usize) {
         let Crowd { waiting, under_way } = std::mem::take(&mut self.nodes[node].crowd);
-        for id in waiting.into_iter().chain(under_way) {
+        for id in waiting.into_keys().chain(under_way.into_keys()) {
             self.step_router(node, |router, _, now| router.handle_closed(id, now));
         }
+    }
+
+    /// What a node tells a worker that follows its mirrors, true or not.
+    #[cfg(test)]
+    pub fn hint(&mut self, who: Who, event: sealrun_protocol::route::LinkEvent) {
+        self.handle_on(who, Role::Mirrors, event);
     }
 
     pub fn send_junk(&mut self, who: Who, bytes: usize) {
