@@ -15,9 +15,6 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// No backlog counts for more, so a false size leaves most of the window to others.
 const LARGEST_BACKLOG: u64 = 1000;
-/// A login in each tick is as much work as this much of a window. After an outage or a node's death,
-/// the handshakes thus go first, and commits do not wait seconds behind them.
-const LOGIN_SIZE: u64 = 50;
 /// A line that is empty for less has not ended.
 const RUSH_OUTLASTS: Duration = Duration::from_millis(500);
 
@@ -49,8 +46,6 @@ pub struct Pacer {
     /// The earliest cargo that waits at another node.
     elsewhere: Option<Cargo>,
     rush_until: Option<Duration>,
-    /// The node's count of logins at the last two ticks.
-    logins: [u64; 2],
 }
 
 struct Line {
@@ -81,7 +76,7 @@ struct Window {
 impl Default for Pacer {
     fn default() -> Self {
         let line = |pace| Line { pace, places: BTreeMap::new(), window: Window::default() };
-        Self { lines: PACES.map(line), elsewhere: None, rush_until: None, logins: [0; 2] }
+        Self { lines: PACES.map(line), elsewhere: None, rush_until: None }
     }
 }
 
@@ -134,7 +129,6 @@ impl Pacer {
         now: Now,
     ) -> bool {
         self.elsewhere = elsewhere;
-        self.logins = [self.logins[1], connections.counters().logins];
         self.lines.iter_mut().for_each(|line| line.window.expire(now));
         self.release(connections, now);
         let was_rush = self.is_rush();
@@ -146,15 +140,13 @@ impl Pacer {
     }
 
     fn release(&mut self, connections: &mut Connections, now: Now) {
-        static G: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_LOGIN").map_or(LOGIN_SIZE, |v| v.parse().unwrap()));
-        let for_logins = (connections.counters().logins - self.logins[0]) / 2 * *G;
         let mut first = self.elsewhere.unwrap_or(Cargo::Blobs);
         for Line { pace, window, .. } in &mut self.lines {
             let is_behind = first < pace.cargo;
             // Answers under a narrower window do not show that this one would do.
             window.growth *= u64::from(!is_behind);
             let size = if is_behind { pace.window_behind } else { pace.least_window };
-            while let Some(id) = window.next(size.saturating_sub(for_logins), now) {
+            while let Some(id) = window.next(size, now) {
                 connections.wake_with(id, |it| it.go_ahead(pace.cargo));
             }
             if !window.waiting.is_empty() {
