@@ -68,6 +68,8 @@ Each row takes one thing from the last row above.
 | Commits of requests and starts 500 or 900 ms apart | 16.1 and 13.8, against 15.3 | A third fewer commits, and the same 75,000 requests a second. |
 | Threads of their own for the trunks and the mirror | 11.0, against 11.3; with a node killed, 16.5 against 15.7 | Their tasks do wait 400 ms for a round of thousands of connections, but so do the parties'. |
 | 700 ms before a mirror's timeout in a rush | 11.7 | It had helped, until [the witness stood in by another rule](stall-after-an-outage.md). |
+| Logins take a part of the windows, so that handshakes go first | 11.3 and 12.4, against 10.1; with a node killed, 19.4 | At the larger part, the workers' longest commits fell from 1.3 to 0.8 s at p99, and from 1.5 to 1.2 s at worst. |
+| In a rush, a holder may lag 400 ms before the witness stands in | 11.4 and 11.0, against 10.9 and 10.7 | The nodes took in 2.77 bytes for 2.90, but the longest commits grew by 0.3 s. This one line was not committed. |
 | Delayed acknowledgements from the start of a connection | 10.8, against 11.0 | |
 
 ## The price
