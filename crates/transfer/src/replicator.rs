@@ -274,7 +274,8 @@ impl Replicator {
         let mut answered = false;
         for holding in &report.holdings {
             let (blob, held) = (holding.blob, holding.pieces.pieces());
-            let tracked = self.blobs.get(&blob).filter(|_| !self.withdrawn.contains_key(&blob));
+            let is_wanted = !mirror.retired && !self.withdrawn.contains_key(&blob);
+            let tracked = self.blobs.get(&blob).filter(|_| is_wanted);
             let Some(Tracked { item, reports_from, .. }) = tracked else {
                 answered |= held.is_empty() && mirror.questions.remove(&blob);
                 continue;

@@ -263,6 +263,35 @@ fn a_held_result_is_neither_sent_nor_asked_about_until_it_is_let_go() {
 }
 
 #[test]
+fn a_held_result_that_is_forgotten_is_never_sent() {
+    let (mut replicator, now) = (replicator(), Duration::ZERO);
+    replicator.set_held(BLOB, true);
+    replicator.track(BLOB, 4, true, now);
+    replicator.set_local(BLOB, pieces(0..4));
+    replicator.forget(BLOB, now);
+    assert!(!replicator.is_held(BLOB));
+    replicator.set_held(BLOB, false);
+    let mut steps = std::iter::from_fn(|| replicator.poll_step(now));
+    assert!(steps.all(|step| matches!(step, Step::Probe(_))));
+    assert_eq!(replicator.short_count(), 0);
+}
+
+#[test]
+fn a_late_report_does_not_spare_a_retired_mirrors_copy() {
+    let (mut replicator, now) = (Replicator::default(), Duration::from_secs(1));
+    let [new, old] = [0, 1].map(|n| Address([n; 32]));
+    replicator.set_mirrors(&[new], &[old], now);
+    replicator.track(BLOB, 4, false, now);
+    replicator.handle_report(new, &report(now, 4), now);
+    replicator.set_mirrors(&[new], &[], now);
+    for (held, is_done) in [(4, false), (0, true)] {
+        replicator.handle_report(old, &report(now, held), now);
+        while replicator.poll_step(now).is_some() {}
+        assert_eq!(replicator.mirrors().eq([new]), is_done);
+    }
+}
+
+#[test]
 fn the_smallest_blob_goes_first_and_equals_in_their_order() {
     let (mut replicator, now) = (Replicator::default(), Duration::ZERO);
     replicator.set_mirrors(&[0, 1, 2].map(|n| Address([n; 32])), &[], now);
