@@ -16,7 +16,7 @@ use sealrun_client::core::{Draft, Entry, NotLeft};
 use sealrun_protocol::{JobId, Secret, message::ClientMessage};
 use sealrun_storage::fake::FakeDisk;
 use sealrun_transfer::piece_file::SLOT_BYTES;
-use sealrun_worker::machine::Command;
+use sealrun_worker::machine::{Activity, Command};
 use std::time::Duration;
 
 const WORKER: Who = Who::Copy(0);
@@ -221,7 +221,10 @@ impl Story {
     }
 
     fn left_on_mirrors(&mut self) -> Option<String> {
-        let is_busy = self.world.status(0).is_none_or(|it| it.queued + it.running > 0);
+        let is_busy = self
+            .world
+            .status(0)
+            .is_none_or(|it| it.state == Activity::Starting || it.queued + it.running > 0);
         let is_down = (0..self.world.nodes.len()).any(|it| !self.world.is_awake(Who::Node(it)));
         self.left_bytes().or((is_busy || is_down).then(|| "left jobs do not end".into()))
     }

@@ -120,13 +120,13 @@ fn a_worker_stopped_after_any_event_repeats_and_loses_nothing() -> Result<(), Vi
         let mut states = Vec::new();
         for events in 0.. {
             let (mut story, jobs) = Story::with_work_sent()?;
+            story.world.supervisors_survive_percent = survive;
             for _ in 0..events {
                 story.world.run_through_event_at(WORKER)?;
             }
             if story.open_work().is_none() {
                 break;
             }
-            story.world.supervisors_survive_percent = survive;
             story.world.stop(WORKER, how);
             states.extend(story.finish(&jobs)?);
         }
@@ -210,6 +210,8 @@ impl Story {
     /// The same story each time, so that each caller can cut it off at another point.
     fn with_work_sent() -> Result<(Self, Vec<JobId>), Violation> {
         let mut story = Self::settled(1)?;
+        // That would interrupt a job too.
+        story.world.tampering_percent = 0;
         let mut drafts = ["reagent", "quick", "quick"].map(|task| story.draft(task));
         drafts[0].key = Some("FC8812".into());
         let jobs = story.world.submit(0, drafts.into());

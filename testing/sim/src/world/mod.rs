@@ -89,6 +89,8 @@ pub struct World {
     /// How many tasks print so much that three of them fill a message.
     pub large_outputs_percent: usize,
     pub large_output_bytes: usize,
+    /// How often something writes over a task's files just before they are sealed.
+    pub tampering_percent: usize,
     /// How often a worker's supervisors outlive a kill of its process. At 100, none dies alone either.
     pub supervisors_survive_percent: usize,
     /// Whether so many mirrors have been lost that a worker may begin a new epoch.
@@ -201,6 +203,7 @@ impl World {
             has_pipelines: false,
             large_outputs_percent: 2,
             large_output_bytes: 80_000,
+            tampering_percent: 4,
             supervisors_survive_percent: 75,
             epoch_may_change: false,
             own_mirrors: Vec::new(),

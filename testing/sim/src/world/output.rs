@@ -387,7 +387,8 @@ impl World {
         let fails = [(); 2].map(|()| self.dice.percent(percent));
         let is_release = matches!(op, DiskOp::Release(_));
         let has_listing = self.has_pipelines;
-        let tampering = matches!(op, DiskOp::Open { .. }) && self.dice.percent(4);
+        let tampering =
+            matches!(op, DiskOp::Open { .. }) && self.dice.percent(self.tampering_percent);
         let with = Hash::of(&self.dice.u64().to_be_bytes());
         self.report.count(match &op {
             _ if fails.contains(&true) => "output: an I/O error",

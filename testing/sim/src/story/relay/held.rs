@@ -212,13 +212,14 @@ fn a_worker_holds_no_more_than_its_disk_could_take() -> Told {
     Ok(())
 }
 
-/// The simulator changes about one folder in 25 under its blob, which is then made anew.
+/// A folder that changes under its blob is sealed anew.
 #[test]
 fn a_blob_that_is_given_up_while_it_is_held_keeps_no_turn() -> Told {
     let mut restored = 0;
     for seed in 0..SEEDS {
         let mut story = Story::in_a_rush(seed, 0)?;
         story.world.set_output_sizes(Sizes { percent: 100, pieces: vec![1] });
+        story.world.tampering_percent = 25;
         let jobs = story.submit_a_sweep(20);
         story.world.run_for(2 * SECOND)?;
         // The rush goes on, but for blobs alone, whose line is served the smallest first.
