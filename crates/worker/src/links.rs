@@ -114,7 +114,10 @@ impl Failover {
 mod tests {
     use super::*;
     use LinkEvent::Up;
-    use sealrun_protocol::{Identity, Rng, route::MirrorInfo};
+    use sealrun_protocol::{
+        Identity, Rng,
+        route::{Cargo, MirrorInfo},
+    };
 
     fn down() -> LinkEvent {
         LinkEvent::Down("lost".into())
@@ -150,6 +153,18 @@ mod tests {
         let mut links = both_up();
         assert_eq!(links.handle_serving_link(down()), None);
         assert_eq!(links.handle_mirror_link(down()), Some(down()));
+    }
+
+    #[test]
+    fn places_in_line_go_by_the_serving_link_whether_or_not_it_stands_in() {
+        let (mut links, ask) = (both_up(), || LinkCommand::Backlog(Cargo::Results, 1));
+        for change in [LinkEvent::Rush(true), down(), Up] {
+            links.handle_mirror_link(change);
+            assert_eq!(links.share(ask()), Shares { serving_link: Some(ask()), mirror_link: None });
+            for answer in [LinkEvent::InLine(Cargo::Results), LinkEvent::GoAhead(Cargo::Results)] {
+                assert_eq!(links.handle_serving_link(answer.clone()), Some(answer));
+            }
+        }
     }
 
     #[test]

@@ -41,6 +41,21 @@ fn a_backlog_asks_until_it_may_go_and_gives_up_its_place_once_answered() {
 }
 
 #[test]
+fn an_absent_worker_ends_the_turn() {
+    let (mut pair, _) = after_outage(1, 1200);
+    pair.run(1);
+    pair.loss_percent = 100;
+    pair.backlogs.clear();
+    pair.core.handle_link(&LinkEvent::GoAhead(Cargo::Requests), pair.now);
+    pair.run(1);
+    assert!(pair.backlogs.is_empty());
+    let worker = pair.draft(0).worker;
+    pair.core.handle_link(&LinkEvent::Absent(worker), pair.now);
+    pair.run(1);
+    assert_eq!(pair.backlogs, [0]);
+}
+
+#[test]
 fn a_relay_that_gives_no_go_ahead_only_delays_a_backlog() {
     for (seed, (outage_s, limit_s)) in (0..20).zip([(1, 8), (1200, 300)].repeat(10)) {
         let (mut pair, job) = after_outage(seed, outage_s);

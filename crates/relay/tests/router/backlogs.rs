@@ -78,6 +78,28 @@ fn results_get_half_their_window_and_blobs_none_while_requests_wait_at_any_node(
 }
 
 #[test]
+fn results_that_wait_at_another_node_stop_blobs_and_no_other_results() {
+    let mut net = Net::new(2);
+    line_up_with(&mut net, 0, Cargo::Results, &[1000; 9]);
+    net.run(TICK * 2);
+    let results = line_up_with(&mut net, 1, Cargo::Results, &[1000; 8]);
+    let blobs = line_up_with(&mut net, 1, Cargo::Blobs, &[100]);
+    assert!(released(&mut net, &results) == results && released(&mut net, &blobs).is_empty());
+}
+
+#[test]
+fn prompt_answers_do_not_widen_a_window_that_is_behind_another_cargo() {
+    let mut net = Net::new(1);
+    line_up(&mut net, 13, 1000);
+    let results = line_up_with(&mut net, 0, Cargo::Results, &[1000; 20]);
+    for round in results.chunks(4) {
+        assert!(released(&mut net, &results) == round);
+        let done = LinkCommand::Backlog(Cargo::Results, 0);
+        round.iter().for_each(|&worker| net.command(worker, done.clone().into()));
+    }
+}
+
+#[test]
 fn the_smallest_blob_goes_first() {
     let mut net = Net::new(1);
     let first = line_up_with(&mut net, 0, Cargo::Blobs, &[1000; 16]);
@@ -96,6 +118,9 @@ fn a_party_that_has_had_its_turn_goes_to_the_end_of_the_line() {
     released(&mut net, &clients);
     [0, 1000].into_iter().for_each(|size| name(&mut net, clients[0], size));
     assert!(released(&mut net, &clients) == clients[12..]);
+    net.close(clients[1]);
+    net.run(TICK);
+    assert!(released(&mut net, &clients[..1]) == clients[..1]);
 }
 
 #[test]
@@ -138,7 +163,7 @@ fn those_who_leave_give_up_their_places() {
 #[test]
 fn an_institute_with_a_long_line_takes_only_its_turns() {
     let mut net = Net::new(1);
-    let [_, honest] = [("liars", 100), ("honest", 3)].map(|(token, count)| {
+    let [_, honest] = [("liars", 100), ("honest", 6)].map(|(token, count)| {
         set(&mut net, 0, institute(token, &[token], None));
         let clients: Vec<_> =
             (0..count).map(|_| login(&mut net, 0, Some(token)).unwrap()).collect();

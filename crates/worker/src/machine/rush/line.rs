@@ -140,3 +140,72 @@ impl<T> Line<T> {
         self.since = self.held.iter().map(|held| held.since).min();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Duration = Duration::from_secs(1);
+
+    /// Each result is its own index, and sizes are in KiB.
+    fn line(cargo: Cargo, sizes: &[usize]) -> Line<u8> {
+        let mut line = Line::new(cargo);
+        for (result, kib) in (0..).zip(sizes) {
+            line.push(Held { job: JobId([result; 32]), result, bytes: kib << 10, since: NOW });
+        }
+        line
+    }
+
+    fn ask(line: &mut Line<u8>, now: Duration) -> Option<LinkCommand> {
+        line.poll_command(Default::default(), now, &mut Rng::seeded(1))
+    }
+
+    fn go_ahead(line: &mut Line<u8>, cargo: Cargo) -> Vec<u8> {
+        line.handle_link(&LinkEvent::GoAhead(cargo), NOW);
+        line.take(true, NOW).into_iter().map(|held| held.result).collect()
+    }
+
+    #[test]
+    fn blobs_go_the_smallest_first_and_a_large_one_alone() {
+        let mut line = line(Cargo::Blobs, &[9000, 200, 100, 500]);
+        for turn in [&[2, 1][..], &[3], &[0]] {
+            assert_eq!(go_ahead(&mut line, Cargo::Blobs), turn);
+            turn.iter().for_each(|&it| _ = line.handle_ended(JobId([it; 32])));
+        }
+    }
+
+    #[test]
+    fn a_repeated_go_ahead_or_another_cargos_gives_no_turn() {
+        let mut line = line(Cargo::Results, &[96; 5]);
+        assert_eq!(ask(&mut line, NOW), Some(LinkCommand::Backlog(Cargo::Results, 192)));
+        assert!(go_ahead(&mut line, Cargo::Blobs).is_empty());
+        assert_eq!(go_ahead(&mut line, Cargo::Results), [0, 1, 2, 3]);
+        assert!(go_ahead(&mut line, Cargo::Results).is_empty());
+        let ends = [0, 1, 2, 3].map(|it| line.handle_ended(JobId([it; 32])));
+        assert_eq!(ends, [None, None, None, Some(LinkCommand::Backlog(Cargo::Results, 0))]);
+        assert!(line.take(true, NOW).is_empty());
+        assert_eq!(ask(&mut line, NOW), Some(LinkCommand::Backlog(Cargo::Results, 48)));
+    }
+
+    #[test]
+    fn it_asks_until_it_has_a_place_and_again_on_a_new_connection() {
+        let (mut line, later) = (line(Cargo::Results, &[2]), |seconds| NOW * seconds);
+        assert!(ask(&mut line, NOW).is_some() && ask(&mut line, NOW).is_none());
+        assert!(ask(&mut line, later(2)).is_some());
+        line.handle_link(&LinkEvent::InLine(Cargo::Results), later(2));
+        assert!(ask(&mut line, later(9)).is_none());
+        line.handle_reconnected();
+        assert!(ask(&mut line, later(9)).is_some());
+    }
+
+    #[test]
+    fn a_turn_that_never_ends_holds_the_rest_only_for_the_longest_hold() {
+        let mut line = line(Cargo::Blobs, &[500, 600]);
+        ask(&mut line, NOW);
+        assert_eq!(go_ahead(&mut line, Cargo::Blobs), [0]);
+        assert_eq!(line.poll_timeout(Duration::ZERO), Some(NOW + LONGEST_HOLD));
+        assert_eq!(line.take(true, NOW + LONGEST_HOLD).len(), 1);
+        assert_eq!(ask(&mut line, NOW + LONGEST_HOLD), Some(LinkCommand::Backlog(Cargo::Blobs, 0)));
+        assert_eq!(line.poll_timeout(Duration::ZERO), None);
+    }
+}
