@@ -49,8 +49,8 @@ impl Rush {
 }
 
 impl<D: Disk> Worker<D> {
-    /// Gives the outcome back unless it can wait. A power cut would make it `interrupted`, so only a
-    /// job that can be repeated waits. And somebody is probably watching one that is their only job,
+    /// Gives the outcome back unless it can wait. Only this disk has it meanwhile, so only a job
+    /// that can be repeated waits. And somebody is probably watching one that is their only job,
     /// or that they have tried to cancel.
     pub(super) fn hold_outcome(&mut self, job: JobId, outcome: Outcome) -> Option<Outcome> {
         let active = &self.scheduler[&job];

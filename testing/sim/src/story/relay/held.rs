@@ -15,6 +15,7 @@ use sealrun_protocol::{
     route::{Cargo, LinkEvent},
     timers::{LONGEST_HOLD, TURN_LASTS},
 };
+use sealrun_storage::Disk;
 use std::time::Duration;
 
 const WORKER: Who = Who::Copy(0);
@@ -174,6 +175,26 @@ fn a_power_cut_interrupts_only_the_jobs_whose_results_were_just_held() -> Told {
         story.audit()?;
         assert_eq!(story.succeeded(&early), early.len());
         assert_eq!(story.count(&late, State::Interrupted), late.len());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_held_result_stays_on_the_disk_until_its_commit_and_no_longer() -> Told {
+    for seed in 0..SEEDS {
+        let mut story = Story::with_no_turns(seed)?;
+        let held = story.hold_a_sweep(8)?;
+        let files = |story: &Story| {
+            let names = story.world.disk(WORKER).expect("it has one").list().expect("it works");
+            names.iter().filter(|name| name.starts_with("held-")).count()
+        };
+        let world = &mut story.world;
+        world.nodes.iter_mut().for_each(|node| node.stuck_until = world.now + SECOND);
+        world.hint(WORKER, LinkEvent::Rush(false));
+        world.run_for(SECOND / 2)?;
+        assert!(story.ended(&held) == 0 && files(&story) > 0);
+        story.world.run_for(3 * SECOND)?;
+        assert_eq!((story.succeeded(&held), files(&story)), (held.len(), 0));
     }
     Ok(())
 }
