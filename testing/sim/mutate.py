@@ -106,8 +106,11 @@ def main() -> int:
     copy_source()
     shutil.copy(build() or sys.exit(1), UNMUTATED)
     # A story that fails anyway would seem to catch its mutant.
-    if subprocess.run(STORIES, cwd=SCRATCH, stdout=subprocess.DEVNULL).returncode != 0:
-        sys.exit("a story fails without any mutant")
+    told = subprocess.run(STORIES, cwd=SCRATCH, capture_output=True, text=True).stdout
+    for failing in re.findall(r"^---- (\S+) stdout", told, re.MULTILINE):
+        for name in (name for name in names if mutants[name].get("story", " ") in failing):
+            stale[name] = failing
+            print(f"{name:28} UNTRIED: {failing} fails without it", flush=True)
     survivors = len(stale)
     for name in (name for name in names if name not in stale):
         edits = mutants[name]["edits"]
