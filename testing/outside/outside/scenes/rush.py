@@ -47,8 +47,13 @@ def results_in_a_rush(rig: Rig) -> None:
         end()
         worker.start()
 
+    def crash() -> None:
+        time.sleep(2)  # A result that is held is written down within half a second.
+        worker.kill(shims=True)
+
     events: dict[str, Callable[[], None]] = {
         "kill": partial(restart, partial(worker.kill, shims=False)),
+        "crash": partial(restart, crash),
         "stop": partial(restart, worker.stop),
         "wait": lambda: None,
     }
