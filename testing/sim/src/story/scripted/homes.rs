@@ -22,7 +22,7 @@ fn a_job_that_was_left_in_history_has_its_outcome_after_a_power_cut() -> Result<
 
 #[test]
 fn a_job_that_ended_while_the_disk_was_full_is_not_left_open_in_history() -> Result<(), Violation> {
-    for seed in 0..3 {
+    for seed in 0..16 {
         let mut story = Story::settled(seed)?;
         let draft = story.draft("quick");
         story.world.submit(0, vec![draft]);
