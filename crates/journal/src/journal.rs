@@ -237,6 +237,11 @@ impl<D: Disk> Journal<D> {
         self.mirrors.peers.is_rush
     }
 
+    /// Whether a mirror has been found to have restarted since the last call.
+    pub fn take_mirror_restart(&mut self) -> bool {
+        std::mem::take(&mut self.mirrors.peers.saw_restart)
+    }
+
     /// Whether an entry appended now is expected to commit: a majority of the members follows this
     /// copy and has answered in time. Silent members are probed, so it turns true again in
     /// [`Self::handle_link`] once they are back.

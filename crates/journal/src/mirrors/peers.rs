@@ -32,6 +32,8 @@ pub(crate) struct Peers {
     pub link: Result<Duration, String>,
     /// By the relay's word.
     pub is_rush: bool,
+    /// A mirror has lost its session, and the journal's user has yet to hear of it.
+    pub saw_restart: bool,
     lost_at: Option<Duration>,
     had_outage: bool,
     identity: Arc<Identity>,
@@ -59,6 +61,7 @@ impl Peers {
             unsent: Unsent::default(),
             link: Err("not connected yet".into()),
             is_rush: false,
+            saw_restart: false,
             lost_at: None,
             had_outage: false,
             identity,
@@ -280,6 +283,7 @@ impl Peers {
         if opened == Err(SessionError::Restarted) {
             peer.session = None;
             peer.abandon_calls();
+            self.saw_restart = true;
         }
         let body = opened.ok()?;
         let to_request = peer.note_reply(&body, counter, self.clock.now());

@@ -23,6 +23,9 @@ impl Readers {
 
 impl<D: Disk> Worker<D> {
     pub(super) fn track_mirrors(&mut self) {
+        if self.journal.take_mirror_restart() {
+            self.effects.push_back(Effect::Blobs(Call::Ping));
+        }
         let (journal, Readers { mirrors, mirror_addresses }) = (&self.journal, &mut self.readers);
         if journal.mirrors().ne(&mirrors[0]) || journal.former_mirrors().ne(&mirrors[1]) {
             *mirrors =

@@ -21,6 +21,8 @@ pub enum Call {
     SetMirrors(Vec<PublicKeys>, Vec<PublicKeys>),
     /// Where the relay says that its mirrors are, and which are up.
     SetNodes(Vec<MirrorInfo>),
+    /// The journal has seen a mirror restart, and its disk may be older than it was.
+    Ping,
     /// Whether a new result is to stay on this disk for now, since the relay is busy.
     Hold(BlobId, bool),
     /// From now on the blob is kept whole on this disk and on a quorum of the mirrors. It

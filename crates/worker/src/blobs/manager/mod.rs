@@ -222,6 +222,7 @@ impl Manager {
         }
         match call {
             Call::SetMirrors(members, former) => self.set_mirrors(members, former),
+            Call::Ping => self.ping(),
             Call::Hold(id, is_held) => self.replicator.set_held(id, is_held),
             Call::SetNodes(nodes) => self.replicator.set_nodes(&nodes),
             Call::Keep(Purpose::Retained, blob) => _ = self.adopt(blob, false),

@@ -86,6 +86,13 @@ impl Manager {
         self.go_on(id);
     }
 
+    pub(super) fn ping(&mut self) {
+        if let Some(&any) = self.entries.keys().find(|&&id| !self.replicator.is_held(id)) {
+            (self.upkeep.pinged_at, self.upkeep.pings) = (self.now, self.upkeep.pings + 1);
+            self.replicator.survey(any, self.now);
+        }
+    }
+
     fn review(&mut self) {
         let (now, upkeep) = (self.now, &mut self.upkeep);
         let audit = now >= upkeep.audit_at;
@@ -94,9 +101,8 @@ impl Manager {
         }
         let is_due =
             now >= upkeep.pinged_at + backoff(FIRST_PING_GAP, upkeep.pings, LONGEST_PING_GAP);
-        if let Some(&any) = self.entries.keys().next().filter(|_| is_due) {
-            (upkeep.pinged_at, upkeep.pings) = (now, upkeep.pings + 1);
-            self.replicator.survey(any, now);
+        if is_due {
+            self.ping();
         }
         // A machine restored with its memory still has the session, but at counters already used.
         for mirror in self.replicator.unresponsive_mirrors() {

@@ -179,6 +179,19 @@ fn a_power_cut_interrupts_only_the_jobs_whose_results_were_just_held() -> Told {
     Ok(())
 }
 
+/// No later commit syncs the disk here.
+#[test]
+fn an_idle_worker_keeps_what_it_holds_through_a_power_cut() -> Told {
+    for seed in 0..SEEDS {
+        let mut story = Story::with_no_turns(seed)?;
+        let held = story.hold_a_sweep(8)?;
+        story.world.stop(WORKER, Stop::PowerLoss);
+        story.calm()?;
+        assert_eq!(story.succeeded(&held), held.len());
+    }
+    Ok(())
+}
+
 #[test]
 fn a_held_result_stays_on_the_disk_until_its_commit_and_no_longer() -> Told {
     for seed in 0..SEEDS {

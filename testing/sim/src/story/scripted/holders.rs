@@ -61,6 +61,33 @@ fn a_result_whose_holders_were_both_replaced_is_copied_again_at_once() -> Result
     Ok(())
 }
 
+/// Once, the journal mended such a mirror at once, and its blobs waited minutes for the next ping.
+#[test]
+fn a_holder_that_was_rolled_back_is_mended_with_its_journal() -> Result<(), Violation> {
+    for seed in 0..5 {
+        let mut story = Story::settled(seed)?;
+        let backups = Vec::from_iter(story.world.nodes.iter().map(|node| node.disk.copy()));
+        story.send_job_of(32);
+        story.wait_for(Story::open_work)?;
+        let owed = story.world.checker.owed_blobs(story.world.now).pop().expect("a large result");
+        // Pings grow rare.
+        story.world.run_for(Duration::from_secs(240))?;
+        let holds =
+            |&node: &usize| !story.world.durable_on_mirror(node, owed.blob.id).held().is_empty();
+        let holder = (0..backups.len()).find(holds).expect("it is mirrored");
+        story.world.swap_mirror_disk(holder, &backups[holder]);
+        let mirrors = story.mirrors(true);
+        assert_eq!(story.copies(&owed, &mirrors), 2);
+        story.world.run_for(Duration::from_secs(5))?;
+        story.world.set_output_sizes(Sizes { percent: 0, pieces: Vec::new() });
+        let draft = story.draft("quick");
+        story.world.submit(0, vec![draft]);
+        story.world.run_for(Duration::from_secs(5))?;
+        assert_eq!((story.lagging_mirrors(), story.copies(&owed, &mirrors)), (None, 3));
+    }
+    Ok(())
+}
+
 #[test]
 fn holders_with_most_of_a_result_are_waited_for_through_a_stall() -> Result<(), Violation> {
     for (seed, restarts) in (0..2).flat_map(|seed| [(seed, false), (seed, true)]) {
