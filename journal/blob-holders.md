@@ -83,3 +83,12 @@ the saved file. The load on the machine hides any difference.
 20 s, it failed in 5 runs of 60. In each, a holder had stalled for 4 to 9 s with under half of the blob, and was replaced, as it should be. The test took those
 bytes for a transfer that began again. It now waits until two mirrors have 19 MiB, restarts all three, and counts what each is sent after that. It passed
 60 of 60 runs under the same delays, and fails if a mirror forgets a partial blob.
+
+## A holder that was rolled back
+
+Seed 707882 at bf9b6d9 restored the only node's disk to 8 days before. The journal found that out and mended the log, 2 s before the worker went off. The blobs have
+sessions of their own, which were idle, and their next ping was up to 2 minutes away. So the mirror had the result and, by our reading, an old list of its readers, and served nobody.
+
+The journal now tells the blobs' manager of any restart that it sees, and that pings at once. The ping finds the restart in its own session, so no second way of mending
+was added. The change gives that seed another story, so its passing shows nothing. `a_holder_that_was_rolled_back_is_mended_with_its_journal` does, and fails without the
+ping. The timed pings stay, since an idle journal sees no restart.
