@@ -150,3 +150,9 @@ The first two are now scripted stories in `testing/sim/src/story/scripted/holder
 | bbd309c | 9 |
 | 544441a | 0 |
 | b2cd0a9 | 0 |
+
+After results began to take turns, 12,000 other seeds ran at bf9b6d9 and 5,000 at ee6b8c7. Only 707882 failed, at the first: a sole mirror that had
+been rolled back served a large result to nobody until the worker's next survey. It passes at the second.
+
+Of 263 mutants, 210 were tried between 511e383 and ee6b8c7, and all were caught. Two for claims needed more than 2,000 seeds, and one story for a full
+home needed 16 seeds where it had 3.
