@@ -88,7 +88,31 @@ Two tries at freezing a node did not stop it, through a fault of the script. The
 
 ## Whole runs of the release build
 
-[The manual](../docs/performance.md#the-flood-on-separate-machines) has those of 544441a, on a sixth cluster. In turn with NATS, the ratios were 0.31, 0.35 and 0.22. **The first two were slower than
+These are of 544441a, on a sixth cluster.
+
+| Seconds at p99 | sealrun | NATS | 0.2.0 | Goal |
+|---|---|---|---|---|
+| **Added wait** | **14.1, 14.9, 10.2** | **46.1, 42.2, 46.9** | 21.3 | 0.3 of NATS's: 0.29 by the means. 13: **missed** twice |
+| Its median | 6.2, 8.3, 4.9 | 35.4, 30.8, 35.4 | 10.2 | 6: **missed** twice |
+| Results to 4 KiB | 12.9, 14.3, 9.7 | 46.1, 42.2, 46.9 | 21.0 | |
+| 96 KiB to 1 MiB | 20.0, 18.8, 14.0 | 46.2, 42.4, 46.9 | 25.0 | |
+| 1 to 16 MiB | 22.8, 21.0, 16.0 | 46.2, 42.4, 47.5 | 27.7 | |
+| Against the order submitted | 22.7, 21.7, 20.2 | 46.7, 43.5, 50.6 | 22.8 | |
+| Receipt | 11.5, 14.5, 9.6 | 8.5, 7.8, 8.1 | 21.5 | 9: **missed** |
+| A newcomer's receipt | 2.7, 1.9, 1.6 | | 2.4 | 1: **missed** |
+| Nodes' bytes in, per byte of result | 3.03, 2.84, 2.81 | 3.7 | 4.2 | 3 |
+| Nodes' packets in, per job | 5.4, 5.4, 5.2 | 3.7 | 7.4 | 4: **missed** |
+
+Each of these ran once, without NATS. All but the first were stopped with 3 to 7% of jobs open.
+
+| Variant | Added wait | A newcomer's receipt |
+|---|---|---|
+| A node killed after 5 s | 18.1 (goal 20) | 4.0 (goal 2) |
+| A node frozen | 16.7 | 3.3 |
+| `require_key` on a tenth | 21.4 | 2.0 |
+| Nine nodes | 5.7 | 1.8 |
+
+In turn with NATS, the ratios were 0.31, 0.35 and 0.22. **The first two were slower than
 the short runs above had led us to expect.** In the first the nodes' cores were at their ceiling throughout. In the second they had a fifth to spare for ten seconds, with idle disks and little stolen time,
 and we do not know what held it back. That build also has [the node's priority and an earlier witness](stall-after-an-outage.md). The priority is not the cause: two short runs just after the third
 gave 9.7 s with it and 10.2 s without.

@@ -72,6 +72,41 @@ Each row takes one thing from the last row above.
 | In a rush, a holder may lag 400 ms before the witness stands in | 11.4 and 11.0, against 10.9 and 10.7 | The nodes took in 2.77 bytes for 2.90, but the longest commits grew by 0.3 s. This one line was not committed. |
 | Delayed acknowledgements from the start of a connection | 10.8, against 11.0 | |
 
+## Whole runs gained much less
+
+The release build of bf9b6d9 then ran to the end on the same cluster, in turn with NATS. [The manual](../docs/performance.md#the-flood-on-separate-machines) has all its figures.
+The build from before these changes ran once after it. That run lost one generator's report of 36.
+
+| Seconds | Added p99 | p50 | Receipts, p99 | Against the order submitted | Newcomers, p99 |
+|---|---|---|---|---|---|
+| 544441a, here | 13.7 | 5.8 | 12.4 | 22.7 | 1.9 |
+| 544441a, on [its own cluster](around-the-trunks.md#whole-runs-of-the-release-build) | 14.1, 14.9, 10.2 | 6.2, 8.3, 4.9 | 11.5, 14.5, 9.6 | 22.7, 21.7, 20.2 | 2.7, 1.9, 1.6 |
+| bf9b6d9 | 12.7, 14.3, 10.9 | 8.6, 9.0, 7.7 | 10.7, 11.0, 8.7 | 20.5, 20.7, 20.6 | 2.5, 3.4, 2.6 |
+
+**So the 4 s that the short runs gained is not confirmed.** The p99 is 1 s better by the mean, which is within the noise, and receipts are 2 s better. The median is 2.6 s worse, newcomers
+wait longer, and [the flood on one machine](one-machine-flood.md#after-results-began-to-take-turns) got slower at about the same time. The ratio to NATS fell from 0.29 to 0.22 mostly because NATS took
+57 s on these hosts, and 45 on the last.
+
+We do not know why the short and the whole runs differ. Most short ones predate the held results' files, which add syncs on machines that run 97 workers each, and they lack the tail.
+The mistake was to tune on short runs and leave the whole ones for last. **Whether turns deserve to stay is open**: it takes whole runs of 544441a and of this code in turn, three or more each.
+
+### Variants
+
+Each ran once, on a prototype or on 5be58d5, without LTO.
+
+| Variant | Added p99, s | |
+|---|---|---|
+| A node down throughout | 16.8 | Whole |
+| Nine nodes | 7.1 (goal 6) | Whole. The median was 3.3 s, receipts took 5.1, and the nodes took in 4.2 bytes a byte. |
+| A node frozen | 18.2 | Cut short |
+| `require_key` on a tenth | 17.7 | Cut short |
+
+Other runs gave no figure:
+
+- NATS on two servers, as a stand-in for a node down, ended 88,846 of 300,000 jobs. Its leaders stepped down, and the harness lost results.
+- Ten times the customer on twelve nodes, with one killed, twice ran into the generators' limit of 20,000 open files.
+- With 1% loss, and with a node held to 200 Mbit/s, the run never began, since a generator was lost. **Neither has run since the brake was deleted.**
+
 ## The price
 
 - A held result has only its worker's disk for up to 30 s, so a job with a key, which cannot be repeated, is never held. At first it had only memory. The outside check
