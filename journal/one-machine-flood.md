@@ -45,3 +45,30 @@ This is one profile of `bench --nodes 3 --jobs 50000 --workers 50 --users 1500`,
 
 Any broker pays the first two. At 1.72 ms a job they are 0.64 ms, so 300,000 jobs need 6 s of 32 cores. All the parts need 16 s, and half of NATS's
 28 s is 14. So the goal takes about 13% less CPU with no core ever idle, or nearly 40% less at today's use of the cores. No function of ours had 1% of the samples, and nothing was changed.
+
+## After results began to take turns
+
+**The flood is now slower than 0.2.0's.** These are `--nodes 3 --jobs 300000`, as release builds, in turn on an idle guest with 32 EPYC vCPUs.
+
+| | Result p99, s | Acknowledgement p99, s | CPU a job, ms |
+|---|---|---|---|
+| 4b546fb | 18.9, 21.8, 23.2 | 5.0, 8.2, 6.6 | 1.72, 1.90, 2.04 |
+| NATS | 26.1, 30.9, 30.7 | 19.2, 18.8, 21.9 | 1.98, 2.07, 2.29 |
+| 5216667 | 24.6, 25.6, 28.4 | 14.6, 13.4, 19.0 | 1.89, 1.95, 2.22 |
+
+That is 0.90 of NATS by the means. We did not find the commit that did it. The turns and [the changes for the stall](stall-after-an-outage.md#the-second-trace) are both candidates.
+
+**The roofline above is too low.** Starts counted by the second show two phases. For 11 s or more all cores are busy, and the busiest worker, which has 51,000 of the jobs,
+starts only a few hundred a second. It then needs 9 or 10 s more, since its four slots do 5,200 a second at best. So half of NATS's time needs that worker to go first, and
+less CPU would not do. In a new profile the task and its spawn were 53% of the CPU, the rest of the shim 18%, the worker's loop 12% and the runner 3%. No function of ours had 1%.
+
+We tried two switches before the turns, on a guest whose host withheld up to 279 vCPU-seconds a run, and kept neither.
+
+| | Result p99, s |
+|---|---|
+| No change | 44.7, 40.8, 34.5 |
+| Tasks keep their priority while over 4,096 are queued | 43.7, 21.3, 36.3 |
+| [A smaller program](small-and-quick.md#later) | 28.9, 27.4 |
+| That, with `CLONE_VFORK` | 22.0 |
+
+The noise hides any gain. In the slow runs as few as 2,000 jobs a second started for up to 20 s, which we could not explain. `CLONE_VFORK` would also leave a shim deaf to a cancel while an exec is stuck.

@@ -43,3 +43,11 @@ The price is a slower rebuild: about 90 s for the last crate, against under 40 s
 
 Unmapping the code while idle would lower RSS further, but frees no memory, so it was not built. After 20,000 jobs a worker keeps 26 MiB, and
 17 after a restart. We did not find out what holds the difference.
+
+## Later
+At 5216667 a new worker has 17.9 MiB, and 19.6 after 100 jobs. Shortly before, `lto = "fat"` with `opt-level = "s"` for the command line, the runner and 14 other crates
+gave 15.8 to 16.2 MiB, against 18.1 to 18.3 in turn. It was not kept: it still misses 15, the pages that it saves are shared, and its cost to a relay was not measured.
+
+A restart with a million records spent a quarter of its time searching the tree of jobs. All jobs now wait in one table during the replay (67254c9, 5216667). On a busy machine
+the replay took 1.11, 1.34 and 0.93 s, against 1.26, 0.96 and 0.85 before, which shows no gain; an earlier series, without the second commit, gave 1.20, 1.17 and 1.02 against 1.38, 1.14 and 1.32.
+On an idle one, `footprint --nodes 1 --jobs 333334 --slots 16` gave 1.94, 1.76 and 1.79 s to a new job's result, and 68 MiB afterwards.

@@ -51,3 +51,26 @@ The form that judges it was not run. The last job ended 9 to 20 s after the p99,
 ## What the test does not see
 It asks each worker for its status, so it misses a worker whose loop is blocked. The busiest worker's was, for 0.9 to 2.5 s, about once a run. Most of those
 came just after its restart, when it replays its journal. We did not trace the others.
+
+## The second trace
+The same short form, with each turn of a worker's loop timed, and its time split into running and waiting for a core.
+
+- **A mirror's replies waited behind clients' calls.** In a rush, and while the mirror link is down, they come by the serving link. A busy worker's
+  turn took 50 to 400 ms, of which that link got 2. So one holder seemed hundreds of milliseconds behind the other. Replies now pass the calls (8478132).
+- **The witness stood in for delays that it could not help.** Both holders timed out together when the delay was the line's, or the worker's own, and
+  megabytes then joined the same queue. A holder is now judged against the other, in one place (ff4fad4). All waiting replies are read before any timeout (e99b2bc).
+- **A resend carried results that were already committed.** One flight of 29 kB to the witness was sent again as 800 kB (efab2f3, e70b1c0).
+- **The loop was starved, and not blocked.** In one turn of 541 ms it ran for 21, sealing replies. That now stops after 2 ms (1c9e286). The replay after a
+  restart is still one turn: 0.3 to 0.5 s of CPU, which took 0.4 to 0.9 s.
+
+| Change | Longest stall, ms | Waits of over 700 ms, seen from inside |
+|---|---|---|
+| None | 493, 463, 788 | 6, 6, 8 |
+| efab2f3, and a probe after each stand-in; in turn with the first row | 539, 518, 673 | 4, 5, 5 |
+| And ff4fad4, e99b2bc and 8478132, which were not measured apart | 458, 453, 512 | 1, 1, 12 |
+| The same, in turn, where nodes may not raise their priority | **1,954**, 887, **1,033** | 554, 62, 116 |
+
+The host withheld 89 vCPU-seconds from the run with 12. **Without the right to `nice -10`, the test fails** on one machine, since a mirror then answers up to a second late.
+
+**Wrong guesses.** We took the resends for the cause, and removing them gained nothing alone. We also expected fewer copies on separate machines. There the
+two holders are reached by different links, and the witness stood in for 10 to 20% of the bytes, which is more than before.
