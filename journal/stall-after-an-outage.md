@@ -74,3 +74,11 @@ The host withheld 89 vCPU-seconds from the run with 12. **Without the right to `
 
 **Wrong guesses.** We took the resends for the cause, and removing them gained nothing alone. We also expected fewer copies on separate machines. There the
 two holders are reached by different links, and the witness stood in for 10 to 20% of the bytes, which is more than before.
+
+## The full test, again
+**It failed 1 run of 14.** These are `flood --crash-hot --history 30000` at bf9b6d9, as a release build and as root, one after another. Twenty were meant, and time ran out.
+
+Longest stall, ms: **5,614**, 446, 450, 436, 449, 440, 620, 435, 495, 602, 469, 580, 668, 543. Two runs at 5216667 gave 267 and 764.
+
+The failure was the first run on a new guest, and was not traced. The host withheld 534 vCPU-seconds from it, and at most 103 from any other of the 14. All three mirrors were answering.
+Newcomers' receipts had a p99 of 8.7 s in that run, and of 0.8 to 2.7 s in the others.
