@@ -515,6 +515,9 @@ in the proxies it found 9 hung cancels in that program. That delay is now part o
 | `doctor` waited 20 s for one lost message, and then blamed the network. | Rule 94. Alone, 4 runs of 200 at 1% loss. | It asks again. |
 | A result's way from its worker to the mirrors began again when the relay restarted (F3). | In 4 runs of 5 the worker sent 1.6 times the size. A holder that came back a moment late was replaced by the empty third mirror. Only the client's line had ever been metered. | A holder that has much of a blob is waited for, up to 60 s. `result_on_its_way` checks it. |
 | With `--task`, a column `n_cycles` was skipped, and the reagent's job got the default for `cycles`. In a sheet with decimal commas, `1.500` was 1.5. | By hand. | Both are errors now. |
+| In a rush, a job with no key was `interrupted` by a crash 20 s after it had exited. | `results_in_a_rush`, for 4 jobs of 4. Held results were only in memory. | They are written to the worker's disk. |
+
+[A restore that goes unnoticed](vouching-for-output.md) is still an exception that the promises do not allow.
 
 Other trials found nothing:
 
@@ -527,3 +530,51 @@ Other trials found nothing:
   and from a git URL, which both ran the demo. The Python package was installed from a git URL and through its source package and wheel, and imported. `deploy/package` was not run.
 - The upgrade check had no `require_key` task. It now spends nine keys of odd spellings beforehand, and tries them again on the upgraded worker, a rebuilt one, and a new worker of the fleet.
 - F2 at full size, `sealrun-lab replay`, passed once at 9a6acc5: 389,000 jobs in 90 faked days, none run twice, and storms of a million replays.
+
+### The last runs, at 0fca4f8
+
+These are single runs of release binaries, and **all passed**. The ten machines, their links and the rates were those of the section before. The load lasted 415 s, and ended 12 s after the last restart.
+The faults came in five bursts, in a new order and overlapping, with about 32 s of calm between them. A seventh user was first revoked on every worker, just after a backup.
+
+| Fault | Targets |
+|---|---|
+| Power cut, losing unsynced writes | Worker machines, six times; a relay node, four times; all relay nodes at once; a client machine |
+| With four of those cuts, a lost disk | Three workers wiped and recovered; a relay node restored; three workers restored while a node was cut off; a relay node emptied |
+| Partition, 8 to 12 s | A worker machine with a client machine; between two relay nodes; one way to a worker machine; a relay node; a node with a worker machine and a client machine |
+| Pause, 8 s; full disk, 10 s | Each on a worker machine and on a relay node |
+| A rush of about 20 s, made by the check's own connections | Over a partition and a worker machine's power cut |
+| Clock 5 minutes behind, and back; processes killed, with their tasks left running | The worker machine that never lost power |
+
+| Measure | Count |
+|---|---|
+| Jobs; starts counted, none of them a second one | 174,171; 173,213 |
+| Jobs interrupted. Those that had started did so within 1.9 s of a power cut. | 84 |
+| Retries compared; proofs verified | 190,179; 8,288 |
+| Results fetched; others compared file by file | 8,105; 1,813 |
+| Contested keys; those that went to several workers | 1,652; 826 |
+| Requests left on the mirrors; steps that read their file | 27; 453 |
+| Bad requests; their replays | 18,975; 50,117 |
+| Commands killed | 1,769 |
+| Commands that began while nothing was failing; first cancels among them | 64,324; 343 |
+| The longest command in a calm; the longest cancel | 3.7 s; 0.7 s |
+| Results that rule 12 excused; violations | 0; 0 |
+
+A burst counted as failing until every worker's status showed its copies made, which twice took 13 s. The records had to be compressed again to be fetched.
+
+**F3 ran on seven of those machines.** The worker and the client each reached three nodes through `sealrun-lab proxy --drop 0.01`, on a machine of its own, without TLS and with a round trip of 20 ms.
+A meter on the relay's side of each proxy counted the bytes. A result of 2 GiB arrived whole, and its proof verified. The times include a meter in Python and the machines' tunnels.
+
+| Way | All nodes lost power at | Bytes sent, per byte of result | Time | Standstill |
+|---|---|---|---|---|
+| From the worker to its mirrors | 47% | 1.009 | 42 s | 5.8 s |
+| From the mirrors to the client | 47% | 1.010 | 64 s | 4.5 s |
+
+**Upgrades**, on loopback, with 2,000 rows each:
+
+| From | With SIGTERM | With SIGKILL |
+|---|---|---|
+| 8d14afa | 2,025 jobs started, each once | 2,023 |
+| 4b546fb | 2,051 | 2,051 |
+
+**The scenes were last played one product commit earlier**, without 0fca4f8. All 97 passed, with 1,813 checks and transfers of 256 MiB, and so did the load on one machine, with 12,318 jobs.
+The Python package took part there and on the ten machines. Load and scenes had also passed at b9f0d07, e6c6e17 and 447cf93.
