@@ -64,7 +64,7 @@ async fn shards_share_a_relay_and_their_verdicts_merge() {
 async fn the_scripts_run_a_flood_over_tls_with_newcomers_and_a_lost_node() {
     let (folder, scripts) = (folder(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench/flood"));
     let ports = [(); 4].map(|()| reserve_port().unwrap());
-    let [meeting, nodes @ ..] = ports.map(|port| port.local_addr().unwrap().to_string());
+    let [meeting, nodes @ ..] = ports.map(|port| port.to_string());
     let programs = Path::new(LAB).parent().unwrap().display();
     let flood = format!(
         r#"export PATH="{scripts}:{programs}:$PATH" NODES="{}" MEETING={meeting}

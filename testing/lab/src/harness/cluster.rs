@@ -111,9 +111,7 @@ impl Cluster {
     /// Starts more nodes. Each is told of all the others, but the old ones are told nothing.
     pub async fn add_nodes(&mut self, count: usize) -> Result<()> {
         let first = self.nodes.len();
-        let reserved = (0..2 * count).map(|_| reserve_port()).collect::<Result<Vec<_>>>()?;
-        let mut ports =
-            reserved.into_iter().map(|it| it.local_addr()).collect::<Result<Vec<_>, _>>()?;
+        let mut ports = (0..2 * count).map(|_| reserve_port()).collect::<Result<Vec<_>>>()?;
         let proxy_ports = ports.split_off(count);
         let all: Vec<_> = self.nodes.iter().map(|node| node.address).chain(ports).collect();
         for (index, proxy_port) in (first..).zip(proxy_ports) {

@@ -2,7 +2,8 @@
 
 use super::{Daemon, until};
 use anyhow::{Context, Result};
-use std::net::{SocketAddr, TcpListener};
+use std::{mem, net::SocketAddr};
+use tokio::net::TcpSocket;
 
 /// Under the range from which the kernel picks outgoing ports, so that no dial takes the port of
 /// a node that is down.
@@ -31,8 +32,15 @@ impl Node {
     }
 }
 
-/// A loopback port that no outgoing connection will take.
-pub fn reserve_port() -> Result<TcpListener> {
-    let bind = |_| TcpListener::bind(("127.0.0.1", rand::random_range(PORTS))).ok();
-    (0..1000).find_map(bind).context("no free port")
+/// A loopback port that no other lab and no outgoing connection will take while this process lives.
+///
+/// A socket stays bound to it. That never listens, so a server with `SO_REUSEADDR` may bind too.
+pub fn reserve_port() -> Result<SocketAddr> {
+    let socket = TcpSocket::new_v4()?;
+    let mut addresses = (0..1000).map(|_| ([127, 0, 0, 1], rand::random_range(PORTS)).into());
+    let address = addresses.find(|&it| socket.bind(it).is_ok()).context("no free port")?;
+    // Set before the bind, it would let two reservations share a port.
+    socket.set_reuseaddr(true)?;
+    mem::forget(socket);
+    Ok(address)
 }

@@ -34,7 +34,7 @@ impl Gates {
             );
             let mut found = tokio::net::lookup_host(host).await.with_context(|| url.clone())?;
             let settings = proxy::Settings {
-                listen: reserve_port()?.local_addr()?,
+                listen: reserve_port()?,
                 shared_port: false,
                 upstream: found.find(SocketAddr::is_ipv4).context("no IPv4 address")?,
                 faults: Faults::default(),
