@@ -258,3 +258,9 @@ collects, 3,620 and then 7,907, but at about 135 KiB each. 0.2.0 passed. Each su
 
 With both fixed (aa52b4f, optimised without link-time optimization, at load averages of 40 to 120), `replay` passed: 110 and 135 MiB on the worker, 316 and
 320 on a mirror, and a median job of 11.0 ms in the storms against 11.2. An earlier run, with only the first fix, was given up when the machine's disk filled.
+
+## A port that two labs shared
+
+At 96ae11d, `promises_hold_while_processes_are_killed_and_messages_damaged` failed once. A proxy could not bind its port, which the lab had chosen and let go, and four workers
+connected to whatever listened there. 212 of 600 jobs got no receipt, and none ran twice. By our reading, five workers had taken another scenario's mirrors, and lost them when it ended.
+They logged no warning of that, which is not mended. The lab now keeps each port bound until it exits. A model that did not write this change found the test as strict as before.
