@@ -264,3 +264,9 @@ With both fixed (aa52b4f, optimised without link-time optimization, at load aver
 At 96ae11d, `promises_hold_while_processes_are_killed_and_messages_damaged` failed once. A proxy could not bind its port, which the lab had chosen and let go, and four workers
 connected to whatever listened there. 212 of 600 jobs got no receipt, and none ran twice. By our reading, five workers had taken another scenario's mirrors, and lost them when it ended.
 They logged no warning of that, which is not mended. The lab now keeps each port bound until it exits. A model that did not write this change found the test as strict as before.
+
+## A story that no longer tampers
+
+4e2f7a0 turned tampering with output off in the stories that stop a worker at each event or write, after they had failed. One asserts that no job is interrupted while the shims survive,
+and a tampered output rightly interrupts one. A model that did not write that change read it: the assertions are the same, and the seeds still tamper with 4% of outputs. What is lost is
+tampering together with a stop at every single point.
