@@ -1,0 +1,51 @@
+"""The host replaces a disk by the guide, soon after a worker was rebuilt over a slow line. CONTROL=1 only restarts the worker."""
+
+from steps import *
+
+
+def is_level(rig):
+    """What docs/hosting.md asks of each lab and of the relay, before a disk may go."""
+    status = json.loads(rig.cli("worker", "status", "--dir", rig.folders["w"], "--json").stdout)
+    with contextlib.suppress(OSError):
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        return (
+            all(
+                opener.open(url.replace("ws", "http", 1) + "/healthz/disks", timeout=1).status == 200
+                for url in rig.urls
+            )
+            and not status["short_of_copies"]
+            and all((it["state"], it["lag"]) == ("answering", 0) for it in status["journal"]["mirrors"])
+        )
+
+
+def case_a_disk_that_is_replaced_by_the_guide_loses_no_result():
+    with Rig(relays=2) as rig:
+        line = Line(rig)
+        rig.add_worker("w", rig.add_user(urls=line.urls), urls=line.urls)
+        rig.job("run", "w", "reagent", "tag=run", "bytes=60000000", "--key", "K")
+        holder = next(
+            index
+            for index in range(2)
+            if any(path.stat().st_size > 5e7 for path in (rig.dir / f"relay{index}").rglob("*"))
+        )
+        line.bytes_per_s = 2e6
+        rig.kill("w")
+        if os.environ.get("CONTROL") != "1":
+            shutil.rmtree(rig.folders["w"])
+            rig.cli("worker", "recover", "--dir", rig.folders["w"], rig.addresses["w"])
+        start(rig)
+        time.sleep(10)
+        until(lambda: is_level(rig), "the guide's go-ahead", 60)
+        empty_node(rig, holder)
+        line.bytes_per_s = 0
+        time.sleep(10)
+        second_machine(rig)
+        job = rig.job("fetch", "w/K", "--out", "out", "--wait", "25s", user="laptop")
+        need(
+            rig.intact("run", "out"),
+            f"every check of the guide passed, and the result is gone: {job.get('error')}",
+        )
+
+
+if __name__ == "__main__":
+    main(globals())
