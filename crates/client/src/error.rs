@@ -102,6 +102,11 @@ pub enum Error {
     )]
     PendingJob(JobId),
     #[error(
+        "the worker has not answered the cancel of job {0:.12}, and would not obey it from an \
+         identity that was replaced; `sealrun wait {0:.12}` sends it once the worker is on"
+    )]
+    PendingCancel(JobId),
+    #[error(
         "the outbox {path:?} is damaged at byte {offset}, so a request that was sent may be missing \
          from it; `sealrun repair` keeps all that is readable"
     )]
@@ -148,7 +153,7 @@ impl Error {
             Self::KeyHeld { .. } => "key_held",
             Self::Ambiguous(_) => "ambiguous_job",
             Self::NotOver(_) => "not_over",
-            Self::Unsent(_) | Self::PendingJob(_) => "pending",
+            Self::Unsent(_) | Self::PendingJob(_) | Self::PendingCancel(_) => "pending",
             Self::NotLeft(_, why) | Self::CancelNotLeft(_, why) | Self::EarlierNotLeft(why) => {
                 why.code()
             }
@@ -191,6 +196,7 @@ impl Error {
             | Self::NotOver(job)
             | Self::Unsent(job)
             | Self::PendingJob(job)
+            | Self::PendingCancel(job)
             | Self::NotLeft(job, _)
             | Self::CancelNotLeft(job, _)
             | Self::NoResult(job)

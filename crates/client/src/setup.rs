@@ -64,7 +64,8 @@ pub async fn join(dir: &Path, invitation: &Invitation, name: &str) -> Result<Wor
 pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Address> {
     let home = Home::open(dir)?;
     let old = Client::open_with(home.clone(), Options::default()).await?;
-    for job in old.jobs(0).await?.iter().filter(|job| job.state == JobState::Pending) {
+    let open = old.jobs(0).await?;
+    for job in open.iter().filter(|job| job.state == JobState::Pending) {
         if old.status(job.request).await?.state == JobState::Pending {
             return Err(Error::PendingJob(job.request));
         }
@@ -72,8 +73,16 @@ pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Add
     // A fleet's workers follow its roster, so they need not be within reach.
     let (mut fleets, mut workers) = (Fleet::joined(&home).await?, old.workers());
     let in_fleets = fleets.iter().flat_map(Fleet::workers).map(|(_, address)| address);
-    let all = workers.iter().map(|it| it.address).chain(in_fleets);
-    let borrowers = Some(Vec::from_iter(all.take(sealrun_protocol::source::MAX_BORROWERS)));
+    let mut all = Vec::from_iter(workers.iter().map(|it| it.address).chain(in_fleets));
+    for job in open.iter().filter(|job| job.cancel_requested && all.contains(&job.worker_address)) {
+        // Where the grant has moved already, only the new identity can deliver it.
+        let is_open = !old.status(job.request).await?.state.is_over();
+        if is_open && old.grant(job.worker_address).is_some() {
+            return Err(Error::PendingCancel(job.request));
+        }
+    }
+    all.truncate(sealrun_protocol::source::MAX_BORROWERS);
+    let borrowers = Some(all);
     workers.retain(|it| !fleets.iter().flat_map(Fleet::workers).any(|(_, at)| at == it.address));
     // Nobody moves until all are within reach, so a rotation is seldom left half done.
     let still = "the old identity may still read your results";

@@ -4,6 +4,7 @@ use super::{
     Client, Shared,
     left::BulkLane,
     state::{State, Uploading},
+    store::Transaction,
 };
 use crate::{
     Upload,
@@ -29,6 +30,7 @@ use tokio::sync::oneshot;
 const TURN: usize = 64;
 /// How soon to try again when another process holds the outbox.
 pub(super) const SAVE_RETRY: Duration = Duration::from_millis(5);
+const READ_RETRY: Duration = Duration::from_secs(1);
 /// Inputs are offered before their worker asks for them, while there are fewer uploads than this.
 const EARLY_OFFERS: usize = 128;
 
@@ -98,6 +100,22 @@ async fn drive(shared: Weak<Shared>, link: Link) {
     .await;
 }
 
+/// Lets requests go, unless another process has cancelled them. That takes a thread, since it may wait.
+async fn read_news(shared: Weak<Shared>) {
+    let read = |transaction: &mut Transaction| {
+        let mut state = transaction.state();
+        state.core.note_news_read();
+        state.is_reading = false;
+        state.wake();
+        Ok(())
+    };
+    while let Some(shared) = shared.upgrade() {
+        let Err(error) = Client(shared, None).look(read).await else { return };
+        tracing::warn!(%error, "no request is sent until the outbox can be read");
+        tokio::time::sleep(READ_RETRY).await;
+    }
+}
+
 impl Shared {
     fn turn(
         self: &Arc<Self>,
@@ -134,6 +152,9 @@ impl Shared {
             || state.core.searches_ended() != searches_ended
         {
             self.link_news.notify_waiters();
+        }
+        if state.core.awaits_news() && !mem::replace(&mut state.is_reading, true) {
+            tokio::spawn(read_news(Arc::downgrade(self)));
         }
         let timeout = state.core.poll_timeout();
         let has_news = !state.unsaved.is_empty();

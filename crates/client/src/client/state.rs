@@ -43,6 +43,8 @@ pub struct State {
     pub(super) uploads: HashMap<JobId, Uploading>,
     /// Changed jobs that have large inputs.
     pub(super) with_inputs: Vec<JobId>,
+    /// Whether the outbox is being read for requests that are held back.
+    pub(super) is_reading: bool,
     pub(super) waker: Option<Waker>,
 }
 
@@ -53,7 +55,8 @@ pub(super) struct Uploading {
 }
 
 impl State {
-    pub fn new(core: Core) -> Self {
+    pub fn new(mut core: Core) -> Self {
+        core.share_outbox();
         Self {
             core,
             unsaved: Vec::new(),
@@ -71,6 +74,7 @@ impl State {
             answers: BTreeMap::new(),
             uploads: HashMap::new(),
             with_inputs: Vec::new(),
+            is_reading: false,
             waker: None,
         }
     }

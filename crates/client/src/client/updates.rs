@@ -1,7 +1,7 @@
 //! Waiting for jobs to change.
 
 use super::Client;
-use crate::{Error, Job, JobState, Result, core::Entry};
+use crate::{Error, Job, JobState, Result};
 use sealrun_protocol::JobId;
 use std::{
     collections::{HashMap, HashSet},
@@ -61,16 +61,21 @@ impl Client {
     /// Waits after a [`Client::cancel`]: until the job is over or, with `leave` or for a job that was
     /// left, until the mirrors of a worker that is off have the cancel.
     pub async fn cancelled(&self, id: JobId, leave: bool) -> Result<Job> {
-        let was_left = self.with_jobs(vec![id], move |state| {
+        let cancelled = self.with_jobs(vec![id], move |state| {
             let book = state.core.book();
-            let is_left = |(_, entry): (JobId, &Entry)| entry.left && entry.is_open();
-            // A cancel by key is a request of its own.
-            book.answering(id).is_some_and(|(job, entry)| match &entry.key {
-                Some(key) => book.keyed(entry.worker, key).any(is_left),
-                None => is_left((job, entry)),
-            })
+            // A cancel by key is a request of its own, and one by ID may have taken twins along.
+            let mut jobs = book.answering(id).map_or(Vec::new(), |(job, entry)| match &entry.key {
+                Some(key) => book.keyed(entry.worker, key).collect(),
+                None => vec![(job, entry)],
+            });
+            jobs.retain(|(_, entry)| entry.is_open());
+            let was_left = jobs.iter().any(|(_, entry)| entry.left);
+            (was_left, Vec::from_iter(jobs.into_iter().filter(|it| it.1.cancel).map(|it| it.0)))
         });
-        if leave || was_left.await? {
+        let (was_left, jobs) = cancelled.await?;
+        if leave || was_left {
+            let mut left = self.leave_many(&jobs).await?;
+            while left.next().await.transpose()?.is_some() {}
             let job = self.leave(id).await?;
             if !job.state.is_over() {
                 return Ok(job);

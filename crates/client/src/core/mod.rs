@@ -8,7 +8,7 @@
 //!    [`Core::plan_collection`], commit that record likewise, and [`Core::report`].
 //! 3. Pass on [`Core::handle_link`] and [`Core::handle_timeout`].
 //! 4. After any of these, drain [`Core::poll_command`] and [`Core::poll_event`], and wake at
-//!    [`Core::poll_timeout`].
+//!    [`Core::poll_timeout`]. If it [awaits news](Core::awaits_news), read the outbox.
 //!
 //! A request needs the worker's card. To get one, apply a [`Record::Worker`] and follow
 //! [`Core::choose_card`].
@@ -23,6 +23,7 @@ mod incoming;
 mod left;
 mod loans;
 mod mailbox;
+mod news;
 mod overtaken;
 mod path;
 mod peer;
@@ -77,6 +78,7 @@ pub struct Core {
     /// When the user last asked for something. `None` from then until the time is next known.
     asked_at: Option<Duration>,
     backlog: Backlog,
+    news: news::News,
     attachments: attachments::Attachments,
     /// The wall clock when this core first made a request.
     started_ms: Option<u64>,
@@ -149,6 +151,7 @@ impl Core {
             had_outage: false,
             asked_at: None,
             backlog: Backlog::default(),
+            news: Default::default(),
             attachments: Default::default(),
             started_ms: None,
             searches_ended: 0,
@@ -349,14 +352,15 @@ impl Core {
     pub fn poll_command(&mut self, now: Now) -> Option<LinkCommand> {
         self.asked_at.get_or_insert(now.tick);
         while self.link_is_up && self.commands.is_empty() {
-            let Some(&worker) = self.active.first() else {
-                return self.backlog.poll_command(now.tick, &mut self.rng);
-            };
+            let Some(&worker) = self.active.first() else { break };
             if self.backlog.holds(worker) || self.send_to(worker, now).is_none() {
                 self.active.remove(&worker);
             }
         }
-        self.commands.pop_front()
+        self.commands.pop_front().or_else(|| {
+            self.news.expire();
+            self.link_is_up.then(|| self.backlog.poll_command(now.tick, &mut self.rng))?
+        })
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
@@ -403,7 +407,7 @@ impl Core {
             self.backlog.exempt(worker);
             peer.ask_about(job, entry, may_send);
             // Its request may be on the mirrors, or in the queue of a worker that returns first.
-            if entry.cancel && peer.sends(job) {
+            if entry.cancel && !entry.cancel_left && peer.sends(job) {
                 self.begin_leaving(job);
             }
         }
@@ -490,7 +494,8 @@ impl Core {
     fn send_to(&mut self, worker: Address, now: Now) -> Option<()> {
         self.advance_leaving(worker, now);
         let peer = self.peers.get_mut(&worker)?;
-        let mut batch = peer.next_batch(&self.book, now.tick, &mut self.rng)?;
+        let mut may_submit = || self.news.lets_pass(worker);
+        let mut batch = peer.next_batch(&self.book, &mut may_submit, now.tick, &mut self.rng)?;
         if !peer.session.as_ref()?.is_open() {
             batch.messages.push(ClientMessage::Mailbox(MailboxKey::new(&self.identity, worker)));
         }

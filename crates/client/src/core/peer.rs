@@ -372,7 +372,14 @@ impl Peer {
     }
 
     /// Returns `None` once there is nothing that may be sent now, and then sets the timers.
-    pub fn next_batch(&mut self, book: &Book, now: Duration, rng: &mut Rng) -> Option<Batch> {
+    /// `may_submit` is asked before each request that could start a job.
+    pub fn next_batch(
+        &mut self,
+        book: &Book,
+        may_submit: &mut impl FnMut() -> bool,
+        now: Duration,
+        rng: &mut Rng,
+    ) -> Option<Batch> {
         let number = self.last_number + 1;
         let mut batch = Batch {
             messages: vec![ClientMessage::Card(number)],
@@ -388,7 +395,7 @@ impl Peer {
         let unacknowledged: usize = self.flights.values().map(|flight| flight.bytes).sum();
         if unacknowledged < self.path.window_bytes() {
             self.add_queries(&mut batch, &mut flight, now, rng);
-            self.add_jobs(&mut batch, &mut flight, book);
+            self.add_jobs(&mut batch, &mut flight, book, may_submit);
             self.add_reports(&mut batch, &mut flight);
         }
         if !mem::take(&mut self.probe) && batch.messages.len() == 1 {
@@ -429,7 +436,13 @@ impl Peer {
         }
     }
 
-    fn add_jobs(&mut self, to: &mut Batch, flight: &mut Flight, book: &Book) {
+    fn add_jobs(
+        &mut self,
+        to: &mut Batch,
+        flight: &mut Flight,
+        book: &Book,
+        may_submit: &mut impl FnMut() -> bool,
+    ) {
         while let Some(&(last, _, job)) = self.due.first() {
             let (Some(tracked), Some(entry)) = (self.jobs.get_mut(&job), book.job(job)) else {
                 self.due.pop_first();
@@ -441,7 +454,9 @@ impl Peer {
             let may_send = tracked.may_send || (entry.receipt.is_some() && !entry.cancel);
             let signed = own.map(|(_, signed)| signed).filter(|_| unrecorded && may_send);
             let must_wait = self.blocked || self.unanswered.len() >= self.window;
-            if (last && signed.is_some() && must_wait) || !flight.make_room(signed) {
+            if (last && signed.is_some() && (must_wait || !may_submit()))
+                || !flight.make_room(signed)
+            {
                 return;
             }
             self.due.pop_first();

@@ -8,6 +8,17 @@ use super::{Book, Core, Entry, Event, Fact, Record, key_tag};
 use sealrun_protocol::{Address, JobId, job::Verdict};
 
 impl Book {
+    /// An open job, with the open requests that this home has made for the same key and work.
+    pub fn with_twins(&self, job: JobId) -> Vec<JobId> {
+        let Some(entry) = self.job(job).filter(|_| self.is_open(job)) else { return Vec::new() };
+        let content = |entry: &Entry| Some(entry.request.as_ref()?.0.content());
+        let keyed = entry.key.iter().flat_map(|key| self.keyed(entry.worker, key));
+        let twins = keyed.filter(|&(other, it)| {
+            other != job && it.made_ms.is_some() && it.is_open() && content(it) == content(entry)
+        });
+        twins.map(|(twin, _)| twin).chain([job]).collect()
+    }
+
     /// The key of a pending request, unless it is known to belong to other work.
     pub(super) fn key_to_seek<'a>(&self, entry: &'a Entry) -> Option<&'a str> {
         let key = entry.key.as_deref().filter(|_| entry.may_repeat())?;

@@ -261,6 +261,13 @@ impl World {
         result.ok()
     }
 
+    /// After a failure, the client's next step tries again.
+    fn read_news(&mut self, client: usize) {
+        if self.with_store(client, |store, process| store.look(process).is_ok()) == Some(true) {
+            self.step_client(client, |core, _| core.note_news_read());
+        }
+    }
+
     fn with_store<T>(
         &mut self,
         client: usize,
@@ -336,7 +343,7 @@ impl World {
         let (commands, timeout) =
             (iter::from_fn(|| core.poll_command(now)).collect(), core.poll_timeout());
         let (bulk, bulk_timeout) = (super::left::poll_bulk(core, now), core.poll_bulk_timeout());
-        let mut sent = Vec::new();
+        let (mut sent, awaits_news) = (Vec::new(), core.awaits_news());
         for seen in seen.try_iter() {
             let signed = match seen {
                 Seen::Received(signed) => signed,
@@ -365,6 +372,9 @@ impl World {
             commands.into_iter().for_each(|command| self.send_bulk(who, command));
         }
         self.wake_at(who, timeout.into_iter().chain(ends_at).chain(bulk_timeout).min());
+        if awaits_news {
+            self.read_news(client);
+        }
         if let Some(ready) = ready {
             self.report.count("job: under a chosen card");
             self.submit(client, vec![ready.draft]);

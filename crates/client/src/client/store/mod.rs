@@ -14,7 +14,7 @@ use crate::{
     core::{Book, Draft, Entry, Record, key_tags},
     outbox::{History, Locked, Parked},
 };
-use sealrun_protocol::{Hash, JobId, Now};
+use sealrun_protocol::{Address, Hash, JobId, Now};
 use std::{
     collections::{BTreeSet, HashSet},
     mem,
@@ -136,10 +136,15 @@ impl<'a> Transaction<'a> {
         Ok(())
     }
 
+    /// Brings back every job that has this key in any spelling, at any worker.
+    pub fn recall_key(&mut self, worker: Address, key: &str) -> Result<()> {
+        key_tags(worker, key).into_iter().try_for_each(|tag| self.recall_tagged(tag))
+    }
+
     /// Withdraws "it never will" from a job whose key this home has also given to another worker.
     pub fn look_elsewhere(&mut self, job: &mut Job) -> Result<()> {
         let Some(key) = job.key.as_ref().filter(|_| job.frees_key()) else { return Ok(()) };
-        key_tags(job.worker_address, key).into_iter().try_for_each(|it| self.recall_tagged(it))?;
+        self.recall_key(job.worker_address, key)?;
         let state = self.state();
         let other = state.core.book().consumer_elsewhere(job.worker_address, key);
         job.other_worker = other.map(|entry| state.core.book().name_of(entry.worker));

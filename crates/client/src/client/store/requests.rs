@@ -3,7 +3,7 @@
 use super::Transaction;
 use crate::{
     Error, Result,
-    core::{Draft, Entry, Fact, Plan, Record, key_tag, key_tags},
+    core::{Draft, Entry, Fact, Plan, Record, key_tag},
 };
 use sealrun_protocol::{Address, JobId, job::Action};
 use std::mem;
@@ -21,22 +21,32 @@ impl Transaction<'_> {
         self.commit(plan.records)?;
         let mut state = self.state();
         plan.jobs.iter().for_each(|job| state.send(*job));
+        state.core.note_news_read();
         state.wake();
         Ok(plan.jobs)
     }
 
+    /// Also cancels this home's other requests for the same key and work, which are the same job.
     pub fn cancel(&mut self, job: JobId) -> Result<()> {
         self.recall(job)?;
-        if self.state().core.book().is_open(job) {
-            self.commit(vec![Record::Job(job, Fact::Cancel)])?;
-            self.state().core.track(job);
-        }
+        let keyed =
+            self.state().core.book().job(job).and_then(|it| Some((it.worker, it.key.clone()?)));
+        keyed.into_iter().try_for_each(|(worker, key)| self.recall_key(worker, &key))?;
+        let jobs = self.state().core.book().with_twins(job);
+        self.cancel_all(jobs)
+    }
+
+    fn cancel_all(&mut self, mut jobs: Vec<JobId>) -> Result<()> {
+        jobs.retain(|job| self.state().core.book().is_open(*job));
+        self.commit(jobs.iter().map(|&job| Record::Job(job, Fact::Cancel)).collect())?;
+        let core = &mut self.state().core;
+        jobs.into_iter().for_each(|job| core.track(job));
         Ok(())
     }
 
     pub fn cancel_key(&mut self, worker: Address, key: String) -> Result<JobId> {
         let tag = key_tag(worker, &key);
-        key_tags(worker, &key).into_iter().try_for_each(|tag| self.recall_tagged(tag))?;
+        self.recall_key(worker, &key)?;
         let state = self.state();
         let holder = state.core.book().key_holder(tag);
         // A job that was accepted beside the holder, under another spelling, has a key of its own.
@@ -46,7 +56,7 @@ impl Transaction<'_> {
         let known = state.core.book().keyed(worker, &key).filter(is_meant).map(|(job, _)| job);
         let known = Vec::from_iter(known);
         drop(state);
-        known.into_iter().try_for_each(|job| self.cancel(job))?;
+        self.cancel_all(known)?;
         if let Some(job) = holder {
             return Ok(job);
         }

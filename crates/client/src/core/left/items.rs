@@ -49,6 +49,8 @@ struct Sent {
     asked: BTreeSet<Address>,
     tries: u32,
     retry_at: Duration,
+    /// It is due, and waits for the outbox to be read.
+    is_held: bool,
 }
 
 impl Members {
@@ -89,8 +91,14 @@ impl Items {
 
     pub fn add(&mut self, item: &Item, step: Step, jobs: Vec<JobId>) {
         let (id, data) = (item.id(), codec::encode(item).into());
-        let (answers, asked, tries, retry_at) = Default::default();
-        self.0.push(Sent { id, data, step, jobs, answers, asked, tries, retry_at });
+        let (answers, asked, tries, retry_at, is_held) = Default::default();
+        self.0.push(Sent { id, data, step, jobs, answers, asked, tries, retry_at, is_held });
+    }
+
+    /// Stops sending the items that hold this job's request. Returns all their jobs.
+    pub fn withdraw(&mut self, job: JobId) -> Vec<JobId> {
+        let holds = |sent: &mut Sent| sent.step == Step::Submit && sent.jobs.contains(&job);
+        self.0.extract_if(.., holds).flat_map(|sent| sent.jobs).collect()
     }
 
     pub fn note(&mut self, SignedWord { word, mirror, .. }: &SignedWord) {
@@ -111,10 +119,20 @@ impl Items {
     }
 
     /// One datagram goes to all, so an item crosses the user's line once.
-    pub fn send(&mut self, members: &Members, commands: &mut VecDeque<LinkCommand>, now: Duration) {
+    pub fn send(
+        &mut self,
+        members: &Members,
+        mut may_submit: impl FnMut() -> bool,
+        commands: &mut VecDeque<LinkCommand>,
+        now: Duration,
+    ) {
         let bytes: u64 = self.0.iter().map(|sent| sent.data.len() as u64).sum();
         for sent in &mut self.0 {
-            if sent.retry_at <= now {
+            let is_due = sent.retry_at <= now || !members.known.is_subset(&sent.asked);
+            sent.is_held = is_due && sent.step == Step::Submit && !may_submit();
+            if sent.is_held {
+                continue;
+            } else if sent.retry_at <= now {
                 let patience = backoff(PATIENCE, sent.tries, LONGEST_PATIENCE);
                 sent.retry_at = now + patience + Duration::from_millis(bytes / SLOW_BYTES_PER_MS);
                 // All the members that anybody has named may have gone.
@@ -140,7 +158,7 @@ impl Items {
     }
 
     pub fn timeout(&self) -> Option<Duration> {
-        self.0.iter().map(|sent| sent.retry_at).min()
+        self.0.iter().filter(|sent| !sent.is_held).map(|sent| sent.retry_at).min()
     }
 }
 

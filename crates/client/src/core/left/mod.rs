@@ -85,6 +85,14 @@ impl Leaving {
         }
     }
 
+    /// A cancelled request must not reach a mirror later. Those that shared its item get a new one.
+    fn withdraw(&mut self, cancelled: JobId, book: &Book) {
+        for job in self.items.withdraw(cancelled) {
+            let entry = book.job(job).filter(|_| self.steps.get(&job) == Some(&Step::Submit));
+            self.due.extend(entry.map(|entry| (Step::Submit, entry.order, job)));
+        }
+    }
+
     /// The next item's wishes, all of one step.
     fn pack(&mut self, book: &Book) -> Option<(Step, Vec<JobId>)> {
         let (step, mut jobs, mut bytes) = (self.due.first()?.0, Vec::new(), 0);
@@ -167,6 +175,9 @@ impl Core {
             entry.not_left = None;
             leaving.begin(job, entry, step);
             self.active.insert(entry.worker);
+            if step == Step::Cancel {
+                leaving.withdraw(job, &self.book);
+            }
         }
     }
 
@@ -205,7 +216,7 @@ impl Core {
         }
         let Leaving { items, members, .. } = &mut self.peers.get_mut(&worker)?.leaving;
         members.add(self.book.mirrors_of(worker));
-        items.send(members, &mut self.commands, now.tick);
+        items.send(members, || self.news.lets_pass(worker), &mut self.commands, now.tick);
         Some(())
     }
 

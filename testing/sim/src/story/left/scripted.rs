@@ -124,3 +124,53 @@ fn a_former_member_is_read_until_its_left_jobs_are_decided() -> Told {
     story.world.switch_on(WORKER);
     story.ensure_accepted(job)
 }
+
+impl Story {
+    fn ensure_unstarted(&mut self, job: JobId) -> Told {
+        self.world.run_for(Duration::from_secs(60))?;
+        match self.world.checker.has_run(job) {
+            true => fail(Promise::P4, format!("job {job:?} started although it was cancelled")),
+            false => Ok(()),
+        }
+    }
+}
+
+#[test]
+fn a_request_that_another_process_has_cancelled_is_not_sent() -> Told {
+    for leave in [false, true] {
+        let (mut story, _) = begin(1, 1)?;
+        story.world.weather.latency = Duration::from_millis(50);
+        story.world.switch_off(Who::Node(0));
+        story.world.run_for(Duration::from_secs(60))?;
+        let draft = Draft { leave, ..story.draft("quick") };
+        let job = story.world.submit(0, vec![draft])[0];
+        story.world.cancel_beside(0, job).expect("the disk is sound");
+        story.world.switch_on(Who::Node(0));
+        if leave {
+            let is_left = |entry: &Entry| entry.left || entry.cancel_left;
+            story.go_on_until(|story| story.entry_at(0, job).is_some_and(is_left))?;
+            assert!(story.entry_at(0, job).is_some_and(|entry| !entry.left));
+            story.world.switch_off(Who::Client(0));
+        }
+        story.world.switch_on(WORKER);
+        story.ensure_unstarted(job)?;
+    }
+    Ok(())
+}
+
+/// The first request has expired by the time that the worker reads its cancel.
+#[test]
+fn a_cancel_by_the_first_id_stops_the_twin_that_was_left() -> Told {
+    let (mut story, _) = begin(1, 1)?;
+    let draft = Draft { key: Some("FC1".into()), ..story.draft("quick") };
+    let first = story.world.submit(0, vec![Draft { lifetime_ms: Some(5000), ..draft.clone() }])[0];
+    let twin = story.world.submit(0, vec![Draft { leave: true, ..draft }])[0];
+    assert_ne!(first, twin);
+    story.go_on_until(|story| story.entry_at(0, twin).is_some_and(|it| it.left))?;
+    story.world.cancel(0, first);
+    story.go_on_until(|story| story.entry_at(0, first).is_some_and(|it| it.cancel_left))?;
+    story.world.switch_off(Who::Client(0));
+    story.world.run_for(Duration::from_secs(10))?;
+    story.world.switch_on(WORKER);
+    story.ensure_unstarted(twin)
+}

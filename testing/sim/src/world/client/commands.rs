@@ -49,6 +49,14 @@ impl World {
         result
     }
 
+    /// A cancel from another terminal. Nothing tells the running client of it.
+    #[cfg(test)]
+    pub fn cancel_beside(&mut self, client: usize, job: JobId) -> Result<()> {
+        let (now, Client { user, disk, .. }) =
+            (self.clock(Who::Client(client)), &self.clients[client]);
+        home::read(disk, (user, now), |it| it.cancel(job))
+    }
+
     /// The job has no key, so a second request for it would be a second run.
     pub fn repeat_an_open_job(&mut self, client: usize) {
         let Some(book) = self.clients[client].book() else { return };
