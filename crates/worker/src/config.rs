@@ -1,5 +1,9 @@
 //! `worker.toml`.
 
+mod applied;
+
+pub use applied::{Applied, Restored};
+
 use sealrun_link::{LinkConfig, UrlError};
 use sealrun_protocol::{
     Address, codec,
@@ -8,7 +12,10 @@ use sealrun_protocol::{
 };
 use sealrun_runner::Tasks;
 use serde::{Deserialize, Deserializer, de::Error};
-use std::{net::SocketAddr, path::PathBuf};
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
 
 /// The text is one journal record, and the tasks' descriptions are one message.
 const MAX_TEXT_BYTES: usize = MAX_REQUEST_BYTES;
@@ -51,9 +58,9 @@ pub struct Config {
     /// Of `worker.toml`, then of each included file. Empty only while a worker is being recovered.
     #[serde(skip)]
     pub text: String,
-    /// The text has changed since this disk's journal last took it.
+    /// What the folder held beside the files when they were read.
     #[serde(skip)]
-    pub edited: bool,
+    pub applied: Option<Applied>,
 }
 
 /// A shared file has no say in the worker's settings.
@@ -68,6 +75,8 @@ struct Included<T> {
 pub enum ConfigError {
     #[error(transparent)]
     Toml(#[from] toml::de::Error),
+    #[error(transparent)]
+    Edit(#[from] toml_edit::TomlError),
     #[error("relays: {0}")]
     Relays(#[from] UrlError),
     #[error("slots must be from 1 to {MAX_SLOTS}")]
@@ -89,8 +98,7 @@ impl Config {
         if text.len() > MAX_TEXT_BYTES {
             return Err(ConfigError::TooLarge);
         }
-        let mut config =
-            Self { text: text.into(), edited: true, ..toml::from_str(own_text(text))? };
+        let mut config = Self { text: text.into(), ..toml::from_str(own_text(text))? };
         config.include_tasks()?;
         let tasks = config.tasks.describe();
         config
@@ -115,6 +123,22 @@ impl Config {
     pub fn link(&self) -> LinkConfig {
         let Self { relays, token, ca, proxy, .. } = self.clone();
         LinkConfig { relays, token, ca, proxy, ..LinkConfig::default() }
+    }
+
+    /// Whether a runner that was made for `other` suits these settings.
+    pub(crate) fn runs_like(&self, other: &Self) -> bool {
+        (self.slots, self.sandbox, &self.hide) == (other.slots, other.sandbox, &other.hide)
+    }
+
+    /// Whether they agree on all that only a restart changes.
+    pub(crate) fn starts_like(&self, other: &Self) -> bool {
+        let fixed = |it: &Self| (LinkConfig { token: None, ..it.link() }, it.metrics);
+        self.runs_like(other) && fixed(self) == fixed(other)
+    }
+
+    /// Each included file, with its text.
+    pub(crate) fn included(&self) -> impl Iterator<Item = (&Path, &str)> {
+        self.include.iter().map(PathBuf::as_path).zip(self.text.split(SEPARATOR).skip(1))
     }
 
     fn include_tasks(&mut self) -> Result<(), ConfigError> {
@@ -178,7 +202,7 @@ impl Default for Config {
             tasks: Tasks::default(),
             keyed_tasks: Vec::new(),
             text: String::new(),
-            edited: false,
+            applied: None,
         }
     }
 }

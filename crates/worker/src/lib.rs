@@ -13,10 +13,11 @@ mod setup;
 mod shell;
 mod state;
 
-pub use config::{Config, ConfigError};
+pub use config::{Applied, Config, ConfigError};
 pub use links::{Failover, Shares};
 pub use machine::Command;
 pub use setup::{InitOptions, address, check, identity, init, lock, release, unseal_recovery};
 pub use shell::{
-    Launcher, OnFinished, OnSynced, RunningTasks, admin, recover, run, serve, serve_metrics, stop,
+    Launcher, OnFinished, OnSynced, Restart, RunningTasks, admin, recover, run, serve,
+    serve_metrics, stop,
 };

@@ -1,6 +1,6 @@
 //! A worker's folder: making one, and reading what is in it.
 
-use crate::{Config, config::SEPARATOR};
+use crate::{Applied, Config, config::SEPARATOR};
 use anyhow::{Context, Result, ensure};
 use sealrun_link::{LinkConfig, Reload};
 use sealrun_protocol::{Address, Identity, PublicKeys, Rng, codec, keys::KeyError};
@@ -12,13 +12,16 @@ use std::{
 };
 
 pub const SETTINGS: &str = "worker.toml";
-/// The text that the journal last took, which tells an edit from a restored file.
+/// Holds an [`Applied`], which tells an edit from a restored file.
 pub const APPLIED_SETTINGS: &str = "worker.toml.applied";
 pub const IDENTITY: &str = "identity";
 /// The first owner. Once the worker has run, its journal knows better.
 pub const OWNER: &str = "owner";
 pub const JOURNAL: &str = "journal";
 const RECOVERY_PURPOSE: &str = "sealrun/1/recovery";
+
+/// As many as Linux follows.
+const MAX_LINKS: u32 = 40;
 
 const TEMPLATE: &str = r#"
 # How many jobs may run at once. Settings go above the first task.
@@ -60,26 +63,33 @@ pub fn init(dir: &Path, options: InitOptions) -> Result<Address> {
     Ok(identity.address())
 }
 
-/// Reads and checks `worker.toml`.
+/// Reads and checks `worker.toml`, and the files that it includes.
 pub fn check(dir: &Path) -> Result<Config> {
-    let path = dir.join(SETTINGS);
-    let text = read(dir, SETTINGS, fs::read_to_string)?;
-    let parse = |text: &str| Config::parse(text).with_context(|| format!("in {}", path.display()));
-    ensure!(!text.contains(SEPARATOR), "{} has a zero byte in it", path.display());
-    let mut config = parse(&text)?;
+    // It is written last and read first, so that it never vouches for an older file.
+    let applied = fs::read_to_string(dir.join(APPLIED_SETTINGS)).ok();
+    let mut config = check_alone(dir)?;
     if !config.include.is_empty() {
         let included = config.include.iter().map(|file| read_included(&dir.join(file)));
-        let texts = [Ok(text.clone())].into_iter().chain(included).collect::<Result<Vec<_>>>()?;
-        config = parse(&texts.join(&SEPARATOR.to_string()))?;
+        let texts = [Ok(config.text)].into_iter().chain(included).collect::<Result<Vec<_>>>()?;
+        config = parse(dir, &texts.join(&SEPARATOR.to_string()))?;
     }
-    config.edited = fs::read_to_string(dir.join(APPLIED_SETTINGS)).ok() != Some(text);
-    Ok(config)
+    Ok(Config { applied: applied.as_deref().map(Applied::from_text), ..config })
+}
+
+/// Leaves out the included files.
+pub fn check_alone(dir: &Path) -> Result<Config> {
+    let text = read(dir, SETTINGS, fs::read_to_string)?;
+    ensure!(!text.contains(SEPARATOR), "{} has a zero byte in it", dir.join(SETTINGS).display());
+    parse(dir, &text)
 }
 
 /// Links that find a new token in `worker.toml` by themselves.
 pub fn link(dir: &Path, config: &Config) -> LinkConfig {
     let dir = dir.to_owned();
-    LinkConfig { reload: Reload::new(move || Some(check(&dir).ok()?.link())), ..config.link() }
+    LinkConfig {
+        reload: Reload::new(move || Some(check_alone(&dir).ok()?.link())),
+        ..config.link()
+    }
 }
 
 pub fn address(dir: &Path) -> Result<Address> {
@@ -154,21 +164,40 @@ fn read<T>(dir: &Path, name: &str, how: fn(PathBuf) -> std::io::Result<T>) -> Re
     })
 }
 
+fn parse(dir: &Path, text: &str) -> Result<Config> {
+    Config::parse(text).with_context(|| format!("in {}", dir.join(SETTINGS).display()))
+}
+
 /// Whoever can change the file approves tasks.
 fn read_included(path: &Path) -> Result<String> {
     let read = || {
         let (metadata, text) = (fs::metadata(path)?, fs::read_to_string(path)?);
         ensure!(metadata.mode() & 0o002 == 0, "every account may change it; run `chmod o-w` on it");
-        let paths = [std::path::absolute(path)?, path.canonicalize()?];
-        for folder in paths.iter().flat_map(|path| path.ancestors().skip(1)) {
+        for folder in folders_passed(&std::path::absolute(path)?, MAX_LINKS)? {
             // In a sticky folder, such as /tmp, only a file's owner may replace it.
-            let is_open = fs::metadata(folder)?.mode() & 0o1002 == 0o002;
+            let is_open = fs::metadata(&folder)?.mode() & 0o1002 == 0o002;
             ensure!(!is_open, "every account may replace it; run `chmod o-w {}`", folder.display());
         }
         ensure!(!text.contains(SEPARATOR), "it has a zero byte in it");
         Ok(text)
     };
     read().with_context(|| format!("worker.toml cannot include {}", path.display()))
+}
+
+/// Every folder in which a name is looked up on the way to `path`, through any links.
+fn folders_passed(path: &Path, links_left: u32) -> Result<Vec<PathBuf>> {
+    let mut folders = Vec::new();
+    for (step, folder) in path.ancestors().zip(path.ancestors().skip(1)) {
+        let folder = folder.canonicalize()?;
+        if step.symlink_metadata()?.is_symlink() {
+            let links_left = links_left.checked_sub(1).context("it is behind too many links")?;
+            // Without any trailing slash, which would follow a link unseen.
+            let target = PathBuf::from_iter(folder.join(step.read_link()?).components());
+            folders.extend(folders_passed(&target, links_left)?);
+        }
+        folders.push(folder);
+    }
+    Ok(folders)
 }
 
 fn damaged(dir: &Path, name: &str) -> String {
@@ -179,6 +208,20 @@ fn damaged(dir: &Path, name: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_open_folder_is_found_between_two_links() {
+        use std::os::unix::fs::{PermissionsExt, symlink};
+        let dir = tempfile::tempdir().unwrap();
+        let [share, real, link] = ["share", "real", "tasks.toml"].map(|it| dir.path().join(it));
+        [&share, &real].into_iter().for_each(|folder| create_private_dir(folder).unwrap());
+        replace_file(&real.join("tasks.toml"), b"").unwrap();
+        symlink("../real/", share.join("current")).unwrap();
+        symlink("share/current/tasks.toml", &link).unwrap();
+        read_included(&link).unwrap();
+        fs::set_permissions(&share, fs::Permissions::from_mode(0o777)).unwrap();
+        assert!(format!("{:#}", read_included(&link).unwrap_err()).contains("may replace it"));
+    }
 
     #[test]
     fn a_lock_that_is_about_to_go_is_waited_for_and_one_that_stays_is_an_error() {

@@ -16,10 +16,11 @@ def case_a_reload_that_takes_an_edit_back_is_obeyed():
             for index in range(3):
                 rig.kill(f"relay{index}")
         config.write_text(approved + shell_task("mistake", f"echo mistake >> {rig.counter}"))
-        rig.cli("worker", "reload", "--dir", folder)
+        # In an outage the worker obeys a reload, but cannot confirm it.
+        rig.cli("worker", "reload", "--dir", folder, ok=not outage)
         time.sleep(1)
         config.write_text(approved)
-        said = rig.cli("worker", "reload", "--dir", folder)
+        said = rig.cli("worker", "reload", "--dir", folder, ok=not outage)
         time.sleep(1)
         if outage:
             for index in range(3):

@@ -3,11 +3,7 @@
 mod results;
 
 use super::{Effect, Mode, Result, Worker, commits::Step, grants::OWNER, scheduler::Stage};
-use crate::{
-    Config,
-    config::own_text,
-    state::{ledger::KeyId, record::Record},
-};
+use crate::state::{ledger::KeyId, record::Record};
 use sealrun_protocol::{Address, Invitation, JobId, Now, limits::MAX_NAME_BYTES};
 use sealrun_storage::Disk;
 use serde::{Deserialize, Serialize};
@@ -46,7 +42,9 @@ pub enum Command {
         /// Even if queued jobs would then fail.
         force: bool,
     },
-    /// Answers with a warning if queued jobs would fail under `worker.toml`, or else with null.
+    /// A reload that is answered at once, since the mirrors that would confirm it may be gone.
+    Reread,
+    /// Answers with why a reload would need `force`, or else with null.
     Misfits,
     /// Accepts no new jobs, and finishes those that it has.
     Drain,
@@ -115,15 +113,19 @@ impl<D: Disk> Worker<D> {
                 self.change_mode(Mode::Open, Mode::Draining);
                 Ok(json!(self.status()))
             }
-            // Only the shell can read the file, and it has found nothing to warn of.
+            // Only the shell can read the file, so it answers this itself.
             Command::Misfits => Ok(Value::Null),
-            Command::Reload { .. } => {
+            Command::Reread => {
                 self.change_mode(Mode::Draining, Mode::Open);
                 Ok(json!(self.status()))
             }
             command if !self.serving => {
                 self.backlog.hold_command(number, command);
                 return Ok(());
+            }
+            Command::Reload { force } => {
+                self.change_mode(Mode::Draining, Mode::Open);
+                return self.confirm_reload(number, force);
             }
             Command::Users => Ok(self.users()),
             Command::Export => Ok(self.export(0)?),
@@ -140,38 +142,6 @@ impl<D: Disk> Worker<D> {
             }
         };
         self.effects.push_back(Effect::Answer(number, answer));
-        Ok(())
-    }
-
-    /// Takes new tasks and settings. Running jobs keep the definition that they started with.
-    pub fn handle_config(&mut self, config: Config) -> Result {
-        if config.mirrors != self.config.mirrors {
-            self.journal.set_own_mirrors(config.mirrors.clone());
-        }
-        // The runner's size is fixed when it starts.
-        self.config = Config { slots: self.config.slots, ..config };
-        self.scheduler.recall();
-        if self.serving { self.reconcile_settings() } else { Ok(()) }
-    }
-
-    /// A file that nobody has edited gives way to the journal's, which is newer after a restore.
-    pub(super) fn reconcile_settings(&mut self) -> Result {
-        let text = self.config.text.clone();
-        match self.state.settings.clone() {
-            Some(saved) if saved == text => {
-                let saved = Effect::SettingsSaved { text, restore: false };
-                self.effects.extend(self.config.edited.then_some(saved));
-            }
-            Some(saved) if !self.config.edited && own_text(&saved) != own_text(&text) => {
-                let config = Config::parse(&saved)?;
-                self.effects.push_back(Effect::SettingsSaved { text: saved, restore: true });
-                self.handle_config(Config { edited: false, ..config })?;
-            }
-            _ => {
-                self.record(Record::Settings(text.clone()))?;
-                self.after_commit(Step::Effect(Effect::SettingsSaved { text, restore: false }));
-            }
-        }
         Ok(())
     }
 

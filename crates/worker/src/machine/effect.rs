@@ -1,6 +1,6 @@
 //! What the state machine asks of its shell.
 
-use super::{Answer, DiskOp, Disposable, StartPermit};
+use super::{Answer, DiskOp, Disposable, SaveSettings, StartPermit};
 use crate::blobs::{Call, Pick, Purpose};
 use sealrun_protocol::{
     BlobId, JobId, SessionId,
@@ -56,11 +56,7 @@ pub enum Effect {
     Sweep {
         blobs: HashSet<BlobId>,
     },
-    /// The journal holds this text of `worker.toml`. With `restore`, the file is out of date.
-    SettingsSaved {
-        text: String,
-        restore: bool,
-    },
+    SaveSettings(SaveSettings),
     /// The answer to the [`Command`] with this number.
     Answer(u64, Answer),
 }

@@ -48,6 +48,7 @@ mod report;
 mod rush;
 mod scheduler;
 mod sessions;
+mod settings;
 mod sources;
 mod space;
 mod spill;
@@ -62,6 +63,7 @@ pub use packing::{DiskOp, Disposable, OutputDisk, Sealed, Stored, Tried};
 pub use pauses::PauseStatus;
 pub use report::{Activity, Status};
 pub use scheduler::{StartPermit, Unspent};
+pub use settings::SaveSettings;
 pub use space::{Promise, Room};
 
 use crate::{Config, state::State, state::clock::READING_INTERVAL_MS};
@@ -116,6 +118,7 @@ pub struct Worker<D: Disk> {
     policy: policy::Policy,
     readers: readers::Readers,
     rush: rush::Rush,
+    settings: settings::Standing,
     sources: sources::Sources,
     spill: spill::Spill,
     supervision: adoption::Supervision,
@@ -148,6 +151,9 @@ pub enum Error {
     Record(#[from] DecodeError),
     #[error("the journal's copy of worker.toml cannot be used: {0}")]
     Settings(#[from] crate::ConfigError),
+    /// Nothing has been recorded or started. Save the settings, and start again from them.
+    #[error("the journal's settings have other slots, sandbox or hide")]
+    Restart(SaveSettings),
     #[error("journal entry {0} lacks a record that it should hold")]
     MissingRecord(u64),
     #[error(
@@ -179,6 +185,7 @@ impl<D: Disk> Worker<D> {
             commits: commits::Commits::new(identity.clone()),
             scheduler: scheduler::Scheduler::new(config.slots),
             sessions: sessions::Sessions::new(identity.clone()),
+            settings: settings::Standing::new(config.clone()),
             identity,
             config,
             first_owner: owner,

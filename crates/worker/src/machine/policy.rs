@@ -76,7 +76,7 @@ impl<D: Disk> Worker<D> {
         let owner = self.state.owner.clone().and_then(|it| Some((it.address, it.envelope?)));
         let backups = backups.into_iter().map(|backup| (backup.holder, backup.envelope));
         self.policy.envelopes = owner.into_iter().chain(backups).collect();
-        if self.config.text.is_empty() {
+        if self.settings.is_recovery() {
             recoveries.push((self.first_owner.0, self.state.clock.time_ms()));
             recoveries.drain(..recoveries.len().saturating_sub(REMEMBERED_RECOVERIES));
         }

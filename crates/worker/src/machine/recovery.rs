@@ -43,8 +43,8 @@ impl<D: Disk> Worker<D> {
         self.state.clock.advance(self.now);
         self.recover_mailbox();
         self.track_mirrors();
+        self.recover_settings()?;
         self.establish_owner()?;
-        self.reconcile_settings()?;
         self.journal.confirm_own_mirrors();
 
         let open = self.state.jobs.iter().filter(|(_, job)| !job.phase.is_final());

@@ -51,6 +51,8 @@ pub struct Status {
     pub has_room: bool,
     pub disk_free_bytes: u64,
     pub waiting_for: Option<String>,
+    /// Why the settings in force are not all those of its files.
+    pub settings_warning: Option<String>,
     pub mirrors_full: bool,
     /// Large results and inputs that have yet to be copied to a mirror.
     pub short_of_copies: usize,
@@ -103,6 +105,7 @@ impl<D: Disk> Worker<D> {
             has_room: self.journal.has_room(),
             disk_free_bytes: self.journal.capacity().map_or(0, |disk| disk.free),
             waiting_for: self.waiting(),
+            settings_warning: self.settings.warning(),
             mirrors_full: self.space.are_mirrors_full(),
             short_of_copies: self.short_of_copies(),
             clock_offset_ms: self.state.clock.reading(0).offset_ms,

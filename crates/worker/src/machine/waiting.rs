@@ -41,6 +41,7 @@ impl<D: Disk> Worker<D> {
 
     /// Promises a queued job its room, or says what it waits for. `left` is measured when needed.
     pub(super) fn find_room(&mut self, job: JobId, left: &mut Option<Room>) -> Result<(), String> {
+        self.awaits_force(job).map_or(Ok(()), Err)?;
         let name = self.scheduler[&job].task();
         let consumes = self.requires_key(name);
         if self.awaits_upload(name) {

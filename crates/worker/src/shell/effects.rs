@@ -2,10 +2,9 @@
 
 use super::Shell;
 use crate::blobs::{Call, Unpack};
-use crate::{machine::Effect, setup};
+use crate::machine::Effect;
 use anyhow::Result;
 use sealrun_protocol::limits::BATCH_BYTES;
-use sealrun_storage::replace_file;
 
 impl Shell {
     /// Returns whether any was answered at once, which gives the state machine more to do.
@@ -56,15 +55,9 @@ impl Shell {
                     outputs.rescue_now(job);
                 }
             }
-            Effect::SettingsSaved { text, restore } => {
-                let text = crate::config::own_text(&text);
-                let names =
-                    restore.then_some(setup::SETTINGS).into_iter().chain([setup::APPLIED_SETTINGS]);
-                for name in names {
-                    if let Err(error) = replace_file(&self.dir.join(name), text.as_bytes()) {
-                        tracing::error!(%error, "cannot write {name}");
-                        break;
-                    }
+            Effect::SaveSettings(files) => {
+                if let Err(error) = super::settings::save(&self.dir, &files) {
+                    tracing::error!("{error:#}");
                 }
             }
             Effect::Answer(number, answer) => {

@@ -9,6 +9,7 @@ mod metrics;
 mod outputs;
 mod privacy;
 mod restore;
+mod settings;
 mod stopping;
 
 pub use control::admin;
@@ -25,7 +26,7 @@ use crate::{
 };
 use anyhow::{Context as _, Result, bail};
 use sealrun_journal::Settings;
-use sealrun_link::{Alarm, Link, LinkConfig, LinkEvent};
+use sealrun_link::{Alarm, Link, LinkEvent};
 use sealrun_protocol::{JobId, Now, Rng, SessionId, message::Stream};
 use sealrun_runner::{Finished, Runner};
 use sealrun_storage::RealDisk;
@@ -63,9 +64,14 @@ enum Event {
     Log(SessionId, (JobId, Stream, u64), Vec<u8>),
     Blob(BlobEvent),
     Command(Command, oneshot::Sender<Answer>),
+    Read(settings::Reading, Box<Result<Config>>),
     Stop,
-    Reload,
 }
+
+/// The worker has written the journal's settings to its folder, and needs a new process for them.
+#[derive(Debug, thiserror::Error)]
+#[error("the worker has restored its settings, and must be started again")]
+pub struct Restart;
 
 struct Shell {
     dir: PathBuf,
@@ -81,8 +87,9 @@ struct Shell {
     events: mpsc::UnboundedReceiver<Event>,
     askers: HashMap<u64, oneshot::Sender<Answer>>,
     commands: u64,
-    /// The settings that only a restart changes, as they were at the start.
-    started_with: Config,
+    readings: mpsc::UnboundedSender<settings::Reading>,
+    /// It is being rebuilt on an empty disk.
+    is_recovery: bool,
     alarm: Alarm,
     stopping: Option<Stopping>,
 }
@@ -125,13 +132,15 @@ pub async fn serve<L: Launcher + 'static>(
         helpers.spawn(async move {
             while signal.recv().await.is_some() {
                 let _ = sender.send(if kind == SignalKind::hangup() {
-                    Event::Reload
+                    settings::reload_and_log()
                 } else {
                     Event::Stop
                 });
             }
         });
     }
+    let (readings, to_read) = mpsc::unbounded_channel();
+    helpers.spawn(settings::read(dir.clone(), to_read, sender.clone()));
     helpers.spawn(control::listen(&dir, &identity, sender.clone())?);
     if let Some(address) = config.metrics {
         helpers.spawn(metrics::listen(address, sender.clone()).await?);
@@ -180,7 +189,8 @@ pub async fn serve<L: Launcher + 'static>(
         launcher.files().on_delay(move |job, why| drop(sender.send(Event::Delayed(job, why))));
     }
     // A worker that is being recovered catches up, restores its settings and stops.
-    let stopping = config.text.is_empty().then_some(Stopping::Finishing(None));
+    let is_recovery = config.text.is_empty();
+    let stopping = is_recovery.then_some(Stopping::Finishing(None));
     if stopping.is_some() {
         worker.handle_stop();
     }
@@ -197,7 +207,8 @@ pub async fn serve<L: Launcher + 'static>(
         events,
         askers: HashMap::new(),
         commands: 0,
-        started_with: config,
+        readings,
+        is_recovery,
         alarm: Alarm::default(),
         stopping,
     };
@@ -207,6 +218,10 @@ pub async fn serve<L: Launcher + 'static>(
     }
     shell.link.close().await;
     shell.outputs.finish().await;
+    if let Some(Error::Restart(files)) = result.as_ref().err().and_then(|it| it.downcast_ref()) {
+        settings::save(&shell.dir, files)?;
+        bail!(Restart);
+    }
     result
 }
 
@@ -302,68 +317,32 @@ impl Shell {
             Event::Tried(job, tried) => self.worker.handle_tried(job, *tried, now)?,
             Event::Log(to, at, bytes) => self.worker.handle_log(to, at, bytes),
             Event::Blob(event) => self.worker.handle_blob_event(event, now)?,
-            Event::Command(command, asker) => {
-                if let Command::Reload { force } = command
-                    && let Err(why) = self.reload(force)?
-                {
-                    let _ = asker.send(Err(why));
-                    return Ok(());
-                }
-                if let Command::Misfits = command
-                    && let Ok(config) = setup::check(&self.dir)
-                    && let Some(warning) = self.misfits(&config)
-                {
-                    let _ = asker.send(Ok(warning.into()));
-                    return Ok(());
-                }
-                if let Command::Stop { wait } = command {
-                    self.begin_to_stop(wait, now);
-                }
-                self.commands += 1;
-                self.askers.insert(self.commands, asker);
-                self.worker.handle_command(self.commands, command, now)?;
+            Event::Command(
+                command @ (Command::Reload { .. } | Command::Reread | Command::Misfits),
+                asker,
+            ) => {
+                let _ = self.readings.send((command, asker));
             }
-            Event::Reload => match self.reload(false)? {
-                Ok(()) => tracing::info!("reloaded worker.toml"),
-                Err(why) => tracing::error!("{why}"),
-            },
-            Event::Stop if self.started_with.text.is_empty() => bail!("the recovery was stopped"),
+            Event::Read(reading, config) => self.handle_read(reading, *config, now)?,
+            Event::Command(command, asker) => self.pass_on(command, asker, now)?,
+            Event::Stop if self.is_recovery => bail!("the recovery was stopped"),
             Event::Stop => self.begin_to_stop(false, now),
         }
         Ok(())
     }
 
-    fn misfits(&self, config: &Config) -> Option<String> {
-        let (count, why) = self.worker.misfits(&config.tasks)?;
-        Some(format!(
-            "queued jobs would fail without starting, and spend their keys ({count} of them; for \
-             one, {why}). Let them run first"
-        ))
-    }
-
-    /// The inner error leaves the old settings in force.
-    fn reload(&mut self, force: bool) -> Result<std::result::Result<(), String>> {
-        let config = match setup::check(&self.dir) {
-            Ok(config) => config,
-            Err(error) => return Ok(Err(format!("nothing was reloaded: {error:#}"))),
-        };
-        if let Some(warning) = self.misfits(&config).filter(|_| !force) {
-            return Ok(Err(format!("nothing was reloaded: {warning}, or reload with --force")));
+    fn pass_on(
+        &mut self,
+        command: Command,
+        asker: oneshot::Sender<Answer>,
+        now: Now,
+    ) -> Result<()> {
+        if let Command::Stop { wait } = command {
+            self.begin_to_stop(wait, now);
         }
-        let fixed = |it: &Config| {
-            (
-                LinkConfig { token: None, ..it.link() },
-                it.slots,
-                it.sandbox,
-                it.hide.clone(),
-                it.metrics,
-            )
-        };
-        let needs_restart = fixed(&config) != fixed(&self.started_with);
-        self.worker.handle_config(config)?;
-        let note = "the tasks were reloaded, but a change of relays, ca, proxy, slots, \
-                    sandbox, hide or metrics needs a restart";
-        Ok(if needs_restart { Err(note.into()) } else { Ok(()) })
+        self.commands += 1;
+        self.askers.insert(self.commands, asker);
+        Ok(self.worker.handle_command(self.commands, command, now)?)
     }
 
     fn note_link(&mut self, event: &LinkEvent) {

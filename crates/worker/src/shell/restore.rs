@@ -34,7 +34,10 @@ pub async fn recover(
     let LinkConfig { relays, token, ca, proxy, .. } = link;
     run_locked(dir, Config { relays, token, ca, proxy, mirrors, ..Config::default() }, None)
         .await?;
-    setup::check(dir).map(drop)
+    for file in setup::check_alone(dir)?.include.iter().filter(|it| !dir.join(it).exists()) {
+        tracing::warn!("put {} back before the start, from the folder `included`", file.display());
+    }
+    Ok(())
 }
 
 async fn find_keys(

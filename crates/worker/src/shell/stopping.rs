@@ -78,7 +78,7 @@ impl Shell {
     }
 
     pub(super) fn is_done(&mut self, now: Now) -> bool {
-        let recovering = self.started_with.text.is_empty() && !self.worker.is_serving();
+        let recovering = self.is_recovery && !self.worker.is_serving();
         if let Some(Stopping::Finishing(at)) = self.stopping
             && (!recovering && self.worker.is_idle() || at.is_some_and(|at| now.tick >= at))
         {

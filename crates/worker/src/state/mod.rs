@@ -28,6 +28,7 @@ pub struct State {
     pub last_deletion: u64,
     pub pauses: pauses::Pauses,
     pub settings: Option<String>,
+    pub revision: record::Revision,
     pub owner: Option<Owner>,
     pub grants: BTreeMap<GrantId, Grant>,
     pub invites: BTreeMap<Hash, Invite>,
@@ -107,7 +108,9 @@ impl State {
         match record {
             Record::Attached { .. } => unreachable!("reading an entry replaces it"),
             Record::Clock(reading) => self.clock.apply(*reading),
-            Record::Settings(text) => self.settings = Some(text.clone()),
+            Record::Settings(record::Settings { text, revision }) => {
+                (self.settings, self.revision) = (Some(text.clone()), *revision);
+            }
             Record::Owner(owner) => self.owner = Some(owner.clone()),
             Record::Grant(grant) => self.apply_grant(grant),
             Record::Released(job, grant) => drop(self.releases.insert(*job, *grant)),
@@ -173,7 +176,10 @@ impl State {
     /// The record that says what a subject is now.
     pub fn current(&self, subject: Subject) -> Option<Record> {
         match subject {
-            Subject::Settings => self.settings.clone().map(Record::Settings),
+            Subject::Settings => {
+                let (text, revision) = (self.settings.clone()?, self.revision);
+                Some(Record::Settings(record::Settings { text, revision }))
+            }
             Subject::Owner => self.owner.clone().map(Record::Owner),
             Subject::Floor => Some(Record::Floor(self.floor_ms)),
             Subject::Pauses => Some(Record::Pauses(self.pauses.clone())),

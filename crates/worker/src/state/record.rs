@@ -1,7 +1,7 @@
 //! What the worker writes to its journal.
 
 use super::{filings::Note, ledger::KeyId, pauses::Pauses};
-use minicbor::{Decode, Encode};
+use minicbor::{Decode, Decoder, Encode, data::Type, decode};
 use sealrun_protocol::{
     Address, BlobId, GrantId, Hash, JobId, Reader, Secret, codec,
     job::{Action, KeyScope, Outcome, Request, Statement, Summary, Verdict},
@@ -17,7 +17,7 @@ pub enum Record {
     Clock(#[n(0)] Reading),
     /// The text of `worker.toml`, so that a recovered worker has its tasks.
     #[n(1)]
-    Settings(#[n(0)] String),
+    Settings(#[cbor(n(0), decode_with = "Settings::decode_any")] Settings),
     #[n(2)]
     Owner(#[n(0)] Owner),
     #[n(3)]
@@ -106,6 +106,33 @@ pub struct Reading {
     /// Entries up to this one were committed by then.
     #[n(3)]
     pub committed: u64,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Settings {
+    #[n(0)]
+    pub text: String,
+    #[n(1)]
+    pub revision: Revision,
+}
+
+impl Settings {
+    /// Releases up to 0.3.0 wrote the text alone.
+    fn decode_any<C>(from: &mut Decoder<'_>, context: &mut C) -> Result<Self, decode::Error> {
+        match from.datatype()? {
+            Type::String => Ok(Self { text: from.decode()?, revision: Revision::default() }),
+            _ => from.decode_with(context),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
+pub struct Revision {
+    #[n(0)]
+    pub number: u64,
+    /// They were taken at a start, so nobody has agreed that queued jobs fail under them.
+    #[n(1)]
+    pub is_unchecked: bool,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

@@ -14,8 +14,8 @@ use sealrun_protocol::{
 use sealrun_runner::{End, Finished, Output, SupervisorId};
 use sealrun_storage::fake::FakeDisk;
 use sealrun_worker::{
-    Command, Config,
-    machine::{Answer, Effect, StartPermit, Worker},
+    Applied, Command, Config,
+    machine::{Answer, Effect, Error, SaveSettings, StartPermit, Worker},
 };
 use std::{sync::Arc, time::Duration};
 
@@ -56,6 +56,7 @@ pub struct Bench {
     /// Outcomes that have come ahead of their keys.
     pub attachments: std::collections::HashMap<attachment::Tag, Bytes>,
     pub settings: String,
+    pub applied: Option<Applied>,
     /// What the worker is told at its next restart.
     pub supervisor: Option<SupervisorId>,
     /// What is found of a job that an earlier run left.
@@ -77,7 +78,14 @@ impl Bench {
         let identity = Arc::new(Identity::generate(&mut rng));
         let (disk, mirror_disk) = (FakeDisk::new(), FakeDisk::new());
         let mut bench = Self {
-            worker: open(&disk, &identity, &users[OWNER], SETTINGS, &mut rng, now),
+            worker: open(
+                &disk,
+                &identity,
+                &users[OWNER],
+                Config::parse(SETTINGS).unwrap(),
+                &mut rng,
+                now,
+            ),
             mirror: Mirror::open(mirror_disk.clone(), Default::default(), rng.fork(), now).unwrap(),
             disk,
             users,
@@ -91,6 +99,7 @@ impl Bench {
             told: Vec::new(),
             attachments: Default::default(),
             settings: SETTINGS.into(),
+            applied: None,
             supervisor: None,
             salvaged: || Output::Memory { stdout: b"so far".into(), stderr: Vec::new() },
             registers: None,
@@ -107,17 +116,21 @@ impl Bench {
     pub fn restart(&mut self) {
         self.disk.power_loss(0);
         (self.running, self.waiting, self.syncs) = (Vec::new(), Vec::new(), true);
-        let owner = &self.users[OWNER];
-        self.worker =
-            open(&self.disk, &self.identity, owner, &self.settings, &mut self.rng, self.now);
+        let (owner, config) = (&self.users[OWNER], self.config());
+        self.worker = open(&self.disk, &self.identity, owner, config, &mut self.rng, self.now);
         self.supervisor.into_iter().for_each(|id| self.worker.set_supervisor(id));
         self.connect();
+    }
+
+    /// What the worker's files say.
+    pub fn config(&self) -> Config {
+        Config { applied: self.applied.clone(), ..Config::parse(&self.settings).unwrap() }
     }
 
     /// Adds to `worker.toml`, and reloads it.
     pub fn add_tasks(&mut self, toml: &str) {
         self.settings += toml;
-        self.worker.handle_config(Config::parse(&self.settings).unwrap()).unwrap();
+        self.worker.handle_config(self.config()).unwrap();
         self.pass(Duration::from_secs(1));
     }
 
@@ -320,7 +333,13 @@ impl Bench {
 
     fn settle(&mut self) {
         loop {
-            self.worker.advance(self.now).unwrap();
+            match self.worker.advance(self.now) {
+                Err(Error::Restart(files)) => {
+                    self.save_settings(files);
+                    return self.restart();
+                }
+                advanced => advanced.unwrap(),
+            }
             let mut busy = self.run_effects() | self.run_mirror();
             if self.syncs && self.disk.finish_syncs() {
                 self.worker.handle_synced(self.now).unwrap();
@@ -358,10 +377,16 @@ impl Bench {
                         .handle_salvaged(job, Ok((output, self.spawned.contains(&job))))
                         .unwrap();
                 }
+                Some(Effect::SaveSettings(files)) => self.save_settings(files),
                 Some(other) => self.effects.push(other),
             }
             any = true;
         }
+    }
+
+    pub fn save_settings(&mut self, files: SaveSettings) {
+        self.settings = files.restored.unwrap_or(self.settings.clone());
+        self.applied = files.applied.or(self.applied.take());
     }
 
     fn run_mirror(&mut self) -> bool {
@@ -438,12 +463,11 @@ fn open(
     disk: &FakeDisk,
     identity: &Arc<Identity>,
     owner: &Identity,
-    settings: &str,
+    config: Config,
     rng: &mut Rng,
     now: Now,
 ) -> Worker<FakeDisk> {
-    let (owner, config) =
-        ((owner.address(), Some(owner.public().clone())), Config::parse(settings).unwrap());
+    let owner = (owner.address(), Some(owner.public().clone()));
     Worker::open(disk.clone(), Default::default(), identity.clone(), config, owner, rng.fork(), now)
         .unwrap()
 }

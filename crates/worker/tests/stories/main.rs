@@ -13,6 +13,7 @@ mod recovery;
 mod replies;
 mod retention;
 mod scheduling;
+mod settings;
 mod sharing;
 mod space;
 mod starts;

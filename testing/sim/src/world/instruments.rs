@@ -15,7 +15,7 @@ use sealrun_protocol::{
 use sealrun_runner::{End, Finished, Output};
 use sealrun_storage::fake::FakeDisk;
 use sealrun_worker::{
-    Config,
+    Applied, Config,
     machine::{Effect, Error, Status, Worker},
 };
 use std::{collections::BTreeMap, iter, sync::Arc};
@@ -37,6 +37,7 @@ pub struct Instrument {
     pub identity: Arc<Identity>,
     pub disk: FakeDisk,
     pub settings: String,
+    applied: Option<Applied>,
     pub is_fenced: bool,
     pub card: Option<Card>,
     process: Option<(Worker<FakeDisk>, Initiator)>,
@@ -44,7 +45,15 @@ pub struct Instrument {
 
 impl Instrument {
     pub fn new(identity: Arc<Identity>, disk: FakeDisk, settings: String) -> Self {
-        Self { identity, disk, settings, is_fenced: false, card: None, process: None }
+        Self {
+            identity,
+            disk,
+            settings,
+            applied: None,
+            is_fenced: false,
+            card: None,
+            process: None,
+        }
     }
 
     pub fn status(&self) -> Option<Status> {
@@ -112,8 +121,10 @@ impl World {
 
     pub(super) fn boot_instrument(&mut self, at: usize) {
         let (now, user) = (self.clock(Who::Instrument(at)), &self.clients[0].user);
-        let Instrument { identity, disk, settings, process, .. } = &mut self.lab.instruments[at];
-        let config = Config::parse(settings).expect("valid settings");
+        let Instrument { identity, disk, settings, applied, process, .. } =
+            &mut self.lab.instruments[at];
+        let config =
+            Config { applied: applied.clone(), ..Config::parse(settings).expect("valid settings") };
         let journal = Settings { segment_bytes: 16 << 10, ..Settings::default() };
         let (owner, mut rng) = ((user.address(), Some(user.public().clone())), self.dice.rng());
         let session = Initiator::new(user, identity.public(), &mut rng).expect("sound keys");
@@ -131,7 +142,9 @@ impl World {
     ) -> Result<(), Error> {
         let (who, now) = (Who::Instrument(at), self.clock(Who::Instrument(at)));
         let Lab { instruments, starts, verdicts } = &mut self.lab;
-        let Instrument { process: Some((worker, session)), card, .. } = &mut instruments[at] else {
+        let Instrument { process: Some((worker, session)), card, settings, applied, .. } =
+            &mut instruments[at]
+        else {
             return Ok(());
         };
         act(worker, now)?;
@@ -145,6 +158,10 @@ impl World {
                 Effect::Recall => worker.handle_recalled(Vec::new())?,
                 Effect::Salvage(job) => {
                     worker.handle_salvaged(job, Ok((Output::default(), false)))?
+                }
+                Effect::SaveSettings(files) => {
+                    *settings = files.restored.unwrap_or(settings.clone());
+                    *applied = files.applied.or(applied.take());
                 }
                 _ => {}
             }

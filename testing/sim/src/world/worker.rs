@@ -16,7 +16,7 @@ use sealrun_protocol::{
 use sealrun_runner::SupervisorId;
 use sealrun_storage::fake::FakeDisk;
 use sealrun_worker::{
-    Command, Config, Failover, Shares,
+    Applied, Command, Config, Failover, Shares,
     machine::{Effect, Error, Status, Worker},
     unseal_recovery,
 };
@@ -30,7 +30,7 @@ pub struct Site {
     /// False on an empty disk, until the owner has fetched them from a mirror.
     pub has_keys: bool,
     settings: String,
-    edited: bool,
+    applied: Option<Applied>,
 }
 
 pub struct Copy {
@@ -69,12 +69,12 @@ impl Site {
             handovers: Handovers::default(),
             has_keys: true,
             settings,
-            edited: true,
+            applied: None,
         }
     }
 
     pub fn empty() -> Self {
-        Self { has_keys: false, edited: false, ..Self::new(String::new()) }
+        Self { has_keys: false, ..Self::new(String::new()) }
     }
 
     pub fn copy(&self) -> Self {
@@ -83,6 +83,7 @@ impl Site {
             outputs: self.outputs.clone(),
             handovers: self.handovers.clone(),
             settings: self.settings.clone(),
+            applied: self.applied.clone(),
             ..*self
         }
     }
@@ -164,8 +165,9 @@ impl World {
         let text = format!("{line}\n{}", self.settings);
         let site = &mut self.copy(copy).site;
         if !site.settings.is_empty() && site.settings != text {
-            let config = Config::parse(&text).expect("valid settings");
-            (site.settings, site.edited) = (text, true);
+            let applied = site.applied.clone();
+            let config = Config { applied, ..Config::parse(&text).expect("valid settings") };
+            site.settings = text;
             self.step_worker(copy, |worker, _| worker.handle_config(config));
         }
     }
@@ -243,7 +245,7 @@ impl World {
             false => Config::parse(&site.settings).expect("valid settings"),
         };
         let slots = config.slots;
-        config.edited = site.edited;
+        config.applied.clone_from(&site.applied);
         let journal = Settings { reserve_bytes, segment_bytes: 16 << 10, ..Settings::default() };
         let (disk, now) = (site.disk.clone(), self.clock(Who::Copy(copy)));
         let owner = (self.clients[0].user.address(), Some(self.clients[0].user.public().clone()));
@@ -417,9 +419,10 @@ impl World {
         while let Some(effect) = self.process(copy).and_then(|process| process.worker.poll_effect())
         {
             match effect {
-                Effect::SettingsSaved { text, .. } => {
+                Effect::SaveSettings(files) => {
                     let site = &mut self.copy(copy).site;
-                    (site.settings, site.edited) = (text, false);
+                    site.settings = files.restored.unwrap_or(site.settings.clone());
+                    site.applied = files.applied.or(site.applied.take());
                 }
                 Effect::Answer(Access::COMMAND, answer) => {
                     self.access.is_answered |= answer.is_ok();

@@ -5,13 +5,14 @@ mod kept;
 
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use sealrun_client::Home;
 use sealrun_protocol::Address;
-use sealrun_worker::{Command as Admin, InitOptions, RunningTasks};
+use sealrun_worker::{Command as Admin, Config, InitOptions, Restart, RunningTasks};
 use serde_json::{Value, json};
 
 use super::identity::{self, Relays};
@@ -39,7 +40,10 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
             tokio::spawn(crate::memory::give_back());
             // Whoever's it is: an administrator's, or that of the person who recovered the worker.
             let home = Home::default_dir().ok().filter(|dir| dir.join("identity").exists());
-            sealrun_worker::run(&at.dir, home).await
+            match sealrun_worker::run(&at.dir, home).await {
+                Err(error) if error.is::<Restart>() => Err(error.context(start_again())),
+                ended => ended,
+            }
         }
         Command::Stop { at, wait, kill } => {
             let (tasks, done) = match (wait, kill) {
@@ -87,14 +91,14 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
             tasks.missing_programs().iter().for_each(|why| output::note(format!("warning: {why}")));
             // Only a running worker knows its queue.
             if let Ok(Value::String(warning)) = ask(&at.dir, Admin::Misfits).await {
-                output::note(format!("warning: after a reload or a restart, {warning}"));
+                output::note(format!("warning: a reload needs --force: {warning}"));
             }
             let tasks = tasks.describe();
             output::note(format_args!("worker.toml is valid, with {} tasks", tasks.len()));
             format.print(&tasks, || workers::describe_tasks(&tasks))
         }
         Command::Reload { at, force } => {
-            order(at, Admin::Reload { force }, "reloaded worker.toml").await
+            format.confirm(&reload(&at.dir, Admin::Reload { force }).await?, "reloaded worker.toml")
         }
         Command::Drain(at) => {
             order(at, Admin::Drain, "draining; `sealrun worker status` shows what is left").await
@@ -157,6 +161,22 @@ pub async fn ask(dir: &Path, command: Admin) -> Result<Value> {
             return Err(anyhow!(error.to_string()));
         }
         tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+async fn reload(dir: &Path, command: Admin) -> Result<Value> {
+    let status = ask(dir, command).await?;
+    status["settings_warning"].as_str().inspect(|why| output::note(format_args!("warning: {why}")));
+    Ok(status)
+}
+
+/// Replaces this process with a new run of its command. Returns only if it cannot.
+fn start_again() -> io::Error {
+    tracing::info!("starting again, with the journal's settings");
+    crate::log::finish();
+    match std::env::current_exe() {
+        Ok(program) => std::process::Command::new(program).args(std::env::args_os().skip(1)).exec(),
+        Err(error) => error,
     }
 }
 
@@ -251,7 +271,7 @@ async fn mirrors(args: Mirrors, format: Format) -> Result<()> {
         }
     } else if args.use_relay || !args.own.is_empty() {
         set_list(dir, "mirrors", &args.own)?;
-        let reloaded = ask(dir, Admin::Reload { force: false }).await;
+        let reloaded = reload(dir, Admin::Reread).await;
         reloaded.context("worker.toml is changed, but the worker has not read it")?;
         output::note("the mirrors change one at a time; run this without options to follow it");
     }
@@ -271,7 +291,9 @@ pub fn set(dir: &Path, name: &str, value: toml_edit::Value) -> Result<()> {
     let edit = || {
         let mut settings: toml_edit::DocumentMut = std::fs::read_to_string(&path)?.parse()?;
         settings[name] = toml_edit::value(value);
-        anyhow::Ok(sealrun_storage::replace_file(&path, settings.to_string().as_bytes())?)
+        let text = settings.to_string();
+        Config::parse(&text)?;
+        anyhow::Ok(sealrun_storage::replace_file(&path, text.as_bytes())?)
     };
     edit().with_context(|| format!("cannot change {}", path.display()))
 }

@@ -1,0 +1,65 @@
+//! What tells an edit of the journal's settings from a file that a backup has brought back.
+
+use super::{Config, ConfigError, SEPARATOR, own_text};
+use toml_edit::DocumentMut;
+
+/// A worker needs these to reach its journal at all, so the file always has a say in them.
+const CONNECTION: [&str; 4] = ["relays", "token", "ca", "proxy"];
+
+/// The settings that a folder's files last gave to the journal, or took from it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Applied {
+    /// Releases up to 0.3.0 counted none, and saved no included file's text.
+    pub revision: Option<u64>,
+    pub text: String,
+}
+
+/// The journal's settings, as they replace those of files that are out of date.
+pub struct Restored {
+    pub config: Config,
+    /// The settings whose edits are left out.
+    pub dropped: Vec<String>,
+}
+
+impl Applied {
+    pub fn from_text(saved: &str) -> Self {
+        match saved.split_once(SEPARATOR) {
+            Some((revision, text)) => Self { revision: revision.parse().ok(), text: text.into() },
+            None => Self { revision: None, text: saved.into() },
+        }
+    }
+
+    pub fn to_text(&self) -> String {
+        format!("{}{SEPARATOR}{}", self.revision.unwrap_or_default(), self.text)
+    }
+}
+
+impl Config {
+    /// The journal's text `saved`, with the edits that this file has made to its connection.
+    pub(crate) fn restore(&self, saved: &str) -> Result<Restored, ConfigError> {
+        let table = |text: &str| own_text(text).parse::<toml::Table>();
+        let (file, journal) = (table(&self.text)?, table(saved)?);
+        let base = self.applied.as_ref().and_then(|it| table(&it.text).ok());
+        let base = base.as_ref().unwrap_or(&journal);
+        let mut edited = Vec::from_iter(file.keys().chain(base.keys()).cloned());
+        edited.retain(|key| [base, &journal].iter().all(|it| it.get(key) != file.get(key)));
+        // A worker that is being recovered has no file.
+        edited.retain(|_| !self.text.is_empty());
+        edited.sort();
+        edited.dedup();
+        let (kept, dropped): (Vec<_>, _) =
+            edited.into_iter().partition(|key| CONNECTION.contains(&key.as_str()));
+
+        let (own, included) = saved.split_at(own_text(saved).len());
+        let (mut merged, mut file): (DocumentMut, DocumentMut) =
+            (own.parse()?, own_text(&self.text).parse()?);
+        for key in &kept {
+            match file.remove(key) {
+                Some(item) => merged[key] = item,
+                None => drop(merged.remove(key)),
+            }
+        }
+        let text = if kept.is_empty() { saved.into() } else { format!("{merged}{included}") };
+        Ok(Restored { config: Self::parse(&text)?, dropped })
+    }
+}

@@ -1,0 +1,220 @@
+//! The journal owns the settings. The files replace them only if they have seen its latest.
+//!
+//! | At a start, the files | Then |
+//! |---|---|
+//! | say what the journal does | nothing changes |
+//! | have seen its latest revision | they replace it. Queued jobs that no longer fit wait for `reload --force` |
+//! | have not, as after a restore | it replaces them, but for edits of the connection |
+
+use super::{Answer, Effect, Error, Mode, Result, Worker, commits::Step};
+use crate::{
+    Applied, Config,
+    config::{Restored, own_text},
+    state::record::{Record, Revision, Settings},
+};
+use sealrun_protocol::JobId;
+use sealrun_storage::Disk;
+use serde_json::json;
+
+const NEEDS_RESTART: &str =
+    "a change of relays, ca, proxy, slots, sandbox, hide or metrics needs a restart";
+
+pub struct Standing {
+    /// The runner and the links were made from these.
+    started_with: Config,
+    needs_restart: bool,
+    /// The revision that replaced the files.
+    restored: Option<u64>,
+    /// What that left out.
+    warning: Option<String>,
+}
+
+/// What to write in the worker's folder: `restored` first, and `applied` only if that worked.
+#[derive(Debug)]
+pub struct SaveSettings {
+    /// The text of `worker.toml`, and then of each file that it includes.
+    pub restored: Option<String>,
+    pub applied: Option<Applied>,
+}
+
+impl Standing {
+    pub fn new(started_with: Config) -> Self {
+        Self { started_with, needs_restart: false, restored: None, warning: None }
+    }
+
+    /// The worker is being rebuilt on an empty disk.
+    pub fn is_recovery(&self) -> bool {
+        self.started_with.text.is_empty()
+    }
+
+    pub fn warning(&self) -> Option<String> {
+        self.warning.clone().or(self.needs_restart.then(|| NEEDS_RESTART.into()))
+    }
+}
+
+impl<D: Disk> Worker<D> {
+    /// Why these settings should be reloaded only with `--force`.
+    pub fn objection(&self, config: &Config) -> Option<String> {
+        let seen = config.applied.as_ref().and_then(|it| it.revision);
+        let is_old =
+            seen < self.settings.restored && self.state.settings.as_ref() != Some(&config.text);
+        let old = is_old.then(|| {
+            "worker.toml, or a file that it includes, may be older than the settings in force. \
+             Put back the journal's copies, from the folder `included`"
+                .to_owned()
+        });
+        let reasons = Vec::from_iter(old.into_iter().chain(self.misfit_warning(config)));
+        (!reasons.is_empty()).then(|| reasons.join("; and "))
+    }
+
+    /// Takes new tasks and settings. Running jobs keep the definition that they started with.
+    pub fn handle_config(&mut self, config: Config) -> Result {
+        self.use_config(config);
+        if !self.serving {
+            return Ok(());
+        }
+        self.config.slots = self.settings.started_with.slots;
+        (self.settings.restored, self.settings.warning) = (None, None);
+        self.save_settings(false)
+    }
+
+    /// Comes before anything else acts on the settings.
+    pub(super) fn recover_settings(&mut self) -> Result {
+        let has_jobs = self.state.jobs.values().any(|job| !job.phase.is_final());
+        match self.state.settings.clone() {
+            Some(saved) if saved == self.config.text => {
+                self.save_settings(self.state.revision.is_unchecked)?
+            }
+            Some(saved) if !self.has_seen(&saved) => self.restore_settings(&saved)?,
+            _ => self.save_settings(has_jobs)?,
+        }
+        self.config.slots = self.settings.started_with.slots;
+        Ok(())
+    }
+
+    /// Answers a reload whose settings have been handled. That may have been before the worker served.
+    pub(super) fn confirm_reload(&mut self, number: u64, force: bool) -> Result {
+        let misfits = self.misfit_warning(&self.config).filter(|_| !force);
+        let answer: Answer = match (self.settings.warning.clone(), misfits) {
+            (Some(why), _) => Err(why),
+            (None, Some(why)) => Err(format!("{why}, or reload with --force")),
+            (None, None) => {
+                if self.state.revision.is_unchecked {
+                    self.save_settings(false)?;
+                }
+                Ok(json!(self.status()))
+            }
+        };
+        self.after_policy(Step::Effect(Effect::Answer(number, answer)));
+        Ok(())
+    }
+
+    /// What a queued job waits for, if it would fail under an edit that nobody was warned of.
+    pub(super) fn awaits_force(&self, job: JobId) -> Option<String> {
+        let unfit = || self.scheduler[&job].launch_under(&self.config.tasks, job).err();
+        let why = self.state.revision.is_unchecked.then(unfit)??;
+        Some(format!(
+            "the worker's owner to put its task back, or to fail the job with `sealrun worker \
+             reload --force`: {why}"
+        ))
+    }
+
+    fn misfit_warning(&self, config: &Config) -> Option<String> {
+        let (mut count, mut why) = self.misfits(&config.tasks).unzip();
+        for (job, active) in self.scheduler.jobs().filter(|(_, it)| it.is_queued()) {
+            if self.awaits_force(job).is_some()
+                && let Err(reason) = active.launch_under(&config.tasks, job)
+            {
+                (count, why) = (Some(count.unwrap_or(0) + 1), Some(reason));
+            }
+        }
+        let (count, why) = count.zip(why)?;
+        Some(format!(
+            "queued jobs would fail without starting, and spend their keys ({count} of them; for \
+             one, {why}). Let them run first"
+        ))
+    }
+
+    fn use_config(&mut self, config: Config) {
+        if config.mirrors != self.config.mirrors {
+            self.journal.set_own_mirrors(config.mirrors.clone());
+        }
+        self.settings.needs_restart = !config.starts_like(&self.settings.started_with);
+        self.config = config;
+        self.scheduler.recall();
+    }
+
+    /// Whether the files descend from the journal's text. They are ahead of it if a crash has undone
+    /// a reload.
+    fn has_seen(&self, saved: &str) -> bool {
+        let Some(Applied { revision, text }) = &self.config.applied else { return false };
+        let latest = self.state.revision.number;
+        match *revision {
+            Some(seen) => seen > latest || seen == latest && text == saved,
+            None if latest > 0 => false,
+            None => text == saved || text == own_text(saved) && !self.journal.was_behind(),
+        }
+    }
+
+    fn restore_settings(&mut self, saved: &str) -> Result {
+        let Restored { config, dropped } = self.config.restore(saved)?;
+        // Other workers may share an included file, so none is written back.
+        let differs = |file: &_| !self.config.included().any(|known| known == *file);
+        let stale = Vec::from_iter(config.included().filter(differs).map(|it| it.0.to_owned()));
+        let dropped = (!dropped.is_empty()).then(|| {
+            let keys = dropped.join(", ");
+            format!("Edits of {keys} were not applied, and are in worker.toml.old.")
+        });
+        let included = (!stale.is_empty()).then(|| {
+            format!("Its copies of {stale:?} are in force, and are in the folder `included`.")
+        });
+        let notes = Vec::from_iter(dropped.into_iter().chain(included)).join(" ");
+        let warning = format!("the journal has newer settings than the worker's files. {notes}");
+        tracing::warn!("{warning}");
+        self.settings.warning = (!notes.is_empty()).then_some(warning);
+        self.use_config(config);
+
+        let text = Some(self.config.text.clone());
+        let fits_runner = self.config.runs_like(&self.settings.started_with);
+        if !fits_runner && self.mode != Mode::Stopping {
+            let applied = stale.is_empty().then(|| self.applied());
+            return Err(Error::Restart(SaveSettings { restored: text, applied }));
+        }
+        if self.config.text != saved {
+            self.record_settings(self.state.revision.is_unchecked)?;
+        }
+        self.settings.restored = Some(self.state.revision.number);
+        self.effects.push_back(self.save_effect(text, stale.is_empty()));
+        Ok(())
+    }
+
+    /// The folder's copy does not wait for the commit, or an edit in an outage would seem stale.
+    fn save_settings(&mut self, is_unchecked: bool) -> Result {
+        if self.state.settings.as_ref() != Some(&self.config.text)
+            || self.state.revision.is_unchecked != is_unchecked
+        {
+            self.record_settings(is_unchecked)?;
+        }
+        if self.config.applied != Some(self.applied()) {
+            self.effects.push_back(self.save_effect(None, true));
+        }
+        Ok(())
+    }
+
+    fn record_settings(&mut self, is_unchecked: bool) -> Result {
+        let revision = Revision { number: self.state.revision.number + 1, is_unchecked };
+        self.record(Record::Settings(Settings { text: self.config.text.clone(), revision }))
+    }
+
+    fn save_effect(&self, restored: Option<String>, files_match: bool) -> Effect {
+        Effect::SaveSettings(SaveSettings {
+            restored,
+            applied: files_match.then(|| self.applied()),
+        })
+    }
+
+    fn applied(&self) -> Applied {
+        let text = self.state.settings.clone().unwrap_or_default();
+        Applied { revision: Some(self.state.revision.number), text }
+    }
+}

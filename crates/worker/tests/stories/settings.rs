@@ -1,0 +1,141 @@
+//! The journal owns the settings.
+
+use crate::bench::{Bench, OWNER, SETTINGS};
+use sealrun_protocol::{JobId, job::State};
+use sealrun_storage::fake::FakeDisk;
+use sealrun_worker::{Applied, Command, Config};
+use std::time::Duration;
+
+const RELOAD: Command = Command::Reload { force: false };
+const NEWER: &str = "[tasks.newer]\ncommand = ['/bin/true']\n";
+
+type Backup = (FakeDisk, String, Option<Applied>);
+
+fn back_up(bench: &Bench) -> Backup {
+    (bench.disk.copy(), bench.settings.clone(), bench.applied.clone())
+}
+
+fn restore(bench: &mut Bench, backup: Backup) {
+    (bench.disk, bench.settings, bench.applied) = backup;
+    bench.restart();
+}
+
+fn reload(bench: &mut Bench, text: &str) {
+    bench.settings = text.into();
+    bench.add_tasks("");
+}
+
+fn has_task(bench: &mut Bench, task: &str) -> bool {
+    let job = bench.start(OWNER, task);
+    bench.runs(job) == 1
+}
+
+/// Queues a job of `single`, and renames that task while the worker is off.
+fn rename_under_a_job(bench: &mut Bench) -> JobId {
+    bench.command(Command::Pause { task: None });
+    let job = bench.start(OWNER, "single");
+    bench.settings = SETTINGS.replace("tasks.single", "tasks.renamed");
+    bench.restart();
+    bench.command(Command::Resume { pause: None, task: None });
+    job
+}
+
+#[test]
+fn an_edit_of_a_restored_file_changes_only_the_connection() {
+    for has_run in [true, false] {
+        let mut bench = Bench::new();
+        let (disk, _, applied) = back_up(&bench);
+        reload(&mut bench, &SETTINGS.replace("tasks.single", "tasks.newer"));
+        let edited = format!("token = 'new'\nretention = '8d'{SETTINGS}");
+        restore(&mut bench, (disk, edited, applied.filter(|_| has_run)));
+        assert!(bench.worker.status().settings_warning.unwrap().contains("retention"));
+        for _ in 0..2 {
+            let config = bench.config();
+            assert_eq!(config.token.as_deref(), Some("new"));
+            assert_eq!(config.retention_ms, Config::default().retention_ms);
+            assert!(!has_task(&mut bench, "single") && has_task(&mut bench, "newer"));
+            bench.restart();
+        }
+    }
+}
+
+#[test]
+fn a_backup_does_not_bring_back_an_edit_that_was_applied_and_undone() {
+    let mut bench = Bench::new();
+    bench.settings += NEWER;
+    let backup = back_up(&bench);
+    bench.add_tasks("");
+    reload(&mut bench, SETTINGS);
+    restore(&mut bench, backup);
+    assert!(!has_task(&mut bench, "newer"));
+}
+
+#[test]
+fn an_edit_that_is_taken_back_in_an_outage_stays_so() {
+    for restarts in [false, true] {
+        let mut bench = Bench::new();
+        bench.relay_swallows = true;
+        bench.add_tasks(NEWER);
+        assert_eq!(bench.command(RELOAD), None, "no mirror has it");
+        bench.settings = SETTINGS.into();
+        if !restarts {
+            bench.add_tasks("");
+        }
+        bench.relay_swallows = false;
+        if restarts {
+            bench.restart();
+        }
+        bench.pass(Duration::from_secs(30));
+        assert!(bench.settings == SETTINGS && !has_task(&mut bench, "newer"));
+    }
+}
+
+#[test]
+fn a_restored_worker_starts_again_with_the_journals_slots() {
+    let mut bench = Bench::new();
+    let backup = back_up(&bench);
+    bench.settings = SETTINGS.replace("slots = 2", "slots = 1");
+    bench.restart();
+    restore(&mut bench, backup);
+    assert_eq!(bench.worker.status().slots, 1);
+}
+
+#[test]
+fn a_restored_included_file_counts_only_after_a_forced_reload() {
+    let mut bench = Bench::new();
+    let including = |tasks: &str| format!("include = ['shared.toml']{SETTINGS}\0{tasks}");
+    let old = including(&NEWER.replace("newer", "older"));
+    reload(&mut bench, &old);
+    let backup = back_up(&bench);
+    reload(&mut bench, &including(NEWER));
+    restore(&mut bench, backup);
+    // Nothing writes an included file.
+    bench.settings = old.clone();
+    bench.restart();
+    bench.settings = old;
+    assert!(!has_task(&mut bench, "older") && has_task(&mut bench, "newer"));
+    assert!(bench.worker.objection(&bench.config()).unwrap().contains("may be older"));
+    bench.add_tasks("");
+    assert!(has_task(&mut bench, "older"));
+}
+
+#[test]
+fn a_job_that_an_edit_at_a_restart_would_fail_waits_for_its_task() {
+    let mut bench = Bench::new();
+    let job = rename_under_a_job(&mut bench);
+    bench.restart();
+    assert!(bench.worker.status().waiting_for.unwrap().contains("--force"));
+    assert!(has_task(&mut bench, "renamed") && bench.runs(job) == 0);
+    assert_eq!(bench.worker.objection(&Config::parse(SETTINGS).unwrap()), None);
+    reload(&mut bench, SETTINGS);
+    assert_eq!(bench.runs(job), 1);
+}
+
+#[test]
+fn a_job_that_an_edit_at_a_restart_would_fail_does_so_when_forced() {
+    let mut bench = Bench::new();
+    let job = rename_under_a_job(&mut bench);
+    assert!(bench.command(RELOAD).unwrap().unwrap_err().contains("--force"));
+    bench.command(Command::Reload { force: true }).unwrap().unwrap();
+    assert_eq!(bench.ending(job), (State::Failed, Some(false)));
+}
