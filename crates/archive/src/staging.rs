@@ -19,7 +19,7 @@ use std::{
     fs::{File, TryLockError},
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -38,6 +38,8 @@ pub struct Staging {
     stage: Folder,
     /// For each member, whether it is already under its final name. It is then only compared.
     in_place: Vec<bool>,
+    /// For each member, whether its partial file may hold bytes that the caller counts on.
+    begun: Vec<Mutex<bool>>,
 }
 
 impl Staging {
@@ -57,6 +59,7 @@ impl Staging {
             lock(&root, &stage_name(content)).at(dir)?.ok_or_else(|| Error::Busy(dir.into()))?;
         let mut staging = Self {
             resumed: false,
+            begun: manifest.members().iter().map(|_| Mutex::default()).collect(),
             manifest,
             placement,
             content,
@@ -114,8 +117,7 @@ impl Staging {
                     return Err(Error::Exists(path));
                 }
             } else {
-                let is_whole = part.len() as u64 == self.manifest.members()[member].len;
-                let file = self.create(member, !is_whole);
+                let file = self.partial(member, true);
                 file.and_then(|to| direct::write_at(&to, part, offset)).at(path)?;
             }
         }
@@ -128,9 +130,9 @@ impl Staging {
         let mut new: Vec<usize> =
             (0..members.len()).filter(|&index| !self.in_place[index]).collect();
         let files = new.iter().copied().filter(|&member| members[member].kind.is_file());
-        // The hashes say nothing of an empty file, or of what an old one has past its end.
-        for member in files.clone().filter(|&member| self.resumed || members[member].len == 0) {
-            self.create(member, true).at(self.path(member))?;
+        // Nothing is ever written to an empty file.
+        for member in files.clone() {
+            self.partial(member, members[member].len == 0).at(self.path(member))?;
         }
         // A file system that refuses to set times still gets the files.
         let _ = self.date(files.clone());
@@ -139,12 +141,18 @@ impl Staging {
             let (name, target) = (member.to_string(), self.placement.target(member));
             self.write_whole(name.as_bytes(), target).at(self.path(member))?;
         }
-        let written = files.chain(links).map(|at| self.create(at, members[at].kind.is_file()));
+        let written = files.chain(links).map(|at| self.stage.reopen(at.to_string().as_bytes()));
         self.root.sync_files(members.len(), written).at(&self.dir)?;
         // Whoever put a file in its place may not have synced it, or its name.
         let saved = (0..members.len()).filter(|&at| self.placement.is_saved(at));
         for at in saved.clone().filter(|&at| self.in_place[at] && members[at].kind.is_file()) {
             self.root.sync_found(self.placement.path(at)).at(self.path(at))?;
+        }
+        // A name may have been taken during the download.
+        for &member in &new {
+            if self.is_in_place(member)? && members[member].kind != Kind::Folder {
+                return Err(Error::Exists(self.path(member)));
+            }
         }
         self.save_listing().at(&self.dir)?;
         // Links come last, so that a file system that has none still gets the files.
@@ -201,30 +209,44 @@ impl Staging {
         let Some((last, last_rank @ 1..)) = ranked.clone().max_by_key(|&(_, rank)| rank) else {
             return Ok(());
         };
-        let file = self.create(last, false)?;
+        let file = self.partial(last, false)?;
         os::touch(&file)?;
         let now = file.metadata()?.modified()?;
         ranked.into_iter().try_for_each(|(member, rank)| {
             let age = Duration::from_micros((last_rank - rank).into());
-            self.create(member, false)?.set_modified(now - age)
+            self.partial(member, false)?.set_modified(now - age)
         })
     }
 
     fn read(&self, member: usize, bytes: &mut [u8], offset: u64) -> io::Result<()> {
         let file = match self.in_place[member] {
             true => self.root.read(self.placement.path(member))?,
-            false => self.stage.read(member.to_string().as_bytes())?,
+            false => {
+                self.partial(member, false)?;
+                self.stage.read(member.to_string().as_bytes())?
+            }
         };
         direct::read_at(&file, bytes, offset)
     }
 
-    /// Opens a partial file, and gives it its full length if asked to.
-    fn create(&self, member: usize, set_len: bool) -> io::Result<File> {
-        let entry = &self.manifest.members()[member];
-        let file = self.stage.write(member.to_string().as_bytes(), entry.kind)?;
-        if set_len && file.metadata()?.len() != entry.len {
-            file.set_len(entry.len)?;
+    /// Opens a partial file. Only its first use may create it or set its length, since one that is
+    /// made again has zeros in place of bytes that were verified.
+    fn partial(&self, member: usize, may_create: bool) -> io::Result<File> {
+        let (entry, name) = (&self.manifest.members()[member], member.to_string());
+        let mut is_begun = self.begun[member].lock().expect("no panic under this lock");
+        let opened = match may_create && !*is_begun {
+            true => self.stage.write(name.as_bytes(), entry.kind),
+            false => self.stage.reopen(name.as_bytes()),
+        };
+        let spoilt = || io::Error::other("something else has removed or cut its partial file");
+        let file =
+            opened.map_err(|e| if e.kind() == ErrorKind::NotFound { spoilt() } else { e })?;
+        match file.metadata()?.len() == entry.len {
+            true => {}
+            false if *is_begun => return Err(spoilt()),
+            false => file.set_len(entry.len)?,
         }
+        *is_begun = true;
         Ok(file)
     }
 

@@ -48,6 +48,11 @@ impl Folder {
         self.file(path, OFlags::WRONLY | OFlags::CREATE, mode)
     }
 
+    /// Opens a regular file that is there already for writing.
+    pub fn reopen(&self, path: &[u8]) -> io::Result<File> {
+        self.file(path, OFlags::WRONLY, Mode::empty())
+    }
+
     /// The kind and length of whatever has this path. No file counts as a program here. `None` is
     /// for what no archive holds, such as a FIFO.
     pub fn stat(&self, path: &[u8]) -> io::Result<Option<(Kind, u64)>> {

@@ -49,6 +49,10 @@ impl Folder {
         File::options().write(true).create(true).truncate(false).open(self.resolve_file(path)?)
     }
 
+    pub fn reopen(&self, path: &[u8]) -> io::Result<File> {
+        File::options().write(true).open(self.resolve_file(path)?)
+    }
+
     pub fn stat(&self, path: &[u8]) -> io::Result<Option<(Kind, u64)>> {
         Ok(match self.resolve(path)?.symlink_metadata()? {
             found if found.is_dir() => Some((Kind::Folder, 0)),

@@ -29,6 +29,9 @@ impl Story {
             stage(blob, &pieces, first, &dir).map_err(unsaved)?;
             require(read().0.is_empty(), Promise::P5, "a file has its name before it is whole")?;
         }
+        if let Payload::Blob(blob) = result {
+            self.spoil_partial_files(job, blob, &pieces, first.len())?;
+        }
         let save = |new| match result {
             Payload::Inline(bytes) => Inline::read(bytes)?.unpack(&dir),
             Payload::Blob(blob) => stage(blob, &pieces, new, &dir)?.finish(),
@@ -62,6 +65,30 @@ impl Story {
             Some(Node::File(stdout, _)) => Ok((stdout, tree)),
             _ => Ok((Vec::new(), tree)),
         }
+    }
+
+    /// Something removes or cuts the partial files when `count` pieces have been written.
+    fn spoil_partial_files(
+        &mut self,
+        job: JobId,
+        blob: &Blob,
+        pieces: &[Piece],
+        count: usize,
+    ) -> Result<(), Violation> {
+        let (dir, (first, rest)) = (self.files().path("spoilt", job), pieces.split_at(count));
+        let staging = stage(blob, pieces, first, &dir).expect("room for files");
+        let inside =
+            |dir: &Path| fs::read_dir(dir).expect("a folder").flatten().map(|it| it.path());
+        for partial in inside(&dir).flat_map(|stage| inside(&stage)) {
+            let spoilt =
+                if count % 2 == 0 { fs::remove_file(partial) } else { fs::write(partial, "") };
+            spoilt.expect("it is there");
+        }
+        let write = |_: &_, plain: &_, offset| staging.write_at(plain, offset);
+        let saved =
+            Opener::new(blob).and_then(|it| it.open(rest, write)).and_then(|_| staging.finish());
+        drop(staging);
+        if saved.is_ok() { self.check_proof(job, &dir, true) } else { Ok(()) }
     }
 
     fn download(&mut self, result: &Payload) -> Result<Vec<Piece>, Violation> {
