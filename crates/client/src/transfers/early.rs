@@ -21,7 +21,7 @@ use std::{
     sync::{Arc, Mutex, RwLock},
 };
 
-/// Unless it is taken over, what it fetched is deleted with it.
+/// Unless it is discarded, what it fetched stays for a later download to resume.
 #[derive(Default)]
 pub struct Early {
     /// Read-locked while pieces are stored, so that none is written after the takeover.
@@ -86,6 +86,14 @@ impl Early {
         Some((*staging, whole))
     }
 
+    /// Stops it for good, and deletes what it fetched. Blocks.
+    pub fn discard(&self) {
+        let mut phase = self.phase.write().expect("no panic under this lock");
+        if let Phase::Fetching(_, staging) = mem::replace(&mut *phase, Phase::Over) {
+            let _ = staging.clear();
+        }
+    }
+
     fn store(&self, opener: &Opener, batch: &[Piece]) -> Result<Vec<u32>, Error> {
         let phase = self.phase.read().expect("no panic under this lock");
         let Phase::Fetching(_, staging) = &*phase else { return Err(Error::Nowhere) };
@@ -95,13 +103,5 @@ impl Early {
             written.extend(run.iter().map(|&(index, _)| index..index + 1));
             Ok(())
         })
-    }
-}
-
-impl Drop for Early {
-    fn drop(&mut self) {
-        if let Ok(Phase::Fetching(_, staging)) = self.phase.get_mut() {
-            let _ = staging.clear();
-        }
     }
 }

@@ -133,7 +133,6 @@ impl Transfers {
 
     /// Gives a later [`Self::download`] into `dir` a head start, with what the mirrors have of a
     /// result that is still being stored. It never ends: keep it until that download has begun.
-    /// If it is dropped sooner, what it fetched is deleted.
     pub async fn download_early(&self, blob: &Blob, from: &Sources, dir: &Path) -> Infallible {
         let early = self.early(blob);
         let mut fetch = Fetch::new(&self.0.exchange, from.worker, blob.id, blob.len);
@@ -145,6 +144,12 @@ impl Transfers {
             tracing::debug!(%error, "an early download has stopped");
         }
         pending().await
+    }
+
+    /// Deletes what a running [`Self::download_early`] has fetched, once no outcome can sign it.
+    pub async fn discard_early(&self, blob: &Blob) {
+        let early = self.early(blob);
+        sealrun_storage::on_disk(move || early.discard()).await;
     }
 
     /// Pulls a small result into memory, as far as there is room, for a download that may follow.

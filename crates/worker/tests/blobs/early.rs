@@ -61,37 +61,33 @@ async fn what_came_early_counts_only_if_the_outcome_signs_it() {
 async fn a_preview_that_comes_to_nothing_leaves_nothing() {
     let mut world = World::new();
     let blob = world.mirrored(LEN).await;
-    let (_, task) = start(&world, &blob, MIB).await;
-    task.abort();
-    until(|| contents(&world).is_empty()).await;
+    let (client, _task) = start(&world, &blob, MIB).await;
+    client.discard_early(&blob).await;
+    assert!(contents(&world).is_empty());
 }
 
-/// Leaves what a process does that is killed when it has fetched all of a result early.
-async fn killed(world: &World, blob: &Blob) {
+/// Leaves what a process does that is stopped when it has fetched all of a result early.
+async fn stopped(world: &World, blob: &Blob) {
     let (_, task) = start(world, blob, LEN).await;
-    let (stage, saved) = (contents(world).remove(0), world.path("saved"));
-    fs::copy(stage.join("2"), &saved).unwrap();
     task.abort();
-    until(|| contents(world).is_empty()).await;
-    fs::create_dir(&stage).unwrap();
-    fs::rename(saved, stage.join("2")).unwrap();
+    task.await.unwrap_err();
 }
 
 #[tokio::test]
-async fn what_a_killed_process_fetched_early_is_resumed() {
+async fn what_a_stopped_process_fetched_early_is_resumed() {
     let mut world = World::new();
     let blob = world.mirrored(LEN).await;
-    killed(&world, &blob).await;
+    stopped(&world, &blob).await;
     let before = world.sent_by_mirrors();
     finish(&world, &world.client(), &blob).await.unwrap();
     assert!(world.sent_by_mirrors() - before < LEN / 2);
 }
 
 #[tokio::test]
-async fn what_a_killed_process_fetched_of_an_earlier_packing_is_not_left_behind() {
+async fn what_a_stopped_process_fetched_of_an_earlier_packing_is_not_left_behind() {
     let mut world = World::new();
     let blob = world.mirrored(LEN).await;
-    killed(&world, &blob).await;
+    stopped(&world, &blob).await;
     let again = world.packed(LEN).await;
     finish(&world, &world.client(), &again).await.unwrap();
 }
