@@ -8,6 +8,7 @@ import warnings
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from datetime import timedelta
+from enum import Enum
 from numbers import Integral, Real
 from pathlib import Path
 from typing import Any, Generic, TypeVar
@@ -328,11 +329,18 @@ def _spec(
     if isinstance(spec.key, bool) or not isinstance(spec.key, str | Integral | None):
         raise TypeError(f"a key must be text or an integer: {spec.key!r}")
     key = None if spec.key is None else str(spec.key)
+    # Either spelling may have been spent, so taking the other could run it again.
+    if key is not None and key != _text("key", spec.key):
+        raise TypeError(
+            f"the key {spec.key!r} prints as {key!r}, which is not its value; give plain text"
+        )
     ttl = _duration(spec.ttl)
     return spec.worker, spec.task, params, key, ttl, spec.again, spec.readers, spec.leave
 
 
 def _text(name: str, value: object) -> str:
+    if isinstance(value, Enum) and isinstance(value, Real):
+        value = value.value
     # NumPy's bool is no Python bool. Its numbers are `Real`, and print as they were typed.
     kind = type(value)
     if kind is bool or (kind.__module__ == "numpy" and kind.__name__ in ("bool", "bool_")):

@@ -1,6 +1,7 @@
 """A job's life, and the exception for each way that it can end."""
 
 import dataclasses
+import enum
 import fcntl
 import json
 import os
@@ -214,6 +215,14 @@ def test_a_timeout_limits_the_wait_for_a_locked_home(
             client.run("lab", "script", script("true"), timeout=0.1)
     assert client.jobs() == []
     assert script.starts == 0
+
+
+def test_a_key_that_prints_as_something_else_is_refused(client: sealrun.Client) -> None:
+    for kind, value in [(str, "FC8812"), (int, 40117)]:
+        key = enum.Enum("FlowCell", {"FIRST": value}, type=kind).FIRST
+        with pytest.raises(TypeError, match=r"prints as 'FlowCell\.FIRST'"):
+            client.run("lab", "typed", {"cycles": 1}, key=key)
+    assert client.jobs() == []
 
 
 def test_values_from_a_data_frame(client: sealrun.Client) -> None:
