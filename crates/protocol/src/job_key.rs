@@ -19,7 +19,7 @@ const BRAILLE_BLANK: char = '\u{2800}';
 const RESPELT_NUMBERS: usize = 3;
 
 /// Letter case is folded only for `require_key` tasks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Case {
     Kept,
     Folded,

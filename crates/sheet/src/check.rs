@@ -1,13 +1,13 @@
 //! Fits rows to the tasks that their workers describe.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::Path;
 
+use sealrun_archive::Inputs;
 use sealrun_client::FileUrl;
 use sealrun_protocol::Address;
 use sealrun_protocol::job::Params;
-use sealrun_protocol::job_key::{Case, form};
-use sealrun_protocol::limits::MAX_NAME_BYTES;
+use sealrun_protocol::job_key::{self, Case, form};
 use sealrun_protocol::message::{ParamInfo, TaskInfo};
 
 use super::columns::{is_alike, plain};
@@ -34,6 +34,8 @@ pub struct Checked {
 struct Checker<'a> {
     columns: &'a Columns,
     dir: &'a Path,
+    /// Those under which some row has a cell.
+    headings: HashSet<String>,
     checked: Checked,
     problems: Vec<Problem>,
     has_decimal_commas: bool,
@@ -50,7 +52,11 @@ pub fn check(
     dir: &Path,
 ) -> Result<Checked, Vec<Problem>> {
     let (checked, problems, has_decimal_commas, pointed) = Default::default();
-    let mut checker = Checker { columns, dir, checked, problems, has_decimal_commas, pointed };
+    let headings =
+        HashSet::<&String>::from_iter(rows.iter().flat_map(|row| &row.cells).map(|it| &it.heading));
+    let headings = headings.into_iter().cloned().collect();
+    let mut checker =
+        Checker { columns, dir, headings, checked, problems, has_decimal_commas, pointed };
     let mut places = Vec::new();
     for row in rows {
         match find_task(&row.worker, &catalogue[&row.worker], &row.task) {
@@ -96,8 +102,7 @@ fn check_key(row: &Row, task: &TaskInfo) -> Option<Problem> {
         None if task.require_key => format!("the task {} needs a key", task.name),
         Some(key) if is_rounded(key) => rounded(key),
         Some("") => "a key cannot be empty; leave it out, or give one".into(),
-        Some(key) if key.len() > MAX_NAME_BYTES => format!("it is over {MAX_NAME_BYTES} bytes"),
-        _ => return None,
+        key => job_key::check(key?).err()?.to_string(),
     };
     Some(Problem::in_cell(row.number, "key", message))
 }
@@ -136,11 +141,17 @@ impl Checker<'_> {
             }
         }
         let unset = Vec::from_iter(task.params.iter().filter(|it| !params.contains_key(&it.name)));
+        // Any column may be meant for it, and a reagent gets no second try.
+        let has_column =
+            |name| columns.is_mapped(name) || self.headings.iter().any(|it| is_alike(it, name));
+        let lacks_column =
+            task.require_key && unset.iter().any(|it| !is_needed(it) && !has_column(&it.name));
         for heading in strays.into_iter().filter(|it| columns.is_mapped(it) || !columns.names(it)) {
-            let is_meant = unset.iter().any(|param| {
-                is_misspelt(heading, &param.name)
-                    || (!is_needed(param) && shares_words(heading, &param.name))
-            });
+            let is_meant = lacks_column
+                || unset.iter().any(|param| {
+                    is_misspelt(heading, &param.name)
+                        || (!is_needed(param) && shares_words(heading, &param.name))
+                });
             if columns.may_skip(heading) && !columns.is_mapped(heading) && !is_meant {
                 self.checked.skipped.insert(heading.clone());
                 continue;
@@ -227,7 +238,9 @@ fn check_value(param: &ParamInfo, value: &str, dir: &Path) -> Result<(), String>
         url.map(drop).map_err(|why| why.to_string())
     } else if param.kind == "file" {
         let path = dir.join(value);
-        path.metadata().map(drop).map_err(|why| format!("cannot read {}: {why}", path.display()))
+        path.metadata().map_err(|why| format!("cannot read {}: {why}", path.display()))?;
+        let sent = Inputs::value(&param.name, &path);
+        sealrun_protocol::param::check_value(param, &sent).map_err(|why| why.to_string())
     } else {
         sealrun_protocol::param::check_value(param, value).map_err(|why| why.to_string())
     }
@@ -236,17 +249,31 @@ fn check_value(param: &ParamInfo, value: &str, dir: &Path) -> Result<(), String>
 /// The worker would run the first of two such rows before it refused the second.
 /// Returns the rows that give a key to other work, and how many repeat a key at all.
 fn repeated_keys(jobs: &[Job], places: &[(Address, &TaskInfo)]) -> (Vec<Problem>, usize) {
-    let mut firsts = HashMap::new();
-    let clashes = jobs.iter().zip(places).filter_map(|(job, &(worker, task))| {
-        let key = job.key.as_ref()?;
-        let folded = form(key, if task.require_key { Case::Folded } else { Case::Kept });
-        let first = *firsts.entry((worker, folded)).or_insert(job);
-        ((&first.task, &first.params) != (&job.task, &job.params)).then(|| {
+    let (mut firsts, mut problems, mut repeats) = (HashMap::new(), Vec::new(), 0);
+    for (job, &(worker, task)) in jobs.iter().zip(places) {
+        let Some(key) = &job.key else { continue };
+        // Letter case is folded only between tasks that both need a key.
+        let cases = [Case::Kept, Case::Folded].into_iter().take(1 + usize::from(task.require_key));
+        let found = cases.map(|case| *firsts.entry((worker, case, form(key, case))).or_insert(job));
+        let earlier = Vec::from_iter(found.filter(|first| first.row != job.row));
+        repeats += usize::from(!earlier.is_empty());
+        let differs = |first: &&&Job| {
+            first.task != job.task || with_defaults(first, task) != with_defaults(job, task)
+        };
+        problems.extend(earlier.iter().find(differs).map(|first| {
             let message = format!("row {} gives the key {key:?} to other work", first.row);
             Problem::in_cell(job.row, "key", message)
-        })
-    });
-    (clashes.collect(), jobs.iter().filter(|job| job.key.is_some()).count() - firsts.len())
+        }));
+    }
+    (problems, repeats)
+}
+
+fn with_defaults(job: &Job, task: &TaskInfo) -> Vec<Option<String>> {
+    let value = |param: &ParamInfo| match job.params.get(&param.name) {
+        Some(given) => (!param.is_left_out(Some(given))).then(|| given.clone()),
+        None => param.default.as_ref().map(|default| respell(&param.kind, default)),
+    };
+    task.params.iter().map(value).collect()
 }
 
 fn is_needed(param: &ParamInfo) -> bool {

@@ -12,12 +12,16 @@ const MAIN_SECTIONS: [&str; 2] = ["Data", "BCLConvert_Data"];
 pub struct Record {
     pub number: usize,
     pub cells: Vec<String>,
+    /// The first cell with padding before its quote, which then is text and holds nothing together.
+    pub misquoted: Option<usize>,
 }
 
 pub struct Table {
     pub header: Record,
     pub separator: u8,
     section: Option<String>,
+    /// The row that names its section, or 0.
+    start: usize,
 }
 
 /// What tells a header from other rows.
@@ -49,6 +53,14 @@ impl Table {
             return Err(Problem::whole(why));
         }
         tables.pop().ok_or_else(|| Problem::whole(wanted.lack()))
+    }
+
+    /// The rows above the header that are neither empty nor comments.
+    pub fn titles(&self, text: &str) -> impl Iterator<Item = Record> {
+        records(text, self.separator)
+            .skip_while(|record| record.number <= self.start)
+            .take_while(|record| record.number < self.header.number)
+            .filter(|record| record.first().is_some() && !record.is_comment())
     }
 
     /// The rows below the header that are not empty.
@@ -91,7 +103,7 @@ impl Record {
 
 impl Wanted<'_> {
     /// `None` if the row cannot be the header. Otherwise the higher, the likelier.
-    fn fit(&self, record: &Record) -> Option<(bool, usize)> {
+    pub fn fit(&self, record: &Record) -> Option<(bool, usize)> {
         let needed = self.columns.needed();
         let known = self.params.iter().map(String::as_str).chain(["key"]);
         let count = match needed.len() {
@@ -130,16 +142,17 @@ impl Wanted<'_> {
 
 /// The best header of each data section or, if there is no such section, of the whole text.
 fn tables(text: &str, separator: u8, wanted: &Wanted) -> Vec<Table> {
-    let mut parts = vec![(None, None::<Record>)];
+    let mut parts = vec![(None, 0, None::<Record>)];
     let (mut is_searched, mut searched) = (wanted.columns.section.is_none(), 0);
     for record in records(text, separator) {
         if let Some(name) = record.section() {
             // Until a data section comes, a row in brackets may be a mere title.
             let is_sectioned = parts.len() > 1 || wanted.columns.section.is_some();
             (is_searched, searched) = (wanted.is_data(name) || !is_sectioned, 0);
-            parts.extend(wanted.is_data(name).then(|| (Some(name.to_owned()), None)));
+            parts
+                .extend(wanted.is_data(name).then(|| (Some(name.to_owned()), record.number, None)));
         } else if is_searched && searched < MAX_TITLE_ROWS {
-            let (_, best) = parts.last_mut().expect("it starts with one");
+            let (.., best) = parts.last_mut().expect("it starts with one");
             if wanted.fit(&record) > best.as_ref().and_then(|best| wanted.fit(best)) {
                 *best = Some(record);
             }
@@ -149,8 +162,9 @@ fn tables(text: &str, separator: u8, wanted: &Wanted) -> Vec<Table> {
         }
     }
     let outside = usize::from(parts.len() > 1);
-    let table =
-        |(section, header): (_, Option<_>)| Some(Table { header: header?, separator, section });
+    let table = |(section, start, header): (_, _, Option<_>)| {
+        Some(Table { header: header?, separator, section, start })
+    };
     parts.into_iter().skip(outside).filter_map(table).collect()
 }
 
@@ -164,7 +178,11 @@ fn records(text: &str, separator: u8) -> impl Iterator<Item = Record> {
         let start = record.position().map_or(0, |at| at.byte() as usize);
         number += 1 + text.bytes().skip(start).take_while(|&byte| byte == b'\n').count();
         let trim = |cell: &str| cell.trim_matches(is_padding).into();
-        Record { number, cells: record.iter().map(trim).collect() }
+        let is_misquoted = |cell: &str| {
+            cell.starts_with(is_padding) && cell.trim_start_matches(is_padding).starts_with('"')
+        };
+        let misquoted = record.iter().position(is_misquoted);
+        Record { number, cells: record.iter().map(trim).collect(), misquoted }
     })
 }
 

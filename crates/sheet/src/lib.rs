@@ -37,6 +37,8 @@ pub struct Sheet {
     pub rows: Vec<Row>,
     /// The number and the start of each row that is commented out.
     pub comments: Vec<(usize, String)>,
+    /// The same of each title above the header.
+    pub titles: Vec<(usize, String)>,
 }
 
 /// One job, as the sheet gives it.
@@ -65,6 +67,7 @@ pub struct Job {
 enum Entry {
     Line(Line),
     Comment(usize, String),
+    Title(usize, String),
 }
 
 /// Something wrong with a sheet, and where.
@@ -102,7 +105,7 @@ fn parse(bytes: &[u8], wanted: &Wanted) -> Result<Sheet, Vec<Problem>> {
     let misread = text.find(char::REPLACEMENT_CHARACTER).filter(|_| is_malformed);
     match (find_table(&text, wanted), misread) {
         // A table may have such text in a title, or in a column that is skipped.
-        (Ok(Some(table)), _) => collect(table::read(&text, &table), wanted.columns),
+        (Ok(Some(table)), _) => collect(table::read(&text, &table, wanted), wanted.columns),
         (_, Some(at)) => Err(vec![not_text(&text, at)]),
         (Ok(None), None) => collect(json_lines::read(&text), wanted.columns),
         (Err(problem), None) => Err(vec![problem]),
@@ -124,6 +127,10 @@ fn collect(
             Entry::Line(line) => columns.row(line).map(|row| sheet.rows.push(row)),
             Entry::Comment(number, start) => {
                 sheet.comments.push((number, start));
+                Ok(())
+            }
+            Entry::Title(number, start) => {
+                sheet.titles.push((number, start));
                 Ok(())
             }
         });
@@ -183,9 +190,11 @@ fn is_comment(start: &str) -> bool {
     start.starts_with(['#', '＃'])
 }
 
-/// Such as `1.23457E+12`.
+/// Such as `1.23457E+12`, `1e+05` or `1.23457E12`. `1E5` is more likely a well or a clone.
 fn is_rounded(key: &str) -> bool {
-    key.contains("E+") && key.replace(',', ".").parse::<f64>().is_ok()
+    let number = key.replace(',', ".");
+    let parts = number.split_once(['E', 'e']).filter(|_| number.parse::<f64>().is_ok());
+    parts.is_some_and(|(digits, power)| power.starts_with('+') || digits.contains('.'))
 }
 
 fn rounded(key: &str) -> String {

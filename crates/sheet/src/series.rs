@@ -1,8 +1,8 @@
 //! Recognises a sample sheet that has been run before, so that rows without keys resume too.
 //!
-//! One run of a sheet is a *series*. A sheet belongs to the series last saved for its path or, if
-//! there is none, for its rows. So neither editing a sheet nor moving it repeats a job. After both
-//! at once, it can only be said to resemble an earlier one, and the user must choose.
+//! One run of a sheet is a *series*. The home saves the last series of each path and of each set of
+//! rows, so neither editing a sheet nor moving it repeats a job. When the two disagree, or the sheet
+//! only resembles an earlier one, the user must choose.
 //!
 //! A series that `--again` began is marked until its end has been seen, or repeating that command
 //! after a crash would begin one more.
@@ -16,6 +16,9 @@ use sealrun_protocol::{Hash, Rng};
 use sealrun_storage::folder::{Folder, unless_missing};
 
 use crate::Job;
+
+/// Unrelated sheets may share this many rows without keys, such as a blank and a standard.
+const CONTROL_ROWS: usize = 2;
 
 /// What the user has said of the sheet's earlier runs.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,6 +36,15 @@ pub struct Series {
     mark: Option<(Arc<dyn Folder>, String)>,
 }
 
+/// A sheet that was run before, and has some of this one's rows without keys.
+struct Earlier {
+    series: Hash,
+    /// How many of those.
+    shared: usize,
+    /// Half of the shorter one's rows, with keys or without, are in the other.
+    is_version: bool,
+}
+
 impl Series {
     /// `path` is canonical.
     pub fn join(
@@ -46,8 +58,11 @@ impl Series {
         if works.iter().all(Option::is_none) {
             return Ok(Self { intents: vec![None; rows.len()], is_known: false, mark: None });
         }
-        let (dir, all) = (home.child("sheets-1"), works.iter().flatten().copied().collect());
-        let (series, is_known) = find(&*dir, all, path, rerun, rng)?;
+        let (dir, keyless) = (home.child("sheets-1"), works.iter().flatten().copied().collect());
+        let all = rows
+            .iter()
+            .map(|row| row.key.as_ref().map_or_else(|| work(row), |key| keyed(row, key)));
+        let (series, is_known) = find(&*dir, all.collect(), keyless, path, rerun, rng)?;
         let mut seen = HashMap::new();
         let mut tag = |work: Hash| {
             // Identical rows are replicates, each with its own job.
@@ -76,44 +91,54 @@ fn work(row: &Job) -> Hash {
     Hash::labelled("sealrun/1/sheet/row", &[work.as_bytes()])
 }
 
+fn keyed(row: &Job, key: &str) -> Hash {
+    Hash::labelled("sealrun/1/sheet/key", &[&work(row).0, key.as_bytes()])
+}
+
 /// The series is on disk before any of its jobs can be.
 fn find(
     dir: &dyn Folder,
-    mut works: Vec<Hash>,
+    mut rows: Vec<Hash>,
+    keyless: HashSet<Hash>,
     path: Option<&Path>,
     rerun: Rerun,
     rng: &mut Rng,
 ) -> Result<(Hash, bool)> {
-    works.sort();
-    let parts: Vec<_> = works.iter().map(|work| &work.0[..]).collect();
+    rows.sort();
+    let parts: Vec<_> = rows.iter().map(|row| &row.0[..]).collect();
     let by_rows = Hash::labelled("sealrun/1/sheet/rows", &parts);
-    let by_path =
-        path.map(|p| Hash::labelled("sealrun/1/sheet/path", &[p.as_os_str().as_encoded_bytes()]));
+    let path = path.map(|path| path.as_os_str().as_encoded_bytes());
+    let by_path = path.map(|path| Hash::labelled("sealrun/1/sheet/path", &[path]));
+    let by_both = path.map(|path| Hash::labelled("sealrun/1/sheet/both", &[&by_rows.0, path]));
 
-    let files = Vec::from_iter(by_path.iter().chain([&by_rows]).map(Hash::to_string));
-    let saved = files.iter().map(|file| load(dir, file)).collect::<Result<Vec<_>>>()?;
-    let last = saved.iter().flatten().next().copied();
-    let series = match last {
-        _ if rerun == Rerun::Again => begin_again(dir, last, rng)?,
-        Some(series) => series,
-        None => match most_alike(dir, &works, by_rows)? {
-            Some((shared, series)) => {
-                ensure!(
-                    rerun == Rerun::Resume,
-                    "{shared} rows without keys were in a sheet that has been run before, and may have \
-                     started. --resume keeps their jobs; --again runs them a second time"
-                );
-                series
-            }
+    // In this order, a crash between two of them leaves no disagreement.
+    let files = [by_both, by_path, Some(by_rows)].map(|it| it.as_ref().map(Hash::to_string));
+    let saved = |file: &Option<String>| file.as_ref().map_or(Ok(None), |file| load(dir, file));
+    let saved @ [of_both, of_path, of_rows] =
+        [saved(&files[0])?, saved(&files[1])?, saved(&files[2])?];
+    // The last series that has run just these rows.
+    let last = of_both.filter(|_| of_both == of_path).or(of_rows);
+    let (series, doubt) = match last {
+        _ if rerun == Rerun::Again => (begin_again(dir, last.or(of_path), rng)?, None),
+        Some(series) => (series, of_path.is_some_and(|it| it != series).then_some(keyless.len())),
+        None => match doubtful(&earlier(dir, &rows, &keyless)?, of_path, keyless.len()) {
+            Some(earlier) => (earlier.series, Some(earlier.shared)),
             // Not random, so that two processes that start together agree.
-            None => by_rows,
+            None => (of_path.unwrap_or(by_rows), None),
         },
     };
+    if let Some(shared) = doubt {
+        ensure!(
+            rerun == Rerun::Resume,
+            "{shared} rows without keys were in a sheet that has been run before, and may have \
+             started. --resume keeps their jobs; --again runs them a second time"
+        );
+    }
     for (file, _) in files.iter().zip(saved).filter(|(_, saved)| *saved != Some(series)) {
-        save(dir, file, series.to_string().as_bytes())?;
+        file.iter().try_for_each(|file| save(dir, file, series.to_string().as_bytes()))?;
     }
     save(dir, &format!("{by_rows}.rows"), &parts.concat())?;
-    Ok((series, last == Some(series)))
+    Ok((series, saved.contains(&Some(series))))
 }
 
 fn begin_again(dir: &dyn Folder, last: Option<Hash>, rng: &mut Rng) -> Result<Hash> {
@@ -135,25 +160,37 @@ fn mark(series: Hash) -> String {
     format!("{series}.again")
 }
 
-/// Among the sheets that share over half of their rows or of these, the one that shares most, and
-/// then the latest. Returns how many, and its series. A common control row is not enough.
-fn most_alike(dir: &dyn Folder, works: &[Hash], own: Hash) -> Result<Option<(usize, Hash)>> {
-    let works: HashSet<_> = works.iter().map(|work| &work.0).collect();
-    let mut best = None;
+/// The earlier sheet that an edited one may or may not continue. `None` if it plainly continues the
+/// series of its path, or is new.
+fn doubtful(earlier: &[Earlier], of_path: Option<Hash>, keyless: usize) -> Option<&Earlier> {
+    let mut own = earlier.iter().filter(|it| Some(it.series) == of_path);
+    let best_own = own.clone().next_back();
+    let is_rival = |it: &&Earlier| {
+        let is_alike = it.is_version || it.shared > CONTROL_ROWS || 2 * it.shared >= keyless;
+        is_alike && best_own.is_none_or(|own| it.shared > own.shared)
+    };
+    // A new sheet may have been saved over last week's.
+    earlier.iter().rfind(is_rival).or(best_own.filter(|_| !own.any(|it| it.is_version)))
+}
+
+/// Those that share most come last, and among them the latest.
+fn earlier(dir: &dyn Folder, rows: &[Hash], keyless: &HashSet<Hash>) -> Result<Vec<Earlier>> {
+    let (rows, mut found) = (HashSet::from_iter(rows.iter().copied()), Vec::new());
     for list in dir.names()? {
-        let Some(sheet) = list.strip_suffix(".rows").filter(|it| *it != own.to_string()) else {
-            continue;
-        };
+        let Some(sheet) = list.strip_suffix(".rows") else { continue };
         let bytes =
             dir.read(&list).with_context(|| format!("cannot read {}", shown(dir, &list)))?;
-        let earlier: HashSet<_> = bytes.as_chunks().0.iter().collect();
-        let shared = earlier.intersection(&works).count();
-        if 2 * shared > earlier.len().min(works.len()) {
-            best = best.max(Some((shared, dir.replaced_at(&list)?, sheet.to_owned())));
+        let theirs: HashSet<_> = bytes.as_chunks().0.iter().copied().map(Hash).collect();
+        let shared = theirs.intersection(keyless).count();
+        if shared > 0
+            && let Some(series) = load(dir, sheet)?
+        {
+            let is_version = 2 * theirs.intersection(&rows).count() >= theirs.len().min(rows.len());
+            found.push((dir.replaced_at(&list)?, Earlier { series, shared, is_version }));
         }
     }
-    let Some((shared, _, sheet)) = best else { return Ok(None) };
-    Ok(load(dir, &sheet)?.map(|series| (shared, series)))
+    found.sort_by_key(|(saved_at, it)| (it.shared, *saved_at, it.series));
+    Ok(found.into_iter().map(|(_, it)| it).collect())
 }
 
 fn load(dir: &dyn Folder, name: &str) -> Result<Option<Hash>> {

@@ -3,7 +3,7 @@
 use super::{
     Entry, NOT_UTF_8, Problem,
     columns::{Cell, Line, is_alike},
-    header::{Record, Table},
+    header::{Record, Table, Wanted},
     is_comment,
 };
 
@@ -13,14 +13,46 @@ const TOTALS: [&str; 3] = ["total", "totals", "grand total"];
 /// A row that someone meant to comment out must not run, least of all under another key.
 const OTHER_COMMENT_MARKS: [&str; 3] = ["//", ";", "%"];
 const LINE_BREAK: &str = "the cell holds a line break, or a quote that is never closed";
+const MISQUOTED: &str =
+    "a space comes before its quote, so the quotes would be part of it; remove the space";
 
-pub fn read(text: &str, table: &Table) -> impl Iterator<Item = Result<Entry, Problem>> {
+pub fn read(
+    text: &str,
+    table: &Table,
+    wanted: &Wanted,
+) -> impl Iterator<Item = Result<Entry, Problem>> {
     let headings = Vec::from_iter(table.header.headings());
     let is_repeated = |name: &&str| headings.iter().filter(|it| is_alike(it, name)).count() > 1;
     let headings = Vec::from_iter(headings.iter().map(|name| (*name, is_repeated(name))));
     // Sheets that were joined end to end repeat their header.
     let rows = table.rows(text).filter(|record| record.cells != table.header.cells);
-    rows.map(move |record| entry(&headings, table.separator.into(), record))
+    let header = table.header.misquoted.map(|index| {
+        Err(Problem::in_cell(table.header.number, &(index + 1).to_string(), MISQUOTED))
+    });
+    let above = titles(text, table, wanted).into_iter().chain(header);
+    above.chain(rows.map(move |record| entry(&headings, table.separator.into(), record)))
+}
+
+/// Jobs come to be above the header when it is sorted with them, or when sheets are joined.
+fn titles(text: &str, table: &Table, wanted: &Wanted) -> Vec<Result<Entry, Problem>> {
+    let filled = |record: &Record| record.cells.iter().filter(|cell| !cell.is_empty()).count();
+    let (width, mut other_header) = (filled(&table.header), None);
+    let entry = |record: Record| {
+        // A title is one cell, or a name and a value. A spreadsheet pads it with empty cells.
+        let fits =
+            |width: usize| record.cells.len() >= width && filled(&record) >= width.clamp(2, 3);
+        if fits(width) || other_header.is_some_and(fits) {
+            let why = format!(
+                "it looks like a job, but is above the header in row {}; move the header to the top \
+                 or, if this is a title, put a '#' before it",
+                table.header.number
+            );
+            return Err(Problem::in_row(record.number, why));
+        }
+        other_header = other_header.or(wanted.fit(&record).map(|_| filled(&record)));
+        Ok(Entry::Title(record.number, record.first().unwrap_or_default().into()))
+    };
+    table.titles(text).map(entry).collect()
 }
 
 /// Each heading comes with whether the header repeats it.
@@ -64,22 +96,25 @@ fn entry(headings: &[(&str, bool)], separator: char, record: Record) -> Result<E
         );
         return Err(Problem::in_cell(number, &column(index), why));
     }
+    if let Some(index) = record.misquoted {
+        return Err(Problem::in_cell(number, &column(index), MISQUOTED));
+    }
+    // A forgotten cell moves those after it into the wrong columns, even if the last is skipped.
+    if record.cells.len() < width {
+        let why =
+            "the row ends before this column; if the cell is meant to be empty, add its separator";
+        return Err(Problem::in_cell(number, &column(record.cells.len()), why));
+    }
     let mut line = Line { number, has_semicolons: separator == ';', ..Line::default() };
-    let mut cells = record.cells.into_iter();
-    for (index, &(name, is_repeated)) in headings[..width].iter().enumerate() {
-        let value = match cells.next() {
-            Some(cell) if cell.is_empty() => continue,
-            // A forgotten cell moves those after it into the wrong columns.
-            None => {
-                Err("the row ends before this column; if the cell is meant to be empty, add its \
-                         separator"
-                    .into())
-            }
-            Some(_) if is_repeated && !name.is_empty() => Err("the header names it twice".into()),
-            Some(cell) if is_alike(name, "key") && is_comment(&cell) && damage(&cell).is_none() => {
-                Err(super::MARKED_KEY.into())
-            }
-            Some(cell) => damage(&cell).map_or(Ok(cell), Err),
+    for (index, (&(name, is_repeated), cell)) in headings.iter().zip(record.cells).enumerate() {
+        let value = if cell.is_empty() {
+            continue;
+        } else if is_repeated && !name.is_empty() {
+            Err("the header names it twice".into())
+        } else if is_alike(name, "key") && is_comment(&cell) && damage(&cell).is_none() {
+            Err(super::MARKED_KEY.into())
+        } else {
+            damage(&cell).map_or(Ok(cell), Err)
         };
         let cell = Cell { heading: column(index), value };
         match name.to_ascii_lowercase().as_str() {

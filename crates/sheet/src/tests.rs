@@ -22,7 +22,8 @@ fn catalogue() -> Catalogue {
     let param = |name: &str| ParamInfo {
         name: name.into(),
         kind: if name == "load_pm" { "float" } else { "string" }.into(),
-        optional: Some(name != "sample"),
+        optional: Some(name == "cycles"),
+        default: (name == "load_pm").then(|| "2.0".into()),
         ..ParamInfo::default()
     };
     let task = |name: &str| TaskInfo {
@@ -87,7 +88,7 @@ fn saved_forms_give_the_same_jobs() {
 #[test]
 fn sheets_made_for_other_programs_need_no_edits() {
     let forms = [
-        "Sample_ID,Lane,Notes,Notes\nS1,1,#N/A,x\nS2,1\n",
+        "Sample_ID,Lane,Notes,Notes\nS1,1,#N/A,x\nS2,1,,\n",
         "\"\",\"sample id\",\"sample\"\n1,S1,x\n2,S2,y\n",
         "Sample_ID,Notes\nS1,\"two\nlines\"\nS2,\n",
         "#Sample_ID\tBarcode\nS1\tACGT\nS2\tTGCA\n",
@@ -235,6 +236,37 @@ fn what_could_be_misread_is_refused() {
         let found = problems(sheet, "");
         assert!(found[0].starts_with(expected), "{found:?}");
     }
+}
+
+#[test]
+fn a_doubtful_row_is_never_read_in_some_other_way() {
+    let named = "--worker seq --task run";
+    for (sheet, flags, expected) in [
+        ("seq,run,a\nworker,task,sample\nseq,run,z", "", "row 1: it looks like a job"),
+        ("key,sample\nA,a\nkey,sample,cycles\nB,b,1", named, "row 2: it looks like a job"),
+        ("[Data]\nA,a\nkey,sample\nB,b", named, "row 2: it looks like a job"),
+        ("key,sample,notes\nS1,bob", named, "row 2, column notes: the row ends before"),
+        ("key,sample\n1e+05,a", named, "row 2, column key: 1e+05 is a long number"),
+        ("key,sample\n1.23457E12,a", named, "row 2, column key: 1.23457E12 is a long number"),
+        ("sample, key\na, \"FC1\"", named, "row 2, column key: a space comes before its quote"),
+        ("sample, \"key\"\na, FC1", named, "row 1, column 2: a space comes before its quote"),
+        ("key,sample\nF\u{421}2,a", named, "row 2, column key: the key looks like \"FC2\""),
+        ("task,key,sample\nrun,r7,a\nspend,r7,a", "--worker seq", "row 3, column key: row 2 gives"),
+        ("key,sample,Amount\nA,a,2", "--worker seq --task spend", "row 2, column Amount: the task"),
+    ] {
+        let found = problems(sheet, flags);
+        assert!(found[0].starts_with(expected), "{found:?}");
+    }
+    assert_eq!(jobs("Operator,Bob,\nkey,sample,notes\n1E5,a,", named), ["seq run 1E5 a"]);
+    let whole = "key,sample,cycles,load_pm,notes\nA,a,1,,x\nB,b,,2,y";
+    assert_eq!(jobs(whole, "--worker seq --task spend"), ["seq spend A 1 a", "seq spend B 2 b"]);
+}
+
+#[test]
+fn a_default_that_is_written_out_is_the_same_work() {
+    let sheet = |load| format!("worker,task,key,sample,load_pm\nseq,run,A,a,\nseq,run,A,a,{load}");
+    assert_eq!(jobs(sheet("2"), "").len(), 2);
+    assert!(problems(sheet("3"), "")[0].ends_with("to other work"));
 }
 
 #[test]

@@ -65,9 +65,10 @@ pub struct Batch {
 
 pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
     let Checked { jobs, repeats, has_files, .. } = checked_sheet(client, &args).await?;
-    // Rows with large inputs are sent later, so all that can stop one must be found now.
+    // Rows with large inputs are sent later, so all that can stop one must be found now. So must all
+    // that can stop a new series, which hides the jobs of the last.
     let mut found = vec![Rehearsal::default(); jobs.len()];
-    if has_files || args.check {
+    if has_files || args.check || args.again {
         let rehearsed =
             client.rehearse(jobs.iter().map(|job| args.spec(job, None)).collect()).await;
         found = rehearsed.map_err(|error| args.blame(error, |index| &jobs[index]))?;
@@ -98,10 +99,10 @@ pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
             later.push(Row { index, spec, needs });
         }
     }
+    let is_new_series = args.again && jobs.iter().any(|job| job.key.is_none());
     let ids = client.submit_many(specs).await.map_err(|error| {
-        // A series that has only just begun has no jobs.
-        if args.again && matches!(error, Error::Spec { .. }) {
-            series.finish();
+        if is_new_series {
+            output::note("a new run of this sheet has begun; the same command without --again sends its jobs");
         }
         args.blame(error, |index| &jobs[at_once[index]])
     })?;
@@ -110,7 +111,6 @@ pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
     let sent = Vec::from_iter(at_once.into_iter().zip(ids));
     let later = send::in_turn(client, &sent, later);
     let followed = report.follow(client, sent, later, &stop).await;
-    let is_new_series = args.again && jobs.iter().any(|job| job.key.is_none());
     let resume =
         if is_new_series { "the same command without --again" } else { "the same command" };
     followed.with_context(|| format!("the sheet's jobs may have started; {resume} resumes"))?;
@@ -136,8 +136,9 @@ async fn checked_sheet(client: &Client, args: &Batch) -> Result<Checked> {
         params.extend(task.params.iter().map(|param| param.name.clone()));
     }
     let sheet = sheet::read(source, columns, &params).with_context(unreadable)?;
-    let Sheet { rows, comments } = sheet.map_err(|problems| args.reject(&problems))?;
-    note_comments(&comments);
+    let Sheet { rows, comments, titles } = sheet.map_err(|problems| args.reject(&problems))?;
+    note_skipped(&titles, "it is above the header");
+    note_skipped(&comments, "it starts with '#'");
     let others = rows.iter().map(|row| (&row.worker, &row.task));
     let others = others.filter(|(name, _)| !catalogue.contains_key(*name));
     let others = self::catalogue(client, others).await;
@@ -166,16 +167,13 @@ async fn catalogue(client: &Client, wanted: impl Iterator<Item = (&String, &Stri
     join_all(workers.into_iter().map(ask)).await.into_iter().collect()
 }
 
-/// A row may start with `#` by chance, so none is skipped in silence.
-fn note_comments(comments: &[(usize, String)]) {
-    for (row, start) in comments.iter().take(SHOWN) {
+/// A job may look like a title or a comment by chance, so none is skipped in silence.
+fn note_skipped(rows: &[(usize, String)], why: &str) {
+    for (row, start) in rows.iter().take(SHOWN) {
         let start = String::from_iter(start.chars().take(60));
-        output::note(format_args!(
-            "row {row} is skipped, as it starts with '#': {}",
-            text::line(&start)
-        ));
+        output::note(format_args!("row {row} is skipped, as {why}: {}", text::line(&start)));
     }
-    if let more @ 1.. = comments.len().saturating_sub(SHOWN) {
+    if let more @ 1.. = rows.len().saturating_sub(SHOWN) {
         output::note(format_args!("and so are {more} more rows"));
     }
 }

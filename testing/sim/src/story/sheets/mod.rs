@@ -265,3 +265,45 @@ fn a_sheet_that_is_run_again_through_a_kill_and_a_power_cut_runs_once_more() -> 
     }
     Ok(())
 }
+
+#[test]
+fn a_sheet_that_is_moved_and_edited_repeats_no_row() -> Result<(), Violation> {
+    // Each step keeps the last rows of the sheet before it, adds some, and saves it under a path.
+    let onto_an_older_one = [(0, 4, "/a.csv"), (0, 4, "/b.csv"), (4, 0, "/a.csv")];
+    let with_a_new_row = [(0, 4, "/a.csv"), (0, 4, "/b.csv"), (4, 1, "/a.csv")];
+    let mostly_edited = [(0, 12, "/a.csv"), (3, 9, "/b.csv"), (1, 1, "/c.csv")];
+    for steps in [onto_an_older_one, with_a_new_row, mostly_edited] {
+        let mut lab = Lab::new(Dice::new(1))?;
+        for (kept, added, path) in steps {
+            let dropped = lab.samples.len() - kept;
+            lab.samples[..dropped].iter_mut().for_each(|it| it.is_commented_out = true);
+            for _ in 0..added {
+                let sample =
+                    Sample::new(lab.samples.len() as u64, false, &mut lab.story.world.dice);
+                lab.meant.insert(sample.args(), 1);
+                lab.samples.push(sample);
+            }
+            lab.path = path.into();
+            lab.run_to_the_end(Rerun::Unspecified)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_new_sheet_does_not_get_last_weeks_control_unasked() -> Result<(), Violation> {
+    for path in ["/a.csv", "/b.csv"] {
+        let mut lab = Lab::new(Dice::new(1))?;
+        let dice = &mut lab.story.world.dice;
+        let samples = Vec::from_iter((0..7).map(|n| Sample::new(n, n != 3, dice)));
+        let [first, second] = [&samples[..4], &samples[3..]].map(|it| file::save(it, None, dice));
+        let rows = lab.read(&first)?.expect("the sheet is sound");
+        lab.submit(&rows, Rerun::Unspecified).expect("the home is new");
+        lab.path = path.into();
+        let rows = lab.read(&second)?.expect("the sheet is sound");
+        let is_asked =
+            lab.submit(&rows, Rerun::Unspecified).is_err_and(|it| it.contains("--resume"));
+        require(is_asked, Promise::Truth, "a control was answered with another sheet's job")?;
+    }
+    Ok(())
+}
