@@ -80,8 +80,11 @@ impl Story {
         let inside =
             |dir: &Path| fs::read_dir(dir).expect("a folder").flatten().map(|it| it.path());
         for partial in inside(&dir).flat_map(|stage| inside(&stage)) {
-            let spoilt =
-                if count % 2 == 0 { fs::remove_file(partial) } else { fs::write(partial, "") };
+            let spoilt = if count.is_multiple_of(2) {
+                fs::remove_file(partial)
+            } else {
+                fs::write(partial, "")
+            };
             spoilt.expect("it is there");
         }
         let write = |_: &_, plain: &_, offset| staging.write_at(plain, offset);
