@@ -2,7 +2,7 @@
 //!
 //! Each worker's items are a log of their own in the store, so they are synced and scrubbed as a
 //! journal is. An item goes at its worker's word, or once its lifetime is over in this mirror's
-//! running time. Its inputs are [blobs](crate::blobs), which stay for as long as an item names them.
+//! running time. Cancels have none, since an accepted job never expires. An item's inputs are [blobs](crate::blobs), which stay for as long as an item names them.
 
 use crate::{
     Error,
@@ -218,6 +218,8 @@ impl Left {
             (item.cover.worker, item.user.address(), item.cover.blobs.clone());
         self.changed.extend((!blobs.is_empty()).then_some((worker, user)));
         let bytes = codec::encoded_len(item) as u64;
+        let is_lasting = item.cover.cancels && blobs.is_empty();
+        let expires_ms = if is_lasting { u64::MAX } else { expires_ms };
         let kept = Kept { id: item.id(), user, bytes, expires_ms, blobs };
         self.items.entry(worker).or_default().insert(seq, kept);
     }

@@ -14,9 +14,10 @@ impl<D: Disk> Journal<D> {
         mem::take(&mut self.mirrors.left.inbox)
     }
 
-    /// Whether all that a majority has was fetched. That is fresh only while [`Self::can_commit`].
-    pub fn has_read_left(&self) -> bool {
-        self.log.manifest().is_some_and(|manifest| self.mirrors.has_read_left(manifest))
+    /// Whether all that a majority had was fetched, by replies no older than this committed entry.
+    /// With 0, that is fresh only while [`Self::can_commit`].
+    pub fn has_read_left(&self, entry: u64) -> bool {
+        self.log.manifest().is_some_and(|manifest| self.mirrors.has_read_left(manifest, entry))
     }
 
     /// Whether the members stay as they are until [`Self::note_left_recorded`].

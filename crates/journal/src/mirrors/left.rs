@@ -64,10 +64,12 @@ impl Mirrors {
     }
 
     /// Whether all that any majority was given has been fetched, as of the mirrors' last replies.
-    pub fn has_read_left(&self, manifest: &Manifest) -> bool {
+    /// A mirror that lacks the committed `entry` cannot outvote one that has shown an item since.
+    pub fn has_read_left(&self, manifest: &Manifest, entry: u64) -> bool {
         let now = self.peers.clock.now();
         let is_read = |mirror: &Member| {
             self.peers.is_reachable(mirror.address, now)
+                && self.peers.state(mirror.address).map_or(0, |it| it.last.seq) >= entry
                 && !self.is_lost(mirror)
                 && !self.is_unread(mirror)
         };
@@ -80,7 +82,7 @@ impl Mirrors {
     /// A new member has none of the left cancels, so a later majority might miss one. A set that
     /// cannot commit must not wait, since nothing is recorded until it has changed.
     pub fn awaits_left(&self, manifest: &Manifest) -> bool {
-        (self.left.is_unrecorded || !self.has_read_left(manifest))
+        (self.left.is_unrecorded || !self.has_read_left(manifest, 0))
             && manifest.quorums().all(|set| has_majority(set, |mirror| !self.is_lost(mirror)))
     }
 

@@ -52,6 +52,7 @@ impl<D: Disk> Worker<D> {
     pub fn handle_reconnected(&mut self) {
         self.sessions.wake_watchers();
         self.rush.handle_reconnected();
+        self.doubt_roster();
     }
 
     /// Commands go first, since a revocation that waited must come before any start.

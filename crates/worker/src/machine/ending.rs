@@ -105,10 +105,7 @@ impl<D: Disk> Worker<D> {
                 Ok(())
             }
             BlobEvent::Unpacked { job, result } => match (stage(job), result) {
-                (Some(Stage::Staging), Ok(())) => match self.unpack_source(*job)? {
-                    true => Ok(()),
-                    false => self.start(*job, self.scheduler.is_ahead(job)),
-                },
+                (Some(Stage::Staging), Ok(())) => self.unpack_next(*job),
                 (Some(Stage::Staging), Err(why)) => match self.fail_if_withdrawn(*job)? {
                     true => Ok(()),
                     false => {

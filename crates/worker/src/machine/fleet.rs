@@ -30,6 +30,7 @@ const CATCH_UP_LIMIT: Duration = Duration::from_secs(10);
 /// Room for one person's records, which must commit together.
 const PERSON_BYTES: usize = 128 * 1024;
 const LISTED_JOBS: usize = 200;
+pub const BY_ORDER: &str = "cancelled by the fleet's administrator";
 
 #[derive(Default)]
 pub struct Fleet {
@@ -71,8 +72,15 @@ impl<D: Disk> Worker<D> {
         let Some(member) = &mut self.fleet.member else { return };
         member.replica.handle_link(event, self.now);
         if *event == LinkEvent::Up {
-            (member.next_read_at, member.is_stale) = (self.now.tick, true);
             member.stale_until = Some(self.now.tick + CATCH_UP_LIMIT);
+            self.doubt_roster();
+        }
+    }
+
+    /// Administrators reach the worker by its serving link alone, so it may have missed their news.
+    pub(super) fn doubt_roster(&mut self) {
+        if let Some(member) = &mut self.fleet.member {
+            (member.next_read_at, member.is_stale) = (self.now.tick, true);
         }
     }
 
@@ -164,6 +172,13 @@ impl<D: Disk> Worker<D> {
         self.fleet.member.iter_mut().for_each(Member::read_soon);
     }
 
+    /// Unless a read is under way.
+    pub(super) fn read_roster_now(&mut self) {
+        if let Some(member) = self.fleet.member.as_mut().filter(|member| !member.is_reading) {
+            member.next_read_at = self.now.tick;
+        }
+    }
+
     pub(super) fn is_cancelled_by_fleet(&self, job: JobId) -> bool {
         self.fleet.cancelled.contains(&job)
     }
@@ -236,9 +251,7 @@ impl<D: Disk> Worker<D> {
                 self.pause(task).map(drop)
             }
             Action::Resume(pause) => self.resume(pause).map(drop),
-            Action::Cancel(job) if self.scheduler.get(job).is_some() => {
-                self.cancel(*job, "cancelled by the fleet's administrator")
-            }
+            Action::Cancel(job) if self.scheduler.get(job).is_some() => self.cancel(*job, BY_ORDER),
             Action::Cancel(_) => Ok(()),
         }
     }

@@ -101,14 +101,15 @@ impl<D: Disk> Worker<D> {
 
     /// A request waits for every cancel, so that none overtakes its own.
     pub(super) fn left_can_go_on(&self) -> bool {
-        let may_submit = || self.left.unrecorded.is_empty() && self.journal.has_read_left();
+        let may_submit = || self.left.unrecorded.is_empty() && self.journal.has_read_left(0);
         (!self.left.cancels.is_empty() || !self.left.due.is_empty() && may_submit())
             && self.can_record()
             && !self.awaits_roster()
     }
 
-    pub(super) fn has_obeyed_left_cancels(&self) -> bool {
-        self.left.cancels.is_empty() && self.journal.has_read_left()
+    /// At least all that were left before the mirrors got that entry.
+    pub(super) fn has_obeyed_left_cancels(&self, entry: u64) -> bool {
+        self.left.cancels.is_empty() && self.journal.has_read_left(entry)
     }
 
     fn open_left(&mut self, item: &Item) {

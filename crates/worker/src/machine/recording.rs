@@ -101,7 +101,7 @@ impl<D: Disk> Worker<D> {
     pub(super) fn release_committed(&mut self) {
         while let Some(mut batch) = self.commits.pop_committed(&self.journal, self.now) {
             self.mailbox.note_committed(batch.seq, &batch.records, &self.state, self.now.tick);
-            batch.starts().for_each(|job| self.launch(job));
+            self.scheduler.gate.committed.extend(batch.starts());
             mem::take(&mut batch.steps).into_iter().for_each(|step| self.take_step(step));
             for record in &batch.records {
                 if let Record::Stored(stored) = record {

@@ -1,8 +1,13 @@
-//! From the queue to the runner. A job is launched only by the commit of its start.
+//! From the queue to the runner.
+//!
+//! Every job takes the same three steps. It gets a slot, where its inputs are unpacked. It passes
+//! the gate, in its user's order, and its start is recorded. Only the commit of that launches it.
+//! Time passes between the steps, so each asks afresh what may have changed.
 
 use super::{
-    Effect, Mode, Result, Worker,
+    Effect, Mode, Result, Room, Worker,
     ending::{REVOKED, unstarted},
+    fleet::BY_ORDER,
     scheduler::{Active, PendingStart, Stage, Unspent},
 };
 use crate::state::record::Record;
@@ -13,11 +18,16 @@ use sealrun_protocol::{
 };
 use sealrun_runner::{Finished, Tasks};
 use sealrun_storage::Disk;
+use std::{collections::HashSet, time::Duration};
+
+const UNCHECKED: &str = "most of the relay's mirrors to say that its key is still this worker's";
 
 impl<D: Disk> Worker<D> {
     /// The runner has given back these starts unused.
     pub fn handle_recalled(&mut self, mut starts: Vec<Unspent>) -> Result {
-        let all = self.is_halted() || !self.journal.can_commit(self.now);
+        let all = self.is_halted()
+            || !self.journal.can_commit(self.now)
+            || !self.scheduler.gate.committed.is_empty();
         for job in self.scheduler.withdrawable(|job| all || self.is_paused(job)) {
             if let Stage::Starting(start) = self.set_stage(job, Stage::Queued) {
                 starts.push(start.withdraw());
@@ -58,42 +68,55 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn start_jobs(&mut self) -> Result {
+        self.launch_committed()?;
+        let (times, now) = (self.commits.times(), self.now);
+        self.scheduler.watch_mirrors(|| self.journal.can_commit(now), times, now.tick);
         self.space.clear_shortages();
         let mut room = None;
+        loop {
+            self.give_slots(&mut room)?;
+            if !self.open_gate()? {
+                return Ok(());
+            }
+        }
+    }
+
+    fn give_slots(&mut self, room: &mut Option<Room>) -> Result {
         while let Some(job) = self.next_to_start() {
-            if let Err(reason) = self.find_room(job, &mut room) {
+            let found = match self.is_recheck_overdue(job) {
+                true => Err(UNCHECKED.into()),
+                false => self.find_room(job, room),
+            };
+            if let Err(reason) = found {
                 self.space.note_shortage(self.scheduler[&job].task(), reason);
                 continue;
             }
             let ahead = self.scheduler.take_turn(job);
-            match self.scheduler[&job].inputs.clone() {
-                Some(inputs) => {
-                    self.set_stage(job, Stage::Staging);
-                    self.scheduler.set_ahead(job, ahead);
-                    self.effects.push_back(Effect::Unpack(job, *inputs, None));
-                }
-                None if self.scheduler[&job].has_sources() => {
-                    self.set_stage(job, Stage::Staging);
-                    self.scheduler.set_ahead(job, ahead);
-                    self.unpack_source(job)?;
-                }
-                None => self.start(job, ahead)?,
+            self.set_stage(job, Stage::Staging);
+            self.scheduler.set_ahead(job, ahead);
+            let active = self.scheduler.job_mut(job);
+            active.is_unpacking = active.inputs.is_some() || active.has_sources();
+            active.has_files |= active.is_unpacking;
+            match active.inputs.clone() {
+                Some(inputs) => self.effects.push_back(Effect::Unpack(job, *inputs, None)),
+                None => self.unpack_next(job)?,
             }
         }
         Ok(())
     }
 
+    /// The job's files so far are unpacked.
+    pub(super) fn unpack_next(&mut self, job: JobId) -> Result {
+        if !self.unpack_source(job)? {
+            self.scheduler.job_mut(job).is_unpacking = false;
+        }
+        Ok(())
+    }
+
     fn next_to_start(&self) -> Option<JobId> {
-        let commit_times = self.commits.times();
-        // On a full disk, a job would spend its reagent with nowhere to put the result. And a
-        // power cut makes `interrupted` of any start that was recorded, even if it never committed.
         let may_start = !self.is_halted()
-            && self.scheduler.wants_to_start(commit_times, self.now.tick)
-            && !self.is_roster_stale()
-            && !self.commits.is_backed_up()
-            && self.journal.has_room()
-            && self.journal.can_commit(self.now)
-            && self.has_obeyed_left_cancels();
+            && self.scheduler.wants_to_start(self.commits.times(), self.now.tick)
+            && self.may_record_starts();
         let is_free = |task: &str| {
             self.space.shortage_of(task).is_none() && self.state.pauses.covering(task).is_none()
         };
@@ -101,23 +124,71 @@ impl<D: Disk> Worker<D> {
         may_start.then(|| self.scheduler.next(tasks, window_left, is_free))?
     }
 
-    pub(super) fn start(&mut self, job: JobId, ahead: bool) -> Result {
+    /// On a full disk, a job would spend its reagent with nowhere to put the result. And a power
+    /// cut makes `interrupted` of any start that was recorded, even if it never committed.
+    fn may_record_starts(&self) -> bool {
+        !self.is_roster_stale()
+            && self.can_record()
+            && self.journal.can_commit(self.now)
+            && self.has_obeyed_left_cancels(0)
+    }
+
+    /// Records the start of each job that may have it. Returns whether any gave up its slot.
+    fn open_gate(&mut self) -> Result<bool> {
+        let (mut unpacking, mut waiting, mut has_freed) = (HashSet::new(), HashSet::new(), false);
+        for job in self.scheduler.staging() {
+            let active = &self.scheduler[&job];
+            if active.is_unpacking {
+                unpacking.insert(active.user().to_owned());
+                continue;
+            }
+            if !self.turn_away(job)? {
+                if !self.may_record_starts() || unpacking.contains(self.scheduler[&job].user()) {
+                    continue;
+                }
+                let is_rechecked = self.is_rechecked(job, self.now.tick)?;
+                let user = self.scheduler[&job].user();
+                if !is_rechecked || waiting.contains(user) {
+                    waiting.insert(user.to_owned());
+                    continue;
+                }
+                self.start(job)?;
+            }
+            let stage = self.scheduler.get(&job).map(Active::stage);
+            has_freed |= !matches!(stage, Some(Stage::Starting(_)));
+        }
+        Ok(has_freed)
+    }
+
+    /// Returns whether the job has ended, or is to wait without a slot.
+    pub(super) fn turn_away(&mut self, job: JobId) -> Result<bool> {
         let active = &self.scheduler[&job];
-        if self.is_suspended(job) && active.cancelled.is_none() {
-            return self.suspend(job);
-        } else if (self.is_paused(active) || self.awaits_upload(active.task()))
-            && active.cancelled.is_none()
+        // An earlier release could confirm an order, and then forget it.
+        let ordered = self.is_cancelled_by_fleet(job).then_some(BY_ORDER);
+        if let Some(why) = active.cancelled.or(ordered) {
+            self.end(job, unstarted(State::Cancelled, why))?;
+        } else if self.is_suspended(job) {
+            self.suspend(job)?;
+        } else if self.is_halted()
+            || self.is_paused(active)
+            || self.awaits_upload(active.task())
+            || self.is_recheck_overdue(job)
+            || self.scheduler.would_overtake(job)
         {
             self.set_stage(job, Stage::Queued);
-            return Ok(());
+        } else if !self.is_allowed(active) {
+            self.end(job, unstarted(State::Cancelled, REVOKED))?;
+        } else {
+            return Ok(false);
         }
+        Ok(true)
+    }
+
+    fn start(&mut self, job: JobId) -> Result {
         if let Some(why) = self.key_clash(job)?.or(self.veto(job)?) {
             return self.end(job, unstarted(State::Failed, &why));
         }
-        let active = &self.scheduler[&job];
-        if let Some(why) = active.cancelled.or((!self.is_allowed(active)).then_some(REVOKED)) {
-            return self.end(job, unstarted(State::Cancelled, why));
-        }
+        let (active, ahead) = (&self.scheduler[&job], self.scheduler.is_ahead(&job));
         let (mut launch, definition) = match active.launch_under(&self.config.tasks, job) {
             Ok(approved) => approved,
             Err(why) => return self.end(job, unstarted(State::Failed, &why)),
@@ -133,27 +204,47 @@ impl<D: Disk> Worker<D> {
         self.scheduler.job_mut(job).sources.clone_from(&sources);
         self.record(Record::Started { job, ahead, definition, supervisor, promise, sources })?;
         self.set_stage(job, Stage::Starting(PendingStart::new(launch)));
-        self.scheduler.set_ahead(job, ahead);
         Ok(())
     }
 
-    /// A record of this job's start is committed. It may be of one that was since taken back.
-    pub(super) fn launch(&mut self, job: JobId) {
-        if let Some(active) = self.scheduler.get(&job)
-            && matches!(active.stage(), Stage::Starting(start) if start.is_committed(&self.journal))
-            && (!self.grants_narrowed || self.may_start(job))
-            && let Stage::Starting(start) = self.set_stage(job, Stage::Launched)
+    /// Stops at the first that must wait, and `watch_mirrors` takes those back if that lasts.
+    fn launch_committed(&mut self) -> Result {
+        while let Some(&job) = self.scheduler.gate.committed.front()
+            && self.launch(job)?
         {
+            self.scheduler.gate.committed.pop_front();
+        }
+        Ok(())
+    }
+
+    /// Returns false if it must wait. The committed start may be one that was since taken back.
+    fn launch(&mut self, job: JobId) -> Result<bool> {
+        let Some(Stage::Starting(start)) = self.scheduler.get(&job).map(Active::stage) else {
+            return Ok(true);
+        };
+        let entry = start.committed_in(&self.journal);
+        let Some(entry) = entry.filter(|_| !self.grants_narrowed || self.may_start(job)) else {
+            return Ok(true);
+        };
+        // The replies that committed it may be the first to tell of a cancel that was left.
+        if !self.has_obeyed_left_cancels(entry)
+            || self.is_roster_stale()
+            || !self.is_rechecked(job, Duration::ZERO)?
+        {
+            return Ok(false);
+        }
+        if let Some(why) = self.veto(job)? {
+            self.end(job, unstarted(State::Failed, &why))?;
+        } else if let Stage::Starting(start) = self.set_stage(job, Stage::Launched) {
             self.effects.push_back(Effect::Launch(start.permit(&self.journal)));
             self.scheduler.note_launch(self.now.tick);
         }
+        Ok(true)
     }
 
-    /// Takes back starts that are stuck, and tells watchers what is running.
+    /// Takes back starts that are stuck behind long jobs, and tells watchers what is running.
     pub(super) fn watch_starts(&mut self) {
-        let (times, now) = (self.commits.times(), self.now);
-        self.scheduler.watch_mirrors(|| self.journal.can_commit(now), times, now.tick);
-        for job in self.scheduler.watch_slots(times, now.tick) {
+        for job in self.scheduler.watch_slots(self.commits.times(), self.now.tick) {
             self.sessions
                 .tell_watchers_later(job, &WorkerMessage::Progress(job, Progress::Running, None));
         }

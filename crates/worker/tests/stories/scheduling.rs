@@ -114,6 +114,30 @@ fn a_task_that_needs_a_key_never_starts_ahead() {
 }
 
 #[test]
+fn a_task_with_slots_of_its_own_never_starts_ahead() {
+    let mut bench = Bench::new();
+    bench.add_tasks("[tasks.pair]\ncommand = ['/bin/true']\nslots = 2\n");
+    for _ in 0..5 {
+        let job = bench.start(OWNER, "pair");
+        bench.finish(job);
+    }
+    fill_slots_after_short_runs(&mut bench, "pair", None);
+    assert!(bench.waiting.is_empty());
+}
+
+#[test]
+fn a_job_does_not_overtake_a_start_that_was_taken_back() {
+    let mut bench = Bench::new();
+    let first = start_one_ahead(&mut bench);
+    let second = crate::starts::stage(&mut bench, OWNER);
+    bench.pass(Duration::from_secs(1));
+    assert!(bench.waiting.is_empty());
+    crate::starts::unpack(&mut bench, second);
+    bench.finish(bench.running[0]);
+    assert_eq!((bench.runs(first), bench.runs(second)), (1, 0));
+}
+
+#[test]
 fn users_take_turns() {
     let mut bench = Bench::new();
     bench.allow("bob", 1);

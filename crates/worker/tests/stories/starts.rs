@@ -1,8 +1,12 @@
 //! A key is not spent for nothing.
 
 use crate::bench::*;
-use sealrun_protocol::{JobId, job::State, route::LinkEvent};
-use sealrun_worker::Config;
+use sealrun_protocol::{
+    JobId,
+    job::{Payload, State},
+    route::LinkEvent,
+};
+use sealrun_worker::{Config, blobs::BlobEvent, machine::Effect};
 use std::time::Duration;
 
 /// Fills both slots, and returns a keyed job that waits for one.
@@ -15,6 +19,54 @@ fn queue_one(bench: &mut Bench) -> JobId {
 
 fn lose_the_relay(bench: &mut Bench) {
     bench.worker.handle_link(LinkEvent::Down("cut".into()), bench.now).unwrap();
+}
+
+/// Returns a job whose inputs are being unpacked.
+pub fn stage(bench: &mut Bench, user: usize) -> JobId {
+    let inputs = Some(Payload::Inline(vec![0; 8]));
+    let request = bench.request(user, "echo", |request| request.inputs = inputs);
+    let job = bench.submit(user, &request);
+    assert!(bench.effects.iter().any(|it| matches!(it, Effect::Unpack(of, ..) if *of == job)));
+    job
+}
+
+pub fn unpack(bench: &mut Bench, job: JobId) {
+    bench.worker.handle_blob_event(BlobEvent::Unpacked { job, result: Ok(()) }, bench.now).unwrap();
+    bench.pass(Duration::from_millis(30));
+}
+
+#[test]
+fn a_job_waits_for_the_inputs_of_its_users_earlier_job() {
+    for has_inputs in [false, true] {
+        let mut bench = Bench::new();
+        let first = stage(&mut bench, OWNER);
+        let second = if has_inputs { stage(&mut bench, OWNER) } else { bench.start(OWNER, "echo") };
+        if has_inputs {
+            unpack(&mut bench, second);
+        }
+        unpack(&mut bench, first);
+        assert_eq!(bench.spawned, [first, second]);
+    }
+}
+
+#[test]
+fn a_job_does_not_wait_for_another_users_inputs() {
+    let mut bench = Bench::new();
+    bench.allow("bob", 1);
+    stage(&mut bench, OWNER);
+    let bobs = bench.start(1, "echo");
+    assert_eq!(bench.spawned, [bobs]);
+}
+
+#[test]
+fn no_start_is_recorded_for_inputs_that_are_unpacked_during_an_outage() {
+    let mut bench = Bench::new();
+    let job = stage(&mut bench, OWNER);
+    lose_the_relay(&mut bench);
+    unpack(&mut bench, job);
+    bench.restart();
+    unpack(&mut bench, job);
+    assert_eq!(bench.running, [job]);
 }
 
 #[test]

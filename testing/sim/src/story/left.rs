@@ -4,6 +4,8 @@
 //! whose cancel was, and then free the mirrors' room.
 
 #[cfg(test)]
+mod cancels;
+#[cfg(test)]
 mod scripted;
 
 use super::{DAY, Story, TASKS, faults::Fault};

@@ -164,6 +164,15 @@ impl World {
         self.wake_link(who, role, Some(Duration::ZERO));
     }
 
+    /// The party is not told, and does not dial again until its process restarts.
+    #[cfg(test)]
+    pub fn lose_link(&mut self, who: Who, role: Role) {
+        let link = self[who].links.open[role as usize].take();
+        if let Some(wire) = link.and_then(|mut it| Some(it.uplink.connection()?.socket)) {
+            self.close(who, wire);
+        }
+    }
+
     /// It waits only for the dial in progress.
     pub(super) fn send_on(&mut self, who: Who, role: Role, command: LinkCommand) {
         let Some(link) = self[who].links.get(role) else { return };

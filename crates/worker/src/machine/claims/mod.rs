@@ -4,10 +4,11 @@
 //! is writing, is settled: the mirrors get what the ledger says. That withdraws an attempt, frees a
 //! job that never started, and cleans up after a crash.
 //!
-//! `requests` holds what waits for a claim, `contest` judges the answers, and `upload` brings in the
-//! keys that were spent without one.
+//! `requests` holds what waits for a claim, `contest` judges the answers, `upload` brings in the
+//! keys that were spent without one, and `recheck` looks again before a start.
 
 mod contest;
+mod recheck;
 mod requests;
 mod upload;
 
@@ -20,7 +21,6 @@ use requests::Waiters;
 use sealrun_protocol::{
     Address, JobId, KeyName, backoff,
     claims::{Batch, Claim, Family, Namer, Rounds, Seen, Step},
-    job::KeyScope,
     route::LinkEvent,
 };
 use sealrun_storage::Disk;
@@ -36,6 +36,8 @@ const KEYS_PER_ROUND: usize = 128;
 const MAX_ROUNDS: usize = 32;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const LEFT_OUT: &str = "the worker was removed from its fleet, so it cannot tell whether the key \
+                        was freed for others. Its owner can take `fleet` out of worker.toml";
 
 pub struct Claims {
     fleet: Address,
@@ -55,6 +57,7 @@ pub struct Claims {
     withheld: BTreeSet<(Family, JobId)>,
     withheld_jobs: BTreeSet<JobId>,
     parked: requests::Parked,
+    rechecks: BTreeMap<JobId, recheck::Recheck>,
     upload: upload::Upload,
 }
 
@@ -65,6 +68,7 @@ enum Errand {
     Upload(Claim, Vec<KeyName>),
     /// Whether the mirrors still have the upload.
     Check,
+    Recheck(JobId),
 }
 
 impl<D: Disk> Worker<D> {
@@ -86,8 +90,10 @@ impl<D: Disk> Worker<D> {
                 Errand::Settle(claim, keys) => self.note_settled(claim, keys)?,
                 Errand::Upload(..) => self.claims().upload.open -= 1,
                 Errand::Check => self.check_upload(&seen)?,
+                Errand::Recheck(job) => self.note_looked(job, seen),
             }
         }
+        self.advance_rechecks()?;
         while self.claims().has_room() && !self.claims().fresh.is_empty() {
             self.intend()?;
         }
@@ -135,10 +141,11 @@ impl<D: Disk> Worker<D> {
         let Some(&Claims { fleet, namer: Some(namer), .. }) = self.claims.as_deref() else {
             return Ok(None);
         };
-        let is_shared = self.state.jobs[&job].key_scope == Some(KeyScope::Worker)
-            || self.scheduler.get(&job).is_some_and(|it| self.requires_key(it.task()));
-        let key = if is_shared { self.shared_family(job)? } else { None };
+        let key = if self.consumes(job) { self.shared_family(job)? } else { None };
         let (own, roster) = (self.identity.address(), self.state.fleet.roster(fleet));
+        if key.is_some() && roster.is_some_and(|it| it.is_left_out()) {
+            return Ok(Some(LEFT_OUT.into()));
+        }
         let is_freed = key.zip(roster).is_some_and(|(key, it)| it.has_freed(own, namer.name(key)));
         Ok(is_freed.then(|| "the fleet's administrator has freed its key for other workers".into()))
     }
@@ -304,6 +311,7 @@ impl<D: Disk> Worker<D> {
                 Errand::Settle(_, keys) => (named(keys), Vec::new()),
                 Errand::Upload(_, names) => (names.clone(), Vec::new()),
                 Errand::Check => (Vec::new(), vec![namer.uploaded()]),
+                Errand::Recheck(job) => (Vec::new(), claims.rechecks[job].names.clone()),
             };
             let put = errand.claim().map(|claim| Batch::new(claim, names, &self.identity));
             claims.rounds.begin(errand, put, look, now);
@@ -319,7 +327,7 @@ impl<D: Disk> Worker<D> {
 impl Claims {
     fn new(fleet: Address, rounds: Rounds<Errand>) -> Self {
         let (namer, attempts, fresh, writing, unsettled, settling, errands) = Default::default();
-        let (withheld, withheld_jobs, parked) = Default::default();
+        let (withheld, withheld_jobs, parked, rechecks) = Default::default();
         Self {
             fleet,
             namer,
@@ -333,6 +341,7 @@ impl Claims {
             withheld,
             withheld_jobs,
             parked,
+            rechecks,
             upload: Default::default(),
         }
     }
@@ -359,7 +368,7 @@ impl Errand {
         match self {
             Self::Contest(group, _) => group.claim,
             Self::Settle(claim, _) | Self::Upload(claim, _) => Some(*claim),
-            Self::Check => None,
+            Self::Check | Self::Recheck(_) => None,
         }
     }
 }

@@ -71,9 +71,9 @@ impl<D: Disk> Worker<D> {
         None
     }
 
-    /// It is sealed and synced on this disk meanwhile.
+    /// Only this disk has it meanwhile, so a keyed job's never waits.
     pub(super) fn hold_blob(&mut self, job: JobId, blob: &Blob) {
-        if self.journal.is_rush() {
+        if self.journal.is_rush() && self.state.jobs[&job].key_scope.is_none() {
             let bytes = blob.len as usize * BLOB_WEIGHT;
             self.rush.blobs.push(Held { job, result: blob.id, bytes, since: self.now.tick });
             self.effects.push_back(Effect::Blobs(Call::Hold(blob.id, true)));

@@ -12,6 +12,8 @@ use sealrun_runner::{Launch, Tasks};
 pub struct Active {
     pub(super) place: Place,
     pub(super) stage: Stage,
+    /// Orders its last move out of the queue or back, among all jobs' moves.
+    pub(super) moved: u64,
     params: Params,
     files: Option<Vec<String>>,
     key: Option<String>,
@@ -29,6 +31,8 @@ pub struct Active {
     pub promise: Promise,
     /// The runner has a folder for it.
     pub has_files: bool,
+    /// The blob store is writing its inputs there.
+    pub is_unpacking: bool,
     /// While an earlier process's supervisor has it: its outcome, should that one leave no exit.
     pub adopted: Option<Box<Outcome>>,
     /// Why it was cancelled while it could not be ended at once.
@@ -45,7 +49,7 @@ pub enum Stage {
     Awaiting,
     /// Out of the queue, until its user releases it.
     Suspended,
-    /// Has a slot, and its inputs are being unpacked.
+    /// Has a slot. Its inputs are being unpacked, or it waits for its start to be recorded.
     Staging,
     Starting(PendingStart),
     Launched,
@@ -70,6 +74,7 @@ impl Active {
         Self {
             place: Place { user, task, order: 0, request_bytes },
             stage: Stage::Queued,
+            moved: 0,
             params: request.params,
             files: request.files,
             key: request.key,
@@ -81,6 +86,7 @@ impl Active {
             upload,
             promise: Promise::default(),
             has_files: false,
+            is_unpacking: false,
             adopted: None,
             cancelled: None,
             was_interrupted: false,

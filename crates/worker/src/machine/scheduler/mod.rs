@@ -1,6 +1,7 @@
 //! Where each unfinished job is, and which starts next.
 
 mod faults;
+mod gate;
 mod job;
 mod permit;
 mod policy;
@@ -30,6 +31,7 @@ pub struct Scheduler {
     awaiting: queue::Queue,
     /// The jobs that are staging, starting or launched.
     started: BTreeMap<JobId, Start>,
+    pub gate: gate::Gate,
     started_by_task: Tally,
     packing_by_task: Tally,
     launched: usize,
@@ -127,9 +129,9 @@ impl Scheduler {
         self.packing_by_task.of(task) > 0
     }
 
-    /// A job is queued although a slot is free.
+    /// A job waits although there is a slot for it.
     pub fn is_held_up(&self) -> bool {
-        !self.queue.is_empty() && self.started.len() < self.slots
+        self.has_staging() || !self.queue.is_empty() && self.started.len() < self.slots
     }
 
     pub fn is_idle(&self, tick: Duration) -> bool {
@@ -160,6 +162,11 @@ impl Scheduler {
     /// The one place where a job changes stage, which keeps the queue and the counts in step.
     pub fn set_stage(&mut self, job: JobId, stage: Stage) -> Stage {
         let start = self.leave_stage(job);
+        match stage {
+            Stage::Staging => self.join_gate(job),
+            Stage::Queued if start.is_some() => self.note_move(job),
+            _ => {}
+        }
         let active = self.jobs.get_mut(&job).expect("only an unfinished job has a stage");
         match stage {
             Stage::Queued => self.queue.push(job, &active.place),
@@ -169,7 +176,6 @@ impl Scheduler {
                 self.started.insert(job, start.unwrap_or_default());
                 *self.started_by_task.of_mut(active.task()) += 1;
                 self.launched += usize::from(matches!(stage, Stage::Launched));
-                active.has_files |= matches!(stage, Stage::Staging);
             }
             Stage::Packing(_) => *self.packing_by_task.of_mut(active.task()) += 1,
             Stage::Exited(_) | Stage::Held(_) => {}
@@ -194,12 +200,13 @@ impl Scheduler {
             Stage::Queued => self.queue.remove(&active.place),
             Stage::Awaiting => self.awaiting.remove(&active.place),
             Stage::Suspended => self.suspended -= 1,
+            Stage::Staging => self.leave_gate(job),
             Stage::Launched => self.launched -= 1,
             Stage::Packing(_) => *self.packing_by_task.of_mut(active.task()) -= 1,
             _ => {}
         }
         let start = self.started.remove(&job)?;
-        *self.started_by_task.of_mut(active.task()) -= 1;
+        *self.started_by_task.of_mut(self.jobs[&job].task()) -= 1;
         Some(start)
     }
 }

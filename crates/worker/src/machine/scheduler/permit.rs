@@ -34,12 +34,13 @@ impl PendingStart {
         self.entry.get_or_insert(entry);
     }
 
-    pub(in crate::machine) fn is_committed<D: Disk>(&self, journal: &Journal<D>) -> bool {
-        self.entry.is_some_and(|entry| entry <= journal.committed())
+    /// The entry with its record, if that is committed.
+    pub(in crate::machine) fn committed_in<D: Disk>(&self, journal: &Journal<D>) -> Option<u64> {
+        self.entry.filter(|&entry| entry <= journal.committed())
     }
 
     pub(in crate::machine) fn permit<D: Disk>(self, journal: &Journal<D>) -> StartPermit {
-        assert!(self.is_committed(journal), "only a commit permits a start");
+        assert!(self.committed_in(journal).is_some(), "only a commit permits a start");
         StartPermit(self.launch)
     }
 

@@ -52,8 +52,9 @@ impl Scheduler {
         let may_go_ahead = || {
             self.runs.is_short(task)
                 && !consumes(task)
-                && tasks.get(task).is_some_and(|task| task.pause_on_interrupt.is_none())
-                && limit(task).is_none()
+                && tasks
+                    .get(task)
+                    .is_some_and(|it| it.pause_on_interrupt.is_none() && it.slots.is_none())
                 && active.source_bytes.is_none_or(|bytes| bytes <= MAX_AHEAD_INPUT_BYTES)
                 && active.inputs.as_ref().is_none_or(|it| it.size() <= MAX_AHEAD_INPUT_BYTES)
         };
@@ -116,7 +117,7 @@ impl Scheduler {
         mem::take(&mut self.wants_recall)
     }
 
-    /// The uncommitted starts that a recall takes back: those made ahead, and those that `must_wait`.
+    /// The starts that a recall takes back before their launch: those made ahead, and those that `must_wait`.
     pub fn withdrawable(&self, must_wait: impl Fn(&Active) -> bool) -> Vec<JobId> {
         let starts = self.started.iter().filter(|(job, start)| {
             let job = &self.jobs[job];
@@ -125,7 +126,7 @@ impl Scheduler {
         starts.map(|(&job, _)| job).collect()
     }
 
-    /// Takes back starts that cannot commit. After a slow commit it waits longer, or none might
+    /// Takes back starts that cannot commit or launch. After a slow commit it waits longer, or none might
     /// ever be left standing for long enough.
     pub fn watch_mirrors(
         &mut self,
@@ -133,7 +134,7 @@ impl Scheduler {
         times: CommitTimes,
         tick: Duration,
     ) {
-        if self.started.len() == self.launched || can_commit() {
+        if self.started.len() == self.launched || self.gate.committed.is_empty() && can_commit() {
             self.give_up_at = None;
             return;
         }

@@ -77,6 +77,11 @@ impl Queue {
         })
     }
 
+    pub fn first_of_each_task(&self, user: &str) -> impl Iterator<Item = JobId> {
+        let tasks = self.users.get(user).into_iter().flat_map(|user| user.tasks.values());
+        tasks.filter_map(|jobs| Some(jobs.front()?.1))
+    }
+
     /// Removes a job that is starting, and passes the turn on.
     pub fn take(&mut self, place: &Place, short: bool) {
         self.taken += 1;

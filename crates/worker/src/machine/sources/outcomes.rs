@@ -62,7 +62,7 @@ impl<D: Disk> Worker<D> {
         // Whoever releases it may have the right again.
         let index = self.sources.wanted(&job).position(is_withdrawn);
         match index {
-            Some(_) if !self.may_start(job) => self.start(job, false)?,
+            Some(_) if !self.may_start(job) => _ = self.turn_away(job)?,
             Some(index) => self.fail_for((job, index), UNREADABLE)?,
             None => {}
         }

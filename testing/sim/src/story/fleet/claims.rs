@@ -56,7 +56,8 @@ pub fn tell(dice: Dice) -> Result<Report, Violation> {
     lab.race()?;
     lab.send_from_two_processes()?;
     lab.cancel_and_switch_off()?;
-    lab.free_a_claim()?;
+    lab.free_a_claim(true)?;
+    lab.free_a_claim(false)?;
     lab.outlast_an_intent()?;
     lab.use_what_is_left()?;
     Ok(lab.fleet.story.world.report)
@@ -85,7 +86,7 @@ impl Lab {
             self.calm()?;
         }
         self.hold_in_queue(1, queued)?;
-        for at in 0..WORKERS {
+        for at in self.fleet.story.world.dice.pick(&[[0, 1, 2], [1, 0, 2]]) {
             self.enrol(at)?;
             self.pass(Duration::from_secs(2))?;
         }
@@ -155,10 +156,13 @@ impl Lab {
     }
 
     /// A worker goes with a job in its queue, whose key an administrator frees. Then it comes back.
-    fn free_a_claim(&mut self) -> Result<(), Violation> {
+    /// One that does not go is not told.
+    fn free_a_claim(&mut self, goes: bool) -> Result<(), Violation> {
         let key = self.new_key();
         let queued = self.hold_in_queue(0, key)?;
-        self.fleet.turn_off(Who::Instrument(0));
+        if goes {
+            self.fleet.turn_off(Who::Instrument(0));
+        }
         let early = self.run(1, key).expect("it has shown a card");
         self.wait(Duration::from_millis(50), |lab| lab.is_over(early))?;
         let gone = self.fleet.story.world.lab.instruments[0].identity.address();

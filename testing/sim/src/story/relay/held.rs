@@ -100,6 +100,21 @@ fn a_keyed_or_failed_job_is_not_held() -> Told {
 }
 
 #[test]
+fn a_keyed_jobs_large_result_is_not_held() -> Told {
+    for seed in 0..SEEDS {
+        let mut story = Story::with_no_turns(seed)?;
+        story.line_up(Cargo::Blobs, LONG_LINE);
+        story.world.set_output_sizes(Sizes { percent: 100, pieces: vec![1] });
+        let keyed = |n| Draft { key: Some(format!("FC{n}")), ..story.draft("quick") };
+        let drafts = (0..4).map(keyed).collect();
+        let jobs = story.world.submit(0, drafts);
+        story.world.run_for(3 * SECOND)?;
+        assert_eq!(story.ended(&jobs), jobs.len());
+    }
+    Ok(())
+}
+
+#[test]
 fn a_users_only_job_is_not_held() -> Told {
     for seed in 0..SEEDS {
         let mut story = Story::with_no_turns(seed)?;
