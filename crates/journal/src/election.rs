@@ -4,6 +4,7 @@ mod detour;
 mod fetch;
 mod founding;
 mod rival;
+mod scout;
 
 pub(crate) use founding::SILENT_MIRROR_ADVICE;
 pub(crate) use rival::ask_for_proof;
@@ -18,12 +19,12 @@ use crate::{
 use fetch::{Fetch, claims_better};
 use sealrun_link::timing;
 use sealrun_protocol::{
-    Epoch,
+    Address, Epoch,
     mirror::{Ballot, MirrorState, ToMirror},
     timers::{RIVAL_PATIENCE, RIVAL_PROBE},
 };
 use sealrun_storage::Disk;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 /// How long a start waits for what would be nice to have: a last mirror's answer, or its log.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -47,6 +48,8 @@ pub(crate) struct Election {
     sufficed_at: Option<Duration>,
     fetch: Fetch,
     losses: founding::Losses,
+    /// What it waits for may need somebody's help.
+    is_stalled: bool,
     /// The last reason for waiting that was logged.
     logged: String,
 }
@@ -116,16 +119,14 @@ impl Election {
             up_since.is_ok_and(|&since| mirrors.peers.clock.reached(since + PATIENCE));
         let outcome = match self.electorate(&manifest, log, mirrors, patience_spent) {
             Ok(electorate) => self.seek_votes(electorate, log, mirrors)?,
-            Err(_) if self.fetch.is_busy() => self.wait_for(COPYING.into()),
-            Err(reason) => {
-                if patience_spent && reason != self.logged {
-                    tracing::warn!("waiting for {reason}");
-                    self.logged.clone_from(&reason);
-                }
-                self.wait_for(reason)
-            }
+            Err(_) if self.fetch.is_busy() => self.wait_for_copy(),
+            Err(reason) => self.stall(reason),
         };
         if matches!(outcome, Outcome::Undecided) {
+            if self.is_stalled && patience_spent && self.waiting_for != self.logged {
+                tracing::warn!("waiting for {}", self.waiting_for);
+                self.logged.clone_from(&self.waiting_for);
+            }
             manifest.quorums().flatten().for_each(|member| mirrors.watch(member));
             // The members that this disk remembers may have been replaced long ago.
             founding::search(log, mirrors);
@@ -210,29 +211,41 @@ impl Election {
         };
         let ballot = self.ballot.filter(|ballot| ballot.term > log.last().term);
         let missing = electorate.names(|m| !electorate.counts(mirrors, m, granted));
-        let silent = electorate.names(|m| {
-            contains(&electorate.witnesses, m.address) && mirrors.peers.is_silent(m.address)
-        });
+        let is_silent = |m: &Member| mirrors.peers.is_silent(m.address) && !mirrors.is_gone(m);
+        let silent =
+            electorate.names(|m| contains(&electorate.witnesses, m.address) && is_silent(m));
+        let can_vote = |m: &Member| !is_silent(m) && !mirrors.is_lost(m);
+        let is_short = !electorate.quorums.iter().all(|set| has_majority(set, can_vote));
+        let unheard = electorate.names(|m| is_short && is_silent(m));
         let Some(ballot) = ballot.filter(|_| electorate.suffices(mirrors, granted)) else {
             self.ask_for_votes(&electorate, log, mirrors);
-            return Ok(self.wait_for(if self.incumbent {
-                rival::UNPROVEN.into()
+            return Ok(if self.incumbent {
+                self.wait_for(rival::UNPROVEN.into())
             } else if self.fetch.is_busy() {
-                COPYING.into()
+                self.wait_for_copy()
             } else if !silent.is_empty() {
-                format!("every mirror, since one was restored from a backup: {silent}. {SILENT_MIRROR_ADVICE}")
+                self.stall(format!("every mirror, since one was restored from a backup: {silent}. {SILENT_MIRROR_ADVICE}"))
+            } else if !unheard.is_empty() {
+                self.stall(format!("votes from mirrors: {unheard}. {SILENT_MIRROR_ADVICE}"))
             } else {
-                format!("votes from mirrors: {missing}")
-            }));
+                self.wait_for(format!("votes from mirrors: {missing}"))
+            });
         };
         if !self.incumbent && !own_mirrors_agree(log, mirrors) {
-            return Ok(self.wait_for("a majority of the lab's own mirrors".into()));
+            let unheard = mirrors.own().filter(|&own| mirrors.peers.state(own).is_none());
+            let unheard = Vec::from_iter(unheard.map(|own| own.to_string())).join(", ");
+            return Ok(match unheard.is_empty() {
+                true => self.wait_for_copy(),
+                false => self.stall(format!(
+                    "a majority of the lab's own mirrors: {unheard}. {SILENT_MIRROR_ADVICE}"
+                )),
+            });
         }
         // A better log on a minority was never committed, unless one of the voters was rolled back.
         let sufficed_at = *self.sufficed_at.get_or_insert(mirrors.peers.clock.now());
         let give_up_at = sufficed_at.max(self.fetch.gained_at) + PATIENCE;
         if self.fetch.is_busy() && !mirrors.peers.clock.reached(give_up_at) {
-            return Ok(self.wait_for(COPYING.into()));
+            return Ok(self.wait_for_copy());
         }
         log.drop_staged()?;
         Ok(Outcome::Won(Box::new(become_leader(ballot, electorate, log, mirrors))))
@@ -279,8 +292,23 @@ impl Election {
     }
 
     fn wait_for(&mut self, reason: String) -> Outcome {
-        self.waiting_for = reason;
+        (self.waiting_for, self.is_stalled) = (reason, false);
         Outcome::Undecided
+    }
+
+    fn stall(&mut self, reason: String) -> Outcome {
+        (self.waiting_for, self.is_stalled) = (reason, true);
+        Outcome::Undecided
+    }
+
+    fn wait_for_copy(&mut self) -> Outcome {
+        let unheard = Vec::from_iter(self.fetch.unheard().map(Address::to_string)).join(", ");
+        match unheard.is_empty() {
+            true => self.wait_for(COPYING.into()),
+            false => self.stall(format!(
+                "mirrors that may have the only copy of a result: {unheard}. {SILENT_MIRROR_ADVICE}"
+            )),
+        }
     }
 }
 
@@ -330,7 +358,11 @@ fn refuses(state: &MirrorState, ballot: Ballot) -> bool {
 fn own_mirrors_agree<D: Disk>(log: &Log<D>, mirrors: &Mirrors) -> bool {
     let agrees = |&own: &_| mirrors.peers.state(own).is_some() && !claims_better(log, mirrors, own);
     let own = mirrors.own().count();
-    own == 0 || mirrors.own().filter(agrees).count() > own / 2
+    // The list may be as old as the disk. A later log's members have voted, and are the lab's too.
+    let are_own = |manifest: &Arc<Manifest>| manifest.active().all(|it| it.node.is_none());
+    let is_outdated =
+        mirrors.own_may_be_old && log.was_behind() && log.manifest().is_some_and(are_own);
+    own == 0 || is_outdated || mirrors.own().filter(agrees).count() > own / 2
 }
 
 /// Appends the record of the new term, which for a new epoch also names it and its members.

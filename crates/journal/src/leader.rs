@@ -199,7 +199,9 @@ impl Leader {
         };
         let is_sound =
             |m: &&Member| mirrors.peers.state(m.address).is_some_and(|s| s.restored.is_none());
+        // Holders are not made to back a pointer that reaches past a result which this log lacks.
         let is_steady = manifest.change.is_none()
+            && log.whole_from() == log.first_seq()
             && manifest.members.len() == REPLICATION_FACTOR
             && manifest.members.iter().all(|m| followers.contains(&m) && is_sound(&m));
         if !is_steady || committed == 0 {
@@ -221,6 +223,9 @@ impl Leader {
             if let Some(call) = level.or_else(|| self.trim_call(state?)) {
                 mirrors.peers.request(member, call);
             }
+        }
+        if manifest.change.is_none() && committed >= log.manifest_seq() {
+            self.redirect(&manifest, log.manifest_seq(), mirrors);
         }
         ask_for_proof(log, mirrors, |state| self.claims_rival(state));
         mirrors.fetch_left(&manifest, self.ballot);

@@ -60,7 +60,7 @@ pub(crate) struct Log<D> {
     /// The last entry whose commit frees room, and the last that erases results.
     last_freeing: u64,
     last_release: u64,
-    /// The last entry whose results are worth withholding from a witness.
+    /// The last entry whose results, or those that it points at, are worth withholding from a witness.
     pub last_bulky: u64,
 }
 
@@ -358,7 +358,12 @@ impl<D: Disk> Log<D> {
     ) -> u64 {
         let bytes = self.sealer.seal(self.last(), term, body, clear, &mut self.rng);
         let ((entry, _), buffer) = (Entry::parse(&bytes).expect("just made"), &mut Vec::new());
-        let cells = Cells::lay_out(&Parcel { entry, parts }, kept, buffer);
+        let parcel = Parcel { entry, parts };
+        // A witness could confirm it only after being sent the results that it points at.
+        if parcel.points_at().next().is_some() {
+            self.last_bulky = entry.seq;
+        }
+        let cells = Cells::lay_out(&parcel, kept, buffer);
         if term != self.last().term {
             self.term_start = entry.seq;
         }

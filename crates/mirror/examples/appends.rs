@@ -96,6 +96,7 @@ impl Worker {
             ballot: Ballot { term: 1, candidate: 1 },
             restart: false,
             frees: false,
+            backed_from: None,
         };
         let head = self.session.seal(&MirrorCall(self.last.seq, call), DataDigest::of(&data), rng);
         let from = Route::Back { node: 0, connection: index as u64 };

@@ -55,12 +55,10 @@ impl<D: Disk> Call<'_, D> {
             ToMirror::GetRecovery(_) | ToMirror::Left(..) => return Ok(None),
             ToMirror::Vote(ballot) if ballot.term <= self.worker().ballot.term => Answer::Done,
             ToMirror::Vote(ballot) => self.under(ballot, |_| Ok(Answer::Done))?,
-            ToMirror::Append { ballot, restart, frees } => match parse_chain(data, ballot) {
-                Some(parcels) => {
-                    self.under(ballot, |call| call.append(&parcels, restart, frees))?
-                }
-                None => return Ok(None),
-            },
+            ToMirror::Append { ballot, restart, frees, backed_from } => {
+                let Some(parcels) = parse_chain(data, ballot) else { return Ok(None) };
+                self.under(ballot, |call| call.append(&parcels, restart, frees, backed_from))?
+            }
             ToMirror::Trim(ballot, first) => self.under(ballot, |call| {
                 let is_news = first.seq > call.worker().first_seq();
                 if is_news && call.stored(first.seq, |entry| entry.position())? == Some(first) {
@@ -87,6 +85,14 @@ impl<D: Disk> Call<'_, D> {
                 }
                 Ok(Answer::Done)
             })?,
+            ToMirror::Redirect(to) if to.members.len() > MAX_SUCCESSORS => return Ok(None),
+            ToMirror::Redirect(_) if !self.has_place() => Answer::Full,
+            ToMirror::Redirect(to) => {
+                if self.worker().redirect.as_ref().is_none_or(|old| old.at < to.at) {
+                    self.change(Change::Redirect(to))?;
+                }
+                Answer::Done
+            }
         };
         Ok(Some((answer, Vec::new())))
     }
@@ -106,6 +112,7 @@ impl<D: Disk> Call<'_, D> {
             lacks_from: worker.lacks_from(),
             wall_ms: None,
             left: None,
+            redirect: worker.redirect.as_deref().cloned(),
         }
     }
 
@@ -122,8 +129,7 @@ impl<D: Disk> Call<'_, D> {
         if ballot.term < self.worker().ballot.term {
             return Ok(Answer::Stale);
         }
-        let is_new = self.store.worker(&self.caller).is_none();
-        if self.room.is_none() || is_new && !self.gate.admits(self.caller, 0) {
+        if !self.has_place() {
             return Ok(Answer::Full);
         }
         if ballot != self.worker().ballot {
@@ -132,7 +138,18 @@ impl<D: Disk> Call<'_, D> {
         act(self)
     }
 
-    fn append(&mut self, parcels: &[Parcel], restart: bool, frees: bool) -> Result<Answer, Error> {
+    fn has_place(&self) -> bool {
+        self.room.is_some()
+            && (self.store.worker(&self.caller).is_some() || self.gate.admits(self.caller, 0))
+    }
+
+    fn append(
+        &mut self,
+        parcels: &[Parcel],
+        restart: bool,
+        frees: bool,
+        backed_from: Option<u64>,
+    ) -> Result<Answer, Error> {
         let entries = &Vec::from_iter(parcels.iter().map(|parcel| parcel.entry));
         let (Some(first), Some(last)) = (entries.first(), entries.last()) else {
             return Ok(Answer::Done);
@@ -155,15 +172,24 @@ impl<D: Disk> Call<'_, D> {
                 return Ok(Answer::Gap);
             }
         };
-        let new = &parcels[known..];
+        let (old, new) = parcels.split_at(known);
+        let size = |parcels: &[Parcel]| parcels.iter().map(|it| it.wire_len() as u64).sum::<u64>();
+        if known > 0
+            && (self.room > Some(0) || frees && self.store.overdraw(&self.caller, size(old))?)
+        {
+            self.store.complete(self.caller, old)?;
+        }
+        if let (Some(from), Placement::Next) = (backed_from, placement) {
+            let lacking = self.store.lacking(&self.caller, new, from)?;
+            if !lacking.is_empty() {
+                return Ok(Answer::Lacks(lacking));
+            }
+        }
         let freed = if placement == Placement::First { self.worker().used_bytes() } else { 0 };
-        let bytes: u64 = new.iter().map(|parcel| parcel.wire_len() as u64).sum();
+        let bytes = size(new);
         let fits = Some(bytes.saturating_sub(freed)) <= self.room;
         if !(fits || frees && self.store.overdraw(&self.caller, bytes)?) {
             return Ok(Answer::Full);
-        }
-        if known > 0 && self.room > Some(0) {
-            self.store.complete(self.caller, &parcels[..known])?;
         }
         if placement == Placement::First {
             self.change(Change::Call(self.number))?;

@@ -53,7 +53,7 @@ pub struct Row<'a> {
 pub struct Wanted {
     /// It has those of the entries from this one on.
     pub held_from: u64,
-    /// It goes without those that are new in the entry.
+    /// It goes without all the others.
     pub is_witness: bool,
 }
 
@@ -174,13 +174,13 @@ impl<'a> Row<'a> {
         out: &mut Vec<u8>,
     ) -> Result<bool, E> {
         let fetch = |row: &Self| match row.from {
-            Some(from) if from < held_from && !row.is_withheld() => read(row.at),
+            Some(from) if from < held_from && !is_witness && !row.is_withheld() => read(row.at),
             _ => Ok(Vec::new()),
         };
         let shared: Vec<_> = rows.iter().map(fetch).collect::<Result<_, E>>()?;
         let parts = rows.iter().zip(&shared).map(|(row, shared)| match row.from {
             Some(from) if from >= held_from => Some(Part::Kept(from)),
-            None if is_witness => Some(Part::Withheld),
+            _ if is_witness => Some(Part::Withheld),
             _ => row.open(shared),
         });
         let parts = parts.collect::<Option<_>>();

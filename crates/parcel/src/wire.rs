@@ -5,7 +5,10 @@
 //! ```
 //! The number is the length of the result's bytes, or else stands for one of the other [`Part`]s.
 
-use sealrun_protocol::mirror::{Entry, Tombstone};
+use sealrun_protocol::{
+    mailbox::Slip,
+    mirror::{Entry, Tombstone},
+};
 use std::ops::Range;
 
 const RELEASED: u32 = 0;
@@ -71,6 +74,14 @@ impl<'a> Parcel<'a> {
                 Part::Withheld => {}
             }
         }
+    }
+
+    /// The earlier entries whose results it carries, or serves with a deposit.
+    pub fn points_at(&self) -> impl Iterator<Item = u64> {
+        let kept = |part: &Part| if let Part::Kept(seq) = *part { Some(seq) } else { None };
+        let slips = Slip::all_in(self.entry.attachments()).into_iter();
+        let served = slips.filter_map(|Slip(_, deposit)| Some(deposit?.attached?.0));
+        self.parts.iter().filter_map(kept).chain(served)
     }
 
     pub fn wire_len(&self) -> usize {

@@ -62,6 +62,10 @@ pub enum ToMirror {
         /// They lead up to a deletion or a trim, so they may go a little past the limits on room.
         #[n(2)]
         frees: bool,
+        /// They are taken only if the mirror has the results that they point at in the entries from
+        /// this one on. Otherwise it answers [`Answer::Lacks`]. A witness is sent `None`.
+        #[n(3)]
+        backed_from: Option<u64>,
     },
     /// Asks for as many entries from this sequence number as fit in a datagram. The second number says
     /// that the caller has the results of the entries from there on.
@@ -85,6 +89,19 @@ pub enum ToMirror {
     /// Drops the [left items](crate::left) with these IDs, and asks for those after the mark.
     #[n(40)]
     Left(#[n(0)] Ballot, #[n(1)] Option<Mark>, #[n(2)] Vec<Hash>),
+    /// The mirror keeps the latest of these, and changes nothing else.
+    #[n(9)]
+    Redirect(#[n(0)] Redirect),
+}
+
+/// Tells whoever looks for a log among the relay's mirrors that it is on the lab's own.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Redirect {
+    #[n(0)]
+    pub members: Vec<Address>,
+    /// The term and sequence number of a committed manifest that names them.
+    #[n(1)]
+    pub at: (u64, u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -135,6 +152,8 @@ pub struct MirrorState {
     /// The mirror's clock, in the answer to a probe. A worker sees from it that it has been paused.
     #[n(9)]
     pub wall_ms: Option<u64>,
+    #[n(15)]
+    pub redirect: Option<Redirect>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -158,4 +177,7 @@ pub enum Answer {
     /// The data is a list of the left items up to the mark. Those with these IDs are gone.
     #[n(40)]
     Left(#[n(0)] Mark, #[n(1)] Vec<Hash>),
+    /// Nothing was appended, because the mirror has these entries without their results. In order.
+    #[n(6)]
+    Lacks(#[n(0)] Vec<u64>),
 }

@@ -1,6 +1,6 @@
 //! Copies a better log from whichever mirror claims one. Entries prove themselves.
 
-use super::detour::Detour;
+use super::detour::{Detour, Findings};
 use crate::{
     Result,
     log::{Adopted, Log},
@@ -22,6 +22,7 @@ pub(super) struct Fetch {
     pub gained_at: Duration,
     furthest_staged: u64,
     source: Option<Source>,
+    findings: Findings,
     /// How often each mirror has failed to back its claim, and when it may try again.
     failures: BTreeMap<Address, (u32, Duration)>,
 }
@@ -36,7 +37,7 @@ struct Source {
 
 impl Source {
     fn asked(&self) -> &Member {
-        self.detour.as_ref().and_then(|detour| detour.holder.as_ref()).unwrap_or(&self.mirror)
+        self.detour.as_ref().and_then(Detour::asked).unwrap_or(&self.mirror)
     }
 
     fn next<D: Disk>(&self, log: &Log<D>) -> u64 {
@@ -47,6 +48,11 @@ impl Source {
 impl Fetch {
     pub fn is_busy(&self) -> bool {
         self.source.is_some()
+    }
+
+    /// The silent mirrors that the copy waits for, because they may have a result.
+    pub fn unheard(&self) -> impl Iterator<Item = &Address> {
+        self.source.iter().flat_map(|source| &source.detour).flat_map(|detour| &detour.unheard)
     }
 
     pub fn advance<D: Disk>(&mut self, log: &mut Log<D>, mirrors: &mut Mirrors) -> Result<()> {
@@ -75,9 +81,14 @@ impl Fetch {
             self.source = self.choose(log, mirrors);
         }
         if let Some(source) = &mut self.source {
-            source.detour.iter_mut().for_each(|detour| detour.choose_holder(log, mirrors));
+            source
+                .detour
+                .iter_mut()
+                .for_each(|detour| detour.advance(&self.findings, log, mirrors));
             let held_from = source.staging.is_none().then(|| log.whole_from());
-            mirrors.peers.request(source.asked(), ToMirror::Read(source.next(log), held_from));
+            let read = source.detour.as_ref().and_then(Detour::request);
+            let read = read.unwrap_or(ToMirror::Read(source.next(log), held_from));
+            mirrors.peers.request(source.asked(), read);
         }
         Ok(())
     }
@@ -93,11 +104,16 @@ impl Fetch {
             return Ok(());
         }
         source.asked_at = mirrors.peers.clock.now();
+        if let Some(detour) = &mut source.detour
+            && detour.handle_reply(reply, &mut self.findings, log)?
+        {
+            return Ok(());
+        }
         let staging = source.staging.is_some();
         let is_holder = reply.from != source.mirror.address;
         let (data, lost_through) = match &source.detour {
             Some(detour) if is_holder => (detour.agreed(&reply.data), 0),
-            Some(detour) => (&reply.data[..], detour.lost_through(log, mirrors)),
+            Some(detour) => (&reply.data[..], detour.lost_through(&self.findings, log, mirrors)),
             None => (&reply.data[..], 0),
         };
         let completed = source.detour.as_mut().map(|detour| detour.complete(data));

@@ -6,7 +6,7 @@ use crate::{
     manifest::{Manifest, Member, contains},
     mirrors::{Mirrors, REPLICATION_FACTOR},
 };
-use sealrun_protocol::{Address, mirror::MirrorState};
+use sealrun_protocol::{Address, mirror::Position};
 use sealrun_storage::Disk;
 use std::collections::BTreeSet;
 
@@ -118,16 +118,28 @@ pub(super) fn founders(mirrors: &Mirrors, survivors: &[Member]) -> Vec<Member> {
     listed.into_iter().take(size).map(|(_, mirror)| mirror.clone()).collect()
 }
 
-/// Where retired mirrors say that the log went, if that is news to the log that is held.
+/// Where any mirror says that the log went, if that is news to the log that is held. Those that are
+/// named are asked in turn, so a log is followed through any number of moves.
 fn successors<D: Disk>(log: &Log<D>, mirrors: &Mirrors) -> BTreeSet<Address> {
-    let is_member =
-        |address| log.manifest().is_none_or(|m| m.active().any(|m| m.address == address));
-    let is_news = |state: &MirrorState| {
-        let at = state.retired_at.unwrap_or(u64::MAX);
-        state.retired_in.is_none_or(|term| (term, at) >= (log.last().term, log.last().seq))
-    };
-    let retired = mirrors.peers.states().filter(|&(at, state)| is_member(at) && is_news(state));
-    retired
-        .flat_map(|(_, state)| state.successors.iter().flatten().take(MAX_SUCCESSORS).copied())
-        .collect()
+    successors_of(log.last(), &log.manifest().cloned().unwrap_or_default(), mirrors)
+}
+
+/// The same for a log that ends at `last`, with this manifest.
+pub(super) fn successors_of(
+    last: Position,
+    manifest: &Manifest,
+    mirrors: &Mirrors,
+) -> BTreeSet<Address> {
+    let is_member = |address| last.seq == 0 || manifest.active().any(|m| m.address == address);
+    let is_news = |at| at >= (last.term, last.seq);
+    let mut all = BTreeSet::new();
+    for (address, state) in mirrors.peers.states() {
+        // The first release noted no term, so only a member's retirement is surely news.
+        let retired = state.retired_in.map(|term| (term, state.retired_at.unwrap_or(u64::MAX)));
+        let retired =
+            state.successors.iter().filter(|_| retired.map_or(is_member(address), is_news));
+        let redirect = state.redirect.iter().filter(|to| is_news(to.at)).map(|to| &to.members);
+        all.extend(retired.chain(redirect).flat_map(|named| named.iter().take(MAX_SUCCESSORS)));
+    }
+    all
 }

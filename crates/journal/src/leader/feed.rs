@@ -73,6 +73,10 @@ struct Follower {
     owed_since: Option<Duration>,
     /// The last entry that [`Feed::complete`] began with, and when to try that again.
     completing: (u64, Duration),
+    /// The entries whose results it needs before it can take the next one.
+    lacks: Vec<u64>,
+    /// The entry that it last refused for that, and the first of them.
+    last_refusal: (u64, u64),
 }
 
 struct Flight {
@@ -112,6 +116,17 @@ impl Feed {
         match follower.flights.front() {
             // It was rolled back.
             None => follower.next = follower.next.min(wanted).min(lacks),
+            Some(oldest)
+                if oldest.call == reply.body.call
+                    && let Answer::Lacks(seqs) = &reply.body.answer =>
+            {
+                let refusal = (oldest.first, seqs.first().copied().unwrap_or_default());
+                follower.rewind(oldest.first);
+                follower.lacks.clone_from(seqs);
+                if std::mem::replace(&mut follower.last_refusal, refusal) >= refusal {
+                    follower.set_back(now);
+                }
+            }
             // Replies come in order, so the oldest flight was lost or turned away.
             Some(oldest) if oldest.call <= reply.body.call => {
                 let gap = oldest.call == reply.body.call && reply.body.answer == Answer::Gap;
@@ -119,10 +134,7 @@ impl Feed {
                 let back = if diverged { 8u64.saturating_pow(follower.setbacks) } else { 0 };
                 lost = Some(oldest.call).filter(|_| !diverged && follower.setbacks == 0);
                 follower.rewind(oldest.first.saturating_sub(back).min(wanted));
-                follower.setbacks = follower.setbacks.saturating_add(1);
-                if let Some(excess) = follower.setbacks.checked_sub(FREE_SETBACKS) {
-                    follower.rest_until = now + backoff(FIRST_REST, excess, LONGEST_REST);
-                }
+                follower.set_back(now);
             }
             Some(_) => {}
         }
@@ -223,9 +235,7 @@ impl Feed {
             let Some(first) = lacks.filter(|first| held.contains(first)) else { continue };
             let (last_first, retry_at) = follower.completing;
             if peers.link.is_ok() && (first > last_first || peers.clock.reached(retry_at)) {
-                let (data, _) = log.data(first..=*held.end(), Wanted::ALL, DATA_BYTES)?;
-                let call = ToMirror::Append { ballot, restart: false, frees: false };
-                peers.send(&[member], &call, data.into());
+                supply(member, first..=*held.end(), (ballot, false), log, peers)?;
                 follower.completing = (first, peers.clock.now() + LONGEST_REST);
             }
         }
@@ -291,6 +301,15 @@ impl Feed {
     ) -> Result<u64> {
         let (first, sent_at) = (*seqs.start(), peers.clock.now());
         let (restart, frees) = (first == first_seq, log.is_needed_for_room(first, committed));
+        for member in group {
+            let follower = self.followers.entry(member.address).or_default();
+            let (lacks, mut bytes) = (std::mem::take(&mut follower.lacks), 0);
+            for seq in lacks.into_iter().filter(|_| !is_witness) {
+                if bytes < CATCH_UP_BYTES && (log.whole_from()..first).contains(&seq) {
+                    bytes += supply(member, seq..=seq, (ballot, frees), log, peers)?;
+                }
+            }
+        }
         // One whose log ends before `first_seq` is about to drop it.
         let held_from = |member: &&Member| match peers.state(member.address) {
             Some(state) if state.last.seq >= first_seq && !restart => state.first_seq,
@@ -299,7 +318,9 @@ impl Feed {
         let held_from = group.iter().map(held_from).max().unwrap_or(first_seq);
         let (data, last) = log.data(seqs, Wanted { held_from, is_witness }, DATA_BYTES)?;
         let bytes = data.len();
-        let call = peers.send(group, &ToMirror::Append { ballot, restart, frees }, data.into());
+        let backed_from = (!is_witness).then(|| log.whole_from());
+        let append = ToMirror::Append { ballot, restart, frees, backed_from };
+        let call = peers.send(group, &append, data.into());
         for member in group {
             let follower = self.followers.entry(member.address).or_default();
             follower.highest_sent = follower.highest_sent.max(last);
@@ -377,4 +398,26 @@ impl Follower {
         self.flights.clear();
         (self.next, self.bytes) = (next, 0);
     }
+
+    fn set_back(&mut self, now: Duration) {
+        self.setbacks = self.setbacks.saturating_add(1);
+        if let Some(excess) = self.setbacks.checked_sub(FREE_SETBACKS) {
+            self.rest_until = now + backoff(FIRST_REST, excess, LONGEST_REST);
+        }
+    }
+}
+
+/// Sends one datagram of entries that a mirror has, with all their results. Returns its length.
+fn supply<D: Disk>(
+    member: &Member,
+    seqs: RangeInclusive<u64>,
+    (ballot, frees): (Ballot, bool),
+    log: &mut Log<D>,
+    peers: &mut Peers,
+) -> Result<usize> {
+    let (data, _) = log.data(seqs, Wanted::ALL, DATA_BYTES)?;
+    let (call, bytes) =
+        (ToMirror::Append { ballot, restart: false, frees, backed_from: None }, data.len());
+    peers.send(&[member], &call, data.into());
+    Ok(bytes)
 }

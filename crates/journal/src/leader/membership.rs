@@ -12,7 +12,10 @@ use crate::{
     mirrors::{Mirrors, REPLICATION_FACTOR, has_majority, knows},
 };
 use sealrun_link::timing::backoff;
-use sealrun_protocol::{Address, mirror::ToMirror};
+use sealrun_protocol::{
+    Address,
+    mirror::{MirrorState, Redirect, ToMirror},
+};
 use sealrun_storage::Disk;
 use std::time::Duration;
 
@@ -206,6 +209,30 @@ impl Leader {
         let mut next = manifest.clone();
         next.settle_on(target.to_vec(), |old| !mirrors.is_gone(old));
         next
+    }
+
+    /// Keeps the addresses of the lab's own mirrors on each of the relay's, whose disks may all have
+    /// been replaced by the time that an old copy of the worker asks them. Entry `seq` is `manifest`.
+    pub(super) fn redirect(&self, manifest: &Manifest, seq: u64, mirrors: &mut Mirrors) {
+        if manifest.members.iter().all(|member| member.node.is_some()) {
+            return;
+        }
+        let members = Vec::from_iter(manifest.members.iter().map(|member| member.address));
+        let Mirrors { directory, peers, dead, .. } = mirrors;
+        let listed = directory.nodes().iter().filter_map(|node| node.mirror.as_ref());
+        // A mirror has one request at a time, and a former member's is its retirement.
+        for mirror in listed.filter(|it| !manifest.names(it.address) && !dead.contains(&it.address))
+        {
+            peers.watch(mirror);
+            let is_current = |old: &Redirect| old.members == members && old.at.0 == self.term();
+            let is_due = |state: &MirrorState| {
+                !self.claims_rival(state) && !state.redirect.as_ref().is_some_and(is_current)
+            };
+            if peers.state(mirror.address).is_some_and(is_due) {
+                let to = Redirect { members: members.clone(), at: (self.term(), seq) };
+                peers.request(mirror, ToMirror::Redirect(to));
+            }
+        }
     }
 
     /// Lets former members drop their data once the members have all of it, and forgets those that have.

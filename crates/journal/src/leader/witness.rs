@@ -2,6 +2,7 @@
 //!
 //! The *witness* is only a member that lags. An entry goes to it without its results once it is
 //! committed, and so is on the other two with them. An entry that is not committed always goes whole.
+//! One that points at an earlier entry's result is refused until that has been supplied.
 //! So whoever confirms an entry towards its commit has its bytes, and any majority has a copy.
 
 use crate::{manifest::Member, mirrors::Mirrors};

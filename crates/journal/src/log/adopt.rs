@@ -5,7 +5,7 @@ use super::{
     chain::Chain,
     frame::{Frame, Kind, follows},
 };
-use crate::Result;
+use crate::{Result, manifest::Manifest};
 use sealrun_parcel::{Cells, Parcel, Part, Wanted};
 use sealrun_protocol::{
     codec,
@@ -110,6 +110,19 @@ impl<D: Disk> Log<D> {
         let ours = held && self.position(entry.seq)? == entry.position();
         let trimmed = entry.term == term && entry.seq < self.first_seq();
         Ok(!ours && !trimmed)
+    }
+
+    /// The last manifest of the log that is being copied, as far as that has been.
+    pub fn copied_manifest(&self) -> Option<Arc<Manifest>> {
+        self.staged.manifest.as_ref().map(|(_, it)| it).or(self.manifest()).cloned()
+    }
+
+    /// `None` unless this worker sealed the entry. Otherwise the manifest that it is, if it is one.
+    pub fn open_manifest(&self, entry: &Entry) -> Result<Option<Option<Arc<Manifest>>>> {
+        Ok(match self.sealer.open(entry, &mut Vec::new()) {
+            Some((Kind::Manifest, body)) => Some(Some(Arc::new(codec::decode_prefix(body)?.0))),
+            opened => opened.map(|_| None),
+        })
     }
 
     /// Synced at once: a stray file that came back would lie between this log's segments.

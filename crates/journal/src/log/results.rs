@@ -102,7 +102,8 @@ impl<D: Disk> Log<D> {
     }
 
     /// The cells that a mirror's parcel shares with `chain`. `None` unless each of its other parts
-    /// is the result that the entry names, proof that this is gone, or withheld.
+    /// is the result that the entry names, proof that this is gone, or withheld. A part that `chain`
+    /// turns out to lack must be asked for again.
     pub(super) fn check_parts(
         &mut self,
         chain: &Chain,
@@ -116,7 +117,8 @@ impl<D: Disk> Log<D> {
                 Part::Released(tombstone) if tombstone == self.sealer.tombstone(named) => {}
                 Part::Kept(from) if (chain.first_seq()..=chain.last.seq).contains(&from) => {
                     let mut rows = chain.read(&mut self.disk, from, 0, buffer)?[0].rows();
-                    let Some(row) = rows.find(|row| row.digest == *named) else { return Ok(None) };
+                    let row = rows.find(|row| row.digest == *named && !row.is_withheld());
+                    let Some(row) = row else { return Ok(None) };
                     kept.push(row.at);
                 }
                 _ => return Ok(None),

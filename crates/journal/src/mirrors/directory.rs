@@ -101,6 +101,13 @@ impl Directory {
         }
     }
 
+    /// Adds one that a genuine manifest names.
+    pub fn learn(&mut self, member: &Member) {
+        if self.find(member.address).is_none() {
+            self.named.insert(member.address, Some(member.clone()));
+        }
+    }
+
     /// Returns whether the relay's list has changed.
     pub fn handle_link(&mut self, event: &LinkEvent) -> bool {
         match event {

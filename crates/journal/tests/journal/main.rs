@@ -3,6 +3,8 @@ mod failed_rules;
 mod liars;
 mod measure;
 mod members;
+mod moves;
+mod pointers;
 mod random;
 mod rebuilt;
 mod recovery;

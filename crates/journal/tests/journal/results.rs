@@ -74,11 +74,11 @@ pub fn rebuild(world: &mut World) {
 fn a_trim_copies_no_result_and_frees_those_that_are_not_named_again() {
     let (mut world, mut seqs) = with_results(3);
     let used = |world: &World| Vec::from_iter(disks(world).iter().map(FakeDisk::used_bytes));
-    let (before, sent) = (used(&world), world.uplink_bytes);
+    let (before, sent) = (used(&world), world.uplink_results);
     for _ in 0..3 {
         seqs = carry(&mut world, &seqs);
     }
-    assert!(world.uplink_bytes - sent < BYTES, "no result is sent again");
+    assert_eq!(world.uplink_results, sent, "no result is sent again");
     assert!(used(&world).iter().zip(&before).all(|(now, before)| *now < before + BYTES as u64));
     world.cut_power(0, 0);
     world.lead(0);

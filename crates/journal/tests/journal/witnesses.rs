@@ -11,7 +11,7 @@ use sealrun_protocol::route::LinkEvent;
 use sealrun_storage::fake::FakeDisk;
 use std::time::Duration;
 
-fn by_size(world: &World) -> Vec<usize> {
+pub fn by_size(world: &World) -> Vec<usize> {
     let mut nodes = world.members(0);
     nodes.sort_by_key(|&node| world.nodes[node].disk.used_bytes());
     nodes

@@ -45,6 +45,8 @@ pub struct World {
     pub cuts: BTreeSet<(usize, usize)>,
     /// Data bytes that copies have sent, counted once for each datagram.
     pub uplink_bytes: usize,
+    /// The results among them.
+    pub uplink_results: usize,
     /// Real time spent inside journals, on anything but opening and reading them.
     pub busy: Duration,
     events: BTreeMap<(Duration, u64), Event>,
@@ -95,6 +97,7 @@ impl World {
             loss_percent: 0,
             cuts: BTreeSet::new(),
             uplink_bytes: 0,
+            uplink_results: 0,
             busy: Duration::ZERO,
             events: BTreeMap::new(),
             scheduled: 0,

@@ -10,7 +10,7 @@ use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address,
     mailbox::{ByteTag, Slip},
-    mirror::{Ballot, Position, Release},
+    mirror::{Ballot, Position, Redirect, Release},
 };
 use std::collections::{BTreeMap, VecDeque};
 
@@ -75,6 +75,8 @@ pub struct Worker {
     slips: Option<BTreeMap<ByteTag, u64>>,
     #[n(14)]
     pub results: Option<Box<Results>>,
+    #[n(15)]
+    pub redirect: Option<Box<Redirect>>,
     /// What it used when it went past its room in order to free some.
     #[cbor(skip)]
     pub overdrawn_from: Option<u64>,
@@ -155,6 +157,7 @@ impl Index {
                 worker.recovery = Some(Recovery { owner: *owner, envelope: envelope.clone() });
             }
             Record::Change(_, Change::Level(restore)) => worker.level_since = Some(*restore),
+            Record::Change(_, Change::Redirect(to)) => worker.redirect = Some(to.clone().into()),
             Record::Change(_, Change::Deny(_)) | Record::End => {}
         }
         self.dropped_bytes += used_bytes.saturating_sub(worker.used_bytes());

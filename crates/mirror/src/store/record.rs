@@ -11,7 +11,7 @@ use minicbor::{Decode, Encode};
 use sealrun_parcel::{Cells, Row};
 use sealrun_protocol::{
     Address, codec,
-    mirror::{Ballot, Entry},
+    mirror::{Ballot, Entry, Redirect},
 };
 use sealrun_storage::checksum::crc32;
 use std::ops::Range;
@@ -78,6 +78,8 @@ pub enum Change {
     /// From an earlier release, and ignored.
     #[n(6)]
     Deny(#[n(0)] Denylist),
+    #[n(40)]
+    Redirect(#[n(0)] Redirect),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -11,7 +11,13 @@ use sealrun_protocol::{
     mirror::{Entry, Release},
 };
 use sealrun_storage::{Disk, fitted};
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+/// Bounds the reading that one refused append costs.
+const MAX_LACKING: usize = 64;
 
 /// The exceptions among one worker's results.
 #[derive(Default, Encode, Decode)]
@@ -36,6 +42,10 @@ impl Results {
     /// What a worker uses in all, if its records take this much.
     pub fn added_to(&self, record_bytes: u64) -> u64 {
         (record_bytes + self.kept_bytes).saturating_sub(self.erased_bytes)
+    }
+
+    fn may_lack(&self, seq: u64) -> bool {
+        self.lacks.is_some_and(|(first, last)| (first..=last).contains(&seq))
     }
 
     /// The log now has only these entries.
@@ -73,7 +83,18 @@ impl<D: Disk> Store<D> {
             let Some(row) = rows.iter().find(|row| row.digest == *digest) else { return Ok(false) };
             kept.push(row.at);
         }
-        let cells = Cells::lay_out(parcel, &kept, &mut bytes);
+        self.add_cells(worker, placement, parcel, &kept)
+    }
+
+    fn add_cells(
+        &mut self,
+        worker: Address,
+        placement: Placement,
+        parcel: &Parcel,
+        kept: &[Extent],
+    ) -> Result<bool, Error> {
+        let (entry, mut bytes) = (parcel.entry, Vec::new());
+        let cells = Cells::lay_out(parcel, kept, &mut bytes);
         let shared: usize = kept.iter().map(|at| at.len as usize).sum();
         // It must fit in the answer to a read.
         if entry.bytes.len() + cells.stored_len() + shared > MAX_DATAGRAM_BYTES {
@@ -82,25 +103,77 @@ impl<D: Disk> Store<D> {
         self.add(&Record::Parcel(worker, placement, entry, cells)).map(|()| true)
     }
 
+    /// The log's entries, from `from` on, that lack results although these new ones point at them,
+    /// to carry a result or to deposit it.
+    pub fn lacking(
+        &mut self,
+        worker: &Address,
+        new: &[Parcel],
+        from: u64,
+    ) -> Result<Vec<u64>, Error> {
+        let Some(first) = new.first().filter(|_| self.results(worker).is_some()) else {
+            return Ok(Vec::new());
+        };
+        let targets = BTreeSet::from_iter(new.iter().flat_map(Parcel::points_at));
+        let mut lacking = Vec::new();
+        for seq in targets.into_iter().filter(|seq| (from..first.entry.seq).contains(seq)) {
+            if lacking.len() < MAX_LACKING && self.lacks_results(worker, seq)? {
+                lacking.push(seq);
+            }
+        }
+        Ok(lacking)
+    }
+
     /// Takes the results that were withheld from these entries, which the log has.
     pub fn complete(&mut self, worker: Address, parcels: &[Parcel]) -> Result<(), Error> {
-        let mut bytes = Vec::new();
-        for parcel in parcels {
+        let is_whole = |parcel: &&Parcel| {
+            !parcel.parts.iter().any(|it| matches!(it, Part::Kept(_) | Part::Withheld))
+        };
+        for parcel in parcels.iter().filter(is_whole) {
             let seq = parcel.entry.seq;
-            let is_next = self.worker(&worker).and_then(|it| it.lacks_from()) == Some(seq);
-            let is_whole =
-                !parcel.parts.iter().any(|it| matches!(it, Part::Kept(_) | Part::Withheld));
-            let Some(at) = self.locate(&worker, seq).filter(|_| is_next && is_whole) else {
-                continue;
-            };
-            if self.rows(at, &mut bytes)?.1.iter().any(Row::is_withheld) {
-                self.add_parcel(worker, Placement::Moved, parcel)?;
+            if self.lacks_results(&worker, seq)? {
+                self.store_again(worker, parcel.clone())?;
             }
-            let log = self.index.workers.get_mut(&worker).expect("it has an entry");
-            let lacks = &mut log.results.get_or_insert_default().lacks;
-            *lacks = lacks.filter(|&(_, last)| seq < last).map(|(_, last)| (seq + 1, last));
+            if let Some(log) = self.index.workers.get_mut(&worker)
+                && let Some(results) = &mut log.results
+                && let Some((_, last)) = results.lacks.filter(|&(first, _)| first == seq)
+            {
+                results.lacks = (seq < last).then_some((seq + 1, last));
+            }
         }
         Ok(())
+    }
+
+    /// A cell that the entry shares stays the only one, so that one release still erases the result.
+    fn store_again(&mut self, worker: Address, mut parcel: Parcel) -> Result<(), Error> {
+        let (seq, mut bytes, mut kept) = (parcel.entry.seq, Vec::new(), Vec::new());
+        let at = self.locate(&worker, seq).expect("it lacks results");
+        let (_, rows) = self.rows(at, &mut bytes)?;
+        for ((part, row), index) in parcel.parts.iter_mut().zip(rows).zip(0..) {
+            if let Some((from, at)) = row.from.zip(row.shared()) {
+                *part = Part::Kept(from);
+                kept.push(at);
+            } else if matches!(part, Part::Bytes(_)) && self.is_erased(&worker, (seq, index)) {
+                *part = Part::Withheld;
+            }
+        }
+        self.add_cells(worker, Placement::Moved, &parcel, &kept).map(drop)
+    }
+
+    fn lacks_results(&mut self, worker: &Address, seq: u64) -> Result<bool, Error> {
+        let may_lack = self.results(worker).is_some_and(|it| it.may_lack(seq));
+        let Some(at) = self.locate(worker, seq).filter(|_| may_lack) else { return Ok(false) };
+        let mut bytes = Vec::new();
+        let mut rows = self.rows(at, &mut bytes)?.1.into_iter().zip(0..);
+        Ok(rows.any(|(row, index)| row.is_withheld() && !self.is_erased(worker, (seq, index))))
+    }
+
+    fn is_erased(&self, worker: &Address, result: (u64, u16)) -> bool {
+        self.results(worker).is_some_and(|it| it.erased.contains_key(&result))
+    }
+
+    fn results(&self, worker: &Address) -> Option<&Results> {
+        self.worker(worker)?.results.as_deref()
     }
 
     /// Adds an entry to a datagram, with its results but for those of the entries from `held_from` on.

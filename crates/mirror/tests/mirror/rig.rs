@@ -47,7 +47,7 @@ pub fn ballot(term: u64) -> Ballot {
 }
 
 pub fn append(term: u64, restart: bool) -> ToMirror {
-    ToMirror::Append { ballot: ballot(term), restart, frees: false }
+    ToMirror::Append { ballot: ballot(term), restart, frees: false, backed_from: None }
 }
 
 impl Rig {

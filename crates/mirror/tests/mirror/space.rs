@@ -101,7 +101,8 @@ fn a_log_is_kept_however_long_its_worker_is_gone() {
 
 #[test]
 fn entries_that_free_room_go_a_little_past_a_full_disk_and_a_full_quota() {
-    let frees = ToMirror::Append { ballot: ballot(1), restart: false, frees: true };
+    let frees =
+        ToMirror::Append { ballot: ballot(1), restart: false, frees: true, backed_from: None };
     let settings = Settings { min_free_bytes: 4 << 20, ..small() };
     for quota_bytes in [100_000, settings.quota_bytes] {
         let mut rig = Rig::new(Settings { quota_bytes, ..settings.clone() });

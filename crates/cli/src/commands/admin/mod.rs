@@ -264,7 +264,9 @@ async fn mirrors(args: Mirrors, format: Format) -> Result<()> {
         );
         ask(dir, Admin::DeclareDead { mirror }).await?;
         // Or the next start would wait for it again. An empty list would mean the relay's mirrors.
-        let mut own = sealrun_worker::check(dir)?.mirrors;
+        // A recovery has yet to write the file.
+        let has_file = dir.join("worker.toml").try_exists()?;
+        let mut own = if has_file { sealrun_worker::check(dir)?.mirrors } else { Vec::new() };
         if own.len() > 1 && own.contains(&mirror) {
             own.retain(|other| *other != mirror);
             set_list(dir, "mirrors", &own)?;

@@ -2,6 +2,7 @@
 
 use super::{Copy, MS, Node, World};
 use sealrun_journal::Journal;
+use sealrun_parcel::{Parcel, Part};
 use sealrun_protocol::{
     Address, Envelope, Now,
     mirror::{MirrorCall, MirrorReply, ToMirror},
@@ -167,6 +168,12 @@ impl World {
                 continue;
             };
             self.uplink_bytes += data.len();
+            let mut rest = &data[..];
+            while let Some((Parcel { parts, .. }, after)) = Parcel::parse(rest) {
+                self.uplink_results +=
+                    parts.iter().filter(|it| matches!(it, Part::Bytes(_))).count();
+                rest = after;
+            }
             // Loss on the uplink costs every recipient its copy.
             if self.rng.below(100) < self.loss_percent {
                 continue;

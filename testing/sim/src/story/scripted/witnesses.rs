@@ -107,7 +107,46 @@ fn a_lone_member_that_was_the_witness_lags_until_it_has_the_results() -> Result<
     Ok(())
 }
 
+#[test]
+fn a_witness_that_stands_in_during_a_compaction_has_the_results() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, [_, away, holder]) = Story::with_a_witness(seed)?;
+        story.world.nodes[away].deaf_until = Duration::MAX;
+        story.compact()?;
+        story.lose_the_worker_and(&[away, holder]);
+        story.rebuild()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_holder_that_missed_a_compaction_is_searched_for_the_results() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, [_, away, holder]) = Story::with_a_witness(seed)?;
+        let before = story.world.nodes[away].disk.copy();
+        story.compact()?;
+        story.lose_the_worker_and(&[holder]);
+        story.world.swap_mirror_disk(away, &before);
+        story.rebuild()?;
+    }
+    Ok(())
+}
+
 impl Story {
+    fn compact(&mut self) -> Result<(), Violation> {
+        for time in [2 * HOUR, 8 * DAY, 2 * HOUR] {
+            self.world.leap(time);
+            self.world.run_for(6 * SECOND)?;
+        }
+        Ok(())
+    }
+
+    fn lose_the_worker_and(&mut self, nodes: &[usize]) {
+        self.world.epoch_may_change = true;
+        self.world.remove_copy(0);
+        nodes.iter().for_each(|&node| self.world.swap_mirror_disk(node, &FakeDisk::new()));
+    }
+
     /// Each has a key and nearly fills a message. It stays owed, since nobody collects it.
     pub(super) fn leave_small_results(&mut self, count: usize) -> Result<Vec<JobId>, Violation> {
         self.world.set_output_sizes(Sizes { percent: 0, pieces: Vec::new() });

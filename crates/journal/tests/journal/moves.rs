@@ -1,0 +1,86 @@
+//! A restored worker finds its log, wherever that has moved since the backup.
+
+use crate::world::{SECOND, World};
+use sealrun_journal::MirrorRole;
+use sealrun_storage::fake::FakeDisk;
+
+/// Three new mirrors that the relay does not list.
+fn add_own(world: &mut World) -> Vec<usize> {
+    let own = Vec::from_iter((0..3).map(|_| world.add_node()));
+    own.iter().for_each(|&node| world.nodes[node].listed = false);
+    own
+}
+
+fn move_to(world: &mut World, own: &[usize]) {
+    let addresses = Vec::from_iter(own.iter().map(|&node| world.address(node)));
+    world.journal(0).set_own_mirrors(addresses.clone());
+    world.run_until("the move", |world| world.members(0) == own);
+    world.run_for(SECOND);
+    world.journal(0).blobs_mirrored(&addresses);
+    world.run_for(5 * SECOND);
+}
+
+fn assert_catches_up(world: &mut World, backup: &FakeDisk) {
+    world.commit(0, b"spent");
+    let epoch = world.journal(0).epoch();
+    world.restore(0, backup);
+    world.lead(0);
+    assert_eq!((world.journal(0).epoch(), world.payloads(0)), (epoch, vec!["spent".into()]));
+}
+
+#[test]
+fn successors_are_followed_through_any_number_of_moves() {
+    let mut world = World::new(1, 0);
+    let first = add_own(&mut world);
+    world.settings.own_mirrors = first.iter().map(|&node| world.address(node)).collect();
+    world.lead(0);
+    let backup = world.copies[0].disk.copy();
+    for _ in 0..3 {
+        let own = add_own(&mut world);
+        move_to(&mut world, &own);
+        assert!(world.journal(0).status().mirrors.iter().all(|it| it.role == MirrorRole::Member));
+    }
+    world.settings.own_may_be_old = true;
+    assert_catches_up(&mut world, &backup);
+}
+
+#[test]
+fn new_disks_of_the_relay_are_told_where_the_log_is() {
+    let mut world = World::running(3);
+    let (backup, own) = (world.copies[0].disk.copy(), add_own(&mut world));
+    move_to(&mut world, &own);
+    for node in 0..3 {
+        world.wipe_node(node);
+        world.run_for(100 * SECOND);
+        let disk = world.nodes[node].disk.clone();
+        disk.power_loss(0);
+        world.restore_node(node, &disk);
+    }
+    world.settings.own_may_be_old = true;
+    assert_catches_up(&mut world, &backup);
+}
+
+#[test]
+fn a_restored_list_of_own_mirrors_gives_way_to_the_log() {
+    let mut world = World::running(3);
+    let old = add_own(&mut world);
+    move_to(&mut world, &old);
+    let (backup, new) = (world.copies[0].disk.copy(), add_own(&mut world));
+    move_to(&mut world, &[old[2], new[0], new[1]]);
+    old[..2].iter().for_each(|&node| world.nodes[node].up = false);
+    world.settings.own_mirrors = old.iter().map(|&node| world.address(node)).collect();
+    world.settings.own_may_be_old = true;
+    assert_catches_up(&mut world, &backup);
+}
+
+#[test]
+fn a_start_that_lacks_votes_names_the_silent_and_the_way_out() {
+    let mut world = World::running(3);
+    world.cut_power(0, 0);
+    world.confine(0, &[2]);
+    world.start(0);
+    world.run_for(10 * SECOND);
+    let why = world.journal(0).status().waiting_for.unwrap();
+    let names = |node| why.contains(&world.address(node).to_string());
+    assert!(names(0) && names(1) && !names(2) && why.contains("--declare-dead"), "{why}");
+}
