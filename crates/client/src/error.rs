@@ -63,6 +63,12 @@ pub enum Error {
     KeyHeld { key: String, name: String },
     #[error("more than one job starts with {0:?}; give more of its ID")]
     Ambiguous(String),
+    #[error(
+        "this home has several jobs or requests with the key in {0:?}, and the worker has not said \
+         which one has it; name one by its ID: {ids}",
+        ids = Vec::from_iter(.1.iter().map(|job| format!("{job:.12}"))).join(", ")
+    )]
+    AmbiguousKey(String, Vec<JobId>),
     #[error("job {0} is not known to be over, and may be running; wait for it first")]
     NotOver(JobId),
     #[error(
@@ -151,7 +157,7 @@ impl Error {
             Self::NoSuchJob(_) => "no_such_job",
             Self::NoSuchKey(_) => "no_such_key",
             Self::KeyHeld { .. } => "key_held",
-            Self::Ambiguous(_) => "ambiguous_job",
+            Self::Ambiguous(_) | Self::AmbiguousKey(..) => "ambiguous_job",
             Self::NotOver(_) => "not_over",
             Self::Unsent(_) | Self::PendingJob(_) | Self::PendingCancel(_) => "pending",
             Self::NotLeft(_, why) | Self::CancelNotLeft(_, why) | Self::EarlierNotLeft(why) => {

@@ -3,11 +3,11 @@
 use super::{Client, updates::Goal};
 use crate::{
     Error, Job, JobState, Proof, Result,
-    core::{Fact, Record, key_tag, key_tags},
+    core::{Fact, Record},
 };
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use sealrun_protocol::{
-    Address, JobId, codec,
+    JobId, codec,
     job::{Request, Statement},
     message::{ClientMessage, WorkerMessage},
     signed::Signed,
@@ -137,13 +137,21 @@ impl Client {
             self.briefly(job.worker_address, self.reach(id, Goal::Reply)).await.transpose()?;
             job = self.job(id).await?;
         }
-        // A job that was found by its key comes without its request.
-        if job.user.is_none() && job.outcome_digest.is_some() && !job.expired {
-            let request = self.query(job.worker_address, ClientMessage::Request(job.job));
-            self.briefly(job.worker_address, request).await;
+        if job.user.is_none() && job.outcome_digest.is_some() {
+            self.learn_request(id).await?;
             job = self.job(id).await?;
         }
         if job.contradiction { Err(Error::Contradiction(job.job)) } else { Ok(job) }
+    }
+
+    /// A job that was found by its key comes without its request.
+    pub(super) async fn learn_request(&self, id: JobId) -> Result<()> {
+        let job = self.job(id).await?;
+        if job.user.is_none() && !job.expired {
+            let request = self.query(job.worker_address, ClientMessage::Request(job.job));
+            self.briefly(job.worker_address, request).await;
+        }
+        Ok(())
     }
 
     /// Asks every named worker, or its mirrors, for a job that another machine made.
@@ -166,46 +174,5 @@ impl Client {
             }
         }
         Err(Error::NoSuchJob(job.to_string()))
-    }
-
-    async fn find_key(&self, worker: Address, key: &str) -> Result<Option<JobId>> {
-        let typed = key.to_string();
-        let (holder, contender, newest) = self
-            .look(move |transaction| {
-                key_tags(worker, &typed)
-                    .into_iter()
-                    .try_for_each(|tag| transaction.recall_tagged(tag))?;
-                let state = transaction.state();
-                let (book, id) = (state.core.book(), |(job, _)| job);
-                let jobs = || book.keyed(worker, &typed);
-                let contender = jobs().find(|(_, entry)| !entry.is_turned_away());
-                // Older spellings may each have a job, so only the typed one spares the question.
-                let holder = book.key_holder(key_tag(worker, &typed));
-                Ok((holder, contender.map(id), jobs().next().map(id)))
-            })
-            .await?;
-        let find = self.query(worker, ClientMessage::Find(key.into()));
-        let answer = match (holder, contender) {
-            (Some(job), _) => return Ok(Some(job)),
-            (None, Some(_)) => self.briefly(worker, find).await,
-            // A refusal says "never started", but leaves the key free for another machine's job.
-            (None, None) => Some(self.patiently(worker, find).await?),
-        };
-        let job = match answer {
-            Some(WorkerMessage::Found(_, job)) => job.or(contender),
-            Some(WorkerMessage::KeyHeld(key, name)) if contender.is_none() => {
-                let Some(job) = newest else { return Err(Error::KeyHeld { key, name }) };
-                // An earlier refusal must not answer for a key that someone has spent since.
-                let is_held = self.job(job).await?.held_by.is_some();
-                return if is_held { Ok(newest) } else { Err(Error::KeyHeld { key, name }) };
-            }
-            _ => contender,
-        };
-        // The worker tells an identity with no grant that every key is unused.
-        if job.is_none() && self.grant(worker).is_none() {
-            let why = "this identity has no grant there, so it cannot look up keys";
-            return Err(Error::Denied(self.state().core.book().name_of(worker), why.into()));
-        }
-        Ok(job.or(newest))
     }
 }

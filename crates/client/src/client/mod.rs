@@ -6,6 +6,7 @@ mod fleet;
 mod head_start;
 mod history;
 mod jobs;
+mod keys;
 mod left;
 mod logs;
 mod read_ahead;

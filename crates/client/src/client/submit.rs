@@ -219,9 +219,9 @@ impl Client {
         };
         let (worker, key) = (self.find_worker(worker).await?, key.to_string());
         self.freshen(worker, &[]).await?;
-        self.ensure_own_key(worker, key.clone()).await?;
+        let spent_by = self.job_to_cancel(worker, &key).await?;
         self.link();
-        self.transact(move |transaction| transaction.cancel_key(worker, key)).await
+        self.transact(move |transaction| transaction.cancel_key(worker, key, spent_by)).await
     }
 
     /// Finds each worker, and refreshes the cards side by side.

@@ -117,13 +117,13 @@ impl Book {
         jobs
     }
 
-    /// Jobs with a key's, an intent's or a piece of work's tag, newest first.
+    /// Jobs with a key's, an intent's or a piece of work's tag, the last to be loaded first.
     pub fn tagged(&self, tag: Hash) -> impl Iterator<Item = (JobId, &Entry)> {
         let range = (tag, 0, JobId::default())..(tag, u64::MAX, JobId::default());
         self.tagged.range(range).rev().filter_map(|(_, _, id)| Some((*id, self.job(*id)?)))
     }
 
-    /// Jobs at this worker whose key is this one in any spelling, newest first.
+    /// Jobs at this worker whose key is this one in any spelling.
     pub fn keyed(&self, worker: Address, key: &str) -> impl Iterator<Item = (JobId, &Entry)> {
         let folded = form(key, Case::Kept);
         self.tagged(likeness_tag(key)).filter(move |(_, entry)| {
@@ -136,15 +136,6 @@ impl Book {
     /// Whether the task consumes something, as far as the worker has said.
     pub fn requires_key(&self, worker: Address, task: &str) -> bool {
         self.worker(worker).is_some_and(|pinned| pinned.requires_key(task))
-    }
-
-    /// The job that is known to have spent a key, given the key's tag.
-    pub fn key_holder(&self, tag: Hash) -> Option<JobId> {
-        let has_spent = |entry: &Entry| match entry.verdict() {
-            Some(Verdict::Ended(_) | Verdict::Expired(_)) => true,
-            _ => entry.receipt.is_some() || entry.made_ms.is_none(),
-        };
-        self.tagged(tag).find(|(_, entry)| has_spent(entry)).map(|(job, _)| job)
     }
 
     /// Whether the task may have started. For a request that lost its key, it is the job that has

@@ -20,6 +20,7 @@ mod cards;
 mod custody;
 mod entry;
 mod incoming;
+mod keys;
 mod left;
 mod loans;
 mod mailbox;
@@ -35,6 +36,7 @@ pub use book::{Book, Pinned};
 pub use cards::{CardChoice, CardNeed};
 pub use custody::{Handed, InputUse};
 pub use entry::{Entry, Hint, Said};
+pub use keys::{KeyJobs, KeyWord};
 pub use left::NotLeft;
 pub use plan::{Draft, Plan, PlanError};
 pub use record::{Fact, Record, key_tag, key_tags, work_tag};
@@ -255,6 +257,12 @@ impl Core {
     /// Whether the relay's last word was that the worker is not connected.
     pub fn is_absent(&self, worker: Address) -> bool {
         self.peers.get(&worker).is_some_and(|peer| peer.absent)
+    }
+
+    /// Whether the worker has owed an answer for a while, and was last asked a moment ago.
+    pub fn is_silent(&self, worker: Address, now: Now) -> bool {
+        let is_silent = |peer: &Peer| peer.is_silent(now.tick) && peer.was_just_asked(now.tick);
+        self.peers.get(&worker).is_some_and(|peer| !peer.absent && is_silent(peer))
     }
 
     /// What the worker last said that its jobs are waiting for, if that is anything but a slot.

@@ -35,6 +35,8 @@ const MAX_MISSED: u64 = 512;
 const SWEEP: Duration = Duration::from_secs(30);
 const SWEEP_PER_JOB: Duration = Duration::from_millis(5);
 const MAX_SKIPPED_SWEEPS: u32 = 8;
+/// The relay is slow to notice a machine that lost power.
+const SILENCE: Duration = Duration::from_secs(3);
 
 pub(super) struct Peer {
     pub session: Option<Initiator>,
@@ -182,6 +184,14 @@ impl Peer {
     /// Since when it has owed an answer and said nothing.
     pub fn silent_since(&self) -> Option<Duration> {
         Some(self.flights.values().next()?.sent.max(self.heard_at.unwrap_or_default()))
+    }
+
+    pub fn is_silent(&self, now: Duration) -> bool {
+        self.silent_since().is_some_and(|at| now >= at + SILENCE)
+    }
+
+    pub fn was_just_asked(&self, now: Duration) -> bool {
+        self.flights.values().next_back().is_some_and(|flight| now < flight.sent + SILENCE)
     }
 
     pub fn sends(&self, job: JobId) -> bool {

@@ -200,16 +200,16 @@ impl Core {
 
     /// The job that a key or an intent already stands for. One that was turned away never ran.
     fn named(&self, name: Hash, keyed: bool, again: bool) -> Option<JobId> {
-        let mut jobs = self.book.tagged(name).filter(|(_, entry)| !entry.is_turned_away());
+        let jobs = self.book.tagged(name).filter(|(_, entry)| !entry.is_turned_away());
         let serves = |&(job, entry): &(JobId, &Entry)| match self.book.is_open(job) {
             true => entry.request.as_ref().is_none_or(|(body, _)| !keyed || self.is_own(body)),
             false => !(keyed && again),
         };
-        jobs.find(serves).map(|(job, _)| job)
+        jobs.filter(serves).max_by_key(|(_, entry)| self.book.age_rank(entry)).map(|(job, _)| job)
     }
 
     /// An earlier identity's job may be suspended, and only a request of this one releases it.
-    fn is_own(&self, request: &Request) -> bool {
+    pub(super) fn is_own(&self, request: &Request) -> bool {
         request.user == self.identity.address()
     }
 

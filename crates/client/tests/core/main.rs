@@ -3,6 +3,7 @@
 mod backlog;
 mod delivery;
 mod intents;
+mod keys;
 mod pair;
 mod questions;
 mod statements;

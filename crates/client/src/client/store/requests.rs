@@ -3,7 +3,7 @@
 use super::Transaction;
 use crate::{
     Error, Result,
-    core::{Draft, Entry, Fact, Plan, Record, key_tag},
+    core::{Draft, Fact, Plan, Record},
 };
 use sealrun_protocol::{Address, JobId, job::Action};
 use std::mem;
@@ -44,18 +44,16 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    pub fn cancel_key(&mut self, worker: Address, key: String) -> Result<JobId> {
-        let tag = key_tag(worker, &key);
+    /// `spent_by` is the user's job that the worker has just named for the key.
+    pub fn cancel_key(
+        &mut self,
+        worker: Address,
+        key: String,
+        spent_by: Option<JobId>,
+    ) -> Result<JobId> {
         self.recall_key(worker, &key)?;
-        let state = self.state();
-        let holder = state.core.book().key_holder(tag);
-        // A job that was accepted beside the holder, under another spelling, has a key of its own.
-        let is_meant = |(_, entry): &(JobId, &Entry)| {
-            entry.receipt.is_none() || holder.is_none() || entry.key.as_ref() == Some(&key)
-        };
-        let known = state.core.book().keyed(worker, &key).filter(is_meant).map(|(job, _)| job);
-        let known = Vec::from_iter(known);
-        drop(state);
+        spent_by.into_iter().try_for_each(|job| self.recall(job))?;
+        let (known, holder) = self.state().core.key_jobs(worker, &key).to_cancel(&key, spent_by);
         self.cancel_all(known)?;
         if let Some(job) = holder {
             return Ok(job);
@@ -63,7 +61,13 @@ impl Transaction<'_> {
         // A pending request from here may yet lose the key to another, so name the key itself.
         // It must outlast any request that was left before it.
         let lifetime_ms = Some(sealrun_protocol::limits::MAX_LIFETIME_MS);
-        let draft = Draft { key: Some(key), lifetime_ms, ..Draft::new(worker, Action::CancelKey) };
+        // An earlier cancel that is over says nothing of a key that may have been freed since.
+        let draft = Draft {
+            key: Some(key),
+            lifetime_ms,
+            again: true,
+            ..Draft::new(worker, Action::CancelKey)
+        };
         self.save(vec![draft]).map(|jobs| jobs[0]).map_err(Error::without_index)
     }
 

@@ -25,8 +25,6 @@ use std::{
     time::Duration,
 };
 
-/// The relay is slow to notice a machine that lost power.
-const SILENCE: Duration = Duration::from_secs(3);
 const ITEM_BYTES: usize = 2 * BATCH_BYTES;
 
 /// Why a majority of the mirrors does not have a request or a cancel.
@@ -201,7 +199,7 @@ impl Core {
 
     pub(super) fn advance_leaving(&mut self, worker: Address, now: Now) -> Option<()> {
         let peer = self.peers.get_mut(&worker).filter(|peer| !peer.leaving.is_idle())?;
-        let is_off = peer.absent || peer.silent_since().is_some_and(|at| now.tick >= at + SILENCE);
+        let is_off = peer.absent || peer.is_silent(now.tick);
         let Leaving { items, members, inputs, .. } = &mut peer.leaving;
         let mut ended = items.take_ended(members);
         ended.extend(inputs.iter().flat_map(|inputs| inputs.ended()));

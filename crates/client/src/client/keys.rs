@@ -1,0 +1,86 @@
+//! Asking a worker which job a key names.
+
+use super::Client;
+use crate::{
+    Error, Result,
+    core::{KeyJobs, KeyWord},
+};
+use sealrun_protocol::{
+    Address, JobId, Now,
+    message::{ClientMessage, WorkerMessage},
+};
+
+impl Client {
+    pub(super) async fn find_key(&self, worker: Address, key: &str) -> Result<Option<JobId>> {
+        let (was_spent, has_requests) =
+            self.with_key(worker, key, |jobs| (jobs.was_spent(), jobs.has_requests())).await?;
+        let answer = match was_spent || has_requests {
+            true => self.ask_briefly_for_key(worker, key).await,
+            false => Some(self.ask(worker, ClientMessage::Find(key.into())).await?),
+        };
+        let word = match answer {
+            Some(WorkerMessage::Found(_, Some(job))) => {
+                self.learn_request(job).await?;
+                let is_shared = has_requests && self.shared_by(job).await?.is_some();
+                if is_shared { KeyWord::Shared(job) } else { KeyWord::Spent(job) }
+            }
+            Some(WorkerMessage::KeyHeld(..)) => KeyWord::Held,
+            // The worker tells an identity with no grant that every key is unused.
+            Some(_) if self.grant(worker).is_some() => KeyWord::Unused,
+            _ => KeyWord::Unanswered,
+        };
+        let chosen = self.with_key(worker, key, move |jobs| jobs.choose(word)).await?;
+        let name = self.state().core.book().name_of(worker);
+        match (chosen, answer) {
+            (Err(jobs), _) => Err(Error::AmbiguousKey(format!("{name}/{key}"), jobs)),
+            (Ok(None), Some(WorkerMessage::KeyHeld(key, name))) => {
+                Err(Error::KeyHeld { key, name })
+            }
+            (Ok(None), _) if word == KeyWord::Unanswered => {
+                let why = "this identity has no grant there, so it cannot look up keys";
+                Err(Error::Denied(name, why.into()))
+            }
+            (Ok(job), _) => Ok(job),
+        }
+    }
+
+    /// The user's job that has a key which is to be cancelled, if the worker names one.
+    pub(super) async fn job_to_cancel(&self, worker: Address, key: &str) -> Result<Option<JobId>> {
+        let (was_spent, has_requests) =
+            self.with_key(worker, key, |jobs| (jobs.was_spent(), jobs.has_requests())).await?;
+        // Otherwise the cancel itself is the question.
+        if was_spent
+            && let Some(WorkerMessage::Found(_, Some(job))) =
+                self.ask_briefly_for_key(worker, key).await
+        {
+            self.learn_request(job).await?;
+            return match self.ensure_own(job).await {
+                Err(Error::Denied(..)) if has_requests => Ok(None),
+                own => own.map(|()| Some(job)),
+            };
+        }
+        Ok(None)
+    }
+
+    /// A sheet may name many keys, and must not wait out the same silence for each.
+    async fn ask_briefly_for_key(&self, worker: Address, key: &str) -> Option<WorkerMessage> {
+        if self.state().core.is_silent(worker, Now::system()) {
+            return None;
+        }
+        self.briefly(worker, self.query(worker, ClientMessage::Find(key.into()))).await
+    }
+
+    async fn with_key<T: Send + 'static>(
+        &self,
+        worker: Address,
+        key: &str,
+        read: impl FnOnce(KeyJobs) -> T + Send + 'static,
+    ) -> Result<T> {
+        let key = key.to_owned();
+        self.look(move |transaction| {
+            transaction.recall_key(worker, &key)?;
+            Ok(read(transaction.state().core.key_jobs(worker, &key)))
+        })
+        .await
+    }
+}

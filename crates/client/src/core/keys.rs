@@ -1,0 +1,146 @@
+//! Which job a key names.
+//!
+//! That is the worker's to say each time, since its owner can free a key, and a colleague's job can
+//! have the same one. What the home has saved decides only what the worker leaves open.
+
+use super::{Book, Core, Entry};
+use sealrun_protocol::{Address, JobId, job::Verdict};
+
+/// What a worker, or a deposit on its mirrors, has just said of a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyWord {
+    Spent(JobId),
+    /// A colleague's job has it, and this user has none.
+    Shared(JobId),
+    /// A colleague has spent it, with a job that this user cannot read.
+    Held,
+    Unused,
+    Unanswered,
+}
+
+/// What a home has under one key at one worker, newest first.
+#[derive(Default)]
+pub struct KeyJobs<'a> {
+    /// Jobs that have spent it, and are not known to be a colleague's.
+    own: Vec<Known<'a>>,
+    shared: Vec<Known<'a>>,
+    /// Requests from here that have neither spent it nor been turned away.
+    requests: Vec<Known<'a>>,
+    turned_away: Vec<Known<'a>>,
+}
+
+type Known<'a> = (JobId, &'a Entry);
+
+/// The jobs that it might be.
+pub type Candidates = Vec<JobId>;
+
+impl Core {
+    /// The jobs with the key's tags must be in the book.
+    pub fn key_jobs(&self, worker: Address, key: &str) -> KeyJobs<'_> {
+        let book = &self.book;
+        let mut all = Vec::from_iter(book.keyed(worker, key).filter_map(|it| book.answering(it.0)));
+        all.sort_by_key(|&(job, entry)| std::cmp::Reverse((book.age_rank(entry), job)));
+        all.dedup_by_key(|(job, _)| *job);
+        let mut jobs = KeyJobs::default();
+        for (job, entry) in all {
+            let is_others = entry.made_ms.is_none()
+                && book.aliases_of(job).next().is_none()
+                && entry.request.as_ref().is_some_and(|(request, _)| !self.is_own(request));
+            let has_spent = entry.receipt.is_some()
+                || entry.made_ms.is_none()
+                || matches!(entry.verdict(), Some(Verdict::Ended(_) | Verdict::Expired(_)));
+            let kind = match () {
+                () if entry.is_turned_away() => &mut jobs.turned_away,
+                () if is_others => &mut jobs.shared,
+                () if has_spent => &mut jobs.own,
+                () => &mut jobs.requests,
+            };
+            kind.push((job, entry));
+        }
+        jobs
+    }
+}
+
+impl Book {
+    /// Greater for a newer job. Unlike the order of loading, it is the same in every process.
+    pub(super) fn age_rank(&self, entry: &Entry) -> (Option<u64>, u64) {
+        let signed = entry.receipt.as_ref().or(entry.last_word.as_ref());
+        (entry.made_ms.or(signed.map(|said| self.signed_ms(entry, said))), entry.order)
+    }
+}
+
+impl KeyJobs<'_> {
+    pub fn was_spent(&self) -> bool {
+        !self.own.is_empty() || !self.shared.is_empty()
+    }
+
+    pub fn has_requests(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
+    /// The job that the key names, if any.
+    pub fn choose(&self, word: KeyWord) -> Result<Option<JobId>, Candidates> {
+        let requests = self.distinct_requests();
+        let may_have_run = |jobs: &[Known]| ids(jobs.iter().filter(|it| !it.1.never_started()));
+        let turned_away = |is_fit: fn(&Entry) -> bool| {
+            ids(self.turned_away.first().filter(|(_, entry)| is_fit(entry)))
+        };
+        // In the order of preference.
+        let choices = match word {
+            KeyWord::Spent(job) => vec![vec![job]],
+            KeyWord::Shared(job) => vec![requests, vec![job]],
+            // An earlier refusal must not answer for a key that someone has spent since.
+            KeyWord::Held => vec![
+                requests,
+                may_have_run(&self.shared),
+                turned_away(|entry| matches!(entry.verdict(), Some(Verdict::Held(_)))),
+            ],
+            // A key that was freed takes back "it never will", but no run.
+            KeyWord::Unused => vec![
+                [requests, may_have_run(&self.own)].concat(),
+                may_have_run(&self.shared),
+                turned_away(|_| true),
+            ],
+            // A refusal says "never started", but leaves the key free for another machine's job.
+            KeyWord::Unanswered => {
+                let is_doubted = |it: &&Known| is_live(it) && may_have_run(&self.own).is_empty();
+                let later =
+                    self.requests.iter().filter(is_doubted).filter(|_| !self.own.is_empty());
+                vec![ids(self.own.iter().chain(later)), requests, ids(&self.shared)]
+            }
+        };
+        match choices.into_iter().find(|jobs| !jobs.is_empty()) {
+            Some(several) if several.len() > 1 => Err(several),
+            one => Ok(one.map(|jobs| jobs[0])),
+        }
+    }
+
+    /// The jobs that a cancel of the key must stop, and the one that answers for it. With none to
+    /// answer, it takes a request for the key itself.
+    pub fn to_cancel(&self, key: &str, spent_by: Option<JobId>) -> (Vec<JobId>, Option<JobId>) {
+        // A job that was accepted beside the holder, under another spelling, has a key of its own.
+        let is_typed = |it: &&Known| it.1.key.as_deref() == Some(key);
+        let is_any_typed = self.own.iter().any(|it| is_typed(&it));
+        let meant = || self.own.iter().filter(|it| is_typed(it) || !is_any_typed);
+        let saved = meant().find(|(_, entry)| !entry.never_started()).map(|(job, _)| *job);
+        let mut jobs = ids(meant().chain(&self.requests));
+        jobs.extend(spent_by.filter(|job| !jobs.contains(job)));
+        (jobs, spent_by.or(saved))
+    }
+
+    /// The newest for each piece of work that may yet start, or else the newest of all.
+    fn distinct_requests(&self) -> Vec<JobId> {
+        let mut works = std::collections::BTreeSet::new();
+        let is_new = |it: &&Known| works.insert(it.1.request.as_ref().map(|it| it.0.content()));
+        let live = ids(self.requests.iter().filter(is_live).filter(is_new));
+        if live.is_empty() { ids(self.requests.first()) } else { live }
+    }
+}
+
+fn is_live((_, entry): &&Known) -> bool {
+    entry.is_open() && !entry.cancel
+}
+
+fn ids<'a>(jobs: impl IntoIterator<Item = &'a Known<'a>>) -> Vec<JobId> {
+    jobs.into_iter().map(|(job, _)| *job).collect()
+}
