@@ -197,7 +197,7 @@ impl Job {
             params: content.map(|body| body.params.clone()).unwrap_or_default(),
             sources: content.map(|body| Input::all(body, entry)).unwrap_or_default(),
             cancel_requested: entry.cancel,
-            cancel_left: entry.cancel_left && entry.is_open(),
+            cancel_left: entry.is_cancel_left() && entry.is_open(),
             deleted: entry.deleted,
             lost: entry.is_lost(),
             submitted_at: entry.made_ms.or(asked.made_ms).map(Time),
@@ -209,7 +209,7 @@ impl Job {
         };
         if view.state == JobState::Pending {
             view.may_start_until = body.map(|body| local(body.deadline_ms));
-            view.left_until = view.may_start_until.filter(|_| entry.left);
+            view.left_until = view.may_start_until.filter(|_| entry.is_left());
         }
         match &entry.last_word {
             Some(_) => view.settle(book, entry, wall_ms),

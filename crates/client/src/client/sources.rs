@@ -134,7 +134,8 @@ impl Client {
         };
         let mut job = self.job(id).await?;
         let is_accepted = |job: &crate::Job| job.receipt_digest.or(job.outcome_digest).is_some();
-        if !is_accepted(&job) && !self.state().core.is_sent(id) {
+        // The worker may have taken a left one long ago, and nothing below waits for it to say so.
+        if !is_accepted(&job) && (job.left_until.is_some() || !self.state().core.is_sent(id)) {
             job = self.catch_up(id).await?;
         }
         let is_due = |job: &crate::Job| job.state == JobState::Pending && job.left_until.is_none();

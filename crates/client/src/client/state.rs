@@ -85,6 +85,7 @@ impl State {
 
     /// Sends the job's request, and offers its large inputs along with it.
     pub fn send(&mut self, job: JobId) {
+        self.core.note_repeat(job);
         self.core.track(job);
         self.with_inputs.extend(self.inputs(job).map(|_| job));
     }
@@ -124,7 +125,7 @@ impl State {
         let upload = self.uploads.get(&id).map(|it| (it.progress.done, &it.failure));
         let link = (&self.down, self.core.is_absent(entry.worker));
         let known = (entry.receipt.is_some(), entry.running, entry.cancel, &entry.hint);
-        let known = (known, entry.left, entry.cancel_left);
+        let known = (known, entry.is_left(), entry.is_cancel_left());
         let waiting = (&entry.waiting, self.core.waiting(entry.worker));
         BuildHasherDefault::<DefaultHasher>::new().hash_one((upload, link, known, waiting))
     }

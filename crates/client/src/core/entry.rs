@@ -1,6 +1,6 @@
 //! One job, as far as this client knows. Its state only moves forward.
 
-use super::{Fact, NotLeft};
+use super::{Fact, NotLeft, left::Standing};
 use sealrun_protocol::{
     Address, Hash, JobId, codec,
     job::{Blob, KeyScope, Payload, Request, Statement, Summary, Verdict},
@@ -32,6 +32,8 @@ pub struct Entry {
     pub replaced: bool,
     pub left: bool,
     pub cancel_left: bool,
+    /// What this process knows of those two. It is not saved.
+    pub(super) leaving: Standing,
     /// See [`Fact::Repeats`].
     pub(super) repeats: Option<JobId>,
     /// Why the last attempt to leave it failed. It is not saved.

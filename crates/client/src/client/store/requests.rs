@@ -40,7 +40,10 @@ impl Transaction<'_> {
         jobs.retain(|job| self.state().core.book().is_open(*job));
         self.commit(jobs.iter().map(|&job| Record::Job(job, Fact::Cancel)).collect())?;
         let core = &mut self.state().core;
-        jobs.into_iter().for_each(|job| core.track(job));
+        for job in jobs {
+            core.note_repeat(job);
+            core.track(job);
+        }
         Ok(())
     }
 

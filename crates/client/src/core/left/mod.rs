@@ -37,6 +37,17 @@ pub enum NotLeft {
     Expired,
 }
 
+/// The worker may have refused what was left, and the mirrors may have dropped or lost it. So a
+/// command that leaves a job does not go by what is saved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Standing {
+    #[default]
+    AsSaved,
+    /// The user has asked to leave it, and the mirrors have not confirmed that.
+    Asked,
+    Confirmed,
+}
+
 /// What is being left for one worker.
 #[derive(Default)]
 pub(super) struct Leaving {
@@ -111,7 +122,19 @@ impl Entry {
     /// Whether the worker has, or will find, all that this home wants of it.
     pub fn is_handed_over(&self) -> bool {
         !self.is_open()
-            || if self.cancel { self.cancel_left } else { self.left || self.receipt.is_some() }
+            || if self.cancel {
+                self.is_cancel_left()
+            } else {
+                self.is_left() || self.receipt.is_some()
+            }
+    }
+
+    pub fn is_left(&self) -> bool {
+        self.left && (self.cancel || self.leaving != Standing::Asked)
+    }
+
+    pub fn is_cancel_left(&self) -> bool {
+        self.cancel_left && self.leaving != Standing::Asked
     }
 }
 
@@ -120,7 +143,18 @@ impl Core {
     /// the job [is handed over](Entry::is_handed_over) or has a [`Entry::not_left`].
     pub fn leave(&mut self, job: JobId) {
         self.track(job);
+        self.change_standing(job, Standing::AsSaved, Standing::Asked);
         self.book.answering(job).map(|(job, _)| job).inspect(|&job| self.begin_leaving(job));
+    }
+
+    /// The user has submitted or cancelled the job again, so the next [`Core::leave`] asks afresh.
+    pub fn note_repeat(&mut self, job: JobId) {
+        self.change_standing(job, Standing::Confirmed, Standing::AsSaved);
+    }
+
+    fn change_standing(&mut self, job: JobId, from: Standing, to: Standing) {
+        let first = self.book.answering(job).filter(|(_, it)| it.leaving == from).map(|it| it.0);
+        first.and_then(|job| self.book.job_mut(job)).into_iter().for_each(|it| it.leaving = to);
     }
 
     /// Whether something cannot be left for the worker because its mirrors are silent.
@@ -286,6 +320,9 @@ impl Core {
         };
         leaving.end(job, entry);
         entry.not_left = result.err();
+        if fact.is_some() {
+            entry.leaving = Standing::Confirmed;
+        }
         fact.into_iter().for_each(|fact| self.save(Record::Job(job, fact)));
         self.events.push_back(Event::Changed(job));
         Some(())

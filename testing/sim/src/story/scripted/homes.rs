@@ -1,10 +1,11 @@
-//! Power cuts at each write of a client's change of segment.
+//! What a home saves, and how far it may go by that.
 
 use crate::{
     Violation,
     story::Story,
     world::{Stop, Who},
 };
+use sealrun_client::core::Draft;
 
 #[test]
 fn a_job_that_was_left_in_history_has_its_outcome_after_a_power_cut() -> Result<(), Violation> {
@@ -34,6 +35,22 @@ fn a_job_that_ended_while_the_disk_was_full_is_not_left_open_in_history() -> Res
         }
         story.world.stop(Who::Client(0), Stop::Kill);
         story.calm()?;
+    }
+    Ok(())
+}
+
+/// The worker may have come back, refused it, and gone again.
+#[test]
+fn a_repeated_leave_does_not_go_by_what_was_saved() -> Result<(), Violation> {
+    let mut story = Story::settled(0)?;
+    story.world.switch_off(Who::Copy(0));
+    let draft = Draft { key: Some("FC1".into()), leave: true, ..story.draft("quick") };
+    let is_handed_over = |story: &Story, job| story.entry(job).is_handed_over();
+    let job = story.world.submit(0, vec![draft.clone()])[0];
+    for _ in 0..2 {
+        story.step_until(|story| is_handed_over(story, job))?;
+        assert_eq!(story.world.submit(0, vec![draft.clone()]), [job]);
+        assert!(!is_handed_over(&story, job), "no mirror has been asked");
     }
     Ok(())
 }
