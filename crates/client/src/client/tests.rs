@@ -253,7 +253,8 @@ async fn a_reagent_goes_to_one_worker_even_when_its_job_is_history() {
     let pinned = client.state().core.book().worker(worker().address()).cloned().unwrap();
     let task =
         |name: &str, require_key| TaskInfo { name: name.into(), require_key, ..Default::default() };
-    let tasks = |consumes| vec![task("t", consumes), task("consumes-nothing", false)];
+    let tasks =
+        |consumes| vec![task("t", consumes), task("consumes-nothing", false), task("t2", true)];
     let records = vec![
         Record::Worker(keys.clone()),
         Record::Card(keys.address(), pinned.card.unwrap(), pinned.seen_ms),
@@ -273,6 +274,10 @@ async fn a_reagent_goes_to_one_worker_even_when_its_job_is_history() {
     assert!(client.state().core.book().job(jobs[0]).is_none(), "it is history");
     let stopped = client.submit(Spec::new("other", "t").key("fc0\u{a0}")).await.unwrap_err();
     assert_eq!((stopped.code(), stopped.job()), ("other_worker", Some(jobs[0])));
+    let renamed = Spec::new("other", "t2");
+    assert_eq!(client.submit(renamed.clone().key("FC0")).await.unwrap_err().code(), "other_worker");
+    let pair = vec![Spec::new("lab", "t").key("new"), renamed.key("new")];
+    assert_eq!(client.submit_many(pair).await.unwrap_err().code(), "other_worker");
     let both = |task| Vec::from(["lab", "other"].map(|worker| Spec::new(worker, task).key("new")));
     assert_eq!(client.submit_many(both("t")).await.unwrap_err().code(), "other_worker");
     client.submit_many(both("consumes-nothing")).await.unwrap();

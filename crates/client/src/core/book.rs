@@ -152,7 +152,7 @@ impl Book {
 
     /// A job at another worker that may have consumed what this key names. The jobs with the key's
     /// tags must be in the book.
-    pub fn consumer_elsewhere(&self, worker: Address, key: &str) -> Option<&Entry> {
+    pub fn consumer_elsewhere(&self, worker: Address, key: &str) -> Option<(JobId, &Entry)> {
         let consumes = |entry: &Entry| match (entry.key_scope(), entry.task()) {
             (Some(KeyScope::Worker), _) => true,
             (_, Some(task)) => [entry.worker, worker].iter().any(|at| self.requires_key(*at, task)),
@@ -163,7 +163,7 @@ impl Book {
             (scope, None) => scope.is_none(),
         };
         let mut others = self.tagged(likeness_tag(key)).filter(|(_, it)| it.worker != worker);
-        others.find(|(job, it)| consumes(it) && self.may_have_run(*job)).map(|(_, entry)| entry)
+        others.find(|(job, it)| consumes(it) && self.may_have_run(*job))
     }
 
     /// Records that rebuild one job.

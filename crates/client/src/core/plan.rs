@@ -58,13 +58,13 @@ pub enum PlanError {
     #[error("it repeats an earlier job of the batch; give each a key, or say `again` (--again)")]
     Repeated,
     #[error(
-        "this task and key were given to worker {worker} as job {job:.12}, which has not signed \
+        "this key was given to worker {worker} as job {job:.12}, which has not signed \
          that it never started; see `sealrun status {job:.12}`. To move a job that is still \
          waiting, cancel it there first. Say `again` (--again) only if a run on both is meant"
     )]
     Elsewhere { worker: String, job: JobId },
     #[error(
-        "the batch also gives this task and key to worker {0}; keep one of the two, or say `again` \
+        "the batch also gives this key to worker {0}; keep one of the two, or say `again` \
          (--again) if a run on both workers is meant"
     )]
     TwoWorkers(String),
@@ -130,8 +130,8 @@ impl Draft {
 struct Consumers {
     /// Whether any worker has marked a task with this name `require_key`.
     tasks: BTreeMap<String, bool>,
-    /// The worker that is to get each such task and key.
-    workers: BTreeMap<(String, Hash), Address>,
+    /// The worker that is to get each such task and key. `None` stands for any task that it marks.
+    workers: BTreeMap<(Option<String>, Hash), Address>,
 }
 
 impl Core {
@@ -248,20 +248,24 @@ impl Core {
         if !*seen.tasks.entry(task.clone()).or_insert_with(is_marked) {
             return Ok(());
         }
-        let is_rival = |other| {
-            other != request.worker
-                && (book.requires_key(other, task) || book.requires_key(request.worker, task))
+        let (tag, consumes) = (likeness_tag(key), book.requires_key(request.worker, task));
+        let is_rival =
+            |other| other != request.worker && (consumes || book.requires_key(other, task));
+        // Workers may give the task different names, and may differ on whether it needs a key.
+        let consumer = consumes.then(|| book.consumer_elsewhere(request.worker, key)).flatten();
+        let namesake = |&(job, entry): &(JobId, &Entry)| {
+            is_rival(entry.worker) && entry.task() == Some(task) && book.may_have_run(job)
         };
-        let tag = likeness_tag(key);
-        for (job, entry) in book.tagged(tag) {
-            if is_rival(entry.worker) && entry.task() == Some(task) && book.may_have_run(job) {
-                return Err(PlanError::Elsewhere { worker: book.name_of(entry.worker), job });
+        if let Some((job, entry)) = consumer.or_else(|| book.tagged(tag).find(namesake)) {
+            return Err(PlanError::Elsewhere { worker: book.name_of(entry.worker), job });
+        }
+        for name in [Some(task.clone())].into_iter().chain(consumes.then_some(None)) {
+            let other = *seen.workers.entry((name, tag)).or_insert(request.worker);
+            if is_rival(other) {
+                return Err(PlanError::TwoWorkers(book.name_of(other)));
             }
         }
-        match *seen.workers.entry((task.clone(), tag)).or_insert(request.worker) {
-            other if is_rival(other) => Err(PlanError::TwoWorkers(book.name_of(other))),
-            _ => Ok(()),
-        }
+        Ok(())
     }
 
     fn undated(&mut self, draft: Draft) -> Result<Request, PlanError> {

@@ -147,7 +147,7 @@ impl<'a> Transaction<'a> {
         self.recall_key(job.worker_address, key)?;
         let state = self.state();
         let other = state.core.book().consumer_elsewhere(job.worker_address, key);
-        job.other_worker = other.map(|entry| state.core.book().name_of(entry.worker));
+        job.other_worker = other.map(|(_, entry)| state.core.book().name_of(entry.worker));
         Ok(())
     }
 
