@@ -47,6 +47,20 @@ impl Client {
         self.look_elsewhere(job.ok_or_else(|| Error::NoSuchJob(id.to_string()))?).await
     }
 
+    /// The caller is being given this view. If it shows the end, the same work may be submitted anew.
+    pub(super) fn note_seen(&self, job: &Job) {
+        let mut state = self.state();
+        if job.state.is_over() && state.core.note_seen(job.job) {
+            state.take_events();
+            state.wake();
+            drop(state);
+            // Otherwise the driver saves it.
+            if self.0.link.get().is_none() {
+                self.0.save_news();
+            }
+        }
+    }
+
     pub(super) async fn look_elsewhere(&self, mut job: Job) -> Result<Job> {
         if !job.frees_key() {
             return Ok(job);
@@ -56,7 +70,9 @@ impl Client {
 
     /// What is saved about the newest `limit` jobs and all open ones, oldest first. Asks nobody.
     pub async fn jobs(&self, limit: usize) -> Result<Vec<Job>> {
-        self.look(move |transaction| transaction.list(limit)).await
+        let jobs = self.look(move |transaction| transaction.list(limit)).await?;
+        jobs.iter().for_each(|job| self.note_seen(job));
+        Ok(jobs)
     }
 
     /// Asks the worker about a job, and sends no request. If it does not answer soon, gives what is
@@ -70,6 +86,7 @@ impl Client {
         }
         // The mirrors have a large result too, so only a lost link is a reason to stop at once.
         self.briefly_unless(self.describe_result(&mut job), |_| false).await;
+        self.note_seen(&job);
         Ok(job)
     }
 

@@ -42,6 +42,7 @@ impl Client {
             on_thread(move || names.sync(&dir).at(&dir)).await?;
         }
         self.saved(job.job);
+        self.note_seen(&job);
         Ok(saved)
     }
 

@@ -76,6 +76,7 @@ impl Client {
     /// Gives up an ended job's result, at the worker and its mirrors. Its key stays spent.
     pub async fn delete(&self, id: JobId) -> Result<Job> {
         let job = self.over(id).await?;
+        self.note_seen(&job);
         if job.outcome_digest.is_none() {
             return Err(Error::NoResult(job.job));
         } else if job.deleted {

@@ -2,7 +2,7 @@
 
 use super::Client;
 use crate::{Error, Job, JobState, Result};
-use sealrun_protocol::JobId;
+use sealrun_protocol::{JobId, limits::MAX_INLINE_BYTES};
 use std::{
     collections::{HashMap, HashSet},
     panic::resume_unwind,
@@ -161,6 +161,18 @@ impl Client {
 impl Updates {
     /// Dropping the call loses nothing.
     pub async fn next(&mut self) -> Option<Result<Job>> {
+        let next = self.next_view().await?;
+        // Until a large result is fetched, a repeated command is most likely meant to resume that.
+        let is_large = |job: &Job| job.result_bytes > Some(MAX_INLINE_BYTES as u64) && !job.expired;
+        match (&next, self.goal) {
+            (Err(_), _) | (_, Goal::Reply | Goal::Changes) => {}
+            (Ok(job), Goal::Outcome) if is_large(job) => {}
+            (Ok(job), _) => self.client.note_seen(job),
+        }
+        Some(next)
+    }
+
+    async fn next_view(&mut self) -> Option<Result<Job>> {
         while !self.remaining.is_empty() {
             // Someone is watching one job, and wants to know if the link is what holds it up.
             let watches_link = self.remaining.len() == 1 && self.goal == Goal::Changes;

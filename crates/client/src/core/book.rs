@@ -291,6 +291,8 @@ impl Book {
                 self.set(job, |entry| entry.repeats = Some(first));
                 self.note_alias(job);
             }
+            Fact::Unseen(work) => self.set(job, |entry| entry.unseen = Some(work)),
+            Fact::Seen => self.set(job, |entry| entry.seen = true),
             Fact::Replaced => self.set(job, |entry| entry.replaced = true),
         }
     }

@@ -32,6 +32,8 @@ pub struct Entry {
     pub replaced: bool,
     pub left: bool,
     pub cancel_left: bool,
+    pub(super) unseen: Option<Hash>,
+    pub(super) seen: bool,
     /// What this process knows of those two. It is not saved.
     pub(super) leaving: Standing,
     /// See [`Fact::Repeats`].
@@ -205,9 +207,11 @@ impl Entry {
             (self.replaced, Fact::Replaced),
             (self.left, Fact::Left),
             (self.cancel_left, Fact::CancelLeft),
+            (self.seen, Fact::Seen),
         ];
         facts.extend(flags.into_iter().filter_map(|(set, fact)| set.then_some(fact)));
         facts.extend(self.repeats.map(Fact::Repeats));
+        facts.extend(self.unseen.filter(|_| !self.seen).map(Fact::Unseen));
         facts.extend(self.statements().cloned().map(Fact::Statement));
         facts
     }

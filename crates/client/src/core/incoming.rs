@@ -156,12 +156,14 @@ impl Core {
             return self.observe(job);
         }
         if entry.is_news(&statement, &signed) {
+            let before = entry.fact_before(&statement.verdict);
             if entry.key.is_none()
                 && matches!(statement.verdict, Verdict::Ended(_))
                 && let Some(peer) = self.peers.get_mut(&worker).filter(|peer| !peer.absent)
             {
                 peer.mailbox.note_received(job, now.tick);
             }
+            before.into_iter().for_each(|fact| self.save(Record::Job(job, fact)));
             self.events.push_back(Event::Save(Record::Job(job, Fact::Statement(signed.clone()))));
             self.book.add_statement(statement, signed);
         } else {

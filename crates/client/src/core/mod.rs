@@ -31,6 +31,7 @@ mod peer;
 mod plan;
 mod record;
 mod repeats;
+mod seen;
 
 pub use book::{Book, Pinned};
 pub use cards::{CardChoice, CardNeed};

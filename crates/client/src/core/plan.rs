@@ -51,8 +51,8 @@ pub enum PlanError {
     #[error("this worker does not allow you to run anything; ask its owner for an invitation")]
     NotAllowed,
     #[error(
-        "an identical request is still open as job {0}, which may have started; \
-         wait for that job, or say `again` (--again) if a second run is meant"
+        "an identical request is still open as job {0}, or has ended unseen, and may have started; \
+         wait for that job or fetch it, or say `again` (--again) if a second run is meant"
     )]
     AlreadyOpen(JobId),
     #[error("it repeats an earlier job of the batch; give each a key, or say `again` (--again)")]
@@ -159,7 +159,7 @@ impl Core {
                 continue;
             }
             if name.is_none() && !again {
-                if let Some((job, _)) = self.book.tagged(work).find(|(_, e)| e.is_open()) {
+                if let Some(job) = self.book.repeated_by(work) {
                     return Err(fail(PlanError::AlreadyOpen(job)));
                 } else if planned.contains_key(&work) {
                     return Err(fail(PlanError::Repeated));
@@ -192,7 +192,7 @@ impl Core {
         Ok(Plan { jobs, records })
     }
 
-    /// An open job with this tag stops the draft, and so must be in the book before it is planned.
+    /// An open or unseen job with this tag stops the draft, and so must be in the book before it is planned.
     pub fn rival_tag(&mut self, draft: &Draft) -> Option<Hash> {
         let is_named = draft.key.is_some() || draft.intent.is_some() || draft.again;
         Some(work_tag(&self.undated((!is_named).then(|| draft.clone())?).ok()?))

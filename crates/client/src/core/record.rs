@@ -87,6 +87,13 @@ pub enum Fact {
     /// A deposit has shown that this job has its key, for the same work. The worker's word overrides it.
     #[n(42)]
     Repeats(#[n(0)] JobId),
+    /// A job that only its work names, which has this tag, is ending. Until it is [`Fact::Seen`], the
+    /// same work is taken for a repeat.
+    #[n(43)]
+    Unseen(#[n(0)] Hash),
+    /// A call has given its end to the user.
+    #[n(44)]
+    Seen,
 }
 
 impl Record {
@@ -115,6 +122,7 @@ impl Record {
                 tags.extend(intent);
             }
             Fact::Found(worker, Some(key)) => tags.extend(key_tags(*worker, key)),
+            Fact::Unseen(work) => tags.push(*work),
             _ => {}
         }
         tags

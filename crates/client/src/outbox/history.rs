@@ -73,6 +73,17 @@ impl History {
         Ok(self.records(tags)?.iter().filter_map(Record::job).collect())
     }
 
+    /// The job of the newest record with this tag.
+    pub fn last_job(&self, tag: Hash) -> Result<Option<JobId>> {
+        for (number, at) in self.places(&(tag..=tag)).into_iter().rev() {
+            let record = self.read(number, at)?;
+            if record.tags().contains(&tag) {
+                return Ok(record.job());
+            }
+        }
+        Ok(None)
+    }
+
     /// The records with a tag in the range, oldest first. A job's ID is a tag of all its records.
     pub fn records(&self, tags: &RangeInclusive<Hash>) -> Result<Vec<Record>> {
         let records = self.places(tags).into_iter().map(|(number, at)| self.read(number, at));

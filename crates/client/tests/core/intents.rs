@@ -13,7 +13,7 @@ fn keyed(pair: &Pair, number: usize) -> Draft {
 }
 
 #[test]
-fn an_identical_request_is_stopped_only_while_the_first_is_open() {
+fn an_identical_request_is_stopped_until_the_end_of_the_last_was_seen() {
     let mut pair = Pair::new(1);
     let first = pair.submit_many(1)[0];
     pair.restart_client();
@@ -23,6 +23,11 @@ fn an_identical_request_is_stopped_only_while_the_first_is_open() {
     pair.say(first, Verdict::Accepted);
     [first, second].into_iter().for_each(|job| pair.say(job, ended(State::Succeeded)));
     pair.run(1);
+    pair.restart_client();
+    assert_eq!(pair.submit(vec![pair.draft(0)]), Err(PlanError::AlreadyOpen(second)));
+    assert!(pair.core.note_seen(second));
+    pair.run(1);
+    pair.restart_client();
     let third = pair.submit_many(1)[0];
     assert!(first != second && second != third && first != third);
 }

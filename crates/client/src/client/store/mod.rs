@@ -162,13 +162,18 @@ impl<'a> Transaction<'a> {
         self.recall_parked(|row| row.is_open)
     }
 
-    /// Brings back the open jobs that would stop any of the drafts.
+    /// Brings back the open and unseen jobs that would stop any of the drafts.
     pub fn recall_rivals(&mut self, drafts: &[Draft]) -> Result<()> {
-        if self.outbox.parked()?.is_empty() {
+        let tags = drafts.iter().filter_map(|draft| self.state().core.rival_tag(draft));
+        let tags = Vec::from_iter(tags);
+        if tags.is_empty() {
             return Ok(());
         }
-        let tags = drafts.iter().filter_map(|draft| self.state().core.rival_tag(draft));
-        let works = BTreeSet::from_iter(tags.map(Parked::work));
+        for &tag in &tags {
+            let last = self.history()?.last_job(tag)?;
+            last.into_iter().try_for_each(|job| self.recall_one(job))?;
+        }
+        let works = BTreeSet::from_iter(tags.into_iter().map(Parked::work));
         self.recall_parked(|row| row.is_open && works.contains(&row.work))
     }
 

@@ -144,7 +144,7 @@ fn a_request_that_another_process_has_cancelled_is_not_sent() -> Told {
         story.world.run_for(Duration::from_secs(60))?;
         let draft = Draft { leave, ..story.draft("quick") };
         let job = story.world.submit(0, vec![draft])[0];
-        story.world.cancel_beside(0, job).expect("the disk is sound");
+        story.world.command_beside(0, |it| it.cancel(job)).expect("the disk is sound");
         story.world.switch_on(Who::Node(0));
         if leave {
             let is_left = |entry: &Entry| entry.left || entry.cancel_left;

@@ -54,3 +54,18 @@ fn a_repeated_leave_does_not_go_by_what_was_saved() -> Result<(), Violation> {
     }
     Ok(())
 }
+
+#[test]
+fn an_end_that_nobody_saw_stops_a_repeat_even_from_history() -> Result<(), Violation> {
+    let mut story = Story::settled(0)?;
+    let draft = story.draft("quick");
+    let job = story.world.submit(0, vec![draft.clone()])[0];
+    for _ in 0..20 {
+        story.leave_small_results(1)?;
+    }
+    let stopped = story.world.command_beside(0, |it| it.plan(vec![draft.clone()]));
+    assert_eq!(stopped.err().and_then(|error| error.job()), Some(job));
+    story.world.transact(0, |it| Ok(it.state().core.note_seen(job)));
+    assert!(story.world.command_beside(0, |it| it.plan(vec![draft])).is_ok());
+    Ok(())
+}

@@ -49,12 +49,16 @@ impl World {
         result
     }
 
-    /// A cancel from another terminal. Nothing tells the running client of it.
+    /// A command in another terminal. Nothing tells the running client of it.
     #[cfg(test)]
-    pub fn cancel_beside(&mut self, client: usize, job: JobId) -> Result<()> {
+    pub fn command_beside<T>(
+        &mut self,
+        client: usize,
+        work: impl FnOnce(&mut Transaction) -> Result<T>,
+    ) -> Result<T> {
         let (now, Client { user, disk, .. }) =
             (self.clock(Who::Client(client)), &self.clients[client]);
-        home::read(disk, (user, now), |it| it.cancel(job))
+        home::read(disk, (user, now), work)
     }
 
     /// The job has no key, so a second request for it would be a second run.
