@@ -7,7 +7,7 @@ use crate::{
 };
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use sealrun_protocol::{
-    JobId, codec,
+    Address, JobId, codec,
     job::{Request, Statement},
     message::{ClientMessage, WorkerMessage},
     signed::Signed,
@@ -32,10 +32,7 @@ impl Client {
             let found = self.find_key(self.find_worker(worker).await?, key).await?;
             return found.ok_or_else(|| Error::NoSuchKey(reference.into()));
         } else if let Ok(job) = reference.parse() {
-            return match self.with_jobs(vec![job], move |_| job).await {
-                Err(Error::NoSuchJob(_)) => self.find_elsewhere(job).await,
-                known => known,
-            };
+            return self.find_id(job, None).await;
         }
         let prefix = reference.to_string();
         self.look(move |transaction| transaction.find_prefix(prefix)).await
@@ -171,8 +168,12 @@ impl Client {
         Ok(())
     }
 
-    /// Asks every named worker, or its mirrors, for a job that another machine made.
-    async fn find_elsewhere(&self, job: JobId) -> Result<JobId> {
+    /// For a job that another machine made, asks this worker or else every named one, or their mirrors.
+    pub(super) async fn find_id(&self, job: JobId, worker: Option<Address>) -> Result<JobId> {
+        match self.with_jobs(vec![job], move |_| job).await {
+            Err(Error::NoSuchJob(_)) => {}
+            known => return known,
+        }
         let ask = async |worker| match self
             .briefly(worker, self.query(worker, ClientMessage::Request(job)))
             .await
@@ -182,7 +183,8 @@ impl Client {
             }
             _ => None,
         };
-        let workers = BTreeSet::from_iter(self.state().core.book().names().values().copied());
+        let named = || BTreeSet::from_iter(self.state().core.book().names().values().copied());
+        let workers = worker.map_or_else(named, |worker| [worker].into());
         let mut answers = FuturesUnordered::from_iter(workers.into_iter().map(ask));
         while let Some(answer) = answers.next().await {
             if let Some(signed) = answer {

@@ -7,6 +7,7 @@ use sealrun_protocol::{
     Address, JobId,
     job::Params,
     job_key::{Case, form},
+    message::{ClientMessage, WorkerMessage},
     source::{Permit, Source, Terms},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +32,9 @@ pub(super) type Urls = BTreeMap<String, FileUrl>;
 
 /// Parameters that name another job of one batch, each with that job's index.
 pub(super) type Inner = Vec<(String, usize)>;
+
+/// A spec's index, and one of its parameters with its URL.
+type Taker = (usize, String, FileUrl);
 
 impl Spec {
     /// Makes a parameter's URL name this request, and not whichever job has its key.
@@ -65,12 +69,13 @@ impl Client {
     /// Names each job by the ID on its receipt, which is the same from every machine.
     pub(super) async fn named_sources(
         &self,
-        worker: Address,
+        (worker, key): (Address, Option<&str>),
         urls: Urls,
     ) -> Result<Option<Vec<Source>>> {
         let mut jobs = BTreeMap::<_, Params>::new();
         for (param, url) in urls {
-            jobs.entry(self.source_job(&url).await?).or_default().insert(param, url.path);
+            let source = self.source_for((worker, key), &url).await?;
+            jobs.entry(source).or_default().insert(param, url.path);
         }
         let source = |((lender, job), files)| {
             let terms = Terms { lender, job, borrower: worker };
@@ -86,7 +91,7 @@ impl Client {
         specs: &[Spec],
         workers: &BTreeMap<String, Address>,
     ) -> Result<Vec<Inner>> {
-        let (mut found, mut others) = (vec![Inner::new(); specs.len()], BTreeMap::new());
+        let (mut found, mut urls) = (vec![Inner::new(); specs.len()], BTreeMap::<_, Vec<_>>::new());
         let has_url = |spec: &Spec| spec.params.values().any(|value| value.starts_with(SCHEME));
         if !specs.iter().any(has_url) {
             return Ok(found);
@@ -104,28 +109,61 @@ impl Client {
                 let worker = self.find_worker(&url.worker).await.map_err(Error::at_index(index))?;
                 let named =
                     |(is_caseless, case)| keyed.get(&(worker, is_caseless, form(&url.job, case)));
-                match [(false, Case::Kept), (true, Case::Folded)].into_iter().find_map(named) {
-                    Some(&source) => found[index].push((param, source)),
-                    None => _ = others.entry(url.job_name()).or_insert((index, url)),
-                }
+                let row = [(false, Case::Kept), (true, Case::Folded)].into_iter().find_map(named);
+                urls.entry((worker, url.job.clone(), row.copied()))
+                    .or_default()
+                    .push((index, param, url));
             }
         }
-        let look_up = |(index, url)| async move {
-            self.source_job(&url).await.map_err(Error::at_index(index))
+        let look_up = |((worker, _, row), takers): ((_, _, Option<usize>), Vec<Taker>)| async move {
+            let (index, _, url) = &takers[0];
+            // An ID comes before a key that spells it.
+            if row.is_some() && self.whole_id(worker, url).await.is_none() {
+                return Ok((row, takers));
+            }
+            let Spec { worker, key, .. } = &specs[*index];
+            let source = self.source_for((workers[worker], key.as_deref()), url).await;
+            source.map_err(Error::at_index(*index)).map(|_| (None, takers))
         };
-        let mut lookups = stream::iter(others.into_values()).map(look_up).buffered(LOOKUPS_AT_ONCE);
-        while lookups.next().await.transpose()?.is_some() {}
+        let mut lookups = stream::iter(urls).map(look_up).buffered(LOOKUPS_AT_ONCE);
+        while let Some((row, takers)) = lookups.next().await.transpose()? {
+            for (index, param, _) in takers {
+                found[index].extend(row.map(|row| (param, row)));
+            }
+        }
+        found.iter_mut().for_each(|inner| inner.sort());
         Ok(found)
+    }
+
+    /// The job that the URL names by its ID, if this home or that worker knows one.
+    async fn whole_id(&self, worker: Address, url: &FileUrl) -> Option<JobId> {
+        self.find_id(url.job.parse().ok()?, Some(worker)).await.ok()
+    }
+
+    /// A worker forgets a source after its time. A taker whose key is spent cannot run again, and
+    /// needs only the source's ID to be recognised.
+    async fn source_for(
+        &self,
+        (worker, key): (Address, Option<&str>),
+        url: &FileUrl,
+    ) -> Result<(Address, JobId)> {
+        let source = self.source_job(url).await;
+        if let (Err(Error::BadSource { why, .. }), Some(key), Ok(id)) =
+            (&source, key, url.job.parse())
+            && why == NO_SUCH_KEY
+            && let WorkerMessage::Found(_, Some(job)) =
+                self.ask(worker, ClientMessage::Find(key.into())).await?
+            && self.shared_by(job).await?.is_none()
+        {
+            return Ok((self.find_worker(&url.worker).await?, id));
+        }
+        source
     }
 
     /// Its worker and ID. It waits for the receipt only if this client is sending the request.
     async fn source_job(&self, url: &FileUrl) -> Result<(Address, JobId)> {
         let worker = self.find_worker(&url.worker).await?;
-        let by_id = match url.job.parse::<JobId>() {
-            Ok(_) => self.resolve(&url.job).await.ok(),
-            Err(_) => None,
-        };
-        let id = match by_id {
+        let id = match self.whole_id(worker, url).await {
             Some(id) => id,
             None => self.resolve(&url.job_name()).await.map_err(|error| match error {
                 Error::NoSuchKey(name) => Error::BadSource { name, why: NO_SUCH_KEY.into() },

@@ -249,7 +249,7 @@ impl Client {
 
     async fn draft(&self, worker: Address, spec: Spec) -> Result<(Draft, Option<Spool>)> {
         let Outline { mut draft, files, urls } = self.outline(worker, spec)?;
-        draft.sources = self.named_sources(worker, urls).await?;
+        draft.sources = self.named_sources((worker, draft.key.as_deref()), urls).await?;
         let (mut contents, mut spool) = ([Hash::default(); 2], None);
         if !files.is_empty() {
             let (inputs, bytes) = scan(files).await?;
