@@ -67,6 +67,20 @@ pub fn keep_claimed(transaction: &Transaction, jobs: &[JobId], mut spools: Vec<S
     spools.iter_mut().for_each(|spool| drop(spool.path.take_if(is_claimed)));
 }
 
+/// Lets the draft take over from requests with its key whose inputs can no longer be sent.
+pub fn note_losses(transaction: &mut Transaction, home: &Home, draft: &Draft) -> Result<()> {
+    let Some(key) = &draft.key else { return Ok(()) };
+    transaction.recall_key(draft.worker, key)?;
+    let core = &mut transaction.state().core;
+    let is_lost = |(_, entry): &(JobId, &Entry)| match entry.inputs() {
+        Some((blob, InputUse::Needed)) => matches!(home.spool(blob.id).try_exists(), Ok(false)),
+        _ => false,
+    };
+    let lost = Vec::from_iter(core.book().keyed(draft.worker, key).filter(is_lost).map(|it| it.0));
+    lost.into_iter().for_each(|job| core.note_lost_inputs(job));
+    Ok(())
+}
+
 /// What an earlier try at the same job left. If room for `bytes` is short, other spares are deleted.
 pub fn take_spare(
     transaction: &mut Transaction,

@@ -257,8 +257,11 @@ impl Client {
             if bytes > MAX_INLINE_BYTES as u64 {
                 self.expect_transfer();
                 let (home, draft) = (self.home().clone(), draft.clone());
-                spare =
-                    self.transact(move |it| spool::take_spare(it, &home, &draft, bytes)).await?;
+                let earlier = self.transact(move |transaction| {
+                    spool::note_losses(transaction, &home, &draft)?;
+                    spool::take_spare(transaction, &home, &draft, bytes)
+                });
+                spare = earlier.await?;
             }
             let home = self.home().clone();
             let packed = on_thread(move || {

@@ -40,6 +40,8 @@ pub struct Entry {
     pub(super) repeats: Option<JobId>,
     /// Why the last attempt to leave it failed. It is not saved.
     pub not_left: Option<NotLeft>,
+    /// See [`super::Core::note_lost_inputs`]. It is not saved.
+    pub(super) lacks_inputs: bool,
     /// Whether this process has added what its history knows. It is not saved.
     pub recalled: bool,
     pub hint: Option<Hint>,

@@ -6,7 +6,7 @@ use super::{
 };
 use sealrun_protocol::{
     Address, Hash, JobId, Label, Now, Reader, codec,
-    job::{Action, Params, Payload, Request},
+    job::{Action, Params, Payload, Request, Verdict},
     limits::{DEFAULT_LIFETIME_MS, MAX_LIFETIME_MS, MAX_NAME_BYTES, MAX_REQUEST_BYTES},
     signed::Signed,
     source::Source,
@@ -149,9 +149,10 @@ impl Core {
             let name = if keyed { Some(work) } else { intent };
             if let Some(job) = name.and_then(|name| {
                 let known = || self.named(name, keyed, again).or_else(|| self.respelt(&request));
-                // Under one key, a second request is safe.
-                let serves =
-                    |job: &JobId| !(keyed && leave && self.ends_early(*job, lifetime_ms, now));
+                let serves = |job: &JobId| {
+                    let ends_early = leave && self.ends_early(*job, lifetime_ms, now);
+                    !((ends_early || self.is_stuck(*job)) && self.may_follow(*job))
+                };
                 planned.get(&name).copied().or_else(|| known().filter(serves))
             }) {
                 self.check_readers(&request, job).map_err(fail)?;
@@ -206,6 +207,31 @@ impl Core {
             false => !(keyed && again),
         };
         jobs.filter(serves).max_by_key(|(_, entry)| self.book.age_rank(entry)).map(|(job, _)| job)
+    }
+
+    /// Whether a request will never be accepted, and has no answer that speaks for its key.
+    fn is_stuck(&self, job: JobId) -> bool {
+        self.book.job(job).is_some_and(|entry| {
+            let is_unknown = matches!(entry.verdict(), Some(Verdict::Unknown(_)));
+            let cannot_upload = entry.lacks_inputs && entry.is_open() && !entry.left;
+            entry.receipt.is_none() && !entry.cancel && (is_unknown || cannot_upload)
+        })
+    }
+
+    /// Whether a second request for a keyed job is safe. It is if the ledger that will judge it is
+    /// the one in which the first would have spent the key.
+    fn may_follow(&self, job: JobId) -> bool {
+        let first = self.book.job(job).and_then(|entry| entry.request.as_ref());
+        first.is_some_and(|(first, _)| {
+            let card = self.book.worker(first.worker).and_then(|pinned| pinned.card.as_ref());
+            first.key.is_some()
+                && card.is_some_and(|it| (it.epoch, it.grant) == (first.epoch, Some(first.grant)))
+        })
+    }
+
+    /// The sealed inputs of this pending request are gone from the home.
+    pub fn note_lost_inputs(&mut self, job: JobId) {
+        self.book.job_mut(job).into_iter().for_each(|entry| entry.lacks_inputs = true);
     }
 
     /// An earlier identity's job may be suspended, and only a request of this one releases it.

@@ -98,3 +98,26 @@ fn a_request_for_a_lost_epoch_is_never_replaced() {
     assert_eq!(pair.view(jobs[0]).state, JobState::Unknown);
     assert_eq!(pair.submit(vec![keyed(&pair, 0)]).unwrap(), jobs, "it may have run");
 }
+
+#[test]
+fn a_keyed_request_that_was_too_old_to_judge_leaves_the_key_to_the_ledger() {
+    let mut pair = Pair::new(6);
+    pair.busy = true;
+    let first = pair.submit(vec![keyed(&pair, 0)]).unwrap();
+    pair.run(1);
+    pair.say(first[0], Verdict::Unknown("older than the worker's records".into()));
+    pair.run(1);
+    let second = pair.submit(vec![keyed(&pair, 0)]).unwrap();
+    assert_ne!(second, first);
+    assert_eq!(pair.submit(vec![keyed(&pair, 0)]).unwrap(), second);
+}
+
+#[test]
+fn a_pending_request_gets_no_longer_lived_twin_in_another_epoch() {
+    let mut pair = Pair::new(7);
+    pair.busy = true;
+    let first = pair.submit(vec![keyed(&pair, 0)]).unwrap();
+    pair.epoch = Epoch([9; 16]);
+    pair.run(1);
+    assert_eq!(pair.submit(vec![Draft { leave: true, ..keyed(&pair, 0) }]).unwrap(), first);
+}
