@@ -3,14 +3,15 @@
 //! None is ever removed. A finished job still says that a sheet's row has run and where a key went,
 //! and may be the only copy of a result or a proof.
 //!
-//! Beside each lies an index: a version byte, sorted pairs of a tag's first 8 bytes and a record's
-//! offset, and a CRC-32. It is a cache, and is made again if it is missing or bad.
+//! Beside each lies an index: a version byte, the segment's length, sorted pairs of a tag's first 8
+//! bytes and a record's offset, and a CRC-32. It is a cache, and is made again if it is missing or
+//! bad, or if the segment has changed, as when a backup is copied over it.
 
 use super::{
     numbers,
     segment::{self, HEADER_BYTES, Segment},
 };
-use crate::{Result, core::Record};
+use crate::{Result, core::Record, error::At};
 use sealrun_protocol::{Hash, JobId};
 use sealrun_storage::{
     checksum::{self, crc32_le},
@@ -24,7 +25,7 @@ use std::{
     sync::Arc,
 };
 
-const INDEX_VERSION: u8 = 3;
+const INDEX_VERSION: u8 = 4;
 /// Merging this many rows costs about as much as one search of an index.
 const ROWS_PER_SEARCH: usize = 16;
 
@@ -158,17 +159,21 @@ pub fn forget_index(dir: &dyn Folder, number: u64) {
 }
 
 pub fn index(dir: &dyn Folder, number: u64) -> Result<Vec<Row>> {
+    let segment = Segment::open(dir, number)?;
+    let len = segment.file.size().at(&segment.path)?;
+    let head = [&[INDEX_VERSION][..], &len.to_le_bytes()].concat();
     if let Ok(bytes) = dir.read(&index_name(number))
-        && let Some([INDEX_VERSION, rows @ ..]) = checksum::verify(&bytes, crc32_le)
+        && let Some(rows) =
+            checksum::verify(&bytes, crc32_le).and_then(|it| it.strip_prefix(&*head))
     {
         return Ok(rows.as_chunks().0.to_vec());
     }
-    let (segment, mut rows) = (Segment::open(dir, number)?, Vec::new());
+    let mut rows = Vec::new();
     for (offset, record) in segment.scan(HEADER_BYTES, segment.header()?)?.records {
         rows.extend(record.tags().iter().map(|tag| row(tag, offset)));
     }
     rows.sort_unstable();
-    let bytes = checksum::append([&[INDEX_VERSION], rows.as_flattened()].concat(), crc32_le);
+    let bytes = checksum::append([&head, rows.as_flattened()].concat(), crc32_le);
     // An index must not outlast the records that it points to. On a full disk, do without.
     let _ = segment.file.sync().and_then(|()| {
         let file = dir.create(&index_name(number))?;
