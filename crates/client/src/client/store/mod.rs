@@ -159,7 +159,21 @@ impl<'a> Transaction<'a> {
     }
 
     pub fn recall_open(&mut self) -> Result<()> {
+        self.recall_firsts()?;
         self.recall_parked(|row| row.is_open)
+    }
+
+    /// An alias alone makes an empty entry for its job, which looks open although history has its end.
+    fn recall_firsts(&mut self) -> Result<()> {
+        let state = self.state();
+        let book = state.core.book();
+        let is_blank = |(job, entry): &(JobId, &Entry)| {
+            let is_unread = entry.is_open() && entry.made_ms.is_none() && !entry.recalled;
+            is_unread && book.aliases_of(*job).next().is_some()
+        };
+        let blank = Vec::from_iter(book.jobs().into_iter().filter(is_blank).map(|(job, _)| job));
+        drop(state);
+        blank.into_iter().try_for_each(|job| self.read_history(job))
     }
 
     /// Brings back the open and unseen jobs that would stop any of the drafts.

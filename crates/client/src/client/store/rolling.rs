@@ -31,6 +31,7 @@ impl Transaction<'_> {
             return Ok(());
         }
         *self.next_count_bytes = bytes + bytes / 4;
+        self.recall_firsts()?;
         let (earlier, state, now_ms) = (self.outbox.parked()?, self.state(), self.now().wall_ms);
         let book = state.core.book();
         // An outcome that is not saved goes along, or history would hold its job as open.
