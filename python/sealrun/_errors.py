@@ -86,7 +86,7 @@ class Conflict(JobError):
 
 
 class AlreadyOpen(Error):
-    """Nothing was sent: the identical request `id` is not known to be over."""
+    """Nothing was sent: the identical request `id` is open, or no call has returned its end."""
 
     def __init__(self, message: str, id: str = "") -> None:
         super().__init__(message)
@@ -94,7 +94,7 @@ class AlreadyOpen(Error):
 
 
 class OtherWorker(Error):
-    """Nothing was sent: another worker was given this task and key, and may have started it.
+    """Nothing was sent: another worker was given this key, and may have started it.
 
     `id` is that request, or empty if it is in the same batch.
     """

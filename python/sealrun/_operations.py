@@ -83,8 +83,8 @@ def submit(
 
     The value of a `file` parameter is a local path, and the file or folder is sent along.
     It may also be another job's, as "sealrun://WORKER/KEY/PATH" or from `Job.url`.
-    Repeating a `key` leads to the same job. Without one, a request identical to an open one
-    raises `AlreadyOpen`. A `require_key` task and key that another worker was given raise
+    Repeating a `key` leads to the same job. Without one, a repeat raises `AlreadyOpen` until a call
+    has returned the first job's end. A needed key that another worker was given raises
     `OtherWorker`. `again` says that a second run is meant. The worker may accept it for `ttl`.
     `readers` names the users and `@groups` who may also read it, in place of the task's.
     With `leave`, a request for a worker that is off is left on its mirrors, for 7 days by default.

@@ -39,8 +39,8 @@ pub struct Request {
     /// If the worker is off, leave the request and its inputs on its mirrors, to run when it returns
     #[arg(long)]
     leave: bool,
-    /// A second run is meant: of an identical job with no key that has not ended, or of a task and
-    /// key that another worker was given
+    /// A second run is meant: of an identical job with no key whose end you have not seen, of a key
+    /// that another worker was given, or of one that the lab has freed
     #[arg(long)]
     again: bool,
     #[command(flatten)]
@@ -94,6 +94,9 @@ pub async fn run(
     if keyed && is_earlier && job.state != JobState::Conflict {
         let ended = job.ended_at.map(|at| format!(", which ended {}", text::relative(at.0)));
         output::note(format_args!("  the key led to an earlier job{}", ended.unwrap_or_default()));
+        if job.state.is_over() && job.submitted_at.is_some_and(|at| at.0 < began) {
+            output::note("  if the lab has freed the key for a second run, add --again");
+        }
     }
     Ok(exit_code(&job))
 }
