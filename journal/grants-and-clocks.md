@@ -61,7 +61,8 @@ that form too. Once a release has dropped the job, only a guess finds it: as typ
 commas for one of the last three numbers. A worker without such entries makes no guesses in its ledger.
 
 That also joins `v1.0` with `v1`, `1.250` with `1250`, and `7 100` with `7100`. A false join costs a conflict, whereas a missed one
-costs a reagent. Refusing such keys would have stopped a sweep over `0.50` and `1.00`. These stay apart:
+costs a reagent. Refusing such keys would have stopped a sweep over `0.50` and `1.00`. These stay apart as keys,
+though [a reagent's task refuses the second](lookalike-keys.md):
 
 - `40.000` and `40000`, since `40.000` is `40`, and no key can be both;
 - `007` and `7`, or `1.1` and `1.10`, which name different tubes in many labs;

@@ -17,6 +17,8 @@ use unicode_normalization::UnicodeNormalization;
 const BRAILLE_BLANK: char = '\u{2800}';
 /// Each number more than doubles the guesses at a key.
 const RESPELT_NUMBERS: usize = 3;
+/// A lookalike has at most this many zeros before a number, and after its fraction.
+const PADDING: [usize; 2] = [8, 3];
 
 /// Letter case is folded only for `require_key` tasks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -39,6 +41,10 @@ pub enum BadKey {
         *letter as u32
     )]
     Imitation { letter: char, latin: String },
+    #[error("{0} is a long number that a spreadsheet has rounded; format it as text")]
+    Rounded(String),
+    #[error("{0} may be a whole number or that many thousands; write its digits alone")]
+    Ambiguous(String),
 }
 
 /// Whether a key may be spent. One that fails may still name a job from before this rule.
@@ -58,6 +64,64 @@ pub fn check(key: &str) -> Result<(), BadKey> {
         }
         _ => Ok(()),
     }
+}
+
+/// Whether a key may name something consumed. These could be any of several that are spent.
+pub fn check_numbers(key: &str) -> Result<(), BadKey> {
+    let key = fold(key, Case::Kept);
+    let is_ambiguous = |number: &&str| {
+        matches!(number.as_bytes(), [b'1'..=b'9', more @ .., b'.', b'0', b'0', b'0']
+            if more.len() < 3 && !more.contains(&b'.'))
+    };
+    match numbers(&key).into_iter().map(|at| &key[at]).find(is_ambiguous) {
+        Some(number) => Err(BadKey::Ambiguous(number.into())),
+        None if is_rounded(&key) => Err(BadKey::Rounded(key)),
+        None => Ok(()),
+    }
+}
+
+/// Such as `1.23457E+12`, `1e+05` or `1.23457E12`. `1E5` is more likely a well or a clone.
+pub fn is_rounded(key: &str) -> bool {
+    let number = key.replace(',', ".");
+    let parts = number.split_once(['E', 'e']).filter(|_| number.parse::<f64>().is_ok());
+    parts.is_some_and(|(digits, power)| power.starts_with('+') || digits.contains('.'))
+}
+
+/// Other keys, which a spreadsheet may have made this one from, or may make of it: `007` and `7`, or
+/// `1.10` and `1.1`. They can also name different tubes, so they are never taken for it.
+pub fn lookalikes(key: &str) -> Vec<String> {
+    let key = form(key, Case::Kept);
+    let (mut all, mut barest) = (Vec::new(), key.clone());
+    for at in numbers(&key).into_iter().rev().take(RESPELT_NUMBERS) {
+        let (whole, fraction) = key[at.clone()].split_once('.').unwrap_or((&key[at.clone()], ""));
+        let whole = format!("{:0>1}", whole.trim_start_matches('0'));
+        let bare = [&whole, ".", fraction.trim_end_matches('0')].concat();
+        let bare = bare.trim_end_matches('.');
+        let before = (0..=PADDING[0]).map(|zeros| "0".repeat(zeros) + bare);
+        let after = (1..=PADDING[1]).map(|zeros| bare.to_owned() + &"0".repeat(zeros));
+        for number in before.chain(after.filter(|_| bare.contains('.'))) {
+            all.push([&key[..at.start], &number, &key[at.end..]].concat());
+        }
+        barest.replace_range(at, bare);
+    }
+    all.push(barest);
+    // `1.100` has thousands.
+    all.retain(|other| *other != key && plain(other) == *other);
+    all.sort_unstable();
+    all.dedup();
+    all
+}
+
+/// Each run of digits, with the points inside it.
+fn numbers(key: &str) -> Vec<Range<usize>> {
+    let (mut found, mut start) = (Vec::new(), 0);
+    for run in key.split_inclusive(|c: char| !c.is_ascii_digit() && c != '.') {
+        let is_digit = |c: char| c.is_ascii_digit();
+        let ends = run.find(is_digit).zip(run.rfind(is_digit));
+        found.extend(ends.map(|(first, last)| start + first..start + last + 1));
+        start += run.len();
+    }
+    found
 }
 
 /// The text that stands for all of a key's spellings. It is for comparing, not for showing.
@@ -347,6 +411,28 @@ mod tests {
             "",
         ] {
             assert_eq!(form(key, Case::Kept), key);
+        }
+    }
+
+    #[test]
+    fn a_number_without_its_zeros_is_a_lookalike_both_ways() {
+        let is_like = |a, b: &str| lookalikes(a).contains(&b.into());
+        for (a, b) in [("007123", "7123"), ("r7-01_L2", "r7-1_L2"), ("1.10", "1.1"), ("00", "0")] {
+            assert!(is_like(a, b) && is_like(b, a), "{a} and {b}");
+        }
+        assert!(is_like("01-02", "1-2") && is_like("007.0", "7"));
+        for (a, b) in [("1", "10"), ("1.1", "1100"), ("1.01", "1.1"), ("7", "7"), ("FC", "FC0")] {
+            assert!(!is_like(a, b) && !is_like(b, a), "{a} and {b}");
+        }
+    }
+
+    #[test]
+    fn a_number_that_may_stand_for_several_names_no_reagent() {
+        for key in ["40.000", "r7-1.000_a", "4.0117E+04", "1e+05", "1,2E+11"] {
+            assert!(check_numbers(key).is_err(), "{key}");
+        }
+        for key in ["40000", "40.00", "40117.000", "0.000", "1.000.000", "1E5", "E+1"] {
+            assert_eq!(check_numbers(key), Ok(()), "{key}");
         }
     }
 

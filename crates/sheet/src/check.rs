@@ -1,17 +1,17 @@
 //! Fits rows to the tasks that their workers describe.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::path::Path;
+use std::path::{Component, Path, PathBuf};
 
 use sealrun_archive::Inputs;
 use sealrun_client::FileUrl;
-use sealrun_protocol::Address;
 use sealrun_protocol::job::Params;
-use sealrun_protocol::job_key::{self, Case, form};
+use sealrun_protocol::job_key::{self, BadKey, Case, form};
 use sealrun_protocol::message::{ParamInfo, TaskInfo};
+use sealrun_protocol::{Address, Hash};
 
 use super::columns::{is_alike, plain};
-use super::{Columns, Job, Problem, Row, is_rounded, rounded};
+use super::{Columns, Job, Problem, Row};
 
 /// Each worker that a sheet names, or why its tasks are not known.
 pub type Catalogue = BTreeMap<String, Result<Known, String>>;
@@ -69,6 +69,7 @@ pub fn check(
                     worker: name,
                     task: task_name,
                     key,
+                    meaning: meaning(worker, task, &params),
                     params,
                 });
                 places.push((worker, task));
@@ -97,10 +98,30 @@ pub fn find_task<'a>(
     })
 }
 
+fn meaning(worker: Address, task: &TaskInfo, params: &Params) -> Hash {
+    let value = |(param, value): (&ParamInfo, Option<String>)| match param.kind.as_str() {
+        "file" => value.map(|path| {
+            let parts = Path::new(&path).components().filter(|it| *it != Component::CurDir);
+            PathBuf::from_iter(parts).display().to_string()
+        }),
+        _ => value,
+    };
+    let values =
+        task.params.iter().zip(with_defaults(params, task)).map(|it| (&it.0.name, value(it)));
+    let work = serde_json::json!([task.name, Vec::from_iter(values)]).to_string();
+    Hash::labelled("sealrun/1/sheet/meaning", &[&worker.0, work.as_bytes()])
+}
+
 fn check_key(row: &Row, task: &TaskInfo) -> Option<Problem> {
     let message = match row.key.as_deref() {
         None if task.require_key => format!("the task {} needs a key", task.name),
-        Some(key) if is_rounded(key) => rounded(key),
+        Some(key) if job_key::is_rounded(key) => BadKey::Rounded(key.into()).to_string(),
+        Some(key)
+            if task.require_key
+                && let Err(why) = job_key::check_numbers(key) =>
+        {
+            why.to_string()
+        }
         Some("") => "a key cannot be empty; leave it out, or give one".into(),
         key => job_key::check(key?).err()?.to_string(),
     };
@@ -257,10 +278,16 @@ fn repeated_keys(jobs: &[Job], places: &[(Address, &TaskInfo)]) -> (Vec<Problem>
         let found = cases.map(|case| *firsts.entry((worker, case, form(key, case))).or_insert(job));
         let earlier = Vec::from_iter(found.filter(|first| first.row != job.row));
         repeats += usize::from(!earlier.is_empty());
-        let differs = |first: &&&Job| {
-            first.task != job.task || with_defaults(first, task) != with_defaults(job, task)
-        };
-        problems.extend(earlier.iter().find(differs).map(|first| {
+        let lookalikes = if task.require_key { job_key::lookalikes(key) } else { Vec::new() };
+        let like = |key: &String| firsts.get(&(worker, Case::Folded, form(key, Case::Folded)));
+        problems.extend(lookalikes.iter().find_map(like).map(|first| {
+            let message = format!(
+                "it differs only in zeros from the key of row {}; add a letter to one",
+                first.row
+            );
+            Problem::in_cell(job.row, "key", message)
+        }));
+        problems.extend(earlier.iter().find(|first| first.meaning != job.meaning).map(|first| {
             let message = format!("row {} gives the key {key:?} to other work", first.row);
             Problem::in_cell(job.row, "key", message)
         }));
@@ -268,8 +295,8 @@ fn repeated_keys(jobs: &[Job], places: &[(Address, &TaskInfo)]) -> (Vec<Problem>
     (problems, repeats)
 }
 
-fn with_defaults(job: &Job, task: &TaskInfo) -> Vec<Option<String>> {
-    let value = |param: &ParamInfo| match job.params.get(&param.name) {
+fn with_defaults(params: &Params, task: &TaskInfo) -> Vec<Option<String>> {
+    let value = |param: &ParamInfo| match params.get(&param.name) {
         Some(given) => (!param.is_left_out(Some(given))).then(|| given.clone()),
         None => param.default.as_ref().map(|default| respell(&param.kind, default)),
     };

@@ -3,8 +3,9 @@
 use std::str::FromStr;
 
 use clap::Args;
+use sealrun_protocol::job_key::{BadKey, is_rounded};
 
-use super::{Problem, Row, is_comment, is_rounded};
+use super::{Problem, Row, is_comment};
 
 #[derive(Args, Default)]
 pub struct Columns {
@@ -87,7 +88,12 @@ impl Columns {
         let mut params = Vec::new();
         for (param, source) in &self.sources {
             let value = match source {
-                Source::Column(heading) => line.cell(heading).map(|cell| cell.value.clone()),
+                Source::Column(heading) => line.cell(heading).map(|cell| match &cell.value {
+                    Ok(key) if is_alike(param, "key") && is_comment(key) => {
+                        Err(super::MARKED_KEY.into())
+                    }
+                    value => value.clone(),
+                }),
                 Source::Pattern(pattern) => Some(Ok(pattern.fill(&line, param)?)),
             };
             params.extend(value.map(|value| Cell { heading: param.clone(), value }));
@@ -125,7 +131,7 @@ impl Columns {
         Ok(Row { number, worker, task, key, cells: params, has_semicolons: line.has_semicolons })
     }
 
-    fn named(&self) -> impl Iterator<Item = &str> {
+    pub fn named(&self) -> impl Iterator<Item = &str> {
         let in_sources = self.sources.iter().flat_map(|(_, source)| match source {
             Source::Column(heading) => vec![heading.as_str()],
             Source::Pattern(pattern) => pattern.headings().collect(),
@@ -151,7 +157,7 @@ impl Pattern {
                 Some(value) if is_alike(name, "key") && is_comment(&value) => {
                     super::MARKED_KEY.into()
                 }
-                Some(value) if is_rounded(&value) => super::rounded(&value),
+                Some(value) if is_rounded(&value) => BadKey::Rounded(value).to_string(),
                 Some(value) => {
                     filled += &value;
                     continue;
@@ -184,7 +190,7 @@ impl FromStr for Pattern {
 }
 
 impl Line {
-    fn cell(&self, heading: &str) -> Option<&Cell> {
+    pub fn cell(&self, heading: &str) -> Option<&Cell> {
         let cells = [&self.worker, &self.task, &self.key].into_iter().flatten();
         cells.chain(&self.others).find(|cell| is_alike(&cell.heading, heading))
     }

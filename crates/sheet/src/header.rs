@@ -7,6 +7,8 @@ const SEPARATORS: [u8; 4] = *b",;\t|";
 const MAX_TITLE_ROWS: usize = 1000;
 /// Illumina's list of samples. Their other data sections repeat it for one program each.
 const MAIN_SECTIONS: [&str; 2] = ["Data", "BCLConvert_Data"];
+/// The last words of the names of Illumina's sections.
+const SECTION_KINDS: [&str; 5] = ["Data", "Settings", "Header", "Reads", "Manifests"];
 
 #[derive(Clone)]
 pub struct Record {
@@ -70,6 +72,17 @@ impl Table {
             .take_while(|record| self.section.is_none() || record.section().is_none())
             .filter(|record| record.first().is_some())
     }
+
+    /// The row in brackets that ends it, with the next, unless it names a known kind of section.
+    pub fn end(&self, text: &str) -> Option<[Record; 2]> {
+        self.section.as_ref()?;
+        let mut below =
+            records(text, self.separator).skip_while(|it| it.number <= self.header.number);
+        let end = below.find(|record| record.section().is_some())?;
+        let kind = end.section()?.rsplit('_').next()?;
+        let is_known = SECTION_KINDS.iter().any(|it| is_alike(it, kind));
+        Some([end, below.find(|it| it.first().is_some()).filter(|_| !is_known)?])
+    }
 }
 
 impl Record {
@@ -89,7 +102,17 @@ impl Record {
         })
     }
 
-    fn has(&self, heading: &str) -> bool {
+    pub fn filled(&self) -> usize {
+        self.cells.iter().filter(|cell| !cell.is_empty()).count()
+    }
+
+    /// Whether it could be a job under so many headings. A title is one cell, or a name and a
+    /// value, which a spreadsheet pads with empty cells.
+    pub fn fills(&self, width: usize) -> bool {
+        self.cells.len() >= width && self.filled() >= width.clamp(2, 3)
+    }
+
+    pub fn has(&self, heading: &str) -> bool {
         self.headings().any(|name| is_alike(name, heading))
     }
 

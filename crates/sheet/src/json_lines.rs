@@ -8,7 +8,7 @@ use serde_json::value::RawValue;
 
 use super::{
     Entry, Problem,
-    columns::{Cell, Line},
+    columns::{Cell, Columns, Line},
     header::is_padding,
     is_comment,
 };
@@ -17,11 +17,15 @@ pub fn is_json(text: &str) -> bool {
     lines(text).find(|(_, line)| !is_comment(line)).is_some_and(|(_, line)| line.starts_with('{'))
 }
 
-pub fn read(text: &str) -> impl Iterator<Item = Result<Entry, Problem>> {
-    lines(text).map(|(number, text)| match is_comment(text) {
+pub fn read(text: &str, columns: &Columns) -> impl Iterator<Item = Result<Entry, Problem>> {
+    let entries = lines(text).map(|(number, text)| match is_comment(text) {
         true => Ok(Entry::Comment(number, text.into())),
         false => line(number, text).map(Entry::Line),
-    })
+    });
+    let objects = move || lines(text).filter_map(|(number, text)| line(number, text).ok());
+    let absent = columns.named().filter(move |name| !objects().any(|it| it.cell(name).is_some()));
+    let problem = |name| Problem::whole(format!("no line has {name:?}; check --column and --key"));
+    entries.chain(absent.map(problem).map(Err))
 }
 
 /// Unknown fields are refused, since a mistyped `key` would leave its job without one.

@@ -14,7 +14,7 @@ mod table;
 use std::fmt;
 use std::io::{self, Read};
 
-use sealrun_protocol::job::Params;
+use sealrun_protocol::{Hash, job::Params};
 
 pub use check::{Catalogue, Checked, Known, check, find_task};
 pub use columns::Columns;
@@ -62,6 +62,8 @@ pub struct Job {
     pub task: String,
     pub key: Option<String>,
     pub params: Params,
+    /// Its worker and parameters, however the one is named and its files' paths are written.
+    pub meaning: Hash,
 }
 
 enum Entry {
@@ -107,7 +109,7 @@ fn parse(bytes: &[u8], wanted: &Wanted) -> Result<Sheet, Vec<Problem>> {
         // A table may have such text in a title, or in a column that is skipped.
         (Ok(Some(table)), _) => collect(table::read(&text, &table, wanted), wanted.columns),
         (_, Some(at)) => Err(vec![not_text(&text, at)]),
-        (Ok(None), None) => collect(json_lines::read(&text), wanted.columns),
+        (Ok(None), None) => collect(json_lines::read(&text, wanted.columns), wanted.columns),
         (Err(problem), None) => Err(vec![problem]),
     }
 }
@@ -188,17 +190,6 @@ fn not_text(text: &str, at: usize) -> Problem {
 
 fn is_comment(start: &str) -> bool {
     start.starts_with(['#', '＃'])
-}
-
-/// Such as `1.23457E+12`, `1e+05` or `1.23457E12`. `1E5` is more likely a well or a clone.
-fn is_rounded(key: &str) -> bool {
-    let number = key.replace(',', ".");
-    let parts = number.split_once(['E', 'e']).filter(|_| number.parse::<f64>().is_ok());
-    parts.is_some_and(|(digits, power)| power.starts_with('+') || digits.contains('.'))
-}
-
-fn rounded(key: &str) -> String {
-    format!("{key} is a long number that a spreadsheet has rounded; format it as text")
 }
 
 #[cfg(test)]

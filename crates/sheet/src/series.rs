@@ -54,15 +54,15 @@ impl Series {
         rerun: Rerun,
         rng: &mut Rng,
     ) -> Result<Self> {
-        let works: Vec<_> = rows.iter().map(|row| row.key.is_none().then(|| work(row))).collect();
-        if works.iter().all(Option::is_none) {
+        if rows.iter().all(|row| row.key.is_some()) {
             return Ok(Self { intents: vec![None; rows.len()], is_known: false, mark: None });
         }
-        let (dir, keyless) = (home.child("sheets-1"), works.iter().flatten().copied().collect());
-        let all = rows
-            .iter()
-            .map(|row| row.key.as_ref().map_or_else(|| work(row), |key| keyed(row, key)));
-        let (series, is_known) = find(&*dir, all.collect(), keyless, path, rerun, rng)?;
+        let dir = home.child("sheets-1");
+        let all = as_first_written(&*dir, rows)?;
+        let works =
+            Vec::from_iter(rows.iter().zip(&all).map(|(row, it)| row.key.is_none().then_some(*it)));
+        let keyless = works.iter().flatten().copied().collect();
+        let (series, is_known) = find(&*dir, all, keyless, path, rerun, rng)?;
         let mut seen = HashMap::new();
         let mut tag = |work: Hash| {
             // Identical rows are replicates, each with its own job.
@@ -86,13 +86,42 @@ impl Series {
     }
 }
 
-fn work(row: &Job) -> Hash {
-    let work = serde_json::json!([row.worker, row.task, Vec::from_iter(&row.params)]).to_string();
-    Hash::labelled("sealrun/1/sheet/row", &[work.as_bytes()])
-}
-
-fn keyed(row: &Job, key: &str) -> Hash {
-    Hash::labelled("sealrun/1/sheet/key", &[&work(row).0, key.as_bytes()])
+/// A row is known by the hash of its text, unless an earlier sheet meant the same in other words.
+fn as_first_written(dir: &dyn Folder, rows: &[Job]) -> Result<Vec<Hash>> {
+    let with_key = |row: &Job, work: Hash| match &row.key {
+        Some(key) => Hash::labelled("sealrun/1/sheet/key", &[&work.0, key.as_bytes()]),
+        None => work,
+    };
+    let text = |row: &Job| {
+        let work =
+            serde_json::json!([row.worker, row.task, Vec::from_iter(&row.params)]).to_string();
+        with_key(row, Hash::labelled("sealrun/1/sheet/row", &[work.as_bytes()]))
+    };
+    let mut all = Vec::from_iter(rows.iter().map(text));
+    let meanings = Vec::from_iter(rows.iter().map(|row| with_key(row, row.meaning)));
+    let mut unseen = HashSet::<Hash>::from_iter(all.iter().copied());
+    let mut firsts = HashMap::<_, _>::from_iter(meanings.iter().map(|it| (*it, None)));
+    for name in dir.names()? {
+        if name.ends_with(".rows") {
+            hashes(dir, &name)?.iter().for_each(|row| _ = unseen.remove(row));
+        } else if name.ends_with(".meanings") {
+            for &[meaning, row] in hashes(dir, &name)?.as_chunks().0 {
+                firsts.entry(meaning).and_modify(|first| *first = (*first).max(Some(row)));
+            }
+        }
+    }
+    let mut new = Vec::new();
+    for (row, meaning) in all.iter_mut().zip(meanings) {
+        match firsts[&meaning] {
+            Some(first) if unseen.contains(row) => *row = first,
+            Some(_) => {}
+            None => new.extend([meaning.0, row.0].as_flattened()),
+        }
+    }
+    if !new.is_empty() {
+        save(dir, &format!("{}.meanings", Hash::of(&new)), &new)?;
+    }
+    Ok(all)
 }
 
 /// The series is on disk before any of its jobs can be.
@@ -178,9 +207,7 @@ fn earlier(dir: &dyn Folder, rows: &[Hash], keyless: &HashSet<Hash>) -> Result<V
     let (rows, mut found) = (HashSet::from_iter(rows.iter().copied()), Vec::new());
     for list in dir.names()? {
         let Some(sheet) = list.strip_suffix(".rows") else { continue };
-        let bytes =
-            dir.read(&list).with_context(|| format!("cannot read {}", shown(dir, &list)))?;
-        let theirs: HashSet<_> = bytes.as_chunks().0.iter().copied().map(Hash).collect();
+        let theirs = HashSet::from_iter(hashes(dir, &list)?);
         let shared = theirs.intersection(keyless).count();
         if shared > 0
             && let Some(series) = load(dir, sheet)?
@@ -191,6 +218,11 @@ fn earlier(dir: &dyn Folder, rows: &[Hash], keyless: &HashSet<Hash>) -> Result<V
     }
     found.sort_by_key(|(saved_at, it)| (it.shared, *saved_at, it.series));
     Ok(found.into_iter().map(|(_, it)| it).collect())
+}
+
+fn hashes(dir: &dyn Folder, name: &str) -> Result<Vec<Hash>> {
+    let bytes = dir.read(name).with_context(|| format!("cannot read {}", shown(dir, name)))?;
+    Ok(bytes.as_chunks().0.iter().copied().map(Hash).collect())
 }
 
 fn load(dir: &dyn Folder, name: &str) -> Result<Option<Hash>> {

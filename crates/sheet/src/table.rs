@@ -7,8 +7,9 @@ use super::{
     is_comment,
 };
 
-const FORMULA_ERRORS: [&str; 7] =
-    ["#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!"];
+/// `#N/A` in several languages. Other errors end in `!` or `?`.
+const NOT_AVAILABLE: [&str; 9] =
+    ["#N/A", "#NV", "#N/D", "#N/B", "#N/V", "#I/T", "#N/I", "#YOK", "#Н/Д"];
 const TOTALS: [&str; 3] = ["total", "totals", "grand total"];
 /// A row that someone meant to comment out must not run, least of all under another key.
 const OTHER_COMMENT_MARKS: [&str; 3] = ["//", ";", "%"];
@@ -25,23 +26,28 @@ pub fn read(
     let is_repeated = |name: &&str| headings.iter().filter(|it| is_alike(it, name)).count() > 1;
     let headings = Vec::from_iter(headings.iter().map(|name| (*name, is_repeated(name))));
     // Sheets that were joined end to end repeat their header.
-    let rows = table.rows(text).filter(|record| record.cells != table.header.cells);
+    let is_header = |record: &Record| {
+        let alike = record.headings().zip(table.header.headings()).filter(|(a, b)| is_alike(a, b));
+        let filled = table.header.filled();
+        record.filled() == filled && alike.filter(|(name, _)| !name.is_empty()).count() == filled
+    };
+    let rows = table.rows(text).filter(move |record| !is_header(record));
+    let end = table.end(text).filter(|[_, next]| next.fills(table.header.filled())).map(|[end, _]| {
+        let why = "it would end the table, but the row below looks like a job; if it is a label, put a '#' before it";
+        Err(Problem::in_row(end.number, why))
+    });
     let header = table.header.misquoted.map(|index| {
         Err(Problem::in_cell(table.header.number, &(index + 1).to_string(), MISQUOTED))
     });
     let above = titles(text, table, wanted).into_iter().chain(header);
-    above.chain(rows.map(move |record| entry(&headings, table.separator.into(), record)))
+    above.chain(rows.map(move |record| entry(&headings, table.separator.into(), record))).chain(end)
 }
 
 /// Jobs come to be above the header when it is sorted with them, or when sheets are joined.
 fn titles(text: &str, table: &Table, wanted: &Wanted) -> Vec<Result<Entry, Problem>> {
-    let filled = |record: &Record| record.cells.iter().filter(|cell| !cell.is_empty()).count();
-    let (width, mut other_header) = (filled(&table.header), None);
+    let (width, mut other_header) = (table.header.filled(), None);
     let entry = |record: Record| {
-        // A title is one cell, or a name and a value. A spreadsheet pads it with empty cells.
-        let fits =
-            |width: usize| record.cells.len() >= width && filled(&record) >= width.clamp(2, 3);
-        if fits(width) || other_header.is_some_and(fits) {
+        if record.fills(width) || other_header.is_some_and(|width| record.fills(width)) {
             let why = format!(
                 "it looks like a job, but is above the header in row {}; move the header to the top \
                  or, if this is a title, put a '#' before it",
@@ -49,7 +55,7 @@ fn titles(text: &str, table: &Table, wanted: &Wanted) -> Vec<Result<Entry, Probl
             );
             return Err(Problem::in_row(record.number, why));
         }
-        other_header = other_header.or(wanted.fit(&record).map(|_| filled(&record)));
+        other_header = other_header.or(wanted.fit(&record).map(|_| record.filled()));
         Ok(Entry::Title(record.number, record.first().unwrap_or_default().into()))
     };
     table.titles(text).map(entry).collect()
@@ -74,9 +80,13 @@ fn entry(headings: &[(&str, bool)], separator: char, record: Record) -> Result<E
         let why = format!("{total:?} looks like a row of totals; if it is, put a '#' before it");
         return Err(Problem::in_row(number, why));
     }
-    if let Some(first) = record.first().filter(|it| is_comment(it) && !FORMULA_ERRORS.contains(it))
-    {
+    if let Some(first) = record.first().filter(|it| is_comment(it) && !is_formula_error(it)) {
         return Ok(Entry::Comment(number, first.into()));
+    }
+    if headings.iter().filter(|(name, _)| !name.is_empty() && record.has(name)).count() > 1 {
+        let why =
+            "it looks like a second header, which differs from the first; run each sheet alone";
+        return Err(Problem::in_row(number, why));
     }
     let first = record.cells.first().map_or("", String::as_str);
     if let Some(mark) = OTHER_COMMENT_MARKS.iter().find(|&mark| first.starts_with(mark)) {
@@ -127,6 +137,15 @@ fn entry(headings: &[(&str, bool)], separator: char, record: Record) -> Result<E
     Ok(Entry::Line(line))
 }
 
+/// Such as `#DIV/0!`, `#BEZUG!` or LibreOffice's `Err:502`.
+fn is_formula_error(cell: &str) -> bool {
+    let name = cell.strip_prefix('#').and_then(|rest| rest.strip_suffix(['!', '?']));
+    name.is_some_and(|it| {
+        it.contains(char::is_uppercase) && !it.contains(char::is_lowercase) && !it.starts_with(' ')
+    }) || cell.strip_prefix("Err:").is_some_and(|code| code.parse::<u16>().is_ok())
+        || NOT_AVAILABLE.contains(&cell)
+}
+
 fn is_number(cell: &str) -> bool {
     cell.chars().all(|c| c.is_ascii_digit() || "+-.,% ".contains(c))
 }
@@ -140,6 +159,8 @@ fn damage(cell: &str) -> Option<String> {
     } else if cell.contains(char::is_control) {
         Some(format!("{cell:?} holds a control character"))
     } else {
-        FORMULA_ERRORS.contains(&cell).then(|| format!("{cell} is a spreadsheet's error"))
+        // A column that is too narrow shows only these.
+        let is_overflow = cell.len() > 2 && cell.bytes().all(|byte| byte == b'#');
+        (is_formula_error(cell) || is_overflow).then(|| format!("{cell} is a spreadsheet's error"))
     }
 }

@@ -245,6 +245,25 @@ fn a_doubtful_row_is_never_read_in_some_other_way() {
         ("seq,run,a\nworker,task,sample\nseq,run,z", "", "row 1: it looks like a job"),
         ("key,sample\nA,a\nkey,sample,cycles\nB,b,1", named, "row 2: it looks like a job"),
         ("[Data]\nA,a\nkey,sample\nB,b", named, "row 2: it looks like a job"),
+        ("key,sample\nA,a\nsample,key\nb,B", named, "row 3: it looks like a second header"),
+        ("[Data]\nkey,sample\nA,a\n[Plate 2]\nB,b", named, "row 4: it would end the table"),
+        ("key,sample\nA,#SPILL!", named, "row 2, column sample: #SPILL! is a spreadsheet's"),
+        ("key,sample\n#NV,a", named, "row 2, column key: #NV is a spreadsheet's"),
+        (
+            "sample,id\na,#7",
+            "--worker seq --task run --column key=id",
+            "row 2, column key: a key cannot",
+        ),
+        (
+            r#"{"params":{"sample":"a"}}"#,
+            "--worker seq --task run --column key=id",
+            "no line has \"id\"",
+        ),
+        (
+            "key,sample\n007,a\n7,a",
+            "--worker seq --task spend",
+            "row 3, column key: it differs only in zeros",
+        ),
         ("key,sample,notes\nS1,bob", named, "row 2, column notes: the row ends before"),
         ("key,sample\n1e+05,a", named, "row 2, column key: 1e+05 is a long number"),
         ("key,sample\n1.23457E12,a", named, "row 2, column key: 1.23457E12 is a long number"),
@@ -258,6 +277,7 @@ fn a_doubtful_row_is_never_read_in_some_other_way() {
         assert!(found[0].starts_with(expected), "{found:?}");
     }
     assert_eq!(jobs("Operator,Bob,\nkey,sample,notes\n1E5,a,", named), ["seq run 1E5 a"]);
+    assert_eq!(jobs("key,sample\nA,a\nKey,Sample,\nB,b", named), ["seq run A a", "seq run B b"]);
     let whole = "key,sample,cycles,load_pm,notes\nA,a,1,,x\nB,b,,2,y";
     assert_eq!(jobs(whole, "--worker seq --task spend"), ["seq spend A 1 a", "seq spend B 2 b"]);
 }

@@ -132,6 +132,12 @@ impl Namer {
         families.into_iter().map(|family| self.name(family)).collect()
     }
 
+    /// Those names, and then the ones whose claims stand in its way although they are other keys'.
+    pub fn rivals(self, key: &str) -> Vec<KeyName> {
+        let lookalikes = job_key::lookalikes(key).into_iter().map(|it| self.name(Family::of(&it)));
+        self.names(key).into_iter().chain(lookalikes).collect()
+    }
+
     /// What a worker takes once it has uploaded its ledger.
     pub fn uploaded(self) -> KeyName {
         self.name(Family([0; 16]))

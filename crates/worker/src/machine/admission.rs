@@ -141,6 +141,9 @@ impl<D: Disk> Worker<D> {
                 let why = "the uploaded inputs do not match the hashes in the request";
                 Decision::Settle(Verdict::Refused(Reason::BadParameters, why.into()))
             }
+            Decision::Accept { .. } if !cancel && let Some(why) = self.key_doubt(&request)? => {
+                Decision::Settle(Verdict::Refused(Reason::BadKey, clip(why)))
+            }
             decision => decision,
         };
         let is_ready = blob.is_none() || cancel || inputs == Inputs::Stored;

@@ -74,7 +74,7 @@ pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
         found = rehearsed.map_err(|error| args.blame(error, |index| &jobs[index]))?;
     }
     if args.check {
-        for Job { row, worker, task, key, params } in &jobs {
+        for Job { row, worker, task, key, params, .. } in &jobs {
             output::json(
                 &json!({ "row": row, "worker": worker, "task": task, "key": key, "params": params }),
             )?;

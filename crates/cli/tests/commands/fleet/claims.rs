@@ -43,6 +43,16 @@ fn a_key_is_spent_for_every_worker_in_any_spelling_while_the_first_is_off() {
 }
 
 #[test]
+fn a_key_that_has_lost_its_zeros_runs_on_no_other_worker() {
+    let (lab, _workers) = two_sequencers();
+    for (first, second) in [("007123", "7123"), ("1.1", "1.10")] {
+        lab.run(&format!("run seq1 reagent name={first} --key {first}")).exits(0);
+        lab.run_as("bob", &format!("run seq2 reagent name={first} --key {second}")).exits(16);
+        assert_eq!(lab.uses(first), 1);
+    }
+}
+
+#[test]
 fn of_two_sheets_that_race_one_runs_each_key() {
     let (lab, _workers) = two_sequencers();
     let rows = String::from_iter((0..300).map(|row| format!("FC{row},r{row}\n")));

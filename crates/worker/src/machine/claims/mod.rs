@@ -30,8 +30,8 @@ use std::{
     time::Duration,
 };
 
-/// With every numbering of each, their names still fit in one query.
-const KEYS_PER_ROUND: usize = 128;
+/// With every numbering and lookalike of each, their names still fit in one query.
+const KEYS_PER_ROUND: usize = 64;
 /// Past this, keys gather for larger rounds.
 const MAX_ROUNDS: usize = 32;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);

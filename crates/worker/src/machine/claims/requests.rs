@@ -102,7 +102,7 @@ impl<D: Disk> Worker<D> {
             (None, Some(namer)) if can_claim => {
                 let (_, waiters) = attempts.entry(family).or_insert_with(|| {
                     fresh.push_back(family);
-                    (Attempt { names: namer.names(key), ..Attempt::default() }, Waiters::default())
+                    (Attempt { names: namer.rivals(key), ..Attempt::default() }, Waiters::default())
                 });
                 parked.bytes += bytes(&request);
                 parked.tell_at.get_or_insert(now + QUIET);

@@ -17,7 +17,7 @@ use sealrun_protocol::{
     claims::Family,
     codec,
     job::{KeyScope, Request, Summary, Verdict},
-    job_key::Case,
+    job_key::{self, Case},
     message::WorkerMessage,
 };
 use sealrun_storage::Disk;
@@ -152,6 +152,27 @@ impl<D: Disk> Worker<D> {
             holder if holder == name => Spent::Own(used.into()),
             holder => Spent::Held(self.state.name(holder).into()),
         }))
+    }
+
+    /// Why a key that is not spent may still name something that has been consumed.
+    pub(in crate::machine) fn key_doubt(&mut self, request: &Request) -> Result<Option<String>> {
+        let consumes = request.task().is_some_and(|task| self.requires_key(task));
+        let Some(key) = request.key.as_deref().filter(|_| consumes) else { return Ok(None) };
+        if let Err(why) = job_key::check_numbers(key) {
+            return Ok(Some(why.to_string()));
+        }
+        for other in job_key::lookalikes(key) {
+            for entry in self.state.keys.matches(&other, Case::Folded) {
+                let used = self.key_use(entry)?;
+                if self.is_shared(&used) {
+                    return Ok(Some(format!(
+                        "the key {other:?} is spent, and a spreadsheet may have changed its zeros; \
+                         if this is another reagent, add a letter to its key"
+                    )));
+                }
+            }
+        }
+        Ok(None)
     }
 
     pub(in crate::machine) fn find_key(&mut self, caller: Caller, key: String) -> Result {

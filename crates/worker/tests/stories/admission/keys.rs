@@ -70,8 +70,36 @@ fn a_whole_number_is_one_key_in_every_format() {
         assert_eq!(send(&mut bench, BOB, "sequence", second).1, Verdict::Alias(job));
         assert_eq!(send(&mut bench, OWNER, "sequence", second).1, held_by("bob"));
     }
-    for key in ["1.10", "1.1", "1", "10"] {
+    for key in ["1.10", "1.01", "1", "10"] {
         assert_eq!(send(&mut bench, BOB, "sequence", key).1, Verdict::Accepted, "{key}");
+    }
+}
+
+#[test]
+fn a_reagents_key_that_a_spreadsheet_may_have_changed_is_refused() {
+    let mut bench = lab();
+    let pairs = [
+        ("007123", "7123"),
+        ("run7-9", "run7-09"),
+        ("1.10", "1.1"),
+        ("40000", "40.000"),
+        ("40117", "4.0117E+04"),
+    ];
+    for (first, second) in pairs {
+        let (job, _) = send(&mut bench, BOB, "sequence", first);
+        for user in [BOB, OWNER] {
+            let (_, verdict) = send(&mut bench, user, "sequence", second);
+            assert!(
+                matches!(verdict, Verdict::Refused(Reason::BadKey, _)),
+                "{second}: {verdict:?}"
+            );
+            if user == BOB {
+                expire(&mut bench, BOB, job);
+            }
+        }
+        let (job, verdict) = send(&mut bench, GUEST, "echo", second);
+        assert_eq!(verdict, Verdict::Accepted);
+        bench.finish(job);
     }
 }
 

@@ -307,3 +307,19 @@ fn a_new_sheet_does_not_get_last_weeks_control_unasked() -> Result<(), Violation
     }
     Ok(())
 }
+
+#[test]
+fn a_key_that_a_spreadsheet_has_changed_spends_no_second_reagent() -> Result<(), Violation> {
+    let story = &mut Lab::new(Dice::new(1))?.story;
+    for keys in [["007123", "7123"], ["40000", "40.000"]] {
+        let mut runs = 0;
+        for key in keys {
+            let draft = Draft { key: Some(key.into()), ..story.draft("reagent") };
+            let job = story.world.submit(0, vec![draft])[0];
+            story.calm()?;
+            runs += usize::from(story.world.checker.has_run(job));
+        }
+        require(runs == 1, Promise::P1, format!("{keys:?} ran {runs} times"))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,25 @@
+# Keys that differ only in zeros
+
+## The problem
+A spreadsheet turns `007123` into `7123`, and `1.10` into `1.1`. Both ran, as two keys. But many labs do have tubes `1.1`
+and `1.10`.
+
+## Options
+- **One form for both,** as for letter case. Rejected. With equal parameters the second tube would be an alias, and get
+  the first one's success. `cancel lab/1.10` would kill the run of `1.1`. Every stored hash with a leading zero would
+  change too, in ledgers and in fleets' claims.
+- **Refusing leading zeros.** Rejected: barcodes have them.
+- **Lookalikes block, and never resolve.** Chosen. Before it accepts a reagent's key, a worker looks up the key's other
+  paddings, and refuses if one is spent. In a fleet it reads their claims in the round that takes its own, so of two
+  that race at least one sees the other. Nothing stored changes, and keys of every release are found.
+
+`40.000` has the form `40`. Making `40000` look for that would let the key `1` block `1000`. So the ambiguous spelling
+is refused for reagents, as a rounded exponent is.
+
+## What it does not cover
+- More than 8 leading zeros, or zeros that are *lost* from two numbers of one key at once.
+- `40000`, after an earlier release spent `40.000`.
+
+## Cost
+Up to 34 more lookups and claim names for each reagent's key, so a round of claims takes 64 keys, not 128. Tubes `1.1`
+and `1.10` need a letter in one key.
