@@ -298,7 +298,10 @@ fn the_sandbox_hides_the_worker_and_nothing_else() {
     }
     // These appear only after the shim has started.
     fs::write(rig.top().join("samples"), "S1\n").unwrap();
-    fs::copy("/bin/cat", rig.top().join("tool")).unwrap();
+    // Not written here: another test's child could inherit the open file, which then cannot be run.
+    assert!(
+        Command::new("cp").arg("/bin/cat").arg(rig.top().join("tool")).status().unwrap().success()
+    );
     fs::write(rig.top().join("counter"), "").unwrap();
     let script = "echo 1 >>$TOP/counter && head -c1 /dev/zero >/dev/null && \
         $TOP/tool $TOP/samples >/dev/stdout";
