@@ -44,6 +44,9 @@ its access time, so one `lstat` after the rename shows whether a service can hav
 Where that cannot show, which is under `noatime` or with no mount namespace, every job gets new folders. A task that sends a service a descriptor of
 its folder, and no path, would still get past this. So the older conditions stay too.
 
+That last case was then reproduced, so the reuse and the link are gone, and **every job gets new folders**. Linux cannot say who has a descriptor of
+a folder. Reuse for one user only would still put one sample's file into another's result.
+
 ## Waiting for what a task leaves
 
 A compressor was killed a second after its shell, and the cut file passed for a success. Waiting for ever lets `ssh-agent` hold a

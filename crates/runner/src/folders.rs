@@ -2,7 +2,6 @@
 //!
 //! ```text
 //! work/N/SHORT/      a running job's workspace: out/, in/, home/ and tmp/. Tasks see only work/N
-//! work/N.d           a link to work/N, by which sandboxed tasks and their services know it
 //! work/N.job         the slot's shim holds a lock on this file
 //! work/N.tripwire    shows that shim that a backup was taken or restored
 //! inputs/JOB/        inputs that wait for a slot
@@ -117,10 +116,6 @@ impl Folders {
 
     pub fn lock(&self, slot: u16) -> PathBuf {
         self.slot(slot).with_extension("job")
-    }
-
-    pub fn door(&self, slot: u16) -> PathBuf {
-        self.slot(slot).with_extension("d")
     }
 
     pub fn tripwire(&self, slot: u16) -> PathBuf {
@@ -250,9 +245,7 @@ impl Folders {
         let Some(found) = if_present(fs::symlink_metadata(path))? else { return Ok(None) };
         if found.is_dir() {
             os::unlock(path);
-            let parts = [HOME, TMP, OUT].map(|part| path.join(part));
-            parts.iter().for_each(|part| _ = fs::remove_dir(part));
-            if fs::remove_dir(path).is_ok() {
+            if remove_if_empty(path) {
                 return Ok(None);
             }
         }
@@ -299,6 +292,21 @@ impl JobFiles for Folders {
 /// `multiprocessing` makes, would pass the 107 bytes that its path may have.
 pub fn short_name(job: JobId) -> String {
     format!("{job:.16}")
+}
+
+/// Each job has new folders, since a service may still hold an earlier job's.
+pub fn make_workspace(path: &Path) -> io::Result<()> {
+    make_dir(path)?;
+    [OUT, HOME, TMP].iter().try_for_each(|part| make_dir(&path.join(part)))
+}
+
+/// Removes those folders of a workspace that are empty, and returns whether that was all of it.
+pub fn remove_if_empty(workspace: &Path) -> bool {
+    // A task may have put a link in its place.
+    if fs::symlink_metadata(workspace).is_ok_and(|meta| meta.is_dir()) {
+        [HOME, TMP, OUT].iter().for_each(|part| _ = fs::remove_dir(workspace.join(part)));
+    }
+    fs::remove_dir(workspace).is_ok()
 }
 
 /// Whether an error comes from what a task left, so that waiting cannot help. All others, such as

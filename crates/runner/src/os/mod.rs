@@ -5,7 +5,6 @@ compile_error!("a sealrun worker needs Linux");
 
 mod channel;
 mod descendants;
-mod door;
 mod inherited;
 mod mark;
 mod namespace;
@@ -32,7 +31,6 @@ pub use rustix::process::Pid;
 
 pub use channel::{Bell, Channel};
 pub use descendants::{Children, Reaped, is_parent, resume, watch_named_parent};
-pub use door::Door;
 pub use inherited::{raise_open_files, restore_defaults};
 pub use mark::{FolderMark, Mark, kill_marked, marked};
 pub use numbers::Number;

@@ -59,12 +59,11 @@ struct Listing {
 }
 
 impl Sandbox {
-    /// Sets up the shim. All paths are canonical, and `slot` stays open to tasks: at `door`,
-    /// if [`Self::is_covered`]. The shim still reaches its working folder, by relative paths.
+    /// Sets up the shim. All paths are canonical, and `slot` stays open to tasks. The shim still
+    /// reaches its working folder, by relative paths.
     pub fn prepare(
         private: &[PathBuf],
         slot: &Path,
-        door: &Path,
         siblings: Option<Siblings>,
     ) -> io::Result<Self> {
         let is_nested = |path: &PathBuf| private.iter().any(|p| p != path && path.starts_with(p));
@@ -73,7 +72,7 @@ impl Sandbox {
         private.dedup();
         let namespace = namespace::enter()?;
         if namespace.is_some() {
-            cover(&private, slot, door).map_err(|error| {
+            cover(&private, slot).map_err(|error| {
                 io::Error::other(format!("cannot hide the worker's folder from tasks: {error}"))
             })?;
         }
@@ -96,10 +95,6 @@ impl Sandbox {
         let ancestors = ancestors.map(Path::to_owned).collect();
         let mut listing = Listing { private, slot: slot.into(), ancestors, changed: Vec::new() };
         Ok(Self { rules: Some(listing.build()?), form: Form::Listed(listing), siblings })
-    }
-
-    pub fn is_covered(&self) -> bool {
-        matches!(self.form, Form::Covered(_))
     }
 
     /// The Landlock rules for the next task, if it needs any.
@@ -262,7 +257,7 @@ fn open_path(path: &Path) -> io::Result<OwnedFd> {
     Ok(rustix::fs::open(path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?)
 }
 
-fn cover(private: &[PathBuf], slot: &Path, door: &Path) -> io::Result<()> {
+fn cover(private: &[PathBuf], slot: &Path) -> io::Result<()> {
     let real_slot = open_path(slot)?;
     for path in private {
         if !path.is_dir() {
@@ -271,8 +266,8 @@ fn cover(private: &[PathBuf], slot: &Path, door: &Path) -> io::Result<()> {
         }
         mount::mount("sealrun", path, "tmpfs", MountFlags::empty(), c"mode=700")?;
         if slot.starts_with(path) {
-            folders::make_dir(door)?;
-            mount::mount_bind(format!("/proc/self/fd/{}", real_slot.as_raw_fd()), door)?;
+            folders::make_dir(slot)?;
+            mount::mount_bind(format!("/proc/self/fd/{}", real_slot.as_raw_fd()), slot)?;
         }
         mount::mount_remount(path, MountFlags::BIND | MountFlags::RDONLY, "")?;
     }

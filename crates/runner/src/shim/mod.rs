@@ -8,7 +8,6 @@ mod environment;
 mod linger;
 mod logs;
 mod watch;
-mod workspace;
 
 use std::cell::OnceCell;
 use std::fs;
@@ -24,15 +23,13 @@ use sealrun_protocol::Now;
 use crate::claims::Claims;
 use crate::folders::{self, Folders, INPUTS, OUT};
 use crate::os::{
-    self, Channel, Children, Command, Door, Number, Process, Sandbox, SharedWords, SlotLock,
-    Tripwire,
+    self, Channel, Children, Command, Number, Process, Sandbox, SharedWords, SlotLock, Tripwire,
 };
 use crate::slot::Slot;
 use crate::wire::{self, MAX_MESSAGE_BYTES, Offer, Report, Setup, Stop};
 use crate::{End, Finished, Launch, ShimId, collect, inputs};
 use environment::Environment;
 use logs::Logs;
-use workspace::Workspace;
 
 /// The only argument of a shim.
 pub const FLAG: &str = "--sealrun-shim";
@@ -72,10 +69,6 @@ struct Shim<'a> {
     environment: Environment,
     /// Whether the last task logged more than a pipe holds, so that the next may too.
     talkative: bool,
-    /// An empty workspace that the last job left for the next.
-    spare: Option<Workspace>,
-    /// Without one, no workspace is handed on.
-    door: Option<Door>,
     /// The last job's workspace, if it has been collected and is still to be deleted.
     collected: Option<PathBuf>,
     sandbox: Option<Sandbox>,
@@ -91,7 +84,7 @@ enum Order {
 struct Running {
     process: Process,
     logs: Logs,
-    workspace: Workspace,
+    workspace: PathBuf,
     began: Instant,
     started_ms: u64,
     number: Number,
@@ -114,10 +107,8 @@ impl<'a> Shim<'a> {
         let slot = folders.slot(setup.slot);
         folders::make_dir(&slot)?;
         os::unlock(&slot);
-        let door = Door::new(folders.door(setup.slot), &slot);
-        let [real, seen] =
-            [&*slot, door.as_ref().map_or(&*slot, Door::path)].map(|it| folders.full_name(it));
-        let enter = |private| Sandbox::prepare(private, &real, &seen, setup.siblings.clone());
+        let slot = folders.full_name(&slot);
+        let enter = |private| Sandbox::prepare(private, &slot, setup.siblings.clone());
         let sandbox = setup.private.as_deref().map(enter).transpose()?;
         Ok(Self {
             setup,
@@ -131,8 +122,6 @@ impl<'a> Shim<'a> {
             children,
             environment: Environment::new(),
             talkative: false,
-            spare: None,
-            door: door.filter(|_| sandbox.as_ref().is_some_and(Sandbox::is_covered)),
             collected: None,
             sandbox,
         })
@@ -223,8 +212,10 @@ impl<'a> Shim<'a> {
     /// It can be called again, as long as the program has not run.
     fn spawn(&mut self, launch: &Launch) -> io::Result<Running> {
         self.take_inputs_back(launch)?;
-        let workspace = self.workspace_for(launch)?;
-        let (waiting, inputs) = (self.folders.inputs(launch.job), workspace.path.join(INPUTS));
+        self.clear_slot()?;
+        let workspace = self.folders.workspace(self.setup.slot, launch.job);
+        folders::make_workspace(&workspace)?;
+        let (waiting, inputs) = (self.folders.inputs(launch.job), workspace.join(INPUTS));
         if launch.has_inputs {
             let is_there = |name: &str| {
                 waiting
@@ -262,10 +253,8 @@ impl<'a> Shim<'a> {
     }
 
     fn spawn_in(&mut self, launch: &Launch, number: u16) -> io::Result<(Process, Logs)> {
-        let workspace = self.folders.full_name(&match &self.door {
-            Some(door) => door.path().join(folders::short_name(launch.job)),
-            None => self.folders.workspace(self.setup.slot, launch.job),
-        });
+        let workspace =
+            self.folders.full_name(&self.folders.workspace(self.setup.slot, launch.job));
         let (args, env) = self.environment.fill(launch, &workspace, number);
         let (logs, outputs) = Logs::new(launch.job)?;
         let rules = self.sandbox.as_mut().map(Sandbox::rules).transpose()?.flatten();
@@ -274,24 +263,6 @@ impl<'a> Shim<'a> {
             Process::spawn(Command { args, env, dir, outputs, rules, yields: launch.yields })?,
             logs,
         ))
-    }
-
-    fn workspace_for(&mut self, launch: &Launch) -> io::Result<Workspace> {
-        let path = self.folders.workspace(self.setup.slot, launch.job);
-        let sweep = launch.sweep.filter(|_| !launch.has_inputs && self.door.is_some());
-        if let Some(mut spare) = self.spare.take().filter(|spare| spare.sweep == sweep) {
-            let old = spare.path.clone();
-            // Looked at only once the old path is gone, so that no late write can slip in between.
-            if spare.rename(&path).is_ok() {
-                if spare.is_untouched() && self.door.as_ref().is_some_and(Door::is_shut) {
-                    return Ok(spare);
-                }
-                spare.rename(&old).inspect_err(|_| self.spare = Some(spare))?;
-            }
-        }
-        self.clear_slot()?;
-        self.door.as_mut().map(Door::shut).transpose()?;
-        Workspace::create(path, sweep)
     }
 
     fn clear_slot(&self) -> io::Result<()> {

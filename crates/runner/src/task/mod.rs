@@ -97,9 +97,9 @@ pub struct Launch {
     pub(crate) outputs: Vec<String>,
     #[n(11)]
     pub(crate) linger: Option<Duration>,
-    /// The task's digest, unless it consumes something. Its quick jobs may hand on an empty workspace.
+    /// Whether its task consumes something, so that even its scratch files may be all that it gave.
     #[n(12)]
-    pub(crate) sweep: Option<Hash>,
+    pub(crate) keeps_scratch: bool,
     /// Running jobs with the same one get different numbers. The caller fills it in.
     #[n(13)]
     pub pool: Hash,
@@ -230,7 +230,7 @@ impl Task {
             key: None,
             outputs,
             linger: self.linger,
-            sweep: (!self.require_key).then_some(self.digest),
+            keeps_scratch: self.require_key,
         })
     }
 

@@ -20,6 +20,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         no_two_jobs_have_one_path,
         a_late_write_reaches_no_other_job,
         a_folder_that_a_service_holds_is_never_handed_on,
+        no_folder_serves_two_jobs,
         home_and_scratch_are_private_and_no_part_of_the_result,
         a_reagents_scratch_is_kept,
         declared_outputs_must_exist,
@@ -204,6 +205,20 @@ fn a_folder_that_a_service_holds_is_never_handed_on() {
         let path = said.split_whitespace().nth(n as usize % 4).unwrap();
         held.extend(open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()));
     }
+}
+
+/// A service can be sent a descriptor, which nothing shows.
+fn no_folder_serves_two_jobs() {
+    let rig = Rig::new(1);
+    let look = "command = ['stat', '-c', '%i %w', '.', '..', '../home', '../tmp']";
+    let mut seen = BTreeSet::new();
+    for n in 0..20 {
+        rig.launch(n, look, &[]);
+        seen.extend(rig::logs(&rig.next().output).0.lines().map(String::from));
+        // Times of birth advance in ticks.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    assert_eq!(seen.len(), 80);
 }
 
 fn home_and_scratch_are_private_and_no_part_of_the_result() {

@@ -11,7 +11,6 @@ use sealrun_protocol::{Now, job::Span};
 
 use super::linger::{Linger, Sample};
 use super::logs::{Logs, MEMORY_BYTES};
-use super::workspace::Workspace;
 use super::{Order, Running, Shim, report};
 use crate::folders::{self, HOME, OUT, TMP};
 use crate::os::{self, Reaped};
@@ -24,8 +23,6 @@ const QUIET: Duration = Duration::from_millis(10);
 /// A job that is still running this long after its first output has its logs saved as they
 /// come. Counted from the spawn, a busy machine would give short jobs folders, and get busier.
 const SAVE_AFTER: Duration = Duration::from_millis(200);
-/// A longer job does not feel the cost of a new workspace.
-const HAND_ON_WITHIN: Duration = Duration::from_millis(250);
 /// How often the output and any left-over processes are measured, and a full disk is tried again.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// How often a shim without a worker looks for an order.
@@ -84,12 +81,10 @@ pub fn watch(
     let (ran_for, ran) =
         (began.elapsed(), Some(Span { started_ms, exited_ms: Now::system().wall_ms }));
     watch.drain_pipes(watch.offer.launch.max_output + os::MAX_PIPE_BYTES);
-    let is_reusable = watch.is_bare() && ran_for < HAND_ON_WITHIN;
-    if !is_reusable {
-        watch.handle_tripwire();
-    }
-    let is_given_up = !is_reusable && !watch.store_output();
-    if !is_reusable && watch.is_overwritten() {
+    watch.handle_tripwire();
+    let is_bare = watch.remove_if_bare();
+    let is_given_up = !is_bare && !watch.store_output();
+    if watch.is_overwritten() {
         watch.verdict.handle_overwritten();
     }
     let Watch { verdict, logs, workspace, cpu_time, is_marked, tripwire, .. } = watch;
@@ -110,8 +105,7 @@ pub fn watch(
         End::NotStarted(cause) => End::NotStarted(shim.explain(&offer.launch, &cause)),
         end => end,
     };
-    shim.collected = (!is_reusable && !is_given_up).then(|| workspace.path.clone());
-    shim.spare = is_reusable.then_some(workspace);
+    shim.collected = (!is_bare && !is_given_up).then_some(workspace);
     Ok(Finished { job, end, ran_for, cpu_time, output, remarks, ran })
 }
 
@@ -120,7 +114,7 @@ struct Watch<'a> {
     offer: &'a Offer,
     process: os::Process,
     logs: Logs,
-    workspace: Workspace,
+    workspace: PathBuf,
     tripwire: os::Tripwire,
     began: Instant,
     verdict: Verdict,
@@ -365,7 +359,7 @@ impl Watch<'_> {
     fn measure(&self, part: &str, mut visit: impl FnMut(&os::Entry)) -> u64 {
         let mut bytes = self.logs.total_bytes();
         // Written afresh, since a slash at the end would follow a link.
-        let root: PathBuf = self.workspace.path.join(part).components().collect();
+        let root: PathBuf = self.workspace.join(part).components().collect();
         // A tree that changes or cannot be read just now is measured again later.
         let _ = os::walk(&root, |entry| {
             bytes = bytes.saturating_add(entry.bytes());
@@ -376,7 +370,7 @@ impl Watch<'_> {
     }
 
     fn handle_tripwire(&mut self) {
-        self.tripwire.handle_events(&self.workspace.path, self.began.elapsed());
+        self.tripwire.handle_events(&self.workspace, self.began.elapsed());
     }
 
     fn is_overwritten(&mut self) -> bool {

@@ -9,13 +9,13 @@ use crate::folders::{self, OUT};
 use crate::shim::logs::MEMORY_BYTES;
 
 impl Watch<'_> {
-    /// Whether the job left nothing but a little in its logs, and its task's next job may follow.
-    pub(super) fn is_bare(&self) -> bool {
+    /// Spares a job that left nothing but a little in its logs the cost of a collection.
+    pub(super) fn remove_if_bare(&self) -> bool {
         matches!(self.verdict.end(), Some(End::Exited(_)))
-            && self.workspace.sweep.is_some()
+            && !self.offer.launch.has_inputs
             && self.offer.launch.outputs.is_empty()
             && self.logs_fit_in_memory()
-            && self.workspace.is_untouched()
+            && folders::remove_if_empty(&self.workspace)
     }
 
     fn logs_fit_in_memory(&self) -> bool {
@@ -61,8 +61,8 @@ impl Watch<'_> {
                 } else {
                     &[]
                 };
-                let scratch = if launch.sweep.is_none() { Scratch::Keep } else { Scratch::Delete };
-                let path = &self.workspace.path;
+                let scratch = if launch.keeps_scratch { Scratch::Keep } else { Scratch::Delete };
+                let path = &self.workspace;
                 *file_bytes.insert(
                     Collection::new(folders, launch.job, path, self.verdict.remarks())
                         .run(outputs, scratch)?,
