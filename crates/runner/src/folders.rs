@@ -21,7 +21,7 @@ use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use sealrun_protocol::{Hash, JobId, message::Stream};
@@ -112,6 +112,14 @@ impl Folders {
 
     pub fn workspace(&self, slot: u16, job: JobId) -> PathBuf {
         self.root.join(format!("{SLOTS}/{slot}/{}", short_name(job)))
+    }
+
+    /// Whether a slot's full name, which its task uses, leads to another folder, as it can after a
+    /// move. While it leads nowhere, the task is told so by each call that tries it.
+    pub fn is_name_taken(&self, slot: u16) -> bool {
+        let id = |path: &Path| fs::metadata(path).map(|meta| (meta.dev(), meta.ino()));
+        let slot = self.slot(slot);
+        matches!([id(&self.full_name(&slot)), id(&slot)], [Ok(named), Ok(own)] if named != own)
     }
 
     pub fn lock(&self, slot: u16) -> PathBuf {

@@ -49,7 +49,7 @@ pub mod machine {
     pub use crate::handover::Handover;
     pub use crate::queue::{Queue, Wires};
     pub use crate::slot::{Draft, JobFiles, Slot};
-    pub use crate::verdict::{Status, Verdict};
+    pub use crate::verdict::{Sent, Status, Verdict};
     pub use crate::wire::{Offer, Stop, Ticket};
 }
 

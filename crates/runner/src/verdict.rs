@@ -9,6 +9,9 @@ const STOP_SIGNALS: [i32; 5] = [SIGTERM, SIGINT, SIGHUP, SIGQUIT, SIGPIPE];
 /// A shell exits with this plus the signal that ended its command.
 const SIGNAL_BASE: i32 = 128;
 const MAX_NAMED_HELPERS: usize = 4;
+const SHUT_DOWN: &str = "it was sent SIGTERM from outside, as at a shutdown";
+const ASTRAY: &str =
+    "the worker's folder was moved while it ran, so some of its files may be under the old name";
 
 #[derive(Default)]
 pub struct Verdict {
@@ -18,6 +21,18 @@ pub struct Verdict {
     /// The shim has begun to stop its processes, so their failures say nothing.
     is_stopping: bool,
     failed_helpers: Vec<String>,
+    /// Something outside the job may have told its processes to end.
+    is_shut_down: bool,
+    is_astray: bool,
+}
+
+/// Which signals the job itself may have sent to a helper.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Sent {
+    Any,
+    /// Whatever left it is only just gone, and had sent it no SIGKILL.
+    Polite,
+    None,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -37,8 +52,36 @@ impl Verdict {
 
     /// The shim is about to signal the task's processes, for a cause or because they linger.
     pub fn handle_stop(&mut self, cause: Option<End>) {
-        self.end = self.end.take().or(cause);
-        self.is_stopping = true;
+        if std::mem::replace(&mut self.is_stopping, true) {
+            return;
+        }
+        // An exit with 0 was not the end of its work, since some of that still runs.
+        match (&self.end, cause) {
+            (Some(End::Exited(0)), Some(End::TimedOut)) => {
+                self.remarks.fail("it ran past the task's timeout".into())
+            }
+            (Some(End::Exited(0)), Some(End::OutputLimit)) => {
+                (self.remarks.over_limit, self.remarks.incomplete) = (true, true)
+            }
+            (None | Some(End::Exited(0)), cause @ Some(_)) => self.end = cause,
+            _ => {}
+        }
+    }
+
+    /// The shim was sent SIGTERM, as every process is at a shutdown. A task may answer that with
+    /// any exit code.
+    pub fn handle_shutdown(&mut self) {
+        self.is_shut_down |= !self.is_stopping;
+    }
+
+    /// The task is known not to have been sent that signal.
+    pub fn handle_spared(&mut self) {
+        self.is_shut_down = false;
+    }
+
+    /// The paths that the task was given lead to other folders than its own.
+    pub fn handle_astray(&mut self) {
+        self.is_astray = true;
     }
 
     /// The task's own process has ended. An error says why it never became the task's program.
@@ -53,10 +96,11 @@ impl Verdict {
     }
 
     /// A process has ended that nothing in the task waited for, so only the shim sees how.
-    /// `may_be_stopped` says that any SIGKILL was sent while the task was still there to send it.
-    pub fn handle_helper_exit(&mut self, name: &str, status: Status, may_be_stopped: bool) {
-        let is_stop =
-            |signal| STOP_SIGNALS.contains(&signal) || signal == SIGKILL && may_be_stopped;
+    pub fn handle_helper_exit(&mut self, name: &str, status: Status, sent: Sent) {
+        let is_stop = |signal| match signal {
+            SIGKILL => sent == Sent::Any,
+            _ => STOP_SIGNALS.contains(&signal) && sent != Sent::None,
+        };
         let how = match status {
             Status::Code(code) if code == 0 || is_stop(code - SIGNAL_BASE) => return,
             Status::Signal(signal) if is_stop(signal) => return,
@@ -82,6 +126,13 @@ impl Verdict {
     pub fn finish(mut self) -> (End, Remarks) {
         let end = self.end.unwrap_or(End::Lost);
         self.remarks.may_start_later = matches!(end, End::NotStarted(_));
+        if matches!(end, End::Exited(_) | End::Signalled(_)) {
+            let doubts = [(self.is_shut_down, SHUT_DOWN), (self.is_astray, ASTRAY)];
+            for (_, why) in doubts.into_iter().filter(|(holds, _)| *holds) {
+                self.remarks.unvouched = true;
+                self.remarks.note(why.into());
+            }
+        }
         self.remarks.unvouched &= end.may_have_run();
         if end == End::Exited(0) && !self.failed_helpers.is_empty() {
             let helpers = self.failed_helpers.join(", ");

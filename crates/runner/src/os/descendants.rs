@@ -26,7 +26,7 @@ pub fn resume(child: &Child) {
     let _ = process::kill_process(Pid::from_child(child), Signal::CONT);
 }
 
-/// A shim's descendants. Readable when a child has ended.
+/// A shim's descendants. Readable when a child has ended, or the shim has been sent SIGTERM.
 pub struct Children(OwnedFd);
 
 pub enum Reaped {
@@ -57,15 +57,24 @@ impl Children {
             check(libc::sigprocmask(libc::SIG_SETMASK, &set, ptr::null_mut()))?;
             libc::sigemptyset(&mut set);
             libc::sigaddset(&mut set, libc::SIGCHLD);
+            libc::sigaddset(&mut set, libc::SIGTERM);
             let fd = check(libc::signalfd(-1, &set, libc::SFD_CLOEXEC | libc::SFD_NONBLOCK))?;
             Ok(Self(OwnedFd::from_raw_fd(fd as i32)))
         }
     }
 
+    /// Whether the shim has been sent SIGTERM since the last call. Call it before [`Self::reap`].
+    pub fn take_signals(&self) -> bool {
+        const BYTES: usize = size_of::<libc::signalfd_siginfo>();
+        // Each can be pending for the process and for its thread.
+        let mut infos = [0; 4 * BYTES];
+        let len = rustix::io::read(self, &mut infos).unwrap_or(0);
+        infos[..len].chunks(BYTES).any(|info| info.starts_with(&libc::SIGTERM.to_ne_bytes()))
+    }
+
     /// Collects every child that has ended, and adds up what they used. Also returns whether none
     /// is left.
     pub fn reap(&self, task: &mut Process, cpu_time: &mut Duration) -> (Vec<Reaped>, bool) {
-        let _ = rustix::io::read(self, &mut [0; size_of::<libc::signalfd_siginfo>()]);
         let mut reaped = Vec::new();
         loop {
             // Looked at first, since `/proc` describes a process only until it is reaped.
@@ -77,7 +86,7 @@ impl Children {
             };
             if task.is(pid) {
                 reaped.push(Reaped::Task(task.ended(status)));
-            } else if status != Status::Code(0) {
+            } else if status != Status::Code(0) && !is_told_already(pid, status) {
                 reaped.push(Reaped::Failed(pid, procfs::name(pid), status));
             }
             // SAFETY: all zeros is a valid `rusage`, and the call only fills it in.
@@ -95,6 +104,11 @@ impl Children {
         let mut doomed = Vec::new();
         each_descendant(|pid| doomed.extend(procfs::is_killed(pid).then_some(pid)));
         doomed
+    }
+
+    /// Those whose parent is the shim.
+    pub fn orphans(&self) -> Vec<Pid> {
+        children_of(process::getpid())
     }
 
     pub fn activity(&self) -> Activity {
@@ -117,6 +131,12 @@ impl AsFd for Children {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.as_fd()
     }
+}
+
+/// Bubblewrap exits with its command's code, and never waits for the first process of its PID
+/// namespace, which exits with the same.
+fn is_told_already(pid: Pid, status: Status) -> bool {
+    matches!(status, Status::Code(_)) && procfs::name(pid) == "bwrap" && procfs::is_init(pid)
 }
 
 fn next_ended() -> io::Result<Option<(Pid, Status)>> {

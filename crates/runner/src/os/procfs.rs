@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -21,11 +21,10 @@ pub struct Activity {
     pub names: BTreeSet<String>,
     /// Theirs, and that of the children that they have waited for.
     pub cpu_time: Duration,
+    /// To files, pipes or devices, which counts likewise.
+    pub written_bytes: u64,
     pub files_being_written: BTreeSet<FileId>,
     pub has_unread_input: bool,
-    pub working_folders: BTreeSet<FileId>,
-    /// Whether one is still in its task's session, which a daemon leaves.
-    pub shares_session: bool,
 }
 
 /// `/proc/PID/stat`.
@@ -33,7 +32,6 @@ struct Status {
     name: String,
     is_zombie: bool,
     parent: u64,
-    session: u64,
     flags: u64,
     cpu_ticks: u64,
 }
@@ -43,13 +41,11 @@ impl Activity {
         let Some(status) = Status::of(pid) else { return };
         let ticks_per_s = rustix::param::clock_ticks_per_second();
         self.cpu_time += Duration::from_millis(status.cpu_ticks * 1000 / ticks_per_s);
-        let own = Status::of(rustix::process::getpid());
-        self.shares_session |=
-            !status.is_zombie && own.is_none_or(|it| it.session == status.session);
-        let folder = fs::metadata(format!("/proc/{pid}/cwd"));
-        self.working_folders.extend(folder.map(|it| (it.dev(), it.ino())));
-        self.names.extend((!status.is_zombie).then_some(status.name));
-        for link in fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten() {
+        let counts = ["wchar", "write_bytes"].map(|name| field(pid, "io", name)?.parse().ok());
+        self.written_bytes += counts.into_iter().flatten().max().unwrap_or(0u64);
+        let Some(thread) = live_thread(pid) else { return };
+        self.names.insert(status.name);
+        for link in fs::read_dir(thread.join("fd")).into_iter().flatten().flatten() {
             // The link's own mode says how the file was opened.
             if link.metadata().is_ok_and(|meta| meta.mode() & 0o200 != 0)
                 && let Ok(file) = fs::metadata(link.path())
@@ -58,7 +54,7 @@ impl Activity {
                 self.files_being_written.insert((file.dev(), file.ino()));
             }
         }
-        let input = format!("/proc/{pid}/fd/0");
+        let input = thread.join("fd/0");
         if fs::metadata(&input).is_ok_and(|meta| meta.file_type().is_fifo()) {
             let pipe = rustix::fs::open(input, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty());
             self.has_unread_input |= pipe.and_then(rustix::io::ioctl_fionread).is_ok_and(|n| n > 0);
@@ -77,11 +73,36 @@ pub(super) fn name(pid: Pid) -> String {
 
 /// A signal that was sent to a whole process and kills it stays pending until it is reaped.
 pub(super) fn is_killed(pid: Pid) -> bool {
-    let text = fs::read(format!("/proc/{pid}/status")).unwrap_or_default();
+    has_signal(pid, "ShdPnd", libc::SIGKILL) == Some(true)
+}
+
+/// Whether it is alive, and SIGTERM would end it at once.
+pub(super) fn would_die_of_term(pid: Pid) -> bool {
+    let lacks = |set| has_signal(pid, set, libc::SIGTERM) == Some(false);
+    ["SigCgt", "SigIgn", "SigBlk", "ShdPnd"].into_iter().all(lacks) && live_thread(pid).is_some()
+}
+
+/// Whether it is the first process of a PID namespace below that of `/proc`.
+pub(super) fn is_init(pid: Pid) -> bool {
+    field(pid, "status", "NSpid").is_some_and(|numbers| numbers.ends_with("\t1"))
+}
+
+fn has_signal(pid: Pid, set: &str, signal: i32) -> Option<bool> {
+    let mask = u64::from_str_radix(&field(pid, "status", set)?, 16).ok()?;
+    Some(mask >> (signal - 1) & 1 == 1)
+}
+
+/// From a file whose lines are `NAME: value`.
+fn field(pid: Pid, file: &str, name: &str) -> Option<String> {
+    let text = fs::read(format!("/proc/{pid}/{file}")).ok()?;
     let text = String::from_utf8_lossy(&text);
-    let pending = text.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
-    let pending = pending.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
-    pending.is_some_and(|mask| mask >> (libc::SIGKILL - 1) & 1 == 1)
+    text.lines().find_map(|line| Some(line.strip_prefix(name)?.strip_prefix(':')?.trim().into()))
+}
+
+/// The folder of one. A process's own describes its main thread, which may end before the others.
+fn live_thread(pid: Pid) -> Option<PathBuf> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
+    threads.map(|it| it.path()).find(|it| Status::at(it).is_some_and(|status| !status.is_zombie))
 }
 
 /// Whether it and its parent run the same file, as a shim and its worker do.
@@ -103,7 +124,11 @@ pub fn working_folder(pid: Pid) -> io::Result<(OwnedFd, PathBuf)> {
 
 impl Status {
     fn of(pid: Pid) -> Option<Self> {
-        let text = fs::read(format!("/proc/{pid}/stat")).ok()?;
+        Self::at(format!("/proc/{pid}").as_ref())
+    }
+
+    fn at(folder: &Path) -> Option<Self> {
+        let text = fs::read(folder.join("stat")).ok()?;
         let text = String::from_utf8_lossy(&text);
         let (name, rest) = text.split_once('(')?.1.rsplit_once(") ")?;
         // proc_pid_stat(5) numbers these from 3.
@@ -113,7 +138,6 @@ impl Status {
             name: name.escape_debug().collect(),
             is_zombie: rest.starts_with('Z'),
             parent: number(4)?,
-            session: number(6)?,
             flags: number(9)?,
             cpu_ticks: (14..=17).filter_map(number).sum(),
         })

@@ -169,6 +169,11 @@ impl Process {
         if self.reaped { self.has_run } else { procfs::has_called_exec(self.pid) == Some(true) }
     }
 
+    /// Whether it is alive, and SIGTERM would end it at once.
+    pub fn would_die_of_term(&self) -> bool {
+        !self.reaped && procfs::would_die_of_term(self.pid)
+    }
+
     /// Its number may have gone to another process since it was reaped.
     pub(super) fn is(&self, pid: Pid) -> bool {
         !self.reaped && pid == self.pid

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use rustix::fs::{
-    self, AtFlags, CWD, Dir, FileType, Mode, OFlags, Stat, StatxFlags, StatxTimestamp,
+    self, Access, AtFlags, CWD, Dir, FileType, Mode, OFlags, Stat, StatxFlags, StatxTimestamp,
 };
 use rustix::io::Errno;
 use rustix::path::Arg;
@@ -48,6 +48,18 @@ impl Entry<'_> {
     /// Zero for all but regular files.
     pub fn bytes(&self) -> u64 {
         if self.kind() == FileType::RegularFile { self.stat.st_size as u64 } else { 0 }
+    }
+
+    /// In seconds and nanoseconds.
+    pub fn modified(&self) -> (i64, u64) {
+        (self.stat.st_mtime, self.stat.st_mtime_nsec)
+    }
+
+    /// Whether it is a folder that a walk passes over.
+    pub fn is_closed(&self) -> bool {
+        let rights = Access::READ_OK | Access::EXEC_OK;
+        self.is_dir()
+            && fs::accessat(self.parent, self.name, rights, AtFlags::empty()) == Err(Errno::ACCESS)
     }
 
     /// Of a regular file, where the file system records births.

@@ -1,16 +1,15 @@
 //! How long to wait for the processes that a task leaves behind.
 //!
-//! A compressor that is finishing a file must be waited for, and a daemon must not. A process that
-//! is idle may yet write, so it counts as a daemon only if it has let go of its job.
+//! A compressor that is finishing a file must be waited for. So must an idle process, which may
+//! yet write, and which nothing tells from a daemon but the task's own `linger`.
 
 use std::time::{Duration, Instant};
 
-/// How long they may be idle, if none is writing the result and if one is.
-const IDLE: Duration = Duration::from_secs(10);
-const IDLE_WRITER: Duration = Duration::from_secs(60);
+/// How long they may be idle.
+const IDLE: Duration = Duration::from_secs(60);
 /// However busy they are.
 const LONGEST: Duration = Duration::from_secs(3600);
-/// Output that grew this recently is still being written, even if no file is open just now.
+/// Work that was seen this recently is still going on, even if no file is open just now.
 const RECENT: Duration = Duration::from_secs(30);
 /// They are busy from a tenth of a core, or from this much output.
 const BUSY_BYTES_PER_S: f64 = 65536.0;
@@ -20,62 +19,67 @@ const BUSY_CORES: f64 = 0.1;
 #[derive(Clone, Copy)]
 pub struct Sample {
     pub at: Instant,
-    /// Both count from the job's start.
+    /// It counts from the job's start.
     pub cpu_time: Duration,
+    /// What the live ones have written to anything.
+    pub written_bytes: u64,
+    /// The length of the logs and the job's files, and the latest time among those.
     pub output_bytes: u64,
-    /// Whether one has a file of the result open for writing, or piped input that it has not read.
+    pub modified: (i64, u64),
+    /// Whether one may have a file of the result open for writing, or has piped input to read.
     pub is_writing: bool,
-    /// Whether one is in the task's session, or works in its folders.
-    pub is_attached: bool,
 }
 
 pub struct Linger {
-    /// The task's own setting, which replaces all guessing.
+    /// The task's own setting, which says that whatever is idle by then can go.
     fixed: Option<Duration>,
     began: Instant,
     last: Sample,
     busy_at: Instant,
-    wrote_at: Option<Instant>,
+    /// When they were last busy, or changed the output at all.
+    worked_at: Option<Instant>,
 }
 
 impl Linger {
     pub fn new(fixed: Option<Duration>, first: Sample) -> Self {
-        Self { fixed, began: first.at, last: first, busy_at: first.at, wrote_at: None }
+        Self { fixed, began: first.at, last: first, busy_at: first.at, worked_at: None }
     }
 
     pub fn observe(&mut self, sample: Sample) {
-        let seconds = (sample.at - self.last.at).as_secs_f64();
-        let bytes = sample.output_bytes.abs_diff(self.last.output_bytes);
+        // CPU time comes in ticks, and one would pass for work in a shorter while.
+        let seconds = (sample.at - self.last.at).as_secs_f64().max(1.0);
+        let growth = sample.output_bytes.abs_diff(self.last.output_bytes);
+        let bytes = growth.max(sample.written_bytes.saturating_sub(self.last.written_bytes));
         let cpu_time = sample.cpu_time.saturating_sub(self.last.cpu_time);
-        if cpu_time.as_secs_f64() > BUSY_CORES * seconds
-            || bytes as f64 > BUSY_BYTES_PER_S * seconds
-        {
+        let is_busy = cpu_time.as_secs_f64() > BUSY_CORES * seconds
+            || bytes as f64 > BUSY_BYTES_PER_S * seconds;
+        if is_busy {
             self.busy_at = sample.at;
         }
-        if bytes > 0 {
-            self.wrote_at = Some(sample.at);
+        if is_busy || growth > 0 || sample.modified != self.last.modified {
+            self.worked_at = Some(sample.at);
         }
         self.last = sample;
     }
 
-    /// They may only seem idle, because their logs cannot be saved.
+    /// Their logs cannot be saved, so they have been held up since the last sample.
     pub fn excuse(&mut self, now: Instant) {
-        self.busy_at = now;
+        self.began += now - self.last.at;
+        (self.busy_at, self.worked_at) = (now, Some(now));
     }
 
     /// Whether stopping them now might cut the result short.
     pub fn is_writing(&self) -> bool {
-        self.last.is_writing
-            || self.last.is_attached && self.fixed.is_none()
-            || self.wrote_at.is_some_and(|at| self.last.at - at < RECENT)
+        self.fixed.is_none()
+            || self.last.is_writing
+            || self.worked_at.is_some_and(|at| self.last.at - at < RECENT)
     }
 
     /// When to stop them, unless a later sample says otherwise.
     pub fn deadline(&self) -> Instant {
-        let idle = if self.is_writing() { IDLE_WRITER } else { IDLE };
         match self.fixed {
             Some(fixed) => self.began + fixed,
-            None => (self.busy_at + idle).min(self.began + LONGEST),
+            None => (self.busy_at + IDLE).min(self.began + LONGEST),
         }
     }
 }
@@ -92,7 +96,7 @@ mod tests {
             let (cpu_ms, output_bytes, is_writing) = at(second);
             let (at, cpu_time) =
                 (began + Duration::from_secs(second), Duration::from_millis(cpu_ms));
-            Sample { at, cpu_time, output_bytes, is_writing, is_attached: false }
+            Sample { at, cpu_time, written_bytes: 0, output_bytes, modified: (0, 0), is_writing }
         };
         let mut linger = Linger::new(fixed.map(Duration::from_secs), sample(0));
         let is_due = |&second: &u64| {
@@ -103,15 +107,15 @@ mod tests {
     }
 
     #[test]
-    fn a_daemon_is_stopped_soon_and_spoils_nothing() {
-        assert_eq!(stop(None, |s| (s * 20, 500, false)), (10, false));
-        assert_eq!(stop(None, |s| (0, s.min(2), false)), (32, false));
+    fn stopping_even_an_idle_process_fails_the_job() {
+        assert_eq!(stop(None, |s| (s * 20, 500, false)), (60, true));
+        assert_eq!(stop(None, |s| (s * 1000, 0, false)), (3600, true));
     }
 
     #[test]
     fn work_is_waited_for() {
-        assert_eq!(stop(None, |s| (s.min(900) * 1000, 0, s < 900)), (910, false));
-        assert_eq!(stop(None, |s| (0, s.min(900) << 20, s < 900)), (930, false));
+        assert_eq!(stop(None, |s| (s.min(900) * 1000, 0, s < 900)).0, 960);
+        assert_eq!(stop(None, |s| (0, s.min(900) << 20, s < 900)).0, 960);
     }
 
     #[test]
@@ -122,17 +126,26 @@ mod tests {
     }
 
     #[test]
-    fn an_idle_process_that_has_not_let_go_fails_the_job_unless_linger_is_set() {
-        let (at, cpu_time) = (Instant::now(), Duration::ZERO);
-        let idle = Sample { at, cpu_time, output_bytes: 0, is_writing: false, is_attached: true };
-        let [guessed, fixed] = [None, Some(IDLE)].map(|fixed| Linger::new(fixed, idle));
-        assert_eq!((guessed.deadline(), guessed.is_writing()), (at + IDLE_WRITER, true));
-        assert!(!fixed.is_writing());
+    fn filling_a_file_that_has_its_full_length_is_work() {
+        let (at, cpu_time, modified) = (Instant::now(), Duration::ZERO, (0, 0));
+        let first = Sample {
+            at,
+            cpu_time,
+            written_bytes: 0,
+            output_bytes: 1 << 30,
+            modified,
+            is_writing: true,
+        };
+        let mut linger = Linger::new(None, first);
+        linger.observe(Sample { at: at + IDLE, written_bytes: 60 << 20, ..first });
+        assert_eq!(linger.deadline(), at + 2 * IDLE);
     }
 
     #[test]
     fn the_setting_replaces_the_guess() {
         assert_eq!(stop(Some(7200), |_| (0, 0, false)), (7200, false));
         assert_eq!(stop(Some(2), |s| (s * 1000, s, false)), (2, true));
+        assert_eq!(stop(Some(2), |s| (s * 1000, 0, false)), (2, true));
+        assert_eq!(stop(Some(2), |s| (s * 20, 500, false)), (2, false));
     }
 }

@@ -236,6 +236,8 @@ impl<'a> Shim<'a> {
         let tripwire = Tripwire::arm(self.tripwire.take(), &self.folders, self.slot.id())?;
         let (began, started_ms) = (Instant::now(), Now::system().wall_ms);
         let number = Number::take(launch.pool)?;
+        // What came between jobs harms none.
+        self.children.take_signals();
         let (process, logs) = self.spawn_in(launch, number.value)?;
         Ok(Running { process, logs, workspace, began, started_ms, number, tripwire })
     }

@@ -33,6 +33,7 @@ pub fn trials() -> Vec<Trial> {
         a_restore_is_noticed_by_a_shim_that_slept_through_it,
         a_restore_that_is_under_way_when_the_job_ends_is_noticed,
         a_backup_is_outdated_once_it_has_been_taken,
+        a_job_whose_folder_was_moved_is_not_vouched_for,
         a_copy_of_the_folder_attaches_to_the_originals_shim,
         a_job_that_ends_after_its_folder_was_copied_is_fetched,
         a_task_in_a_copied_or_moved_folder_can_be_cancelled_or_killed,
@@ -377,6 +378,26 @@ fn a_restore_that_is_under_way_when_the_job_ends_is_noticed() {
     let done = rig.next();
     assert_eq!(fs::read(rig::folder(&done.output).join("out/data")).unwrap(), b"1\n");
     assert_eq!((done.end, done.remarks.unvouched), (End::Exited(0), true));
+}
+
+/// The task's paths still have the old name, so what it writes by them is in no result.
+fn a_job_whose_folder_was_moved_is_not_vouched_for() {
+    // The task's own `mkdir -p` would bring the old name back.
+    let moves = [
+        "mv worker $NEW; mkdir -p worker/run/work/0",
+        "cp -a worker $NEW; mv worker old; ln -s $NEW/worker worker",
+    ];
+    for how in moves {
+        let (top, new) = (rig::new_lab(), rig::new_lab());
+        let first = abandon(top.path(), "");
+        until(|| handovers(top.path()).iter().any(|path| path.extension().unwrap() == "earlier"));
+        shell(top.path(), &format!("NEW={}; rm -r $NEW/worker; {how}", new.path().display()));
+        let rig = Rig::within(new, 1, true);
+        adopt(&rig, first, &[1]);
+        fs::write(top.path().join("lab/go"), "").unwrap();
+        let done = rig.next();
+        assert_eq!((done.end, done.remarks.unvouched), (End::Exited(3), true), "{how}");
+    }
 }
 
 /// Even by a job that is too short for any timer.

@@ -1,5 +1,6 @@
 //! Real tasks under a real runner. This binary is also the shim, and a worker to be killed.
 
+mod endings;
 mod handover;
 mod output;
 mod rig;
@@ -26,6 +27,7 @@ macro_rules! trials {
 fn main() {
     sealrun_runner::helper_main();
     rig::doomed_worker_main();
+    endings::headless_main();
     // As the worker's allocator does.
     rustix::thread::disable_transparent_huge_pages(true).unwrap();
     let mut trials = trials![
@@ -50,6 +52,7 @@ fn main() {
         a_task_cannot_change_the_workers_folder,
         without_the_sandbox_nothing_is_hidden,
     ];
+    trials.extend(endings::trials());
     trials.extend(output::trials());
     trials.extend(handover::trials());
     trials.extend(shell::trials());

@@ -12,7 +12,7 @@ use crate::rig::{self, Rig, STUBBORN, alive, job, until};
 pub fn trials() -> Vec<libtest_mimic::Trial> {
     crate::trials![
         a_background_writer_is_waited_for,
-        an_idle_process_is_waited_for_unless_it_has_let_go,
+        an_idle_process_is_waited_for_even_if_it_has_let_go,
         a_daemon_is_stopped_and_named,
         stopping_a_writer_fails_the_job,
         a_background_writer_that_fails_fails_the_job,
@@ -77,12 +77,13 @@ fn a_background_writer_is_waited_for() {
     assert_eq!(rig::logs(&done.output).0 + &read(out(&done).join("table")), "late\nwhole\n");
 }
 
-fn an_idle_process_is_waited_for_unless_it_has_let_go() {
-    let rig = Rig::new(2);
+fn an_idle_process_is_waited_for_even_if_it_has_let_go() {
+    let rig = Rig::new(3);
     let late = "sh -c 'sleep 14; echo whole >$SEALRUN_OUT/table' >/dev/null 2>&1 &";
     rig.script(1, &format!("cd /; {late}"), "");
     rig.script(2, &format!("setsid {late}"), "");
-    for done in [rig.next(), rig.next()] {
+    rig.script(3, &format!("cd /; setsid {late}"), "");
+    for done in [rig.next(), rig.next(), rig.next()] {
         assert_eq!((&done.end, &done.remarks), (&End::Exited(0), &Remarks::default()));
         assert_eq!(read(out(&done).join("table")), "whole\n");
     }
@@ -92,7 +93,7 @@ fn a_daemon_is_stopped_and_named() {
     let rig = Rig::new(1);
     let script = STUBBORN.replace("; wait; sleep 600", "; exec 3>$TMPDIR/log; setsid sleep 600 &");
     let script = script.replace("touch partial;", "touch partial; cd /;");
-    let done = rig.run(1, &script, "stop_grace = '100ms'");
+    let done = rig.run(1, &script, "stop_grace = '100ms'\nlinger = '3s'");
     assert_eq!((done.end, done.remarks.incomplete), (End::Exited(0), false));
     assert_eq!(done.remarks.notes, ["it left processes running, which were stopped: sleep"]);
     assert!(!alive(rig.stubborn_pids().daemon));

@@ -1,5 +1,6 @@
 //! One task, from its spawn until none of its processes is left and its output is stored.
 
+mod leftovers;
 mod store;
 
 use std::os::fd::AsFd;
@@ -9,14 +10,15 @@ use std::{fs, io};
 
 use sealrun_protocol::{Now, job::Span};
 
-use super::linger::{Linger, Sample};
+use super::linger::Linger;
 use super::logs::{Logs, MEMORY_BYTES};
 use super::{Order, Running, Shim, report};
-use crate::folders::{self, HOME, OUT, TMP};
+use crate::folders::{self, OUT};
 use crate::os::{self, Reaped};
 use crate::verdict::Verdict;
 use crate::wire::{Offer, Report};
 use crate::{End, Finished, Output};
+use leftovers::Orphans;
 
 /// For this long only a task's end wakes the shim, and its logs wait in the pipes.
 const QUIET: Duration = Duration::from_millis(10);
@@ -35,7 +37,8 @@ const LOG_SLACK_BYTES: u64 = 128 * 1024;
 const TRICKLE_EVERY: Duration = Duration::from_millis(250);
 /// A program that has not begun by then is stuck, as on a share that does not answer.
 const LONGEST_EXEC: Duration = Duration::from_secs(60);
-const MAX_NAMED_PROCESSES: usize = 8;
+/// A signal that goes to every process has reached them all by then.
+const SIGNAL_SPREADS: Duration = Duration::from_secs(2);
 
 /// With `may_retry`, fails if the program did not run for a reason that may pass. The workspace is
 /// then as it was.
@@ -56,7 +59,9 @@ pub fn watch(
         tripwire,
         began,
         verdict: Verdict::default(),
-        doomed: None,
+        orphans: None,
+        is_unguarded: false,
+        signalled_at: None,
         cpu_time: Duration::ZERO,
         linger: None,
         term_at: offer.launch.timeout.and_then(|it| Some((began.checked_add(it)?, End::TimedOut))),
@@ -82,6 +87,7 @@ pub fn watch(
         (began.elapsed(), Some(Span { started_ms, exited_ms: Now::system().wall_ms }));
     watch.drain_pipes(watch.offer.launch.max_output + os::MAX_PIPE_BYTES);
     watch.handle_tripwire();
+    watch.check_paths();
     let is_bare = watch.remove_if_bare();
     let is_given_up = !is_bare && !watch.store_output();
     if watch.is_overwritten() {
@@ -118,8 +124,12 @@ struct Watch<'a> {
     tripwire: os::Tripwire,
     began: Instant,
     verdict: Verdict,
-    /// Once the task has exited: the processes that had been sent SIGKILL by then.
-    doomed: Option<Vec<os::Pid>>,
+    /// Set once the task has exited.
+    orphans: Option<Orphans>,
+    /// Whether SIGTERM would have ended the task at once, at the last check before `signalled_at`.
+    is_unguarded: bool,
+    /// When the shim was last sent SIGTERM, unless the task is known to have been spared.
+    signalled_at: Option<Instant>,
     /// Of the processes that have ended.
     cpu_time: Duration,
     /// From the task's own exit until what it left running is stopped.
@@ -167,20 +177,21 @@ impl Watch<'_> {
     /// Returns whether no process is left.
     fn reap(&mut self) -> bool {
         let was_running = self.verdict.end().is_none();
+        if self.shim.children.take_signals() {
+            self.signalled_at = Some(Instant::now());
+            self.verdict.handle_shutdown();
+        }
         let (reaped, none_left) = self.shim.children.reap(&mut self.process, &mut self.cpu_time);
         for child in reaped {
             match child {
                 Reaped::Task(exit) => self.verdict.handle_exit(exit),
                 Reaped::Failed(pid, name, status) => {
-                    let may_be_stopped = self.doomed.as_ref().is_none_or(|it| it.contains(&pid));
-                    self.verdict.handle_helper_exit(&name, status, may_be_stopped);
+                    self.verdict.handle_helper_exit(&name, status, self.sent_to(pid));
                 }
             }
         }
         if !none_left && was_running && self.verdict.end().is_some() {
-            self.doomed = Some(self.shim.children.doomed());
-            self.drain_pipes(os::MAX_PIPE_BYTES);
-            self.linger = Some(Linger::new(self.offer.launch.linger, self.sample().0));
+            self.begin_to_linger();
         }
         none_left
     }
@@ -238,7 +249,7 @@ impl Watch<'_> {
         self.verdict.handle_stop(Some(order.end()));
         self.stop(order.end());
         if order == Order::Kill {
-            self.give_up_lingering();
+            self.give_up_lingering(false);
             (self.term_at, self.kill_at) = (None, Some(Instant::now()));
         }
     }
@@ -255,6 +266,7 @@ impl Watch<'_> {
             self.shim.lock.renew();
             // This is when a folder gets restored.
             self.tripwire.advance();
+            self.check_paths();
             self.mark_started();
             let order = self.shim.look_for_order(self.offer.launch.job, self.disk_failing);
             order.filter(|_| order != self.order).into_iter().for_each(|order| self.obey(order));
@@ -291,6 +303,8 @@ impl Watch<'_> {
         self.handle_tripwire();
         self.tripwire.advance();
         self.mark_started();
+        self.check_signal(now);
+        self.check_paths();
         if self.disk_failing {
             self.linger.iter_mut().for_each(|linger| linger.excuse(now));
             self.save();
@@ -299,7 +313,7 @@ impl Watch<'_> {
             self.observe();
         }
         let launch = &self.offer.launch;
-        if launch.stops_at_limit && self.measure(OUT, |_| ()) > launch.max_output {
+        if launch.stops_at_limit && self.measure(OUT, |_| ()).0 > launch.max_output {
             self.stop(End::OutputLimit);
         } else if self.linger.as_ref().is_some_and(|it| it.deadline() <= now) {
             self.terminate(now, None);
@@ -307,66 +321,32 @@ impl Watch<'_> {
     }
 
     fn terminate(&mut self, now: Instant, cause: Option<End>) {
+        self.give_up_lingering(cause.is_none());
         self.verdict.handle_stop(cause);
-        self.give_up_lingering();
         self.shim.children.terminate();
         (self.term_at, self.kill_at) = (None, Some(now + self.offer.launch.stop_grace));
     }
 
-    /// Names the processes that are about to be stopped, if the task had exited and left them.
-    fn give_up_lingering(&mut self) {
-        if self.linger.is_none() {
-            return;
-        }
-        let names = self.observe().1;
-        let is_writing = self.linger.take().is_some_and(|linger| linger.is_writing());
-        if names.is_empty() {
-            return;
-        }
-        let note = format!("it left processes running, which were stopped: {names}");
-        if is_writing {
-            self.verdict.remarks().fail(format!(
-                "{note}; they may have been still writing its result, so make the task wait for them, or set its `linger`"
-            ));
-        } else {
-            self.verdict.remarks().note(note);
+    /// `pkill sealrun` reaches shims and no task. One that outlives the signal unguarded shows that.
+    fn check_signal(&mut self, now: Instant) {
+        match self.signalled_at {
+            None => self.is_unguarded = self.process.would_die_of_term(),
+            Some(at)
+                if now > at + SIGNAL_SPREADS
+                    && self.is_unguarded
+                    && self.process.would_die_of_term() =>
+            {
+                self.signalled_at = None;
+                self.verdict.handle_spared();
+            }
+            Some(_) => {}
         }
     }
 
-    fn observe(&mut self) -> (Sample, String) {
-        let (sample, names) = self.sample();
-        self.linger.iter_mut().for_each(|linger| linger.observe(sample));
-        (sample, names)
-    }
-
-    /// Also lists the processes by name.
-    fn sample(&self) -> (Sample, String) {
-        let activity = self.shim.children.activity();
-        let (mut is_writing, mut is_attached) =
-            (activity.has_unread_input, activity.shares_session);
-        // Careful tools write a result as scratch and then move it, so growth counts anywhere.
-        let output_bytes = self.measure("", |file| {
-            is_attached |= activity.working_folders.contains(&file.id());
-            is_writing |= activity.files_being_written.contains(&file.id())
-                && ![HOME, TMP].iter().any(|scratch| file.path.starts_with(scratch));
-        });
-        let (at, cpu_time) = (Instant::now(), self.cpu_time + activity.cpu_time);
-        let names = Vec::from_iter(activity.names.into_iter().take(MAX_NAMED_PROCESSES));
-        (Sample { at, cpu_time, output_bytes, is_writing, is_attached }, names.join(", "))
-    }
-
-    /// The bytes so far in the logs and in a part of the workspace.
-    fn measure(&self, part: &str, mut visit: impl FnMut(&os::Entry)) -> u64 {
-        let mut bytes = self.logs.total_bytes();
-        // Written afresh, since a slash at the end would follow a link.
-        let root: PathBuf = self.workspace.join(part).components().collect();
-        // A tree that changes or cannot be read just now is measured again later.
-        let _ = os::walk(&root, |entry| {
-            bytes = bytes.saturating_add(entry.bytes());
-            visit(entry);
-            Ok(())
-        });
-        bytes
+    fn check_paths(&mut self) {
+        if self.shim.folders.is_name_taken(self.shim.setup.slot) {
+            self.verdict.handle_astray();
+        }
     }
 
     fn handle_tripwire(&mut self) {

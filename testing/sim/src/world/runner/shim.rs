@@ -9,7 +9,7 @@ use sealrun_archive as archive;
 use sealrun_protocol::JobId;
 use sealrun_runner::{
     End, Finished, Output, ShimId, SupervisorId,
-    machine::{Claims, Draft, Slot, Status, Stop, Ticket, Verdict},
+    machine::{Claims, Draft, Sent, Slot, Status, Stop, Ticket, Verdict},
 };
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -239,8 +239,12 @@ impl World {
                 Err(finished) => self.report_end(id, *finished),
             },
             _ if job.order.is_some() => {
-                job.verdict.handle_stop(job.order.take());
                 let has_run = job.phase == Phase::Running;
+                // Half of the tasks have exited by then, and left their work running.
+                if has_run && job.id.0[0] % 2 == 0 {
+                    job.verdict.handle_exit(Ok(Status::Code(0)));
+                }
+                job.verdict.handle_stop(job.order.take());
                 // A task may park its instrument and exit with 0.
                 let exit = has_run.then_some(Status::Code(0)).ok_or("a signal".into());
                 job.verdict.handle_exit(exit);
@@ -329,20 +333,31 @@ impl World {
             self.kill_shim(id);
             return false;
         }
+        // A shutdown is the end of the shims too.
+        let luck = if luck == 9 && self.supervisors_survive_percent == 100 { 0 } else { luck };
         let written = mem::take(&mut self.job(id).written);
         self.copy(copy).site.outputs.finish_task(job, &written);
         self.job(id).written = written;
         let verdict = &mut self.job(id).verdict;
         verdict.handle_exit(Ok(Status::Code(if luck == 2 { 3 } else { 0 })));
-        let (status, was_stopped) = match luck {
-            3 => (Status::Code(1), false),
-            4 => (Status::Signal(SIGKILL), false),
-            5 => (Status::Signal(SIGKILL), true),
-            6 => (Status::Code(128 + SIGTERM), true),
-            _ => (Status::Code(0), true),
+        let (status, sent, was_stopped) = match luck {
+            3 => (Status::Code(1), Sent::Polite, false),
+            4 => (Status::Signal(SIGKILL), Sent::Polite, false),
+            5 => (Status::Signal(SIGKILL), Sent::Any, true),
+            6 => (Status::Code(128 + SIGTERM), Sent::Polite, true),
+            7 => (Status::Signal(SIGTERM), Sent::None, false),
+            _ => (Status::Code(0), Sent::None, true),
         };
-        verdict.handle_helper_exit("helper", status, was_stopped);
-        self.checker.note_facts(job, |it| it.has_failed_writer = !was_stopped);
+        verdict.handle_helper_exit("helper", status, sent);
+        // What it left is cut short after its exit.
+        match luck {
+            8 => verdict.handle_stop(Some(End::TimedOut)),
+            9 => verdict.handle_shutdown(),
+            _ => {}
+        }
+        self.checker.note_facts(job, |it| {
+            (it.has_failed_writer, it.was_stopped) = (!was_stopped, matches!(luck, 8 | 9));
+        });
         self.end_task(id);
         true
     }

@@ -1,0 +1,109 @@
+//! The processes that a task leaves when it exits.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use super::Watch;
+use crate::folders::{HOME, TMP};
+use crate::os;
+use crate::shim::linger::{Linger, Sample};
+use crate::verdict::Sent;
+
+const MAX_NAMED_PROCESSES: usize = 8;
+
+/// What the job itself may have done to them.
+pub struct Orphans {
+    /// Those that had been sent SIGKILL when the task exited.
+    doomed: Vec<os::Pid>,
+    /// When each was first seen without its parent.
+    since: HashMap<os::Pid, Instant>,
+}
+
+impl Watch<'_> {
+    pub(super) fn begin_to_linger(&mut self) {
+        self.orphans = Some(Orphans { doomed: self.shim.children.doomed(), since: HashMap::new() });
+        self.drain_pipes(os::MAX_PIPE_BYTES);
+        self.linger = Some(Linger::new(self.offer.launch.linger, self.sample().0));
+        self.note_orphans();
+    }
+
+    /// A script stops its helpers before it exits, and they then have the usual time to end.
+    pub(super) fn sent_to(&self, pid: os::Pid) -> Sent {
+        let Some(orphans) = self.orphans.as_ref().filter(|it| !it.doomed.contains(&pid)) else {
+            return Sent::Any;
+        };
+        match orphans.since.get(&pid) {
+            Some(since) if since.elapsed() > self.offer.launch.stop_grace => Sent::None,
+            _ => Sent::Polite,
+        }
+    }
+
+    /// Names the processes that are about to be stopped, if the task had exited and left them.
+    /// Only `linger` can say that they are of no use, and only once it `is_over`.
+    pub(super) fn give_up_lingering(&mut self, is_over: bool) {
+        if self.linger.is_none() {
+            return;
+        }
+        let names = self.observe();
+        let is_writing = self.linger.take().is_some_and(|linger| linger.is_writing());
+        let note = format!("it left processes running, which were stopped: {names}");
+        if is_writing || !is_over {
+            self.verdict.remarks().fail(format!(
+                "{note}; they may have been still writing its result, so make the task wait for them, or set its `linger`"
+            ));
+        } else {
+            self.verdict.remarks().note(note);
+        }
+    }
+
+    /// Returns their names.
+    pub(super) fn observe(&mut self) -> String {
+        let (sample, names) = self.sample();
+        self.linger.iter_mut().for_each(|linger| linger.observe(sample));
+        self.note_orphans();
+        names
+    }
+
+    fn note_orphans(&mut self) {
+        let Some(Orphans { since, .. }) = &mut self.orphans else { return };
+        let dated = |pid| (pid, since.get(&pid).copied().unwrap_or_else(Instant::now));
+        *since = self.shim.children.orphans().into_iter().map(dated).collect();
+    }
+
+    /// Also lists the processes by name.
+    fn sample(&self) -> (Sample, String) {
+        let activity = self.shim.children.activity();
+        let (mut is_writing, mut modified) = (activity.has_unread_input, (0, 0));
+        // Careful tools write a result as scratch and then move it, so a change counts anywhere.
+        let (output_bytes, is_all) = self.measure("", |file| {
+            modified = modified.max(if file.bytes() > 0 { file.modified() } else { (0, 0) });
+            is_writing |= file.is_closed()
+                || activity.files_being_written.contains(&file.id())
+                    && ![HOME, TMP].iter().any(|scratch| file.path.starts_with(scratch));
+        });
+        let sample = Sample {
+            at: Instant::now(),
+            cpu_time: self.cpu_time + activity.cpu_time,
+            written_bytes: activity.written_bytes,
+            output_bytes,
+            modified,
+            is_writing: is_writing || !is_all,
+        };
+        let names = Vec::from_iter(activity.names.into_iter().take(MAX_NAMED_PROCESSES));
+        (sample, if names.is_empty() { "a process".into() } else { names.join(", ") })
+    }
+
+    /// The bytes so far in the logs and in a part of the workspace, and whether it could be read.
+    pub(super) fn measure(&self, part: &str, mut visit: impl FnMut(&os::Entry)) -> (u64, bool) {
+        let mut bytes = self.logs.total_bytes();
+        // Written afresh, since a slash at the end would follow a link.
+        let root: PathBuf = self.workspace.join(part).components().collect();
+        let walked = os::walk(&root, |entry| {
+            bytes = bytes.saturating_add(entry.bytes());
+            visit(entry);
+            Ok(())
+        });
+        (bytes, walked.is_ok())
+    }
+}

@@ -1,0 +1,13 @@
+# Moving a worker's folder under a job gave `succeeded` with an empty result
+
+- **Found by.** A model that tested the runner.
+- **How it showed.** After a rename, the task's `mkdir -p $SEALRUN_OUT/calls` made the old path anew, and its files went
+  there.
+- **Cause.** The shim's working folder follows a rename, and the task's full paths do not. Nothing compared them.
+- **Fix.** The shim compares them at each look and at the end. If the old name leads to any other folder, the job is
+  `interrupted`, and its note says where its files may be. While the name leads nowhere, the task gets an error from
+  each use, and one that works by relative paths succeeds as before.
+- **Cost.** Two `stat` calls for each job and each look. A task that ignores those errors and exits with 0 still
+  succeeds, unless it lists its `outputs`.
+- **Tests.** `a_job_whose_folder_was_moved_is_not_vouched_for` in `crates/runner/tests/processes`,
+  `testing/regressions/runner/renamed-worker-folder-loses-a-running-jobs-result.py`.

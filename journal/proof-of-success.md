@@ -1,0 +1,34 @@
+# Success needs proof
+
+**Problem.** A job succeeded whenever its task exited with 0 and nothing looked wrong. Testers found ten ways past those looks. A job now succeeds
+only if its processes ended by themselves, or as its task's own settings allow.
+
+## Idle processes
+
+| Option | Verdict |
+|---|---|
+| Take a process that left its session for a daemon | What 0.3.0 did. `setsid sh -c 'sleep 15; save'` looks the same. |
+| Ask whether it has `SEALRUN_OUT` in its environment | Every process has, `ssh-agent` too. |
+| Fail for every stop, even with `linger` | No task could then use a daemon. |
+| **Fail for every stop, unless `linger` says that idle processes can go** | Chosen. It deletes the guess, and breaks tasks that left a daemon without saying so. |
+
+## A shutdown
+
+A task may answer SIGTERM by parking its instrument and exiting with 0, so its exit says nothing. The shim gets the same signal, and that is the evidence.
+But `pkill sealrun` reaches shims and no task, and should not spoil a run of two days.
+
+| Option | Verdict |
+|---|---|
+| Doubt only jobs that end soon after the signal | Parking may take any time, and a unit may wait for ever. |
+| Look afterwards whether the task survived without a handler | A handler may have removed itself, as Node's `once` does. |
+| **Clear the doubt if the task had no handler before the signal, and is alive 2 s later** | Chosen. The signal would have killed it. |
+
+If the task dies and is reported before the shim's own signal comes, the job is `failed` or, after an exit with 0, `succeeded`. A kill of a whole control
+group usually takes the shim first, as the older process, and systemd's last step stops all processes before it signals any.
+
+An outside SIGKILL of an orphan while the task still runs is excused, since the task may have sent it, and Linux does not name the sender.
+
+## A renamed folder
+
+Interrupting every job under a rename was the first plan. But the outside check rightly demands that a task which works by relative paths succeeds.
+So only an old name that leads to another folder counts, which is the case in which the task is told of no error.
