@@ -7,21 +7,14 @@ use std::io;
 use std::os::unix::fs::symlink;
 use std::path::{Component, Path, PathBuf};
 
-use glob::{MatchOptions, Pattern};
 use sealrun_protocol::JobId;
 
 use crate::folders::{self, Folders, HOME, INPUTS, OUT, TMP, if_present};
-use crate::{Remarks, inputs, os};
+use crate::{Remarks, inputs, os, outputs};
 
-/// No longer path can be opened, so none is matched against `outputs` or followed as a link.
+/// No longer path can be opened, so none is followed as a link.
 const MAX_PATH_BYTES: usize = 4096;
 const MAX_NAMED_FILES: usize = 4;
-/// As in a shell.
-const GLOB: MatchOptions = MatchOptions {
-    case_sensitive: true,
-    require_literal_separator: true,
-    require_literal_leading_dot: true,
-};
 
 /// What becomes of the files that a task left in `HOME` and `TMPDIR`.
 #[derive(Clone, Copy, PartialEq)]
@@ -75,7 +68,12 @@ impl<'a> Collection<'a> {
                 self.bring_in(&name)?;
             }
         }
-        let bytes = self.survey(outputs)?;
+        let bytes = self.survey()?;
+        for output in outputs {
+            if !outputs::is_met(&self.out, output)? {
+                self.remarks.missing(output);
+            }
+        }
         for (part, variable) in [(HOME, "HOME"), (TMP, "TMPDIR")] {
             self.settle_scratch(part, variable, scratch)?;
         }
@@ -137,12 +135,10 @@ impl<'a> Collection<'a> {
         Ok(())
     }
 
-    /// Opens every folder, mends links, checks `outputs`, and returns the bytes in the files.
-    fn survey(&mut self, outputs: &[String]) -> io::Result<u64> {
+    /// Opens every folder, mends links, and returns the bytes in the files.
+    fn survey(&mut self) -> io::Result<u64> {
         loop {
-            let (mut bytes, mut missing) = (0u64, Vec::from_iter(outputs));
-            let patterns: Vec<_> = outputs.iter().map(|text| (text, Pattern::new(text))).collect();
-            let mut has_grown = false;
+            let (mut bytes, mut has_grown) = (0u64, false);
             os::walk(&self.out.clone(), |entry| {
                 entry.unlock();
                 bytes = bytes.saturating_add(entry.bytes());
@@ -156,18 +152,9 @@ impl<'a> Collection<'a> {
                         mended => mended?,
                     }
                 }
-                let path = entry.path.to_string_lossy();
-                for (text, pattern) in &patterns {
-                    if pattern.as_ref().is_ok_and(|it| it.matches_with(&path, GLOB))
-                        && entry.exists()
-                    {
-                        missing.retain(|other| other != text);
-                    }
-                }
                 Ok(())
             })?;
             if !has_grown {
-                missing.into_iter().for_each(|output| self.remarks.missing(output));
                 return Ok(bytes);
             }
         }
@@ -176,18 +163,18 @@ impl<'a> Collection<'a> {
     /// Makes a link into the job's own workspace one that still works when the result has moved.
     fn mend(&mut self, link: &os::Entry, target: &Path, has_grown: &mut bool) -> io::Result<()> {
         let up: PathBuf = link.path.iter().skip(1).map(|_| "..").collect();
-        let Some(inner) = self.in_workspace(link.path, &up, target) else { return Ok(()) };
+        let Some(inner) = self.in_workspace(link.path, target) else { return Ok(()) };
         let from_out = match inner.strip_prefix(OUT) {
             Ok(rest) => Path::new(".").join(rest),
             Err(_) => {
                 // The result would be lost with the scratch folder that it lies in.
                 if let Some(scratch) = [HOME, TMP].into_iter().find(|dir| inner.starts_with(dir))
-                    && self.workspace.join(inner).try_exists()?
+                    && self.workspace.join(&inner).try_exists()?
                 {
                     self.bring_in(scratch.as_ref())?;
                     *has_grown |= !self.workspace.join(scratch).try_exists()?;
                 }
-                let moved = Path::new(&self.elsewhere).join(inner);
+                let moved = Path::new(&self.elsewhere).join(&inner);
                 if !self.out.join(&moved).try_exists()? {
                     return Ok(());
                 }
@@ -200,18 +187,30 @@ impl<'a> Collection<'a> {
     }
 
     /// Where a link's target lay in the workspace, if the link gets there from outside `out/`.
-    fn in_workspace<'t>(&self, link: &Path, up: &Path, target: &'t Path) -> Option<&'t Path> {
-        let inner = match target.strip_prefix(self.folders.name.join(folders::SLOTS)) {
+    fn in_workspace(&self, link: &Path, target: &Path) -> Option<PathBuf> {
+        let (mut at, rest) = match target.strip_prefix(self.folders.name.join(folders::SLOTS)) {
             Ok(slot_and_rest) => {
                 let mut parts = slot_and_rest.components();
                 parts.next();
-                parts.as_path().strip_prefix(folders::short_name(self.job)).ok()?
+                (PathBuf::new(), parts.as_path().strip_prefix(folders::short_name(self.job)).ok()?)
             }
             // What was brought in is no longer at the depth that its relative links assume.
             Err(_) if link.starts_with(&self.elsewhere) => return None,
-            Err(_) => target.strip_prefix(up.join("..")).ok()?,
+            Err(_) => (Path::new(OUT).join(link.parent()?), target),
         };
-        matches!(inner.components().next(), Some(Component::Normal(_))).then_some(inner)
+        let mut has_left = at.as_os_str().is_empty();
+        for part in rest.components() {
+            match part {
+                Component::CurDir => {}
+                Component::Normal(name) => at.push(name),
+                // What lies above a link is not what its name suggests.
+                Component::ParentDir if !self.workspace.join(&at).is_symlink() && at.pop() => {
+                    has_left |= at.as_os_str().is_empty()
+                }
+                _ => return None,
+            }
+        }
+        (has_left && !at.as_os_str().is_empty()).then_some(at)
     }
 
     fn unless_lasting<T>(&mut self, what: &str, result: io::Result<T>) -> io::Result<Option<T>> {

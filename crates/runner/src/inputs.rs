@@ -2,16 +2,21 @@
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
-use std::fs::{self, Metadata};
+use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use minicbor::{Decode, Encode};
+use sealrun_protocol::Hash;
 
-use crate::folders::if_present;
+use crate::folders::{self, if_present};
 use crate::{os, wire};
+
+/// File times advance in ticks, of up to this many seconds.
+const TICK_S: i64 = 2;
 
 #[derive(Encode, Decode)]
 struct Item {
@@ -19,6 +24,12 @@ struct Item {
     path: Vec<u8>,
     #[n(1)]
     version: Version,
+    /// Of a regular file. A task can edit one and set its time back.
+    #[n(2)]
+    content: Option<Hash>,
+    /// The time of its inode's last change, which no task can set, if any later one would show.
+    #[n(3)]
+    changed: Option<(i64, i64)>,
 }
 
 #[derive(PartialEq, Encode, Decode)]
@@ -45,10 +56,11 @@ pub fn record(dir: &Path, list: &Path) -> io::Result<()> {
     os::walk(dir, |entry| {
         // A name too long to look up is not listed, and so comes back with the result.
         if let Ok(meta) = fs::symlink_metadata(dir.join(entry.path)) {
-            items.push(Item {
-                path: entry.path.as_os_str().as_bytes().into(),
-                version: meta.into(),
-            });
+            let content = if meta.is_file() { hash(&dir.join(entry.path))? } else { None };
+            let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+            let changed = Some(changed(&meta)).filter(|(at, _)| at + TICK_S < now as i64);
+            let path = entry.path.as_os_str().as_bytes().into();
+            items.push(Item { path, version: meta.into(), content, changed });
         }
         Ok(())
     })?;
@@ -66,10 +78,7 @@ pub fn remove_unchanged(dir: &Path, list: &Path) -> io::Result<()> {
     let mut folders = BTreeSet::<PathBuf>::from([dir.into()]);
     for item in wire::decode::<Vec<Item>>(&list).unwrap_or_default() {
         let path = dir.join(OsStr::from_bytes(&item.path));
-        if !path.parent().is_some_and(|parent| folders.contains(parent))
-            || if_present(fs::symlink_metadata(&path))?.map(Version::from).as_ref()
-                != Some(&item.version)
-        {
+        if !path.parent().is_some_and(|parent| folders.contains(parent)) || !item.is_at(&path)? {
             continue;
         }
         if item.version == Version::Folder {
@@ -81,4 +90,28 @@ pub fn remove_unchanged(dir: &Path, list: &Path) -> io::Result<()> {
     }
     folders.iter().rev().for_each(|folder| _ = fs::remove_dir(folder));
     Ok(())
+}
+
+impl Item {
+    fn is_at(&self, path: &Path) -> io::Result<bool> {
+        let Some(meta) = if_present(fs::symlink_metadata(path))? else { return Ok(false) };
+        // A new mode or a hard link changes the inode too, and is no reason to return a large file.
+        let is_untouched = !meta.is_file() || self.changed == Some(changed(&meta));
+        Ok(Version::from(meta) == self.version
+            && (is_untouched || self.content.is_some() && hash(path)? == self.content))
+    }
+}
+
+fn changed(meta: &Metadata) -> (i64, i64) {
+    (meta.ctime(), meta.ctime_nsec())
+}
+
+/// `None` if the file can never be read.
+fn hash(path: &Path) -> io::Result<Option<Hash>> {
+    let mut hasher = blake3::Hasher::new();
+    match File::open(path).and_then(|file| hasher.update_reader(file)) {
+        Ok(hasher) => Ok(Some(Hash(hasher.finalize().into()))),
+        Err(error) if folders::is_lasting(&error) => Ok(None),
+        Err(error) => Err(error),
+    }
 }

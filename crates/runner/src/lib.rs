@@ -20,6 +20,7 @@ mod handover;
 mod inputs;
 #[allow(unsafe_code)]
 mod os;
+mod outputs;
 mod queue;
 mod runner;
 mod shared;

@@ -83,12 +83,6 @@ impl Entry<'_> {
         Ok(Some(OsStr::from_bytes(target.as_bytes()).into()))
     }
 
-    /// False for a link that leads nowhere.
-    pub fn exists(&self) -> bool {
-        self.kind() != FileType::Symlink
-            || fs::statat(self.parent, self.name, AtFlags::empty()).is_ok()
-    }
-
     /// Moves `other` into its place.
     pub fn replace_with(&self, other: &Path) -> io::Result<()> {
         Ok(fs::renameat(CWD, other, self.parent, self.name)?)

@@ -24,6 +24,8 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         home_and_scratch_are_private_and_no_part_of_the_result,
         a_reagents_scratch_is_kept,
         declared_outputs_must_exist,
+        declared_outputs_must_be_in_the_result,
+        an_input_comes_back_exactly_if_its_bytes_changed,
         what_is_written_beside_inputs_or_output_is_returned,
         files_from_one_folder_have_one_folder,
         links_into_the_workspace_survive_its_move,
@@ -267,6 +269,40 @@ fn declared_outputs_must_exist() {
         ["calls.vcf", "*.bam"].map(|name| format!("the task did not write its output {name}"));
     assert_eq!((short.remarks.incomplete, short.remarks.notes), (true, notes.into()));
     assert_eq!(rig.run(3, "true", outputs).remarks.notes.len(), 3);
+}
+
+fn declared_outputs_must_be_in_the_result() {
+    let rig = Rig::new(1);
+    let cases = [
+        ("touch $LAB/a; ln -s $LAB/a a", "a", false),
+        ("touch $LAB/a; ln -s $LAB d", "d/a", false),
+        ("touch $LAB/a; ln -s $LAB/a b; ln -s b a", "a", false),
+        ("mkfifo a", "a", false),
+        ("mkdir -p d/e; touch d/b; ln -s d/e l; ln -s l/../b a", "a", false),
+        ("echo 1 >$TMPDIR/a; ln -s $PWD/../tmp/a a", "a", true),
+        ("mkdir d; echo 1 >$TMPDIR/a; ln -s d/../../tmp/a a", "a", true),
+        ("mkdir run; touch run/a; ln -s run d", "d/a", true),
+        ("mkdir $TMPDIR/run; touch $TMPDIR/run/a; ln -s $TMPDIR/run d", "d/*", true),
+    ];
+    for (n, (script, output, is_there)) in (0..).zip(cases) {
+        let done = rig.run(n, script, &format!("outputs = ['{output}']"));
+        assert_eq!(done.remarks.incomplete, !is_there, "{script}");
+        assert!(!is_there || out(&done).join(output.replace('*', "a")).is_file(), "{script}");
+    }
+    let task = "command = ['sh', '-c', 'mkdir res; touch a res/a']\nparams.dir.type = 'string'\n\
+        outputs = ['{dir}/a']";
+    for (n, dir) in (20..).zip(["res/", ".", "./res"]) {
+        rig.launch(n, task, &[("dir", dir)]);
+        assert_eq!(rig.next().remarks, Remarks::default(), "{dir}");
+    }
+}
+
+fn an_input_comes_back_exactly_if_its_bytes_changed() {
+    let script =
+        "touch -r $1 ~/time; printf X 1<>$1; touch -r ~/time $1; chmod 400 $2; ln $2 ~/b; rm ~/b";
+    let rig = Rig::new(1);
+    let done = run_on_inputs(&rig, script);
+    assert_eq!(files(&done), ["elsewhere-00000001/in/bai/s.bam"]);
 }
 
 fn what_is_written_beside_inputs_or_output_is_returned() {
