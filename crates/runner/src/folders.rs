@@ -14,6 +14,8 @@
 //! supervisors        the latest ones, each with a hash of the machine and folder that it ran in
 //! incoming/          jobs' folders on their way from another copy of this one
 //! left/JOB.scratch/  what a job left in home/ and tmp/, if that may be all that a reagent gave
+//! left/JOB.unstored/ the workspace of a job that was given up on a full or failing disk
+//! left/JOB.logs/     the logs that it had not saved, once there has been room for them
 //! left/              what was found in a slot and is in no result. Only the owner deletes it
 //! ```
 
@@ -165,7 +167,12 @@ impl Folders {
     }
 
     pub fn kept_scratch(&self, job: JobId) -> PathBuf {
-        self.left().join(format!("{job}.scratch"))
+        self.kept(job, "scratch")
+    }
+
+    /// Where the worker's owner finds something of a job's that is in no result.
+    pub fn kept(&self, job: JobId, what: &str) -> PathBuf {
+        self.left().join(format!("{job}.{what}"))
     }
 
     pub fn log(&self, job: JobId, stream: Stream) -> PathBuf {

@@ -70,6 +70,16 @@ impl Logs {
         false
     }
 
+    /// Copies what is only in memory. Each name says where in its log that begins.
+    pub fn unsaved(&self) -> Vec<(String, Vec<u8>)> {
+        let logs = ["stdout", "stderr"].into_iter().zip(self.saved_bytes).zip(self.unsaved.clone());
+        let named = logs.map(|((name, saved), bytes)| match saved {
+            0 => (name.into(), bytes),
+            _ => (format!("{name}.after-{saved}-bytes"), bytes),
+        });
+        named.filter(|(_, bytes)| !bytes.is_empty()).collect()
+    }
+
     pub fn truncate_unsaved(&mut self, index: usize, len: usize) {
         self.unsaved[index].truncate(len);
     }

@@ -7,6 +7,7 @@ mod detached;
 mod environment;
 mod linger;
 mod logs;
+mod unstored;
 mod watch;
 
 use std::cell::OnceCell;

@@ -26,6 +26,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         declared_outputs_must_exist,
         declared_outputs_must_be_in_the_result,
         an_input_comes_back_exactly_if_its_bytes_changed,
+        output_that_was_given_up_is_kept_whole,
         what_is_written_beside_inputs_or_output_is_returned,
         files_from_one_folder_have_one_folder,
         links_into_the_workspace_survive_its_move,
@@ -303,6 +304,20 @@ fn an_input_comes_back_exactly_if_its_bytes_changed() {
     let rig = Rig::new(1);
     let done = run_on_inputs(&rig, script);
     assert_eq!(files(&done), ["elsewhere-00000001/in/bai/s.bam"]);
+}
+
+fn output_that_was_given_up_is_kept_whole() {
+    let rig = Rig::new(1);
+    // A file in the way fails every write, as a full disk does.
+    fs::write(rig.top().join(format!("worker/run/jobs/{}", job(1))), "").unwrap();
+    rig.script(1, "echo ACGT >reads; seq 17000; echo >$LAB/over", "require_key = true");
+    until(|| !rig.read("over").is_empty());
+    rig.runner.cancel(job(1));
+    assert_eq!(rig.next().end, End::Cancelled { started: true });
+    let kept =
+        |path| fs::read_to_string(rig.top().join(format!("worker/run/left/{}.{path}", job(1))));
+    until(|| kept("logs/stdout").is_ok_and(|log| log.lines().count() == 17_000));
+    assert_eq!(kept("unstored/out/reads").unwrap(), "ACGT\n");
 }
 
 fn what_is_written_beside_inputs_or_output_is_returned() {

@@ -7,6 +7,7 @@ use crate::End;
 use crate::collect::{Collection, Scratch};
 use crate::folders::{self, OUT};
 use crate::shim::logs::MEMORY_BYTES;
+use crate::shim::unstored::Unstored;
 
 impl Watch<'_> {
     /// Spares a job that left nothing but a little in its logs the cost of a collection.
@@ -35,7 +36,13 @@ impl Watch<'_> {
             }
             if let Some(order) = self.order.or_else(|| self.shim.wait_for_order(self.offer)) {
                 self.verdict.handle_given_up(order.end());
-                self.verdict.remarks().left_behind("all of its output", &error);
+                self.verdict.remarks().fail(format!(
+                    "cannot collect all of its output: {error}; the rest stays on the worker, \
+                     whose owner can get it with `sealrun worker kept` once there is room"
+                ));
+                let (folders, job) = (self.shim.folders.clone(), self.offer.launch.job);
+                let (workspace, logs) = (self.workspace.clone(), self.logs.unsaved());
+                Unstored { folders, job, workspace, logs }.keep();
                 if self.logs.unsaved_bytes() > MEMORY_BYTES {
                     (0..2).for_each(|index| self.logs.truncate_unsaved(index, MEMORY_BYTES / 2));
                 }
