@@ -59,6 +59,25 @@ A third look, at detection alone, also built nothing. Both cases stay open.
 | Flag a name whose time goes back, and not any old time | It spares `gzip` and a first `cp -p`, but not a task that puts back its own checkpoint, or unpacks over its files. It misses plain `cp`. |
 | Flag `rsync`'s temporary names | A task may use `rsync` itself, and `--inplace` has none. |
 
+### A fourth attempt
+
+The aim was that a backup's paths should not lead to a live job's files. A prototype outside the product renamed the slot as soon as a backup had listed
+it, with or without leaving a link under the old name. Each case ran five times, with the same result.
+
+| Tool | No link: backup, restore | With a link: backup, restore | The live file |
+|---|---|---|---|
+| `rsync -a` | **exits with 24**, 0 | 0, 0 | whole |
+| `rsync -a --delete` | **exits with 24**, 0 | 0, 0 | **deleted** |
+| `cp -a` | **exits with 1**, 0 | 0, **exits with 1** | whole |
+| `tar` | **exits with 1**, 0 | **exits with 1**, 0 | whole |
+
+The old name must work until the backup is over and fail for the restore, and nothing says when a backup is over. So this breaks the documented move by
+`cp -a`, or leaves a restore half done, and `--delete` gets past it. It was not built.
+
+What was built uses the same fact the other way round. A restore can leave out any file, but not the folders on the way to the job's. It puts their times
+back, so the shim keeps advancing them, through a span in 1981 that no clock and no task leads to. That notices a restore of `jobs/` without the
+tripwire, of one slot, or of one job's folder. Single files that are copied back, and a snapshot under a second old, are still missed.
+
 ## Finding shims
 
 The hard `RLIMIT_LOCKS` of a task already named its folder's path, which a copy does not share. A mark made from the

@@ -17,6 +17,7 @@ mod shared;
 mod siblings;
 mod slot_lock;
 mod spawn;
+mod stamps;
 mod tree;
 mod tripwire;
 
@@ -42,6 +43,7 @@ pub use shared::SharedWords;
 pub use siblings::Siblings;
 pub use slot_lock::{SlotHolder, SlotLock};
 pub use spawn::{Command, Process, leave_log, search_path, spawn_self, take_channels};
+pub use stamps::Stamps;
 pub use tree::{Entry, copy_tree, fingerprint, remove_tree, sync_tree, unlock, walk};
 pub use tripwire::Tripwire;
 

@@ -32,6 +32,7 @@ pub struct Tripwire {
     len: u64,
     /// `None` if the account has no inotify instance to spare.
     events: Option<OwnedFd>,
+    slot_watch: Option<i32>,
     /// Any event that is queued came after this.
     drained_at: SystemTime,
     is_tripped: bool,
@@ -40,18 +41,19 @@ pub struct Tripwire {
 impl Tripwire {
     /// For a job that is about to start. What happened to the folder between jobs harms none.
     pub fn arm(last: Option<Self>, folders: &Folders, shim: ShimId) -> io::Result<Self> {
-        let Some(mut last) = last else { return Self::create(folders.tripwire(shim.slot), shim) };
+        let Some(mut last) = last else { return Self::create(folders, shim) };
         if last.drain().is_some() {
             last.advance();
         }
         if last.is_tripped() || last.len > MAX_BYTES {
-            Self::create(last.path, shim)
+            Self::create(folders, shim)
         } else {
             Ok(last)
         }
     }
 
-    fn create(path: PathBuf, ShimId { supervisor, slot }: ShimId) -> io::Result<Self> {
+    fn create(folders: &Folders, ShimId { supervisor, slot }: ShimId) -> io::Result<Self> {
+        let path = folders.tripwire(slot);
         folders::if_present(fs::remove_file(&path))?;
         let mut file = File::options().append(true).create(true).mode(0o600).open(&path)?;
         let name = supervisor.to_string();
@@ -62,8 +64,12 @@ impl Tripwire {
             inotify::add_watch(it, &path, WatchFlags::CLOSE_WRITE | WatchFlags::CLOSE_NOWRITE)
                 .is_ok()
         });
+        // A backup that leaves the file out still lists the slot, which must wake the shim.
+        let listed = WatchFlags::CLOSE_NOWRITE;
+        let slot_watch =
+            events.as_ref().and_then(|it| inotify::add_watch(it, folders.slot(slot), listed).ok());
         let (len, drained_at) = (name.len() as u64, SystemTime::now());
-        Ok(Self { path, file, len, events, drained_at, is_tripped: false })
+        Ok(Self { path, file, len, events, slot_watch, drained_at, is_tripped: false })
     }
 
     /// A restore that came since the job's end must still show.
@@ -121,6 +127,9 @@ impl Tripwire {
         let (mut queue, mut was_read) =
             (inotify::Reader::new(self.events.as_ref()?, &mut buffer), false);
         while let Ok(event) = queue.next() {
+            if Some(event.wd()) == self.slot_watch {
+                continue;
+            }
             let is_read = event.events() == ReadFlags::CLOSE_NOWRITE;
             was_read |= is_read;
             self.is_tripped |= !is_read;

@@ -24,7 +24,8 @@ use sealrun_protocol::Now;
 use crate::claims::Claims;
 use crate::folders::{self, Folders, INPUTS, OUT};
 use crate::os::{
-    self, Channel, Children, Command, Number, Process, Sandbox, SharedWords, SlotLock, Tripwire,
+    self, Channel, Children, Command, Number, Process, Sandbox, SharedWords, SlotLock, Stamps,
+    Tripwire,
 };
 use crate::slot::Slot;
 use crate::wire::{self, MAX_MESSAGE_BYTES, Offer, Report, Setup, Stop};
@@ -90,6 +91,7 @@ struct Running {
     started_ms: u64,
     number: Number,
     tripwire: Tripwire,
+    stamps: Stamps,
 }
 
 impl<'a> Shim<'a> {
@@ -235,12 +237,13 @@ impl<'a> Shim<'a> {
         }
         self.lock.renew();
         let tripwire = Tripwire::arm(self.tripwire.take(), &self.folders, self.slot.id())?;
+        let stamps = Stamps::new(&workspace);
         let (began, started_ms) = (Instant::now(), Now::system().wall_ms);
         let number = Number::take(launch.pool)?;
         // What came between jobs harms none.
         self.children.take_signals();
         let (process, logs) = self.spawn_in(launch, number.value)?;
-        Ok(Running { process, logs, workspace, began, started_ms, number, tripwire })
+        Ok(Running { process, logs, workspace, began, started_ms, number, tripwire, stamps })
     }
 
     /// From the workspace of an attempt that failed.

@@ -49,7 +49,7 @@ pub fn watch(
     is_delayed: bool,
     may_retry: bool,
 ) -> io::Result<Finished> {
-    let Running { process, logs, workspace, began, started_ms, number, tripwire } = running;
+    let Running { process, logs, workspace, began, started_ms, number, tripwire, stamps } = running;
     let mut watch = Watch {
         shim,
         offer,
@@ -57,6 +57,7 @@ pub fn watch(
         logs,
         workspace,
         tripwire,
+        stamps,
         began,
         verdict: Verdict::default(),
         orphans: None,
@@ -88,9 +89,10 @@ pub fn watch(
     watch.drain_pipes(watch.offer.launch.max_output + os::MAX_PIPE_BYTES);
     watch.handle_tripwire();
     watch.check_paths();
+    let is_restored = watch.stamps.have_gone_back();
     let is_bare = watch.remove_if_bare();
     let is_given_up = !is_bare && !watch.store_output();
-    if watch.is_overwritten() {
+    if is_restored || watch.is_overwritten() {
         watch.verdict.handle_overwritten();
     }
     let Watch { verdict, logs, workspace, cpu_time, is_marked, tripwire, .. } = watch;
@@ -122,6 +124,7 @@ struct Watch<'a> {
     logs: Logs,
     workspace: PathBuf,
     tripwire: os::Tripwire,
+    stamps: os::Stamps,
     began: Instant,
     verdict: Verdict,
     /// Set once the task has exited.
@@ -210,6 +213,7 @@ impl Watch<'_> {
         }
         if ready[indexes.len()..children].contains(&true) {
             self.handle_tripwire();
+            self.stamps.advance();
         }
         let child_ended = ready[children];
         // A task that has already ended keeps its true outcome.
@@ -266,6 +270,7 @@ impl Watch<'_> {
             self.shim.lock.renew();
             // This is when a folder gets restored.
             self.tripwire.advance();
+            self.stamps.advance();
             self.check_paths();
             self.mark_started();
             let order = self.shim.look_for_order(self.offer.launch.job, self.disk_failing);
@@ -302,6 +307,7 @@ impl Watch<'_> {
         self.shim.lock.renew();
         self.handle_tripwire();
         self.tripwire.advance();
+        self.stamps.advance();
         self.mark_started();
         self.check_signal(now);
         self.check_paths();
