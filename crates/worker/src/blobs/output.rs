@@ -178,6 +178,11 @@ impl JobOutput {
         }
     }
 
+    fn has_released(&self, stored: &Stored) -> Result<bool, Error> {
+        let folder = &self.shelf.folder;
+        Ok(unless_missing(folder.open(&stored.origin())).at(folder.path())?.is_some())
+    }
+
     /// Filling the disk, only to fail, would starve the journal each time.
     fn need_room(&self, bytes: u64) -> Result<(), Error> {
         let dir = self.shelf.folder.path();
@@ -272,7 +277,7 @@ impl OutputDisk for JobOutput {
         // Another copy of the worker may take the blob out of the journal, but not off this disk.
         let (blob, stored) = &*open;
         let (folder, origin) = (&self.shelf.folder, stored.origin());
-        if unless_missing(folder.open(&origin)).at(folder.path())?.is_none() {
+        if !self.has_released(stored)? {
             folder.replace(&origin, &codec::encode(&(self.job, blob))).at(folder.path())?;
         }
         let offset = |chunk| source.manifest.len().min(u64::from(chunk) * CHUNK_BYTES as u64);
@@ -299,6 +304,9 @@ impl OutputDisk for JobOutput {
     /// Deletes the files that may have holes, all of which the blob holds.
     fn prune(&self, blob: &Blob) -> Result<(), Error> {
         let stored = self.shelf.to_seal(blob.id, Shape::of(blob)?.pieces());
+        if !self.has_released(&stored)? {
+            return Ok(());
+        }
         let held = stored.try_held().at(self.shelf.folder.path())?;
         self.listed(blob, &stored, &held)?.map_or(Ok(()), |source| source.prune())
     }

@@ -37,6 +37,8 @@ const LAST_SWEEP_WAIT: Duration = Duration::from_secs(5);
 pub(super) struct Outputs {
     folders: Folders,
     open: HashMap<JobId, Arc<JobOutput>>,
+    /// The committed blobs to which an earlier run gave its folders' blocks.
+    inherited: Vec<(JobId, Blob)>,
     permits: [Arc<Semaphore>; 2],
     events: mpsc::UnboundedSender<Event>,
     /// It holds one item for each folder that is still on disk.
@@ -81,7 +83,15 @@ impl Outputs {
             }
         });
         let permits = [(); 2].map(|()| Semaphore::new(OPS_AT_ONCE).into());
-        Self { folders, open: HashMap::new(), permits, events, to_sweep, sweeper }
+        Self {
+            folders,
+            open: HashMap::new(),
+            inherited: Vec::new(),
+            permits,
+            events,
+            to_sweep,
+            sweeper,
+        }
     }
 
     pub fn perform(&mut self, job: JobId, folder: Option<PathBuf>, op: DiskOp) {
@@ -111,10 +121,13 @@ impl Outputs {
     }
 
     /// A blob that cannot be written back stays, since the blob store now has it in hand.
-    pub fn restore_strays(&self, live: &HashSet<BlobId>) -> anyhow::Result<()> {
+    pub fn restore_strays(&mut self, live: &HashSet<BlobId>) -> anyhow::Result<()> {
         let opened =
             opened_blobs(self.folders.store.shelf()).context("cannot read the folder `blobs`")?;
-        for (job, blob) in opened.into_iter().filter(|(_, blob)| !live.contains(&blob.id)) {
+        let strays: Vec<_>;
+        (self.inherited, strays) =
+            opened.into_iter().partition(|(_, blob)| live.contains(&blob.id));
+        for (job, blob) in strays {
             let folder = self.folders.folder(job)?;
             match self.folders.output(job, folder).restore(&blob) {
                 Ok(()) => self.folders.store.call(Call::Forget(blob.id)),
@@ -130,8 +143,17 @@ impl Outputs {
         _ = self.to_sweep.send(Sweep::Rescue(job));
     }
 
+    /// Its holes are filled first, or they would pass for what its task wrote.
     pub fn rescue_now(&self, job: JobId) {
-        self.folders.rescue(job);
+        let restore = |(_, blob): &(JobId, Blob)| {
+            anyhow::Ok(self.folders.output(job, self.folders.folder(job)?).restore(blob)?)
+        };
+        match self.inherited.iter().filter(|(id, _)| *id == job).try_for_each(restore) {
+            Ok(()) => self.folders.rescue(job),
+            Err(error) => {
+                tracing::warn!(%job, %error, "cannot restore its output until the next start")
+            }
+        }
     }
 
     /// What is not gone in time, perhaps because no thread can start, goes at the next start.

@@ -86,6 +86,19 @@ async fn a_file_with_another_name_is_left_whole() {
 }
 
 #[tokio::test]
+async fn only_a_folder_that_gave_a_blob_its_blocks_is_pruned() {
+    let world = World::new();
+    let (output, blob) = begin(&world, 6);
+    output.prune(&blob).unwrap();
+    assert!(!world.path("job/out/data").exists());
+    // As on a disk that got the blob from its mirrors, and has a folder of its own.
+    output.close();
+    fs::write(world.path("job/out/data"), vec![1; LEN]).unwrap();
+    output.prune(&blob).unwrap();
+    assert!(world.path("job/out/data").exists());
+}
+
+#[tokio::test]
 async fn what_is_over_the_limit_is_named_and_stays_whole() {
     let world = World::new();
     fs::create_dir_all(world.path("job/out")).unwrap();

@@ -13,7 +13,7 @@ const CHUNKS: u32 = 5;
 
 /// A large result, beside a file that cannot be delivered.
 #[derive(Default)]
-struct Folder {
+pub struct Folder {
     is_pruned: Cell<bool>,
     sealed: Cell<u32>,
     has_holes: Cell<bool>,
@@ -105,4 +105,20 @@ fn a_kept_folder_is_pruned_only_after_a_commit_that_follows_its_blob() {
     folder.serve(&mut bench);
     assert!(folder.is_pruned.get());
     assert!(bench.outcome(OWNER, job).output.is_some());
+}
+
+#[test]
+fn an_interrupted_jobs_folder_is_not_kept_with_holes_after_a_restart() {
+    let (mut bench, folder) = (Bench::new(), Folder::default());
+    let job = bench.start(OWNER, "echo");
+    bench.finish_with(job, End::Lost, Output::Folder("out".into()));
+    folder.serve(&mut bench);
+    assert!(folder.has_holes.get());
+
+    bench.salvaged = || Output::Folder("out".into());
+    bench.restart();
+    bench.worker.handle_blob_event(BlobEvent::Kept(Purpose::Result(job)), bench.now).unwrap();
+    bench.pass(Duration::from_secs(1));
+    folder.serve(&mut bench);
+    assert!(folder.is_pruned.get() && bench.outcome(OWNER, job).output.is_some());
 }

@@ -94,6 +94,15 @@ fn an_interrupted_blob_of_an_earlier_run_is_no_reason_to_delete_the_folder() {
     bench.restart();
     bench.worker.handle_blob_event(BlobEvent::Kept(Purpose::Result(job)), bench.now).unwrap();
     bench.pass(Duration::from_secs(1));
+    // That touches no folder but the one from which the blob was made.
+    let prunes = |it: &Effect| matches!(it, Effect::Pack { op: DiskOp::Prune(_), .. });
+    let index = bench.effects.iter().position(prunes).unwrap();
+    let Effect::Pack { op, .. } = bench.effects.remove(index) else { panic!() };
+    bench
+        .worker
+        .handle_tried(job, op.perform(&crate::packing::Folder::default()), bench.now)
+        .unwrap();
+    bench.pass(Duration::from_secs(1));
     let sets_aside = |it: &Effect| matches!(it, Effect::Pack { op: DiskOp::SetAside, .. });
     assert!(bench.effects.iter().any(sets_aside));
     serve_disk(&mut bench, &Folder::Small);

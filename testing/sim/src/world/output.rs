@@ -315,7 +315,11 @@ impl OutputDisk for JobDisk<'_> {
     }
 
     fn prune(&self, blob: &Blob) -> io::Result<()> {
-        self.make_holes(0..blob.chunks.len() as u32)
+        let has_released = self.read(|disk| {
+            let was_open = disk.open.get(&self.job).is_some_and(|all| all.contains(blob));
+            Some(was_open && disk.released.contains(&self.job))
+        })?;
+        if has_released { self.make_holes(0..blob.chunks.len() as u32) } else { Ok(()) }
     }
 
     fn set_aside(&self) -> io::Result<()> {

@@ -30,7 +30,8 @@ pub trait OutputDisk {
     /// Undoes [`Self::release`] from what the disk has of this blob, and syncs.
     fn restore(&self, blob: &Blob) -> Result<(), Self::Error>;
 
-    /// Deletes the files that this blob holds whole.
+    /// Deletes the files that this blob holds whole, if this disk has released any of it. Otherwise
+    /// it may have been made from another copy of the folder.
     fn prune(&self, blob: &Blob) -> Result<(), Self::Error>;
 
     /// Syncs the folder, and moves it to where only the worker's owner removes it.

@@ -144,18 +144,22 @@ impl<D: Disk> Worker<D> {
         // Nothing vouched for the folder that an interrupted result came from. This may have more.
         let may_have_more = self.packer(job).inherited && outcome.state == State::Interrupted;
         match (outcome.kept, self.packer(job).may_have_holes) {
-            _ if may_have_more => self.set_aside(job),
+            _ if may_have_more => self.prune(job)?,
             (None, _) => self.finish(job, outcome)?,
             (Some(_), false) => self.set_aside(job),
-            (Some(_), true) => {
-                // A copy that took over before the blob was stored has given up on it. A commit
-                // shows that none did.
-                self.reserve(0)?;
-                let prune = DiskOp::Prune(Stored(self.blob(job)));
-                self.packer(job).state = Packing::SettingAside;
-                self.assign_after_commit(job, prune);
-            }
+            (Some(_), true) => self.prune(job)?,
         }
+        Ok(())
+    }
+
+    /// Sets the folder aside without the files that have holes, which would pass for output.
+    fn prune(&mut self, job: JobId) -> Result {
+        // A copy that took over before the blob was stored has given up on it. A commit shows that
+        // none did.
+        self.reserve(0)?;
+        let prune = DiskOp::Prune(Stored(self.blob(job)));
+        self.packer(job).state = Packing::SettingAside;
+        self.assign_after_commit(job, prune);
         Ok(())
     }
 
