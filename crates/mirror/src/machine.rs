@@ -3,6 +3,7 @@
 mod access;
 mod dispatch;
 mod left;
+mod locate;
 mod maintenance;
 mod reclaim;
 

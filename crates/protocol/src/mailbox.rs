@@ -9,6 +9,8 @@
 //!   Search                 ->
 //!                          <-  Found, with the deposit as its data, for each that it has
 //!                          <-  Searched
+//!   Locate                 ->
+//!                          <-  Located
 //! ```
 
 use crate::{
@@ -98,6 +100,12 @@ pub enum Message {
     /// Ends the answer to the search with this worker and number, of which this many tags were tried.
     #[n(2)]
     Searched(#[n(0)] Address, #[n(1)] u64, #[n(2)] u32),
+    /// Asks which mirrors this worker has. The number is random, so that nobody answers unasked.
+    #[n(3)]
+    Locate(#[n(0)] Address, #[n(1)] u64),
+    /// Repeats the question, and adds the mirror that answers and the members as it last knew them.
+    #[n(4)]
+    Located(#[n(0)] Address, #[n(1)] u64, #[n(2)] Address, #[n(3)] Vec<Address>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

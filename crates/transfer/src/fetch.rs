@@ -8,14 +8,20 @@ use crate::{
     pieces::{Piece, Pieces},
     sleep_until,
 };
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use sealrun_archive::Error;
 use sealrun_protocol::{Address, BlobId};
 use sealrun_storage::on_disk;
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc, time::Duration};
+
+/// A download that gets nothing for this long looks for other sources.
+const STANDSTILL: Duration = Duration::from_secs(1);
 
 /// Checks and stores pieces, which are in order. Returns the indexes of those that were bad.
 pub type Sink = Arc<dyn Fn(&[Piece]) -> Result<Vec<u32>, Error> + Send + Sync>;
+
+/// Gives the mirrors that a worker has now, as far as they can be found.
+pub type Locate = Arc<dyn Fn(Address) -> BoxFuture<'static, Vec<Address>> + Send + Sync>;
 
 /// One blob's transfer. What it learns about its sources lasts from one `run` to the next.
 pub struct Fetch {
@@ -25,6 +31,8 @@ pub struct Fetch {
     pub gives_up: bool,
     /// Where to look before pulling.
     pub inbox: Option<Inbox>,
+    pub locate: Option<Locate>,
+    worker: Address,
     exchange: Exchange,
     mailbox: Mailbox,
     download: Download,
@@ -37,6 +45,8 @@ impl Fetch {
             received: 0,
             gives_up: false,
             inbox: None,
+            locate: None,
+            worker,
             exchange: exchange.clone(),
             download: Download::new(&exchange.identity, worker, blob, len, mailbox.transfer),
             mailbox,
@@ -67,6 +77,7 @@ impl Fetch {
         self.rest();
         self.download.want(wanted.clone(), at_hand);
         let mut batches = FuturesUnordered::new();
+        let (mut lookout, mut received) = (pin!(self.look_out(false)), self.received);
         while !self.download.is_done() {
             while let Some(batch) = self.download.poll_batch() {
                 let sink = sink.clone();
@@ -84,6 +95,11 @@ impl Fetch {
                 }
                 Some(arrival) = self.mailbox.arrivals.recv() => self.handle(arrival),
                 () = sleep_until(self.download.poll_timeout(asked_at)) => {}
+                found = &mut lookout => {
+                    let is_still = std::mem::replace(&mut received, self.received) == self.received;
+                    lookout.set(self.look_out(is_still && found.is_none()));
+                    found.into_iter().flatten().for_each(|mirror| self.add_source(mirror, false));
+                }
             }
             // Nothing may be called lost while it waits here.
             while let Ok(arrival) = self.mailbox.arrivals.try_recv() {
@@ -94,7 +110,20 @@ impl Fetch {
         Ok(())
     }
 
-    fn ask(&mut self, now: std::time::Duration) {
+    /// Looks for sources if the download `is_still`, and otherwise pauses.
+    fn look_out(&self, is_still: bool) -> impl Future<Output = Option<Vec<Address>>> + use<> {
+        let search = self.locate.as_ref().filter(|_| is_still).map(|locate| locate(self.worker));
+        let pause_until = self.locate.as_ref().map(|_| now() + STANDSTILL);
+        async move {
+            if let Some(search) = search {
+                return Some(search.await);
+            }
+            sleep_until(pause_until).await;
+            None
+        }
+    }
+
+    fn ask(&mut self, now: Duration) {
         if self.download.needs_link() {
             let link = self.exchange.link();
             if self.mailbox.was_up {

@@ -118,7 +118,7 @@ impl Client {
         let outbox = unless_locked_out((&home, &contention, deadline), Decision::default(), outbox);
         let store = Store::new(outbox.await?, store::ROLL_BYTES);
         let core = Core::new(home.identity(), options.observer.clone(), Rng::system());
-        Ok(Self(
+        let client = Self(
             Arc::new(Shared {
                 transfers: Transfers::new(home.identity(), home.relays().clone()),
                 home,
@@ -132,7 +132,9 @@ impl Client {
                 synced_names: Arc::default(),
             }),
             deadline,
-        ))
+        );
+        client.0.transfers.locate_with(client.locator());
+        Ok(client)
     }
 
     pub fn home(&self) -> &Home {

@@ -1,18 +1,19 @@
 //! The result of a job that is over.
 
-use super::{Client, updates::Goal};
+use super::{Client, State, updates::Goal};
 use crate::{
     Error, Job, Progress, Result, Saved, error::At, job::MAX_TEXT_BYTES, listing,
     transfers::Sources,
 };
 use sealrun_archive::Inline;
 use sealrun_protocol::{
-    JobId,
+    JobId, Now,
     job::{Blob, Payload, Verdict},
     message::{ClientMessage, WorkerMessage},
 };
 use sealrun_storage::on_thread;
-use std::{path::Path, pin::pin};
+use sealrun_transfer::fetch::Locate;
+use std::{path::Path, pin::pin, sync::Arc};
 use tokio::time::timeout;
 
 const MAX_LISTING_WAITS: usize = 6;
@@ -134,6 +135,23 @@ impl Client {
             }
             result => Ok(result),
         }
+    }
+
+    /// It holds the client only while it looks.
+    pub(super) fn locator(&self) -> Locate {
+        let shared = Arc::downgrade(&self.0);
+        Arc::new(move |worker| {
+            let client = shared.upgrade().map(|shared| Self(shared, None));
+            Box::pin(async move {
+                let Some(client) = client else { return Vec::new() };
+                client.state().core.locate_mirrors(worker, Now::system());
+                client.send();
+                let found = |State { core, .. }: &State| {
+                    (!core.is_locating(worker)).then(|| core.book().mirrors_of(worker))
+                };
+                client.on_link_news(found).await
+            })
+        })
     }
 
     pub(super) fn sources(&self, job: &Job) -> Sources {

@@ -33,7 +33,7 @@ pub struct Pinned {
     pub seen_ms: u64,
     pub tasks: Vec<TaskInfo>,
     /// See [`Record::Listed`]. A newer card ends it.
-    listed: Vec<Address>,
+    pub(super) listed: Vec<Address>,
 }
 
 impl Book {

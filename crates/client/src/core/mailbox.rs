@@ -1,6 +1,6 @@
 //! Collects outcomes from a worker's mirrors while the worker is out of reach.
 //!
-//! A search asks one mirror after another for all that is still wanted. What it finds is checked like
+//! A search asks one mirror after another for all that is still wanted, and then looks for others. What it finds is checked like
 //! the worker's own word. Finding nothing proves nothing, and changes nothing.
 
 use super::{Book, Core, Fact, Record, peer::Peer};
@@ -9,7 +9,7 @@ use sealrun_protocol::{
     Address, Envelope, JobId, Now,
     mailbox::{ByteTag, Letter, MAX_SEARCH_TAGS, MailboxKey, Message, Name, Search},
     message::{ClientMessage, WorkerMessage},
-    route::{Datagram, LinkCommand, MirrorInfo, Route},
+    route::{Datagram, LinkCommand, Route},
     timers::{RECEIVED_DELAY, RECONNECTING, RUSH_DELAY},
 };
 use std::{
@@ -26,7 +26,6 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const REST: Duration = Duration::from_secs(2);
 const MOST_GROWTH: u32 = 16;
 const MAX_RECEIVED: usize = 1024;
-const MAX_LISTED: usize = 64;
 
 /// What a client keeps of one worker's mailbox.
 #[derive(Default)]
@@ -53,8 +52,8 @@ struct Round {
     tags: Vec<ByteTag>,
     /// The places in `tags` of those that the present mirror was last asked for.
     asked: Vec<usize>,
-    /// No mirror has answered, and the relay has not been asked for others.
-    may_list: bool,
+    /// Whether other members have yet to be looked for.
+    may_locate: bool,
     give_up_at: Duration,
 }
 
@@ -81,7 +80,7 @@ impl Mailbox {
         self.received_due_at.into_iter().chain(self.round.as_ref().map(|it| it.give_up_at)).min()
     }
 
-    fn patience(&self) -> Duration {
+    pub fn patience(&self) -> Duration {
         backoff(PATIENCE, self.repeats, PATIENCE * MOST_GROWTH)
     }
 }
@@ -120,6 +119,7 @@ impl Core {
     pub(super) fn search_without(&mut self, absent: Address, now: Now) {
         self.advance_search(absent, now);
         if !self.peers.contains_key(&absent) {
+            self.locate_without(absent, now);
             for worker in self.searches(|round| round.mirrors.last() == Some(&absent)) {
                 self.ask_mirror(worker, None, now);
             }
@@ -144,31 +144,30 @@ impl Core {
             }
             Message::Searched(worker, number, tried) => {
                 let mailbox = &mut self.peers.get_mut(&worker)?.mailbox;
-                let round = mailbox.round.as_mut().filter(|_| number == mailbox.last_number)?;
-                round.may_list = false;
+                let round = mailbox.round.as_ref().filter(|_| number == mailbox.last_number)?;
                 let last = (tried as usize).checked_sub(1).and_then(|at| round.asked.get(at));
                 let rest = last.map(|last| last + 1);
                 self.ask_mirror(worker, rest, now);
                 Some(())
             }
-            Message::Search(_) => None,
+            Message::Located(worker, nonce, mirror, members) => {
+                self.handle_located((worker, nonce), mirror, members, now)
+            }
+            Message::Search(_) | Message::Locate(..) => None,
         }
     }
 
-    /// Goes on with the searches that wait for the relay's list.
-    pub(super) fn search_listed(&mut self, list: &[MirrorInfo], now: Now) {
-        for worker in self.searches(|round| round.mirrors.is_empty()) {
-            let tried = self.book.mirrors_of(worker);
-            let Some(Peer { mailbox, .. }) = self.peers.get_mut(&worker) else { continue };
-            let up =
-                list.iter().filter(|it| it.up).filter_map(|it| Some(it.keys.as_ref()?.address()));
-            let untried = Vec::from_iter(up.filter(|it| !tried.contains(it)).take(MAX_LISTED));
-            mailbox.round.iter_mut().for_each(|round| round.mirrors.clone_from(&untried));
-            if !untried.is_empty() {
-                self.save(Record::Listed(worker, untried));
-            }
-            self.ask_mirror(worker, Some(0), now);
-        }
+    /// A member has been found that the present round does not know of.
+    pub(super) fn search_also(&mut self, worker: Address, mirror: Address, now: Now) -> Option<()> {
+        let mirrors = &mut self.peers.get_mut(&worker)?.mailbox.round.as_mut()?.mirrors;
+        mirrors.insert(0, mirror);
+        (mirrors.len() == 1).then(|| self.ask_mirror(worker, Some(0), now))
+    }
+
+    /// No more members will be found.
+    pub(super) fn end_waiting_search(&mut self, worker: Address, now: Now) -> Option<()> {
+        let round = self.peers.get(&worker)?.mailbox.round.as_ref()?;
+        round.mirrors.is_empty().then(|| self.ask_mirror(worker, None, now))
     }
 
     fn mailbox_key(&self, worker: Address) -> MailboxKey {
@@ -206,8 +205,13 @@ impl Core {
         mailbox.sought = tags.iter().copied().zip(names).collect();
         // Members come first, and are the likeliest to be up to date.
         mirrors.reverse();
-        mailbox.round =
-            Some(Round { mirrors, tags, asked: Vec::new(), may_list: true, give_up_at: now.tick });
+        mailbox.round = Some(Round {
+            mirrors,
+            tags,
+            asked: Vec::new(),
+            may_locate: true,
+            give_up_at: now.tick,
+        });
         self.ask_mirror(worker, Some(0), now);
         Some(())
     }
@@ -234,10 +238,14 @@ impl Core {
             mailbox.round = Some(round);
             return;
         }
-        if std::mem::take(&mut round.may_list) && !mailbox.sought.is_empty() {
-            round.give_up_at = now.tick + mailbox.patience();
-            mailbox.round = Some(round);
-            return self.commands.push_back(LinkCommand::ListMirrors);
+        let is_lacking = !mailbox.sought.is_empty();
+        if is_lacking && std::mem::take(&mut round.may_locate) {
+            self.locate_mirrors(worker, now);
+        }
+        let Some(Peer { mailbox, locator, .. }) = self.peers.get_mut(&worker) else { return };
+        if let Some(give_up_at) = locator.give_up_at.filter(|_| is_lacking) {
+            mailbox.round = Some(Round { give_up_at, ..round });
+            return;
         }
         mailbox.rest_until = now.tick + backoff(REST, mailbox.repeats, REST * MOST_GROWTH);
         mailbox.rounds_ended += 1;

@@ -23,6 +23,7 @@ mod incoming;
 mod keys;
 mod left;
 mod loans;
+mod locate;
 mod mailbox;
 mod news;
 mod overtaken;
@@ -332,7 +333,7 @@ impl Core {
                 Err(_) => {}
             },
             LinkEvent::Mirrors(list) => {
-                self.search_listed(list, now);
+                self.locate_on_listed(list, now);
                 self.leave_on_listed(list);
             }
             LinkEvent::Node(_)
@@ -355,7 +356,10 @@ impl Core {
                 due.push(*worker);
             }
         }
-        due.into_iter().for_each(|worker| self.advance_search(worker, now));
+        for worker in due {
+            self.advance_locating(worker, now);
+            self.advance_search(worker, now);
+        }
     }
 
     pub fn poll_command(&mut self, now: Now) -> Option<LinkCommand> {

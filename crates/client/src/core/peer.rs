@@ -5,7 +5,7 @@
 //! acknowledged and theirs is not, so a slow worker never gets more work from being slow.
 
 use super::{
-    Book, Entry, Hint, QueryId, cards::Refresh, left::Leaving, mailbox::Mailbox,
+    Book, Entry, Hint, QueryId, cards::Refresh, left::Leaving, locate::Locator, mailbox::Mailbox,
     overtaken::Overtaken, path::PathEstimate,
 };
 use sealrun_protocol::{
@@ -79,6 +79,7 @@ pub(super) struct Peer {
     missed: BTreeSet<u64>,
     pub path: PathEstimate,
     pub mailbox: Mailbox,
+    pub locator: Locator,
     pub leaving: Leaving,
     pub overtaken: Overtaken,
     probe: bool,
@@ -159,6 +160,7 @@ impl Peer {
             missed: BTreeSet::new(),
             path: PathEstimate::default(),
             mailbox: Mailbox::default(),
+            locator: Locator::default(),
             leaving: Leaving::default(),
             overtaken: Overtaken::default(),
             probe: false,
@@ -344,6 +346,7 @@ impl Peer {
             self.retry_at,
             self.sweep_at,
             self.mailbox.timeout(),
+            self.locator.give_up_at,
             self.leaving.timeout(),
             self.overtaken.timeout(),
         ]

@@ -28,7 +28,7 @@ pub enum Record {
     /// Only 0.2.0 wrote it, and it means nothing.
     #[n(5)]
     Checked(#[n(0)] Address, #[n(1)] Address, #[n(2)] u64),
-    /// Mirrors of the relay, to try while the worker's card is missing or names none that answers.
+    /// Mirrors that have called themselves members, and that the worker's card does not name.
     #[n(6)]
     Listed(#[n(0)] Address, #[n(1)] Vec<Address>),
     /// Only 0.2.0 wrote it, and it means nothing.

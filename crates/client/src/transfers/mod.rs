@@ -24,7 +24,7 @@ use sealrun_protocol::{
 };
 use sealrun_transfer::{
     exchange::Exchange,
-    fetch::Fetch,
+    fetch::{Fetch, Locate},
     inbox::Inbox,
     memory::reserve_reader,
     pieces::{Piece, pieces},
@@ -38,7 +38,7 @@ use std::{
     io,
     ops::Range,
     path::Path,
-    sync::{Arc, Mutex, Weak},
+    sync::{Arc, Mutex, OnceLock, Weak},
 };
 
 /// Opens its connection on first use, and any number of transfers share it.
@@ -72,6 +72,7 @@ struct Inner {
     /// By content. A download keeps its entry too, so that no head start begins beside it.
     early: Mutex<HashMap<Hash, Weak<Early>>>,
     inbox: Inbox,
+    locate: OnceLock<Locate>,
 }
 
 /// The uploads under way.
@@ -98,7 +99,13 @@ impl Transfers {
             spools,
             early: Mutex::default(),
             inbox: Inbox::default(),
+            locate: OnceLock::new(),
         }))
+    }
+
+    /// Lets a download that stands still find mirrors that its [`Sources`] lack.
+    pub fn locate_with(&self, locate: Locate) {
+        self.0.locate.get_or_init(|| locate);
     }
 
     /// Opens the connection now, for a transfer that is likely to follow. Must be called inside tokio.
@@ -271,6 +278,7 @@ impl Transfers {
         }
         fetch.add_source(from.worker, true);
         (fetch.gives_up, fetch.inbox) = (true, Some(self.0.inbox.clone()));
+        fetch.locate = self.0.locate.get().cloned();
         fetch
     }
 }

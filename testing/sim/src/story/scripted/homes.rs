@@ -6,6 +6,8 @@ use crate::{
     world::{Stop, Who},
 };
 use sealrun_client::core::Draft;
+use sealrun_storage::fake::FakeDisk;
+use std::time::Duration;
 
 #[test]
 fn a_job_that_was_left_in_history_has_its_outcome_after_a_power_cut() -> Result<(), Violation> {
@@ -67,5 +69,30 @@ fn an_end_that_nobody_saw_stops_a_repeat_even_from_history() -> Result<(), Viola
     assert_eq!(stopped.err().and_then(|error| error.job()), Some(job));
     story.world.transact(0, |it| Ok(it.state().core.note_seen(job)));
     assert!(story.world.command_beside(0, |it| it.plan(vec![draft])).is_ok());
+    Ok(())
+}
+
+/// The one mirror that is left of the saved card has no small results.
+#[test]
+fn a_home_with_an_old_card_finds_the_new_members() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, [_, holders @ ..]) = Story::with_a_witness(seed)?;
+        story.world.large_outputs_percent = 100;
+        story.world.large_output_bytes = 4000;
+        let draft = Draft { key: Some("FC1".into()), ..story.draft("quick") };
+        let job = story.world.submit(0, vec![draft])[0];
+        story.step_until(|story| story.world.checker.has_run(job))?;
+        story.world.switch_off(Who::Client(0));
+        story.world.run_for(Duration::from_secs(30))?;
+        for node in holders {
+            story.world.swap_mirror_disk(node, &FakeDisk::new());
+            story.world.run_for(Duration::from_secs(120))?;
+        }
+        story.world.switch_off(Who::Copy(0));
+        story.world.switch_on(Who::Client(0));
+        story.step_until(|story| {
+            story.world.clients[0].book().and_then(|it| it.job(job)?.verdict()).is_some()
+        })?;
+    }
     Ok(())
 }

@@ -173,7 +173,7 @@ impl Story {
     }
 
     /// The nodes, with the witness first.
-    fn with_a_witness(seed: u64) -> Result<(Self, [usize; 3]), Violation> {
+    pub(super) fn with_a_witness(seed: u64) -> Result<(Self, [usize; 3]), Violation> {
         let (mut story, mut nodes) = (Self::settled(seed)?, [0, 1, 2]);
         story.leave_small_results(6)?;
         story.wait_for(Self::lagging_mirrors)?;

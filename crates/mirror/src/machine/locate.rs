@@ -1,0 +1,32 @@
+//! Tells a client which mirrors a worker has, while the worker cannot.
+
+use super::Mirror;
+use crate::Error;
+use sealrun_protocol::{
+    Address, Envelope,
+    mailbox::Message,
+    route::{Datagram, LinkCommand, Route},
+};
+use sealrun_storage::Disk;
+
+impl<D: Disk> Mirror<D> {
+    /// The answer is a hint, so it awaits no sync.
+    pub(super) fn handle_locate(
+        &mut self,
+        worker: Address,
+        nonce: u64,
+        from: Route,
+    ) -> Result<(), Error> {
+        let members = match self.store.worker(&worker).and_then(|log| log.successors.clone()) {
+            Some(successors) => successors,
+            None => {
+                let policy = self.held_policy(worker)?.into_iter();
+                policy.flat_map(|(it, _)| it.members).flatten().map(|member| member.0).collect()
+            }
+        };
+        let answer = Message::Located(worker, nonce, self.identity.address(), members);
+        let datagram = Datagram::new(from, Envelope::Mailbox(answer).encode());
+        self.commands.push_back(LinkCommand::Send(datagram));
+        Ok(())
+    }
+}
