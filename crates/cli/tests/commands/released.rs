@@ -19,7 +19,8 @@ use crate::harness::{Process, Scratch, eventually, free_address};
 const SAVED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released");
 const V0_1: &str = "8d14afa";
 const V0_2: &str = "4b546fb";
-const RELEASES: [&str; 3] = ["e8c15ad", V0_1, V0_2];
+const V0_3: &str = "b077754";
+const RELEASES: [&str; 4] = ["e8c15ad", V0_1, V0_2, V0_3];
 /// The node's name. It listens elsewhere now.
 const SAVED_URL: &str = "ws://127.0.0.1:9499";
 
@@ -56,7 +57,7 @@ fn a_released_mirror_rebuilds_its_worker() {
 
 #[test]
 fn released_proofs_vouch_for_what_is_fetched_today() {
-    for release in [V0_1, V0_2] {
+    for release in [V0_1, V0_2, V0_3] {
         let (old, listen) = unpack(release);
         let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
         for key in ["small", "failed", "large"] {
@@ -74,7 +75,7 @@ fn released_proofs_vouch_for_what_is_fetched_today() {
 
 #[test]
 fn a_request_that_a_release_left_unsent_is_sent_once() {
-    for release in [V0_1, V0_2] {
+    for release in [V0_1, V0_2, V0_3] {
         let (old, listen) = unpack(release);
         let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
         let unsent = saved(&old, "unsent.json");
@@ -138,9 +139,9 @@ fn folders_keep_a_release_out_from_the_first_start() {
     eventually("the worker starts", || worker.stderr().contains("starting"));
     drop(worker);
     drop(start_relay(&old, listen));
-    assert_eq!(versions(), [3, 3]);
+    assert_eq!(versions(), [4, 4]);
     old.run("jobs").exits(0);
-    assert_eq!(saved(&old, "owner/relays.json")["version"], 3);
+    assert_eq!(saved(&old, "owner/relays.json")["version"], 4);
 
     // A release empties this folder before it reads the version.
     let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
