@@ -45,6 +45,11 @@ pub enum BlobEvent {
     },
     /// A fault that may pass has stopped the unpacking, and what it had written is gone.
     UnpackLater(JobId, String),
+    /// A job's inputs take this many bytes as files, which is more than it has. None was written.
+    Outgrown(JobId, u64),
+    /// How many bytes of the blobs that this disk keeps are still to come back from the mirrors. It
+    /// follows the sweep, and each change.
+    Returning(u64),
     /// These pieces of a copy, which the job asked for, are on the disk.
     Borrowed(JobId, BlobId, Pieces),
     /// What a job takes of its source with this index. `None` if the listing cannot be read just now.

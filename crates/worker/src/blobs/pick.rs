@@ -1,6 +1,6 @@
 //! Takes some files out of a job's result, as another job's inputs.
 
-use super::unpack::open_in_order;
+use super::unpack::{bytes_as_files, open_in_order};
 use sealrun_archive::{Error, Manifest, Selection, Staging};
 use sealrun_protocol::{
     BlobId, Hash,
@@ -54,8 +54,10 @@ impl Pick {
         if payload.blob().is_some() && self.listing.is_none() {
             return Ok(Some(Extent { pieces: pieces(0..shape.pieces()), file_bytes: shape.len }));
         }
-        let extent =
-            |it: Selection| Extent { pieces: chunks_of(&it, shape), file_bytes: it.manifest.len() };
+        let extent = |it: Selection| Extent {
+            pieces: chunks_of(&it, shape),
+            file_bytes: bytes_as_files(&it.manifest),
+        };
         Ok(self.select(payload, stored)?.map(extent))
     }
 

@@ -1,7 +1,8 @@
 //! The manager's shell: one task that feeds it, a link, and threads for the disk.
 
 use super::{
-    BlobEvent, Call, Event, Manager, Output, Shelf, Unpack, check_hashes, unpack::unpack_inputs,
+    BlobEvent, Call, Event, Manager, Output, Shelf, Unpack, check_hashes,
+    unpack::{measure, unpack_inputs},
 };
 use sealrun_link::{Link, LinkConfig, LinkEvent};
 use sealrun_protocol::{Identity, Rng, limits::CHUNK_BYTES, route::Lane};
@@ -153,6 +154,12 @@ impl Shell {
         self.running.spawn(async move {
             let _permit = permits.acquire().await;
             let work = move || {
+                // The listing of a source was read before its room was promised.
+                let bytes =
+                    unpack.pick.is_none().then(|| measure(&unpack.payload, stored.as_deref()));
+                if let Some(bytes) = bytes.flatten().filter(|&bytes| bytes > unpack.room) {
+                    return shelf.tell(Event::Answer(BlobEvent::Outgrown(unpack.job, bytes)));
+                }
                 let result = unpack_inputs(&unpack, stored.as_deref());
                 shelf.tell(Event::Unpacked(unpack, result));
             };

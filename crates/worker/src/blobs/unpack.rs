@@ -2,7 +2,10 @@
 
 use super::Unpack;
 use sealrun_archive::{Error, Header, Inline, Manifest, Staging};
-use sealrun_protocol::{blob::runs, job::Payload};
+use sealrun_protocol::{
+    blob::{Shape, runs},
+    job::Payload,
+};
 use sealrun_transfer::{seal::Opener, server::ReadPieces, stored::Stored};
 use std::{ops::Range, path::Path};
 
@@ -10,6 +13,37 @@ use std::{ops::Range, path::Path};
 pub fn save_stored(store_dir: &Path, payload: &Payload, dest: &Path) -> Result<bool, Error> {
     let stored = payload.blob().map(|blob| Stored::borrowed(store_dir.into(), blob.id));
     unpack(payload, stored.as_ref(), dest)
+}
+
+/// What a file system rounds each file and folder up to, as a rule.
+const BLOCK_BYTES: u64 = 4096;
+
+/// What an archive's files take on a disk.
+pub(super) fn bytes_as_files(manifest: &Manifest) -> u64 {
+    let blocks = |len: u64| len.div_ceil(BLOCK_BYTES).max(1);
+    manifest.files().iter().map(|entry| blocks(entry.len)).sum::<u64>().saturating_mul(BLOCK_BYTES)
+}
+
+/// What a job's own inputs take as files. `None` if their listing cannot be read.
+pub(super) fn measure(payload: &Payload, stored: Option<&Stored>) -> Option<u64> {
+    let manifest = match payload {
+        Payload::Inline(bytes) => Manifest::decode(bytes, payload.size()),
+        Payload::Blob(blob) => {
+            let opener = Opener::new(blob).ok()?;
+            let read = |len: usize| {
+                let (mut head, len) = (Vec::new(), blob.len.min(len as u64));
+                let append = |plain: &[u8], _| {
+                    head.extend_from_slice(plain);
+                    Ok(())
+                };
+                let range = 0..Shape { len }.pieces();
+                open_in_order(&opener, stored?, range, append).ok()?.then_some(head)
+            };
+            let header = Header::decode(&read(Header::BYTES)?).ok()?;
+            Manifest::decode(&read(header.manifest_len())?, blob.len)
+        }
+    };
+    Some(bytes_as_files(&manifest.ok()?))
 }
 
 /// After an error, nothing of them is left.

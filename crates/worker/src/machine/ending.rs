@@ -82,6 +82,11 @@ impl<D: Disk> Worker<D> {
                 Some(Stage::Staging) => self.retry_staging(*job, why),
                 _ => Ok(()),
             },
+            &BlobEvent::Outgrown(job, bytes) => self.handle_outgrown(job, bytes),
+            &BlobEvent::Returning(bytes) => {
+                self.space.returning = bytes;
+                Ok(())
+            }
             BlobEvent::Borrowed(job, copy, pieces) => {
                 self.handle_borrowed(*job, *copy, pieces);
                 Ok(())

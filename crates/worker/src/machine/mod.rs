@@ -366,6 +366,7 @@ impl<D: Disk> Worker<D> {
     fn needs_rechecks(&self) -> bool {
         self.unlisted
             || !self.uploads.is_empty()
+            || self.uploads.has_parked() && !self.scheduler.is_empty()
             || self.left.needs_rechecks()
             || self.space.is_short()
             || self.sources.needs_rechecks()

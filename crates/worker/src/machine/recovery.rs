@@ -77,6 +77,8 @@ impl<D: Disk> Worker<D> {
         for effect in &self.effects {
             if let Effect::Keep(_, blob) = effect {
                 blobs.insert(blob.id);
+                // Until the blob store has looked, the disk may have none of it.
+                self.space.returning += blob.len;
             }
         }
         blobs.extend(self.scheduler.jobs().filter_map(|(_, active)| active.result_blob()));

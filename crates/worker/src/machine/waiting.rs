@@ -1,16 +1,19 @@
 //! What jobs need before they start, and what they are waiting for.
 
 use super::{
-    Effect, Worker, pauses,
+    Effect, Result, Worker, pauses,
     scheduler::{Active, Stage},
     space::{DISK, MIRRORS, Need, Promise, Room, sealed},
 };
 use crate::blobs::Call;
+use bytesize::ByteSize;
 use sealrun_protocol::{JobId, job::Payload};
 use sealrun_storage::Disk;
 
 const DISK_FULL: &str = "room on the worker's disk, which is full, for its output";
 const MIRRORS_FULL: &str = "room on the worker's mirrors for a result";
+/// Inputs may pass what they were promised by a few files' rounding.
+const ROUNDING_BYTES: u64 = 32 << 10;
 
 impl<D: Disk> Worker<D> {
     /// What may still be promised. A disk that cannot be measured has nothing.
@@ -23,7 +26,10 @@ impl<D: Disk> Worker<D> {
     /// What a job is owed in a stage.
     pub(super) fn promise(&self, job: JobId, stage: &Stage) -> Promise {
         let active = &self.scheduler[&job];
-        let result = active.promise;
+        let result = || {
+            let room = active.promise.room.max(self.space.small_result(active.task()));
+            Promise { room, ..active.promise }
+        };
         // Sealing gives the source's blocks back as it goes.
         let storing = |mirrors| Promise { room: Room { disk: mirrors / 16, mirrors }, caution: 0 };
         match stage {
@@ -32,15 +38,22 @@ impl<D: Disk> Worker<D> {
             }
             Stage::Queued | Stage::Awaiting | Stage::Suspended => Promise::default(),
             &Stage::Held(bytes) => Promise { room: Room::both(bytes), caution: 0 },
-            Stage::Staging => Promise { room: result.room + self.inputs_room(job), ..result },
-            Stage::Starting(_) | Stage::Launched => result,
+            Stage::Staging => Promise {
+                room: result().room + self.inputs_room(job) + inline_inputs(active),
+                ..result()
+            },
+            Stage::Starting(_) | Stage::Launched => result(),
             Stage::Packing(_) => storing(self.space.promise_to(&job).room.mirrors),
             Stage::Exited(outcome) => storing(sealed(blob_len(outcome.output.as_ref()))),
         }
     }
 
     /// Promises a queued job its room, or says what it waits for. `left` is measured when needed.
-    pub(super) fn find_room(&mut self, job: JobId, left: &mut Option<Room>) -> Result<(), String> {
+    pub(super) fn find_room(
+        &mut self,
+        job: JobId,
+        left: &mut Option<Room>,
+    ) -> std::result::Result<(), String> {
         self.awaits_force(job).map_or(Ok(()), Err)?;
         let name = self.scheduler[&job].task();
         let consumes = self.requires_key(name);
@@ -63,27 +76,66 @@ impl<D: Disk> Worker<D> {
         let Need { ample, least } = self.space.need(name, &self.config.tasks);
         let inputs = self.inputs_room(job);
         let mut promise = ample;
-        if ample.room + inputs != Room::default() {
+        if ample.room + inputs == Room::default() {
+            let needed = self.space.small_result(name) + inline_inputs(&self.scheduler[&job]);
+            self.fits_beside_promises(needed).map_err(|why| self.with_returning(why))?;
+            *left = left.map(|left| left - needed);
+        } else {
             let left = left.get_or_insert_with(|| self.room_left());
             if !(*left + self.space.promised()).holds(ample.room + inputs) {
                 promise = least;
             }
-            left.take(promise.room + inputs - self.space.promise_to(&job).room)?;
+            let needed = promise.room + inputs - self.space.promise_to(&job).room;
+            left.take(needed).map_err(|why| self.with_returning(why))?;
         }
         self.scheduler.job_mut(job).promise = promise;
         Ok(())
     }
 
+    /// For small things, which need no room of their own but must not take anybody's.
+    pub(super) fn fits_beside_promises(&self, needed: Room) -> std::result::Result<(), String> {
+        if self.space.owed() == 0 {
+            return Ok(());
+        }
+        let free = self.journal.capacity().unwrap_or_default().free;
+        self.space.left_for_small_things(free).take(needed)
+    }
+
+    /// The most that a staging job's own inputs may take as files.
+    pub fn room_to_unpack(&self, job: JobId) -> u64 {
+        let promised = |active| self.own_inputs_room(job) + inline_inputs(active);
+        self.scheduler.get(&job).map_or(0, |active| promised(active).disk + ROUNDING_BYTES)
+    }
+
+    /// A staging job's inputs take this much as files. It keeps its turn if there is room.
+    pub(super) fn handle_outgrown(&mut self, job: JobId, bytes: u64) -> Result {
+        let Some(active) = self.scheduler.get(&job) else { return Ok(()) };
+        let (Stage::Staging, Some(inputs)) = (active.stage(), active.inputs.clone()) else {
+            return Ok(());
+        };
+        let more = Room::on_disk(bytes) - self.own_inputs_room(job);
+        self.space.input_bytes.insert(job, bytes);
+        if let Err(why) = self.room_left().take(more) {
+            return self.retry_staging(job, &format!("they need {why}"));
+        }
+        self.space.set_promise(job, self.promise(job, &Stage::Staging));
+        self.effects.push_back(Effect::Unpack(job, *inputs, None));
+        Ok(())
+    }
+
     /// What a job's inputs take as files.
     pub(super) fn inputs_room(&self, job: JobId) -> Room {
-        unpacked(&self.scheduler[&job]) + self.sources.file_room(&job)
+        self.own_inputs_room(job) + self.sources.file_room(&job)
     }
 
     /// Nothing announces that room has come back.
     pub(super) fn recheck_room(&mut self) {
         if self.space.is_short_on(DISK) {
             self.uploads.give_way(&mut self.effects);
+        } else if self.uploads.has_parked() && self.is_disk_tight() {
+            self.uploads.drop_parked(&mut self.effects);
         }
+        self.space.input_bytes.retain(|job, _| self.scheduler.get(job).is_some());
         if self.waiting().is_some_and(|reason| reason.contains(MIRRORS)) {
             self.effects.push_back(Effect::Blobs(Call::FindStrays));
         }
@@ -128,6 +180,28 @@ impl<D: Disk> Worker<D> {
         self.journal.capacity().is_ok_and(|disk| disk.size > 0 && needed > disk.size)
     }
 
+    fn own_inputs_room(&self, job: JobId) -> Room {
+        let measured = self.space.input_bytes.get(&job).copied().map(Room::on_disk);
+        measured.unwrap_or_else(|| unpacked(&self.scheduler[&job]))
+    }
+
+    /// Whether a started job or the journal lacks room on the disk, or soon may.
+    fn is_disk_tight(&mut self) -> bool {
+        let waits = |job| self.scheduler[job].waiting.as_ref().is_some_and(|it| it.contains(DISK));
+        self.packers.keys().any(waits)
+            || (self.scheduler.has_launched() || !self.journal.has_room())
+                && self.room_left().disk == 0
+    }
+
+    fn with_returning(&self, reason: String) -> String {
+        match ByteSize(self.space.returning) {
+            bytes if bytes.0 > 0 && reason.contains(DISK) => {
+                format!("{reason}, since {bytes} of results and inputs are to come back to it")
+            }
+            _ => reason,
+        }
+    }
+
     /// The runner then holds a task at its next write to a log, or at its end.
     fn is_disk_full(&self) -> bool {
         !self.journal.has_room() && self.journal.capacity().is_ok_and(|disk| disk.free < 1 << 20)
@@ -157,6 +231,11 @@ impl<D: Disk> Worker<D> {
 /// What a job's uploaded inputs take as files.
 pub fn unpacked(active: &Active) -> Room {
     Room::on_disk(sealed(blob_len(active.inputs.as_deref())))
+}
+
+fn inline_inputs(active: &Active) -> Room {
+    let inline = active.inputs.as_deref().filter(|inputs| inputs.blob().is_none());
+    Room::on_disk(inline.map_or(0, Payload::size))
 }
 
 /// Output that is kept for the owner may be what fills the disk, and it never goes by itself.

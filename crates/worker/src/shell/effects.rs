@@ -43,8 +43,8 @@ impl Shell {
             Effect::Rescue(job) => outputs.rescue_later(job),
             Effect::Keep(purpose, blob) => store.call(Call::Keep(purpose, blob)),
             Effect::Unpack(job, payload, pick) => {
-                let dest = runner.inputs_dir(job);
-                store.call(Call::Unpack(Unpack { job, payload, pick, dest }))
+                let (dest, room) = (runner.inputs_dir(job), worker.room_to_unpack(job));
+                store.call(Call::Unpack(Unpack { job, payload, pick, dest, room }))
             }
             Effect::Forget(blob) => store.call(Call::Forget(blob)),
             Effect::Blobs(call) => store.call(call),

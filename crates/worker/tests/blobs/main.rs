@@ -11,7 +11,7 @@ use sealrun_archive::{self as archive, Error, Inline};
 use sealrun_mirror::blobs::Gate;
 use sealrun_protocol::job::{Blob, Part, Payload};
 use sealrun_worker::blobs::{
-    BlobEvent::{Full, Kept, Lost, Mirrored, Short, Unpacked},
+    BlobEvent::{Full, Kept, Lost, Mirrored, Outgrown, Short, Unpacked},
     Call, Unpack,
 };
 use sealrun_worker::machine::OutputDisk;
@@ -244,6 +244,7 @@ async fn rot_in_every_copy_is_repaired_from_the_others() {
     world.download(&blob, 12 * MIB).await;
     world.store.call(Call::Unpack(Unpack {
         pick: None,
+        room: u64::MAX,
         job: JOB,
         payload: Payload::Blob(blob.clone()),
         dest: world.path("unpacked"),
@@ -383,8 +384,14 @@ async fn an_upload_resumes_after_both_sides_restart() {
     within(world.client().upload(&blob, &file, worker, |_| {})).await.unwrap();
     assert_eq!(world.event().await, Kept(INPUTS));
     assert!(world.sent(None) < 56 * MIB, "{}", world.sent(None));
+    let (payload, dest) = (Payload::Blob(blob.clone()), world.path("inputs"));
+    world.store.call(Call::Unpack(Unpack { job: JOB, payload, pick: None, dest, room: 40 << 20 }));
+    // The folder takes a block too.
+    assert_eq!(world.event().await, Outgrown(JOB, (40 << 20) + 4096));
+    assert!(!world.path("inputs").exists());
     world.store.call(Call::Unpack(Unpack {
         pick: None,
+        room: u64::MAX,
         job: JOB,
         payload: Payload::Blob(blob),
         dest: world.path("inputs"),

@@ -184,7 +184,7 @@ impl World {
     pub async fn event(&mut self) -> BlobEvent {
         loop {
             match within(self.events.recv()).await.unwrap() {
-                BlobEvent::Received(..) | BlobEvent::Short(..) => {}
+                BlobEvent::Received(..) | BlobEvent::Short(..) | BlobEvent::Returning(_) => {}
                 BlobEvent::Holders(_, holders) => self.named = holders,
                 event => return event,
             }

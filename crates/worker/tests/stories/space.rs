@@ -225,3 +225,73 @@ fn a_passing_fault_while_unpacking_spends_nothing_and_hinders_no_cancel() {
     bench.pass(Duration::from_secs(1));
     assert_eq!(bench.ending(job), (State::Cancelled, Some(false)));
 }
+
+const BIG: &str = "[tasks.big]\ncommand = ['/bin/true']\nreserve = '600MB'";
+
+fn tell(bench: &mut Bench, event: BlobEvent) {
+    bench.worker.handle_blob_event(event, bench.now).unwrap();
+    bench.pass(Duration::from_secs(2));
+}
+
+fn leave_free(bench: &Bench, megabytes: u64) {
+    bench.disk.set_capacity(Some(bench.disk.used_bytes() + megabytes * MB));
+}
+
+#[test]
+fn a_small_job_does_not_take_the_room_of_a_run() {
+    let mut bench = with_disk(1000, BIG);
+    let run = bench.start(OWNER, "big");
+    leave_free(&bench, 600);
+    let small = bench.start(OWNER, "echo");
+    assert!(
+        reason(&mut bench, ClientMessage::Watch(small, true))
+            .starts_with("room on the worker's disk")
+    );
+    bench.finish(run);
+    assert_eq!(bench.running, [small]);
+}
+
+#[test]
+fn inputs_of_many_small_files_wait_for_the_room_of_their_blocks() {
+    let mut bench = with_disk(1000, BIG);
+    let unpacks =
+        |bench: &Bench| bench.effects.iter().filter(|it| matches!(it, Effect::Unpack(..))).count();
+    let run = bench.start(OWNER, "big");
+    let request = bench.request(OWNER, "echo", |it| it.inputs = sealrun_archive::inline(b"", b""));
+    let job = bench.submit(OWNER, &request);
+    assert!(bench.worker.room_to_unpack(job) < MB);
+    tell(&mut bench, BlobEvent::Outgrown(job, 100 * MB));
+    assert!(unpacks(&bench) == 2 && bench.worker.room_to_unpack(job) >= 100 * MB);
+    tell(&mut bench, BlobEvent::Outgrown(job, 500 * MB));
+    assert_eq!(unpacks(&bench), 2);
+    bench.finish(run);
+    assert_eq!(unpacks(&bench), 3);
+}
+
+#[test]
+fn no_job_starts_into_room_that_returning_blobs_need() {
+    let mut bench = with_disk(2000, BIG);
+    bench.command(sealrun_worker::Command::Pause { task: None });
+    let job = bench.start(OWNER, "big");
+    let request = with_inputs(&mut bench, 1, 500);
+    let other = bench.submit(OWNER, &request);
+    tell(&mut bench, BlobEvent::Kept(Purpose::Inputs(other)));
+    leave_free(&bench, 1000);
+    bench.restart();
+    bench.command(sealrun_worker::Command::Resume { pause: None, task: None });
+    assert!(reason(&mut bench, ClientMessage::Watch(job, true)).contains("come back"));
+    tell(&mut bench, BlobEvent::Returning(0));
+    assert_eq!(bench.running, [job]);
+}
+
+#[test]
+fn an_abandoned_upload_gives_way_to_a_running_job() {
+    let mut bench = with_disk(1000, "");
+    tell(&mut bench, BlobEvent::Parked(BlobId([1; 16]), 100 * MB));
+    bench.start(OWNER, "echo");
+    bench.pass(Duration::from_secs(90));
+    assert!(!is_forgotten(&bench, 1));
+    leave_free(&bench, 0);
+    bench.pass(Duration::from_secs(2));
+    assert!(is_forgotten(&bench, 1));
+}

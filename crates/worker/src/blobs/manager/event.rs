@@ -33,7 +33,7 @@ pub enum Call {
     Expect(JobId, Blob),
     /// The mirrors have the pieces of an upload, in this [tray](sealrun_protocol::left::tray).
     Left(BlobId, Address),
-    /// From the mirrors if need be. Answer: `Unpacked` or `UnpackLater`.
+    /// From the mirrors if need be. Answer: `Unpacked`, `UnpackLater` or `Outgrown`.
     Unpack(Unpack),
     /// Fetches pieces of another worker's blob. Harmless to repeat. Answer: `Borrowed`.
     Borrow(Box<Borrow>),
@@ -69,6 +69,8 @@ pub struct Unpack {
     /// For a result that is one of the job's sources.
     pub pick: Option<Box<Pick>>,
     pub dest: PathBuf,
+    /// The most that a job's own inputs may take as files.
+    pub room: u64,
 }
 
 pub enum Event {

@@ -76,6 +76,9 @@ pub struct Manager {
     unsettled: Option<BTreeSet<BlobId>>,
     /// New results for which the mirrors have no room.
     refused: BTreeSet<BlobId>,
+    /// The bytes that this disk lacks of each blob that it should have, and that may come back.
+    returning: BTreeMap<BlobId, u64>,
+    said_returning: Option<u64>,
     said_full: bool,
     /// `None` until the present members have been counted.
     said_short: Option<usize>,
@@ -139,6 +142,8 @@ impl Manager {
             live: HashSet::new(),
             unsettled: None,
             refused: BTreeSet::new(),
+            returning: BTreeMap::new(),
+            said_returning: None,
             said_full: false,
             said_short: None,
             outputs: VecDeque::new(),
@@ -299,6 +304,7 @@ impl Manager {
         if !self.entries.contains_key(&id) {
             let stored = self.shelf.put(id);
             self.insert(id, count, stored.clone(), false);
+            self.returning.extend((!upload).then(|| (id, self.entries[&id].missing_bytes())));
             self.outputs.push_back(Output::Disk(Operation::Load(id, stored)));
         }
         let entry = self.entries.get_mut(&id)?;
@@ -336,6 +342,7 @@ impl Manager {
     fn update(&mut self, id: BlobId, change: impl FnOnce(&mut Entry)) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         change(entry);
+        self.returning.entry(id).and_modify(|bytes| *bytes = entry.missing_bytes());
         self.replicator.set_local(id, entry.local.clone().unwrap_or_default());
         self.go_on(id);
     }
@@ -355,6 +362,7 @@ impl Manager {
     fn park(&mut self, id: BlobId) {
         self.settle(id);
         self.stop_filling(id);
+        self.returning.remove(&id);
         self.replicator.forget(id, self.now);
         if let Some(entry) = self.entries.get_mut(&id) {
             (entry.parked, entry.upload) = (true, false);
@@ -388,6 +396,11 @@ impl Manager {
 }
 
 impl Entry {
+    fn missing_bytes(&self) -> u64 {
+        let held: usize = self.local.iter().flat_map(Pieces::iter).map(|range| range.len()).sum();
+        ((self.count as usize).saturating_sub(held) * SLOT_BYTES) as u64
+    }
+
     fn is_whole(&self) -> bool {
         self.local.as_ref().is_some_and(|local| covers(local, 0..self.count))
     }

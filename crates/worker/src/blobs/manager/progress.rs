@@ -27,6 +27,7 @@ impl Manager {
         let (is_whole, now) = (entry.is_whole(), self.now);
         if is_whole {
             (entry.upload, entry.missed_at) = (false, None);
+            self.returning.remove(&id);
         } else if !entry.upload && entry.missed_at.is_none() {
             entry.missed_at = Some(now);
             self.replicator.survey(id, now);
@@ -66,6 +67,7 @@ impl Manager {
         } else if entry.upload || (status.recoverable && !entry.unpacks.is_empty()) {
             self.fill(id);
         } else if status.recoverable {
+            self.returning.insert(id, entry.missing_bytes());
             self.to_repair.insert(id);
         } else if status.all_answered || (status.quorum_answered && patience_over) {
             self.give_up(id);
@@ -173,6 +175,7 @@ impl Manager {
     /// The entry stays, so that a mirror which comes back with the blob can still repair it.
     fn give_up(&mut self, id: BlobId) {
         tracing::debug!(blob = %id, "no copy of a blob can be found");
+        self.returning.remove(&id);
         self.settle(id);
         self.stop_filling(id);
         if let Some(entry) = self.entries.get_mut(&id) {
@@ -204,6 +207,10 @@ impl Manager {
         let short = self.replicator.short_count();
         if self.swept && self.said_short.replace(short) != Some(short) {
             self.emit(BlobEvent::Short(self.members.clone(), short));
+        }
+        let returning = self.returning.values().sum();
+        if self.swept && self.said_returning.replace(returning) != Some(returning) {
+            self.emit(BlobEvent::Returning(returning));
         }
         if self.said_full == self.refused.is_empty() {
             self.said_full ^= true;

@@ -34,7 +34,7 @@ impl Recent {
         self.0.push_front((bytes, succeeded));
     }
 
-    fn largest(&self) -> Option<u64> {
+    pub fn largest(&self) -> Option<u64> {
         self.0.iter().map(|&(bytes, _)| bytes).max()
     }
 

@@ -13,7 +13,7 @@ pub use uploads::{Spare, Upload, Uploads, behind_inputs};
 
 use super::entry_for;
 use estimate::{Recent, Share};
-use sealrun_protocol::{Address, JobId};
+use sealrun_protocol::{Address, JobId, limits::MAX_INLINE_BYTES};
 use sealrun_runner::Tasks;
 use std::collections::{BTreeMap, HashMap};
 
@@ -29,6 +29,10 @@ pub struct Space {
     promises: BTreeMap<JobId, Promise>,
     /// Their sum.
     promised: Promise,
+    /// Retained results and inputs that are still to come back to the disk. They are owed it too.
+    pub returning: u64,
+    /// What the inputs of some jobs have turned out to take as files.
+    pub input_bytes: HashMap<JobId, u64>,
     /// What the next job of each task lacks.
     shortages: BTreeMap<String, String>,
     /// A result is waiting for room on the mirrors.
@@ -78,7 +82,23 @@ impl Space {
     /// What may be promised to the next jobs, given the disk's size and what is free.
     pub fn left_for_starts(&mut self, disk_size: u64, free: Room) -> Room {
         self.disk_size = disk_size;
-        free - self.promised.room - Room::on_disk(MARGIN.of(disk_size))
+        free - self.promised.room - Room::on_disk(MARGIN.of(disk_size) + self.returning)
+    }
+
+    /// Small jobs and requests may use half of the margin too.
+    pub fn left_for_small_things(&self, free: u64) -> Room {
+        Room::on_disk(free.saturating_sub(self.owed() + MARGIN.of(self.disk_size) / 2))
+    }
+
+    /// The bytes of the disk that are spoken for.
+    pub fn owed(&self) -> u64 {
+        self.promised.room.disk.saturating_add(self.returning)
+    }
+
+    /// What a result that is promised nothing else takes in the journal.
+    pub fn small_result(&self, task: &str) -> Room {
+        let largest = self.recent.get(task).and_then(Recent::largest);
+        Room::on_disk(largest.unwrap_or(u64::MAX).min(MAX_INLINE_BYTES as u64))
     }
 
     pub fn left_for_uploads(&self, left_for_starts: Room) -> Room {

@@ -209,14 +209,21 @@ impl Uploads {
 
     /// A job that cannot start gets the room of parked uploads, then of those that are waiting.
     pub fn give_way(&mut self, effects: &mut Effects) {
-        let mut blobs: Vec<_> = mem::take(&mut self.parked).into_keys().collect();
-        if blobs.is_empty() {
-            for open in self.open.iter_mut().filter(|open| !open.running && open.received > 0) {
-                open.received = 0;
-                blobs.push(open.upload.blob.id);
-            }
+        if self.has_parked() {
+            return self.drop_parked(effects);
         }
-        effects.extend(blobs.into_iter().map(Effect::Forget));
+        for open in self.open.iter_mut().filter(|open| !open.running && open.received > 0) {
+            open.received = 0;
+            effects.push_back(Effect::Forget(open.upload.blob.id));
+        }
+    }
+
+    pub fn has_parked(&self) -> bool {
+        !self.parked.is_empty()
+    }
+
+    pub fn drop_parked(&mut self, effects: &mut Effects) {
+        effects.extend(mem::take(&mut self.parked).into_keys().map(Effect::Forget));
     }
 
     /// Runs the uploads that fit in `left`, oldest first, and pauses the others. They leave room for

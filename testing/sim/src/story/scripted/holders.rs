@@ -27,6 +27,10 @@ fn a_delete_succeeds_on_mirrors_that_filled_under_a_promised_result() -> Result<
         let has_begun = |(now, before): &(u64, &u64)| *now > *before + 100_000;
         while used(&story).into_iter().zip(&before).filter(has_begun).count() < 2 {
             story.world.run_for(MOMENT)?;
+            // A simulated task now and then fails to start, and so has no result.
+            if story.open_work().is_none() {
+                story.send_job_of(32);
+            }
         }
         story.fill_mirrors();
         story.world.run_for(Duration::from_secs(3))?;
