@@ -65,6 +65,8 @@ pub enum FleetError {
     Unread(String),
     #[error("the change may or may not have been stored, so run the command again: {0}")]
     Unwritten(String),
+    #[error("nothing was changed, since a new key might be unable to recover the worker {0}: {1}")]
+    NoBackup(String, String),
 }
 
 impl FleetError {
@@ -76,7 +78,7 @@ impl FleetError {
             Self::Edit(_) => "fleet_command",
             Self::NoFleet(_) | Self::Several(_) => "no_fleet",
             Self::NotAdmin(_) | Self::Denied(..) => "denied",
-            Self::Unread(_) | Self::Unwritten(_) => "unreachable",
+            Self::Unread(_) | Self::Unwritten(_) | Self::NoBackup(..) => "unreachable",
         }
     }
 }

@@ -32,7 +32,10 @@ mod setup;
 pub mod transfers;
 
 pub use self::core::{Observed, Observer, PlanError};
-pub use client::{Client, FileUrl, HeadStart, Options, Rehearsal, Spec, Updates, Worker, store};
+pub use client::{
+    Client, FileUrl, HeadStart, NoKeys, Options, Rehearsal, Spec, Updates, Worker, seal_recovery,
+    store, unseal_recovery,
+};
 pub use error::{Error, Result, io_code};
 pub use fleet::{Fleet, FleetError, use_ticket};
 pub use home::Home;

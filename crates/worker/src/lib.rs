@@ -16,7 +16,8 @@ mod state;
 pub use config::{Applied, Config, ConfigError};
 pub use links::{Failover, Shares};
 pub use machine::Command;
-pub use setup::{InitOptions, address, check, identity, init, lock, release, unseal_recovery};
+pub use sealrun_client::unseal_recovery;
+pub use setup::{InitOptions, address, check, identity, init, lock, release};
 pub use shell::{
     Launcher, OnFinished, OnSynced, Restart, RunningTasks, admin, recover, run, serve,
     serve_metrics, stop,

@@ -3,7 +3,7 @@
 use crate::{Applied, Config, config::SEPARATOR};
 use anyhow::{Context, Result, ensure};
 use sealrun_link::{LinkConfig, Reload};
-use sealrun_protocol::{Address, Identity, PublicKeys, Rng, codec, keys::KeyError};
+use sealrun_protocol::{Address, Identity, PublicKeys, Rng, codec};
 use sealrun_storage::{RealDisk, create_private_dir, lock_dir, replace_file};
 use std::{
     fs::{self, File},
@@ -18,7 +18,6 @@ pub const IDENTITY: &str = "identity";
 /// The first owner. Once the worker has run, its journal knows better.
 pub const OWNER: &str = "owner";
 pub const JOURNAL: &str = "journal";
-const RECOVERY_PURPOSE: &str = "sealrun/1/recovery";
 
 /// As many as Linux follows.
 const MAX_LINKS: u32 = 40;
@@ -102,20 +101,6 @@ pub fn release(dir: &Path) -> Result<()> {
     let _lock = lock(dir)?;
     sealrun_journal::release(&mut RealDisk::open(&dir.join(JOURNAL), || ())?)?;
     Ok(())
-}
-
-/// Opens a recovery envelope. Anyone can seal one, so its keys must match the worker's address.
-pub fn unseal_recovery(owner: &Identity, worker: Address, envelope: &[u8]) -> Option<Identity> {
-    let text = String::from_utf8(owner.unseal(RECOVERY_PURPOSE, envelope).ok()?).ok()?;
-    Identity::from_text(&text).ok().filter(|identity| identity.address() == worker)
-}
-
-pub fn seal_recovery(
-    worker: &Identity,
-    owner: &PublicKeys,
-    rng: &mut Rng,
-) -> Result<Vec<u8>, KeyError> {
-    owner.seal(RECOVERY_PURPOSE, worker.to_text().as_bytes(), rng)
 }
 
 pub fn create(dir: &Path) -> Result<File> {

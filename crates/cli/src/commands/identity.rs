@@ -100,7 +100,16 @@ pub async fn rotate(format: Format) -> Result<()> {
             text::word(worker)
         ))
     };
+    super::with_client(async |client| Ok(client.keep_backups().await?)).await?;
     let address = sealrun_client::rotate(&dir, warn).await?;
+    let kept = super::with_client(async |client| Ok(client.tidy_backups().await)).await;
+    if kept.ok() != Some(0) {
+        output::note(format_args!(
+            "until they have run again, some workers can be recovered only from {}, so back up \
+             that whole folder",
+            dir.display()
+        ));
+    }
     output::note("your key is replaced; copy it again to your other machines and your backup");
     print(address, format)
 }

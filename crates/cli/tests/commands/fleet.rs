@@ -371,6 +371,23 @@ fn orders_from_afar_are_obeyed_once_and_a_resume_ends_only_the_pause_that_it_nam
 }
 
 #[test]
+fn an_administrator_who_changed_keys_recovers_a_worker_that_was_off() {
+    let lab = fleet();
+    let (mut lost, _other) = (lab.enrol("seq"), lab.enrol("cpu"));
+    lab.run("run seq use name=a --key K").exits(0);
+    lost.kill();
+    for _ in 0..2 {
+        lab.run("rotate-key").exits(0).says("back up that whole folder");
+    }
+    let address = lab.run("worker address --dir seq").line();
+    assert!(lab.path(&format!("owner/backups/{address}")).exists());
+    lab.run("worker recover --dir new seq").exits(0);
+    let _worker = lab.run_worker("new");
+    lab.run("run seq use name=a --key K").exits(0);
+    assert_eq!(lab.uses("a"), 1);
+}
+
+#[test]
 fn tickets_and_invitations_carry_the_token_that_the_relay_asks_for() {
     let lab = Lab::start();
     let token = lab.run("relay token create --dir relay institute").line();

@@ -1,5 +1,6 @@
 //! The shell around the core: it owns the link, the outbox and the clock.
 
+mod backups;
 mod deadline;
 mod driver;
 mod fleet;
@@ -25,6 +26,7 @@ mod turns;
 mod updates;
 mod workers;
 
+pub use backups::{NoKeys, seal_recovery, unseal_recovery};
 pub use head_start::HeadStart;
 pub use sources::FileUrl;
 pub use submit::{Rehearsal, Spec};

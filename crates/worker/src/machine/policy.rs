@@ -4,7 +4,8 @@
 //! it in the journal is committed, since every mirror then finds it before it serves anything.
 
 use super::{Effect, Result, Worker, commits::Step, grants::OWNER};
-use crate::{blobs::Call, setup::seal_recovery, state::record::Record};
+use crate::{blobs::Call, state::record::Record};
+use sealrun_client::seal_recovery;
 use sealrun_protocol::{
     Address, BlobId, Hash, JobId, PublicKeys, Reader,
     policy::{Backup, Readers, Rules, dated},

@@ -238,9 +238,7 @@ async fn recover(dir: &Path, worker: String, mirrors: Vec<Address>, format: Form
         let address = known.map_or_else(|| worker.parse(), |known| Ok(known.address));
         let address =
             address.context("give the worker's address, or a name from `sealrun workers`")?;
-        let home = client.home();
-        sealrun_worker::recover(dir, home.identity(), home.relays().clone(), address, mirrors)
-            .await?;
+        sealrun_worker::recover(dir, client, address, mirrors).await?;
         Ok(address)
     });
     let address = address.await?;
