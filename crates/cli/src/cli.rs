@@ -204,9 +204,9 @@ A sheet is CSV or TSV with a column for each parameter, or JSON lines:
         /// As its administrator gave it to you
         address: Address,
     },
-    /// Forget a worker's name
+    /// Forget a worker's name. `rotate-key` then no longer waits for that worker
     Remove {
-        /// A name from `sealrun workers`
+        /// A name from `sealrun workers`, or the address of a worker that has none
         name: String,
     },
     /// Print your address, which a worker's administrator needs in order to allow you

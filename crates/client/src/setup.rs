@@ -60,7 +60,7 @@ pub async fn join(dir: &Path, invitation: &Invitation, name: &str) -> Result<Wor
 /// Spent keys and results move with it. If a worker cannot be reached, call this again: it goes on
 /// with the same new identity, and the old one stays the home's until every worker has moved.
 ///
-/// `unconfirmed` is given each worker of a fleet where the old identity may still read.
+/// `unconfirmed` is given each worker of a fleet, or that was removed, where the old identity may still read.
 pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Address> {
     let home = Home::open(dir)?;
     let old = Client::open_with(home.clone(), Options::default()).await?;
@@ -72,8 +72,24 @@ pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Add
     }
     // A fleet's workers follow its roster, so they need not be within reach.
     let (mut fleets, mut workers) = (Fleet::joined(&home).await?, old.workers());
-    let in_fleets = fleets.iter().flat_map(Fleet::workers).map(|(_, address)| address);
-    let mut all = Vec::from_iter(workers.iter().map(|it| it.address).chain(in_fleets));
+    let in_fleets = Vec::from_iter(fleets.iter().flat_map(Fleet::workers).map(|(_, at)| at));
+    let mut removed = Vec::new();
+    for (saved, is_removed) in old.unnamed_workers() {
+        if in_fleets.contains(&saved.address) {
+            continue;
+        }
+        removed.extend(is_removed.then_some(saved.address));
+        match old.refresh_worker(saved).await {
+            worker if worker.online => workers.push(worker),
+            worker if is_removed => unconfirmed(&worker.name),
+            Worker { name, .. } => {
+                let why = "this home has a grant there, which must move to the new identity. Try \
+                           again, or give that worker up with `sealrun remove` and its address";
+                return Err(Error::Unreachable { worker: name, why: why.into() });
+            }
+        }
+    }
+    let mut all = Vec::from_iter(workers.iter().map(|it| it.address).chain(in_fleets.clone()));
     for job in open.iter().filter(|job| job.cancel_requested && all.contains(&job.worker_address)) {
         // Where the grant has moved already, only the new identity can deliver it.
         let is_open = !old.status(job.request).await?.state.is_over();
@@ -83,7 +99,7 @@ pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Add
     }
     all.truncate(sealrun_protocol::source::MAX_BORROWERS);
     let borrowers = Some(all);
-    workers.retain(|it| !fleets.iter().flat_map(Fleet::workers).any(|(_, at)| at == it.address));
+    workers.retain(|it| !in_fleets.contains(&it.address));
     // Nobody moves until all are within reach, so a rotation is seldom left half done.
     let still = "the old identity may still read your results";
     for worker in &workers {
@@ -107,10 +123,12 @@ pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Add
         let Some(grant) = old.grant(worker.address) else { continue };
         let message =
             ClientMessage::Rotate(grant, next.identity().public().clone(), borrowers.clone());
-        if let WorkerMessage::Denied(why) =
-            old.ask_to_confirm(worker.address, message, still).await?
-        {
-            return Err(Error::Denied(worker.name.clone(), why));
+        match old.ask_to_confirm(worker.address, message, still).await? {
+            WorkerMessage::Denied(_) if removed.contains(&worker.address) => {
+                unconfirmed(&worker.name)
+            }
+            WorkerMessage::Denied(why) => return Err(Error::Denied(worker.name.clone(), why)),
+            _ => {}
         }
     }
     old.close().await?;

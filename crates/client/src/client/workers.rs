@@ -56,16 +56,31 @@ impl Client {
         Ok(Worker { name: name.into(), ..self.describe(address, true) })
     }
 
-    /// Forgets a local name. The worker's jobs stay.
+    /// Forgets a local name, or gives up a worker that is used by its address. Its jobs stay.
     pub async fn remove(&self, name: &str) -> Result<()> {
         let name = name.to_string();
         self.transact(move |transaction| {
-            if !transaction.state().core.book().names().contains_key(&name) {
-                return Err(Error::UnknownWorker(name));
-            }
-            transaction.commit(vec![Record::Name(name, None)])
+            let state = transaction.state();
+            let book = state.core.book();
+            let pinned = || name.parse().ok().filter(|address| book.worker(*address).is_some());
+            let address = book.names().get(&name).copied().or_else(pinned);
+            drop(state);
+            let Some(address) = address else { return Err(Error::UnknownWorker(name)) };
+            transaction.commit(vec![Record::Name(name, None), Record::Removed(address)])
         })
         .await
+    }
+
+    /// The workers that have no name and last gave this user a grant, and whether each was removed.
+    pub(crate) fn unnamed_workers(&self) -> Vec<(Worker, bool)> {
+        let state = self.state();
+        let book = state.core.book();
+        let unnamed = book.workers().filter(|(at, _)| !book.names().values().any(|it| it == at));
+        let unnamed = Vec::from_iter(unnamed.map(|(at, pinned)| (at, pinned.is_removed)));
+        drop(state);
+        let all =
+            unnamed.into_iter().map(|(at, is_removed)| (self.describe(at, false), is_removed));
+        all.filter(|(worker, _)| worker.allowed).collect()
     }
 
     /// The named workers, as saved. None is asked, so none is [online](Worker::online).

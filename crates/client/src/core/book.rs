@@ -32,6 +32,8 @@ pub struct Pinned {
     /// This machine's clock when the card came.
     pub seen_ms: u64,
     pub tasks: Vec<TaskInfo>,
+    /// See [`Record::Removed`].
+    pub is_removed: bool,
     /// See [`Record::Listed`]. A newer card ends it.
     pub(super) listed: Vec<Address>,
 }
@@ -40,11 +42,17 @@ impl Book {
     pub fn apply(&mut self, record: Record) {
         match record {
             Record::Worker(keys) => {
-                let pinned =
-                    Pinned { keys, card: None, seen_ms: 0, tasks: Vec::new(), listed: Vec::new() };
+                let (card, seen_ms, tasks, is_removed, listed) = Default::default();
+                let pinned = Pinned { keys, card, seen_ms, tasks, is_removed, listed };
                 self.workers.entry(pinned.keys.address()).or_insert(pinned);
             }
-            Record::Name(name, Some(address)) => drop(self.names.insert(name, address)),
+            Record::Name(name, Some(address)) => {
+                self.names.insert(name, address);
+                self.workers.entry(address).and_modify(|pinned| pinned.is_removed = false);
+            }
+            Record::Removed(address) => {
+                self.workers.entry(address).and_modify(|pinned| pinned.is_removed = true);
+            }
             Record::Name(name, None) => drop(self.names.remove(&name)),
             Record::Card(address, card, seen_ms) => {
                 if let Some(pinned) = self.workers.get_mut(&address) {
@@ -179,6 +187,7 @@ impl Book {
             records.push(Record::Worker(pinned.keys.clone()));
             records.extend(pinned.card.clone().map(|c| Record::Card(address, c, pinned.seen_ms)));
             records.push(Record::Tasks(address, pinned.tasks.clone()));
+            records.extend(pinned.is_removed.then_some(Record::Removed(address)));
             let listed = Some(pinned.listed.clone()).filter(|listed| !listed.is_empty());
             records.extend(listed.map(|listed| Record::Listed(address, listed)));
         }

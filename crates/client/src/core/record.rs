@@ -34,6 +34,9 @@ pub enum Record {
     /// Only 0.2.0 wrote it, and it means nothing.
     #[n(7)]
     Doubted(#[n(0)] Address),
+    /// The user is done with this worker, unless it is named again.
+    #[n(8)]
+    Removed(#[n(0)] Address),
 }
 
 /// Something known about one job.
