@@ -94,7 +94,7 @@ def submit(
 
     def read(data: Any) -> Job:
         job = parse_job(data)
-        if leave and job.left_until:
+        if leave and job.left_until and not job.cancel_requested:
             return job
         return job.check() if job.state in ("pending", "refused", "conflict", "unknown") else job
 

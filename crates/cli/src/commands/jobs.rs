@@ -126,7 +126,7 @@ pub async fn submit(
     format.print(&job, || job.job.to_string())?;
     let accepted = is_accepted(&job);
     output::note(if accepted { describe::headline(&job) } else { describe::verdict(&job) });
-    Ok(if accepted || leaves && describe::is_left(&job) {
+    Ok(if accepted || leaves && describe::is_left(&job) && !job.cancel_requested {
         ExitCode::SUCCESS
     } else {
         exit_code(&job)

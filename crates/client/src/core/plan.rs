@@ -74,6 +74,12 @@ pub enum PlanError {
     Misfit(String),
     #[error("a request's lifetime must be between 1 ms and 7 days")]
     Lifetime,
+    #[error(
+        "it repeats the pending request {0:.12}, which expires sooner than was asked, and a second \
+         one could run it twice. Leave it with its own --ttl (1h by default), or repeat this once \
+         the worker is on"
+    )]
+    ShortLived(JobId),
     #[error("a key or a task's name must have between 1 and {MAX_NAME_BYTES} bytes")]
     Name,
     #[error("the request is over {MAX_REQUEST_BYTES} bytes; pass large values as files")]
@@ -91,7 +97,7 @@ impl PlanError {
             Self::Elsewhere { .. } | Self::TwoWorkers(_) => "other_worker",
             Self::Readers { .. } => "readers_fixed",
             Self::Misfit(_) => "bad_input",
-            Self::Lifetime => "bad_ttl",
+            Self::Lifetime | Self::ShortLived(_) => "bad_ttl",
             Self::Name => "bad_name",
             Self::TooLarge => "too_large",
         }
@@ -143,6 +149,7 @@ impl Core {
             let fail = |error| (index, error);
             let (again, intent, leave) = (draft.again, draft.intent, draft.leave);
             let lifetime_ms = draft.lifetime_ms.or(leave.then_some(MAX_LIFETIME_MS));
+            let leave_ms = lifetime_ms.filter(|_| leave).map(|ms| ms.min(MAX_LIFETIME_MS));
             let mut request = self.undated(draft).map_err(fail)?;
             let (work, keyed) = (work_tag(&request), request.key.is_some());
             // A key is a stronger name than an intent, and lets changed content show as a conflict.
@@ -150,12 +157,20 @@ impl Core {
             if let Some(job) = name.and_then(|name| {
                 let known = || self.named(name, keyed, again).or_else(|| self.respelt(&request));
                 let serves = |job: &JobId| {
-                    let ends_early = leave && self.ends_early(*job, lifetime_ms, now);
+                    let ends_early = leave_ms.is_some_and(|ms| self.ends_early(*job, ms, now));
                     !((ends_early || self.is_stuck(*job)) && self.may_follow(*job))
                 };
                 planned.get(&name).copied().or_else(|| known().filter(serves))
             }) {
                 self.check_readers(&request, job).map_err(fail)?;
+                // A worker that is on takes it at once, however little time it has.
+                if leave_ms.is_some_and(|ms| self.was_made_for_less(job, ms))
+                    && (self.is_absent(request.worker)
+                        || self.is_silent(request.worker, now)
+                        || self.card_age(request.worker, now).is_none())
+                {
+                    return Err(fail(PlanError::ShortLived(job)));
+                }
                 jobs.push(job);
                 continue;
             }

@@ -1,7 +1,10 @@
 //! When a submission is a new job, and when it is not.
 
 use crate::pair::{Pair, ended};
-use sealrun_client::{JobState, PlanError, core::Draft};
+use sealrun_client::{
+    JobState, PlanError,
+    core::{Draft, Fact, Record},
+};
 use sealrun_protocol::{
     Epoch, Hash,
     job::{Reason, State, Verdict},
@@ -120,4 +123,30 @@ fn a_pending_request_gets_no_longer_lived_twin_in_another_epoch() {
     pair.epoch = Epoch([9; 16]);
     pair.run(1);
     assert_eq!(pair.submit(vec![Draft { leave: true, ..keyed(&pair, 0) }]).unwrap(), first);
+}
+
+#[test]
+fn a_request_is_not_left_for_much_less_time_than_was_asked() {
+    const DAY_MS: u64 = 86_400_000;
+    let mut pair = Pair::new(8);
+    let leave = |draft: &Draft, days| {
+        vec![Draft {
+            leave: true,
+            lifetime_ms: Some(days * DAY_MS),
+            params: [].into(),
+            ..draft.clone()
+        }]
+    };
+    let (keyed, row) = (keyed(&pair, 0), Draft { intent: Some(Hash([1; 32])), ..pair.draft(1) });
+    let [first, first_row] = [&keyed, &row].map(|draft| pair.submit(leave(draft, 5)).unwrap()[0]);
+    pair.commit([first, first_row].map(|job| Record::Job(job, Fact::Left)).into());
+    pair.now.wall_ms += DAY_MS;
+    pair.restart_client();
+    assert_eq!(pair.submit(leave(&keyed, 5)).unwrap(), [first]);
+    assert_eq!(pair.submit(leave(&row, 5)).unwrap(), [first_row]);
+    assert_eq!(pair.submit(leave(&row, 7)), Err(PlanError::ShortLived(first_row)));
+    let longer = pair.submit(leave(&keyed, 7)).unwrap();
+    assert_ne!(longer, [first]);
+    pair.now.wall_ms += 4 * DAY_MS;
+    assert_ne!(pair.submit(leave(&keyed, 7)).unwrap(), longer);
 }

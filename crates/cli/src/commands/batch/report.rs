@@ -226,7 +226,7 @@ impl<'a> Report<'a> {
         }
         let is_handed_over = self.leaves
             && !job.state.is_over()
-            && (job.state != JobState::Pending || describe::is_left(&job));
+            && (job.state != JobState::Pending || describe::is_left(&job) && !job.cancel_requested);
         self.handed_over |= is_handed_over;
         self.open |= !job.state.is_over() && !is_handed_over;
         self.expired |= job.reason == Some(Reason::Expired);

@@ -2,22 +2,31 @@
 
 use crate::core::{Core, Entry};
 use sealrun_protocol::{JobId, Now, job::Request, job_key, param::check_value};
+use std::ops::Range;
+
+/// A deadline is on the worker's clock, which each new card places a little differently.
+const CLOCK_SLACK_MS: u64 = 5 * 60_000;
 
 impl Core {
-    /// Whether a pending request is no use to somebody who wants to leave one for that long, as after
-    /// a `run` that found the worker off.
-    pub(in crate::core) fn ends_early(
-        &self,
-        job: JobId,
-        lifetime_ms: Option<u64>,
-        now: Now,
-    ) -> bool {
+    /// Whether a pending request is no use to somebody who wants to leave one for that long.
+    pub(in crate::core) fn ends_early(&self, job: JobId, lifetime_ms: u64, now: Now) -> bool {
+        self.lifetime(job).is_some_and(|it| it.end <= now.wall_ms + lifetime_ms / 2)
+            || self.was_made_for_less(job, lifetime_ms)
+    }
+
+    /// Whether a pending request had less time from the start, as after a `run` that found the worker
+    /// off.
+    pub(in crate::core) fn was_made_for_less(&self, job: JobId, lifetime_ms: u64) -> bool {
+        self.lifetime(job).is_some_and(|it| it.end + CLOCK_SLACK_MS < it.start + lifetime_ms)
+    }
+
+    /// Of a pending request, on this machine's clock.
+    fn lifetime(&self, job: JobId) -> Option<Range<u64>> {
         let is_pending = |it: &&Entry| it.is_open() && it.receipt.is_none() && !it.cancel;
-        let Some(entry) = self.book.job(job).filter(is_pending) else { return false };
-        let least_ms = if entry.left { 0 } else { lifetime_ms.unwrap_or(0) / 2 };
-        entry.request.as_ref().is_some_and(|(request, _)| {
-            self.book.local_ms(entry.worker, request.deadline_ms) <= now.wall_ms + least_ms
-        })
+        let entry = self.book.job(job).filter(is_pending)?;
+        Some(
+            entry.made_ms?..self.book.local_ms(entry.worker, entry.request.as_ref()?.0.deadline_ms),
+        )
     }
 
     /// Why the request does not fit its task, of which its user would otherwise hear days later.
