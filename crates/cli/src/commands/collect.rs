@@ -14,7 +14,7 @@ use sealrun_client::{Client, Error, Job, JobState, Progress, Renamed, Saved};
 use sealrun_protocol::limits::MAX_INLINE_BYTES;
 use sealrun_protocol::message::Stream;
 use serde::Serialize;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::output::{self, TaskOutput};
 use crate::stop::Stop;
@@ -63,15 +63,24 @@ pub async fn save(
     (last_progress, bar): (&LastProgress, ProgressBar),
     stop: &Stop,
 ) -> Result<Saved> {
-    let mut before = Progress::default();
+    let (mut before, is_on_disk) = (Progress::default(), &AtomicBool::new(false));
     let download = client.fetch(job.request, dir, move |now: Progress| {
-        if now.done > before.done || now.received > before.received {
+        if now.done > before.done || now.received > before.received || before.is_on_disk {
             last_progress.note();
         }
+        is_on_disk.store(now.is_on_disk, Ordering::Relaxed);
         before = now;
         bar.set_length(now.total);
         bar.set_position(now.done);
     });
+    // Checking and syncing files can take long, and a repeat would only begin that again.
+    let disk_work = async {
+        loop {
+            sleep(FIRST_STALL / 4).await;
+            is_on_disk.load(Ordering::Relaxed).then(|| last_progress.note());
+        }
+    };
+    let download = async { tokio::select!(saved = download => saved, never = disk_work => never) };
     let saved = while_moving(download, last_progress, stop).await;
     // A pipeline expects the folder even if the job left nothing.
     let saved = saved.and_then(|saved| Ok(std::fs::create_dir_all(dir).map(|()| saved)?));

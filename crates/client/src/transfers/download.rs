@@ -38,7 +38,7 @@ pub async fn download(
     mut progress: impl FnMut(Progress) + Send,
 ) -> Result<Saved, Error> {
     let shape = Shape::of(blob)?;
-    progress(Progress { done: 0, total: blob.len, received: 0 });
+    progress(Progress { total: blob.len, ..Progress::default() });
     let (head_start, to) = (early.clone(), dir.to_owned());
     let taken_over = on_thread(move || head_start.hand_over(shape, &to)).await;
     let (mut wanted, opener) = (pieces(0..shape.pieces()), Arc::new(Opener::new(blob)?));
@@ -53,6 +53,7 @@ pub async fn download(
         subtract(&mut wanted, &written);
         download.fetch(&wanted, opener).await?;
     }
+    download.report_disk_work(blob.len);
     on_thread(move || download.staging.finish()).await
 }
 
@@ -80,14 +81,21 @@ impl<F: FnMut(Progress)> Download<'_, F> {
         let (total, mut done) = (self.blob.len, self.blob.len - lacking as u64);
         let mut report = |stored, received| {
             done += stored;
-            (self.progress)(Progress { done, total, received });
+            (self.progress)(Progress { done, total, received, is_on_disk: false });
         };
         report(0, self.fetch.received);
         self.fetch.run(wanted, sink, report).await
     }
 
+    fn report_disk_work(&mut self, done: u64) {
+        let (total, received) = (self.blob.len, self.fetch.received);
+        (self.progress)(Progress { done, total, received, is_on_disk: true });
+    }
+
     /// The chunks that are not right on the disk, each with its pieces that look unwritten.
     async fn read_back(&mut self, chunks: Vec<u32>) -> Vec<(u32, Pieces)> {
+        let unread = chunks.iter().map(|&chunk| self.shape.bytes_in(self.shape.pieces_of(chunk)));
+        self.report_disk_work(self.blob.len - unread.sum::<usize>() as u64);
         let (shape, staging, hashes) = (self.shape, &self.staging, &self.blob.chunks);
         let check = |chunk| {
             let (staging, signed) = (staging.clone(), hashes[chunk as usize]);

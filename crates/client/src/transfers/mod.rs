@@ -64,6 +64,8 @@ pub struct Progress {
     pub total: u64,
     /// What crossed the network in this call, repeats included.
     pub received: u64,
+    /// Until the next report, only this machine's disk is at work.
+    pub is_on_disk: bool,
 }
 
 struct Inner {
