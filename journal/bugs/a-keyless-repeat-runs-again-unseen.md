@@ -4,6 +4,7 @@
 
 **How it showed.** Repeating a `run --out` whose download had broken started a second job. So did running a notebook's
 cell again after `NotYetKnown`, if the open client had heard the outcome meanwhile.
+A third model showed it after `resume`, which hears of jobs that it does not print.
 
 **Cause.** A repeat was stopped only while the home lacked the outcome, whether or not anybody had been given it.
 
@@ -18,3 +19,4 @@ indexes, as one with a key does. Earlier releases cannot read a home that has th
 **Tests.** The story `an_end_that_nobody_saw_stops_a_repeat_even_from_history`,
 `testing/regressions/client/repeat-after-a-broken-download-runs-again.py` and
 `testing/regressions/connectors/keyless-repeat-runs-again-unseen.py`.
+Also `testing/regressions/client/resume-hides-an-end-and-a-keyless-repeat-runs-again.py`.
