@@ -271,6 +271,7 @@ impl Drop for Staging {
     fn drop(&mut self) {
         // This fails, as it should, while there are partial files to resume from.
         let _ = self.root.remove_folder(stage_name(self.content).as_bytes());
+        self.stage.unlock();
     }
 }
 

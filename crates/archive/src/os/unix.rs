@@ -126,6 +126,11 @@ impl Folder {
         if is_removed { Err(TryLockError::WouldBlock) } else { locked }
     }
 
+    /// Dropping it would not do while a forked child has it open too.
+    pub fn unlock(&mut self) {
+        let _ = self.0.unlock();
+    }
+
     /// Makes files on this folder's file system durable. `members` is the size of their archive.
     pub fn sync_files(
         &self,

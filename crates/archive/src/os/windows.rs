@@ -105,6 +105,10 @@ impl Folder {
         Ok(())
     }
 
+    pub fn unlock(&mut self) {
+        self.lock = None;
+    }
+
     pub fn sync_files(
         &self,
         _members: usize,

@@ -8,12 +8,13 @@ use crate::{
         tcp::{ReadAhead, TLS_BUFFER_BYTES},
     },
 };
+use sealrun_storage::PerProcess;
 use std::{
     collections::BTreeMap,
     io,
     net::IpAddr,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 use tokio::net::TcpStream;
 use tokio_rustls::{
@@ -39,7 +40,11 @@ pub async fn secure(
             Ok((Box::new(tls), nonce))
         }
         Err(error) => Err(match error.get_ref().and_then(|inner| inner.downcast_ref()) {
-            Some(rustls::Error::InvalidCertificate(why)) => explain(why, url, config),
+            Some(rustls::Error::InvalidCertificate(why)) => {
+                // The authorities may have been renewed since they were read.
+                built().remove(&config.ca);
+                explain(why, url, config)
+            }
             Some(_) => DialError::Tls(error),
             None => DialError::Connect(error),
         }),
@@ -68,10 +73,16 @@ fn explain(why: &CertificateError, url: &RelayUrl, config: &LinkConfig) -> DialE
     }
 }
 
-/// Built once for each CA file, so that later dials do not read it again.
+type Configs = BTreeMap<Option<PathBuf>, Arc<ClientConfig>>;
+
+fn built() -> MutexGuard<'static, Configs> {
+    static BUILT: PerProcess<Mutex<Configs>> = PerProcess::new(Mutex::default);
+    BUILT.get().lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Kept for each CA file, so that later dials do not read it again.
 fn tls_config(ca: Option<&Path>) -> Result<Arc<ClientConfig>, DialError> {
-    static BUILT: Mutex<BTreeMap<Option<PathBuf>, Arc<ClientConfig>>> = Mutex::new(BTreeMap::new());
-    let mut built = BUILT.lock().unwrap_or_else(PoisonError::into_inner);
+    let mut built = built();
     let key = ca.map(Path::to_path_buf);
     if let Some(config) = built.get(&key) {
         return Ok(config.clone());

@@ -18,16 +18,17 @@ use tokio_rustls::rustls::{
     server::ParsedCertificate,
 };
 
-static SYSTEM: LazyLock<RootCertStore> = LazyLock::new(|| {
+fn system_roots() -> RootCertStore {
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     roots
-});
+}
 
 /// The checks of rustls's `WebPkiServerVerifier`, against two stores in turn.
 #[derive(Debug)]
 pub struct Trust {
     given: RootCertStore,
+    system: LazyLock<RootCertStore>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
@@ -46,7 +47,7 @@ impl Trust {
                 return Err(unusable("it holds no certificate in PEM form".into()));
             }
         }
-        Ok(Arc::new(Self { given, algorithms }))
+        Ok(Arc::new(Self { given, system: LazyLock::new(system_roots), algorithms }))
     }
 }
 
@@ -65,7 +66,7 @@ impl ServerCertVerifier for Trust {
         };
         check(&self.given).or_else(|first| {
             let is_unknown = first == CertificateError::UnknownIssuer.into();
-            check(&SYSTEM).map_err(|second| if is_unknown { second } else { first })
+            check(&self.system).map_err(|second| if is_unknown { second } else { first })
         })?;
         verify_server_name(&leaf, name).map(|()| ServerCertVerified::assertion())
     }
