@@ -296,7 +296,7 @@ pub fn unpack<'b, H: Decode<'b, Bytes>>(message: &'b Bytes) -> Result<(H, Bytes)
     let head = decoder.decode_with(&mut message.clone())?;
     let (checked, rest) = message.split_at(1 + decoder.position());
     match rest.strip_prefix(&crc32fast::hash(checked).to_le_bytes()) {
-        Some(data) => Ok((head, message.slice_ref(data))),
+        Some(data) => Ok((head, shared::Source::share(message, data))),
         None => Err(DecodeError::Malformed("the checksum does not match".into())),
     }
 }

@@ -26,6 +26,8 @@ use std::{
 use tokio::net::TcpStream;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// For all of a connection's requests. Nothing else bounds a write that is never read.
+const HTTP_LIFETIME: Duration = Duration::from_secs(60);
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 /// A request with one of these came through a proxy.
 const FORWARDED: [&str; 4] = ["forwarded", "via", "x-forwarded-for", "x-real-ip"];
@@ -83,7 +85,8 @@ async fn upgrade(shared: &Shared, tcp: TcpStream, from: SocketAddr) -> Option<(S
     let mut server = http1::Builder::new();
     server.timer(TokioTimer::new()).header_read_timeout(REQUEST_TIMEOUT);
     server.max_buf_size(MAX_REQUEST_BYTES);
-    server.serve_connection(TokioIo::new(transport), service).with_upgrades().await.ok()?;
+    let serve = server.serve_connection(TokioIo::new(transport), service).with_upgrades();
+    tokio::time::timeout(HTTP_LIFETIME, serve).await.ok()?.ok()?;
     let (upgraded, path) = lock(&asked).take()?;
     let parts = upgraded.await.ok()?.downcast::<TokioIo<Box<dyn Transport>>>().ok()?;
     let socket = Socket::new(parts.io.into_inner(), &parts.read_buf, Role::Server);
