@@ -82,6 +82,9 @@ fn running(status: &serde_json::Value) -> Result<String> {
     let waiting = text::scalar(&status["journal"]["waiting_for"]);
     let state = text::scalar(&status["state"]);
     ensure!(state != "starting", "it is still starting ({waiting}); see `sealrun worker mirrors`");
+    let relay = text::scalar(&status["relay"]);
+    ensure!(relay == "connected", "it has no connection to the relay ({relay})");
+    ensure!(status["journal"]["waiting_for"].is_null(), "its journal waits for {waiting}");
     ensure!(
         status["recoverable"] == true,
         "its keys are not backed up, so it takes no jobs; its owner should run `sealrun add` for it"
