@@ -63,6 +63,8 @@ pub fn check(
             Ok((worker, task)) => {
                 checker.problems.extend(check_key(&row, task));
                 let params = checker.fit_params(&row, task);
+                let cells = Vec::from_iter(row.cells.iter().map(|it| (&it.heading, &it.value)));
+                let cells = digest("sealrun/1/sheet/cells", worker, task, cells);
                 let Row { number, worker: name, task: task_name, key, .. } = row;
                 checker.checked.jobs.push(Job {
                     row: number,
@@ -70,6 +72,7 @@ pub fn check(
                     task: task_name,
                     key,
                     meaning: meaning(worker, task, &params),
+                    cells,
                     params,
                 });
                 places.push((worker, task));
@@ -108,8 +111,19 @@ fn meaning(worker: Address, task: &TaskInfo, params: &Params) -> Hash {
     };
     let values =
         task.params.iter().zip(with_defaults(params, task)).map(|it| (&it.0.name, value(it)));
-    let work = serde_json::json!([task.name, Vec::from_iter(values)]).to_string();
-    Hash::labelled("sealrun/1/sheet/meaning", &[&worker.0, work.as_bytes()])
+    digest("sealrun/1/sheet/meaning", worker, task, Vec::from_iter(values))
+}
+
+fn digest(
+    label: &'static str,
+    worker: Address,
+    task: &TaskInfo,
+    values: impl serde::Serialize,
+) -> Hash {
+    Hash::labelled(
+        label,
+        &[&worker.0, serde_json::json!([task.name, values]).to_string().as_bytes()],
+    )
 }
 
 fn check_key(row: &Row, task: &TaskInfo) -> Option<Problem> {

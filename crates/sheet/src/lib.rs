@@ -64,6 +64,8 @@ pub struct Job {
     pub params: Params,
     /// Its worker and parameters, however the one is named and its files' paths are written.
     pub meaning: Hash,
+    /// Its worker and cells, which stay the same when the lab edits the task.
+    pub cells: Hash,
 }
 
 enum Entry {

@@ -98,9 +98,10 @@ fn as_first_written(dir: &dyn Folder, rows: &[Job]) -> Result<Vec<Hash>> {
         with_key(row, Hash::labelled("sealrun/1/sheet/row", &[work.as_bytes()]))
     };
     let mut all = Vec::from_iter(rows.iter().map(text));
-    let meanings = Vec::from_iter(rows.iter().map(|row| with_key(row, row.meaning)));
+    let meanings =
+        Vec::from_iter(rows.iter().map(|row| [row.meaning, row.cells].map(|it| with_key(row, it))));
     let mut unseen = HashSet::<Hash>::from_iter(all.iter().copied());
-    let mut firsts = HashMap::<_, _>::from_iter(meanings.iter().map(|it| (*it, None)));
+    let mut firsts = HashMap::<_, _>::from_iter(meanings.iter().flatten().map(|it| (*it, None)));
     for name in dir.names()? {
         if name.ends_with(".rows") {
             hashes(dir, &name)?.iter().for_each(|row| _ = unseen.remove(row));
@@ -111,11 +112,12 @@ fn as_first_written(dir: &dyn Folder, rows: &[Job]) -> Result<Vec<Hash>> {
         }
     }
     let mut new = Vec::new();
-    for (row, meaning) in all.iter_mut().zip(meanings) {
-        match firsts[&meaning] {
-            Some(first) if unseen.contains(row) => *row = first,
-            Some(_) => {}
-            None => new.extend([meaning.0, row.0].as_flattened()),
+    for (row, meanings) in all.iter_mut().zip(meanings) {
+        if unseen.contains(row) {
+            *row = meanings.iter().find_map(|it| firsts[it]).unwrap_or(*row);
+        }
+        for meaning in meanings.iter().filter(|it| firsts[it].is_none()) {
+            new.extend([meaning.0, row.0].as_flattened());
         }
     }
     if !new.is_empty() {
