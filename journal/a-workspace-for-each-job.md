@@ -47,6 +47,15 @@ its folder, and no path, would still get past this. So the older conditions stay
 That last case was then reproduced, so the reuse and the link are gone, and **every job gets new folders**. Linux cannot say who has a descriptor of
 a folder. Reuse for one user only would still put one sample's file into another's result.
 
+The flood example in a development build, three pairs of 5,000 jobs in turn, at a load average of 20 to 30:
+
+| On | Before | After |
+|---|---|---|
+| ext4 | 2,834 to 3,101 jobs/s, 1,318 to 1,414 µs of CPU each | 721 to 838 jobs/s, 3,550 to 4,892 µs |
+| tmpfs, one pair | 2,717 jobs/s, 1,448 µs | 2,522 jobs/s, 1,564 µs |
+
+So the cost is the file system's, for making and removing four folders.
+
 ## Waiting for what a task leaves
 
 A compressor was killed a second after its shell, and the cut file passed for a success. Waiting for ever lets `ssh-agent` hold a
