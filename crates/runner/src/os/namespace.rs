@@ -96,7 +96,7 @@ fn delegates(line: &str, owners: &[String], group: u32) -> bool {
     owners.iter().any(|name| name == owner) && group.checked_sub(first).is_some_and(|n| n < count)
 }
 
-fn account_name(user: u32) -> Option<String> {
+pub fn account_name(user: u32) -> Option<String> {
     // SAFETY: the shim has one thread, and the entry is copied before the next look-up.
     unsafe { Some(CStr::from_ptr(libc::getpwuid(user).as_ref()?.pw_name).to_str().ok()?.into()) }
 }

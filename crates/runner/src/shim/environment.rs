@@ -4,22 +4,21 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Component, Path};
 
-use crate::Launch;
 use crate::folders::{HOME, INPUTS, OUT, TMP};
 use crate::task::INPUTS_TOKEN;
+use crate::{Launch, os};
 
-/// All that a task takes from the worker's environment, which may hold a proxy's password.
-const INHERITED: [&str; 2] = ["LOGNAME", "USER"];
-const OWN_VARIABLES: usize = 7 + INHERITED.len();
+const OWN_VARIABLES: usize = 9;
 
 pub struct Environment {
-    inherited: Vec<(&'static str, String)>,
+    account: String,
 }
 
 impl Environment {
+    /// A container's account may have only a number.
     pub fn new() -> Self {
-        let value = |name| Some((name, std::env::var(name).ok()?));
-        Self { inherited: INHERITED.into_iter().filter_map(value).collect() }
+        let user = rustix::process::geteuid().as_raw();
+        Self { account: os::account_name(user).unwrap_or_else(|| user.to_string()) }
     }
 
     /// The arguments, and the variables as `NAME=value`.
@@ -58,7 +57,7 @@ impl Environment {
         for (name, part) in [("SEALRUN_OUT", OUT), ("HOME", HOME), ("TMPDIR", TMP)] {
             set(name, &[&workspace, "/", part]);
         }
-        self.inherited.iter().for_each(|(name, value)| set(name, &[value]));
+        ["LOGNAME", "USER"].iter().for_each(|name| set(name, &[&self.account]));
         (launch.args.iter().map(fill).collect(), env)
     }
 }

@@ -99,6 +99,7 @@ impl<'a> Shim<'a> {
         let (message, claims) = worker.receive_with_file()?;
         let setup: Setup = wire::decode(&message)?;
         let children = Children::adopt_orphans()?;
+        let environment = Environment::new();
         os::restore_defaults(setup.open_files)?;
         let folders = Folders::enter(setup.dir.clone())?;
         let id = ShimId { supervisor: setup.supervisor, slot: setup.slot };
@@ -123,7 +124,7 @@ impl<'a> Shim<'a> {
             named_parent: os::watch_named_parent(),
             handing_over: OnceCell::new(),
             children,
-            environment: Environment::new(),
+            environment,
             talkative: false,
             collected: None,
             sandbox,

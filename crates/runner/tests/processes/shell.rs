@@ -14,6 +14,7 @@ const CONTAINER: &str = "unshare --user --map-root-user --mount";
 pub fn trials() -> Vec<libtest_mimic::Trial> {
     let mut trials = crate::trials![
         a_task_knows_its_user_and_key,
+        a_task_knows_its_account,
         only_a_launch_that_yields_has_a_lower_priority,
         huge_pages_are_allowed_again,
         a_task_that_cannot_start_says_why,
@@ -219,4 +220,13 @@ fn a_container_cannot_uncover_the_workers_folder() {
             assert_eq!(rig::logs(&done.output).0, "looked\n", "{prefix} {attempt}");
         }
     }
+}
+
+fn a_task_knows_its_account() {
+    let seen = Rig::new(1).stdout(1, "echo $USER; echo $LOGNAME; id -un");
+    assert!(
+        seen.lines().count() == 3
+            && seen.lines().all(|name| seen.starts_with(&format!("{name}\n"))),
+        "{seen}"
+    );
 }
