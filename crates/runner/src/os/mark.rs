@@ -53,11 +53,22 @@ impl FolderMark {
 impl Mark {
     pub(super) fn of(pid: Pid) -> Option<Self> {
         let mut limit = libc::rlimit64 { rlim_cur: 0, rlim_max: 0 };
-        let pid = pid.as_raw_pid();
         // SAFETY: with no new limit, the call only fills in `limit`.
-        let result = unsafe { libc::prlimit64(pid, libc::RLIMIT_LOCKS, ptr::null(), &mut limit) };
-        let (soft, hard) = (limit.rlim_cur, limit.rlim_max);
-        (result == 0 && hard >> 62 == 1).then_some(Self { soft, hard })
+        let result = unsafe {
+            libc::prlimit64(pid.as_raw_pid(), libc::RLIMIT_LOCKS, ptr::null(), &mut limit)
+        };
+        let asked = (result == 0).then_some(Self { soft: limit.rlim_cur, hard: limit.rlim_max });
+        asked.or_else(|| Self::listed(pid)).filter(|mark| mark.hard >> 62 == 1)
+    }
+
+    /// `prlimit` refuses a process of another user or group, which may yet be killed. One that may
+    /// not does not count, or any account could copy a mark and be waited for.
+    fn listed(pid: Pid) -> Option<Self> {
+        process::test_kill_process(pid).ok()?;
+        let table = fs::read_to_string(format!("/proc/{pid}/limits")).ok()?;
+        let row = table.lines().find_map(|line| line.strip_prefix("Max file locks"))?;
+        let mut numbers = row.split_whitespace().map(|it| it.parse().ok());
+        Some(Self { soft: numbers.next()??, hard: numbers.next()?? })
     }
 
     pub fn is_of(self, folder: FolderMark) -> bool {
