@@ -12,6 +12,7 @@
 //! handovers/         what shims wrote down when their worker had gone
 //! names              where this folder, or one that it was copied from, has been
 //! supervisors        the latest ones, each with a hash of the machine and folder that it ran in
+//! adopted            the latest supervisors whose jobs were taken over from another folder
 //! incoming/          jobs' folders on their way from another copy of this one
 //! left/JOB.scratch/  what a job left in home/ and tmp/, if that may be all that a reagent gave
 //! left/JOB.unstored/ the workspace of a job that was given up on a full or failing disk
@@ -83,15 +84,18 @@ impl Folders {
     /// Puts `item` first in a list of the latest few, and returns the others. The list is not
     /// synced, and may be lost.
     pub fn note(&self, list: &str, item: &[u8]) -> Vec<Vec<u8>> {
-        let path = self.root.join(list);
-        let old = fs::read(&path).unwrap_or_default();
-        let all = old.split(|&byte| byte == 0).filter(|it| !it.is_empty());
-        let others = Vec::from_iter(all.filter(|&it| it != item).take(MAX_NOTED));
-        let new = [&[item][..], &others].concat().join(&0);
+        let old = self.noted(list);
+        let others = Vec::from_iter(old.iter().filter(|it| *it != item).take(MAX_NOTED).cloned());
+        let new = [&[item.to_vec()][..], &others].concat();
         if new != old {
-            let _ = fs::write(path, new);
+            let _ = fs::write(self.root.join(list), new.join(&0));
         }
-        others.into_iter().map(Vec::from).collect()
+        others
+    }
+
+    pub fn noted(&self, list: &str) -> Vec<Vec<u8>> {
+        let bytes = fs::read(self.root.join(list)).unwrap_or_default();
+        bytes.split(|&byte| byte == 0).filter(|it| !it.is_empty()).map(Vec::from).collect()
     }
 
     pub fn full_name(&self, path: &Path) -> PathBuf {

@@ -17,6 +17,8 @@ use crate::{Finished, Output, Remarks, ShimId, SupervisorId};
 
 /// Ends the name of a handover whose job a restore may have reached.
 const RESTORED: &str = "restored";
+/// Lists the latest supervisors whose jobs were taken over from another folder.
+const ADOPTED: &str = "adopted";
 
 pub struct RealHost {
     folders: Folders,
@@ -106,6 +108,9 @@ impl Host for RealHost {
                 self.elsewhere.insert(supervisor, Some(other));
             }
         }
+        for supervisor in self.elsewhere.keys() {
+            self.folders.note(ADOPTED, supervisor.to_string().as_bytes());
+        }
         self.found.extend(&found);
         Ok(found.into_iter().collect())
     }
@@ -190,7 +195,9 @@ impl JobFiles for RealHost {
 
 /// How many slots of the runner in `dir` have a shim. With no worker, each has a job in hand.
 pub fn shims_in(dir: &Path) -> io::Result<usize> {
-    Ok(holders(&Folders::at(dir.into()))?.len())
+    let folders = Folders::at(dir.into());
+    Ok(holders(&folders)?.len()
+        + adopted(&folders)?.iter().filter(|(_, shim)| shim.is_some()).count())
 }
 
 /// Kills the shims and tasks of the runner in `dir`, as the end of the machine would, and waits
@@ -198,12 +205,26 @@ pub fn shims_in(dir: &Path) -> io::Result<usize> {
 pub fn kill_tasks_in(dir: &Path) -> io::Result<()> {
     let Some(dir) = if_present(dir.canonicalize())? else { return Ok(()) };
     let folders = Folders::at(dir);
-    let shims = holders(&folders)?;
+    let (mut marks, others): (Vec<_>, Vec<_>) = adopted(&folders)?.into_iter().unzip();
+    let shims =
+        Vec::from_iter(holders(&folders)?.into_values().chain(others.into_iter().flatten()));
     // They have the mark of the name that the folder had when they started.
-    let (marks, ours) =
-        (Vec::from_iter(shims.values().filter_map(SlotHolder::mark)), folders.mark());
-    shims.values().for_each(SlotHolder::kill);
+    marks.extend(shims.iter().filter_map(SlotHolder::mark));
+    shims.iter().for_each(SlotHolder::kill);
+    let ours = folders.mark();
     os::kill_marked(|it| it.is_of(ours) || marks.contains(&it))
+}
+
+/// The processes that this folder has taken over from others, each with its lock if it is a shim.
+fn adopted(folders: &Folders) -> io::Result<Vec<(Mark, Option<SlotHolder>)>> {
+    let (noted, mut all) = (folders.noted(ADOPTED), Vec::new());
+    for (pid, mark) in if noted.is_empty() { Vec::new() } else { os::marked()? } {
+        if mark.supervisor().is_some_and(|it| noted.contains(&it.to_string().into())) {
+            let other = OtherFolder::of(pid, mark.slot())?;
+            all.push((mark, other.map_or(Ok(None), |it| holder(it.folders(), mark.slot()))?));
+        }
+    }
+    Ok(all)
 }
 
 fn proof(place: Hash, supervisor: SupervisorId) -> Vec<u8> {

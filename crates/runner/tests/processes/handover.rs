@@ -36,6 +36,7 @@ pub fn trials() -> Vec<Trial> {
         a_backup_is_outdated_once_it_has_been_taken,
         a_job_whose_folder_was_moved_is_not_vouched_for,
         a_copy_of_the_folder_attaches_to_the_originals_shim,
+        a_stopped_copy_counts_and_kills_only_the_tasks_that_it_took_over,
         a_job_that_ends_after_its_folder_was_copied_is_fetched,
         a_task_in_a_copied_or_moved_folder_can_be_cancelled_or_killed,
         a_copy_stops_a_shim_that_still_has_its_worker_or_is_dead,
@@ -509,4 +510,20 @@ fn a_copy_stops_a_shim_that_still_has_its_worker_or_is_dead() {
     adopt(&rig, first, &[1]);
     assert_eq!(rig.next().end, End::Lost);
     assert!(!alive(pids.daemon));
+}
+
+fn a_stopped_copy_counts_and_kills_only_the_tasks_that_it_took_over() {
+    let top = rig::new_lab();
+    let original = runner(top.path(), 1);
+    original.script(1, STUBBORN, "");
+    let (pids, first) = (original.stubborn_pids(), original.runner.id());
+    drop(original);
+    until(|| !handovers(top.path()).is_empty());
+    let copy = copy_of(top.path());
+    kill_tasks_in(&run_dir(copy.path())).unwrap();
+    assert!(alive(pids.task));
+    adopt(&runner(copy.path(), 1), first, &[1]);
+    until(|| shims_in(&run_dir(copy.path())).unwrap() == 1);
+    kill_tasks_in(&run_dir(copy.path())).unwrap();
+    assert!(!alive(pids.shim) && !alive(pids.task) && !alive(pids.daemon));
 }
