@@ -17,6 +17,7 @@
 //! left/JOB.scratch/  what a job left in home/ and tmp/, if that may be all that a reagent gave
 //! left/JOB.unstored/ the workspace of a job that was given up on a full or failing disk
 //! left/JOB.logs/     the logs that it had not saved, once there has been room for them
+//! left/JOB.undeleted-N/ what the worker's account may not delete of a result or of inputs
 //! left/              what was found in a slot and is in no result. Only the owner deletes it
 //! ```
 

@@ -1,6 +1,6 @@
 //! The handle that a worker holds.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::thread::{self, JoinHandle};
 use sealrun_protocol::{JobId, Rng, message::Stream};
 
 use crate::adoption::{self, RealHost};
-use crate::folders::Folders;
+use crate::folders::{self, Folders};
 use crate::shared::SharedQueue;
 use crate::supervisor::Supervisor;
 use crate::wire::Setup;
@@ -170,11 +170,18 @@ impl Runner {
 
     /// Deletes the inputs and output of a job that is not running. Blocks while it does so.
     pub fn discard(&self, job: JobId) {
+        let folders = &self.0.folders;
         for path in
             [Folders::job, Folders::started, Folders::stop, Folders::inputs, Folders::input_list]
         {
-            if let Err(error) = os::remove_tree(&path(&self.0.folders, job)) {
-                tracing::warn!(%job, %error, "cannot delete the job's folder");
+            let path = path(folders, job);
+            let Err(error) = os::remove_tree(&path) else { continue };
+            tracing::warn!(%job, %error, "cannot delete the job's folder; see `sealrun worker kept`");
+            // As when a service of another account wrote there. Only the owner can delete that.
+            if folders::is_lasting(&error) && folders::make_dir(&folders.left()).is_ok() {
+                let mut names = (1..).map(|n: u32| folders.kept(job, &format!("undeleted-{n}")));
+                let free = names.find(|name| name.symlink_metadata().is_err());
+                let _ = fs::rename(path, free.unwrap_or_default());
             }
         }
     }
