@@ -53,6 +53,7 @@ impl Runner {
         let slots = u16::try_from(config.slots).ok().filter(|n| (1..=MAX_SLOTS).contains(n));
         let slots =
             slots.ok_or_else(|| io::Error::other(format!("`slots` must be 1 to {MAX_SLOTS}")))?;
+        let file_bytes = os::raise_file_size()?;
         let folders = Folders::create(&config.dir)?;
         // In the range of a lock's length.
         let id = SupervisorId(1 + Rng::system().below(1 << 62));
@@ -73,6 +74,7 @@ impl Runner {
             private: config.sandbox.then_some(private),
             siblings: config.siblings,
             open_files: os::raise_open_files(),
+            file_bytes,
         };
         let supervisor = Supervisor::start(setup, slots, host)?;
         let queue = supervisor.queue();

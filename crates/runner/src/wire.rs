@@ -34,6 +34,9 @@ pub struct Setup {
     pub supervisor: SupervisorId,
     #[n(6)]
     pub siblings: Option<Siblings>,
+    /// The soft limit on a file's size that it was started with.
+    #[n(7)]
+    pub file_bytes: Option<u64>,
 }
 
 /// Sent on the queue that all shims share.

@@ -6,6 +6,10 @@ use std::{io, ptr};
 
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use sealrun_protocol::limits::MAX_PAYLOAD_BYTES;
+
+/// The largest result, with room to spare for its sealing.
+const LARGEST_FILE_BYTES: u64 = MAX_PAYLOAD_BYTES / 4 * 5;
 
 /// Raises this process's soft limit on open files to the hard one, and returns what it was at
 /// first. Tasks get that back, since a program that uses `select` breaks above 1,024.
@@ -18,6 +22,21 @@ pub fn raise_open_files() -> Option<u64> {
         current
     });
     *AT_FIRST
+}
+
+/// Raises this process's soft limit on a file's size to the hard one, and returns what it was at
+/// first, which tasks get back. A whole result is stored as one file, and so is each log.
+pub fn raise_file_size() -> io::Result<Option<u64>> {
+    static AT_FIRST: LazyLock<Rlimit> = LazyLock::new(|| getrlimit(Resource::Fsize));
+    let Rlimit { current, maximum } = *AT_FIRST;
+    if let Some(bytes) = maximum.filter(|&bytes| bytes < LARGEST_FILE_BYTES) {
+        return Err(io::Error::other(format!(
+            "the hard limit on a file's size is {bytes} bytes, so some results could never be \
+             stored; limit tasks with the soft one alone, as `LimitFSIZE={bytes}:infinity` does"
+        )));
+    }
+    setrlimit(Resource::Fsize, Rlimit { current: maximum, maximum })?;
+    Ok(current)
 }
 
 /// In a shim, once, so that it costs a spawn nothing.

@@ -13,7 +13,7 @@ use std::process::Child;
 use std::ptr::{self, NonNull};
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 
-use rustix::process::{self, Pid};
+use rustix::process::{self, Pid, Resource};
 use syscalls::{Errno, Sysno, syscall};
 
 use super::{Channel, check, procfs, program};
@@ -66,6 +66,8 @@ pub struct Command<'a> {
     /// The Landlock rules that the task is put under.
     pub rules: Option<BorrowedFd<'a>>,
     pub yields: bool,
+    /// The soft limit on a file's size.
+    pub file_bytes: Option<u64>,
 }
 
 /// A task's own process.
@@ -91,6 +93,7 @@ struct Plan {
     outputs: [RawFd; 2],
     rules: Option<RawFd>,
     nice: Option<i32>,
+    file_bytes: Option<libc::rlimit64>,
     shim: Pid,
     errno: AtomicI32,
     /// Whether an error is the program's own.
@@ -117,6 +120,10 @@ impl Process {
             nice: command
                 .yields
                 .then(|| process::getpriority_process(None).unwrap_or(0) + YIELDING_NICE),
+            file_bytes: command.file_bytes.map(|rlim_cur| {
+                let rlim_max = process::getrlimit(Resource::Fsize).maximum.unwrap_or(u64::MAX);
+                libc::rlimit64 { rlim_cur, rlim_max }
+            }),
             shim: process::getpid(),
             errno: AtomicI32::new(0),
             is_prepared: AtomicBool::new(false),
@@ -223,6 +230,9 @@ fn exec(plan: &Plan) -> Result<usize, Errno> {
         if let Some(nice) = plan.nice {
             // If this is refused, the task only keeps the shim's priority.
             let _ = syscall!(Sysno::setpriority, libc::PRIO_PROCESS, 0, nice);
+        }
+        if let Some(limit) = &plan.file_bytes {
+            syscall!(Sysno::prlimit64, 0, libc::RLIMIT_FSIZE, ptr::from_ref(limit), 0)?;
         }
         // A script's `kill 0` must not reach the shim.
         syscall!(Sysno::setpgid, 0, 0)?;

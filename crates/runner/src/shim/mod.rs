@@ -266,10 +266,8 @@ impl<'a> Shim<'a> {
         let (logs, outputs) = Logs::new(launch.job)?;
         let rules = self.sandbox.as_mut().map(Sandbox::rules).transpose()?.flatten();
         let dir = &workspace.join(OUT);
-        Ok((
-            Process::spawn(Command { args, env, dir, outputs, rules, yields: launch.yields })?,
-            logs,
-        ))
+        let (yields, file_bytes) = (launch.yields, self.setup.file_bytes);
+        Ok((Process::spawn(Command { args, env, dir, outputs, rules, yields, file_bytes })?, logs))
     }
 
     fn clear_slot(&self) -> io::Result<()> {

@@ -15,6 +15,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
     let mut trials = crate::trials![
         a_task_knows_its_user_and_key,
         a_task_knows_its_account,
+        a_soft_limit_on_a_files_size_binds_only_tasks,
         only_a_launch_that_yields_has_a_lower_priority,
         huge_pages_are_allowed_again,
         a_task_that_cannot_start_says_why,
@@ -229,4 +230,24 @@ fn a_task_knows_its_account() {
             && seen.lines().all(|name| seen.starts_with(&format!("{name}\n"))),
         "{seen}"
     );
+}
+
+fn a_soft_limit_on_a_files_size_binds_only_tasks() {
+    let limited = |option: &str| {
+        let mut command = Command::new("prlimit");
+        command
+            .arg(option)
+            .arg(std::env::current_exe().unwrap())
+            .args(["--exact", "a_soft_limit_on_a_files_size_binds_only_tasks"]);
+        command.env("LIMITED", "1").output().unwrap()
+    };
+    if std::env::var_os("LIMITED").is_some() {
+        let rig = Rig::new(1);
+        let done = rig.run(1, "seq 100000; seq 100000 >a", "");
+        assert_eq!(rig::logs(&done.output).0.lines().count(), 100_000);
+        assert_eq!(fs::metadata(rig::folder(&done.output).join("out/a")).unwrap().len(), 100_000);
+    } else if std::env::var_os("NESTED").is_none() {
+        assert!(limited("--fsize=100000:").status.success());
+        assert!(String::from_utf8_lossy(&limited("--fsize=100000").stdout).contains("hard limit"));
+    }
 }
