@@ -23,7 +23,8 @@ pub struct Config {
     pub dir: PathBuf,
     /// How many tasks may run at once.
     pub slots: u32,
-    /// Files and folders that tasks must not read. `dir` is always one of them.
+    /// Files and folders that tasks must not read. `dir` is always one of them. They need not
+    /// exist yet.
     pub private: Vec<PathBuf>,
     /// More folders that tasks must not read, which may come and go.
     pub siblings: Option<Siblings>,
@@ -62,9 +63,9 @@ impl Runner {
         let mut private = vec![folders.name.clone()];
         let crowd = config.siblings.as_ref().filter(|it| config.sandbox && it.fill_parent());
         for path in config.private.iter().chain(crowd.map(|it| &it.parent)) {
-            private.push(path.canonicalize().map_err(|error| {
-                io::Error::new(error.kind(), format!("private path {}: {error}", path.display()))
-            })?);
+            // A link among its names may come to lead elsewhere.
+            private.push(std::path::absolute(path)?);
+            private.extend(path.canonicalize().ok().filter(|real| real != path));
         }
         let setup = Setup {
             dir: folders.name.clone(),

@@ -7,6 +7,7 @@ mod channel;
 mod descendants;
 mod inherited;
 mod mark;
+mod mounts;
 mod namespace;
 mod numbers;
 mod place;

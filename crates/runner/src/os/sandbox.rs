@@ -13,6 +13,7 @@
 
 use std::collections::BTreeSet;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io};
@@ -21,60 +22,80 @@ use landlock::{
     ABI, AccessFs, BitFlags, CompatLevel, Compatible, CreateRulesetError, PathBeneath, Ruleset,
     RulesetAttr, RulesetCreated, RulesetCreatedAttr, RulesetError, Scope,
 };
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{Mode, OFlags, makedev};
 use rustix::io::Errno;
 use rustix::mount::{self, MountFlags, UnmountFlags};
 use rustix::process;
 use rustix::thread::{self, CapabilitySet};
 
 use super::Siblings;
+use super::mounts::{self, MountWatch, Probes};
 use super::namespace::{self, Namespace};
 use crate::folders;
 
 /// File times advance in ticks, so a change this soon after another may not show in them.
 const TIME_GRAIN: Duration = Duration::from_millis(20);
 
-/// How long a new worker beside this one can go unnoticed, if jobs keep starting.
-const SIBLINGS_EVERY: Duration = Duration::from_secs(1);
+/// How long a new private folder can go unnoticed, if jobs keep starting.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Sandbox {
     rules: Option<OwnedFd>,
     form: Form,
-    /// And when they were last looked for.
-    siblings: Option<(Siblings, Option<Instant>)>,
+    /// These may come, go and be replaced.
+    private: Vec<PathBuf>,
+    siblings: Option<Siblings>,
+    looked_at: Option<Instant>,
+    private_probes: Probes<io::Result<Found>>,
+    sibling_probes: Probes<bool>,
 }
 
+/// A canonical path, and what is there.
+type Found = (PathBuf, fs::Metadata);
+
 enum Form {
-    /// With one of the covers, which is empty and read-only.
-    Covered(PathBuf),
+    /// With the cover of the worker's folder, which is empty and read-only, and its device.
+    Covered(PathBuf, u64),
     Listed(Listing),
 }
 
 struct Listing {
-    private: Vec<PathBuf>,
+    private: BTreeSet<PathBuf>,
     slot: PathBuf,
     /// The ancestors of the private paths, and their times when the rules were built.
     ancestors: BTreeSet<PathBuf>,
     changed: Vec<Option<SystemTime>>,
+    /// A rule names an inode, so a mount on it needs a new one.
+    mounts: MountWatch,
+    probes: Probes<io::Result<OwnedFd>>,
 }
 
 impl Sandbox {
-    /// Sets up the shim. All paths are canonical, and `slot` stays open to tasks. The shim still
-    /// reaches its working folder, by relative paths.
+    /// Sets up the shim. `slot` is canonical, lies in a private folder, and stays open to tasks.
+    /// The shim still reaches its working folder, by relative paths.
     pub fn prepare(
         private: &[PathBuf],
         slot: &Path,
         siblings: Option<Siblings>,
     ) -> io::Result<Self> {
-        let is_nested = |path: &PathBuf| private.iter().any(|p| p != path && path.starts_with(p));
-        let mut private: Vec<_> = private.iter().filter(|path| !is_nested(path)).cloned().collect();
-        private.sort();
-        private.dedup();
+        let mut present = Vec::new();
+        for path in private {
+            present.extend(if_reachable(find(path))?);
+        }
+        present.sort_by(|a, b| a.0.cmp(&b.0));
+        present.dedup_by(|inner, outer| inner.0.starts_with(&outer.0));
+        let own = present.iter().position(|(path, _)| slot.starts_with(path));
+        let own = present.remove(own.ok_or(io::ErrorKind::NotFound)?).0;
         let namespace = namespace::enter()?;
-        if namespace.is_some() {
-            cover(&private, slot).map_err(|error| {
-                io::Error::other(format!("cannot hide the worker's folder from tasks: {error}"))
-            })?;
+        let explain = |error| {
+            io::Error::other(format!("cannot hide the worker's folder from tasks: {error}"))
+        };
+        let mut form = match namespace {
+            Some(_) => cover(own, slot).map_err(explain)?,
+            None => Form::Listed(Listing::new(own, slot)?),
+        };
+        for (path, meta) in present {
+            form.hide(path, meta.is_dir()).map_err(explain)?;
         }
         if namespace == Some(Namespace::Mounts) {
             // Linux refuses this before 5.8, and in containers that guard their `/proc`.
@@ -82,57 +103,84 @@ impl Sandbox {
         }
         thread::set_no_new_privs(true)?;
         drop_capabilities(namespace.is_some())?;
-        let siblings = siblings.map(|it| (it, None));
-        if let Some(namespace) = namespace {
-            let cover = private.into_iter().find(|path| slot.starts_with(path)).unwrap_or_default();
-            return Ok(Self {
-                rules: guard_processes(namespace)?,
-                form: Form::Covered(cover),
-                siblings,
-            });
-        }
-        let ancestors = private.iter().flat_map(|path| path.ancestors().skip(1));
-        let ancestors = ancestors.map(Path::to_owned).collect();
-        let mut listing = Listing { private, slot: slot.into(), ancestors, changed: Vec::new() };
-        Ok(Self { rules: Some(listing.build()?), form: Form::Listed(listing), siblings })
+        let rules = match &mut form {
+            Form::Listed(listing) => Some(listing.build()?),
+            Form::Covered(..) => namespace.map(guard_processes).transpose()?.flatten(),
+        };
+        let (private_probes, sibling_probes) = (Probes::new(), Probes::new());
+        let private = private.into();
+        Ok(Self { rules, form, private, siblings, looked_at: None, private_probes, sibling_probes })
     }
 
     /// The Landlock rules for the next task, if it needs any.
     pub fn rules(&mut self) -> io::Result<Option<BorrowedFd<'_>>> {
-        self.hide_siblings()?;
+        if self.looked_at.is_none_or(|at| at.elapsed() >= LOOK_EVERY) {
+            self.hide_newcomers()?;
+            self.looked_at = Some(Instant::now());
+        }
         if let Form::Listed(listing) = &mut self.form
-            && listing.changed != listing.times()
+            && (listing.mounts.has_changed() || listing.changed != listing.times())
         {
             self.rules = Some(listing.build()?);
         }
         Ok(self.rules.as_ref().map(AsFd::as_fd))
     }
 
-    fn hide_siblings(&mut self) -> io::Result<()> {
-        let Some((siblings, looked_at)) = &mut self.siblings else { return Ok(()) };
-        if looked_at.is_some_and(|at| at.elapsed() < SIBLINGS_EVERY) {
-            return Ok(());
-        }
-        for folder in siblings.find() {
-            match &mut self.form {
-                // A cover of its own would cost each shim a file system for each worker.
-                Form::Covered(cover) => match mount::mount_bind(&*cover, &folder) {
-                    Ok(()) | Err(Errno::NOENT) => {}
-                    Err(error) => return Err(error.into()),
-                },
-                Form::Listed(listing) if !listing.private.contains(&folder) => {
-                    listing.private.push(folder);
-                    listing.changed.clear();
-                }
-                Form::Listed(_) => {}
+    fn hide_newcomers(&mut self) -> io::Result<()> {
+        for path in &self.private {
+            let found = self.private_probes.ask(path, find)?.map(if_reachable).transpose()?;
+            if let Some((path, meta)) = found.flatten().filter(|it| !self.form.is_cover(&it.1)) {
+                self.form.hide(path, meta.is_dir())?;
             }
         }
-        *looked_at = Some(Instant::now());
+        let Some(siblings) = &self.siblings else { return Ok(()) };
+        let found = siblings.find(&mut self.sibling_probes)?;
+        found.into_iter().try_for_each(|folder| self.form.hide(folder, true))
+    }
+}
+
+impl Form {
+    fn is_cover(&self, meta: &fs::Metadata) -> bool {
+        let is_null = meta.file_type().is_char_device() && meta.rdev() == makedev(1, 3);
+        matches!(self, Self::Covered(_, device) if meta.dev() == *device || is_null)
+    }
+
+    /// `path` is canonical.
+    fn hide(&mut self, path: PathBuf, is_dir: bool) -> io::Result<()> {
+        match self {
+            Self::Covered(cover, _) => {
+                // A cover of its own would cost each shim a file system for each folder.
+                let cover = if is_dir { cover.as_path() } else { Path::new("/dev/null") };
+                match mount::mount_bind(cover, &path) {
+                    Ok(()) | Err(Errno::NOENT) => {}
+                    Err(error) => return Err(error.into()),
+                }
+            }
+            Self::Listed(listing) => listing.hide(path),
+        }
         Ok(())
     }
 }
 
 impl Listing {
+    fn new(own: PathBuf, slot: &Path) -> io::Result<Self> {
+        let (private, ancestors, changed) = Default::default();
+        let (slot, mounts, probes) = (slot.into(), MountWatch::new()?, Probes::new());
+        let mut listing = Self { private, slot, ancestors, changed, mounts, probes };
+        listing.hide(own);
+        Ok(listing)
+    }
+
+    fn hide(&mut self, path: PathBuf) {
+        if !path.ancestors().any(|it| self.private.contains(it)) {
+            // What lies beside a path inside it must no longer be allowed.
+            self.ancestors.retain(|it| !it.starts_with(&path));
+            self.ancestors.extend(path.ancestors().skip(1).map(Path::to_owned));
+            self.private.insert(path);
+            self.changed.clear();
+        }
+    }
+
     fn times(&self) -> Vec<Option<SystemTime>> {
         self.ancestors.iter().map(|dir| fs::metadata(dir).and_then(|m| m.modified()).ok()).collect()
     }
@@ -141,7 +189,8 @@ impl Listing {
         // Every kind of change counts: a file that was linked or moved out of a private folder would
         // be listed for the next task, and the worker would trust whatever was planted in one.
         let guarded = AccessFs::from_write(ABI::V3) | AccessFs::ReadFile | AccessFs::ResolveUnix;
-        let mut changed = self.times();
+        self.changed.clear();
+        let (mut changed, shares) = (self.times(), mounts::shares()?);
         for time in &mut changed {
             time.take_if(|time| time.elapsed().is_ok_and(|age| age < TIME_GRAIN));
         }
@@ -151,7 +200,15 @@ impl Listing {
             .filter(|path| !self.ancestors.contains(path) && !self.private.contains(path));
         for path in beside.chain([self.slot.clone()]) {
             // A rule on a link itself allows nothing, so none can lead into a private folder.
-            if let Ok(entry) = open_path(&path) {
+            let open = |path: &Path| path.symlink_metadata().and_then(|_| open_path(path));
+            let entry = match shares.contains(&path) {
+                true => self.probes.ask(&path, open)?,
+                false => Some(open_path(&path)),
+            };
+            if entry.is_none() {
+                // The next task may find it back.
+                changed.clear();
+            } else if let Some(Ok(entry)) = entry {
                 rules =
                     rules.add_rule(PathBeneath::new(entry, guarded)).map_err(io::Error::other)?;
             }
@@ -257,19 +314,21 @@ fn open_path(path: &Path) -> io::Result<OwnedFd> {
     Ok(rustix::fs::open(path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?)
 }
 
-fn cover(private: &[PathBuf], slot: &Path) -> io::Result<()> {
+fn find(path: &Path) -> io::Result<Found> {
+    Ok((path.canonicalize()?, path.metadata()?))
+}
+
+/// What the shim cannot reach, no task can. A shortage proves nothing.
+fn if_reachable(found: io::Result<Found>) -> io::Result<Option<Found>> {
+    found.map(Some).or_else(|error| if super::is_shortage(&error) { Err(error) } else { Ok(None) })
+}
+
+/// Covers the private folder that holds the slot.
+fn cover(own: PathBuf, slot: &Path) -> io::Result<Form> {
     let real_slot = open_path(slot)?;
-    for path in private {
-        if !path.is_dir() {
-            mount::mount_bind("/dev/null", path)?;
-            continue;
-        }
-        mount::mount("sealrun", path, "tmpfs", MountFlags::empty(), c"mode=700")?;
-        if slot.starts_with(path) {
-            folders::make_dir(slot)?;
-            mount::mount_bind(format!("/proc/self/fd/{}", real_slot.as_raw_fd()), slot)?;
-        }
-        mount::mount_remount(path, MountFlags::BIND | MountFlags::RDONLY, "")?;
-    }
-    Ok(())
+    mount::mount("sealrun", &own, "tmpfs", MountFlags::empty(), c"mode=700")?;
+    folders::make_dir(slot)?;
+    mount::mount_bind(format!("/proc/self/fd/{}", real_slot.as_raw_fd()), slot)?;
+    mount::mount_remount(&own, MountFlags::BIND | MountFlags::RDONLY, "")?;
+    own.metadata().map(|meta| Form::Covered(own, meta.dev()))
 }

@@ -1,9 +1,11 @@
 //! Other workers' folders, beside this one's.
 
-use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use minicbor::{Decode, Encode};
+
+use super::mounts::{self, Probes};
 
 /// Fewer cost little to cover one by one, and may share their folder with a lab's data later.
 const MANY: usize = 16;
@@ -20,15 +22,23 @@ pub struct Siblings {
 impl Siblings {
     /// Whether `parent` holds many workers and nothing else, so that one cover will do for all.
     pub(crate) fn fill_parent(&self) -> bool {
-        let workers = self.find().len();
+        let workers = self.find(&mut Probes::new()).map_or(0, |found| found.len());
         workers >= MANY && fs::read_dir(&self.parent).is_ok_and(|all| all.count() == workers)
     }
 
     /// Those that this process can see into.
-    pub(super) fn find(&self) -> Vec<PathBuf> {
+    pub(super) fn find(&self, probes: &mut Probes<bool>) -> io::Result<Vec<PathBuf>> {
+        let (shares, mut found) = (mounts::shares()?, Vec::new());
         let entries = fs::read_dir(&self.parent).into_iter().flatten().flatten();
-        let folders = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()));
-        let is_one = |dir: &PathBuf| self.files.iter().all(|file| dir.join(file).exists());
-        folders.map(|entry| entry.path()).filter(is_one).collect()
+        for entry in entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir())) {
+            let (dir, files) = (entry.path(), self.files.clone());
+            let is_one = move |dir: &Path| files.iter().all(|file| dir.join(file).exists());
+            let is_one = match shares.contains(&dir) {
+                true => probes.ask(&dir, is_one)? == Some(true),
+                false => is_one(&dir),
+            };
+            found.extend(is_one.then_some(dir));
+        }
+        Ok(found)
     }
 }

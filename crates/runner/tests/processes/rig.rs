@@ -41,7 +41,7 @@ impl Rig {
     pub fn within(top: impl AsRef<Path> + 'static, slots: u32, sandbox: bool) -> Self {
         let worker = top.as_ref().join("worker");
         let siblings = Some(Siblings { parent: top.as_ref().into(), files: vec!["key".into()] });
-        let (dir, private) = (worker.join("run"), vec![worker]);
+        let (dir, private) = (worker.join("run"), vec![worker, top.as_ref().join("secrets")]);
         let config = Config { dir, slots, private, siblings, sandbox };
         let (sender, finished) = mpsc::channel();
         let runner = Runner::start(config, move |done| drop(sender.send(done))).unwrap();

@@ -22,6 +22,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_program_that_is_being_replaced_is_waited_for,
         a_task_cannot_inspect_its_shim_or_another_job,
         a_task_cannot_read_the_worker_beside_its_own,
+        a_private_folder_may_come_go_and_be_replaced,
         a_folder_of_many_workers_is_hidden_whole_unless_it_holds_more,
         a_cancelled_job_has_started_only_if_its_program_was_opened,
     ];
@@ -250,4 +251,24 @@ fn a_soft_limit_on_a_files_size_binds_only_tasks() {
         assert!(limited("--fsize=100000:").status.success());
         assert!(String::from_utf8_lossy(&limited("--fsize=100000").stdout).contains("hard limit"));
     }
+}
+
+fn a_private_folder_may_come_go_and_be_replaced() {
+    let rig = Rig::new(1);
+    let (secrets, new) = (rig.top().join("secrets"), rig.top().join("new"));
+    for n in 0..3 {
+        fs::create_dir(&new).unwrap();
+        fs::write(new.join("token"), "secret").unwrap();
+        let _ = fs::rename(&secrets, rig.top().join(format!("old-{n}")));
+        fs::rename(&new, &secrets).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(1100));
+        let done = rig.run(n, "cat $TOP/secrets/token || touch $TOP/secrets/planted", "");
+        assert_eq!(done.end, End::Exited(1));
+    }
+    fs::remove_dir_all(secrets).unwrap();
+    assert_eq!(rig.run(8, "exec sh -c 'echo $PPID >$LAB/shim'", "").end, End::Exited(0));
+    let shim = rig.read("shim").trim().parse().unwrap();
+    rig::kill(shim);
+    until(|| !rig::alive(shim));
+    assert_eq!(rig.stdout(9, "echo next"), "next\n");
 }

@@ -32,11 +32,11 @@ pub(super) fn guard(dir: &Path) -> Result<impl Future<Output = ()> + use<>> {
 
 /// The settings outlive the machine, so a recovered worker may name folders that are not here.
 pub(super) fn hidden(dir: &Path, others: &[PathBuf]) -> Vec<PathBuf> {
-    let (present, absent): (Vec<_>, Vec<_>) = others.iter().cloned().partition(|it| it.exists());
+    let absent = Vec::from_iter(others.iter().filter(|it| !it.exists()));
     if !absent.is_empty() {
-        tracing::warn!(?absent, "these are not there, so they are not hidden from tasks");
+        tracing::warn!(?absent, "these are not there, and will be hidden from tasks once they are");
     }
-    [vec![dir.to_owned()], present].concat()
+    [&[dir.to_owned()], others].concat()
 }
 
 /// Workers of one account can read each other's keys, and are usually kept side by side.

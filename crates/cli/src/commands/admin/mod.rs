@@ -39,7 +39,7 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
             daemons::start_log(format)?;
             tokio::spawn(crate::memory::give_back());
             // Whoever's it is: an administrator's, or that of the person who recovered the worker.
-            let home = Home::default_dir().ok().filter(|dir| dir.join("identity").exists());
+            let home = Home::default_dir().ok();
             match sealrun_worker::run(&at.dir, home).await {
                 Err(error) if error.is::<Restart>() => Err(error.context(start_again())),
                 ended => ended,
