@@ -38,7 +38,7 @@ pub use mark::{FolderMark, Mark, kill_marked, marked};
 pub use namespace::account_name;
 pub use numbers::Number;
 pub use place::place_of;
-pub use procfs::working_folder;
+pub use procfs::{check_numbers, working_folder};
 pub use program::check_program;
 pub use sandbox::Sandbox;
 pub use shared::SharedWords;

@@ -62,6 +62,17 @@ impl Activity {
     }
 }
 
+/// Numbers from another namespace's `/proc` would describe other processes, so a task that had run
+/// could pass for one that never began.
+pub fn check_numbers() -> io::Result<()> {
+    if fs::read_link("/proc/self")? == Path::new(&std::process::id().to_string()) {
+        return Ok(());
+    }
+    Err(io::Error::other(
+        "/proc belongs to another PID namespace; mount this one's, as `unshare --mount-proc` does",
+    ))
+}
+
 /// `None` if that cannot be told.
 pub(super) fn has_called_exec(pid: Pid) -> Option<bool> {
     Status::of(pid).map(|status| status.flags & PF_FORKNOEXEC == 0)

@@ -114,6 +114,8 @@ impl<'a> Shim<'a> {
         let slot = folders.full_name(&slot);
         let enter = |private| Sandbox::prepare(private, &slot, setup.siblings.clone());
         let sandbox = setup.private.as_deref().map(enter).transpose()?;
+        // The sandbox may have mounted its own.
+        os::check_numbers()?;
         Ok(Self {
             setup,
             worker,

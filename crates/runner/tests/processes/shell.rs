@@ -35,6 +35,10 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
     let containers = crate::trials![containers_work, a_container_cannot_uncover_the_workers_folder];
     trials.extend(containers.into_iter().map(|trial| trial.with_ignored_flag(!is_possible)));
     let is_root = rustix::process::geteuid().is_root();
+    let can_nest = Command::new("unshare").args(["--pid", "--fork", "true"]).output();
+    let can_nest = can_nest.is_ok_and(|run| run.status.success());
+    let nested = crate::trials![a_runner_refuses_the_proc_of_another_namespace];
+    trials.extend(nested.into_iter().map(|trial| trial.with_ignored_flag(!can_nest)));
     let hiding = crate::trials![a_task_lists_only_its_own_processes];
     trials
         .extend(hiding.into_iter().map(|trial| trial.with_ignored_flag(!is_root || !is_possible)));
@@ -271,4 +275,11 @@ fn a_private_folder_may_come_go_and_be_replaced() {
     rig::kill(shim);
     until(|| !rig::alive(shim));
     assert_eq!(rig.stdout(9, "echo next"), "next\n");
+}
+
+fn a_runner_refuses_the_proc_of_another_namespace() {
+    let mut command = Command::new("unshare");
+    command.args(["--pid", "--fork"]).arg(std::env::current_exe().unwrap());
+    let run = command.args(["--exact", "without_the_sandbox_nothing_is_hidden"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&run.stdout).contains("another PID namespace"), "{run:?}");
 }
