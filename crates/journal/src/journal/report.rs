@@ -5,9 +5,18 @@ use crate::{
     manifest::{Manifest, Member, contains},
     mirrors::{REPLICATION_FACTOR, has_majority},
 };
+use sealrun_protocol::{Address, Now};
 use sealrun_storage::Disk;
 
 impl<D: Disk> Journal<D> {
+    /// What each member's clock shows, going by its last answer to a probe.
+    pub fn mirror_clocks(&self, now: Now) -> impl Iterator<Item = (Address, u64)> {
+        self.log.manifest().into_iter().flat_map(|it| it.active()).filter_map(move |member| {
+            let ahead_ms = self.mirrors.peers.get(member.address)?.ahead_ms?;
+            Some((member.address, (ahead_ms + now.tick.as_millis() as i128).try_into().ok()?))
+        })
+    }
+
     pub fn status(&self) -> Status {
         let manifest = self.log.manifest().cloned().unwrap_or_default();
         let active =

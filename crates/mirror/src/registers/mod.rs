@@ -159,8 +159,11 @@ impl Keeper {
         let slot = put.as_ref().map(|batch| claims::slot(batch.worker())).unwrap_or_default();
         if let Some(batch) = put.filter(|batch| self.claims.is_news(batch)) {
             let (worker, bytes) = (batch.worker(), delivery.data.len() as u64);
-            let has_room = batch.claim.step == wire::Step::Free || !self.claims.is_full(worker);
-            let is_admitted = has_room && batch.is_genuine() && admits(store, worker, bytes);
+            let is_free = batch.claim.step == wire::Step::Free;
+            let has_room = is_free || !self.claims.is_full(worker);
+            // An outcome waits for a free, so it counts as an append, which no quota stops.
+            let key = if is_free && store.worker(&slot).is_some() { slot } else { worker };
+            let is_admitted = has_room && batch.is_genuine() && admits(store, key, bytes);
             if !(is_admitted && self.write_claims(batch, store)?) {
                 return Ok(None);
             }

@@ -85,3 +85,14 @@ fn no_take_is_answered_that_a_new_disk_could_miss() {
     assert_eq!(ask(&mut net, 1, take.clone(), &before), None);
     assert!(ask(&mut net, 1, take, &after).is_some());
 }
+
+#[test]
+fn at_its_institutes_quota_a_worker_can_still_free_a_key() {
+    let (mut net, _) = Net::new(1);
+    let (worker, all) = (net.identity(), voters(&net));
+    ask(&mut net, 0, batch(&worker, 1, Step::Take), &all).unwrap();
+    net.mirrors[0].1.set_gate(sealrun_mirror::blobs::Gate::new(|_, _| false));
+    assert_eq!(ask(&mut net, 0, batch(&worker, 2, Step::Take), &all), None);
+    let free = Claim { stamp: 3, step: Step::Free };
+    assert_eq!(ask(&mut net, 0, batch(&worker, 3, Step::Free), &all), Some(vec![free]));
+}

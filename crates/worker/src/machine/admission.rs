@@ -128,12 +128,14 @@ impl<D: Disk> Worker<D> {
         let cancel =
             cancel || request.action == Action::CancelKey || self.is_cancelled_by_fleet(job);
         let grant = self.state.grants.get(&request.grant).filter(|g| g.address == request.user);
-        let grant = grant.cloned();
+        let is_left_cancel = self.left.is_cancel_by_key(job, &request);
+        let grant = self.state.grant_of(request.user).filter(|_| is_left_cancel).or(grant).cloned();
         let spent = match &grant {
             Some(grant) => self.spent_for(job, &request, grant)?,
             None => None,
         };
-        let head = Head { job, grant: request.grant, deadline_ms: request.deadline_ms };
+        let id = grant.as_ref().map_or(request.grant, |grant| grant.id);
+        let head = Head { job, grant: id, deadline_ms: request.deadline_ms };
         let blob = request.inputs.as_ref().and_then(Payload::blob).cloned();
 
         let decision = match self.decide(job, &request, grant.as_ref(), spent.as_ref(), cancel) {
@@ -204,6 +206,7 @@ impl<D: Disk> Worker<D> {
                     key,
                     scope,
                     readers,
+                    first_in: None,
                 }))?;
                 self.sessions.watch(caller.session, job);
                 if cancel {
@@ -249,15 +252,26 @@ impl<D: Disk> Worker<D> {
     fn too_late(&self, job: JobId, request: &Request, spent: Option<&Spent>) -> Option<Verdict> {
         let why = match spent {
             Some(Spent::Own(used)) if used.job == job => return used.expired.map(Verdict::Expired),
+            // Recording it again could only spend a key that is spent already.
+            _ if self.left.is_cancel_by_key(job, request) && !self.may_have_forgotten(request) => {
+                return None;
+            }
             _ if request.epoch != self.journal.epoch() => {
                 "the worker has lost the journal that this request was made for"
             }
-            _ if request.deadline_ms <= self.state.floor_ms => {
+            _ if request.deadline_ms <= self.state.floor_ms
+                || self.state.dropped.contains_key(&job) =>
+            {
                 "the request is older than the worker's records"
             }
             _ => return None,
         };
         Some(Verdict::Unknown(why.into()))
+    }
+
+    /// Whether the request may have spent its key, been dropped, and had that key forgotten.
+    fn may_have_forgotten(&self, request: &Request) -> bool {
+        self.state.forgot_ms >= Some(request.deadline_ms.saturating_sub(MAX_LIFETIME_MS))
     }
 
     fn decide(
@@ -276,12 +290,12 @@ impl<D: Disk> Worker<D> {
             Spent::Held(name) => Verdict::Held(name.clone()),
         });
         match (self.too_late(job, request, spent), by_key, grant) {
-            // The user's own job says more than "unknown" does.
+            // The user's own job says more than "unknown" does, unless this one ran before it.
             (
                 Some(Verdict::Unknown(_)),
                 Some(own @ (Verdict::Alias(_) | Verdict::Conflict(..))),
                 _,
-            ) => Decision::Declare(own),
+            ) if !self.may_have_forgotten(request) => Decision::Declare(own),
             (Some(verdict), ..) => Decision::Declare(verdict),
             (None, Some(verdict), _) if self.can_record() => Decision::Settle(verdict),
             (None, Some(_), _) => Decision::NotNow(Wait::Busy),

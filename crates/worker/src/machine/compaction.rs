@@ -103,7 +103,7 @@ impl<D: Disk> Worker<D> {
 
     fn review(&mut self, record: Record, seq: u64, run: &mut Run) -> Result {
         if let Some(subject) = Subject::of(&record) {
-            return self.review_subject(subject, seq);
+            return self.review_subject(subject, seq, run);
         }
         let head = match &record {
             Record::Accepted(accepted) => accepted.head,
@@ -122,6 +122,7 @@ impl<D: Disk> Worker<D> {
         let mut record = record;
         if let Record::Accepted(accepted) = &mut record {
             self.drop_forgotten_key(accepted);
+            accepted.first_in.get_or_insert(seq);
         }
         let is_due = known.phase.is_final()
             && known.first_seq.max(known.last_seq) < run.upto
@@ -131,9 +132,22 @@ impl<D: Disk> Worker<D> {
         } else if known.is_uncollected() && self.outcome(head.job, known)?.output.is_some() {
             self.carry_job((record, seq), head.job, Claim::Overdue)
         } else {
-            run.floor_ms = run.floor_ms.max(head.deadline_ms);
+            self.cover(head.job, head.deadline_ms, run)?;
             self.drop_job(record, head, known)
         }
+    }
+
+    /// Keeps a dropped job from being called refused. Every request under the floor is `unknown`,
+    /// even one that never arrived, so the floor stays most of the retention period behind.
+    fn cover(&mut self, job: JobId, deadline_ms: u64, run: &mut Run) -> Result {
+        if deadline_ms + self.config.retention_ms / 7 * 6 > self.state.clock.time_ms() {
+            return self.record(Record::Dropped(job, deadline_ms));
+        }
+        run.floor_ms = run.floor_ms.max(deadline_ms);
+        if self.state.dropped.remove(&job).is_some() {
+            self.state.homes.remove(&Subject::Dropped(job));
+        }
+        Ok(())
     }
 
     /// The owner may have had the key forgotten since the job was accepted.
@@ -144,7 +158,7 @@ impl<D: Disk> Worker<D> {
         }
     }
 
-    fn review_subject(&mut self, subject: Subject, seq: u64) -> Result {
+    fn review_subject(&mut self, subject: Subject, seq: u64, run: &mut Run) -> Result {
         if self.state.homes.get(&subject) != Some(&seq) {
             return Ok(());
         }
@@ -154,6 +168,7 @@ impl<D: Disk> Worker<D> {
                 self.state.homes.remove(&subject);
                 Ok(())
             }
+            Some(Record::Dropped(job, deadline_ms)) => self.cover(job, deadline_ms, run),
             current => current.map_or(Ok(()), |record| self.record(record)),
         }
     }

@@ -26,15 +26,15 @@ impl<D: Disk> Worker<D> {
     pub fn handle_finished(&mut self, finished: Finished, now: Now) -> Result {
         self.set_time(now);
         let Some(active) = self.scheduler.get_mut(&finished.job) else { return Ok(()) };
-        active.waiting = None;
-        if self.settle_adopted(&finished)? || self.retry_start(&finished)? {
+        let was_delayed = active.waiting.take().is_some();
+        if self.settle_adopted(&finished)? || self.retry_start(&finished, was_delayed)? {
             return Ok(());
         }
         self.scheduler.note_run(&finished, now.tick);
         let Finished { job, end, output, remarks, ran, .. } = finished;
         let active = &self.scheduler[&job];
         let oversize = remarks.over_limit || end == End::OutputLimit;
-        let mut outcome = outcome_of(end, active.cancelled);
+        let mut outcome = outcome_of(end, active.cancelled.as_deref());
         outcome.definition = (outcome.started != Some(false)).then(|| active.definition());
         outcome.ran = ran.filter(|_| outcome.started == Some(true));
         outcome.sources = outcome.definition.and_then(|_| active.sources.clone());
@@ -120,25 +120,6 @@ impl<D: Disk> Worker<D> {
                 _ => Ok(()),
             },
         }
-    }
-
-    pub(super) fn cancel(&mut self, job: JobId, why: &'static str) -> Result {
-        let Some(active) = self.scheduler.get_mut(&job) else { return Ok(()) };
-        match active.stage() {
-            Stage::Queued | Stage::Awaiting | Stage::Suspended | Stage::Starting(_) => {
-                self.end(job, unstarted(State::Cancelled, why))?
-            }
-            Stage::Staging => active.cancelled = Some(why),
-            Stage::Launched => {
-                if active.cancelled.replace(why).is_none() {
-                    self.effects.push_back(Effect::Cancel(job));
-                }
-            }
-            Stage::Held(_) => self.stop_holding(job)?,
-            Stage::Packing(_) | Stage::Exited(_) if why == REVOKED => {}
-            Stage::Packing(_) | Stage::Exited(_) => self.cancel_packing(job)?,
-        }
-        Ok(())
     }
 
     pub(super) fn end(&mut self, job: JobId, outcome: Outcome) -> Result {

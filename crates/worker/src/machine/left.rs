@@ -14,16 +14,18 @@ use crate::{
     state::{filings::Note, record::Record},
 };
 use sealrun_protocol::{
-    BlobId, Hash, JobId, KeyProof,
-    job::{Payload, Request, VerifiedRequest},
+    Address, BlobId, Hash, JobId, KeyProof,
+    claims::Family,
+    codec,
+    job::{Action, Payload, Request, VerifiedRequest},
     left::{Item, Wish, tray},
     limits::MAX_LIFETIME_MS,
     mailbox::MailboxKey,
-    signed::Verifier,
+    signed::{Signed, Verifier},
 };
 use sealrun_storage::Disk;
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     time::Duration,
 };
@@ -38,6 +40,9 @@ pub struct Left {
     cancels: VecDeque<Undecided>,
     /// Those that were tried and have no record yet, as when their key must first be claimed.
     unrecorded: Vec<Undecided>,
+    /// Cancels by key that have expired, and so cannot spend their keys. They are answered last, and
+    /// until then cancel each left request of their user for that key.
+    expired: Vec<((Address, Family), Undecided)>,
     due: VecDeque<Undecided>,
     /// Until the next recheck.
     waiting: Vec<Undecided>,
@@ -49,6 +54,7 @@ struct Open {
     user: KeyProof,
     mailbox: MailboxKey,
     undecided: usize,
+    cancels: BTreeSet<JobId>,
     /// The mirrors have dropped it by then.
     until: Duration,
 }
@@ -66,6 +72,13 @@ impl Left {
         if self.due.is_empty() {
             self.due = mem::take(&mut self.waiting).into();
         }
+    }
+
+    /// Its user was told that the worker will read it, so it counts even if the card that it was
+    /// made under is out of date: in a later epoch, and under a later grant.
+    pub fn is_cancel_by_key(&self, job: JobId, request: &Request) -> bool {
+        request.action == Action::CancelKey
+            && self.items.values().any(|it| it.cancels.contains(&job))
     }
 
     fn has_recorded_cancels(&self) -> bool {
@@ -88,7 +101,19 @@ impl<D: Disk> Worker<D> {
                 false => None,
             };
             let Some(undecided) = next else { break };
-            self.try_wish(undecided)?;
+            match self.is_too_late_to_spend(&undecided)? {
+                Some(key) => self.left.expired.push((key, undecided)),
+                None => self.try_wish(undecided)?,
+            }
+        }
+        let Left { due, waiting, .. } = &self.left;
+        if due.is_empty()
+            && waiting.is_empty()
+            && self.has_obeyed_left_cancels(0)
+            && self.can_record()
+        {
+            let mut expired = mem::take(&mut self.left.expired).into_iter();
+            expired.try_for_each(|(_, undecided)| self.try_wish(undecided))?;
         }
         // A change of members may be what gives the journal room again.
         let is_done = self.left.has_recorded_cancels() || !self.can_record();
@@ -119,7 +144,7 @@ impl<D: Disk> Worker<D> {
         }
         let letter = self.state.has_had_grant(user.address()).then(|| item.open(&self.identity));
         let Some(letter) = letter.flatten() else { return self.journal.drop_left(id) };
-        let (mut verifier, mut undecided) = (Verifier::new(user), 0);
+        let (mut verifier, mut undecided, mut cancels) = (Verifier::new(user), 0, BTreeSet::new());
         for wish in letter.wishes {
             let (job, inputs) = match &wish {
                 Wish::Announce(job, _) | Wish::CancelId(job) => (*job, None),
@@ -137,6 +162,7 @@ impl<D: Disk> Worker<D> {
                     (request.job(), inputs.map(|blob| blob.id))
                 }
             };
+            cancels.extend(matches!(wish, Wish::Cancel(_)).then_some(job));
             let queue = match wish {
                 Wish::Cancel(_) | Wish::CancelId(_) => &mut self.left.cancels,
                 Wish::Announce(..) | Wish::Submit(_) => &mut self.left.due,
@@ -148,7 +174,28 @@ impl<D: Disk> Worker<D> {
             return self.journal.drop_left(id);
         }
         let until = self.now.tick + 2 * Duration::from_millis(MAX_LIFETIME_MS);
-        self.left.items.insert(id, Open { user, mailbox: letter.mailbox, undecided, until });
+        self.left
+            .items
+            .insert(id, Open { user, mailbox: letter.mailbox, undecided, cancels, until });
+    }
+
+    /// The user and the key of an expired cancel by key that has no job to cancel yet.
+    fn is_too_late_to_spend(&mut self, it: &Undecided) -> Result<Option<(Address, Family)>> {
+        let Wish::Cancel(signed) = &it.wish else { return Ok(None) };
+        let Request { action, key, user, deadline_ms, .. } = codec::decode(&signed.body)?;
+        let is_expired = action == Action::CancelKey && deadline_ms <= self.state.clock.time_ms();
+        let grant = self.state.grant_of(user).filter(|_| is_expired).cloned();
+        let Some((grant, key)) = grant.zip(key) else { return Ok(None) };
+        Ok(self.spent(&grant, &key, None, None)?.is_none().then(|| (user, Family::of(&key))))
+    }
+
+    fn has_expired_cancel(&self, signed: &Signed) -> Result<bool> {
+        if self.left.expired.is_empty() {
+            return Ok(false);
+        }
+        let Request { key, user, .. } = codec::decode(&signed.body)?;
+        let key = key.map(|key| (user, Family::of(&key)));
+        Ok(self.left.expired.iter().any(|(of, _)| Some(*of) == key))
     }
 
     fn try_wish(&mut self, undecided: Undecided) -> Result {
@@ -192,7 +239,7 @@ impl<D: Disk> Worker<D> {
             Wish::Announce(..) => {}
             Wish::Submit(_) if self.state.jobs.contains_key(job) => {}
             Wish::Submit(signed) => {
-                self.submit(caller, signed.clone(), false)?;
+                self.submit(caller, signed.clone(), self.has_expired_cancel(signed)?)?;
                 if let Some(blob) = inputs.filter(|_| self.uploads.get(*job).is_some()) {
                     let tray = tray(self.identity.address(), caller.user);
                     self.effects.push_back(Effect::Blobs(Call::Left(blob, tray)));
@@ -202,7 +249,7 @@ impl<D: Disk> Worker<D> {
             Wish::CancelId(_) if is_own(self) => self.cancel_known(caller, *job)?,
             Wish::CancelId(_) => return Ok(true),
         }
-        // Only an outcome records the cancel of a job that is running or being staged.
+        // A job that is being stored heeds a cancel only if that is stuck, so it is repeated.
         let is_cancel = matches!(wish, Wish::Cancel(_) | Wish::CancelId(_));
         let known = self.state.jobs.get(job);
         Ok(self.left.is_declared || known.is_some_and(|it| !is_cancel || it.phase.is_final()))

@@ -24,6 +24,7 @@ mod admin;
 mod admission;
 mod adoption;
 mod calls;
+mod cancels;
 mod claims;
 mod commits;
 mod compaction;
@@ -54,6 +55,7 @@ mod space;
 mod spill;
 mod starting;
 mod suspension;
+mod time;
 mod uploading;
 mod waiting;
 
@@ -123,6 +125,7 @@ pub struct Worker<D: Disk> {
     spill: spill::Spill,
     supervision: adoption::Supervision,
     suspended_under: BTreeSet<GrantId>,
+    time: time::Time,
     totals: metrics::Totals,
 
     effects: VecDeque<Effect>,
@@ -212,6 +215,7 @@ impl<D: Disk> Worker<D> {
             spill: Default::default(),
             supervision: Default::default(),
             suspended_under: BTreeSet::new(),
+            time: Default::default(),
             totals: Default::default(),
             effects: VecDeque::new(),
             commands: VecDeque::new(),
@@ -284,6 +288,8 @@ impl<D: Disk> Worker<D> {
         // Before any outcome leaves for a reader who has just lost the right to it.
         self.obey_policy();
         self.release_committed();
+        self.keep_time()?;
+        self.note_keyed_tasks()?;
         self.join_claims()?;
         self.advance_fleet()?;
         self.watch_starts();

@@ -11,6 +11,7 @@
 //!
 //! No row launches a job whose last record is a start. Any other task that is still running is killed.
 
+mod order;
 mod parked;
 
 use super::{Effect, Result, Worker, adoption::unvouched, commits::entry, scheduler::Stage};
@@ -31,7 +32,7 @@ const RECALLED_RESULTS: usize = 256;
 
 impl<D: Disk> Worker<D> {
     pub(super) fn recover(&mut self) -> Result {
-        let (state, mut failure, mut order) = (&mut self.state, Ok(()), Vec::new());
+        let (state, mut failure) = (&mut self.state, Ok(()));
         let mut parked = Parked::default();
         self.journal.replay(|seq, payload| match entry::decode(seq, payload) {
             Ok(records) => parked.apply_all(state, &records, seq),
@@ -41,20 +42,14 @@ impl<D: Disk> Worker<D> {
         failure?;
         self.serving = true;
         self.state.clock.advance(self.now);
+        self.catch_up_with_mirrors();
         self.recover_mailbox();
         self.track_mirrors();
         self.recover_settings()?;
         self.establish_owner()?;
         self.journal.confirm_own_mirrors();
 
-        let open = self.state.jobs.iter().filter(|(_, job)| !job.phase.is_final());
-        let mut open: Vec<_> = open.map(|(_, job)| job.first_seq).collect();
-        open.sort_unstable();
-        open.dedup();
-        for seq in open {
-            let accepted = self.entry(seq)?.iter().filter_map(Record::statement);
-            order.extend(accepted.filter(|(.., last)| !last).map(|(job, ..)| (job, seq)));
-        }
+        let order = self.open_jobs_in_order()?;
         self.state.blobs.retain(|job, _| self.state.jobs.contains_key(job));
         self.recall_result_sizes()?;
         let (mut blobs, mut adoptees) = (HashSet::new(), Vec::new());
@@ -88,6 +83,7 @@ impl<D: Disk> Worker<D> {
         }
         self.effects.push_front(Effect::RestoreStrays(blobs.clone()));
         self.effects.push_back(Effect::Sweep { blobs });
+        self.repeat_cancels()?;
         self.grants_narrowed = true;
         self.review_queue()?;
         tracing::info!(jobs = self.state.jobs.len(), queued = self.scheduler.queued(), "serving");

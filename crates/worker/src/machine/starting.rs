@@ -20,6 +20,7 @@ use sealrun_runner::{Finished, Tasks};
 use sealrun_storage::Disk;
 use std::{collections::HashSet, time::Duration};
 
+const FAULT: &str = "a fault to pass before its program can start";
 const UNCHECKED: &str = "most of the relay's mirrors to say that its key is still this worker's";
 
 impl<D: Disk> Worker<D> {
@@ -42,8 +43,7 @@ impl<D: Disk> Worker<D> {
         let Some(active) = self.scheduler.get_mut(&job).filter(|it| it.is_launched()) else {
             return;
         };
-        active.waiting =
-            why.map(|why| format!("a fault to pass before its program can start: {why}"));
+        active.waiting = why.map(|why| format!("{FAULT}: {why}"));
         if active.waiting.is_some() && !self.may_start(job) {
             self.narrow();
         }
@@ -165,7 +165,7 @@ impl<D: Disk> Worker<D> {
         let active = &self.scheduler[&job];
         // An earlier release could confirm an order, and then forget it.
         let ordered = self.is_cancelled_by_fleet(job).then_some(BY_ORDER);
-        if let Some(why) = active.cancelled.or(ordered) {
+        if let Some(why) = active.cancelled.as_deref().or(ordered) {
             self.end(job, unstarted(State::Cancelled, why))?;
         } else if self.is_suspended(job) {
             self.suspend(job)?;
@@ -253,7 +253,7 @@ impl<D: Disk> Worker<D> {
     /// A fault that may pass has kept the job's inputs from being unpacked.
     pub(super) fn retry_staging(&mut self, job: JobId, why: &str) -> Result {
         let active = &self.scheduler[&job];
-        if let Some(why) = active.cancelled {
+        if let Some(why) = &active.cancelled {
             return self.end(job, unstarted(State::Cancelled, why));
         }
         let reason = format!("its inputs to be unpacked, which failed: {why}");
@@ -264,15 +264,19 @@ impl<D: Disk> Worker<D> {
     }
 
     /// Returns whether the job is back in the queue. A key that names a reagent is not spent on a
-    /// share that is not mounted yet, or on a program that is being upgraded.
-    pub(super) fn retry_start(&mut self, finished: &Finished) -> Result<bool> {
+    /// share that is not mounted yet, or on a program that is being upgraded. Nor does any job fail
+    /// for a shortage that `was_delayed` it, and each of its tries passes the gate.
+    pub(super) fn retry_start(&mut self, finished: &Finished, was_delayed: bool) -> Result<bool> {
         let Some((start, why)) = Unspent::put_off(finished) else { return Ok(false) };
         let task = self.scheduler[&finished.job].task().to_owned();
-        if !self.requires_key(&task) {
+        if !was_delayed && !self.requires_key(&task) {
             return Ok(false);
         }
         tracing::warn!(job = %finished.job, task, "the job stays queued: {why}");
-        let reason = format!("the worker's owner to mend its task: {why}");
+        let reason = match was_delayed {
+            true => format!("{FAULT}: {why}"),
+            false => format!("the worker's owner to mend its task: {why}"),
+        };
         self.scheduler.back_off(task, reason, self.now.tick);
         self.requeue(start).map(|()| true)
     }
@@ -280,7 +284,7 @@ impl<D: Disk> Worker<D> {
     /// The only way back to the queue for a job whose start is recorded.
     pub(super) fn requeue(&mut self, start: Unspent) -> Result {
         let job = start.job();
-        if let Some(why) = self.scheduler[&job].cancelled {
+        if let Some(why) = &self.scheduler[&job].cancelled {
             return self.end(job, unstarted(State::Cancelled, why));
         }
         self.record(Record::Requeued(job))?;

@@ -23,7 +23,17 @@ pub const UNWRITTEN: u64 = u64::MAX;
 #[derive(Default)]
 pub struct State {
     pub clock: Clock,
+    /// Of worker time over each mirror's clock.
+    pub leads: BTreeMap<Address, i64>,
     pub floor_ms: u64,
+    /// The dropped jobs that the floor does not cover yet, with their deadlines.
+    pub dropped: BTreeMap<JobId, u64>,
+    /// When keys were last forgotten.
+    pub forgot_ms: Option<u64>,
+    /// Every task that has ever had `require_key`.
+    pub once_keyed: BTreeSet<String>,
+    /// The unfinished jobs that are cancelled, and why.
+    pub cancels: BTreeMap<JobId, String>,
     /// The last entry that gave up a result or forgot a key.
     pub last_deletion: u64,
     pub pauses: pauses::Pauses,
@@ -93,6 +103,11 @@ pub enum Subject {
     Doubt(Family),
     Uploaded,
     Rival(JobId),
+    Cancel(JobId),
+    Leads,
+    OnceKeyed,
+    Dropped(JobId),
+    Forgot,
 }
 
 impl State {
@@ -114,6 +129,11 @@ impl State {
             Record::Owner(owner) => self.owner = Some(owner.clone()),
             Record::Grant(grant) => self.apply_grant(grant),
             Record::Released(job, grant) => drop(self.releases.insert(*job, *grant)),
+            Record::Cancelled(job, why) => drop(self.cancels.insert(*job, why.clone())),
+            Record::Leads(leads) => self.leads.clone_from(leads),
+            Record::OnceKeyed(tasks) => self.once_keyed.clone_from(tasks),
+            Record::Dropped(job, deadline_ms) => drop(self.dropped.insert(*job, *deadline_ms)),
+            Record::Forgot(time_ms) => self.forgot_ms = self.forgot_ms.max(Some(*time_ms)),
             Record::Invite(invite) => drop(self.invites.insert(invite.secret_hash, invite.clone())),
             Record::Floor(floor_ms) => {
                 self.floor_ms = self.floor_ms.max(*floor_ms);
@@ -142,13 +162,10 @@ impl State {
                 self.step(job, Phase::Started { ahead: *ahead }, seq)
             }
             Record::Requeued(job) => self.step(job, Phase::Accepted, seq),
-            Record::Stored(stored) => self.step(&stored.job, Phase::Ended, seq),
+            Record::Stored(stored) => self.end(stored.job, seq),
             Record::Exited(job, _) => self.step(job, Phase::Exited, seq),
             Record::Ended(job, _, blob) => {
-                self.step(job, Phase::Ended, seq);
-                if self.releases.remove(job).is_some() {
-                    self.homes.remove(&Subject::Release(*job));
-                }
+                self.end(*job, seq);
                 if let Some(blob) = blob
                     && self.jobs.get(job).is_some_and(|job| job.claim != Claim::GivenUp)
                 {
@@ -169,7 +186,10 @@ impl State {
                 self.keys.refold(spent.key, spent.refolded);
                 self.keys.needs_guesses |= spent.has_form.is_none();
             }
-            Record::ForgetKeys(low, high) => self.keys.forget(*low, *high),
+            Record::ForgetKeys(low, high) => {
+                self.keys.forget(*low, *high);
+                self.forgot_ms = Some(self.clock.time_ms());
+            }
         }
     }
 
@@ -197,6 +217,11 @@ impl State {
                 Some(Record::Claims(claims::Record::Uploaded(self.claims.uploaded.clone())))
             }
             Subject::Release(job) => Some(Record::Released(job, *self.releases.get(&job)?)),
+            Subject::Cancel(job) => Some(Record::Cancelled(job, self.cancels.get(&job)?.clone())),
+            Subject::Leads => Some(Record::Leads(self.leads.clone())),
+            Subject::OnceKeyed => Some(Record::OnceKeyed(self.once_keyed.clone())),
+            Subject::Dropped(job) => Some(Record::Dropped(job, *self.dropped.get(&job)?)),
+            Subject::Forgot => self.forgot_ms.map(Record::Forgot),
             Subject::Invite(hash) => self.invites.get(&hash).cloned().map(Record::Invite),
         }
     }
@@ -284,6 +309,16 @@ impl State {
         }
     }
 
+    fn end(&mut self, job: JobId, seq: u64) {
+        self.step(&job, Phase::Ended, seq);
+        if self.releases.remove(&job).is_some() {
+            self.homes.remove(&Subject::Release(job));
+        }
+        if self.cancels.remove(&job).is_some() {
+            self.homes.remove(&Subject::Cancel(job));
+        }
+    }
+
     fn apply_claim(&mut self, id: JobId, claim: Claim) {
         let Some(job) = self.jobs.get_mut(&id) else { return };
         job.claim = claim;
@@ -359,6 +394,11 @@ impl Subject {
             Record::Claims(claims::Record::Uploaded(_)) => Some(Self::Uploaded),
             Record::Claims(claims::Record::Rival(job, _)) => Some(Self::Rival(*job)),
             Record::Released(job, _) => Some(Self::Release(*job)),
+            Record::Cancelled(job, _) => Some(Self::Cancel(*job)),
+            Record::Leads(_) => Some(Self::Leads),
+            Record::OnceKeyed(_) => Some(Self::OnceKeyed),
+            Record::Dropped(job, _) => Some(Self::Dropped(*job)),
+            Record::ForgetKeys(..) | Record::Forgot(_) => Some(Self::Forgot),
             Record::Invite(invite) => Some(Self::Invite(invite.secret_hash)),
             _ => None,
         }

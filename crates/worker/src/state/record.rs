@@ -8,6 +8,7 @@ use sealrun_protocol::{
     signed::Signed,
 };
 use sealrun_runner::SupervisorId;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Encode, Decode)]
 #[cbor(flat)]
@@ -24,7 +25,7 @@ pub enum Record {
     Grant(#[n(0)] Grant),
     #[n(4)]
     Invite(#[n(0)] Invite),
-    /// The latest deadline of any job that has been dropped.
+    /// The latest deadline of any job that has been dropped, and has no [`Self::Dropped`].
     #[n(5)]
     Floor(#[n(0)] u64),
     #[n(6)]
@@ -84,6 +85,21 @@ pub enum Record {
     /// This grant vouches for a job that was suspended.
     #[n(24)]
     Released(#[n(0)] JobId, #[n(1)] GrantId),
+    /// Why a job that could not be ended at once was cancelled.
+    #[n(35)]
+    Cancelled(#[n(0)] JobId, #[n(1)] String),
+    /// By how many milliseconds worker time is ahead of each mirror's clock.
+    #[n(36)]
+    Leads(#[n(0)] BTreeMap<Address, i64>),
+    /// Every task that has ever had `require_key`.
+    #[n(37)]
+    OnceKeyed(#[n(0)] BTreeSet<String>),
+    /// A job that is dropped, and its deadline, which is too recent for the floor.
+    #[n(38)]
+    Dropped(#[n(0)] JobId, #[n(1)] u64),
+    /// When keys were last forgotten. It outlasts [`Self::ForgetKeys`].
+    #[n(39)]
+    Forgot(#[n(0)] u64),
     #[n(19)]
     Stored(#[n(0)] Stored),
     #[n(20)]
@@ -226,6 +242,9 @@ pub struct Accepted {
     /// Those that the request named, or else those that its task had then. `None` for nobody.
     #[n(6)]
     pub readers: Option<Vec<Reader>>,
+    /// The entry that compaction first carried it from.
+    #[n(7)]
+    pub first_in: Option<u64>,
 }
 
 /// Stands for a [`Record::Ended`] whose outcome has its result inside, and is kept beside the entry.

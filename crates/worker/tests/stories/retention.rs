@@ -221,7 +221,7 @@ fn open_a_batch(bench: &mut Bench) {
 #[test]
 fn a_worker_whose_clock_is_behind_the_floor_takes_new_jobs() {
     let mut bench = Bench::new();
-    let request = bench.request(OWNER, "echo", |request| request.deadline_ms += 6 * 86_400_000);
+    let request = bench.request(OWNER, "echo", |request| request.deadline_ms += 86_400_000);
     let old = bench.submit(OWNER, &request);
     bench.finish(old);
     bench.pass(2 * HOUR);
@@ -252,4 +252,44 @@ fn a_restart_never_goes_on_from_before_a_signed_statement() {
     bench.restart();
     let brief = bench.submit(OWNER, &brief);
     assert!(matches!(bench.verdict(brief), Some(Verdict::Refused(Reason::Expired, _))));
+}
+
+#[test]
+fn a_dropped_job_with_a_far_deadline_makes_no_other_request_unknown() {
+    let mut bench = Bench::new();
+    let left = bench.request(OWNER, "echo", |it| it.deadline_ms += 167 * HOUR.as_millis() as u64);
+    let ran = bench.submit(OWNER, &left);
+    bench.finish(ran);
+    bench.pass(6 * DAY);
+    let late = bench.request(OWNER, "echo", |_| ());
+    bench.pass(2 * DAY);
+    let job = bench.submit(OWNER, &late);
+    assert!(matches!(bench.verdict(job), Some(Verdict::Refused(Reason::Expired, _))));
+    for _ in 0..3 {
+        bench.restart();
+        bench.submit(OWNER, &left);
+        assert!(matches!(bench.verdict(ran), Some(Verdict::Unknown(_))));
+        bench.told.clear();
+        bench.pass(8 * DAY);
+    }
+}
+
+#[test]
+fn a_dropped_job_whose_key_was_forgotten_is_not_taken_for_the_next() {
+    let mut bench = Bench::new();
+    let first = bench.keyed("sequence", "K");
+    let job = bench.submit(OWNER, &first);
+    bench.finish(job);
+    bench.ask(OWNER, ClientMessage::Delivered(job));
+    bench.pass(9 * DAY);
+    bench.command(Command::ForgetKeys { name: "owner".into(), keys: vec!["K".into()] });
+    let second = bench.keyed("sequence", "K");
+    bench.submit(OWNER, &second);
+    for _ in 0..2 {
+        bench.submit(OWNER, &first);
+        assert!(matches!(bench.verdict(job), Some(Verdict::Unknown(_))));
+        bench.told.clear();
+        bench.pass(9 * DAY);
+        bench.restart();
+    }
 }

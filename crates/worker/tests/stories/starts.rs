@@ -6,7 +6,8 @@ use sealrun_protocol::{
     job::{Payload, State},
     route::LinkEvent,
 };
-use sealrun_worker::{Config, blobs::BlobEvent, machine::Effect};
+use sealrun_runner::{End, Finished, Remarks, SupervisorId};
+use sealrun_worker::{Command, Config, blobs::BlobEvent, machine::Effect};
 use std::time::Duration;
 
 /// Fills both slots, and returns a keyed job that waits for one.
@@ -126,4 +127,73 @@ fn a_queued_job_fails_unstarted_only_if_it_would_now_be_refused() {
         assert_eq!((outcome.state, outcome.started), (State::Failed, Some(false)));
         assert!(outcome.note.contains(why) && bench.runs(queued) == 0);
     }
+}
+
+fn cancel_as_owner(bench: &mut Bench, job: JobId) {
+    bench.command(Command::Cancel { job: job.to_string() }).unwrap().unwrap();
+}
+
+#[test]
+fn a_cancel_during_unpacking_outlasts_compaction_and_a_restart() {
+    for days in [0, 16] {
+        let mut bench = Bench::new();
+        let job = stage(&mut bench, OWNER);
+        cancel_as_owner(&mut bench, job);
+        bench.pass(days * DAY + HOUR);
+        bench.restart();
+        assert_eq!(bench.ending(job), (State::Cancelled, Some(false)));
+    }
+}
+
+#[test]
+fn a_cancelled_start_that_is_handed_back_after_a_restart_does_not_run() {
+    let mut bench = Bench::new();
+    bench.supervisor = Some(SupervisorId(1));
+    bench.restart();
+    let job = bench.start(OWNER, "echo");
+    cancel_as_owner(&mut bench, job);
+    bench.effects.clear();
+    bench.restart();
+    assert!(bench.effects.iter().any(|it| matches!(it, Effect::Cancel(of) if *of == job)));
+    bench.running.push(job);
+    bench.finish_with(job, End::HandedBack, Default::default());
+    assert_eq!((bench.running.len(), bench.ending(job)), (0, (State::Cancelled, Some(false))));
+}
+
+#[test]
+fn a_start_that_a_shortage_has_put_off_passes_the_gate_again() {
+    let mut bench = Bench::new();
+    let job = bench.start(OWNER, "echo");
+    bench.running.clear();
+    bench.worker.handle_delayed(job, Some("no more processes".into()));
+    let finished = Finished {
+        job,
+        end: End::NotStarted("no more processes".into()),
+        ran_for: Duration::ZERO,
+        cpu_time: Duration::ZERO,
+        output: Default::default(),
+        remarks: Remarks { may_start_later: true, ..Remarks::default() },
+        ran: None,
+    };
+    bench.worker.handle_finished(finished, bench.now).unwrap();
+    bench.command(Command::Pause { task: None });
+    bench.pass(Duration::from_secs(60));
+    assert_eq!(bench.running, []);
+    bench.command(Command::Resume { pause: None, task: None });
+    assert_eq!(bench.running, [job]);
+}
+
+#[test]
+fn jobs_keep_their_order_through_compaction_and_a_restart() {
+    let mut bench = Bench::new();
+    bench.command(Command::Pause { task: None });
+    let mut jobs = Vec::new();
+    for _ in 0..2 {
+        jobs.extend([(); 2].map(|()| bench.start(OWNER, "single")));
+        bench.pass(4 * DAY);
+    }
+    bench.restart();
+    bench.command(Command::Resume { pause: None, task: None });
+    (0..3).for_each(|_| bench.finish(bench.running[0]));
+    assert_eq!(bench.spawned, jobs);
 }

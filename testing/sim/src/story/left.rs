@@ -4,7 +4,7 @@
 //! whose cancel was, and then free the mirrors' room.
 
 #[cfg(test)]
-mod cancels;
+mod late;
 #[cfg(test)]
 mod scripted;
 

@@ -169,7 +169,7 @@ fn a_worker_rolled_back_under_a_wrong_clock_takes_new_jobs() -> Result<(), Viola
             let mut story = Story::settled(2)?;
             story.world[WORKER].skew_ms = before_ms;
             story.calm()?;
-            let lifetime_ms = Some(6 * DAY.as_millis() as u64);
+            let lifetime_ms = Some(DAY.as_millis() as u64);
             let draft = Draft { lifetime_ms, ..story.draft("quick") };
             story.world.submit(0, vec![draft]);
             for time in [Duration::ZERO, 2 * HOUR] {

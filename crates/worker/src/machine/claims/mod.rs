@@ -134,20 +134,22 @@ impl<D: Disk> Worker<D> {
 
     /// Why an accepted job must not start: another worker may have used its key.
     pub(super) fn veto(&mut self, job: JobId) -> Result<Option<String>> {
-        if let Some(&rival) = self.state.claims.rivals.get(&job) {
-            let name = self.name_in_fleet(rival);
-            return Ok(Some(format!("the worker {name} has its key too, and may have run it")));
-        }
+        let rival = self.state.claims.rivals.get(&job).map(|&rival| self.name_in_fleet(rival));
+        let taken = rival.map(|it| format!("the worker {it} has its key too, and may have run it"));
+        Ok(self.roster_veto(job)?.map(Into::into).or(taken))
+    }
+
+    fn roster_veto(&mut self, job: JobId) -> Result<Option<&'static str>> {
         let Some(&Claims { fleet, namer: Some(namer), .. }) = self.claims.as_deref() else {
             return Ok(None);
         };
         let key = if self.consumes(job) { self.shared_family(job)? } else { None };
         let (own, roster) = (self.identity.address(), self.state.fleet.roster(fleet));
         if key.is_some() && roster.is_some_and(|it| it.is_left_out()) {
-            return Ok(Some(LEFT_OUT.into()));
+            return Ok(Some(LEFT_OUT));
         }
         let is_freed = key.zip(roster).is_some_and(|(key, it)| it.has_freed(own, namer.name(key)));
-        Ok(is_freed.then(|| "the fleet's administrator has freed its key for other workers".into()))
+        Ok(is_freed.then_some("the fleet's administrator has freed its key for other workers"))
     }
 
     fn claims(&mut self) -> &mut Claims {

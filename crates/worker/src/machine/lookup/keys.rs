@@ -134,7 +134,10 @@ impl<D: Disk> Worker<D> {
             }
             let used = self.key_use(entry)?;
             // A task that has lost `require_key` still cannot repeat what it consumed.
-            let repeats = task.is_some_and(|it| used.work.task() == task && grant.allows(it));
+            let was_cancelled = |it| used.work.is_cancel() && self.state.once_keyed.contains(it);
+            let repeats = task.is_some_and(|it| {
+                (used.work.task() == task || was_cancelled(it)) && grant.allows(it)
+            });
             let binds = self.is_shared(&used) && (sees_all || repeats || is_own && in_any_case);
             let rank = match (is_own, entry.same_case, binds) {
                 (true, ..) if Some(used.job) == job => 0,
@@ -259,6 +262,15 @@ impl<D: Disk> Worker<D> {
         let (name, mut all) = (NameId::new(name), self.state.keys.matches(key, Case::Folded));
         all.retain(|entry| entry.id.name() == name);
         all
+    }
+
+    /// A cancel by key names no task, and must bind each of these for good.
+    pub(in crate::machine) fn note_keyed_tasks(&mut self) -> Result {
+        let (now, once) = (&self.config.keyed_tasks, &self.state.once_keyed);
+        match now.iter().all(|task| once.contains(task)) {
+            true => Ok(()),
+            false => self.record(Record::OnceKeyed(once.iter().chain(now).cloned().collect())),
+        }
     }
 
     pub(in crate::machine) fn requires_key(&self, task: &str) -> bool {

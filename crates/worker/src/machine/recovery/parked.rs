@@ -73,6 +73,11 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::Owner(_)
         | Record::Grant(_)
         | Record::Released(..)
+        | Record::Cancelled(..)
+        | Record::Leads(_)
+        | Record::OnceKeyed(_)
+        | Record::Dropped(..)
+        | Record::Forgot(_)
         | Record::Invite(_)
         | Record::Floor(_)
         | Record::Pauses(_)
@@ -113,6 +118,7 @@ mod tests {
                     key: None,
                     scope: None,
                     readers: None,
+                    first_in: None,
                 }),
                 2 => Record::Started {
                     job,

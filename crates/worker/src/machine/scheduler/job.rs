@@ -36,7 +36,7 @@ pub struct Active {
     /// While an earlier process's supervisor has it: its outcome, should that one leave no exit.
     pub adopted: Option<Box<Outcome>>,
     /// Why it was cancelled while it could not be ended at once.
-    pub cancelled: Option<&'static str>,
+    pub cancelled: Option<String>,
     /// Any pause that its interruption calls for has begun.
     pub was_interrupted: bool,
     /// The fault that keeps it from being spawned or its output from being stored, while that lasts.

@@ -295,3 +295,16 @@ fn spelling_and_metadata_are_no_conflict_and_a_true_one_says_what_differs() {
     }
     assert_eq!(bench.ask(BOB, ClientMessage::Watch(job, true)), [WorkerMessage::Missing(job)]);
 }
+
+#[test]
+fn a_cancelled_key_binds_a_task_that_has_lost_require_key() {
+    let mut bench = lab();
+    send(&mut bench, OWNER, "", "FC1");
+    edit(&mut bench, "require_key = true", "");
+    for _ in 0..2 {
+        assert_eq!(send(&mut bench, BOB, "sequence", "FC1").1, held_by("owner"));
+        bench.pass(16 * DAY);
+        bench.restart();
+    }
+    assert_eq!(send(&mut bench, BOB, "echo", "FC1").1, Verdict::Accepted);
+}

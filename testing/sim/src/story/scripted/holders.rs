@@ -71,9 +71,12 @@ fn a_holder_that_was_rolled_back_is_mended_with_its_journal() -> Result<(), Viol
     for seed in 0..5 {
         let mut story = Story::settled(seed)?;
         let backups = Vec::from_iter(story.world.nodes.iter().map(|node| node.disk.copy()));
+        let owed = |story: &Story| story.world.checker.owed_blobs(story.world.now);
+        let in_backups = Vec::from_iter(owed(&story).into_iter().map(|it| it.blob.id));
         story.send_job_of(32);
         story.wait_for(Story::open_work)?;
-        let owed = story.world.checker.owed_blobs(story.world.now).pop().expect("a large result");
+        let owed = owed(&story).into_iter().find(|it| !in_backups.contains(&it.blob.id));
+        let owed = owed.expect("a large result");
         // Pings grow rare.
         story.world.run_for(Duration::from_secs(240))?;
         let holds =

@@ -1,0 +1,75 @@
+//! Counts the time for which the worker was off, even if its clock is slow when it returns.
+//!
+//! The journal says by how much worker time leads each mirror's clock, so a start can tell from
+//! those clocks what worker time is now. That only ever moves it forward. A mirror whose clock is
+//! wrong, or that lies, can thus make a request expire early, but never late.
+
+use super::{Mode, Result, Worker};
+use crate::state::record::Record;
+use sealrun_protocol::Address;
+use sealrun_storage::Disk;
+use std::{collections::BTreeMap, mem, time::Duration};
+
+/// Clocks that are compared over a network seem to differ by so much.
+const NOISE_MS: u64 = 2000;
+/// After a jump of this machine's clock, the mirrors' are read again well within this.
+const SETTLING: Duration = Duration::from_secs(3);
+/// Keeps a lie from making worker time overflow.
+const LONGEST_ABSENCE_MS: u64 = 10 * 365 * 24 * 3600 * 1000;
+
+#[derive(Default)]
+pub struct Time {
+    /// Since when the journal's leads have been wrong.
+    wrong_since: Option<Duration>,
+    has_saved_stop: bool,
+}
+
+impl<D: Disk> Worker<D> {
+    /// Call it before any deadline is judged. Most of the mirrors that have answered must agree.
+    pub(super) fn catch_up_with_mirrors(&mut self) {
+        let estimate =
+            |(mirror, ms): (_, u64)| ms.checked_add_signed(*self.state.leads.get(&mirror)?);
+        let mut times = Vec::from_iter(self.journal.mirror_clocks(self.now).filter_map(estimate));
+        times.sort_unstable();
+        let own = self.state.clock.time_ms();
+        let median = times.get(times.len().saturating_sub(1) / 2);
+        if let Some(&time_ms) = median.filter(|&&it| it > own + NOISE_MS) {
+            let behind_ms = (time_ms - own).min(LONGEST_ABSENCE_MS);
+            tracing::warn!(behind_ms, "by its mirrors' clocks, this machine's has lost time");
+            self.state.clock.raise_to(own + behind_ms);
+            self.state.clock.advance(self.now);
+        }
+    }
+
+    /// Journals what the next start needs to know of the time.
+    pub(super) fn keep_time(&mut self) -> Result {
+        if !self.journal.can_commit(self.now) || !self.can_record() {
+            return Ok(());
+        }
+        // The mirrors may share this machine's clock.
+        if self.mode == Mode::Stopping && !mem::replace(&mut self.time.has_saved_stop, true) {
+            self.reserve(0)?;
+        }
+        let saved = |mirror| self.state.leads.get(&mirror);
+        let is_right = |(mirror, lead): (_, i64)| {
+            saved(mirror).is_some_and(|it| it.abs_diff(lead) <= NOISE_MS / 2)
+        };
+        if self.leads().all(is_right) {
+            self.time.wrong_since = None;
+            return Ok(());
+        }
+        let is_new = self.leads().any(|(mirror, _)| saved(mirror).is_none());
+        if is_new || self.now.tick >= *self.time.wrong_since.get_or_insert(self.now.tick) + SETTLING
+        {
+            self.time.wrong_since = None;
+            self.record(Record::Leads(BTreeMap::from_iter(self.leads())))?;
+        }
+        Ok(())
+    }
+
+    fn leads(&self) -> impl Iterator<Item = (Address, i64)> {
+        let own = self.state.clock.time_ms();
+        let clocks = self.journal.mirror_clocks(self.now);
+        clocks.filter_map(move |(mirror, ms)| Some((mirror, own.checked_signed_diff(ms)?)))
+    }
+}
