@@ -33,6 +33,7 @@ use std::{
 use tokio::sync::oneshot;
 
 const STORE: &str = "journals";
+const BLOBS: &str = "blobs";
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A backup that is younger than this may pass for the store, if it is restored in place.
 const RENEW_INTERVAL: Duration = Duration::from_secs(5);
@@ -124,6 +125,7 @@ impl Host {
         let lock = lock_dir(&dir)?.ok_or_else(|| Error::Locked(dir.clone()))?;
         let shared = Arc::new(Shared::default());
         let open = || {
+            set_stray_blobs_aside(&dir)?;
             let shared = shared.clone();
             let disk = RealDisk::open(&dir.join(STORE), move || shared.wake_by_ref())?;
             Mirror::open(disk, settings.clone(), Rng::system(), Now::system())
@@ -139,7 +141,7 @@ impl Host {
         if fs::read_to_string(dir.join("address")).ok().as_ref() != Some(&address) {
             replace_file(&dir.join("address"), address.as_bytes())?;
         }
-        let mut config = BlobServerConfig::new(dir.join("blobs"));
+        let mut config = BlobServerConfig::new(dir.join(BLOBS));
         config.quota_bytes = blob_quota_bytes;
         // Blobs must stop short of the room that journals need.
         config.min_free_bytes =
@@ -324,6 +326,31 @@ fn send(mirror: &mut Mirror<RealDisk>, link: &Link) {
     while let Some(command) = mirror.poll_command() {
         link.send(command);
     }
+}
+
+/// A new member must not report what its predecessor left on a disk that has failed it. Nobody has
+/// read those blobs since, and workers would count them as good copies.
+fn set_stray_blobs_aside(dir: &Path) -> io::Result<()> {
+    let blobs = dir.join(BLOBS);
+    if dir.join(STORE).try_exists()? || !blobs.try_exists()? {
+        return Ok(());
+    }
+    // Inside that folder, which may be a volume of its own.
+    let aside = blobs.join(format!("damaged-{}", Now::system().wall_ms));
+    for entry in fs::read_dir(&blobs)?.collect::<io::Result<Vec<_>>>()? {
+        if entry.file_name().to_str().is_some_and(|name| name.parse::<Address>().is_ok()) {
+            create_private_dir(&aside)?;
+            fs::rename(entry.path(), aside.join(entry.file_name()))?;
+        }
+    }
+    if aside.exists() {
+        tracing::warn!(
+            "the last store's large results are in {}. Delete it once the workers have refilled \
+             this mirror, or sooner if they need the room",
+            aside.display()
+        );
+    }
+    sync_dir(&blobs)
 }
 
 /// The key goes with the data, so the old identity never answers again.

@@ -51,6 +51,21 @@ fn damage_at_the_start_is_set_aside() {
     );
 }
 
+#[test]
+fn a_mirror_that_found_damage_keeps_none_of_its_unread_blobs() {
+    let dir = tempfile::tempdir().unwrap();
+    let owner = open_when_free(dir.path()).identity().address().to_string();
+    let blob = Path::new(&owner).join(sealrun_protocol::BlobId::default().to_string());
+    fs::create_dir_all(dir.path().join("blobs").join(&owner)).unwrap();
+    fs::write(dir.path().join("blobs").join(&blob), [1; 5000]).unwrap();
+    assert_eq!(open_when_free(dir.path()).handle().usage().len(), 1);
+
+    fs::write(dir.path().join("journals/checkpoint"), "damage").unwrap();
+    assert_eq!(open_when_free(dir.path()).handle().usage(), []);
+    let mut folders = fs::read_dir(dir.path().join("blobs")).unwrap().map(|it| it.unwrap().path());
+    assert!(folders.any(|path| path.join(&blob).exists()));
+}
+
 /// Starts a mirror in `dir/m`, and stops it again once it has said whether it was restored.
 async fn restore_seen(dir: &Path) -> Option<u64> {
     let host = open_when_free(&dir.join("m"));
