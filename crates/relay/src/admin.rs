@@ -164,7 +164,10 @@ pub fn run(command: Command) -> Result<(), Error> {
             let (store, url) = (folder.open()?, url.to_string());
             let known = store.membership().peers.into_iter().find(|known| known.url == url);
             let mirror = known.map(|known| known.mirror.address());
-            set_rule(&store, Rule::Forget { url, mirror })
+            change(&store, |policy, wall_ms| {
+                policy.forget(url, mirror, wall_ms);
+                Ok(())
+            })
         }
         Command::Reclaim(args) => crate::reclaim::run(&args, &Store::open(&args.dir)?.mirror_dir()),
         Command::Status(report) => status(&report),

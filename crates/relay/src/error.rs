@@ -21,6 +21,12 @@ pub enum Error {
     SecretShort(PathBuf),
     #[error("another relay node is running in {}", .0.display())]
     Locked(PathBuf),
+    #[error(
+        "the node at {0} was running with this node's mirror's key, so one folder is a copy of the \
+         other. Empty the copy's `mirror` folder. If this one is the original, delete {path}",
+        path = .1.display()
+    )]
+    Twin(String, PathBuf),
     #[error("{} is not a relay node's folder: check --dir", .0.display())]
     NoFolder(PathBuf),
     #[error("{path}: {1}", path = .0.display())]

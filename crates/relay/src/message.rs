@@ -135,6 +135,9 @@ pub struct Member {
     /// Random at each start, so that an old return route leads nowhere.
     #[n(1)]
     pub node: u64,
+    /// By its own wall clock. Of two nodes with one mirror's key, the later one stops.
+    #[cbor(n(2), default)]
+    pub started_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -177,16 +177,27 @@ impl Policy {
         entry.is_some_and(|entry| matches!(entry.rule, Rule::Key { blocked: true, .. }))
     }
 
-    /// The latest first. Some may have been taken again since.
-    pub fn forgotten_nodes(&self) -> impl Iterator<Item = &str> {
+    /// Those from that time on, the latest first. Some may have been taken again since.
+    pub fn forgotten_nodes(&self, since_ms: u64) -> impl Iterator<Item = &str> {
         let rules = self.entries.range(Subject::Node(String::new())..);
         let peers = rules.filter_map(|(_, entry)| match &entry.rule {
-            Rule::Forget { url, .. } => Some((entry.stamp, url.as_str())),
+            Rule::Forget { url, .. } if entry.stamp >= since_ms => {
+                Some((entry.stamp, url.as_str()))
+            }
             _ => None,
         });
         let mut peers: Vec<_> = peers.collect();
         peers.sort_unstable();
         peers.into_iter().rev().map(|(_, url)| url)
+    }
+
+    /// `mirror` is the node's, if it is still known. A repeat keeps the one that the rule has.
+    pub fn forget(&mut self, url: String, mirror: Option<Address>, wall_ms: u64) {
+        let mirror = match self.entries.get(&Subject::Node(url.clone())).map(|entry| &entry.rule) {
+            Some(Rule::Forget { mirror: gone, .. }) => mirror.or(*gone),
+            _ => mirror,
+        };
+        self.set(Rule::Forget { url, mirror }, wall_ms);
     }
 
     pub fn is_forgotten(&self, url: &str, mirror: Option<Address>) -> bool {

@@ -4,6 +4,7 @@
 //! |----------------|-----------------------------------------------------------------|
 //! | `rules/policy` | tokens, quotas and blocked keys                                 |
 //! | `mirror/`      | the mirror                                                      |
+//! | `mirror/twin`  | there once another node has run with this mirror's key: its URL |
 //! | `usage`        | each institute's traffic                                        |
 //! | `roster`       | the other nodes                                                 |
 //! | `keys`         | the directory: a version byte, then public keys in fixed slots  |
@@ -21,7 +22,7 @@ use crate::{
 };
 use minicbor::{Decode, Encode};
 use sealrun_link::frame;
-use sealrun_protocol::{PublicKeys, codec::VERSION};
+use sealrun_protocol::{Now, PublicKeys, codec::VERSION};
 use sealrun_storage::{create_private_dir, lock_dir, replace_file};
 use std::{
     collections::BTreeMap,
@@ -33,6 +34,7 @@ use std::{
 };
 
 const POLICY: &str = "rules/policy";
+const TWIN: &str = "mirror/twin";
 /// A node that is killed leaves its word behind, which must not outlive it for long.
 const LEVEL_FOR: Duration = Duration::from_secs(3);
 const SLOT_BYTES: usize = 32 + SEALING_KEY_BYTES;
@@ -57,6 +59,20 @@ impl Store {
 
     pub fn mirror_dir(&self) -> PathBuf {
         self.0.join("mirror")
+    }
+
+    /// Keeps the node down from now on, since each start would take its twin's traffic for a moment.
+    pub fn note_twin(&self, url: &str) -> Error {
+        let path = self.0.join(TWIN);
+        if let Err(error) = replace_file(&path, url.as_bytes()) {
+            tracing::warn!(%error, "cannot write {}", path.display());
+        }
+        Error::Twin(url.into(), path)
+    }
+
+    pub fn refuse_twin(&self) -> Result<(), Error> {
+        let path = self.0.join(TWIN);
+        fs::read_to_string(&path).map_or(Ok(()), |url| Err(Error::Twin(url, path)))
     }
 
     /// Damage is an error, since carrying on without rules could open the node to strangers.
@@ -96,7 +112,9 @@ impl Store {
     }
 
     pub fn membership(&self) -> Membership {
-        self.read_or_forget("roster")
+        let blank =
+            || Membership { blank_since_ms: Some(Now::system().wall_ms), ..Default::default() };
+        self.read_or_forget::<Option<_>>("roster").unwrap_or_else(blank)
     }
 
     pub fn save_membership(&self, membership: &Membership) -> Result<(), Error> {

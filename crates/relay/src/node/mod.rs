@@ -85,6 +85,7 @@ impl Node {
         let store = Store::create(&config.dir)?;
         let folder = store.lock()?;
         sealrun_mirror::refuse_after_failed_sync(&store.mirror_dir())?;
+        store.refuse_twin()?;
 
         let mut router = Router::new(settings, store.membership(), Rng::system(), Now::system());
         // Routing matters more than the figures, and a scraper copes with a counter that restarts.
@@ -121,7 +122,7 @@ impl Node {
         let mut tasks = JoinSet::new();
         tasks.spawn(mirror::host(shared.clone(), store.mirror_dir()));
         tasks.spawn(accept(shared.clone(), listener));
-        tasks.spawn(tick_and_dial(shared.clone(), to_dial));
+        tasks.spawn(tick_and_dial(shared.clone(), store.clone(), to_dial));
         let maintenance = maintenance::Maintenance::start(shared.clone(), store, folder)?;
         Ok(Self { shared, address, tasks, maintenance })
     }
@@ -220,13 +221,20 @@ async fn accept(shared: Arc<Shared>, listener: TcpListener) -> Error {
     }
 }
 
-async fn tick_and_dial(shared: Arc<Shared>, mut to_dial: mpsc::UnboundedReceiver<Dial>) -> Error {
+async fn tick_and_dial(
+    shared: Arc<Shared>,
+    store: Store,
+    mut to_dial: mpsc::UnboundedReceiver<Dial>,
+) -> Error {
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut links = JoinSet::new();
     loop {
         tokio::select! {
-            _ = ticks.tick() => tick(&shared),
+            _ = ticks.tick() => match shared.hub.with(|router, _| router.twin().map(String::from)) {
+                Some(url) => return store.note_twin(&url),
+                None => tick(&shared),
+            },
             Some(dial) = to_dial.recv() => drop(links.spawn(greet::join(shared.clone(), dial))),
             Some(ended) = links.join_next() => if let Err(panic) = ended {
                 return Error::Io(panic.into());

@@ -406,12 +406,12 @@ impl Router {
         }
     }
 
-    fn handle_news(&mut self, Member { url, node }: &Member, news: News, now: Now) {
+    fn handle_news(&mut self, speaker @ Member { node, .. }: &Member, news: News, now: Now) {
         match news {
             News::Reset => self.forwarder(now).withdraw_offers(*node),
             News::Nodes(nodes) => {
                 self.cluster.handle_nodes(
-                    url,
+                    speaker,
                     nodes,
                     self.admission.policy(),
                     &mut self.connections,

@@ -134,6 +134,11 @@ impl Router {
         self.cluster.mirrors(&self.connections, now)
     }
 
+    /// The URL of a node that was already running with this node's mirror's key. This one must stop.
+    pub fn twin(&self) -> Option<&str> {
+        self.cluster.twin()
+    }
+
     pub fn membership(&self) -> Membership {
         self.cluster.membership()
     }

@@ -230,6 +230,48 @@ fn a_forgotten_node_leaves_every_list_once_it_is_gone_and_its_url_can_be_taken_a
 }
 
 #[test]
+fn a_blank_node_takes_no_old_rule_for_proof_that_a_peer_is_gone() {
+    let mut net = Net::new(3);
+    let forget = |node, stamp| Entry {
+        stamp,
+        rule: Rule::Forget { url: url(node), mirror: Some(address(9)) },
+    };
+    (1..3).for_each(|node| net.nodes[node].frozen = true);
+    let (now, settings) = (net.now, Settings::new(url(0), vec![url(1), url(3)]));
+    net.start(0, settings, Membership { blank_since_ms: Some(now.wall_ms), ..Default::default() });
+    net.router(0).handle_rules((1..4).map(|node| forget(node, 1)).collect(), now);
+    net.run(8 * SECOND);
+    let forgotten = |net: &mut Net| {
+        let worker = net.client(0);
+        net.command(worker, Frame::ListMirrors);
+        let named = |event| if let LinkEvent::Forgotten(urls) = event { urls } else { Vec::new() };
+        Vec::from_iter(net.events(worker).into_iter().flat_map(named))
+    };
+    assert_eq!((peers(&net, 0).len(), forgotten(&mut net)), (3, Vec::new()));
+
+    // The host's word of today counts, and so does an old rule once a peer has spoken.
+    net.router(0).handle_rules(vec![forget(1, now.wall_ms)], now);
+    assert_eq!((peers(&net, 0).len(), forgotten(&mut net)), (2, vec![url(1)]));
+    (1..3).for_each(|node| net.nodes[node].frozen = false);
+    net.run(20 * SECOND);
+    assert_eq!((net.gauges(0).peers_up, forgotten(&mut net)), (2, vec![url(3)]));
+}
+
+#[test]
+fn of_two_nodes_with_one_mirror_the_later_stops_and_the_mirror_is_listed_once() {
+    let mut net = Net::new(2);
+    net.start(2, Settings::new(url(2), vec![url(0)]), Membership::default());
+    let (now, cloned) = (net.now, net.router(0).membership().peers[0].mirror.clone());
+    net.router(2).attach_mirror(&cloned, Lane::Control, now);
+    net.run(2 * SECOND);
+    let twins = [0, 1, 2].map(|node| net.router(node).twin().map(String::from));
+    assert_eq!(twins, [None, None, Some(url(1))]);
+    net.nodes[2].frozen = true;
+    net.run(8 * SECOND);
+    assert_eq!(peers(&net, 0), [(url(0), true), (url(1), true)]);
+}
+
+#[test]
 fn keys_are_found_from_any_node_after_the_one_that_took_them_is_lost() {
     let mut net = Net::new(6);
     let owner = net.client(0);

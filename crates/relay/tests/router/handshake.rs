@@ -15,7 +15,7 @@ use sealrun_relay::{
 use std::{sync::Arc, time::Duration};
 
 fn member(node: usize) -> Member {
-    Member { url: url(node), node: node as u64 }
+    Member { url: url(node), node: node as u64, started_ms: 0 }
 }
 
 fn greeter(secret: Option<&str>, seed: u64) -> Greeter {

@@ -203,6 +203,45 @@ async fn a_forgotten_node_leaves_the_list_of_mirrors() {
 }
 
 #[tokio::test]
+async fn a_second_forget_keeps_the_first() {
+    let [first, second] = cluster().await;
+    let store = Store::open(first.dir.path()).unwrap();
+    until(|| store.membership().peers.len() == 1).await;
+    let gone = store.membership().peers.remove(0);
+    second.node.stop().await;
+    for _ in 0..2 {
+        admin(&first.dir, &format!("forget {}", gone.url)).await.unwrap();
+        until(|| store.membership().peers.is_empty()).await;
+    }
+    assert!(store.policy().unwrap().is_forgotten(&gone.url, Some(gone.mirror.address())));
+}
+
+#[tokio::test]
+async fn a_clone_of_a_running_node_stops_and_stays_down_until_its_mirror_is_emptied() {
+    let (original, dir) = (Relay::start(&[]).await, TempDir::new().unwrap());
+    until(|| original.node.is_ready()).await;
+    let store = dir.path().join("mirror/journals");
+    std::fs::create_dir_all(&store).unwrap();
+    for name in ["checkpoint", "00000000.log"] {
+        std::fs::copy(original.dir.path().join("mirror/journals").join(name), store.join(name))
+            .unwrap();
+    }
+    let config = || Config { peers: vec![original.url().parse().unwrap()], ..config(&dir) };
+    let mut clone = Node::start(config()).await.unwrap();
+    let error = tokio::time::timeout(PATIENCE, clone.failed()).await.unwrap();
+    assert!(matches!(&error, Error::Twin(url, _) if url == original.url()), "{error}");
+    clone.stop().await;
+    assert!(matches!(Node::start(config()).await, Err(Error::Twin(..))));
+
+    std::fs::remove_dir_all(dir.path().join("mirror")).unwrap();
+    let _clone = Node::start(config()).await.unwrap();
+    Guest::client(&[original.url()])
+        .await
+        .mirrors(|all| all.iter().filter(|it| it.up).count() == 2)
+        .await;
+}
+
+#[tokio::test]
 async fn metrics_count_deliveries_and_drops() {
     let relay = Relay::start(&[]).await;
     let worker = Guest::worker(&[relay.url()]).await;

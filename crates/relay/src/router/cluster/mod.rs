@@ -23,10 +23,13 @@ use peers::{Peer, Peers};
 use reach::Connectivity;
 use sealrun_link::frame::{Frame, Status};
 use sealrun_protocol::{
-    Now, PublicKeys, Rng,
+    Address, Now, PublicKeys, Rng,
     route::{Cargo, Lane, MirrorInfo},
 };
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 use stragglers::Throughput;
 
 /// As many as the list of mirrors can hold.
@@ -48,6 +51,8 @@ pub struct Cluster {
     load: Load,
     connectivity: Connectivity,
     peers: Peers,
+    /// The mirror of each node that started before this one, by that node's own word.
+    elders: BTreeMap<String, Address>,
     /// Parties that have asked for the list of mirrors, and the list that they were last sent.
     subscribers: BTreeSet<ConnectionId>,
     published: Vec<MirrorInfo>,
@@ -68,7 +73,7 @@ struct OwnMirror {
 impl Cluster {
     pub fn new(settings: &Settings, membership: Membership, mut rng: Rng, now: Now) -> Self {
         Self {
-            me: Member { url: settings.url.clone(), node: rng.u64() },
+            me: Member { url: settings.url.clone(), node: rng.u64(), started_ms: now.wall_ms },
             mirror: OwnMirror::default(),
             draining: false,
             stopping: false,
@@ -76,6 +81,7 @@ impl Cluster {
             load: Load::default(),
             connectivity: Connectivity::default(),
             peers: Peers::new(settings, membership),
+            elders: BTreeMap::new(),
             subscribers: BTreeSet::new(),
             published: Vec::new(),
             saved_rules: 0,
@@ -292,13 +298,18 @@ impl Cluster {
 
     pub fn handle_nodes(
         &mut self,
-        speaker: &str,
+        speaker: &Member,
         nodes: Vec<NodeInfo>,
         policy: &Policy,
         connections: &mut Connections,
     ) {
+        self.peers.note_informed();
         for info in nodes {
-            if info.url == speaker {
+            if info.url == speaker.url {
+                self.elders.remove(&info.url);
+                if (speaker.started_ms, &speaker.url) < (self.me.started_ms, &self.me.url) {
+                    self.elders.insert(info.url.clone(), info.mirror.address());
+                }
                 let version = self.peers.version();
                 self.peers.update(info.clone());
                 // Two nodes that join through this one at the same time must learn of each other.
@@ -309,6 +320,11 @@ impl Cluster {
                 self.peers.introduce(info);
             }
         }
+    }
+
+    pub fn twin(&self) -> Option<&str> {
+        let own = self.mirror.keys.as_ref().filter(|_| !self.elders.is_empty())?.address();
+        self.elders.iter().find(|(_, mirror)| **mirror == own).map(|(url, _)| url.as_str())
     }
 
     pub fn forget_peers(&mut self, policy: &Policy) {
@@ -322,6 +338,12 @@ impl Cluster {
         let (keys, id) = (&self.mirror.keys, Some(self.me.node));
         let own = (&self.me.url, keys, keys.is_some(), self.draining, id);
         let mut all: Vec<_> = others.chain([own]).collect();
+        // A renamed or cloned node leaves its mirror under two URLs, and it must not count twice.
+        all.sort_by_key(|&(_, _, up, ..)| !up);
+        let mut seen = BTreeSet::new();
+        all.retain(|(_, keys, ..)| {
+            keys.as_ref().is_none_or(|it| seen.insert((&it.signing, &it.sealing)))
+        });
         all.sort_by_key(|(url, ..)| *url);
         let mirrors = all.into_iter().map(|(url, keys, up, draining, id)| MirrorInfo {
             node: url.clone(),
@@ -354,7 +376,7 @@ impl Cluster {
         now: Now,
     ) {
         let is_unused = |url: &&str| *url != self.me.url && self.peers.get(url).is_none();
-        let forgotten = policy.forgotten_nodes().filter(is_unused).take(MAX_FORGOTTEN);
+        let forgotten = self.peers.forgotten(policy).filter(is_unused).take(MAX_FORGOTTEN);
         let forgotten: Vec<String> = forgotten.map(String::from).collect();
         if !forgotten.is_empty() {
             connections.hint(id, Frame::Forgotten(forgotten), now);

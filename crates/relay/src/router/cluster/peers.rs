@@ -23,6 +23,10 @@ pub struct Membership {
     /// Given URLs that turned out to lead to a node of another name.
     #[n(1)]
     pub aliases: BTreeMap<String, String>,
+    /// When the node began without a membership, until another has told it of the cluster. Older
+    /// rules come from a backup, and a URL that they forget may have been taken again since.
+    #[n(2)]
+    pub blank_since_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,6 +41,7 @@ pub struct Peers {
     own: String,
     all: BTreeMap<String, Peer>,
     aliases: BTreeMap<String, String>,
+    blank_since_ms: Option<u64>,
     version: u64,
 }
 
@@ -66,7 +71,8 @@ impl Peers {
     pub fn new(settings: &Settings, mut membership: Membership) -> Self {
         membership.aliases.retain(|url, _| settings.peers.contains(url));
         let (own, aliases) = (settings.url.clone(), membership.aliases);
-        let mut peers = Self { own, all: BTreeMap::new(), aliases, version: 0 };
+        let blank_since_ms = membership.blank_since_ms;
+        let mut peers = Self { own, all: BTreeMap::new(), aliases, blank_since_ms, version: 0 };
         membership.peers.into_iter().for_each(|known| peers.introduce(known));
         for url in &settings.peers {
             let name = peers.aliases.get(url).unwrap_or(url).clone();
@@ -76,7 +82,20 @@ impl Peers {
     }
 
     pub fn membership(&self) -> Membership {
-        Membership { peers: self.known(), aliases: self.aliases.clone() }
+        Membership {
+            peers: self.known(),
+            aliases: self.aliases.clone(),
+            blank_since_ms: self.blank_since_ms,
+        }
+    }
+
+    pub fn note_informed(&mut self) {
+        self.version += u64::from(self.blank_since_ms.take().is_some());
+    }
+
+    /// The URLs whose forgetting this node can rely on, the latest first.
+    pub fn forgotten<'a>(&self, policy: &'a Policy) -> impl Iterator<Item = &'a str> + use<'a> {
+        policy.forgotten_nodes(self.blank_since_ms.unwrap_or(0))
     }
 
     /// Counts changes to the membership, and to the list of mirrors.
@@ -150,10 +169,11 @@ impl Peers {
 
     /// A node that is still running stays, whatever the rules say.
     pub fn forget(&mut self, policy: &Policy) {
-        let before = self.all.len();
+        let (before, forgotten) = (self.all.len(), Vec::from_iter(self.forgotten(policy)));
         self.all.retain(|name, peer| {
             let mirror = peer.mirror.as_ref().map(|keys| keys.address());
-            !peer.connections().is_empty() || !policy.is_forgotten(name, mirror)
+            let is_gone = policy.is_forgotten(name, mirror) && forgotten.contains(&name.as_str());
+            !peer.connections().is_empty() || !is_gone
         });
         self.version += (before - self.all.len()) as u64;
     }
