@@ -17,7 +17,7 @@ impl<D: Disk> Mirror<D> {
         nonce: u64,
         from: Route,
     ) -> Result<(), Error> {
-        let members = match self.store.worker(&worker).and_then(|log| log.successors.clone()) {
+        let members = match self.store.worker(&worker).and_then(|log| log.moved_to().cloned()) {
             Some(successors) => successors,
             None => {
                 let policy = self.held_policy(worker)?.into_iter();

@@ -200,6 +200,15 @@ impl Worker {
         Some(self.results.as_ref()?.lacks?.0)
     }
 
+    /// Where the log has gone, by the later of its retirement here and its redirect.
+    pub fn moved_to(&self) -> Option<&Vec<Address>> {
+        let retired_at = self.retired_in.zip(self.retired_at);
+        let is_later =
+            |to: &&Redirect| Some(to.at) >= retired_at.max(Some((self.last.term, self.last.seq)));
+        let redirect = self.redirect.as_deref().filter(is_later);
+        redirect.map(|to| &to.members).or(self.successors.as_ref())
+    }
+
     /// The oldest entry, or 0.
     pub fn first_seq(&self) -> u64 {
         self.entries.len().checked_sub(1).map_or(0, |older| self.last.seq - older as u64)

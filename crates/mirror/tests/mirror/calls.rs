@@ -1,7 +1,9 @@
 use crate::rig::{Chain, Rig, append, ballot, small};
 use sealrun_protocol::{
-    mirror::{Answer, Ballot, MirrorState, ToMirror},
-    route::{LinkCommand, LinkEvent},
+    Address, Envelope,
+    mailbox::Message,
+    mirror::{Answer, Ballot, MirrorState, Redirect, ToMirror},
+    route::{Delivery, LinkCommand, LinkEvent, Route},
 };
 use std::time::Duration;
 
@@ -97,6 +99,31 @@ fn a_retired_mirror_does_not_know_until_a_newer_append_starts_a_log() {
     assert_eq!(rig.state(0), retired);
     rig.call(0, append(1, true), &chain.data(3, 4));
     assert_eq!((rig.state(0).successors, rig.state(0).last), (None, chain.at(4)));
+}
+
+#[test]
+fn the_latest_redirect_is_kept_and_shown_to_clients_and_drops_nothing() {
+    let (mut rig, chain) = filled(4);
+    let redirect = |name, seq| Redirect { members: vec![Address([name; 32])], at: (1, seq) };
+    for (who, to) in
+        [0, 1].into_iter().flat_map(|who| [(who, redirect(7, 9)), (who, redirect(8, 5))])
+    {
+        rig.call(who, ToMirror::Redirect(to), &[]);
+    }
+    rig.disk.power_loss(0);
+    rig.reopen().unwrap();
+    assert_eq!((rig.state(0).last, rig.state(1).redirect), (chain.at(4), Some(redirect(7, 9))));
+
+    let head = Envelope::Mailbox(Message::Locate(rig.address(1), 1)).encode();
+    let delivery =
+        Delivery { from: Route::control(rig.address(0)), head, data: Default::default() };
+    rig.mirror.handle_link(&LinkEvent::Delivery(delivery), rig.now).unwrap();
+    let Some(LinkCommand::Send(answer)) = rig.mirror.poll_command() else { panic!("no answer") };
+    let Ok(Envelope::Mailbox(Message::Located(.., members))) = Envelope::decode(&answer.to[0].1)
+    else {
+        panic!("another answer")
+    };
+    assert_eq!(members, redirect(7, 9).members);
 }
 
 /// With only an old prefix, it would elect a restored disk that still names it as a member.
