@@ -14,7 +14,7 @@ use crate::{
     leader::Leader,
     log::Log,
     manifest::{Manifest, Member, contains},
-    mirrors::{Mirrors, Reply, has_majority, is_believable, knows},
+    mirrors::{Mirrors, Reply, has_majority, is_believable, knows, meets_every_majority},
 };
 use fetch::{Fetch, claims_better};
 use sealrun_link::timing;
@@ -68,7 +68,7 @@ struct Electorate {
     /// For a new epoch, whose members are the one quorum: all that is left of the old members.
     survivors: Option<Vec<Member>>,
     /// Every member that is not lost, if one says that it was restored. That one may have
-    /// forgotten an entry or a vote that only one other has.
+    /// forgotten an entry or a vote that only one other has. Likewise if half are lost.
     witnesses: Vec<Member>,
 }
 
@@ -147,7 +147,7 @@ impl Election {
                 return Err(rival::UNPROVEN.into());
             }
             self.losses.update(manifest, mirrors);
-            return self.new_epoch(manifest, log, mirrors, patience_spent);
+            return self.without_quorum(manifest, log, mirrors, patience_spent);
         }
         // A member that was rolled back after the log left it never catches up, and would vouch
         // for an old disk. So every mirror gets a hearing, and a sole member's word never does.
@@ -166,7 +166,7 @@ impl Election {
         doubt.map_or(Ok(Electorate { quorums, survivors: None, witnesses }), Err)
     }
 
-    fn new_epoch<D: Disk>(
+    fn without_quorum<D: Disk>(
         &self,
         manifest: &Manifest,
         log: &Log<D>,
@@ -181,6 +181,16 @@ impl Election {
         }
         let members = manifest.quorums().flatten();
         let survivors: Vec<Member> = members.filter(|m| !mirrors.is_lost(m)).cloned().collect();
+        // If every commit needed one of them, as in a set of two, nothing can be missing. The winner
+        // then replaces the lost as a running worker would.
+        let is_sound = |m: &Member| {
+            contains(&survivors, m.address)
+                && mirrors.peers.state(m.address).is_some_and(|state| state.restored.is_none())
+        };
+        if manifest.quorums().all(|set| meets_every_majority(set, is_sound)) {
+            let quorums = vec![survivors.clone()];
+            return Ok(Electorate { quorums, survivors: None, witnesses: survivors });
+        }
         match founding::founders(mirrors, &survivors) {
             founders if founders.is_empty() => Err("a mirror to keep the journal on".into()),
             founders => Ok(Electorate {

@@ -320,9 +320,11 @@ impl<D: Disk> Journal<D> {
     }
 
     /// The owner's word that this mirror will never answer again. It is saved by the next
-    /// [`Self::handle_timeout`], which is due at once, and holds until [`crate::release`].
+    /// [`Self::handle_timeout`], which is due at once, and holds until [`crate::release`], or a
+    /// start that finds the mirror in a later log.
     pub fn declare_dead(&mut self, mirror: Address) {
         self.mirrors.dead.insert(mirror);
+        self.mirrors.dead_on_disk.remove(&mirror);
         self.log.note_dead(mirror);
         self.wake();
     }

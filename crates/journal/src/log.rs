@@ -40,8 +40,8 @@ pub(crate) struct Log<D> {
     marks: Marks,
     /// Whether the disk had room for `marks`.
     marks_saved: bool,
-    /// `marks` names a dead mirror that the disk has not been given.
-    newly_dead: bool,
+    /// The dead mirrors in `marks` have changed since the disk was given them.
+    dead_changed: bool,
     chain: Chain,
     /// A mirror's log that does not continue `chain`, while it is being copied.
     staged: Chain,
@@ -94,7 +94,7 @@ impl<D: Disk> Log<D> {
             rng,
             marks,
             marks_saved: true,
-            newly_dead: false,
+            dead_changed: false,
             chain: best,
             staged: Chain::default(),
             segment_bytes: settings.segment_bytes.min(1 << 30),
@@ -176,13 +176,18 @@ impl<D: Disk> Log<D> {
         if !dead.contains(&mirror) {
             dead.push(mirror);
             dead.drain(..dead.len().saturating_sub(MAX_DEAD));
-            self.newly_dead = true;
+            self.dead_changed = true;
         }
+    }
+
+    pub fn forget_dead(&mut self, mirror: Address) {
+        self.marks.dead.iter_mut().for_each(|dead| dead.retain(|it| *it != mirror));
+        self.dead_changed = true;
     }
 
     /// A full disk only delays it.
     pub fn save_dead(&mut self) -> Result<()> {
-        if std::mem::take(&mut self.newly_dead) {
+        if std::mem::take(&mut self.dead_changed) {
             self.save_marks()?;
         }
         Ok(())

@@ -28,6 +28,8 @@ pub(crate) struct Mirrors {
     pub left: left::Left,
     /// By the owner's word.
     pub dead: BTreeSet<Address>,
+    /// Those of them that only the disk names. If that is an old one, the word may have been taken back.
+    pub dead_on_disk: BTreeSet<Address>,
     /// A set of which a quorum holds each result, as last reported.
     pub filled: Vec<Address>,
     /// See [`crate::Settings::own_may_be_old`].
@@ -43,12 +45,13 @@ impl Mirrors {
         dead: &[Address],
         now: Now,
     ) -> Self {
-        let (directory, dead) = (Directory::new(worker), dead.iter().copied().collect());
+        let (directory, dead) = (Directory::new(worker), BTreeSet::from_iter(dead.iter().copied()));
         let mut mirrors = Self {
             peers,
             directory,
             pauses: Pauses::new(now),
             left: Default::default(),
+            dead_on_disk: dead.clone(),
             dead,
             filled: Vec::new(),
             own_may_be_old: false,
@@ -134,6 +137,11 @@ pub(crate) fn knows(state: &MirrorState) -> bool {
 
 pub(crate) fn is_believable(term: u64, own: u64) -> bool {
     term <= own.saturating_add(MAX_TERM_LEAP)
+}
+
+/// Whether those that count include one of every majority.
+pub(crate) fn meets_every_majority(set: &[Member], counts: impl Fn(&Member) -> bool) -> bool {
+    !set.is_empty() && !has_majority(set, |member| !counts(member))
 }
 
 pub(crate) fn has_majority(set: &[Member], counts: impl Fn(&Member) -> bool) -> bool {

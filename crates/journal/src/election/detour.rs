@@ -5,7 +5,7 @@
 //! has them all. A mirror without that entry may have them under an older one, so its log is searched.
 //! A result is given up only once each member that the best log ends with has denied it, or is gone.
 
-use super::{founding, scout::Scout};
+use super::{fetch::revive, founding, scout::Scout};
 use crate::{
     Result,
     log::{Log, digest},
@@ -157,7 +157,12 @@ impl Detour {
     }
 
     /// Chooses whom to ask next.
-    pub fn advance<D: Disk>(&mut self, findings: &Findings, log: &Log<D>, mirrors: &mut Mirrors) {
+    pub fn advance<D: Disk>(
+        &mut self,
+        findings: &Findings,
+        log: &mut Log<D>,
+        mirrors: &mut Mirrors,
+    ) {
         if self.asked().is_some_and(|mirror| mirrors.peers.is_answering(mirror.address)) {
             return;
         }
@@ -165,6 +170,7 @@ impl Detour {
         self.unheard.clear();
         if self.errand.is_none() {
             let last = findings.scout.manifest(log).unwrap_or_default();
+            revive(&last, log, mirrors);
             last.active().chain(&last.former).for_each(|member| mirrors.directory.learn(member));
             self.errand = self.next_errand(findings, log, mirrors);
             self.unheard = self.undecided(findings, log, mirrors);

@@ -4,7 +4,7 @@ use super::detour::{Detour, Findings};
 use crate::{
     Result,
     log::{Adopted, Log},
-    manifest::Member,
+    manifest::{Manifest, Member},
     mirrors::{Mirrors, Reply, knows},
 };
 use sealrun_link::timing::backoff;
@@ -78,6 +78,9 @@ impl Fetch {
         }
         if self.source.is_none() {
             log.drop_staged()?;
+            if let Some(manifest) = log.manifest().cloned().filter(|_| log.was_behind()) {
+                revive(&manifest, log, mirrors);
+            }
             self.source = self.choose(log, mirrors);
         }
         if let Some(source) = &mut self.source {
@@ -179,6 +182,19 @@ impl Fetch {
             asked_at: mirrors.peers.clock.now(),
             detour: None,
         })
+    }
+}
+
+/// Drops the disk's word that a mirror is dead if a later log, which ends with this manifest, still
+/// counts on it. The disk may be from before the owner took that word back.
+pub(super) fn revive<D: Disk>(manifest: &Manifest, log: &mut Log<D>, mirrors: &mut Mirrors) {
+    let staying = manifest.change.as_ref().map_or(&manifest.members, |change| &change.target);
+    for Member { address, .. } in staying.iter().chain(&manifest.former) {
+        if mirrors.dead_on_disk.remove(address) {
+            tracing::warn!(%address, "a later journal has this mirror, so it no longer counts as dead");
+            mirrors.dead.remove(address);
+            log.forget_dead(*address);
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use super::Leader;
 use crate::{
     manifest::{Manifest, Member},
-    mirrors::{Mirrors, has_majority},
+    mirrors::{Mirrors, has_majority, meets_every_majority},
 };
 use std::time::Duration;
 
@@ -69,9 +69,11 @@ impl Leader {
     /// The last entry that the survivors of a set agree on, in place of its majority.
     pub(super) fn agreed_by_survivors(&self, set: &[Member], mirrors: &Mirrors) -> u64 {
         let Some(loss) = self.loss.as_ref().filter(|loss| loss.searched) else { return 0 };
+        // Another copy could then start on the survivors' word, and keep the epoch.
+        let needs_all = loss.paused || meets_every_majority(set, |m| !self.is_lost(m, mirrors));
         let is_given_up = |member: &Member| {
             let peer = mirrors.peers.get(member.address).filter(|peer| peer.is_silent());
-            let silent_since = peer.and_then(|peer| peer.silent_since).filter(|_| !loss.paused);
+            let silent_since = peer.and_then(|peer| peer.silent_since).filter(|_| !needs_all);
             silent_since.is_some_and(|since| {
                 mirrors.peers.clock.reached(since.max(loss.since) + SURVIVOR_PATIENCE)
             })

@@ -74,6 +74,10 @@ fn among_nodes(
     };
     let rank = |m: &Member| mirrors.directory.node_of(m).map(|node| node.rank);
     let staying: Vec<&Member> = kept.iter().copied().filter(|member| !leaving(member)).collect();
+    if (REPLICATION_FACTOR..kept.len()).contains(&staying.len()) {
+        *kept = staying;
+        return (Vec::new(), Reason::Drain);
+    }
     let (index, reason, to_beat) = if let Some(index) = kept.iter().position(|m| overdue(m)) {
         (index, Reason::Repair, None)
     } else if let Some(index) = kept.iter().position(|m| leaving(m)) {
@@ -91,8 +95,16 @@ fn among_nodes(
     } else if reason == Reason::Drain && staying.len() * 2 <= kept.len() {
         // With no spare, a draining member is kept only if its loss would leave a majority.
         *kept = staying;
+    } else if reason == Reason::Drain && has_every_node(members, mirrors) {
+        // No spare will come, and the lab may switch its own off.
+        kept.retain(|member| member.node.is_some());
     }
     (added, reason)
+}
+
+fn has_every_node(members: &[Member], mirrors: &Mirrors) -> bool {
+    let nodes = mirrors.directory.nodes();
+    !nodes.is_empty() && nodes.iter().all(|node| members.iter().any(|it| node.holds(it.address)))
 }
 
 /// The best nodes that are not members', as far as is known. Each one considered is watched.

@@ -84,3 +84,73 @@ fn a_start_that_lacks_votes_names_the_silent_and_the_way_out() {
     let names = |node| why.contains(&world.address(node).to_string());
     assert!(names(0) && names(1) && !names(2) && why.contains("--declare-dead"), "{why}");
 }
+
+#[test]
+fn a_return_to_the_relay_leaves_every_own_mirror() {
+    for (nodes, own) in [(3, 5), (6, 5), (3, 4), (2, 3)] {
+        let mut world = World::running(nodes);
+        let own = [add_own(&mut world), add_own(&mut world)].concat()[..own].to_vec();
+        move_to(&mut world, &own);
+        world.journal(0).set_own_mirrors(Vec::new());
+        world.run_for(4000 * SECOND);
+        let members = world.members(0);
+        assert!(
+            members.len() == nodes.min(3) && members.iter().all(|&it| it < nodes),
+            "{members:?}"
+        );
+    }
+}
+
+#[test]
+fn a_backup_does_not_bring_back_a_released_declaration_of_death() {
+    let mut world = World::running(3);
+    let dead = [0, 1].map(|node| world.address(node));
+    dead.into_iter().for_each(|mirror| world.journal(0).declare_dead(mirror));
+    world.run_until("one member", |world| world.members(0) == [2]);
+    world.run_for(SECOND);
+    let backup = world.copies[0].disk.copy();
+    world.cut_power(0, 0);
+    sealrun_journal::release(&mut world.copies[0].disk).unwrap();
+    world.lead(0);
+    world.run_until("three members", |world| world.members(0).len() == 3);
+    world.run_for(SECOND);
+    assert_catches_up(&mut world, &backup);
+    world.cut_power(0, 0);
+    world.lead(0);
+    world.run_for(60 * SECOND);
+    assert_eq!(world.members(0).len(), 3);
+}
+
+fn with_two_members() -> World {
+    let mut world = World::running(3);
+    (world.nodes[2].up, world.nodes[2].listed, world.nodes[2].forgotten) = (false, false, true);
+    world.run_until("two members", |world| world.members(0) == [0, 1]);
+    world.run_for(SECOND);
+    world
+}
+
+#[test]
+fn one_of_two_members_vouches_for_the_log() {
+    let mut world = with_two_members();
+    let backup = world.copies[0].disk.copy();
+    world.commit(0, b"spent");
+    let epoch = world.journal(0).epoch();
+    world.restore(0, &backup);
+    world.wipe_node(0);
+    world.lead(0);
+    assert_eq!((world.journal(0).epoch(), world.payloads(0)), (epoch, vec!["spent".into()]));
+}
+
+#[test]
+fn a_leader_does_not_leave_out_a_silent_member_that_could_vouch_for_another_copy() {
+    let mut world = with_two_members();
+    world.wipe_node(0);
+    world.confine(0, &[0]);
+    let seq = world.write(0, b"start");
+    world.run_for(200 * SECOND);
+    assert!(world.journal(0).committed() < seq);
+    let why = world.journal(0).status().waiting_for;
+    assert!(why.is_some());
+    world.confine(0, &[0, 1]);
+    world.run_until("the commit", |world| world.journal(0).committed() >= seq);
+}
