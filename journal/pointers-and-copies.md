@@ -19,6 +19,10 @@ results three times, no result is sent again, and the entries take 49 kB of upli
 A worker cannot supply what it lacks itself. So the rule is waived for results that are older than its last gap, and
 there is no witness until that gap is trimmed.
 
+A mirror that is short of space is excused too. Without that, 4 of 4,000 seeds stalled for good: every mirror was full
+and lacked one of the carried results, and the deletions waited behind them. Those entries then go whole to the other
+members, and the search covers a holder that lags.
+
 ## Searching
 
 Stores of 0.3.0 may have a result only under an older entry of a lagging mirror. A mirror has no index of digests, and

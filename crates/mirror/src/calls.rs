@@ -173,10 +173,7 @@ impl<D: Disk> Call<'_, D> {
             }
         };
         let (old, new) = parcels.split_at(known);
-        let size = |parcels: &[Parcel]| parcels.iter().map(|it| it.wire_len() as u64).sum::<u64>();
-        if known > 0
-            && (self.room > Some(0) || frees && self.store.overdraw(&self.caller, size(old))?)
-        {
+        if self.room > Some(0) {
             self.store.complete(self.caller, old)?;
         }
         if let (Some(from), Placement::Next) = (backed_from, placement) {
@@ -186,7 +183,7 @@ impl<D: Disk> Call<'_, D> {
             }
         }
         let freed = if placement == Placement::First { self.worker().used_bytes() } else { 0 };
-        let bytes = size(new);
+        let bytes: u64 = new.iter().map(|parcel| parcel.wire_len() as u64).sum();
         let fits = Some(bytes.saturating_sub(freed)) <= self.room;
         if !(fits || frees && self.store.overdraw(&self.caller, bytes)?) {
             return Ok(Answer::Full);

@@ -235,7 +235,7 @@ impl Feed {
             let Some(first) = lacks.filter(|first| held.contains(first)) else { continue };
             let (last_first, retry_at) = follower.completing;
             if peers.link.is_ok() && (first > last_first || peers.clock.reached(retry_at)) {
-                supply(member, first..=*held.end(), (ballot, false), log, peers)?;
+                supply(member, first..=*held.end(), ballot, log, peers)?;
                 follower.completing = (first, peers.clock.now() + LONGEST_REST);
             }
         }
@@ -301,12 +301,21 @@ impl Feed {
     ) -> Result<u64> {
         let (first, sent_at) = (*seqs.start(), peers.clock.now());
         let (restart, frees) = (first == first_seq, log.is_needed_for_room(first, committed));
+        let mut backed_from = (!is_witness).then(|| log.whole_from());
         for member in group {
             let follower = self.followers.entry(member.address).or_default();
-            let (lacks, mut bytes) = (std::mem::take(&mut follower.lacks), 0);
-            for seq in lacks.into_iter().filter(|_| !is_witness) {
-                if bytes < CATCH_UP_BYTES && (log.whole_from()..first).contains(&seq) {
-                    bytes += supply(member, seq..=seq, (ballot, frees), log, peers)?;
+            let (mut lacks, mut bytes) = (std::mem::take(&mut follower.lacks), 0);
+            lacks.retain(|seq| !is_witness && (log.whole_from()..first).contains(seq));
+            if !lacks.is_empty() && peers.state(member.address).is_some_and(|it| it.short_of_space)
+            {
+                // The deletions that would make room wait behind these entries. So it takes the
+                // bare pointers, and the holders that lag must not go without the results.
+                (backed_from, self.whole_through) = (None, log.last().seq);
+                continue;
+            }
+            for seq in lacks {
+                if bytes < CATCH_UP_BYTES {
+                    bytes += supply(member, seq..=seq, ballot, log, peers)?;
                 }
             }
         }
@@ -318,7 +327,6 @@ impl Feed {
         let held_from = group.iter().map(held_from).max().unwrap_or(first_seq);
         let (data, last) = log.data(seqs, Wanted { held_from, is_witness }, DATA_BYTES)?;
         let bytes = data.len();
-        let backed_from = (!is_witness).then(|| log.whole_from());
         let append = ToMirror::Append { ballot, restart, frees, backed_from };
         let call = peers.send(group, &append, data.into());
         for member in group {
@@ -411,13 +419,13 @@ impl Follower {
 fn supply<D: Disk>(
     member: &Member,
     seqs: RangeInclusive<u64>,
-    (ballot, frees): (Ballot, bool),
+    ballot: Ballot,
     log: &mut Log<D>,
     peers: &mut Peers,
 ) -> Result<usize> {
     let (data, _) = log.data(seqs, Wanted::ALL, DATA_BYTES)?;
     let (call, bytes) =
-        (ToMirror::Append { ballot, restart: false, frees, backed_from: None }, data.len());
+        (ToMirror::Append { ballot, restart: false, frees: false, backed_from: None }, data.len());
     peers.send(&[member], &call, data.into());
     Ok(bytes)
 }

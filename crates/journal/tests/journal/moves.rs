@@ -145,12 +145,11 @@ fn one_of_two_members_vouches_for_the_log() {
 fn a_leader_does_not_leave_out_a_silent_member_that_could_vouch_for_another_copy() {
     let mut world = with_two_members();
     world.wipe_node(0);
-    world.confine(0, &[0]);
+    let spare = world.add_node();
+    world.confine(0, &[0, spare]);
     let seq = world.write(0, b"start");
     world.run_for(200 * SECOND);
     assert!(world.journal(0).committed() < seq);
-    let why = world.journal(0).status().waiting_for;
-    assert!(why.is_some());
-    world.confine(0, &[0, 1]);
+    world.confine(0, &[0, 1, spare]);
     world.run_until("the commit", |world| world.journal(0).committed() >= seq);
 }

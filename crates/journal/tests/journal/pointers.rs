@@ -105,3 +105,22 @@ fn a_worker_that_knows_only_the_witness_asks_the_members_that_the_log_ends_with(
     rebuild(&mut world);
     assert!(results(&mut world, &seqs) == all()[..3]);
 }
+
+#[test]
+fn a_full_witness_takes_bare_pointers_and_the_holder_that_missed_them_keeps_its_copy() {
+    let (mut world, seqs) = with_results(3);
+    let [witness, away, _] = roles(&world);
+    let disk = world.nodes[witness].disk.clone();
+    disk.set_capacity(Some(disk.used_bytes() + 110_000));
+    world.run_for(100 * SECOND);
+    let now = world.time();
+    world.nodes[witness].mirror.handle_timeout(now).unwrap();
+    world.nodes[away].up = false;
+    let seqs = carry(&mut world, &seqs);
+    world.nodes[away].up = true;
+    world.run_for(60 * SECOND);
+    world.cut_power(0, 0);
+    (0..3).filter(|&node| node != away).for_each(|node| world.wipe_node(node));
+    rebuild(&mut world);
+    assert!(results(&mut world, &seqs) == all());
+}
