@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Nodes 1 and 2 were once replaced: `relay forget`, and later a new machine under the same URL. Some time after, the site loses power and
 node 0's disk dies. It is rebuilt by the guide, with the backup of rules/policy, and is up before the other two."""
+
 from steps import *
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -11,13 +12,19 @@ def state(rig, index):
 
 
 def settled(rig):
-    until(lambda: all(state(rig, i)["may_lose_a_disk"] and len(state(rig, i)["peers"]) == 2 for i in range(3)), "the nodes", 60)
+    until(
+        lambda: all(state(rig, i)["may_lose_a_disk"] and len(state(rig, i)["peers"]) == 2 for i in range(3)),
+        "the nodes",
+        60,
+    )
 
 
 def replace_two_machines(rig):
     """The control replaces them too, but without `relay forget`."""
     rig.add_user()
-    rig.cli("relay", "block", "--dir", rig.dir / "relay0", rig.add_user("nuisance"))  # So that there are rules to back up.
+    rig.cli(
+        "relay", "block", "--dir", rig.dir / "relay0", rig.add_user("nuisance")
+    )  # So that there are rules to back up.
     for index in (1, 2):
         settled(rig)
         rig.kill(f"relay{index}")
@@ -56,7 +63,10 @@ def case_a_fleets_key_runs_once():
         rig.job("run", "new", "reagent", "tag=FC1", "--key", "FC1", "--wait", "15s", user="bob")
         rig.start_relay(1), rig.start_relay(2)
         second = rig.job("wait", "new/FC1", "--wait", "60s", user="bob")
-        need(rig.starts()["FC1"] == 1, f"FC1 started {rig.starts()['FC1']} times (the second {second['state']}); the rebuilt node listed {peers} peers")
+        need(
+            rig.starts()["FC1"] == 1,
+            f"FC1 started {rig.starts()['FC1']} times (the second {second['state']}); the rebuilt node listed {peers} peers",
+        )
         return second["state"]
 
 
@@ -71,9 +81,16 @@ def case_an_intact_workers_queue_runs():
         rig.start_worker("w")
         time.sleep(10)
         rig.start_relay(1), rig.start_relay(2)
-        until(lambda: rig.cli("worker", "resume", "--dir", rig.folders["w"], ok=False).returncode == 0, "the worker", 60)
+        until(
+            lambda: rig.cli("worker", "resume", "--dir", rig.folders["w"], ok=False).returncode == 0,
+            "the worker",
+            60,
+        )
         job = rig.job("wait", "w/FC1", "--wait", "60s")
-        need(job["state"] == "succeeded", f"the worker and two of its mirrors are intact, but its queued job is {job['state']}: {job['note']}")
+        need(
+            job["state"] == "succeeded",
+            f"the worker and two of its mirrors are intact, but its queued job is {job['state']}: {job['note']}",
+        )
 
 
 main(globals())

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Long ago two nodes were forgotten, one at a time, and new ones took their URLs. Now the third node's disk is replaced. It gets its
 backup of `rules/policy`, and every `--peer`. The other two nodes are intact, but paused when it starts."""
+
 from steps import *
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -13,13 +14,17 @@ def is_level(rig):
         rows = json.loads(done.stdout)["journal"]["mirrors"] if done.returncode == 0 else []
         return [(row["role"], row["state"], row["lag"]) for row in rows] == [("member", "answering", 0)] * 3
 
-    node = lambda index: json.loads(rig.cli("relay", "status", "--dir", rig.dir / f"relay{index}", "--json").stdout)["may_lose_a_disk"]
+    node = lambda index: json.loads(
+        rig.cli("relay", "status", "--dir", rig.dir / f"relay{index}", "--json").stdout
+    )["may_lose_a_disk"]
     return all(map(worker, ("first", "second"))) and all(map(node, range(3)))
 
 
 def case_an_empty_node_has_no_vote_until_it_has_heard_from_the_others():
     with Rig(relays=3) as rig:
-        rig.add_user(urls=rig.urls[:1])  # Everybody dials node 0, as behind a balancer that finds only it ready.
+        rig.add_user(
+            urls=rig.urls[:1]
+        )  # Everybody dials node 0, as behind a balancer that finds only it ready.
         rig.cli("fleet", "init", "core")
         for name in ("first", "second"):
             add_fleet_worker(rig, name)
@@ -52,7 +57,10 @@ def case_an_empty_node_has_no_vote_until_it_has_heard_from_the_others():
         rig.job("run", "second", "reagent", "tag=FC1", "--key", "FC1", "--wait", "30s", user="bob")
         [node.send_signal(signal.SIGCONT) for node in others]
         again = rig.job("run", "second", "reagent", "tag=FC1", "--key", "FC1", "--wait", "40s", user="bob")
-        need(rig.starts()["FC1"] == 1, f"the fleet's key ran {rig.starts()['FC1']} times; the second job is {again['state']}")
+        need(
+            rig.starts()["FC1"] == 1,
+            f"the fleet's key ran {rig.starts()['FC1']} times; the second job is {again['state']}",
+        )
         return again["state"]
 
 

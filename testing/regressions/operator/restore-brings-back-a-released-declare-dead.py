@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Two nodes are away, and the owner declares their mirrors dead to go on. A backup is taken. The nodes return after all, and
 `worker release` takes the declarations back. Later the worker's folder is restored. All three mirrors are up and intact."""
+
 from steps import *
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -26,7 +27,14 @@ def case_one_restored_disk_loses_nothing():
         for index in (1, 2):
             rig.kill(f"relay{index}")
         for index in (1, 2):
-            rig.cli("worker", "mirrors", "--dir", folder, "--declare-dead", (rig.dir / f"relay{index}/mirror/address").read_text().strip())
+            rig.cli(
+                "worker",
+                "mirrors",
+                "--dir",
+                folder,
+                "--declare-dead",
+                (rig.dir / f"relay{index}/mirror/address").read_text().strip(),
+            )
         rig.cli("run", "w", "spend", "tag=second", "--wait", "40s")
         if not CONTROL:
             backup()
@@ -41,7 +49,9 @@ def case_one_restored_disk_loses_nothing():
             backup()
         keys = [f"FC{number}" for number in range(12)]
         for number, key in enumerate(keys):
-            rig.cli("submit", "w", "reagent", f"tag={key}", f"bytes={(5000, 500000)[number % 2]}", "--key", key)
+            rig.cli(
+                "submit", "w", "reagent", f"tag={key}", f"bytes={(5000, 500000)[number % 2]}", "--key", key
+            )
         until(lambda: rig.job("status", f"w/{keys[-1]}")["state"] == "succeeded", "the runs")
         rig.cli("worker", "pause", "--dir", folder)
         rig.cli("submit", "w", "reagent", "tag=queued", "--key", "queued")
@@ -56,9 +66,17 @@ def case_one_restored_disk_loses_nothing():
         time.sleep(3)
         rig.cli("worker", "resume", "--dir", folder)
         second_machine(rig)
-        codes = collections.Counter(rig.job("fetch", f"w/{key}", "--out", key, "--wait", "15s", user="laptop").get("error", {}).get("code") for key in keys)
+        codes = collections.Counter(
+            rig.job("fetch", f"w/{key}", "--out", key, "--wait", "15s", user="laptop")
+            .get("error", {})
+            .get("code")
+            for key in keys
+        )
         queued = rig.job("wait", "w/queued", "--wait", "10s")["state"]
-        need(all(rig.intact(key, key) for key in keys) and queued == "succeeded", f"errors of 12 confirmed results: {dict(codes)}; the queued job is {queued}")
+        need(
+            all(rig.intact(key, key) for key in keys) and queued == "succeeded",
+            f"errors of 12 confirmed results: {dict(codes)}; the queued job is {queued}",
+        )
 
 
 main(globals())

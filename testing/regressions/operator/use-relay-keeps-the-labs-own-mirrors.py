@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """A lab with five mirrors of its own goes back to a relay of three nodes, and then switches its own off. One node goes down."""
+
 from steps import *
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -24,7 +25,13 @@ def case_use_relay_leaves_the_labs_mirrors():
             rig.spawn(name, "mirror", "--dir", rig.dir / name, *rig.relay_flags(None))
             until(lambda: (rig.dir / f"{name}.out").read_text().strip(), "a mirror's address")
             own.append((rig.dir / f"{name}.out").read_text().split()[0])
-        rig.cli("worker", "mirrors", "--dir", rig.folders["w"], *[word for address in own for word in ("--use", address)])
+        rig.cli(
+            "worker",
+            "mirrors",
+            "--dir",
+            rig.folders["w"],
+            *[word for address in own for word in ("--use", address)],
+        )
         still_used = lambda: sum(row["address"] in own for row in status(rig)["journal"]["mirrors"])
         until(lambda: is_level_on(rig, len(own)) and still_used() == len(own), "the move")
         rig.cli("run", "w", "spend", "tag=first")
@@ -37,7 +44,10 @@ def case_use_relay_leaves_the_labs_mirrors():
         for name in [*names, "relay2"]:
             rig.kill(name)
         job = rig.job("run", "w", "spend", "tag=second", "--wait", "20s")
-        need(job.get("state") == "succeeded", f"{kept} of the lab's mirrors are still members, and with two of three nodes up a job is {job.get('state')}")
+        need(
+            job.get("state") == "succeeded",
+            f"{kept} of the lab's mirrors are still members, and with two of three nodes up a job is {job.get('state')}",
+        )
 
 
 main(globals())
