@@ -110,7 +110,13 @@ impl Left {
     }
 
     /// The limit that a new item would exceed. `spare_bytes` is the disk's room for blobs.
-    pub fn obstacle(&self, item: &Item, quota: LeftQuota, spare_bytes: u64) -> Option<Limit> {
+    pub fn obstacle(
+        &self,
+        item: &Item,
+        quota: LeftQuota,
+        spare_bytes: u64,
+        workers_room: u64,
+    ) -> Option<Limit> {
         let (worker, user) = (item.cover.worker, item.user.address());
         let most = quota.request_bytes * if item.cover.cancels { 2 } else { 1 };
         let own: u64 = self.of(worker).filter(|it| it.user == user).map(|it| it.bytes).sum();
@@ -131,10 +137,14 @@ impl Left {
         }
         // A worker copies each input under its own name before this one can go, and needs room for
         // results too. So left inputs get a third of the room that they find.
-        let mut all = BTreeMap::new();
-        let named = self.items.values().flat_map(BTreeMap::values).flat_map(|kept| &kept.blobs);
-        named.for_each(|&blob| add_input(&mut all, blob));
-        (3 * needed + 2 * input_bytes(&all) > spare_bytes).then_some(Limit::Room)
+        let lacks = |room, kept: &mut dyn Iterator<Item = &Kept>| {
+            let mut all = BTreeMap::new();
+            kept.flat_map(|kept| &kept.blobs).for_each(|&blob| add_input(&mut all, blob));
+            3 * needed + 2 * input_bytes(&all) > room
+        };
+        (lacks(spare_bytes, &mut self.items.values().flat_map(BTreeMap::values))
+            || lacks(workers_room, &mut self.of(worker)))
+        .then_some(Limit::Room)
     }
 
     /// Nothing may report it until it is synced.

@@ -24,6 +24,8 @@ pub struct Use {
     pub workers: u64,
     /// As of the last audit, plus what has been admitted since.
     pub bytes: u64,
+    /// Its `--storage`, as of the last audit or admission.
+    quota: Option<u64>,
 }
 
 impl Quotas {
@@ -38,11 +40,18 @@ impl Quotas {
         self.note_login(worker, router);
         let Some(name) = self.accounts.get(&worker) else { return router.is_open() };
         let used = self.institutes.get_mut(name).expect("it has this worker");
-        let has_room = !used.is_over(name, router.policy());
+        used.note_quota(name, router.policy());
+        let has_room = !used.is_over();
         if has_room {
             used.bytes = used.bytes.saturating_add(bytes);
         }
         has_room
+    }
+
+    /// What is left of the quota of the worker's institute.
+    pub fn room(&self, worker: Address) -> u64 {
+        let used = self.accounts.get(&worker).map(|name| self.institutes[name]);
+        used.and_then(|used| Some(used.quota?.saturating_sub(used.bytes))).unwrap_or(u64::MAX)
     }
 
     /// Moves a connected worker to the institute whose token it used, if that has a place for it.
@@ -67,14 +76,17 @@ impl Quotas {
         policy: &Policy,
         is_open: bool,
     ) -> HashSet<Address> {
-        self.institutes.values_mut().for_each(|used| used.bytes = 0);
+        for (name, used) in &mut self.institutes {
+            used.bytes = 0;
+            used.note_quota(name, policy);
+        }
         for (worker, bytes) in usage {
             if let Some(name) = self.accounts.get(worker) {
                 self.institutes.get_mut(name).expect("it has this worker").bytes += bytes;
             }
         }
         let is_over = |worker: &Address| match self.accounts.get(worker) {
-            Some(name) => self.institutes[name].is_over(name, policy),
+            Some(name) => self.institutes[name].is_over(),
             None => !is_open,
         };
         usage.iter().map(|&(worker, _)| worker).filter(is_over).collect()
@@ -106,8 +118,11 @@ impl Quotas {
 }
 
 impl Use {
-    fn is_over(&self, name: &str, policy: &Policy) -> bool {
-        let quota = policy.institute(name).and_then(|institute| institute.storage);
-        quota.is_some_and(|quota| self.bytes >= quota)
+    fn note_quota(&mut self, name: &str, policy: &Policy) {
+        self.quota = policy.institute(name).and_then(|institute| institute.storage);
+    }
+
+    fn is_over(&self) -> bool {
+        self.quota.is_some_and(|quota| self.bytes >= quota)
     }
 }

@@ -6,16 +6,28 @@ use std::sync::Arc;
 /// Asked before a worker gets a place for its journal, or room for more bytes of blobs. It is not
 /// asked about appends. The default admits everybody.
 #[derive(Clone)]
-pub struct Gate(Arc<dyn Fn(Address, u64) -> bool + Send + Sync>);
+pub struct Gate {
+    admits: Arc<dyn Fn(Address, u64) -> bool + Send + Sync>,
+    room: Arc<dyn Fn(Address) -> u64 + Send + Sync>,
+}
 
 impl Gate {
     pub fn new(admits: impl Fn(Address, u64) -> bool + Send + Sync + 'static) -> Self {
-        Self(Arc::new(admits))
+        Self { admits: Arc::new(admits), room: Arc::new(|_| u64::MAX) }
+    }
+
+    /// `room` is what is left of a worker's quota. It is asked for each reply, so it must be quick.
+    pub fn with_room(self, room: impl Fn(Address) -> u64 + Send + Sync + 'static) -> Self {
+        Self { room: Arc::new(room), ..self }
+    }
+
+    pub fn room(&self, worker: Address) -> u64 {
+        (self.room)(worker)
     }
 
     /// A yes may be charged to the worker, so ask only for what is about to be taken.
     pub fn admits(&self, worker: Address, bytes: u64) -> bool {
-        self.0(worker, bytes)
+        (self.admits)(worker, bytes)
     }
 }
 

@@ -93,7 +93,8 @@ impl Blobs {
 
     /// How many more bytes this worker could store now.
     pub fn room(&self, worker: Address, now: Duration) -> u64 {
-        self.catalog().room(worker, now)
+        let mut catalog = self.catalog();
+        catalog.room(worker, now).min(catalog.gate.room(worker))
     }
 
     /// Free on the disk, and neither promised nor kept in reserve.

@@ -85,7 +85,8 @@ impl<D: Disk> Mirror<D> {
         };
         let spare_bytes = self.blobs.as_ref().map_or(0, |blobs| blobs.spare_bytes(now.tick));
         let short = [worker, Left::log_of(worker)].into_iter().any(is_short).then_some(Limit::Room);
-        if let Some(limit) = self.left.obstacle(&item, self.settings.left, spare_bytes).or(short) {
+        let (quota, room) = (self.settings.left, self.gate.room(worker));
+        if let Some(limit) = self.left.obstacle(&item, quota, spare_bytes, room).or(short) {
             return Ok(Answer::Full(limit));
         }
         self.left.keep(&mut self.store, item)?;

@@ -58,9 +58,12 @@ async fn serve(shared: &Arc<Shared>, config: Config) -> Result<(), sealrun_mirro
 }
 
 fn gate(shared: Weak<Shared>) -> Gate {
+    let same = shared.clone();
+    let room = move |worker| same.upgrade().map_or(0, |shared| lock(&shared.quotas).room(worker));
     Gate::new(move |worker, bytes| {
         let Some(shared) = shared.upgrade() else { return false };
         let mut quotas = lock(&shared.quotas);
         shared.hub.with(|router, _| quotas.admit(worker, bytes, router))
     })
+    .with_room(room)
 }

@@ -178,6 +178,7 @@ fn storage_is_charged_to_an_institute_for_workers_at_any_node_and_for_offline_on
         let usage = [(1, bytes), (2, 40), (3, 999), (4, 1)].map(|(n, bytes)| (address(n), bytes));
         let found = quotas.audit(&usage, net.router(0).policy(), false);
         assert_eq!(found, over.into_iter().map(address).collect());
+        assert_eq!([2, 3].map(|worker| quotas.room(address(worker))), [60 - bytes, u64::MAX]);
     }
 }
 

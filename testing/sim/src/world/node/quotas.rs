@@ -8,8 +8,10 @@ impl Process {
     pub(super) fn set_gate(&mut self) {
         lock(&self.quotas).keep_only(self.mirror.usage().map(|(worker, _)| worker));
         let (quotas, router) = (self.quotas.clone(), self.router.clone());
+        let same = quotas.clone();
         let gate =
-            Gate::new(move |worker, bytes| lock(&quotas).admit(worker, bytes, &lock(&router)));
+            Gate::new(move |worker, bytes| lock(&quotas).admit(worker, bytes, &lock(&router)))
+                .with_room(move |worker| lock(&same).room(worker));
         self.blobs.blobs.set_gate(gate.clone());
         self.mirror.set_gate(gate);
     }
