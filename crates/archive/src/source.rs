@@ -19,6 +19,7 @@ use rustix::{
 use sealrun_protocol::limits::MAX_PAYLOAD_BYTES;
 use sealrun_storage::direct::BLOCK_BYTES;
 use std::{
+    collections::HashMap,
     ffi::OsStr,
     fs::{File, Permissions},
     io::{self, ErrorKind},
@@ -28,6 +29,7 @@ use std::{
         fs::{FileExt, MetadataExt, PermissionsExt},
     },
     path::{Path, PathBuf},
+    sync::OnceLock,
 };
 
 /// How many entries of one sort a note names.
@@ -43,6 +45,8 @@ pub struct Source {
     /// The folder has no byte that the archive lacks.
     pub is_whole: bool,
     root: PathBuf,
+    /// The members that are each file with several names, by its inode. Found when first needed.
+    shared: OnceLock<HashMap<u64, Vec<usize>>>,
 }
 
 /// Collects what fits in an archive.
@@ -93,12 +97,18 @@ impl Source {
             specials.note("left out:"),
         ];
         let note = notes.into_iter().flatten().reduce(|a, b| format!("{a}; {b}"));
-        Ok(Self { manifest: Manifest::new(streams, found)?, note, is_whole, root: root.into() })
+        Ok(Self {
+            manifest: Manifest::new(streams, found)?,
+            note,
+            is_whole,
+            root: root.into(),
+            shared: OnceLock::new(),
+        })
     }
 
     /// The folder that once made an archive with this manifest.
     pub fn listed(root: &Path, manifest: Manifest) -> Self {
-        Self { manifest, note: None, is_whole: true, root: root.into() }
+        Self { manifest, note: None, is_whole: true, root: root.into(), shared: OnceLock::new() }
     }
 
     /// Whether an error of this type's calls is about what the task left, and so will not pass.
@@ -135,8 +145,8 @@ impl Source {
         let mut pinned = 0;
         self.each_file(offset..self.manifest.len(), |folder, path, overlap| {
             let file = folder.read(path)?;
-            let is_own = self.is_own(&file, overlap.member)?;
-            let used = if is_own { file.metadata()?.blocks() * 512 } else { 0 };
+            let is_last = self.last_name(folder, &file, overlap.member)? == Some(overlap.member);
+            let used = if is_last { file.metadata()?.blocks() * 512 } else { 0 };
             pinned += (overlap.part.len() as u64).saturating_sub(used);
             Ok(())
         })?;
@@ -148,7 +158,8 @@ impl Source {
     pub fn release(&self, stretch: Range<u64>, min_len: u64) -> Result<(), Error> {
         self.each_file(stretch, |folder, path, Overlap { member, offset, part }| {
             let len = self.manifest.members()[member].len;
-            if len < min_len || !self.is_own(&folder.read(path)?, member)? {
+            if len < min_len || self.last_name(folder, &folder.read(path)?, member)? != Some(member)
+            {
                 return Ok(());
             }
             let (start, end) = (offset / BLOCK * BLOCK, offset + part.len() as u64);
@@ -160,7 +171,7 @@ impl Source {
     /// Puts back a stretch of the archive, even if a power cut has taken its files. Does not sync.
     pub fn restore(&self, bytes: &[u8], offset: u64) -> Result<(), Error> {
         let stretch = offset..offset + bytes.len() as u64;
-        self.each_file(stretch, |folder, path, Overlap { offset, part, .. }| {
+        self.each_file(stretch, |folder, path, Overlap { member, offset, part }| {
             for (slash, _) in path.iter().enumerate().filter(|(_, byte)| **byte == b'/') {
                 match folder.make_folder(&path[..slash], true) {
                     Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
@@ -168,17 +179,17 @@ impl Source {
                 }
             }
             let file = folder.file(path, OFlags::CREATE, Mode::RUSR | Mode::WUSR)?;
-            match file.metadata()?.nlink() {
-                1 => open_to_write(folder, path)?.write_all_at(&bytes[part], offset),
-                _ => Ok(()),
+            if !self.all_names(folder, &file, member)?.is_empty() {
+                open_to_write(folder, path)?.write_all_at(&bytes[part], offset)?;
             }
+            Ok(())
         })
     }
 
     /// Deletes every file that [`Self::release`] may have made holes in.
     pub fn prune(&self) -> Result<(), Error> {
         self.each_file(0..self.manifest.len(), |folder, path, overlap| {
-            if self.is_own(&folder.read(path)?, overlap.member)? {
+            if self.last_name(folder, &folder.read(path)?, overlap.member)?.is_some() {
                 folder.remove_file(path)?;
             }
             Ok(())
@@ -205,10 +216,39 @@ impl Source {
         })
     }
 
-    /// Whether the archive has all of this file, and no other name leads to it.
-    fn is_own(&self, file: &File, member: usize) -> io::Result<bool> {
+    /// The last member that is this file, if the archive has all of it under each of its names.
+    fn last_name(&self, folder: &Folder, file: &File, member: usize) -> io::Result<Option<usize>> {
+        let (names, len) = (self.all_names(folder, file, member)?, file.metadata()?.len());
+        let is_whole = names.iter().all(|&name| self.manifest.members()[name].len == len);
+        Ok(names.last().copied().filter(|_| is_whole))
+    }
+
+    /// The members that are this file. There are none if a name outside the archive leads to it.
+    fn all_names(&self, folder: &Folder, file: &File, member: usize) -> io::Result<Vec<usize>> {
         let metadata = file.metadata()?;
-        Ok(metadata.nlink() == 1 && metadata.len() == self.manifest.members()[member].len)
+        if metadata.nlink() == 1 {
+            return Ok(vec![member]);
+        }
+        if self.shared.get().is_none() {
+            _ = self.shared.set(self.find_shared(folder)?);
+        }
+        let names = self.shared.get().and_then(|shared| shared.get(&metadata.ino()));
+        Ok(names.filter(|it| it.len() as u64 >= metadata.nlink()).cloned().unwrap_or_default())
+    }
+
+    fn find_shared(&self, folder: &Folder) -> io::Result<HashMap<u64, Vec<usize>>> {
+        let mut shared = HashMap::<_, Vec<_>>::new();
+        let members = self.manifest.members().iter().enumerate();
+        for (member, _) in members.filter(|(_, entry)| entry.kind.is_file()) {
+            match folder.read(&self.path(member)).and_then(|file| file.metadata()) {
+                Ok(file) if file.nlink() > 1 => {
+                    shared.entry(file.ino()).or_default().push(member);
+                }
+                Err(error) if !Self::is_lasting(&error) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(shared)
     }
 
     fn path(&self, member: usize) -> Vec<u8> {

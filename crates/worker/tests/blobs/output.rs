@@ -86,6 +86,26 @@ async fn a_file_with_another_name_is_left_whole() {
 }
 
 #[tokio::test]
+async fn a_file_whose_names_are_all_in_the_result_gives_its_blocks_back_at_the_last() {
+    let (world, names) = (World::new(), ["job/out/a", "job/out/b", "job/out/c"]);
+    fs::create_dir_all(world.path("job/out")).unwrap();
+    fs::write(world.path(names[0]), noise(8 * MIB)).unwrap();
+    names[1..].iter().for_each(|it| fs::hard_link(world.path(names[0]), world.path(it)).unwrap());
+    let (output, key) = (world.output(), Secret([7; 32]));
+    let len = output.survey(u64::MAX).unwrap().unwrap().len;
+    let blob = Blob { id: blob_id(&key), key, len, chunks: output.hash().unwrap() };
+    for chunk in output.open(&blob, u64::MAX).unwrap().missing {
+        assert!(output.seal(chunk).unwrap());
+        output.release(chunk..chunk + 1).unwrap();
+    }
+    assert!(used_bytes(&world, names[0]) < MIB);
+    world.output().restore(&blob).unwrap();
+    assert!(fs::read(world.path(names[0])).unwrap() == noise(8 * MIB));
+    world.output().prune(&blob).unwrap();
+    assert!(names.iter().all(|name| !world.path(name).exists()));
+}
+
+#[tokio::test]
 async fn only_a_folder_that_gave_a_blob_its_blocks_is_pruned() {
     let world = World::new();
     let (output, blob) = begin(&world, 6);
