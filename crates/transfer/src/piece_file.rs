@@ -49,6 +49,12 @@ impl PieceFile {
         }
     }
 
+    /// Gives back the blocks of every slot from `first` on, of `count` in all.
+    pub fn empty_from(&self, first: u32, count: u32) -> io::Result<()> {
+        self.file.resize(offset(first))?;
+        self.reach(count)
+    }
+
     /// How many slots a file of this length reaches into.
     pub fn count(file_len: u64) -> u32 {
         file_len.div_ceil(SLOT_BYTES as u64) as u32

@@ -195,6 +195,17 @@ impl Stored {
         Ok(())
     }
 
+    /// Frees the room of every piece from `first` on, of a blob with `count` in all.
+    pub fn drop_from(&self, first: u32, count: u32) -> io::Result<()> {
+        self.with_state(|state| {
+            state.held.remove(first..count);
+            let piece_file = self.open_to_write(state, count)?;
+            // A file that still had a whole one's name would be believed without a scan.
+            self.folder.sync_names()?;
+            piece_file.empty_from(first, count)
+        })
+    }
+
     /// Stops holding pieces that proved bad, so that they can be written again.
     pub fn discard(&self, bad: impl IntoIterator<Item = u32>) {
         let result = self.with_state(|state| {

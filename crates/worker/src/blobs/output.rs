@@ -295,10 +295,29 @@ impl OutputDisk for JobOutput {
         let Some(source) = self.listed(blob, &stored, &held)? else { return Ok(()) };
         let root = self.root()?;
         sealrun_storage::create_private_dir(root).at(root)?;
-        for run in held.into_iter().flat_map(runs) {
-            self.read(&opener, &stored, run, |plain, at| source.restore(plain, at))?;
+        let write_back = |pieces: Range<u32>| {
+            let parts = held.overlapping(&pieces);
+            let parts = parts.map(|it| it.start.max(pieces.start)..it.end.min(pieces.end));
+            for run in parts.flat_map(runs) {
+                self.read(&opener, &stored, run, |plain, at| source.restore(plain, at))?;
+            }
+            sealrun_storage::sync_file_system(root).at(root)
+        };
+        // Without room for a second copy, the blob gives up its end as the files take that back.
+        let listing = Shape { len: source.manifest.streams()[0].start }.pieces();
+        let (dir, count) = (self.shelf.folder.path(), opener.shape.pieces());
+        let mut end = held.last().map_or(0, |last| last.end);
+        loop {
+            let free = self.shelf.folder.capacity().at(dir)?.free;
+            let step = (free / 2 / PIECE_BYTES as u64).clamp(1, u32::MAX.into()) as u32;
+            if end <= step.max(listing) {
+                return write_back(0..end);
+            }
+            let start = (end - step).max(listing);
+            write_back(start..end)?;
+            stored.drop_from(start, count).at(dir)?;
+            end = start;
         }
-        sealrun_storage::sync_file_system(root).at(root)
     }
 
     /// Deletes the files that may have holes, all of which the blob holds.
