@@ -73,7 +73,11 @@ impl<D: Disk> Worker<D> {
         {
             return Err("room on the worker's mirrors for an earlier result".into());
         }
-        let Need { ample, least } = self.space.need(name, &self.config.tasks);
+        let Need { mut ample, mut least } = self.space.need(name, &self.config.tasks);
+        // Its inputs hold room that a result is waiting for, and its own result can wait here too.
+        if self.space.are_mirrors_full() && self.scheduler[&job].upload.is_some() {
+            (ample.room.mirrors, least.room.mirrors) = (0, 0);
+        }
         let inputs = self.inputs_room(job);
         let mut promise = ample;
         if ample.room + inputs == Room::default() {

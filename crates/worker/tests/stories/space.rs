@@ -295,3 +295,21 @@ fn an_abandoned_upload_gives_way_to_a_running_job() {
     bench.pass(Duration::from_secs(2));
     assert!(is_forgotten(&bench, 1));
 }
+
+#[test]
+fn a_job_whose_inputs_hold_the_mirrors_room_runs_while_a_result_waits() {
+    let mut bench = with_disk(1000, "[tasks.call]\ncommand = ['/bin/true']\nreserve = '1MB'");
+    bench.command(sealrun_worker::Command::Pause { task: None });
+    let inputs = sealrun_protocol::codec::decode::<sealrun_protocol::job::Request>(
+        &with_inputs(&mut bench, 1, 10).body,
+    )
+    .unwrap()
+    .inputs;
+    let request = bench.request(OWNER, "call", |request| request.inputs = inputs);
+    let job = bench.submit(OWNER, &request);
+    tell(&mut bench, BlobEvent::Kept(Purpose::Inputs(job)));
+    tell(&mut bench, BlobEvent::Full(true));
+    bench.command(sealrun_worker::Command::Resume { pause: None, task: None });
+    tell(&mut bench, BlobEvent::Unpacked { job, result: Ok(()) });
+    assert_eq!(bench.runs(job), 1);
+}
