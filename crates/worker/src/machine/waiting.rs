@@ -154,7 +154,7 @@ impl<D: Disk> Worker<D> {
         match active.stage() {
             Stage::Queued => self.halt().or_else(|| self.blocking(active.task())),
             Stage::Awaiting => self.sources.waiting_for(job),
-            Stage::Launched if self.is_disk_full() => Some(DISK_FULL.into()),
+            Stage::Launched if self.is_disk_used_up() => Some(DISK_FULL.into()),
             Stage::Exited(_) if self.space.are_mirrors_full() => Some(MIRRORS_FULL.into()),
             _ => None,
         }
@@ -206,9 +206,14 @@ impl<D: Disk> Worker<D> {
         }
     }
 
-    /// The runner then holds a task at its next write to a log, or at its end.
     fn is_disk_full(&self) -> bool {
-        !self.journal.has_room() && self.journal.capacity().is_ok_and(|disk| disk.free < 1 << 20)
+        !self.journal.has_room() && self.is_disk_used_up()
+    }
+
+    /// The runner then holds a task at its next write to a log, or at its end. If only inodes are
+    /// lacking, the journal still has room.
+    fn is_disk_used_up(&self) -> bool {
+        self.journal.capacity().is_ok_and(|disk| disk.free < 1 << 20)
     }
 
     /// What stops the starts of one task.
