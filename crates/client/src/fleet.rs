@@ -226,6 +226,14 @@ impl Fleet {
             fleet.read(PATIENCE).await?;
         }
         fleets.retain(|fleet| fleet.replica.own_entry().is_some());
+        // A succession cannot be undone, so the edit that must follow it needs its room first.
+        for Self { replica, .. } in &mut fleets {
+            let has_yet_to_move =
+                replica.own_entry().and_then(|it| it.address()) == Some(home.address());
+            if has_yet_to_move && let Some(edit) = replica.edit(home.identity(), Now::system()) {
+                edit.check_room_for_key().map_err(FleetError::from)?;
+            }
+        }
         Ok(fleets)
     }
 

@@ -51,7 +51,14 @@ pub struct Rules {
     /// Who has rebuilt the worker, and at which worker time. The latest few.
     #[n(3)]
     pub recoveries: Vec<(Address, u64)>,
+    #[n(4)]
+    pub ends: Option<Ends>,
 }
+
+/// When the grants of some readers expire. The worker may be off then, so the mirrors must know.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Ends(#[n(0)] BTreeMap<ByteArray<16>, u64>);
 
 /// The identities with a live grant, and the audiences that each is in. An audience stands for a
 /// user's name or a group. A blob names audiences, so its own list need not follow their changes.
@@ -183,15 +190,29 @@ impl Rules {
         self.backups.iter().find(|backup| backup.holder == holder)
     }
 
+    /// `None` for an identity that may read nothing at that time.
+    pub fn clearance(&self, reader: Address, wall_ms: u64) -> Option<Clearance> {
+        let end = self.ends.as_ref().and_then(|ends| ends.0.get(&prefix(&reader.0)));
+        self.readers.clearance(reader).filter(|_| end.is_none_or(|&end_ms| wall_ms < end_ms))
+    }
+
     /// Leaves out the readers for whom an entry has no room. Only the worker itself serves those.
     pub fn fitted(mut self) -> Self {
         let mut excess = codec::encoded_len(&self).saturating_sub(MAX_RULES_BYTES);
         while excess > 0
             && let Some((reader, audiences)) = self.readers.0.pop_last()
         {
-            excess = excess.saturating_sub(reader.len() + 8 * audiences.len());
+            let end = self.ends.as_mut().and_then(|ends| ends.0.remove(&reader));
+            let end_bytes = end.map_or(0, |end_ms| reader.len() + codec::encoded_len(&end_ms));
+            excess = excess.saturating_sub(reader.len() + 8 * audiences.len() + end_bytes);
         }
         self
+    }
+}
+
+impl FromIterator<(Address, u64)> for Ends {
+    fn from_iter<I: IntoIterator<Item = (Address, u64)>>(ends: I) -> Self {
+        Self(ends.into_iter().map(|(reader, end_ms)| (prefix(&reader.0), end_ms)).collect())
     }
 }
 

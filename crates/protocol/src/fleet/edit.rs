@@ -13,8 +13,14 @@ pub(super) const GRACE_MS: u64 = 30 * 24 * 3600 * 1000;
 const FULL_BYTES: usize = super::MAX_ROSTER_BYTES / 4 * 3;
 /// An instrument can still be paused when the roster is full.
 const FULL_FOR_ORDERS_BYTES: usize = FULL_BYTES + 8 * 1024;
-/// What sealing adds for each party, and what using its ticket adds.
-const PARTY_BYTES: usize = 68 + 34;
+/// What sealing adds for each party.
+const PARTY_BYTES: usize = 68;
+/// What using a ticket adds.
+const KEY_BYTES: usize = 34;
+/// The margin is for appointments that other administrators make at the same time.
+const FULL_ADMINS: usize = MAX_ADMINS * 3 / 4;
+/// Whoever has handed over their key already must be able to finish.
+const FULL_FOR_MOVED_ADMINS: usize = MAX_ADMINS * 7 / 8;
 const MAX_NAME_BYTES: usize = 64;
 
 /// A draft, from [`Replica::edit`](super::Replica::edit). Drop it after an error.
@@ -124,6 +130,10 @@ impl Edit {
         if is_new && *replace {
             return Err(EditError::Unknown("person", name.into()));
         }
+        // A worker may have let the lost identity in again, or not have heard of its revocation.
+        if self.roster.is_revoked(name) {
+            self.count_revocation(name);
+        }
         let ticket = self.admit(Kind::Person, name, *ttl_ms, replaces)?;
         if is_new || !groups.is_empty() {
             self.remove_access(name);
@@ -135,11 +145,7 @@ impl Edit {
             if !self.roster.groups_of(name).is_empty() {
                 return Err(EditError::ExpiryInGroups(name.into()));
             }
-            let own = Vec::from_iter(self.roster.grants().filter(|it| it.to == name).cloned());
-            self.remove_access(name);
-            for grant in own {
-                self.add_grant(Grant { expires_ms: *expires_ms, ..grant })?;
-            }
+            self.end_grants_by(name, *expires_ms)?;
         }
         Ok(ticket)
     }
@@ -163,6 +169,7 @@ impl Edit {
                 self.insert(Fact::Revoked(name.clone()));
                 self.end(Kind::Person, &name)?;
             }
+            self.count_revocation(&name);
         }
         Ok(())
     }
@@ -224,7 +231,8 @@ impl Edit {
 
     pub fn appoint(&mut self, person: &str) -> Result {
         let address = self.live(Kind::Person, person)?.address();
-        self.appoint_key(address.ok_or_else(|| EditError::NotJoined(person.into()))?)
+        let address = address.ok_or_else(|| EditError::NotJoined(person.into()))?;
+        self.appoint_key(address, FULL_ADMINS)
     }
 
     /// The person stays in the fleet.
@@ -234,9 +242,14 @@ impl Edit {
         self.check_signer()
     }
 
+    /// Ask this before an administrator's key is handed over.
+    pub fn check_room_for_key(&self) -> Result {
+        if self.roster.admins().count() < FULL_ADMINS { Ok(()) } else { Err(EditError::Full) }
+    }
+
     /// Moves the signer's office to their next key, which then signs this edit.
     pub fn change_key(&mut self, next: Arc<Identity>) -> Result {
-        self.appoint_key(next.address())?;
+        self.appoint_key(next.address(), FULL_FOR_MOVED_ADMINS)?;
         self.dismiss_keys(&[self.signer.address()]);
         self.signer = next;
         Ok(())
@@ -268,7 +281,16 @@ impl Edit {
         let keys = vec![Identity::from_seed(seed).address()];
         let expires_ms = self.time_ms.saturating_add(ttl_ms);
         let (name, issuer) = (name.into(), Some(self.signer()));
-        let party = Party { kind, name, keys, expires_ms, ended_ms: None, replaces, issuer };
+        let party = Party {
+            kind,
+            name,
+            keys,
+            expires_ms,
+            ended_ms: None,
+            replaces,
+            issuer,
+            revocations: None,
+        };
         let party = self.add(Fact::Party(party))?;
         let admins = self
             .roster
@@ -297,6 +319,26 @@ impl Edit {
         self.check_signer()
     }
 
+    /// Their longest grants get this end, so that they are renewed too. The others never get longer.
+    fn end_grants_by(&mut self, name: &str, expires_ms: Option<u64>) -> Result {
+        let end = |ms: Option<u64>| ms.unwrap_or(u64::MAX);
+        let own = Vec::from_iter(self.roster.grants().filter(|it| it.to == name).cloned());
+        let longest = own.iter().map(|it| end(it.expires_ms)).max().unwrap_or(0);
+        let least = longest.min(end(expires_ms));
+        for grant in own.into_iter().filter(|it| end(it.expires_ms) >= least) {
+            self.remove(|fact| matches!(fact, Fact::Grant(it) if *it == grant));
+            self.add_grant(Grant { expires_ms, ..grant })?;
+        }
+        Ok(())
+    }
+
+    fn count_revocation(&mut self, name: &str) {
+        let is_meant = |it: &&mut Party| it.kind == Kind::Person && it.name == name;
+        for person in self.roster.parties_mut().filter(is_meant) {
+            person.revocations = Some(person.revocations.unwrap_or(0).saturating_add(1));
+        }
+    }
+
     fn remove_access(&mut self, name: &str) {
         self.remove(|fact| match fact {
             Fact::Member { person: to, .. } | Fact::Grant(Grant { to, .. }) => to == name,
@@ -304,12 +346,11 @@ impl Edit {
         });
     }
 
-    fn appoint_key(&mut self, address: Address) -> Result {
+    fn appoint_key(&mut self, address: Address, limit: usize) -> Result {
         match self.roster.admins().find(|admin| admin.address == address) {
             Some(admin) if admin.removed => return Err(EditError::RemovedAdmin),
             Some(_) => return Ok(()),
-            // The margin is for appointments that other administrators make at the same time.
-            None if self.roster.admins().count() >= MAX_ADMINS * 3 / 4 => {
+            None if self.roster.admins().count() >= limit => {
                 return Err(EditError::Full);
             }
             None => {}
@@ -370,7 +411,8 @@ impl Edit {
         let limit = if matches!(fact, Fact::Order(_)) { FULL_FOR_ORDERS_BYTES } else { FULL_BYTES };
         let id = self.insert(fact);
         let sealing = self.roster.open_keys().len() + self.roster.present(Kind::Worker).count();
-        let bytes = codec::encoded_len(&self.roster) + sealing * PARTY_BYTES;
+        let to_come = sealing * PARTY_BYTES + self.roster.unused_tickets().count() * KEY_BYTES;
+        let bytes = codec::encoded_len(&self.roster) + to_come;
         if bytes > limit { Err(EditError::Full) } else { Ok(id) }
     }
 

@@ -70,6 +70,9 @@ pub struct Party {
     /// The administrator who made the ticket. Releases before 0.3.0 did not record it.
     #[n(6)]
     pub issuer: Option<Address>,
+    /// How often it has been revoked. Each time ends the local grants that were made since.
+    #[n(7)]
+    pub revocations: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -260,16 +263,20 @@ impl Roster {
         self.memberships().filter(|(_, member)| *member == person).map(|(group, _)| group).collect()
     }
 
+    /// The grants on a worker to a person, or to their groups.
+    pub fn grants_of(&self, person: &str, worker: &str) -> impl Iterator<Item = &Grant> {
+        let groups = self.groups_of(person);
+        self.grants().filter(move |grant| {
+            (grant.to == person || groups.contains(&*grant.to))
+                && grant.worker.as_ref().is_none_or(|name| name == worker)
+        })
+    }
+
     /// What a person may run on a worker. Empty for all tasks, and `None` for nothing. Each
     /// worker judges expiries, and first removes the grants that have ended.
     pub fn tasks(&self, person: &str, worker: &str) -> Option<Vec<String>> {
-        let groups = self.groups_of(person);
-        let grants = self.grants().filter(|grant| {
-            (grant.to == person || groups.contains(&*grant.to))
-                && grant.worker.as_ref().is_none_or(|name| name == worker)
-        });
         let mut tasks = BTreeSet::new();
-        for grant in grants {
+        for grant in self.grants_of(person, worker) {
             if grant.tasks.is_empty() {
                 return Some(Vec::new());
             }
@@ -363,6 +370,7 @@ impl Fact {
             }
             (Self::Party(own), Self::Party(other)) => {
                 own.ended_ms = own.ended_ms.max(other.ended_ms);
+                own.revocations = own.revocations.max(other.revocations);
                 // Where they disagree, the administrator's word beats that of the mirrors.
                 if !own.keys.starts_with(&other.keys) {
                     own.keys = other.keys;
@@ -378,7 +386,7 @@ impl Fact {
             Self::Version(version) => *version,
             Self::Removed | Self::Admin(Admin { removed: true, .. }) => ENDED,
             Self::Party(party) if party.is_live() => party.keys.len() as u64,
-            Self::Party(_) => ENDED,
+            Self::Party(party) => ENDED + u64::from(party.revocations.unwrap_or(0)),
             _ => 0,
         }
     }
@@ -386,9 +394,18 @@ impl Fact {
 
 impl Party {
     pub(super) fn without_ticket(name: String, address: Address) -> Self {
-        let (keys, (ended_ms, replaces, issuer)) =
+        let (keys, (ended_ms, replaces, issuer, revocations)) =
             (vec![Address::default(), address], Default::default());
-        Self { kind: Kind::Person, name, keys, expires_ms: 0, ended_ms, replaces, issuer }
+        Self {
+            kind: Kind::Person,
+            name,
+            keys,
+            expires_ms: 0,
+            ended_ms,
+            replaces,
+            issuer,
+            revocations,
+        }
     }
 
     fn is_unused(&self) -> bool {

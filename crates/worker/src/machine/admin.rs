@@ -175,10 +175,11 @@ impl<D: Disk> Worker<D> {
             Command::Allow { name, address, tasks } => match self.name_clash(&name, address) {
                 Some(why) => Err(why),
                 None => {
-                    let tasks = if replace { self.inherited_tasks(&name, tasks) } else { tasks };
-                    let mut answer = self.effect_of(&name, &tasks, rival);
+                    let given =
+                        if replace { &self.inherited_tasks(&name, tasks.clone()) } else { &tasks };
+                    let mut answer = self.effect_of(&name, given, rival);
                     answer["address"] = json!(address);
-                    self.take_name(&name, address, tasks)?;
+                    self.take_name(&name, address, tasks, replace)?;
                     Ok(answer)
                 }
             },
@@ -186,13 +187,10 @@ impl<D: Disk> Worker<D> {
                 Err("the owner cannot be revoked; allow `owner` with another address instead"
                     .into())
             }
-            // One that was not confirmed in time is given again.
-            Command::Revoke { name } => {
-                match self.revoke(&name)? || self.state.holder(&name).is_some() {
-                    true => Ok(json!({ "name": name, "revoked": true })),
-                    false => Err(format!("no user or invitation has the name {name:?}")),
-                }
-            }
+            Command::Revoke { name } => match self.revoke_locally(&name)? {
+                true => Ok(json!({ "name": name, "revoked": true })),
+                false => Err(format!("no user or invitation has the name {name:?}")),
+            },
             Command::Invite { name, tasks, ttl } => {
                 let given = self.inherited_tasks(&name, tasks.clone());
                 let mut answer = self.effect_of(&name, &given, rival);

@@ -49,8 +49,10 @@ struct Member {
     /// When the last read that has ended began.
     fresh_at: Duration,
     next_read_at: Duration,
-    /// No read has ended since the link came up, so the roster may lack a revocation that waited.
+    /// No read has ended since the link came up or a grant expired, so the roster may lack a
+    /// revocation or a renewal.
     is_stale: bool,
+    is_offline: bool,
     /// Calls wait for that read until this tick.
     stale_until: Option<Duration>,
     /// When the next grant expires.
@@ -71,10 +73,17 @@ impl<D: Disk> Worker<D> {
     pub(super) fn handle_fleet_link(&mut self, event: &LinkEvent) {
         let Some(member) = &mut self.fleet.member else { return };
         member.replica.handle_link(event, self.now);
+        member.is_offline |= matches!(event, LinkEvent::Down(_));
         if *event == LinkEvent::Up {
-            member.stale_until = Some(self.now.tick + CATCH_UP_LIMIT);
-            self.doubt_roster();
+            member.is_offline = false;
+            self.await_roster();
         }
+    }
+
+    fn await_roster(&mut self) {
+        let until = Some(self.now.tick + CATCH_UP_LIMIT);
+        self.fleet.member.iter_mut().for_each(|member| member.stale_until = until);
+        self.doubt_roster();
     }
 
     /// Administrators reach the worker by its serving link alone, so it may have missed their news.
@@ -88,12 +97,41 @@ impl<D: Disk> Worker<D> {
     pub(super) fn is_roster_stale(&self) -> bool {
         let member = self.fleet.member.as_ref();
         self.config.fleet.is_some() && member.is_none_or(|member| member.is_stale)
+            || self.is_expiry_due()
     }
 
     /// While this holds, calls wait.
     pub(super) fn awaits_roster(&self) -> bool {
         let member = self.fleet.member.as_ref();
         self.config.fleet.is_some() && member.is_none_or(|member| member.stale_until.is_some())
+            || self.is_expiry_due()
+    }
+
+    /// Whether a roster that has yet to be read may give this user back a grant that has expired.
+    pub(super) fn awaits_renewal(&self, user: &str) -> bool {
+        let fleet = self.config.fleet.as_ref().filter(|_| self.is_roster_stale());
+        fleet.is_some_and(|it| self.state.fleet.followers(it.fleet).any(|name| name == user))
+    }
+
+    /// Records that the worker's own administrator has allowed or revoked this name. It belongs in
+    /// the same entry as the grant.
+    pub(super) fn note_local_word(&mut self, name: &str) -> Result {
+        if let Some((membership, roster)) = self.config.fleet.clone().zip(self.roster().cloned()) {
+            let (membership, roster) = (&membership, &roster);
+            for (id, person) in roster.parties(Kind::Person) {
+                let planner = Planner {
+                    state: &self.state,
+                    membership,
+                    roster,
+                    worker: None,
+                    reserved: OWNER,
+                };
+                if let Some(account) = planner.local_word(id, person, name) {
+                    self.record_for_fleet(fleet::Record::Account(membership.fleet, id, account))?;
+                }
+            }
+        }
+        self.state.local_word(name).into_iter().try_for_each(|it| self.record_for_fleet(it))
     }
 
     pub(super) fn advance_fleet(&mut self) -> Result {
@@ -101,6 +139,12 @@ impl<D: Disk> Worker<D> {
         let present = self.fleet.member.as_ref().map(|member| member.replica.membership());
         if present != self.config.fleet.as_ref() {
             self.fleet = Fleet { member: self.new_member(), ..Fleet::default() };
+        }
+        if self.is_expiry_due() {
+            // It may have been renewed, and that news lost.
+            self.fleet.member.iter_mut().for_each(|member| member.expiry = None);
+            self.fleet.is_applied = false;
+            self.await_roster();
         }
         let mut has_caught_up = self.config.fleet.is_none() && !self.fleet.is_applied;
         if let Some(member) = &mut self.fleet.member {
@@ -114,6 +158,8 @@ impl<D: Disk> Worker<D> {
             let is_read = member.is_reading && !member.replica.is_busy();
             member.is_reading &= !is_read;
             if is_read {
+                // Jobs may have waited for a renewal.
+                self.grants_narrowed |= member.is_stale;
                 (member.is_stale, member.fresh_at) = (false, member.read_at);
             }
             has_caught_up = member.stale_until.take_if(|at| is_read || *at <= now.tick).is_some();
@@ -123,14 +169,16 @@ impl<D: Disk> Worker<D> {
                 self.save_roster()?;
             }
         }
-        self.update_grants()?;
+        // Nobody can use a grant then, and one that ended would refuse the requests that name it.
+        if !self.fleet.member.as_ref().is_some_and(|member| member.is_stale && member.is_offline) {
+            self.update_grants()?;
+        }
         if has_caught_up { self.replay_backlog() } else { Ok(()) }
     }
 
     /// Brings the grants up to date with the roster and the clock. A roster that may be stale waits,
     /// since the next may extend a grant that this one would end.
     pub(super) fn update_grants(&mut self) -> Result {
-        self.fleet.is_applied &= self.next_expiry() != Some(Duration::ZERO);
         if self.awaits_roster() || mem::replace(&mut self.fleet.is_applied, true) {
             return Ok(());
         }
@@ -139,8 +187,7 @@ impl<D: Disk> Worker<D> {
 
     pub(super) fn fleet_timeout(&self) -> Option<Duration> {
         let member = self.fleet.member.as_ref()?;
-        let left = self.next_expiry().filter(|_| !self.awaits_roster());
-        let expiry = left.map(|left| self.now.tick + left.min(READ_INTERVAL));
+        let expiry = self.next_expiry().map(|left| self.now.tick + left.min(READ_INTERVAL));
         let timers = [member.replica.poll_timeout(), member.stale_until, expiry];
         timers.into_iter().flatten().chain([member.next_read_at]).min()
     }
@@ -202,6 +249,7 @@ impl<D: Disk> Worker<D> {
             fresh_at: Duration::ZERO,
             next_read_at: self.now.tick,
             is_stale: true,
+            is_offline: false,
             stale_until: Some(self.now.tick + CATCH_UP_LIMIT),
             expiry: None,
             newest: None,
@@ -276,10 +324,7 @@ impl<D: Disk> Worker<D> {
             _ => None,
         });
         self.fleet.cancelled = cancelled.collect();
-        // An entry must end before the one that replaces it takes its name.
-        let mut people: Vec<_> = roster.parties(Kind::Person).collect();
-        people.sort_by_key(|(_, person)| person.is_live());
-        for (id, person) in people {
+        for (id, person) in self.state.people_in_turn(membership.fleet, roster) {
             let planner =
                 Planner { state: &self.state, membership, roster, worker, reserved: OWNER };
             if let Some(change) = planner.plan(id, person) {
@@ -317,6 +362,10 @@ impl<D: Disk> Worker<D> {
         Moment { wall_ms: self.now.wall_ms, ran_ms: self.state.clock.ran_ms() }
     }
 
+    fn is_expiry_due(&self) -> bool {
+        self.next_expiry() == Some(Duration::ZERO)
+    }
+
     fn next_expiry(&self) -> Option<Duration> {
         Some(Duration::from_millis(self.moment().until(self.fleet.member.as_ref()?.expiry?)))
     }
@@ -328,7 +377,12 @@ impl<D: Disk> Worker<D> {
             return Ok(());
         }
         self.reserve(PERSON_BYTES)?;
-        revoke.iter().try_for_each(|name| self.revoke(name).map(drop))?;
+        for name in &revoke {
+            match self.awaits_renewal(name) {
+                true => self.end_grant(name, None)?,
+                false => _ = self.revoke(name)?,
+            }
+        }
         replace.iter().try_for_each(|name| self.replace_identity(name))?;
         if let Some((address, tasks)) = allow {
             self.allow(&account.name, address, tasks)?;

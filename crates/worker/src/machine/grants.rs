@@ -46,13 +46,35 @@ impl<D: Disk> Worker<D> {
         last.map_or(named, |grant| grant.tasks.clone())
     }
 
-    /// As [`Self::allow`], where any other address that has the name has not agreed to it.
-    pub(super) fn take_name(&mut self, name: &str, address: Address, tasks: Vec<String>) -> Result {
+    /// As [`Self::allow`], on the word of the worker's own administrator. Any other address that has
+    /// the name has not agreed to it.
+    pub(super) fn take_name(
+        &mut self,
+        name: &str,
+        address: Address,
+        named: Vec<String>,
+        replaces: bool,
+    ) -> Result {
+        self.reserve(2 * CHANGE_BYTES)?;
+        // A change of identity alone says nothing of tasks, so a roster goes on deciding those.
+        let keeps_tasks = replaces && named.is_empty() && self.state.grant_named(name).is_some();
+        let tasks = if replaces { self.inherited_tasks(name, named) } else { named };
         if self.rival(name, Some(address)).is_some() {
-            self.reserve(2 * CHANGE_BYTES)?;
             self.replace_identity(name)?;
         }
-        self.allow(name, address, tasks)
+        self.allow(name, address, tasks)?;
+        if keeps_tasks && name != OWNER { Ok(()) } else { self.note_local_word(name) }
+    }
+
+    /// As [`Self::revoke`], on the word of the worker's own administrator. Returns whether the name is known.
+    pub(super) fn revoke_locally(&mut self, name: &str) -> Result<bool> {
+        self.reserve(CHANGE_BYTES)?;
+        // One that was not confirmed in time is given again.
+        let is_known = self.revoke(name)? || self.state.holder(name).is_some();
+        if is_known {
+            self.note_local_word(name)?;
+        }
+        Ok(is_known)
     }
 
     /// Gives a name, with its keys and jobs, to an address. A live grant of that address keeps its
@@ -116,11 +138,12 @@ impl<D: Disk> Worker<D> {
                     // Spent first: a crash in between must not leave it usable twice.
                     self.reserve(3 * CHANGE_BYTES)?;
                     self.record(Record::Invite(Invite { expires_ms: 0, ..invite.clone() }))?;
-                    let tasks = match invite.replaces {
-                        Some(_) => self.inherited_tasks(&invite.name, invite.tasks),
-                        None => invite.tasks,
-                    };
-                    self.take_name(&invite.name, caller.user, tasks)?;
+                    self.take_name(
+                        &invite.name,
+                        caller.user,
+                        invite.tasks,
+                        invite.replaces.is_some(),
+                    )?;
                 }
                 clash
             }
@@ -190,7 +213,9 @@ impl<D: Disk> Worker<D> {
                 (Stage::Queued | Stage::Awaiting | Stage::Starting(_), true) => {
                     self.suspend(job)?
                 }
-                (Stage::Queued | Stage::Awaiting | Stage::Starting(_) | Stage::Staging, false) => {
+                (Stage::Queued | Stage::Awaiting | Stage::Starting(_) | Stage::Staging, false)
+                    if !self.awaits_renewal(self.scheduler[&job].user()) =>
+                {
                     self.cancel(job, REVOKED)?
                 }
                 // A fault has kept its program back, and it cannot be recalled.

@@ -8,7 +8,7 @@ use crate::{blobs::Call, state::record::Record};
 use sealrun_client::seal_recovery;
 use sealrun_protocol::{
     Address, BlobId, Hash, JobId, PublicKeys, Reader,
-    policy::{Backup, Readers, Rules, dated},
+    policy::{Backup, Ends, Readers, Rules, dated},
     route::LinkCommand,
 };
 use sealrun_storage::Disk;
@@ -158,6 +158,7 @@ impl<D: Disk> Worker<D> {
             readers: Readers::clone(readers),
             backups: backups.collect(),
             recoveries: recoveries.clone(),
+            ends: Some(self.ends()).filter(|ends| *ends != Ends::default()),
             ..Rules::default()
         };
         if let Some(seq) = self.journal.set_rules(rules, self.state.last_deletion)? {
@@ -182,15 +183,21 @@ impl<D: Disk> Worker<D> {
         readers
     }
 
+    fn ends(&self) -> Ends {
+        let holder = |(name, ends_ms)| Some((self.state.grant_named(name)?.address, ends_ms));
+        self.state.fleet.ends().filter_map(holder).collect()
+    }
+
     /// The owner, and every administrator of the worker's fleet.
     fn holders(&self) -> BTreeMap<Address, Option<Address>> {
         let fleet = self.config.fleet.as_ref().map(|membership| membership.fleet);
         let roster = fleet.and_then(|fleet| self.state.fleet.roster(fleet));
         let admins = roster.into_iter().flat_map(|roster| roster.admins()).filter(|it| !it.removed);
-        // An owner who was named on the worker does not depend on the roster.
+        // An owner who was named on the worker does not depend on the roster, unless they are an
+        // administrator too: the mirrors must then obey their removal.
         let owners_fleet = fleet.filter(|_| self.state.grant_named(OWNER).is_none());
         let owner = self.state.owner.as_ref().map(|owner| (owner.address, owners_fleet));
-        admins.map(|admin| (admin.address, fleet)).chain(owner).collect()
+        owner.into_iter().chain(admins.map(|admin| (admin.address, fleet))).collect()
     }
 
     /// Keyed, so that a mirror cannot guess the name behind it.

@@ -1,5 +1,7 @@
 //! A worker in a fleet, behind a relay that chooses which roster it sees and when.
 
+mod local;
+
 use crate::bench::{Bench, DAY, HOUR, OWNER};
 use sealrun_protocol::{
     Envelope, Identity, Rng, codec,
@@ -83,6 +85,18 @@ impl Admin {
         let own = std::mem::replace(&mut bench.now.wall_ms, given_ms);
         self.edit(bench, |edit| edit.allow(grant).unwrap());
         bench.now.wall_ms = own;
+    }
+
+    /// The user joins, and the worker is told.
+    fn invite(&mut self, bench: &mut Bench, name: &str, terms: &Terms, user: usize) {
+        let ticket = self.edit(bench, |edit| edit.invite(name, terms).unwrap());
+        self.hand_over(bench, &Identity::from_seed(ticket.seed), user);
+    }
+
+    fn hand_over(&mut self, bench: &mut Bench, from: &Identity, user: usize) {
+        self.successions.push((0, Succession::new(from, &bench.users[user])));
+        (0..2).for_each(|_| self.edit(bench, |_| ()));
+        self.tell(bench);
     }
 
     fn tell(&self, bench: &mut Bench) {
@@ -250,6 +264,42 @@ fn a_grant_that_is_extended_while_the_worker_is_off_keeps_its_requests_and_its_q
     bench.pass(SECOND * 20);
     let held = bench.submit(BOB, &held);
     assert_eq!([held, queued].map(|job| bench.runs(job)), [1, 1]);
+}
+
+#[test]
+fn an_expiry_holds_the_queue_until_a_later_roster_says_whether_it_was_renewed() {
+    for is_renewed in [true, false] {
+        let (mut bench, mut admin) = expiring(HOUR);
+        let [running, queued] = [(); 2].map(|()| bench.start(BOB, "single"));
+        let now_ms = bench.now.wall_ms;
+        if is_renewed {
+            admin.allow_for(&mut bench, now_ms, 9 * DAY, &[]);
+        }
+        let registers = bench.registers.take();
+        bench.pass(2 * HOUR);
+        bench.finish(running);
+        bench.pass(SECOND * 20);
+        assert_eq!((bench.card(BOB).grant, bench.runs(queued)), (None, 0));
+        assert_eq!(bench.worker.status().queued, 1);
+        bench.registers = registers;
+        bench.pass(SECOND * 40);
+        assert_eq!((bench.runs(queued), bench.worker.status().queued), (is_renewed.into(), 0));
+    }
+}
+
+#[test]
+fn a_new_end_for_a_new_laptop_revives_no_grant_that_has_ended() {
+    let (mut bench, mut admin) = fleet();
+    let now_ms = bench.now.wall_ms;
+    admin.allow_for(&mut bench, now_ms, DAY, &["echo"]);
+    let (worker, expires_ms) = (Some("seq".into()), Some(now_ms + 1));
+    let brief = Grant { worker, expires_ms, ..Grant::of_all("bob") };
+    admin.edit(&mut bench, |edit| edit.allow(brief).unwrap());
+    let expires_ms = Some(now_ms + 30 * DAY_MS);
+    let terms = Terms { ttl_ms: DAY_MS, replace: true, expires_ms, ..Terms::default() };
+    admin.invite(&mut bench, "bob", &terms, 2);
+    bench.pass(2 * DAY);
+    assert_eq!(local::tasks(&mut bench, 2), ["echo"]);
 }
 
 #[test]

@@ -1,0 +1,309 @@
+//! Which grants follow from the roster and from what the worker's own administrator has said.
+
+use super::{Account, Record, Tasks};
+use crate::state::{State, record::Grant};
+use sealrun_protocol::{
+    Address, Hash,
+    fleet::{FactId, Kind, Membership, Party, Roster},
+};
+use std::cmp::Reverse;
+
+/// A change of grants, and the account that must commit with it.
+#[derive(Default)]
+pub struct Change {
+    pub revoke: Vec<String>,
+    /// The names whose identity is replaced. It comes before `allow`.
+    pub replace: Vec<String>,
+    /// Under the account's name.
+    pub allow: Option<(Address, Vec<String>)>,
+    pub account: Account,
+}
+
+/// Decides the grants of one roster's people, one person at a time.
+pub struct Planner<'a> {
+    pub state: &'a State,
+    pub membership: &'a Membership,
+    /// Without the grants that have expired.
+    pub roster: &'a Roster,
+    /// This worker's name in the roster, unless it has been removed.
+    pub worker: Option<&'a str>,
+    /// A name that no newcomer may get.
+    pub reserved: &'a str,
+}
+
+impl Account {
+    /// The worker's own administrator has allowed or revoked its name.
+    fn made_local(self) -> Self {
+        Self { is_local: Some(true), ends_ms: None, ..self }
+    }
+}
+
+impl State {
+    /// In the order in which to plan for them. An entry must end before the one that replaces it
+    /// takes its name, and the newest account must see a local limit before another ends it.
+    pub fn people_in_turn<'a>(
+        &self,
+        fleet: Address,
+        roster: &'a Roster,
+    ) -> Vec<(FactId, &'a Party)> {
+        let mut people = Vec::from_iter(roster.parties(Kind::Person));
+        people.sort_by_key(|&(id, person)| {
+            let is_open = self.fleet.account(fleet, id).map(|account| !account.ended);
+            (person.is_live(), Reverse((is_open, person.ended_ms)))
+        });
+        people
+    }
+
+    /// Takes back what any other fleet than this one gave.
+    pub fn leave_other_fleets(&self, own: Option<Address>) -> Vec<(Address, FactId, Change)> {
+        let others = self.fleet.open_accounts().filter(|((fleet, _), account)| {
+            // Only once, since the name's grant may then be the next fleet's.
+            Some(*fleet) != own && (account.given != account.earlier || !account.groups.is_empty())
+        });
+        let leave = |(&(fleet, id), account): (&(Address, FactId), &Account)| {
+            let address = self.grant_named(&account.name).map(|grant| grant.address);
+            let account = Account { groups: Vec::new(), ends_ms: None, ..self.upgraded(account) };
+            (fleet, id, self.grant_change(account, address, None))
+        };
+        others.map(leave).collect()
+    }
+
+    /// The records that make this name's grant, or its lack of one, the local administrator's word.
+    pub fn local_word(&self, name: &str) -> Vec<Record> {
+        let named = self.fleet.open_accounts().filter(|(_, account)| account.name == name);
+        let new = named.filter(|(_, account)| account.is_local != Some(true));
+        new.map(|(&(fleet, id), it)| Record::Account(fleet, id, it.clone().made_local())).collect()
+    }
+
+    /// In an earlier release's account, only a grant that differs from the given one shows a local word.
+    fn upgraded(&self, account: &Account) -> Account {
+        let differs =
+            || self.grant_named(&account.name).map(|it| &it.tasks) != account.given.as_ref();
+        Account { is_local: Some(account.is_local.unwrap_or_else(differs)), ..account.clone() }
+    }
+
+    /// Gives the account what it had before and `tasks`, unless the worker's own administrator has spoken.
+    fn grant_change(&self, mut account: Account, address: Option<Address>, tasks: Tasks) -> Change {
+        let grant = self.grant_named(&account.name);
+        account.given = union(account.earlier.clone(), within(tasks, account.limit.as_deref()));
+        let wanted = match account.is_local {
+            Some(true) => grant.map(|grant| grant.tasks.clone()),
+            _ => account.given.clone(),
+        };
+        let is_free = |to: &Address| self.grant_of(*to).is_none_or(|it| it.name == account.name);
+        let wanted = address.filter(is_free).zip(wanted);
+        let present = grant.map(|grant| (grant.address, grant.tasks.clone()));
+        let revoke = (present.is_some() && wanted.is_none()).then(|| account.name.clone());
+        let allow = wanted.filter(|wanted| Some(wanted) != present.as_ref());
+        Change { revoke: Vec::from_iter(revoke), replace: Vec::new(), allow, account }
+    }
+}
+
+impl Planner<'_> {
+    pub fn plan(&self, id: FactId, person: &Party) -> Option<Change> {
+        if !person.is_live() {
+            return self.end(id, person);
+        }
+        let address = person.address()?;
+        let tasks = self.worker.and_then(|name| self.roster.tasks(&person.name, name));
+        let mut account = self.account(id, person, tasks.is_some())?;
+        let worker = self.worker.filter(|_| !account.name.is_empty());
+        let groups = worker.map(|_| self.roster.groups_of(&person.name));
+        account.groups = groups.into_iter().flatten().map(Into::into).collect();
+        account.ends_ms = self.end_of_access(person, &account);
+        // The worker's own administrator may have given the name to an address of their choice.
+        let holder = self.state.grant_named(&account.name).map(|grant| grant.address);
+        let last = account.address.replace(address);
+        let is_chosen = |it: &Address| !person.addresses().contains(it) && Some(*it) != last;
+        let to = holder.filter(is_chosen).unwrap_or(address);
+        // Only a key that named its successor vouches for that one's queued jobs.
+        let is_overruled = holder.is_some_and(|it| it != to && !person.addresses().contains(&it));
+        let replace = Vec::from_iter(is_overruled.then(|| account.name.clone()));
+        let mut change = Change { replace, ..self.state.grant_change(account, Some(to), tasks) };
+        // An address has one grant, so any second one of a key that has been rotated can only end.
+        let rotated = last.filter(|&it| it != address).and_then(|it| self.state.grant_of(it));
+        let second = rotated.filter(|grant| !self.is_taken(&grant.name));
+        change
+            .revoke
+            .extend(second.map(|it| it.name.clone()).filter(|it| *it != change.account.name));
+        Some(change)
+    }
+
+    /// The person's account, if a local word about `name` changes it. It may be their first, as for
+    /// somebody whose invitation is still unused.
+    pub fn local_word(&self, id: FactId, person: &Party, name: &str) -> Option<Account> {
+        let account = self.account(id, person, false).filter(|_| person.is_live())?;
+        let saved = self.saved(id);
+        let account = match account.name == name {
+            true => account.made_local(),
+            false => saved.map(|_| account)?,
+        };
+        Some(account).filter(|account| saved != Some(account))
+    }
+
+    fn saved(&self, id: FactId) -> Option<&Account> {
+        self.state.fleet.account(self.membership.fleet, id)
+    }
+
+    /// It follows the person, whatever the worker's own administrator has called them.
+    fn account(&self, id: FactId, person: &Party, may_run: bool) -> Option<Account> {
+        let Some(saved) = self.saved(id) else { return self.open_account(id, person, may_run) };
+        let account = self.own_part(id, person, saved);
+        let renamed = self.live_grant(person).filter(|grant| {
+            self.state.grant_named(&account.name).is_none() && !self.is_taken(&grant.name)
+        });
+        let account = match renamed {
+            Some(grant) => Account { name: grant.name.clone(), ..account.made_local() },
+            None => account,
+        };
+        Some(account).filter(|account| !account.ended)
+    }
+
+    /// The owner's name is meant to change hands, and whoever it was taken from is left with none.
+    fn own_part(&self, id: FactId, person: &Party, saved: &Account) -> Account {
+        let account = self.state.upgraded(saved);
+        let is_anothers = |it: Address| {
+            Some(it) != saved.address && !self.every_address(id, person).contains(&it)
+        };
+        match account.name == self.reserved
+            && self.state.holder(self.reserved).is_some_and(is_anothers)
+        {
+            true => Account { name: String::new(), earlier: None, ..account.made_local() },
+            false => account,
+        }
+    }
+
+    fn live_grant(&self, person: &Party) -> Option<&Grant> {
+        person.addresses().iter().rev().find_map(|&address| self.state.grant_of(address))
+    }
+
+    fn is_taken(&self, name: &str) -> bool {
+        let mut open = self.state.fleet.open_accounts();
+        open.any(|((fleet, _), account)| *fleet == self.membership.fleet && account.name == name)
+    }
+
+    fn end_of_access(&self, person: &Party, account: &Account) -> Option<u64> {
+        let worker =
+            self.worker.filter(|_| account.is_local != Some(true) && account.earlier.is_none())?;
+        let grants = self.roster.grants_of(&person.name, worker);
+        let useful =
+            grants.filter(|it| within(Some(it.tasks.clone()), account.limit.as_deref()).is_some());
+        useful.map(|grant| grant.expires_ms).collect::<Option<Vec<_>>>()?.into_iter().max()
+    }
+
+    /// Of all the person's entries. The first is nobody's. 0.2.0 gave it their name between two identities.
+    fn every_address(&self, id: FactId, person: &Party) -> Vec<Address> {
+        let first = person.replaces.unwrap_or(id);
+        let nobody = Address(Hash::labelled("sealrun/1/fleet/nobody", &[&first.to_be_bytes()]).0);
+        let entries = self.roster.parties(Kind::Person);
+        let same = entries.filter(|(id, other)| other.replaces.unwrap_or(*id) == first);
+        [nobody].into_iter().chain(same.flat_map(|(_, it)| it.addresses()).copied()).collect()
+    }
+
+    /// Ends the person's grants here, whoever made them. It is done once for each revocation, so
+    /// the worker's own administrator can allow them again.
+    fn end(&self, id: FactId, person: &Party) -> Option<Change> {
+        let (saved, revocations) = (self.saved(id), person.revocations);
+        if saved.map_or(person.address().is_none(), |it| it.ended && it.revocations >= revocations)
+        {
+            return None;
+        }
+        let account = saved.map(|saved| self.own_part(id, person, saved)).unwrap_or_default();
+        let mut revoke = Vec::from_iter(Some(account.name.clone()).filter(|it| !it.is_empty()));
+        revoke.extend(self.grants_to_end(person).map(|grant| grant.name.clone()));
+        let name = revoke.first().cloned().unwrap_or_default();
+        let is_local = account.ended || account.is_local != Some(false);
+        let present = revoke.iter().find_map(|name| self.state.grant_named(name));
+        let (earlier, limit) = match present.map(|grant| grant.tasks.clone()) {
+            local if is_local => (local.clone(), local.or(account.limit)),
+            _ => (account.earlier, account.limit),
+        };
+        let first = Some(person.replaces.unwrap_or(id));
+        let mut entries = self.roster.parties(Kind::Person);
+        let is_replaced = entries.any(|(_, next)| next.is_live() && next.replaces == first);
+        // A local grant passes to the next identity, unless a revocation came between.
+        let earlier = earlier.filter(|_| is_replaced && revocations.is_none());
+        let account =
+            Account { name, ended: true, earlier, limit, revocations, ..Account::default() };
+        Some(match is_replaced {
+            true => Change { replace: revoke, account, ..Change::default() },
+            false => Change { revoke, account, ..Change::default() },
+        })
+    }
+
+    fn grants_to_end(&self, person: &Party) -> impl Iterator<Item = &Grant> {
+        let grants = &self.state.grants;
+        let own = person.addresses().iter().filter_map(|&address| self.state.grant_of(address));
+        // A user whom only the workers know is revoked by an address, which they may have changed.
+        let address = person.name.parse::<Address>().ok();
+        let held = address
+            .into_iter()
+            .flat_map(move |it| grants.values().filter(move |old| old.address == it));
+        let is_handed_on = move |old: &Grant| {
+            let mut later =
+                grants.values().filter(|it| it.name == old.name && it.ended >= old.ended);
+            old.name == self.reserved && later.any(|it| it.replaced.is_some())
+        };
+        let now = held
+            .filter(move |old| !is_handed_on(old))
+            .filter_map(|old| self.state.grant_named(&old.name));
+        own.chain(now).filter(|grant| {
+            !self.roster.present(Kind::Person).any(|it| it.0.addresses().contains(&grant.address))
+        })
+    }
+
+    /// Results and job keys belong to a name, so a person keeps theirs and never gets another's.
+    fn open_account(&self, id: FactId, person: &Party, may_run: bool) -> Option<Account> {
+        let Self { state, membership, .. } = *self;
+        let addresses = self.every_address(id, person);
+        let is_theirs =
+            |name: &&String| state.holder(name).is_some_and(|it| addresses.contains(&it));
+        let live = self.live_grant(person);
+        let former = || state.grants.values().map(|grant| &grant.name).find(is_theirs);
+        let name = match live.map(|grant| &grant.name).or_else(former) {
+            // One identity has used two invitations. The first counts.
+            Some(name) if self.is_taken(name) => return None,
+            Some(name) => name.clone(),
+            // Only a grant keeps a name from being given to a local user.
+            None if !may_run => return None,
+            None => {
+                let (name, fleet) = (&person.name, &membership.fleet_name);
+                let names = [name.clone(), format!("{name}@{fleet}"), format!("{name}@{id:016x}")];
+                let is_unused = |name: &String| {
+                    name != self.reserved && state.holder(name).is_none() && !self.is_taken(name)
+                };
+                names.into_iter().find(is_unused)?
+            }
+        };
+        let first = person.replaces.unwrap_or(id);
+        let entries = self.roster.parties(Kind::Person);
+        let before = entries.filter(|(id, other)| other.replaces.unwrap_or(*id) == first);
+        let accounts = before.filter_map(|(id, other)| Some((other.ended_ms, self.saved(id)?)));
+        let last =
+            accounts.filter(|(_, it)| !it.name.is_empty()).max_by_key(|(ended_ms, _)| *ended_ms);
+        let (earlier, limit) =
+            last.map(|(_, it)| (it.earlier.clone(), it.limit.clone())).unwrap_or_default();
+        // No roster gave a grant that comes before the account.
+        let is_local = Some(state.grant_named(&name).is_some());
+        Some(Account { name, earlier, limit, is_local, ..Account::default() })
+    }
+}
+
+fn within(tasks: Tasks, limit: Option<&[String]>) -> Tasks {
+    let Some(limit) = limit.filter(|limit| !limit.is_empty()) else { return tasks };
+    let tasks = tasks?;
+    let allowed = limit.iter().filter(|task| tasks.is_empty() || tasks.contains(task));
+    Some(Vec::from_iter(allowed.cloned())).filter(|allowed| !allowed.is_empty())
+}
+
+fn union(first: Tasks, second: Tasks) -> Tasks {
+    match (first, second) {
+        (Some(first), Some(second)) if first.is_empty() || second.is_empty() => Some(Vec::new()),
+        (Some(mut first), Some(mut second)) => {
+            second.retain(|task| !first.contains(task));
+            first.extend(second);
+            Some(first)
+        }
+        (first, second) => first.or(second),
+    }
+}

@@ -1,0 +1,132 @@
+//! The word of the worker's own administrator, beside the roster's.
+
+use super::{Admin, BOB, DAY_MS, fleet};
+use crate::bench::Bench;
+use sealrun_protocol::{
+    Identity,
+    fleet::{Edit, EditError, Grant, Terms},
+    message::{ClientMessage, WorkerMessage},
+};
+use sealrun_worker::Command;
+
+const OTHER: usize = 2;
+
+pub fn tasks(bench: &mut Bench, user: usize) -> Vec<String> {
+    match bench.ask(user, ClientMessage::Tasks).pop() {
+        Some(WorkerMessage::Tasks(tasks)) => tasks.into_iter().map(|task| task.name).collect(),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn allow(bench: &Bench, name: &str, user: usize, tasks: &[&str]) -> Command {
+    let tasks = tasks.iter().map(|&task| task.into()).collect();
+    Command::Allow { name: name.into(), address: bench.users[user].address(), tasks }
+}
+
+fn say(bench: &mut Bench, command: impl FnOnce(&Bench) -> Command) {
+    bench.command(command(bench)).unwrap().unwrap();
+}
+
+fn publish(bench: &mut Bench, admin: &mut Admin, change: fn(&mut Edit) -> Result<(), EditError>) {
+    admin.edit(bench, |edit| change(edit).unwrap());
+    admin.tell(bench);
+}
+
+fn terms(replace: bool) -> Terms {
+    Terms { ttl_ms: DAY_MS, replace, ..Terms::default() }
+}
+
+#[test]
+fn each_revocation_by_the_fleet_ends_a_local_grant() {
+    let (mut bench, mut admin) = fleet();
+    for name in ["bob", "bob", "guest"] {
+        say(&mut bench, |it| allow(it, name, BOB, &["echo"]));
+        bench.restart();
+        assert_eq!(tasks(&mut bench, BOB), ["echo"]);
+        publish(&mut bench, &mut admin, |edit| edit.revoke("bob"));
+        assert_eq!(bench.card(BOB).grant, None);
+    }
+}
+
+#[test]
+fn a_local_limit_holds_if_it_came_first_or_said_what_the_roster_did() {
+    let (mut bench, mut admin) = fleet();
+    publish(&mut bench, &mut admin, |edit| {
+        edit.allow(Grant { tasks: vec!["echo".into()], ..Grant::of_all("bob") })
+    });
+    say(&mut bench, |it| allow(it, "bob", BOB, &["echo"]));
+    say(&mut bench, |it| allow(it, "cy", OTHER, &["echo"]));
+    bench.restart();
+    publish(&mut bench, &mut admin, |edit| edit.allow(Grant::of_all("bob")));
+    admin.invite(&mut bench, "cy", &terms(false), OTHER);
+    assert_eq!([BOB, OTHER].map(|user| tasks(&mut bench, user)), [["echo"]; 2]);
+}
+
+#[test]
+fn a_local_revocation_holds_for_somebody_who_had_no_grant_then() {
+    let (mut bench, mut admin) = fleet();
+    publish(&mut bench, &mut admin, |edit| edit.disallow("bob", None));
+    say(&mut bench, |_| Command::Revoke { name: "bob".into() });
+    publish(&mut bench, &mut admin, |edit| edit.allow(Grant::of_all("bob")));
+    assert_eq!(bench.card(BOB).grant, None);
+    admin.invite(&mut bench, "bob", &terms(true), OTHER);
+    assert!(bench.card(OTHER).grant.is_some());
+}
+
+#[test]
+fn a_local_revocation_holds_against_an_invitation_that_came_before_it() {
+    let (mut bench, mut admin) = fleet();
+    let ticket = admin.edit(&mut bench, |edit| edit.invite("bob", &terms(true)).unwrap());
+    admin.tell(&mut bench);
+    say(&mut bench, |_| Command::Revoke { name: "bob".into() });
+    admin.hand_over(&mut bench, &Identity::from_seed(ticket.seed), OTHER);
+    assert_eq!(bench.card(OTHER).grant, None);
+}
+
+#[test]
+fn a_change_of_key_moves_a_local_grant_of_another_name() {
+    let (mut bench, mut admin) = fleet();
+    publish(&mut bench, &mut admin, |edit| edit.disallow("bob", None));
+    say(&mut bench, |it| allow(it, "guest", BOB, &["echo"]));
+    let old = Identity::from_text(&bench.users[BOB].to_text()).unwrap();
+    admin.hand_over(&mut bench, &old, OTHER);
+    assert_eq!((bench.card(BOB).grant, tasks(&mut bench, OTHER)), (None, vec!["echo".into()]));
+}
+
+#[test]
+fn a_new_laptop_gets_a_local_grant_unless_a_revocation_came_between() {
+    for is_revoked in [false, true] {
+        let (mut bench, mut admin) = fleet();
+        publish(&mut bench, &mut admin, |edit| edit.disallow("bob", None));
+        say(&mut bench, |it| allow(it, "bob", BOB, &["echo"]));
+        if is_revoked {
+            admin.edit(&mut bench, |edit| edit.revoke("bob").unwrap());
+        }
+        admin.invite(&mut bench, "bob", &terms(true), OTHER);
+        assert_eq!(tasks(&mut bench, OTHER), if is_revoked { &[][..] } else { &["echo"] });
+        assert_eq!(bench.card(BOB).grant, None);
+    }
+}
+
+#[test]
+fn a_former_owners_revocation_spares_the_present_one() {
+    let (mut bench, mut admin) = fleet();
+    publish(&mut bench, &mut admin, |edit| edit.disallow("bob", None));
+    for user in [BOB, OTHER] {
+        say(&mut bench, |it| Command::Replacing(allow(it, "owner", user, &[]).into()));
+    }
+    let address = bench.users[BOB].address().to_string();
+    for who in ["bob", &address, "bob"] {
+        admin.edit(&mut bench, |edit| edit.revoke(who).unwrap());
+        admin.tell(&mut bench);
+        assert!(bench.card(OTHER).grant.is_some());
+    }
+}
+
+#[test]
+fn a_local_change_of_identity_leaves_the_tasks_to_the_roster() {
+    let (mut bench, mut admin) = fleet();
+    say(&mut bench, |it| Command::Replacing(allow(it, "bob", OTHER, &[]).into()));
+    publish(&mut bench, &mut admin, |edit| edit.disallow("bob", None));
+    assert_eq!([BOB, OTHER].map(|user| bench.card(user).grant), [None; 2]);
+}
