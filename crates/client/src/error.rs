@@ -196,6 +196,7 @@ impl Error {
             Self::Spec { source, .. } => source.job(),
             Self::Plan(
                 PlanError::AlreadyOpen(job)
+                | PlanError::KeyTaken(job)
                 | PlanError::Elsewhere { job, .. }
                 | PlanError::Readers { job, .. },
             )

@@ -80,6 +80,11 @@ pub enum PlanError {
          the worker is on"
     )]
     ShortLived(JobId),
+    #[error(
+        "job {0:.12} has this key for other work, and is accepted or was left, so the worker will \
+         run that one instead; see `sealrun status {0:.12}`. Cancelling it spends the key"
+    )]
+    KeyTaken(JobId),
     #[error("a key or a task's name must have between 1 and {MAX_NAME_BYTES} bytes")]
     Name,
     #[error("the request is over {MAX_REQUEST_BYTES} bytes; pass large values as files")]
@@ -94,6 +99,7 @@ impl PlanError {
             Self::NotAllowed => "not_allowed",
             Self::AlreadyOpen(_) => "already_open",
             Self::Repeated => "repeated_job",
+            Self::KeyTaken(_) => "key_taken",
             Self::Elsewhere { .. } | Self::TwoWorkers(_) => "other_worker",
             Self::Readers { .. } => "readers_fixed",
             Self::Misfit(_) => "bad_input",
@@ -152,6 +158,11 @@ impl Core {
             let leave_ms = lifetime_ms.filter(|_| leave).map(|ms| ms.min(MAX_LIFETIME_MS));
             let mut request = self.undated(draft).map_err(fail)?;
             let (work, keyed) = (work_tag(&request), request.key.is_some());
+            // A worker that is on answers at once, and so says these things itself.
+            let is_unwatched = leave && self.is_off(request.worker, now);
+            if is_unwatched && let Some(job) = self.ahead_of(&request, again, now) {
+                return Err(fail(PlanError::KeyTaken(job)));
+            }
             // A key is a stronger name than an intent, and lets changed content show as a conflict.
             let name = if keyed { Some(work) } else { intent };
             if let Some(job) = name.and_then(|name| {
@@ -163,12 +174,7 @@ impl Core {
                 planned.get(&name).copied().or_else(|| known().filter(serves))
             }) {
                 self.check_readers(&request, job).map_err(fail)?;
-                // A worker that is on takes it at once, however little time it has.
-                if leave_ms.is_some_and(|ms| self.was_made_for_less(job, ms))
-                    && (self.is_absent(request.worker)
-                        || self.is_silent(request.worker, now)
-                        || self.card_age(request.worker, now).is_none())
-                {
+                if is_unwatched && leave_ms.is_some_and(|ms| self.was_made_for_less(job, ms)) {
                     return Err(fail(PlanError::ShortLived(job)));
                 }
                 jobs.push(job);

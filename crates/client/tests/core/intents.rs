@@ -150,3 +150,19 @@ fn a_request_is_not_left_for_much_less_time_than_was_asked() {
     pair.now.wall_ms += 4 * DAY_MS;
     assert_ne!(pair.submit(leave(&keyed, 7)).unwrap(), longer);
 }
+
+#[test]
+fn other_work_is_not_left_behind_a_request_that_will_take_its_key() {
+    let mut pair = Pair::new(9);
+    let wrong = pair.submit(vec![keyed(&pair, 0)]).unwrap()[0];
+    let right = Draft { leave: true, params: [].into(), ..keyed(&pair, 0) };
+    pair.restart_client();
+    assert!(pair.core.plan(vec![right.clone()], pair.now).is_ok(), "the first is only here");
+    pair.commit(vec![Record::Job(wrong, Fact::Left)]);
+    for again in [false, true] {
+        let refused = pair.submit(vec![Draft { again, ..right.clone() }]);
+        assert_eq!(refused, Err(PlanError::KeyTaken(wrong)));
+    }
+    pair.now.wall_ms += 2 * 3_600_000;
+    pair.submit(vec![right]).expect("the first has expired");
+}

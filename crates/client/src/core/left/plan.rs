@@ -1,7 +1,7 @@
 //! What is checked before a request is made that nobody will watch.
 
 use crate::core::{Core, Entry};
-use sealrun_protocol::{JobId, Now, job::Request, job_key, param::check_value};
+use sealrun_protocol::{Address, JobId, Now, job::Request, job_key, param::check_value};
 use std::ops::Range;
 
 /// A deadline is on the worker's clock, which each new card places a little differently.
@@ -27,6 +27,37 @@ impl Core {
         Some(
             entry.made_ms?..self.book.local_ms(entry.worker, entry.request.as_ref()?.0.deadline_ms),
         )
+    }
+
+    /// Whether a request that is to be left will have no answer for now.
+    pub(in crate::core) fn is_off(&self, worker: Address, now: Now) -> bool {
+        self.is_absent(worker)
+            || self.is_silent(worker, now)
+            || self.card_age(worker, now).is_none()
+    }
+
+    /// The user's other work that has this request's key, or is left and will take it first.
+    pub(in crate::core) fn ahead_of(
+        &self,
+        request: &Request,
+        again: bool,
+        now: Now,
+    ) -> Option<JobId> {
+        let (mut ahead, content) = (None, request.content());
+        for (job, entry) in self.book.keyed(request.worker, request.key.as_ref()?) {
+            let Some((other, _)) = &entry.request else { continue };
+            let holder = self.book.answering(job).map_or(entry, |(_, holder)| holder);
+            let has_spent = holder.receipt.is_some();
+            let deadline_ms = self.book.local_ms(entry.worker, other.deadline_ms);
+            let is_left = entry.left && entry.is_open() && !has_spent && deadline_ms > now.wall_ms;
+            // With `again`, the user says that the lab has freed the key.
+            match (other.content() == content, has_spent && !again) {
+                (true, true) => return None,
+                (false, has_key) if (has_key || is_left) && self.is_own(other) => ahead = Some(job),
+                _ => {}
+            }
+        }
+        ahead
     }
 
     /// Why the request does not fit its task, of which its user would otherwise hear days later.
