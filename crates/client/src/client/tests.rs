@@ -393,3 +393,17 @@ async fn a_submission_that_gave_up_on_a_locked_outbox_is_never_saved() {
     let saved = Vec::from_iter(client.jobs(10).await.unwrap().iter().map(|job| job.request));
     assert_eq!(saved, [patient.unwrap()]);
 }
+
+#[tokio::test]
+async fn a_name_that_another_process_has_removed_is_gone_even_across_rolls() {
+    for rolls in [false, true] {
+        let home = Offline::new().await;
+        let (idle, client) = (home.open().await, home.open().await);
+        client.remove("lab").await.unwrap();
+        for number in 0..if rolls { 20 } else { 0 } {
+            let spec = Spec::new(&worker().address().to_string(), "t").param("n", number);
+            finish(&client, client.submit(spec).await.unwrap()).await;
+        }
+        assert_eq!(idle.submit(Spec::new("lab", "t")).await.unwrap_err().code(), "unknown_worker");
+    }
+}

@@ -188,10 +188,8 @@ impl Client {
     pub(super) async fn find_worker(&self, worker: &str) -> Result<Address> {
         let named = || self.state().core.book().names().get(worker).copied();
         let find = || named().or_else(|| worker.parse().ok());
-        if find().is_none() {
-            // Another process may have added it.
-            self.look(|_| Ok(())).await?;
-        }
+        // Another process may have added the name, or given it to another worker.
+        self.look(|_| Ok(())).await?;
         if find().is_none() {
             Box::pin(self.discover_workers()).await?;
         }

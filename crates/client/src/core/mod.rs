@@ -281,6 +281,12 @@ impl Core {
         self.book.retain(|job| followed.contains(&job) || keep(job));
     }
 
+    /// The names are about to be applied afresh.
+    pub fn forget_names(&mut self) {
+        let names = self.book.names().clone();
+        names.into_keys().for_each(|name| self.book.apply(Record::Name(name, None)));
+    }
+
     /// All the job's records in history have been applied.
     pub fn note_recalled(&mut self, job: JobId) {
         self.book.job_mut(job).into_iter().for_each(|entry| entry.recalled = true);

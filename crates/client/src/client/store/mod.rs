@@ -205,6 +205,10 @@ impl<'a> Transaction<'a> {
 
     fn exchange_news(&mut self) -> Result<()> {
         let mut state = self.state();
+        // A segment begins with the names that there are, and is silent on those that were removed.
+        if self.outbox.moved && self.outbox.has_gap {
+            state.core.forget_names();
+        }
         mem::take(&mut self.outbox.news).into_iter().for_each(|record| state.core.apply(record));
         state.take_events();
         let unsaved = self.outbox.is_held.then(|| mem::take(&mut state.unsaved));
