@@ -236,6 +236,11 @@ impl Client {
         if let (Error::Unreachable { why, .. }, Some(task)) = (&mut error, unknown) {
             *why =
                 format!("{why}. Task {task:?} is not among its saved tasks, so nothing was sent");
+        } else if let Error::Unreachable { why, .. } = &mut error
+            && state.core.has_others_card(need.worker)
+        {
+            *why +=
+                ". This home has not reached it since its identity changed, so nothing was sent";
         }
         error
     }

@@ -32,6 +32,8 @@ pub struct Pinned {
     /// This machine's clock when the card came.
     pub seen_ms: u64,
     pub tasks: Vec<TaskInfo>,
+    /// See [`Record::CardHolder`]. Earlier releases did not save it.
+    pub(super) card_holder: Option<Address>,
     /// See [`Record::Removed`].
     pub is_removed: bool,
     /// See [`Record::Listed`]. A newer card ends it.
@@ -42,13 +44,16 @@ impl Book {
     pub fn apply(&mut self, record: Record) {
         match record {
             Record::Worker(keys) => {
-                let (card, seen_ms, tasks, is_removed, listed) = Default::default();
-                let pinned = Pinned { keys, card, seen_ms, tasks, is_removed, listed };
+                let (card, seen_ms, tasks, card_holder, is_removed, listed) = Default::default();
+                let pinned = Pinned { keys, card, seen_ms, tasks, card_holder, is_removed, listed };
                 self.workers.entry(pinned.keys.address()).or_insert(pinned);
             }
             Record::Name(name, Some(address)) => {
                 self.names.insert(name, address);
                 self.workers.entry(address).and_modify(|pinned| pinned.is_removed = false);
+            }
+            Record::CardHolder(address, user) => {
+                self.workers.entry(address).and_modify(|pinned| pinned.card_holder = Some(user));
             }
             Record::Removed(address) => {
                 self.workers.entry(address).and_modify(|pinned| pinned.is_removed = true);
@@ -186,6 +191,7 @@ impl Book {
         for (address, pinned) in self.workers() {
             records.push(Record::Worker(pinned.keys.clone()));
             records.extend(pinned.card.clone().map(|c| Record::Card(address, c, pinned.seen_ms)));
+            records.extend(pinned.card_holder.map(|user| Record::CardHolder(address, user)));
             records.push(Record::Tasks(address, pinned.tasks.clone()));
             records.extend(pinned.is_removed.then_some(Record::Removed(address)));
             let listed = Some(pinned.listed.clone()).filter(|listed| !listed.is_empty());

@@ -97,8 +97,17 @@ impl Core {
 
     fn describes(&self, need: &CardNeed) -> bool {
         self.book.worker(need.worker).is_some_and(|pinned| {
-            pinned.card.is_some() && need.tasks.iter().all(|task| pinned.task(task).is_some())
+            let may_run =
+                |task: &String| pinned.task(task).is_some() && !self.has_others_card(need.worker);
+            pinned.card.is_some() && need.tasks.iter().all(may_run)
         })
+    }
+
+    /// Whether the saved card was given to an identity that this home no longer has. The worker would
+    /// neither accept nor refuse a request that this one signed under it.
+    pub fn has_others_card(&self, worker: Address) -> bool {
+        let holder = self.book.worker(worker).and_then(|pinned| pinned.card_holder);
+        holder.is_some_and(|holder| holder != self.identity.address())
     }
 
     /// A card alone will not do, since one comes with any reply and says nothing of the tasks.

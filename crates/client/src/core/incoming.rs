@@ -198,11 +198,13 @@ impl Core {
         let same = pinned.card.as_ref().map(undated) == Some(undated(&card));
         let recent = |saved: u64| saved.abs_diff(now.wall_ms) < CARD_SAVE_INTERVAL_MS;
         let record = Record::Card(worker, card, now.wall_ms);
-        if same && peer.card_saved_ms.is_some_and(recent) {
+        let user = self.identity.address();
+        if same && pinned.card_holder == Some(user) && peer.card_saved_ms.is_some_and(recent) {
             self.book.apply(record);
         } else {
             peer.card_saved_ms = Some(now.wall_ms);
             self.save(record);
+            self.save(Record::CardHolder(worker, user));
         }
     }
 

@@ -8,6 +8,7 @@ use sealrun_protocol::{
     Address, Hash, JobId, Label, Now, Reader, codec,
     job::{Action, Params, Payload, Request, Verdict},
     limits::{DEFAULT_LIFETIME_MS, MAX_LIFETIME_MS, MAX_NAME_BYTES, MAX_REQUEST_BYTES},
+    message::Card,
     signed::Signed,
     source::Source,
 };
@@ -169,7 +170,8 @@ impl Core {
                 let known = || self.named(name, keyed, again).or_else(|| self.respelt(&request));
                 let serves = |job: &JobId| {
                     let ends_early = leave_ms.is_some_and(|ms| self.ends_early(*job, ms, now));
-                    !((ends_early || self.is_stuck(*job)) && self.may_follow(*job))
+                    let is_followed = (ends_early || self.is_stuck(*job)) && self.may_follow(*job);
+                    !(is_followed || again && self.is_outdated(*job))
                 };
                 planned.get(&name).copied().or_else(|| known().filter(serves))
             }) {
@@ -242,12 +244,21 @@ impl Core {
     /// Whether a second request for a keyed job is safe. It is if the ledger that will judge it is
     /// the one in which the first would have spent the key.
     fn may_follow(&self, job: JobId) -> bool {
-        let first = self.book.job(job).and_then(|entry| entry.request.as_ref());
-        first.is_some_and(|(first, _)| {
-            let card = self.book.worker(first.worker).and_then(|pinned| pinned.card.as_ref());
-            first.key.is_some()
-                && card.is_some_and(|it| (it.epoch, it.grant) == (first.epoch, Some(first.grant)))
+        self.keyed_under(job).is_some_and(|(first, card)| {
+            (card.epoch, card.grant) == (first.epoch, Some(first.grant))
         })
+    }
+
+    /// Whether a keyed request is pending under a grant that is no longer the user's.
+    fn is_outdated(&self, job: JobId) -> bool {
+        self.book.job(job).is_some_and(|entry| entry.receipt.is_none())
+            && self.keyed_under(job).is_some_and(|(first, card)| card.grant != Some(first.grant))
+    }
+
+    /// A keyed request, and its worker's present card.
+    fn keyed_under(&self, job: JobId) -> Option<(&Request, &Card)> {
+        let (request, _) = self.book.job(job)?.request.as_ref().filter(|it| it.0.key.is_some())?;
+        Some((request, self.book.worker(request.worker)?.card.as_ref()?))
     }
 
     /// The sealed inputs of this pending request are gone from the home.

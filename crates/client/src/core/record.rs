@@ -37,6 +37,9 @@ pub enum Record {
     /// The user is done with this worker, unless it is named again.
     #[n(8)]
     Removed(#[n(0)] Address),
+    /// The identity to which the worker gave its card, and so the only one that can use its grant.
+    #[n(9)]
+    CardHolder(#[n(0)] Address, #[n(1)] Address),
 }
 
 /// Something known about one job.
