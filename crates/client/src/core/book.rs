@@ -215,12 +215,13 @@ impl Book {
     }
 
     /// From when the worker may drop the result of a job with no key, if it is not here. For one
-    /// that is open, that is if it ended as soon as it was accepted.
+    /// that is open, that is if it ended as soon as it was accepted, or left.
     pub fn expiry_ms(&self, job: JobId) -> Option<u64> {
         let (_, entry) = self.answering(job)?;
-        let accepted = entry.receipt.as_ref().filter(|_| entry.is_open() && entry.key.is_none());
-        let until = accepted.map(|said| self.signed_ms(entry, said).saturating_add(RETENTION_MS));
-        until.or(self.unfetched_until(entry))
+        let accepted_ms = entry.receipt.as_ref().map(|said| self.signed_ms(entry, said));
+        let since_ms = accepted_ms.or(entry.made_ms.filter(|_| entry.left));
+        let since_ms = since_ms.filter(|_| entry.is_open() && entry.key.is_none());
+        since_ms.map(|ms| ms.saturating_add(RETENTION_MS)).or(self.unfetched_until(entry))
     }
 
     /// From when, on this machine's clock, the worker may drop a large result that is not here yet.
