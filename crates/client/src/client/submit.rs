@@ -248,6 +248,11 @@ impl Client {
     }
 
     async fn draft(&self, worker: Address, spec: Spec) -> Result<(Draft, Option<Spool>)> {
+        let is_listed = self.state().core.lists(worker, &spec.task);
+        if let Some(key) = spec.key.as_ref().filter(|_| !is_listed) {
+            // It can only be a repeat or be refused, and the worker will say which.
+            let _ = self.find_key(worker, key).await;
+        }
         let Outline { mut draft, files, urls } = self.outline(worker, spec)?;
         draft.sources = self.named_sources((worker, draft.key.as_deref()), urls).await?;
         let (mut contents, mut spool) = ([Hash::default(); 2], None);
@@ -288,7 +293,8 @@ impl Client {
             let whole = params.get(&name).and_then(|value| value.strip_suffix(".0"));
             params.extend(whole.map(|whole| (name, whole.to_owned())));
         }
-        for name in of_kind("file") {
+        let former = self.state().core.former_files(worker, &task, key.as_deref());
+        for name in [of_kind("file"), former].concat() {
             // An empty value leaves a parameter out.
             let Some(value) = params.get_mut(&name).filter(|value| !value.is_empty()) else {
                 continue;

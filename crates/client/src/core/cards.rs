@@ -90,6 +90,18 @@ impl Core {
         params.filter(|param| param.kind == kind).map(|param| param.name.clone()).collect()
     }
 
+    /// For a task that the worker no longer lists: which were files in the request that has this key.
+    pub fn former_files(&self, worker: Address, task: &str, key: Option<&str>) -> Vec<String> {
+        let keyed = key.filter(|_| !self.lists(worker, task)).into_iter();
+        let jobs = keyed.flat_map(|key| self.book.keyed(worker, key));
+        let mut jobs = jobs.filter(|(_, it)| it.task() == Some(task) && !it.is_turned_away());
+        jobs.find_map(|(_, entry)| entry.request.as_ref()?.0.files.clone()).unwrap_or_default()
+    }
+
+    pub fn lists(&self, worker: Address, task: &str) -> bool {
+        self.book.worker(worker).is_some_and(|pinned| pinned.task(task).is_some())
+    }
+
     /// What another process has saved may be older than what the worker told this one.
     pub(super) fn has_own_tasks(&self, worker: Address) -> bool {
         self.peers.get(&worker).is_some_and(|peer| peer.refresh.answered.is_some())
