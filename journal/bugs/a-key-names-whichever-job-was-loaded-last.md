@@ -19,3 +19,4 @@ A cancel by key no longer rests on a saved job that never started. See [the deci
 **Tests.** `crates/client/tests/core/keys.rs`, and in `testing/regressions/client/`:
 `status-says-never-will-of-a-reagent-that-ran.py`, `own-key-leads-to-a-colleagues-job.py` and
 `wait-sends-the-request-that-was-corrected.py`.
+Also `testing/regressions/client/a-source-or-a-cancel-by-key-takes-a-colleagues-job.py`, from a later model.
