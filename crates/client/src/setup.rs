@@ -1,9 +1,9 @@
 //! What changes a home as a whole.
 
-use crate::{Client, Error, Fleet, Home, JobState, Options, Result, Worker, outbox};
+use crate::{Client, Error, Fleet, Home, Job, Options, Result, Worker, outbox};
 use sealrun_link::{Lane, Link, LinkCommand, LinkConfig, LinkEvent};
 use sealrun_protocol::{
-    Address, Identity, Invitation,
+    Address, Identity, Invitation, Now,
     message::{ClientMessage, WorkerMessage},
 };
 use std::{path::Path, sync::Arc, time::Duration};
@@ -64,12 +64,6 @@ pub async fn join(dir: &Path, invitation: &Invitation, name: &str) -> Result<Wor
 pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Address> {
     let home = Home::open(dir)?;
     let old = Client::open_with(home.clone(), Options::default()).await?;
-    let open = old.jobs(0).await?;
-    for job in open.iter().filter(|job| job.state == JobState::Pending) {
-        if old.status(job.request).await?.state == JobState::Pending {
-            return Err(Error::PendingJob(job.request));
-        }
-    }
     // A fleet's workers follow its roster, so they need not be within reach.
     let (mut fleets, mut workers) = (Fleet::joined(&home).await?, old.workers());
     let in_fleets = Vec::from_iter(fleets.iter().flat_map(Fleet::workers).map(|(_, at)| at));
@@ -90,13 +84,7 @@ pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Add
         }
     }
     let mut all = Vec::from_iter(workers.iter().map(|it| it.address).chain(in_fleets.clone()));
-    for job in open.iter().filter(|job| job.cancel_requested && all.contains(&job.worker_address)) {
-        // Where the grant has moved already, only the new identity can deliver it.
-        let is_open = !old.status(job.request).await?.state.is_over();
-        if is_open && old.grant(job.worker_address).is_some() {
-            return Err(Error::PendingCancel(job.request));
-        }
-    }
+    ensure_answered(&old, &all).await?;
     all.truncate(sealrun_protocol::source::MAX_BORROWERS);
     let borrowers = Some(all);
     workers.retain(|it| !in_fleets.contains(&it.address));
@@ -145,10 +133,29 @@ pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Add
     new.close().await.map(|()| new.address())
 }
 
+/// These workers would obey no request or cancel of an identity that was replaced.
+async fn ensure_answered(old: &Client, workers: &[Address]) -> Result<()> {
+    let may_start = |job: &Job| job.may_start_until.is_some_and(|at| at.0 > Now::system().wall_ms);
+    for job in old.jobs(0).await? {
+        if !workers.contains(&job.worker_address) || !(may_start(&job) || job.cancel_requested) {
+            continue;
+        }
+        let job = old.status(job.request).await?;
+        // Where the grant has moved already, only the new identity can deliver a cancel.
+        let has_grant = old.grant(job.worker_address).is_some();
+        if job.cancel_requested && !job.state.is_over() && has_grant {
+            return Err(Error::PendingCancel(job.request));
+        } else if may_start(&job) {
+            return Err(Error::PendingJob(job.request));
+        }
+    }
+    Ok(())
+}
+
 /// After [`Error::Damaged`], keeps every record that is readable. Returns how many bytes were not.
 pub fn repair(dir: &Path) -> Result<u64> {
     let folder = sealrun_storage::folder::RealFolder::at(Home::open(dir)?.outbox_dir());
-    outbox::repair(&*folder, sealrun_protocol::Now::system().wall_ms)
+    outbox::repair(&*folder, Now::system().wall_ms)
 }
 
 pub(crate) async fn invited_home(
