@@ -115,7 +115,10 @@ pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
         if is_new_series { "the same command without --again" } else { "the same command" };
     followed.with_context(|| format!("the sheet's jobs may have started; {resume} resumes"))?;
     output::note(report.summary(resume));
-    if !report.is_open() {
+    // A resume ends the series even with errors, or one that never passes would bar `--again` for good.
+    if is_new_series && report.has_errors() {
+        output::note(format_args!("{resume} tries the unsent and unsaved rows again"));
+    } else if !report.is_open() {
         series.finish();
     }
     Ok(report.exit_code())

@@ -167,6 +167,11 @@ impl<'a> Report<'a> {
         self.open || self.leaves
     }
 
+    /// Whether a row is unsent or unsaved, so that its user will want to repeat the command.
+    pub fn has_errors(&self) -> bool {
+        self.failed
+    }
+
     pub fn exit_code(&self) -> ExitCode {
         match self.worst {
             _ if self.open => JobState::Pending.exit_code().into(),
