@@ -72,7 +72,7 @@ impl<D: Disk> Mirror<D> {
         let tenants = Vec::from_iter(silent.filter(is_named));
         let facts = |it: &Tenant| {
             let last = self.store.worker(&it.worker).map(|worker| worker.last);
-            (it.worker, last, it.blob_bytes)
+            (it.worker, last, it.blob_bytes, self.left.mark(it.worker))
         };
         let facts = (self.identity.address(), Vec::from_iter(tenants.iter().map(facts)));
         let code = Hash::of(&codec::encode(&facts)).to_string()[..8].to_owned();

@@ -35,6 +35,18 @@ impl World {
         self.nodes[node].blobs().expect("it is running").blobs.set_over_quota(workers);
     }
 
+    /// Returns the code of what is silent just now, having tried to confirm it with `code`.
+    #[cfg(test)]
+    pub fn try_reclaim(&mut self, node: usize, code: Option<String>) -> Option<String> {
+        let (mut shown, silent_for) = (None, std::time::Duration::ZERO);
+        self.step_mirror(node, |mirror, now| {
+            let plan = mirror.reclaim(&Reclaim { workers: Vec::new(), silent_for, code }, now)?;
+            shown = Some(plan.code);
+            Ok(())
+        });
+        shown
+    }
+
     /// The host confirms whatever `reclaim` shows.
     pub fn reclaim(&mut self, node: usize) {
         let Some(blobs) = self.nodes[node].blobs().map(|it| it.blobs.clone()) else { return };

@@ -174,3 +174,15 @@ fn a_cancel_by_the_first_id_stops_the_twin_that_was_left() -> Told {
     story.world.switch_on(WORKER);
     story.ensure_unstarted(twin)
 }
+
+#[test]
+fn a_job_that_is_left_after_the_preview_of_a_reclaim_voids_its_code() -> Told {
+    let (mut story, _) = begin(1, 1)?;
+    story.world.run_for(Duration::from_secs(1))?;
+    let code = story.world.try_reclaim(0, None);
+    let job = story.leave_one(0)?;
+    story.world.switch_off(Who::Client(0));
+    story.world.try_reclaim(0, code);
+    story.world.switch_on(WORKER);
+    story.ensure_accepted(job)
+}
