@@ -12,11 +12,13 @@ to the lab's own.
 to them on every listed mirror. That is a record of its own, and no retirement: it drops nothing and moves no ballot, so
 a stale copy of the worker can do no harm with it, and it has no say in a check of the policy.
 
-**Not covered.** A worker that stays off while every one of the relay's disks is replaced, and is then restored from
-before the move. The mirrors would have to copy redirects to each other, as they do registers.
+The worker may be off while the disks are replaced, so the redirect is signed, and mirrors copy it with the registers.
+
+**Not covered.** All of the relay's disks are lost together while the worker is off.
 
 **Cost.** Such a worker sends heartbeats to the relay's mirrors too, and takes a worker's place on each.
 
-**Tests.** `crates/journal/tests/journal/moves.rs`; in `testing/regressions/`,
-`core/restore-after-two-moves-runs-twice.py`, `core/restore-after-former-mirrors-got-new-disks.py` and
+**Tests.** `crates/journal/tests/journal/moves.rs`; `the_redirect_of_a_worker_that_is_off…` in `crates/mirror/tests`; in `testing/regressions/`,
+`core/restore-after-two-moves-runs-twice.py`, `core/restore-after-disks-were-replaced-while-the-worker-was-off.py`,
+`core/restore-after-former-mirrors-got-new-disks.py` and
 `operator/restore-from-before-own-mirrors-runs-twice.py`.

@@ -120,7 +120,9 @@ impl Mirrors {
 
     /// The highest term that any mirror has granted, if it is believable beside `own`.
     pub fn highest_term(&self, own: u64) -> u64 {
-        let terms = self.peers.states().map(|(_, state)| state.ballot.term);
+        // A redirect of a history that was given up must not outrank this one's.
+        let redirected = |state: &MirrorState| state.redirect.as_ref().map_or(0, |to| to.at.0);
+        let terms = self.peers.states().flat_map(|(_, it)| [it.ballot.term, redirected(it)]);
         terms.filter(|&term| is_believable(term, own)).fold(own, u64::max)
     }
 

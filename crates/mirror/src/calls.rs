@@ -9,7 +9,7 @@ use sealrun_parcel::Parcel;
 use sealrun_protocol::{
     Address,
     limits::{MAX_DATAGRAM_BYTES, MAX_ENTRY_PAYLOAD_BYTES},
-    mirror::{Answer, Ballot, Entry, MirrorState, ToMirror},
+    mirror::{Answer, Ballot, Entry, MirrorState, Redirect, ToMirror},
 };
 use sealrun_storage::Disk;
 use std::sync::LazyLock;
@@ -85,10 +85,10 @@ impl<D: Disk> Call<'_, D> {
                 }
                 Ok(Answer::Done)
             })?,
-            ToMirror::Redirect(to) if to.members.len() > MAX_SUCCESSORS => return Ok(None),
+            ToMirror::Redirect(to) if to.worker.address() != self.caller => return Ok(None),
             ToMirror::Redirect(_) if !self.has_place() => Answer::Full,
             ToMirror::Redirect(to) => {
-                if self.worker().redirect.as_ref().is_none_or(|old| old.at < to.at) {
+                if is_new_redirect(self.store, &to) {
                     self.change(Change::Redirect(to))?;
                 }
                 Answer::Done
@@ -265,6 +265,12 @@ impl<D: Disk> Call<'_, D> {
     fn worker(&self) -> &Worker {
         self.store.worker(&self.caller).unwrap_or(&STRANGER)
     }
+}
+
+/// Whether it is sound, and later than the one that the store has.
+pub fn is_new_redirect<D: Disk>(store: &Store<D>, to: &Redirect) -> bool {
+    let held = store.worker(&to.worker.address()).and_then(|log| log.redirect.as_ref());
+    held.is_none_or(|old| old.at < to.at) && to.members.len() <= MAX_SUCCESSORS && to.is_genuine()
 }
 
 /// `None` unless the data is a run of entries, each linked to the one before.

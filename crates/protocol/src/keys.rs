@@ -66,6 +66,7 @@ pub enum Label {
     Succession,
     Claims,
     Permit,
+    Redirect,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -217,6 +218,7 @@ impl Label {
             Self::Claims => "sealrun/1/claims",
             Self::Succession => "sealrun/1/succession",
             Self::Permit => "sealrun/1/permit",
+            Self::Redirect => "sealrun/1/redirect",
         }
     }
 

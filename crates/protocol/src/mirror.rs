@@ -7,7 +7,7 @@ mod entry;
 
 pub use entry::{Clear, Digest, Entry, Release, Tombstone};
 
-use crate::{Address, Hash, left::Mark};
+use crate::{Address, Hash, Identity, KeyProof, Label, Signature, codec, left::Mark};
 use minicbor::{Decode, Encode};
 
 /// Where a log ends. Logs compare by term, then by sequence number. The default is an empty log.
@@ -94,7 +94,8 @@ pub enum ToMirror {
     Redirect(#[n(0)] Redirect),
 }
 
-/// Tells whoever looks for a log among the relay's mirrors that it is on the lab's own.
+/// Tells whoever looks for a log among the relay's mirrors that it is on the lab's own. It is
+/// signed, since those mirrors copy it from each other.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Redirect {
     #[n(0)]
@@ -102,6 +103,22 @@ pub struct Redirect {
     /// The term and sequence number of a committed manifest that names them.
     #[n(1)]
     pub at: (u64, u64),
+    #[n(2)]
+    pub worker: KeyProof,
+    #[n(3)]
+    signature: Signature,
+}
+
+impl Redirect {
+    pub fn new(worker: &Identity, members: Vec<Address>, at: (u64, u64)) -> Self {
+        let signature = worker.sign(Label::Redirect, &codec::encode(&(&members, at)));
+        Self { members, at, worker: worker.proof(), signature }
+    }
+
+    pub fn is_genuine(&self) -> bool {
+        let signed = codec::encode(&(&self.members, self.at));
+        self.worker.verify(Label::Redirect, &signed, &self.signature).is_ok()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

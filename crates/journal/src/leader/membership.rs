@@ -37,6 +37,8 @@ pub(super) struct Membership {
     /// When the set last changed, or this term began.
     changed_at: Duration,
     has_changed: bool,
+    /// The last that was signed in this term.
+    redirect: Option<Redirect>,
 }
 
 /// An announced change whose newcomers are not yet level.
@@ -213,24 +215,29 @@ impl Leader {
 
     /// Keeps the addresses of the lab's own mirrors on each of the relay's, whose disks may all have
     /// been replaced by the time that an old copy of the worker asks them. Entry `seq` is `manifest`.
-    pub(super) fn redirect(&self, manifest: &Manifest, seq: u64, mirrors: &mut Mirrors) {
+    pub(super) fn redirect(&mut self, manifest: &Manifest, seq: u64, mirrors: &mut Mirrors) {
         if manifest.members.iter().all(|member| member.node.is_some()) {
             return;
         }
         let members = Vec::from_iter(manifest.members.iter().map(|member| member.address));
         let Mirrors { directory, peers, dead, .. } = mirrors;
+        self.membership.redirect.take_if(|old| old.members != members);
+        if self.membership.redirect.is_none() {
+            let at = (self.term(), seq);
+            self.membership.redirect = Some(Redirect::new(&peers.identity, members, at));
+        }
+        let Some(to) = &self.membership.redirect else { return };
         let listed = directory.nodes().iter().filter_map(|node| node.mirror.as_ref());
         // A mirror has one request at a time, and a former member's is its retirement.
         for mirror in listed.filter(|it| !manifest.names(it.address) && !dead.contains(&it.address))
         {
             peers.watch(mirror);
-            let is_current = |old: &Redirect| old.members == members && old.at.0 == self.term();
             let is_due = |state: &MirrorState| {
-                !self.claims_rival(state) && !state.redirect.as_ref().is_some_and(is_current)
+                !self.claims_rival(state)
+                    && state.redirect.as_ref().is_none_or(|old| old.at < to.at)
             };
             if peers.state(mirror.address).is_some_and(is_due) {
-                let to = Redirect { members: members.clone(), at: (self.term(), seq) };
-                peers.request(mirror, ToMirror::Redirect(to));
+                peers.request(mirror, ToMirror::Redirect(to.clone()));
             }
         }
     }

@@ -36,7 +36,7 @@ pub(crate) struct Peers {
     pub saw_restart: bool,
     lost_at: Option<Duration>,
     had_outage: bool,
-    identity: Arc<Identity>,
+    pub identity: Arc<Identity>,
     peers: BTreeMap<Address, Peer>,
     /// One series for all sessions, so that a mirror can tell a delayed call from a newer one.
     calls: u64,

@@ -77,6 +77,7 @@ impl<D: Disk> Mirror<D> {
         }
         let (room, short_of_space) =
             (self.space.room_for(&self.store, &caller), self.space.is_short(&self.store, &caller));
+        let is_redirect = matches!(call, ToMirror::Redirect(_));
         let wall_ms = (call == ToMirror::Probe).then_some(now.wall_ms);
         let left = match &call {
             ToMirror::Left(ballot, from, done) => {
@@ -96,6 +97,9 @@ impl<D: Disk> Mirror<D> {
             return self.reject();
         };
         let is_full = answer == Answer::Full;
+        if is_redirect && !is_full {
+            self.registers.note_redirect(caller);
+        }
         let blob_room = self.blobs.as_ref().map(|blobs| blobs.room(caller, now.tick));
         let state = context.state(short_of_space || is_full, blob_room);
         let state = MirrorState { wall_ms, left: self.left.mark(caller), ..state };

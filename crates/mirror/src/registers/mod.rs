@@ -9,6 +9,8 @@
 //!   value, and takes nothing that one forbids, such as a removed administrator's roster.
 //! - A succession is shown only once the mirror has stored that a majority voted for it. So where two
 //!   raced, a new disk learns from the others which one won.
+//!
+//! Workers' redirects are copied along with them, so that they too outlast every disk.
 
 mod claims;
 mod peers;
@@ -17,7 +19,11 @@ mod values;
 
 pub use values::{has_removed, is_register};
 
-use crate::{Error, store::Store};
+use crate::{
+    Error,
+    calls::is_new_redirect,
+    store::{Change, Record, Store},
+};
 use claims::Claims;
 use peers::Peers;
 use sealrun_protocol::{
@@ -29,6 +35,7 @@ use sealrun_protocol::{
         Succession, Value,
     },
     limits::MAX_ENTRY_PAYLOAD_BYTES,
+    mirror::Redirect,
     route::{Datagram, Delivery, LinkCommand, LinkEvent, Route},
 };
 use sealrun_storage::Disk;
@@ -44,6 +51,8 @@ const MAX_WAITING_BYTES: usize = 16 << 20;
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// Bounds the time that checking one page's signatures takes.
 const VALUES_PER_PAGE: usize = 128;
+
+type Page = (Vec<Value>, Vec<Redirect>);
 
 pub struct Keeper {
     standing: Standing,
@@ -92,9 +101,15 @@ impl Keeper {
         // The file is saved before any register, so registers without it are an earlier release's.
         let has_merged = changes.newest.is_some();
         let standing = saved.clone().unwrap_or(Standing { has_merged, ..Standing::default() });
+        let redirected = store.index.workers.iter().filter(|(_, log)| log.redirect.is_some());
+        redirected.for_each(|(&worker, _)| changes.note(worker));
         let (peers, (restore, votes, waiting, waiting_bytes)) =
             (Peers::new(own, rng), Default::default());
         Ok(Self { standing, saved, restore, peers, changes, claims, votes, waiting, waiting_bytes })
+    }
+
+    pub fn note_redirect(&mut self, worker: Address) {
+        self.changes.note(worker);
     }
 
     pub fn set_restore(&mut self, restore: Option<u64>) {
@@ -195,7 +210,17 @@ impl Keeper {
             Exchange::Page { nonce, has_vote, .. } => (nonce, has_vote),
         };
         let Some(peer) = self.peers.awaited(nonce) else { return Ok(None) };
-        let Ok(page) = codec::decode::<Vec<Value>>(data) else { return Ok(None) };
+        let Ok((page, redirects)) = codec::decode::<Page>(data) else { return Ok(None) };
+        for to in redirects.into_iter().take(VALUES_PER_PAGE) {
+            if is_new_redirect(store, &to) {
+                if !has_room || store.is_blocked() {
+                    return Ok(None);
+                }
+                let worker = to.worker.address();
+                store.add(&Record::Change(worker, Change::Redirect(to)))?;
+                self.changes.note(worker);
+            }
+        }
         let source = if self.standing.has_merged { Source::Peer } else { Source::Refill };
         for value in page.into_iter().take(VALUES_PER_PAGE) {
             if let Value::Claims(batch) = value {
@@ -377,17 +402,19 @@ impl Keeper {
         let run = self.changes.run;
         let mut cursor =
             if cursor.run == run { cursor } else { Cursor { run, ..Cursor::default() } };
-        let (mut page, mut bytes) = (Vec::new(), 0);
-        while page.len() < VALUES_PER_PAGE
+        let (mut page, mut bytes, mut count) = (Page::default(), 0, 0);
+        while count < VALUES_PER_PAGE
             && let Some(((slot, seq), after)) = self.next_value(cursor)
         {
             let value = values::read_entry(store, slot, seq)?;
-            bytes += codec::encoded_len(&value);
-            if bytes > MAX_ROSTER_BYTES && !page.is_empty() {
+            let redirect = store.worker(&slot).and_then(|log| log.redirect.as_deref());
+            bytes += codec::encoded_len(&(&value, redirect));
+            if bytes > MAX_ROSTER_BYTES && count > 0 {
                 break;
             }
-            page.extend(value);
-            cursor = after;
+            page.0.extend(value);
+            page.1.extend(redirect.cloned());
+            (cursor, count) = (after, count + 1);
         }
         let (is_last, has_vote) = (self.next_value(cursor).is_none(), self.has_vote());
         let head =

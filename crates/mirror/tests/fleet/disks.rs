@@ -1,7 +1,10 @@
 //! Mirrors that are away, or get new disks.
 
 use crate::net::{Net, User, claim};
-use sealrun_protocol::fleet::{Put, Succession};
+use sealrun_protocol::{
+    fleet::{Put, Succession},
+    mirror::{Redirect, ToMirror},
+};
 
 /// A worker that has yet to read the roster, and `eve`, who has joined.
 fn lab(seed: u64) -> (Net, [User; 3]) {
@@ -25,6 +28,23 @@ fn a_revocation_and_a_succession_outlive_every_disk() {
     net.cut_power();
     net.read(&mut worker);
     assert_eq!(worker.people(), ["ada", "bob"]);
+}
+
+#[test]
+fn the_redirect_of_a_worker_that_is_off_outlives_every_disk() {
+    let (mut net, ada) = Net::new(1);
+    let worker = net.identity();
+    let to = Redirect::new(&worker, vec![ada.identity.address()], (1, 9));
+    net.call(2, &worker, ToMirror::Redirect(to.clone()));
+    net.replace_disk(0);
+    net.cut_power();
+    [2, 1, 0].into_iter().for_each(|mirror| net.replace_disk(mirror));
+    let mut forged = to.clone();
+    forged.at.1 += 1;
+    for mirror in 0..3 {
+        let state = net.call(mirror, &worker, ToMirror::Redirect(forged.clone()));
+        assert_eq!(state.redirect.as_ref(), Some(&to));
+    }
 }
 
 #[test]

@@ -7,7 +7,9 @@ use sealrun_protocol::{
         Edit, EditError, Kind, Put, Query, Registers, Replica, Roster, SealedRoster, Succession,
         Terms, Ticket,
     },
+    mirror::{MirrorCall, MirrorReply, MirrorState, ToMirror},
     route::{Datagram, Delivery, LinkCommand, LinkEvent, MirrorInfo, Route},
+    session::{DataDigest, Initiator},
 };
 use sealrun_storage::fake::FakeDisk;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -230,6 +232,18 @@ impl Net {
     }
 
     /// Carries what the mirrors then send each other. Returns what goes to anybody else.
+    /// Makes one call as a worker, and returns what the mirror then holds of it.
+    pub fn call(&mut self, mirror: usize, worker: &Identity, call: ToMirror) -> MirrorState {
+        let keys = self.mirrors[mirror].1.identity().public();
+        let mut session = Initiator::new(worker, keys, &mut self.rng).unwrap();
+        let head = session.seal(&MirrorCall(1, call), DataDigest::NONE, &mut self.rng);
+        let from = Route::Back { node: 0, connection: 0 };
+        let delivery = Delivery { from, head, data: Default::default() };
+        let answer = self.feed(mirror, LinkEvent::Delivery(delivery)).remove(0);
+        let envelope = Envelope::decode(&answer.head).unwrap();
+        session.receive::<MirrorReply>(envelope, DataDigest::NONE).unwrap().state
+    }
+
     fn feed(&mut self, mirror: usize, event: LinkEvent) -> Vec<Delivery> {
         let (mut events, mut answers) = (VecDeque::from([(mirror, event)]), Vec::new());
         let routes = self.mirrors.iter().map(|it| Route::control(it.1.identity().address()));

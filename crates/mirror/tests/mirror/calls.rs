@@ -104,15 +104,18 @@ fn a_retired_mirror_does_not_know_until_a_newer_append_starts_a_log() {
 #[test]
 fn the_latest_redirect_is_kept_and_shown_to_clients_and_drops_nothing() {
     let (mut rig, chain) = filled(4);
-    let redirect = |name, seq| Redirect { members: vec![Address([name; 32])], at: (1, seq) };
-    for (who, to) in
-        [0, 1].into_iter().flat_map(|who| [(who, redirect(7, 9)), (who, redirect(8, 5))])
-    {
-        rig.call(who, ToMirror::Redirect(to), &[]);
+    let redirect = |rig: &Rig, who: usize, seq| {
+        Redirect::new(&rig.callers[who].identity, vec![Address([seq as u8; 32])], (1, seq))
+    };
+    for (who, seq) in [(0, 9), (1, 9), (1, 5)] {
+        rig.call(who, ToMirror::Redirect(redirect(&rig, who, seq)), &[]);
     }
     rig.disk.power_loss(0);
     rig.reopen().unwrap();
-    assert_eq!((rig.state(0).last, rig.state(1).redirect), (chain.at(4), Some(redirect(7, 9))));
+    assert_eq!(
+        (rig.state(0).last, rig.state(1).redirect),
+        (chain.at(4), Some(redirect(&rig, 1, 9)))
+    );
 
     let head = Envelope::Mailbox(Message::Locate(rig.address(1), 1)).encode();
     let delivery =
@@ -123,7 +126,7 @@ fn the_latest_redirect_is_kept_and_shown_to_clients_and_drops_nothing() {
     else {
         panic!("another answer")
     };
-    assert_eq!(members, redirect(7, 9).members);
+    assert_eq!(members, redirect(&rig, 1, 9).members);
 }
 
 /// With only an old prefix, it would elect a restored disk that still names it as a member.
