@@ -89,8 +89,8 @@ impl Runner {
         self.0.id
     }
 
-    /// `callback` is given the reason when a job has a slot but cannot be spawned yet, and `None` if it
-    /// later runs for a while. It is called from the runner's own thread.
+    /// `callback` is given the reason just before a job is put off for a fault that may pass. It is
+    /// called from the runner's own thread.
     pub fn on_delay(&self, callback: impl Fn(JobId, Option<String>) + Send + Sync + 'static) {
         let _ = self.0.queue.on_delay.set(Box::new(callback));
     }

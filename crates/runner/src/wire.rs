@@ -78,7 +78,7 @@ pub enum Report {
     /// For the worker's log.
     #[n(4)]
     Warning(#[n(0)] String),
-    /// Why the job cannot be spawned yet, and then `None` once it has been.
+    /// The fault for which the job is about to be put off, which may pass.
     #[n(5)]
     Delayed(#[n(0)] JobId, #[n(1)] Option<String>),
 }

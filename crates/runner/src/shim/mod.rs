@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use sealrun_protocol::Now;
+use sealrun_protocol::{JobId, Now};
 
 use crate::claims::Claims;
 use crate::folders::{self, Folders, INPUTS, OUT};
@@ -35,8 +35,6 @@ use logs::Logs;
 
 /// The only argument of a shim.
 pub const FLAG: &str = "--sealrun-shim";
-/// A program's own file may be at fault for good, so a failed exec is tried only this often.
-const MAX_EXECS: u32 = 20;
 /// How often a full or failing disk is tried again.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -179,45 +177,35 @@ impl<'a> Shim<'a> {
 
     fn run(&mut self, offer: &Offer) -> Finished {
         let launch = &offer.launch;
-        let (mut execs, mut has_warned) = (0, false);
-        // A job that ends unstarted has spent its key for nothing, so what may pass is waited out.
-        let unstarted = loop {
-            if let Err(finished) = self.slot.check_spawn(launch.job) {
-                break *finished;
+        let unstarted = match self.slot.check_spawn(launch.job).map(|()| self.spawn(launch)) {
+            Err(finished) => *finished,
+            Ok(Ok(running)) => match watch::watch(self, offer, running) {
+                Ok(finished) => return finished,
+                Err(error) => self.delay(launch.job, &error),
+            },
+            Ok(Err(error)) if os::is_shortage(&error) => self.delay(launch.job, &error),
+            Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidInput => {
+                Finished::unstarted(launch.job, End::NotStarted(error.to_string()))
             }
-            let error = match self.spawn(launch) {
-                Ok(running) => {
-                    execs += 1;
-                    match watch::watch(self, offer, running, has_warned, execs < MAX_EXECS) {
-                        Ok(finished) => return finished,
-                        Err(error) => error,
-                    }
-                }
-                Err(error) if os::is_shortage(&error) => error,
-                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
-                    break Finished::unstarted(launch.job, End::NotStarted(error.to_string()));
-                }
-                Err(error) => {
-                    break Finished::put_off(launch.job, self.explain(launch, &error.to_string()));
-                }
-            };
-            if !std::mem::replace(&mut has_warned, true) {
-                self.warn(format!("job {} waits to start: {error}", launch.job));
-                let _ = report(self.worker, &Report::Delayed(launch.job, Some(error.to_string())));
-            }
-            if self.wait_for_order(offer).is_some() {
-                break Finished::unstarted(launch.job, End::Cancelled { started: false });
+            Ok(Err(error)) => {
+                Finished::put_off(launch.job, self.explain(launch, &error.to_string()))
             }
         };
-        let _ = self.take_inputs_back(launch);
+        let workspace = self.folders.workspace(self.setup.slot, launch.job);
+        let _ = os::remove_tree(&workspace.join(INPUTS));
         let _ = os::remove_tree(&self.folders.inputs(launch.job));
         let _ = fs::remove_file(self.folders.input_list(launch.job));
         unstarted
     }
 
-    /// It can be called again, as long as the program has not run.
+    /// For a fault that may pass. Only the worker knows whether the job may still start by then.
+    fn delay(&self, job: JobId, error: &io::Error) -> Finished {
+        self.warn(format!("job {job} waits to start: {error}"));
+        let _ = report(self.worker, &Report::Delayed(job, Some(error.to_string())));
+        Finished::put_off(job, error.to_string())
+    }
+
     fn spawn(&mut self, launch: &Launch) -> io::Result<Running> {
-        self.take_inputs_back(launch)?;
         self.clear_slot()?;
         let workspace = self.folders.workspace(self.setup.slot, launch.job);
         folders::make_workspace(&workspace)?;
@@ -247,18 +235,6 @@ impl<'a> Shim<'a> {
         self.children.take_signals();
         let (process, logs) = self.spawn_in(launch, number.value)?;
         Ok(Running { process, logs, workspace, began, started_ms, number, tripwire, stamps })
-    }
-
-    /// From the workspace of an attempt that failed.
-    fn take_inputs_back(&self, launch: &Launch) -> io::Result<()> {
-        if launch.has_inputs {
-            let inputs = self.folders.workspace(self.setup.slot, launch.job).join(INPUTS);
-            match fs::rename(inputs, self.folders.inputs(launch.job)) {
-                Err(error) if !folders::is_lasting(&error) => return Err(error),
-                _ => {}
-            }
-        }
-        Ok(())
     }
 
     fn spawn_in(&mut self, launch: &Launch, number: u16) -> io::Result<(Process, Logs)> {

@@ -455,7 +455,8 @@ fn a_fault_is_waited_out_and_never_passes_for_no_output() {
     let done = fault(&|| fs::write(rig.lab().join("go"), "").unwrap());
     assert_eq!((&done.end, &done.remarks), (&End::Exited(0), &Remarks::default()));
     assert_eq!(rig::logs(&done.output).0 + &read(out(&done).join("a")), "log\n1\n");
-    assert_eq!(fault(&|| rig.script(2, "true", "")).end, End::Exited(0));
+    assert!(fault(&|| rig.script(2, "true", "")).remarks.may_start_later);
+    assert_eq!(rig.run(2, "true", "").end, End::Exited(0));
 
     // A link that leads to itself fails every look at the job's folder.
     let folder = rig.top().join(format!("worker/run/jobs/{}", job(3)));

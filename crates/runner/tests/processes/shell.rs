@@ -19,7 +19,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         only_a_launch_that_yields_has_a_lower_priority,
         huge_pages_are_allowed_again,
         a_task_that_cannot_start_says_why,
-        a_program_that_is_being_replaced_is_waited_for,
+        a_program_that_is_being_replaced_is_put_off,
         a_task_cannot_inspect_its_shim_or_another_job,
         a_task_cannot_read_the_worker_beside_its_own,
         a_private_folder_may_come_go_and_be_replaced,
@@ -107,15 +107,23 @@ fn a_task_that_cannot_start_says_why() {
     assert!(matches!(rig.next().end, End::NotStarted(why) if why.contains("chmod +x")));
 }
 
-fn a_program_that_is_being_replaced_is_waited_for() {
+fn a_program_that_is_being_replaced_is_put_off() {
     let rig = Rig::new(2);
-    rig.script(1, "cp /bin/cat $LAB; exec 3>>$LAB/cat; echo >$LAB/open; sleep 2", "");
+    rig.script(1, "cp /bin/cat $LAB; exec 3>>$LAB/cat; echo >$LAB/open; sleep 600", "");
     until(|| !rig.read("open").is_empty());
-    fs::create_dir_all(rig.runner.inputs_dir(job(2))).unwrap();
-    fs::write(rig.runner.inputs_dir(job(2)).join("a"), "ACGT").unwrap();
     let task = format!("command = [{:?}, '{{x}}']\nparams.x.type = 'file'", rig.lab().join("cat"));
-    rig.launch(2, &task, &[("x", "a")]);
-    let done = [rig.next(), rig.next()].into_iter().find(|done| done.job == job(2)).unwrap();
+    let (delays, delayed) = std::sync::mpsc::channel();
+    rig.runner.on_delay(move |job, _| delays.send(job).unwrap());
+    let attempt = || {
+        fs::create_dir_all(rig.runner.inputs_dir(job(2))).unwrap();
+        fs::write(rig.runner.inputs_dir(job(2)).join("a"), "ACGT").unwrap();
+        rig.launch(2, &task, &[("x", "a")]);
+        rig.next()
+    };
+    assert!(attempt().remarks.may_start_later && delayed.try_recv() == Ok(job(2)));
+    rig.runner.cancel(job(1));
+    assert_eq!(rig.next().job, job(1));
+    let done = attempt();
     assert_eq!((done.end, rig::logs(&done.output).0), (End::Exited(0), "ACGT".into()));
 }
 

@@ -12,11 +12,11 @@ use sealrun_protocol::{Now, job::Span};
 
 use super::linger::Linger;
 use super::logs::{Logs, MEMORY_BYTES};
-use super::{Order, Running, Shim, report};
+use super::{Order, Running, Shim};
 use crate::folders::{self, OUT};
 use crate::os::{self, Reaped};
 use crate::verdict::Verdict;
-use crate::wire::{Offer, Report};
+use crate::wire::Offer;
 use crate::{End, Finished, Output};
 use leftovers::Orphans;
 
@@ -40,15 +40,8 @@ const LONGEST_EXEC: Duration = Duration::from_secs(60);
 /// A signal that goes to every process has reached them all by then.
 const SIGNAL_SPREADS: Duration = Duration::from_secs(2);
 
-/// With `may_retry`, fails if the program did not run for a reason that may pass. The workspace is
-/// then as it was.
-pub fn watch(
-    shim: &mut Shim,
-    offer: &Offer,
-    running: Running,
-    is_delayed: bool,
-    may_retry: bool,
-) -> io::Result<Finished> {
+/// Fails if the program did not run for a reason that may pass.
+pub fn watch(shim: &mut Shim, offer: &Offer, running: Running) -> io::Result<Finished> {
     let Running { process, logs, workspace, began, started_ms, number, tripwire, stamps } = running;
     let mut watch = Watch {
         shim,
@@ -71,15 +64,13 @@ pub fn watch(
         save_at: None,
         check_at: began + CHECK_EVERY,
         is_marked: false,
-        is_delayed,
         disk_failing: false,
         look_at: None,
         order: None,
     };
     watch.until_all_are_gone();
     drop(number);
-    if may_retry
-        && watch.order.is_none()
+    if watch.order.is_none()
         && let Some(error) = watch.process.passing_error()
     {
         return Err(error);
@@ -146,8 +137,6 @@ struct Watch<'a> {
     check_at: Instant,
     /// Whether the disk says that the job has started.
     is_marked: bool,
-    /// The worker believes that it has not.
-    is_delayed: bool,
     /// While set, the pipes are not read: the task waits, and no output is lost.
     disk_failing: bool,
     /// Set once the worker is gone.
@@ -373,9 +362,6 @@ impl Watch<'_> {
         if !self.is_marked && self.process.has_started() {
             let mark = self.shim.folders.started(self.offer.launch.job);
             self.is_marked = folders::open_private(&mark).is_ok();
-            if std::mem::take(&mut self.is_delayed) {
-                let _ = report(self.shim.worker, &Report::Delayed(self.offer.launch.job, None));
-            }
         }
     }
 }
