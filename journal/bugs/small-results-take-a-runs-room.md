@@ -9,6 +9,7 @@ spent.
 
 **Fix.** It is promised the size of its task's results, and starts only if that fits beside all other promises. With no
 other promise it starts as before.
+A request with inline inputs is accepted on the same terms.
 
 **Cost.** A promise does not shrink as its job writes. Once a run has left less free than its whole `reserve`, small
 jobs now wait for its end, as large ones did.

@@ -375,6 +375,8 @@ impl<D: Disk> Worker<D> {
             Some(Wait::TooFarAhead)
         } else if self.mode != Mode::Open {
             Some(Wait::Draining)
+        } else if !self.has_room_for_request(request) {
+            Some(Wait::DiskFull)
         } else if !self.journal.has_recovery() {
             Some(if self.policy.recoverers().next().is_none() {
                 Wait::NoRecovery

@@ -7,7 +7,10 @@ use super::{
 };
 use crate::blobs::Call;
 use bytesize::ByteSize;
-use sealrun_protocol::{JobId, job::Payload};
+use sealrun_protocol::{
+    JobId,
+    job::{Payload, Request},
+};
 use sealrun_storage::Disk;
 
 const DISK_FULL: &str = "room on the worker's disk, which is full, for its output";
@@ -97,12 +100,18 @@ impl<D: Disk> Worker<D> {
     }
 
     /// For small things, which need no room of their own but must not take anybody's.
-    pub(super) fn fits_beside_promises(&self, needed: Room) -> std::result::Result<(), String> {
+    fn fits_beside_promises(&self, needed: Room) -> std::result::Result<(), String> {
         if self.space.owed() == 0 {
             return Ok(());
         }
         let free = self.journal.capacity().unwrap_or_default().free;
         self.space.left_for_small_things(free).take(needed)
+    }
+
+    /// A request's inline inputs go into the journal.
+    pub(super) fn has_room_for_request(&self, request: &Request) -> bool {
+        let inline = inline_room(request.inputs.as_ref());
+        inline == Room::default() || self.fits_beside_promises(inline).is_ok()
     }
 
     /// The most that a staging job's own inputs may take as files.
@@ -243,8 +252,11 @@ pub fn unpacked(active: &Active) -> Room {
 }
 
 fn inline_inputs(active: &Active) -> Room {
-    let inline = active.inputs.as_deref().filter(|inputs| inputs.blob().is_none());
-    Room::on_disk(inline.map_or(0, Payload::size))
+    inline_room(active.inputs.as_deref())
+}
+
+fn inline_room(inputs: Option<&Payload>) -> Room {
+    Room::on_disk(inputs.filter(|it| it.blob().is_none()).map_or(0, Payload::size))
 }
 
 /// Output that is kept for the owner may be what fills the disk, and it never goes by itself.

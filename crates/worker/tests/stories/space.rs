@@ -247,6 +247,9 @@ fn a_small_job_does_not_take_the_room_of_a_run() {
         reason(&mut bench, ClientMessage::Watch(small, true))
             .starts_with("room on the worker's disk")
     );
+    let request = bench.request(OWNER, "echo", |it| it.inputs = sealrun_archive::inline(b"", b""));
+    let answer = bench.ask(OWNER, ClientMessage::Submit(request));
+    assert!(matches!(answer[..], [WorkerMessage::NotNow(_, Wait::DiskFull)]), "{answer:?}");
     bench.finish(run);
     assert_eq!(bench.running, [small]);
 }
