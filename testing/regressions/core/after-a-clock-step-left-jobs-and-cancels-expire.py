@@ -38,7 +38,7 @@ def case_a_left_cancel_stops_a_left_job():
         rig.cli("run", "w", "reagent", "tag=FC0", "--key", "FC0", user="laptop")
         glitch(rig, set_clock)
         rig.cli(
-            "run", "w", "reagent", "tag=FC00", "--key", "FC00"
+            "run", "w", "reagent", "tag=FC2", "--key", "FC2"
         )  # Only the desktop has spoken to the worker since.
         stop(rig)
         rig.cli("submit", "w", "reagent", "tag=FC1", "--key", "FC1", "--leave")

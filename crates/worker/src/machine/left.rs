@@ -152,10 +152,11 @@ impl<D: Disk> Worker<D> {
                     let request = Request::verify(signed, &mut verifier, self.identity.address());
                     // Only a fenced copy can lack a genuine grant, and no mirror obeys that one.
                     let is_granted = |it: &VerifiedRequest| {
-                        self.state
-                            .grants
-                            .get(&it.grant)
-                            .is_some_and(|grant| grant.address == it.user)
+                        let is_by_key =
+                            matches!(wish, Wish::Cancel(_)) && it.action == Action::CancelKey;
+                        let present = self.state.grant_of(it.user).filter(|_| is_by_key);
+                        let grant = present.or(self.state.grants.get(&it.grant));
+                        grant.is_some_and(|grant| grant.address == it.user)
                     };
                     let Some(request) = request.ok().filter(is_granted) else { continue };
                     let inputs = request.inputs.as_ref().and_then(Payload::blob);
