@@ -67,6 +67,15 @@ pub fn record(dir: &Path, list: &Path) -> io::Result<()> {
     fs::write(list, wire::encode(&items)?)
 }
 
+/// The bytes in the files that `list` names.
+pub fn recorded_bytes(list: &Path) -> io::Result<u64> {
+    let len = |item: Item| match item.version {
+        Version::File((_, len, ..)) => len,
+        Version::Folder => 0,
+    };
+    Ok(wire::decode::<Vec<Item>>(&fs::read(list)?)?.into_iter().map(len).sum())
+}
+
 /// Deletes the inputs that are as they came, and `dir` too if that leaves nothing in it.
 pub fn remove_unchanged(dir: &Path, list: &Path) -> io::Result<()> {
     if !if_present(fs::symlink_metadata(dir))?.is_some_and(|meta| meta.is_dir()) {

@@ -1,7 +1,6 @@
 //! The processes that a task leaves when it exits.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
 use std::time::Instant;
 
 use super::Watch;
@@ -76,7 +75,7 @@ impl Watch<'_> {
         let activity = self.shim.children.activity();
         let (mut is_writing, mut modified) = (activity.has_unread_input, (0, 0));
         // Careful tools write a result as scratch and then move it, so a change counts anywhere.
-        let (output_bytes, is_all) = self.measure("", |file| {
+        let (output_bytes, is_all) = self.measure(|file| {
             modified = modified.max(if file.bytes() > 0 { file.modified() } else { (0, 0) });
             is_writing |= file.is_closed()
                 || activity.files_being_written.contains(&file.id())
@@ -94,12 +93,10 @@ impl Watch<'_> {
         (sample, if names.is_empty() { "a process".into() } else { names.join(", ") })
     }
 
-    /// The bytes so far in the logs and in a part of the workspace, and whether it could be read.
-    pub(super) fn measure(&self, part: &str, mut visit: impl FnMut(&os::Entry)) -> (u64, bool) {
+    /// The bytes so far in the logs and in the workspace, and whether it could be read.
+    pub(super) fn measure(&self, mut visit: impl FnMut(&os::Entry)) -> (u64, bool) {
         let mut bytes = self.logs.total_bytes();
-        // Written afresh, since a slash at the end would follow a link.
-        let root: PathBuf = self.workspace.join(part).components().collect();
-        let walked = os::walk(&root, |entry| {
+        let walked = os::walk(&self.workspace, |entry| {
             bytes = bytes.saturating_add(entry.bytes());
             visit(entry);
             Ok(())

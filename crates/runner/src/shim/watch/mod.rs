@@ -308,7 +308,7 @@ impl Watch<'_> {
             self.observe();
         }
         let launch = &self.offer.launch;
-        if launch.stops_at_limit && self.measure(OUT, |_| ()).0 > launch.max_output {
+        if launch.stops_at_limit && self.result_bytes() > launch.max_output {
             self.stop(End::OutputLimit);
         } else if self.linger.as_ref().is_some_and(|it| it.deadline() <= now) {
             self.terminate(now, None);

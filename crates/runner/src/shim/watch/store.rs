@@ -3,11 +3,11 @@
 use std::io;
 
 use super::Watch;
-use crate::End;
 use crate::collect::{Collection, Scratch};
-use crate::folders::{self, OUT};
+use crate::folders::{self, HOME, INPUTS, OUT, TMP};
 use crate::shim::logs::MEMORY_BYTES;
 use crate::shim::unstored::Unstored;
+use crate::{End, inputs};
 
 impl Watch<'_> {
     /// Spares a job that left nothing but a little in its logs the cost of a collection.
@@ -17,6 +17,23 @@ impl Watch<'_> {
             && self.offer.launch.outputs.is_empty()
             && self.logs_fit_in_memory()
             && folders::remove_if_empty(&self.workspace)
+    }
+
+    /// The bytes so far that would be in the result, or fewer. Inputs and scratch files are not.
+    pub(super) fn result_bytes(&self) -> u64 {
+        let (mut scratch, mut given) = (0u64, 0u64);
+        let (all, _) = self.measure(|entry| {
+            if entry.path.starts_with(HOME) || entry.path.starts_with(TMP) {
+                scratch = scratch.saturating_add(entry.bytes());
+            } else if entry.path.starts_with(INPUTS) && self.offer.launch.has_inputs {
+                given = given.saturating_add(entry.bytes());
+            }
+        });
+        if given > 0 {
+            let list = self.shim.folders.input_list(self.offer.launch.job);
+            given = given.min(inputs::recorded_bytes(&list).unwrap_or(given));
+        }
+        all.saturating_sub(scratch).saturating_sub(given)
     }
 
     fn logs_fit_in_memory(&self) -> bool {
