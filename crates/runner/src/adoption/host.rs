@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use sealrun_protocol::{Hash, JobId};
 
@@ -19,6 +20,8 @@ use crate::{Finished, Output, Remarks, ShimId, SupervisorId};
 const RESTORED: &str = "restored";
 /// Lists the latest supervisors whose jobs were taken over from another folder.
 const ADOPTED: &str = "adopted";
+/// Another folder whose disk has failed for this long is as good as deleted.
+const DEAD_AFTER: Duration = Duration::from_secs(15);
 
 pub struct RealHost {
     folders: Folders,
@@ -34,6 +37,8 @@ pub struct RealHost {
     marks: BTreeMap<ShimId, Mark>,
     /// The supervisors that were not found in this folder, and their own if a shim is still in it.
     elsewhere: BTreeMap<SupervisorId, Option<OtherFolder>>,
+    /// Since when each search has met an I/O error in another folder.
+    failing_since: Option<Instant>,
 }
 
 impl RealHost {
@@ -58,11 +63,18 @@ impl RealHost {
             proofs,
             found: [].into(),
             elsewhere: [].into(),
+            failing_since: None,
         })
     }
 
     pub fn shims(&self) -> Vec<ShimId> {
         self.here.iter().copied().collect()
+    }
+
+    /// Shims on a dead disk wait for ever to hand over, and would keep their jobs from ending.
+    fn is_dead(&mut self, error: &io::Error) -> bool {
+        error.raw_os_error() == Some(libc::EIO)
+            && self.failing_since.get_or_insert_with(Instant::now).elapsed() >= DEAD_AFTER
     }
 
     fn holder(&self, shim: ShimId) -> io::Result<Option<SlotHolder>> {
@@ -84,7 +96,10 @@ impl Host for RealHost {
                 continue;
             }
             // A shim works in its runner's folder. A shim of 0.2.0 has only its lock to name it.
-            let other = OtherFolder::of(pid, mark.slot())?;
+            let other = match OtherFolder::of(pid, mark.slot()) {
+                Err(error) if self.is_dead(&error) => None,
+                other => other?,
+            };
             let named = mark.supervisor().or(other.as_ref().map(OtherFolder::supervisor));
             let Some(supervisor) = named.filter(|it| supervisors.contains(it)) else { continue };
             let shim = ShimId { supervisor, slot: mark.slot() };
@@ -112,6 +127,7 @@ impl Host for RealHost {
             self.folders.note(ADOPTED, supervisor.to_string().as_bytes());
         }
         self.found.extend(&found);
+        self.failing_since = None;
         Ok(found.into_iter().collect())
     }
 
