@@ -87,8 +87,10 @@ impl Kind {
         if value.contains('\0') {
             return Err(ValueError::ZeroByte);
         }
+        // A file's value is its path among the inputs.
+        let name = value.rsplit('/').next().filter(|_| matches!(self, Self::File(_)));
         if let Self::String(Some(pattern)) | Self::File(Some(pattern)) = self
-            && !pattern.is_match(value)
+            && !pattern.is_match(name.unwrap_or(value))
         {
             return Err(ValueError::NoMatch(info.pattern.clone().unwrap_or_default()));
         }

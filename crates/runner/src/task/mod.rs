@@ -194,8 +194,9 @@ impl Task {
         Ok(())
     }
 
-    /// Passes exactly when [`Self::launch`] does.
+    /// For a new request. [`Self::launch`] takes whatever passes.
     pub fn check(&self, params: &Params) -> Result<(), ParamError> {
+        self.values(params, Param::check)?;
         self.launch(JobId::default(), params).map(drop)
     }
 

@@ -20,9 +20,18 @@ pub struct Param {
 }
 
 impl Param {
+    /// For a new request.
+    pub fn check(&self, value: &str) -> Result<String, ValueError> {
+        self.kind.check(&self.info, value)
+    }
+
     /// The text that the task gets for this value.
     pub fn text(&self, value: &str) -> Result<String, ValueError> {
-        let text = self.kind.check(&self.info, value)?;
+        let text = match &self.kind {
+            // Up to 0.3.0 a pattern applied to the whole path, and such a job may still be queued.
+            Kind::File(Some(it)) if it.is_match(value) => Kind::File(None).check(&self.info, value),
+            _ => self.check(value),
+        }?;
         Ok(if self.is_file() { format!("{INPUTS_TOKEN}/{text}") } else { text })
     }
 

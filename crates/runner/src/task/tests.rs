@@ -191,3 +191,12 @@ fn the_digest_follows_behaviour_only() {
     assert_ne!(digest(""), task(&SEQUENCE.replace("0.5", "0.6")).digest());
     assert_ne!(digest(""), task(&SEQUENCE.replace("--cycles", "-c")).digest());
 }
+
+#[test]
+fn a_files_pattern_is_on_its_name_but_an_earlier_releases_job_still_runs() {
+    let task = "command = ['cat', '{s}']\nparams.s = { type = 'file', pattern = 's.*' }";
+    let task: Task = toml::from_str(task).unwrap();
+    let given = |value: &str| [("s".into(), value.into())].into();
+    assert!(task.check(&given("in/sample")).is_ok() && task.check(&given("s/budget")).is_err());
+    assert!(task.launch(JobId::default(), &given("s/budget")).is_ok());
+}
