@@ -26,6 +26,9 @@ pub enum Record {
     /// The running time at which a grant [expires](expiry).
     #[n(2)]
     Expiry(#[n(0)] Address, #[n(1)] FactId, #[n(2)] u64),
+    /// The worker time at which it left, or `None` once it is back.
+    #[n(3)]
+    Left(#[n(0)] Address, #[n(1)] Option<u64>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -33,6 +36,7 @@ pub enum Subject {
     Fact(Address, FactId),
     Account(Address, FactId),
     Expiry(Address, FactId),
+    Left(Address),
 }
 
 /// What this worker has made of one person's entry.
@@ -76,6 +80,7 @@ pub struct Saved {
     rosters: BTreeMap<Address, Roster>,
     accounts: BTreeMap<(Address, FactId), Account>,
     expiries: BTreeMap<(Address, FactId), u64>,
+    left: BTreeMap<Address, Option<u64>>,
 }
 
 impl Record {
@@ -84,6 +89,7 @@ impl Record {
             Self::Fact(fleet, id, _) => Subject::Fact(fleet, id),
             Self::Account(fleet, id, _) => Subject::Account(fleet, id),
             Self::Expiry(fleet, id, _) => Subject::Expiry(fleet, id),
+            Self::Left(fleet, _) => Subject::Left(fleet),
         }
     }
 }
@@ -96,6 +102,7 @@ impl Saved {
             }
             Record::Account(fleet, id, account) => drop(self.accounts.insert((fleet, id), account)),
             Record::Expiry(fleet, id, ran_ms) => drop(self.expiries.insert((fleet, id), ran_ms)),
+            Record::Left(fleet, time_ms) => drop(self.left.insert(fleet, time_ms)),
         }
     }
 
@@ -109,7 +116,13 @@ impl Saved {
                 self.fact(fleet, id).filter(|fact| **fact != Fact::Removed)?;
                 Record::Expiry(fleet, id, self.expiry(fleet, id)?)
             }
+            Subject::Left(fleet) => Record::Left(fleet, *self.left.get(&fleet)?),
         })
+    }
+
+    /// Each fleet that the worker has been in, and when it left, if that is recorded.
+    pub fn fleets(&self) -> impl Iterator<Item = (Address, Option<u64>)> {
+        self.rosters.keys().map(|&fleet| (fleet, self.left.get(&fleet).copied().flatten()))
     }
 
     pub fn roster(&self, fleet: Address) -> Option<&Roster> {

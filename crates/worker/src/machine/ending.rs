@@ -149,8 +149,9 @@ impl<D: Disk> Worker<D> {
     ) -> Result {
         let mut outcome = Outcome { key_scope: self.key_scope(job)?, ..outcome };
         if outcome.started == Some(false) {
-            // It must not send anybody elsewhere with a key that another worker may have used.
-            if self.veto(job)?.is_some() {
+            // It must not send anybody elsewhere with a key that another worker may have used,
+            // or that stays claimed.
+            if self.veto(job)?.is_some() || self.is_claimed_in_former_fleet(job)? {
                 outcome.key_scope = Some(KeyScope::User);
             }
             self.free_claim(job)?;

@@ -14,6 +14,7 @@ use crate::{
 use sealrun_protocol::{
     Address, JobId, codec,
     fleet::{Action, Fact, FactId, Kind, MAX_ROSTER_BYTES, Mark, Order, Replica, Report, Roster},
+    job::Statement,
     message::WorkerMessage,
     route::LinkEvent,
 };
@@ -230,6 +231,17 @@ impl<D: Disk> Worker<D> {
         self.fleet.cancelled.contains(&job)
     }
 
+    /// Whether a fleet that the worker has left may have its claim to the job's key, which it can
+    /// then no longer free.
+    pub(super) fn is_claimed_in_former_fleet(&mut self, job: JobId) -> Result<bool> {
+        let (own, known) = (self.config.fleet.as_ref().map(|it| it.fleet), self.state.jobs[&job]);
+        let former = self.state.fleet.fleets().filter(|(fleet, _)| Some(*fleet) != own);
+        let left_ms = former.map(|(_, left_ms)| left_ms.unwrap_or(u64::MAX)).max();
+        let Some(left_ms) = left_ms.filter(|_| known.key_scope.is_some()) else { return Ok(false) };
+        let receipt: Statement = codec::decode(&self.accepted(job, known)?.receipt.body)?;
+        Ok(receipt.time_ms <= left_ms)
+    }
+
     /// Why a user may not move their grant to this address.
     pub(super) fn fleet_rotation_clash(&self, from: Address, to: Address) -> Option<String> {
         let roster = self.fleet.member.as_ref()?.replica.roster();
@@ -308,6 +320,13 @@ impl<D: Disk> Worker<D> {
         self.policy.note_change();
         let membership = self.config.fleet.clone();
         let fleet = membership.as_ref().map(|membership| membership.fleet);
+        for (known, left_ms) in Vec::from_iter(self.state.fleet.fleets()) {
+            let is_left = Some(known) != fleet;
+            if is_left != left_ms.is_some() {
+                let left_ms = is_left.then(|| self.state.clock.time_ms());
+                self.record_for_fleet(fleet::Record::Left(known, left_ms))?;
+            }
+        }
         for (other, id, change) in self.state.leave_other_fleets(fleet) {
             self.change_account(other, id, change)?;
         }

@@ -6,7 +6,7 @@ use crate::bench::{Bench, DAY, HOUR, OWNER};
 use sealrun_protocol::{
     Envelope, Identity, Rng, codec,
     fleet::{Action, Edit, Grant, Put, Query, Registers, Replica, Succession, Terms},
-    job::{Reason, Request, State, Verdict},
+    job::{KeyScope, Reason, Request, State, Verdict},
     message::{ClientMessage, WorkerMessage},
     route::{Delivery, LinkCommand, LinkEvent, MirrorInfo},
 };
@@ -24,7 +24,10 @@ struct Admin {
 
 /// The worker has read a roster that allows Bob.
 fn fleet() -> (Bench, Admin) {
-    let mut bench = Bench::new();
+    enrol(Bench::new())
+}
+
+fn enrol(mut bench: Bench) -> (Bench, Admin) {
     let identity = Arc::new(Identity::from_text(&bench.users[OWNER].to_text()).unwrap());
     let replica = Replica::found("core".into(), ("ada".into(), identity.address()), Rng::seeded(2));
     let mut admin = Admin { identity, replica, successions: Vec::new() };
@@ -413,4 +416,25 @@ fn a_new_laptop_keeps_the_limits_that_were_set_on_the_worker() {
     admin.tell(&mut bench);
     let [allowed, other] = ["echo", "single"].map(|task| bench.start(2, task));
     assert_eq!((bench.runs(allowed), bench.runs(other)), (1, 0));
+}
+
+#[test]
+fn a_job_that_ends_unstarted_after_its_worker_has_left_sends_nobody_elsewhere() {
+    let mut bench = Bench::new();
+    bench.command(Command::Pause { task: None }).unwrap().unwrap();
+    let submit = |bench: &mut Bench, key| {
+        let request = bench.keyed("sequence", key);
+        bench.submit(OWNER, &request)
+    };
+    let before = submit(&mut bench, "FC1");
+    let (mut bench, _) = enrol(bench);
+    bench.settings = crate::bench::SETTINGS.into();
+    bench.restart();
+    bench.pass(SECOND);
+    let after = submit(&mut bench, "FC2");
+    let scopes = [before, after].map(|job| {
+        bench.ask(OWNER, ClientMessage::CancelId(job));
+        bench.outcome(OWNER, job).key_scope
+    });
+    assert_eq!(scopes, [Some(KeyScope::User), Some(KeyScope::Worker)]);
 }

@@ -29,7 +29,8 @@ impl Admin<'_> {
         if let Some(((name, _), _)) = present.iter().zip(reports).find(|it| it.1.is_some()) {
             bail!(
                 "{name} has a key of these and is running, so nothing was freed. Ask it: `sealrun \
-                 cancel {name}/KEY` frees a key whose job has not started"
+                 cancel {name}/KEY` frees a key whose job has not started. If it has left \
+                 the fleet, run `sealrun fleet remove {name}` first"
             );
         }
         self.edit(|edit| held.into_iter().try_for_each(|(worker, keys)| edit.free(worker, keys)))
