@@ -13,10 +13,10 @@ use super::{Effect, Result, Worker, commits::Step, lookup::Work};
 use crate::state::{
     Job, Phase, Subject, UNWRITTEN,
     ledger::KeyHome,
-    record::{Accepted, Claim, Head, Record, SpentKey, Stored},
+    record::{Accepted, Claim, Grant, Head, Record, SpentKey, Stored},
 };
 use sealrun_journal::Attachments;
-use sealrun_protocol::{JobId, job::KeyScope};
+use sealrun_protocol::{GrantId, JobId, job::KeyScope};
 use sealrun_storage::Disk;
 use std::{collections::HashSet, mem};
 
@@ -27,6 +27,8 @@ const ENTRIES_PER_STEP: u64 = 16;
 const CARRY_BYTES: u64 = 64 << 10;
 /// An idle worker writes so many in a day. A trim's own entry is larger, so it waits for them all.
 const IDLE_ENTRIES: u64 = 24;
+/// Of one name, that have ended.
+const KEPT_GRANTS: u64 = 16;
 
 #[derive(Default)]
 pub struct Compaction {
@@ -50,6 +52,8 @@ struct Run {
     carried_bytes: u64,
     has_trimmed: bool,
     has_met_jobs: bool,
+    /// No job begins to name a grant that has ended, so one look is enough.
+    grants_in_use: Option<HashSet<GrantId>>,
 }
 
 impl<D: Disk> Worker<D> {
@@ -168,9 +172,24 @@ impl<D: Disk> Worker<D> {
                 self.state.homes.remove(&subject);
                 Ok(())
             }
+            Some(Record::Grant(grant)) if self.is_obsolete(&grant, run) => {
+                self.state.forget_grant(&grant);
+                Ok(())
+            }
             Some(Record::Dropped(job, deadline_ms)) => self.cover(job, deadline_ms, run),
             current => current.map_or(Ok(()), |record| self.record(record)),
         }
+    }
+
+    /// A request that names a forgotten grant is never accepted. A name keeps its first grant and
+    /// its last few, by whose addresses a fleet's administrator may revoke it.
+    fn is_obsolete(&self, grant: &Grant, run: &mut Run) -> bool {
+        let kept_from = self.state.next_ended(&grant.name).saturating_sub(KEPT_GRANTS);
+        grant.ended.is_some_and(|ended| (1..kept_from).contains(&ended))
+            && !run
+                .grants_in_use
+                .get_or_insert_with(|| self.state.grants_in_use())
+                .contains(&grant.id)
     }
 
     fn drop_job(&mut self, first: Record, Head { job, .. }: Head, known: Job) -> Result {

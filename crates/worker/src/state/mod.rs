@@ -243,6 +243,19 @@ impl State {
         self.grants.get(self.releases.get(job).or(Some(&self.jobs.get(job)?.grant))?)
     }
 
+    /// Those that a job was sent under, or released by.
+    pub fn grants_in_use(&self) -> HashSet<GrantId> {
+        self.jobs.values().map(|job| job.grant).chain(self.releases.values().copied()).collect()
+    }
+
+    pub fn forget_grant(&mut self, grant: &Grant) {
+        self.grants.remove(&grant.id);
+        self.homes.remove(&Subject::Grant(grant.id));
+        if self.grants.values().all(|other| other.address != grant.address) {
+            self.once_granted.remove(&grant.address);
+        }
+    }
+
     pub fn has_had_grant(&self, user: Address) -> bool {
         self.once_granted.contains(&user)
     }

@@ -330,3 +330,23 @@ fn a_strangers_call_gets_only_a_few_answers() {
     assert_eq!(bench.ask_all(2, cards()).len(), 8);
     assert_eq!(bench.ask_all(OWNER, cards()).len(), 100);
 }
+
+#[test]
+fn the_journal_forgets_old_grants_and_still_accepts_no_request_under_one() {
+    let size_after = |grants| {
+        let mut bench = Bench::new();
+        let mut held = Vec::new();
+        for _ in 0..grants {
+            bench.allow("bob", 1);
+            held.push(bench.request(1, "echo", |it| it.deadline_ms += 23 * DAY.as_millis() as u64));
+            bench.command(Command::Revoke { name: "bob".into() }).unwrap().unwrap();
+        }
+        bench.pass(21 * DAY);
+        bench.restart();
+        bench.allow("bob", 1);
+        held.iter().for_each(|request| _ = bench.submit(1, request));
+        assert_eq!(bench.spawned, []);
+        bench.worker.status().journal.bytes
+    };
+    assert!(size_after(300) < size_after(20) + 2000);
+}
