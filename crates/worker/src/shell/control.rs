@@ -3,6 +3,8 @@
 //! A command carries a token made from the worker's key. Tasks run under the same account and may
 //! reach the socket, but they cannot read the key.
 
+mod unconfirmed;
+
 use super::{Answer, Event};
 use crate::{Command, setup};
 use anyhow::{Context, Result, anyhow, bail};
@@ -13,6 +15,7 @@ use std::{
     fs::{self, File},
     os::fd::AsRawFd,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 use tokio::{
@@ -21,6 +24,7 @@ use tokio::{
     sync::{mpsc, oneshot},
     time::{sleep, timeout},
 };
+use unconfirmed::Saved;
 
 const VERSION: u32 = 1;
 const MAX_COMMAND_BYTES: u64 = 1 << 20;
@@ -37,7 +41,7 @@ pub(super) struct OtherRelease;
 #[derive(Debug, thiserror::Error)]
 #[error(
     "the command is not confirmed, so run it again. The worker already obeys a revocation or a \
-     deletion, but its mirrors may not, and a crash could undo it"
+     pause, even after a restart, but its mirrors may not"
 )]
 struct Unconfirmed;
 
@@ -77,11 +81,19 @@ pub(super) fn listen(
     let folder = File::open(dir)?;
     let _ = fs::remove_file(socket_path(&folder));
     let listener = UnixListener::bind(socket_path(&folder)).context("cannot make admin.sock")?;
-    let token = token(identity);
+    let (token, unconfirmed) = (token(identity), Arc::new(Saved::open(dir)));
+    // Now, so that they come before any other command and any start.
+    let repeated = Vec::from_iter(unconfirmed.list()?.into_iter().map(|(path, command)| {
+        let answer = send(command, &events);
+        async move { answer.await.map(|_| unconfirmed::remove(&path)) }
+    }));
     Ok(async move {
+        repeated.into_iter().for_each(|it| drop(tokio::spawn(it)));
         loop {
             match listener.accept().await {
-                Ok((stream, _)) => drop(tokio::spawn(answer(stream, token, events.clone()))),
+                Ok((stream, _)) => {
+                    drop(tokio::spawn(answer(stream, token, events.clone(), unconfirmed.clone())))
+                }
                 Err(_) => sleep(Duration::from_millis(100)).await,
             }
         }
@@ -120,6 +132,7 @@ async fn answer(
     mut stream: UnixStream,
     token: Hash,
     events: mpsc::UnboundedSender<Event>,
+    unconfirmed: Arc<Saved>,
 ) -> Result<()> {
     let mut bytes = Vec::new();
     timeout(PATIENCE, (&mut stream).take(MAX_COMMAND_BYTES).read_to_end(&mut bytes)).await??;
@@ -128,7 +141,10 @@ async fn answer(
         Ok(Call { version: VERSION, token: given, command })
             if Hash::of(&given.0) == Hash::of(&token.0) =>
         {
-            submit(command, &events).await?
+            let path = unconfirmed.save(&command);
+            let answer = submit(command, &events).await?;
+            path.iter().for_each(|path| unconfirmed::remove(path));
+            answer
         }
         Ok(_) => Err("the command is from another version, or lacks this worker's key".into()),
         Err(error) => Err(format!("{UNREADABLE}: {error}")),
@@ -141,9 +157,13 @@ pub(super) async fn submit(
     command: Command,
     events: &mpsc::UnboundedSender<Event>,
 ) -> Result<Answer> {
+    Ok(send(command, events).await?)
+}
+
+fn send(command: Command, events: &mpsc::UnboundedSender<Event>) -> oneshot::Receiver<Answer> {
     let (sender, answer) = oneshot::channel();
     let _ = events.send(Event::Command(command, sender));
-    Ok(answer.await?)
+    answer
 }
 
 fn token(identity: &Identity) -> Hash {
