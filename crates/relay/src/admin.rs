@@ -142,13 +142,13 @@ pub fn run(command: Command) -> Result<(), Error> {
                 find(policy, &terms.institute).map(|_| terms.apply(policy, wall_ms))
             })
         }
-        Command::Token(TokenCommand::Revoke { folder, institute, old }) => {
+        Command::Token(TokenCommand::Revoke { folder, institute, old: true }) => {
+            revoke_old_tokens(&folder.open()?, &institute)
+        }
+        Command::Token(TokenCommand::Revoke { folder, institute, old: false }) => {
             change(&folder.open()?, |policy, wall_ms| {
-                find(policy, &institute)?;
-                match old {
-                    true => policy.revoke_old_tokens(&institute),
-                    false => policy.set(Rule::End { institute, expires_ms: 0 }, wall_ms),
-                }
+                let institute = find(policy, &institute)?.name;
+                policy.set(Rule::End { institute, expires_ms: 0 }, wall_ms);
                 Ok(())
             })
         }
@@ -350,6 +350,25 @@ fn set_rule(store: &Store, rule: Rule) -> Result<(), Error> {
     })
 }
 
+/// This node may have missed a rotation, and learn of it only while it waits for the others.
+fn revoke_old_tokens(store: &Store, institute: &str) -> Result<(), Error> {
+    loop {
+        let revoke = |policy: &mut Policy| {
+            find(policy, institute).map(|_| policy.revoke_old_tokens(institute))
+        };
+        match change(store, |policy, _| revoke(policy)) {
+            Err(Error::Unconfirmed(_)) => return Err(Error::NewestUnknown),
+            done => done?,
+        }
+        let mut policy = store.policy()?;
+        let confirmed = policy.digest();
+        revoke(&mut policy)?;
+        if policy.digest() == confirmed {
+            return Ok(());
+        }
+    }
+}
+
 fn change(
     store: &Store,
     edit: impl FnOnce(&mut Policy, u64) -> Result<(), Error>,
@@ -358,14 +377,18 @@ fn change(
     confirm(store)
 }
 
-/// Waits until most nodes have saved the folder's rules, unless it knows of no other node.
+/// Waits until most nodes have saved the folder's rules, unless its node is alone and not running.
 fn confirm(store: &Store) -> Result<(), Error> {
     let give_up_at = Instant::now() + CONFIRMATION_WAIT;
+    let is_running = matches!(store.lock(), Err(Error::Locked(_)));
     loop {
         let (copies, peers) = (store.rule_copies(), store.membership().peers);
         let is_current = copies.digest == store.policy()?.digest();
-        if is_current && copies.are_a_majority() || copies.peers == 0 && peers.is_empty() {
+        let is_alone = copies.peers == 0 && peers.is_empty();
+        if is_current && copies.are_a_majority() || is_alone && !is_running {
             return Ok(());
+        } else if Instant::now() > give_up_at && is_alone {
+            return Err(Error::NotTaken);
         } else if Instant::now() > give_up_at {
             let all = peers.into_iter().map(|known| known.url).collect();
             return Err(Error::Unconfirmed(if is_current { copies.lacking } else { all }));

@@ -42,6 +42,13 @@ pub enum Error {
         .0.join(", ")
     )]
     Unconfirmed(Vec<String>),
+    #[error("the change is saved, but the running node has not taken it; restart the node")]
+    NotTaken,
+    #[error(
+        "this node cannot tell which token is the newest, since it does not reach most of the \
+         others. Run the command again once it does"
+    )]
+    NewestUnknown,
     #[error("there is no institute named {0:?}: `sealrun relay token list` shows them")]
     NoInstitute(String),
     #[error("{0:?} already has many tokens: revoke some with `sealrun relay token revoke --old`")]

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """The relay is down, and the worker was started during that outage. Its owner revokes Bob, and later restarts the worker in good order."""
+
 from steps import *
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -11,7 +12,7 @@ def case_a_revoked_users_queued_job_never_starts():
         folder = rig.folders["w"]
         rig.add_colleague("bob")
         rig.cli("submit", "w", "reagent", "tag=long", "seconds=5", "--key", "long")
-        job = rig.cli("submit", "w", "reagent", "tag=FC1", "--key", "FC1", user="bob").stdout.strip()
+        rig.cli("submit", "w", "reagent", "tag=FC1", "--key", "FC1", user="bob")
         rig.kill("relay0")
         if not CONTROL:  # In the control it has run since before the outage.
             stop(rig), rig.start_worker("w")
@@ -22,7 +23,10 @@ def case_a_revoked_users_queued_job_never_starts():
         rig.start_relay(0)
         start(rig)
         time.sleep(4)
-        need(not rig.starts()["FC1"], "the owner was told \"The worker already obeys a revocation\", nothing crashed, and Bob's queued reagent ran")
+        need(
+            not rig.starts()["FC1"],
+            'the owner was told "The worker already obeys a revocation", nothing crashed, and Bob\'s queued reagent ran',
+        )
 
 
 main(globals())

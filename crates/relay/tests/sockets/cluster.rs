@@ -141,3 +141,17 @@ async fn a_change_of_rules_succeeds_only_once_most_nodes_have_saved_it() {
     assert!(matches!(done, Err(Error::Unconfirmed(nodes)) if nodes.len() == 2));
     assert!(Store::open(first.dir.path()).unwrap().policy().unwrap().is_blocked(key));
 }
+
+#[tokio::test]
+async fn a_change_of_rules_fails_if_a_sole_node_runs_and_does_not_take_it() {
+    use sealrun_relay::{Error, store::Store};
+    let [sole] = cluster::<1>().await;
+    let block = |key| format!("block {}", sealrun_protocol::Address([key; 32]));
+    admin(&sole.dir, &block(1)).await.unwrap();
+
+    let dir = sole.stop().await;
+    admin(&dir, &block(2)).await.unwrap();
+    // As a node of an earlier release, which cannot read the rule, would.
+    let _lock = Store::open(dir.path()).unwrap().lock().unwrap();
+    assert!(matches!(admin(&dir, &block(3)).await, Err(Error::NotTaken)));
+}
