@@ -62,8 +62,8 @@ pub struct Keeper {
     peers: Peers,
     changes: Changes,
     claims: Claims,
-    /// For each key with no chosen succession, the successor that each peer has voted for.
-    votes: BTreeMap<Address, BTreeMap<Address, Address>>,
+    /// For each key with no chosen succession, the successor that each peer has voted for, and when.
+    votes: BTreeMap<Address, BTreeMap<Address, (Address, u64)>>,
     waiting: VecDeque<Waiting>,
     waiting_bytes: usize,
 }
@@ -231,7 +231,8 @@ impl Keeper {
                 continue;
             }
             let key = value.key();
-            let vote = if let Value::Succession(_, it) = &value { Some(it.to()) } else { None };
+            let vote =
+                if let Value::Succession(at, it) = &value { Some((it.to(), *at)) } else { None };
             let writes = values::merge(store, value, source, now.wall_ms)?;
             let is_held = writes.is_empty() || has_room && self.write(writes, store)?;
             if !is_held {
@@ -240,8 +241,8 @@ impl Keeper {
             let Some(key) = key else { continue };
             if !matches!(values::held(store, key)?, Some(Value::Succession(..))) {
                 self.votes.remove(&key);
-            } else if let Some(to) = vote.filter(|_| has_vote) {
-                self.votes.entry(key).or_default().insert(peer, to);
+            } else if let Some(vote) = vote.filter(|_| has_vote) {
+                self.votes.entry(key).or_default().insert(peer, vote);
             }
         }
         self.peers.handle_page(&message, now.tick);
@@ -305,7 +306,8 @@ impl Keeper {
             }
         }
         if let Some(key) = put_key
-            && let Some(Value::Succession(_, it) | Value::Chosen(_, it)) = values::held(store, key)?
+            && let Some(Value::Succession(_, it) | Value::Chosen(_, it, _)) =
+                values::held(store, key)?
         {
             bare.vote = Some(it.to());
         }
@@ -325,22 +327,27 @@ impl Keeper {
         key: Address,
     ) -> Result<Option<(u64, Succession)>, Error> {
         let (time_ms, own) = match values::held(store, key)? {
-            Some(Value::Chosen(time_ms, chosen)) => return Ok(Some((time_ms, chosen))),
+            Some(Value::Chosen(time_ms, chosen, majority_ms)) => {
+                return Ok(Some((majority_ms.unwrap_or(time_ms).min(time_ms), chosen)));
+            }
             Some(Value::Succession(time_ms, own)) => (time_ms, own),
             _ => return Ok(None),
         };
         let vote_of = |(_, peer)| self.votes.get(&key)?.get(&peer);
-        let agreeing = self.peers.mirrors().filter_map(vote_of).filter(|&&to| to == own.to());
-        if !self.peers.is_majority(agreeing.count()) {
+        let agreeing = self.peers.mirrors().filter_map(vote_of).filter(|vote| vote.0 == own.to());
+        let mut times = Vec::from_iter(agreeing.map(|vote| vote.1).chain([time_ms]));
+        times.sort_unstable();
+        // The last vote of the first majority, so that no one slow clock revives an expired ticket.
+        let Some(last) = (0..times.len()).find(|&others| self.peers.is_majority(others)) else {
             return Ok(None);
-        }
-        let writes =
-            values::merge(store, Value::Chosen(time_ms, own.clone()), Source::Peer, time_ms)?;
+        };
+        let chosen = Value::Chosen(time_ms, own.clone(), Some(times[last]));
+        let writes = values::merge(store, chosen, Source::Peer, time_ms)?;
         if !self.write(writes, store)? {
             return Ok(None);
         }
         self.votes.remove(&key);
-        Ok(Some((time_ms, own)))
+        Ok(Some((time_ms.min(times[last]), own)))
     }
 
     fn counts_a_lost_disk(&self, voters: &[Address]) -> bool {

@@ -118,15 +118,24 @@ pub fn merge<D: Disk>(
             let write = (first, codec::encode(&(time_ms, &succession)));
             Writes::from_iter((is_taken && succession.is_genuine()).then_some(write))
         }
-        (Value::Chosen(time_ms, chosen), held @ (None | Some(Value::Succession(..)))) => {
+        (
+            Value::Chosen(time_ms, chosen, majority_ms),
+            held @ (None | Some(Value::Succession(..))),
+        ) => {
             let time_ms = match held {
                 Some(Value::Succession(at, vote)) if vote.to() == chosen.to() => at,
                 _ if from == Source::Refill => time_ms,
                 _ => wall_ms,
             };
             let is_genuine = chosen.is_genuine();
-            let write = (first, codec::encode(&Value::Chosen(time_ms, chosen)));
+            let write = (first, codec::encode(&Value::Chosen(time_ms, chosen, majority_ms)));
             Writes::from_iter(is_genuine.then_some(write))
+        }
+        // Another majority may have had it sooner.
+        (Value::Chosen(_, other, Some(new_ms)), Some(Value::Chosen(time_ms, own, own_ms)))
+            if other.to() == own.to() && own_ms.is_none_or(|own_ms| new_ms < own_ms) =>
+        {
+            vec![(first, codec::encode(&Value::Chosen(time_ms, own, Some(new_ms))))]
         }
         _ => Writes::new(),
     })

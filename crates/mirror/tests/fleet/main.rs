@@ -198,6 +198,20 @@ fn a_claim_counts_only_in_time_and_on_a_majority() {
 }
 
 #[test]
+fn a_claim_that_came_in_time_counts_through_a_mirror_that_learned_of_it_late() {
+    let (mut net, mut ada) = Net::new(1);
+    let mut worker = net.add_worker(&mut ada);
+    let ticket = net.invite(&mut ada, "bob");
+    net.up[2] = false;
+    net.join(&ticket);
+    net.now.wall_ms += 2 * HOUR_MS;
+    net.up = [false, true, true];
+    net.connect();
+    net.read(&mut worker);
+    assert_eq!(worker.people(), ["ada", "bob"]);
+}
+
+#[test]
 fn the_relay_cannot_claim_an_invitation_or_name_a_successor() {
     let (mut net, mut ada) = Net::new(1);
     let mut worker = net.add_worker(&mut ada);

@@ -49,7 +49,7 @@ pub struct Registers {
     pub digest: Option<Hash>,
     #[n(1)]
     pub roster: Option<SealedRoster>,
-    /// Those that the mirror knows to be chosen, each with the time at which it got it.
+    /// Those that the mirror knows to be chosen, each with the time by which it, or a majority, had it.
     #[n(2)]
     pub successions: Vec<(u64, Succession)>,
     /// Of further rosters that it has from its peers, any of which may have been confirmed.
@@ -109,9 +109,10 @@ pub enum Value {
     /// The mirror's vote, with the time at which it got it.
     #[n(1)]
     Succession(#[n(0)] u64, #[n(1)] Succession),
-    /// Likewise, once a majority is known to have voted for it. It replaces any vote.
+    /// Likewise, once a majority is known to have voted for it. It replaces any vote. Last comes
+    /// the time by which that majority had voted, which releases up to 0.3.0 did not record.
     #[n(2)]
-    Chosen(#[n(0)] u64, #[n(1)] Succession),
+    Chosen(#[n(0)] u64, #[n(1)] Succession, #[n(2)] Option<u64>),
     #[n(3)]
     Claims(#[n(0)] crate::claims::Batch),
 }
@@ -126,7 +127,7 @@ impl Value {
     pub fn key(&self) -> Option<Address> {
         match self {
             Self::Roster(roster) => roster.fleet(),
-            Self::Succession(_, it) | Self::Chosen(_, it) => Some(it.from()),
+            Self::Succession(_, it) | Self::Chosen(_, it, _) => Some(it.from()),
             Self::Claims(_) => None,
         }
     }
