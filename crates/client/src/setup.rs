@@ -86,7 +86,7 @@ pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Add
     let mut all = Vec::from_iter(workers.iter().map(|it| it.address).chain(in_fleets.clone()));
     ensure_answered(&old, &all).await?;
     all.truncate(sealrun_protocol::source::MAX_BORROWERS);
-    let borrowers = Some(all);
+    let borrowers = all;
     workers.retain(|it| !in_fleets.contains(&it.address));
     // Nobody moves until all are within reach, so a rotation is seldom left half done.
     let still = "the old identity may still read your results";
@@ -110,7 +110,7 @@ pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Add
         // With no grant, it has moved already or there is nothing to move.
         let Some(grant) = old.grant(worker.address) else { continue };
         let message =
-            ClientMessage::Rotate(grant, next.identity().public().clone(), borrowers.clone());
+            ClientMessage::rotate(worker.address, grant, &next.identity(), borrowers.clone());
         match old.ask_to_confirm(worker.address, message, still).await? {
             WorkerMessage::Denied(_) if removed.contains(&worker.address) => {
                 unconfirmed(&worker.name)

@@ -64,6 +64,7 @@ pub enum Label {
     Roster,
     Appointment,
     Succession,
+    Rotation,
     Claims,
     Permit,
     Redirect,
@@ -217,6 +218,7 @@ impl Label {
             Self::Appointment => "sealrun/1/appointment",
             Self::Claims => "sealrun/1/claims",
             Self::Succession => "sealrun/1/succession",
+            Self::Rotation => "sealrun/1/rotation",
             Self::Permit => "sealrun/1/permit",
             Self::Redirect => "sealrun/1/redirect",
         }

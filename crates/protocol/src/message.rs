@@ -4,7 +4,8 @@
 //! answers an empty list too, so that a client can learn its counter and notice a loss.
 
 use crate::{
-    Address, Epoch, GrantId, JobId, PublicKeys, Reader, Secret, history,
+    Address, Epoch, GrantId, Identity, JobId, Label, PublicKeys, Reader, Secret, Signature, codec,
+    history,
     job::Blob,
     mailbox::MailboxKey,
     signed::Signed,
@@ -56,7 +57,7 @@ pub enum ClientMessage {
     /// Moves this grant's name, keys and jobs to a new identity. Answered by [`WorkerMessage::Rotated`].
     /// The user's other workers may hold permits of the old one, which go on.
     #[n(12)]
-    Rotate(#[n(0)] GrantId, #[n(1)] PublicKeys, #[n(2)] Option<Vec<Address>>),
+    Rotate(#[n(0)] GrantId, #[n(1)] PublicKeys, #[n(2)] Vec<Address>, #[n(3)] Consent),
     /// The public keys of somebody who may rebuild the worker, if its card asks for them.
     #[n(13)]
     Introduce(#[n(0)] PublicKeys),
@@ -81,11 +82,34 @@ pub enum ClientMessage {
     /// Lets a suspended job start, on the word of this grant. Answered, once committed, by
     /// [`WorkerMessage::Released`].
     #[n(24)]
-    Release(#[n(0)] JobId, #[n(1)] GrantId),
+    Release(#[n(0)] JobId, #[n(1)] GrantId, #[n(2)] Option<Vec<Permit>>),
     /// From a worker: a ticket, and a job whose outcome it may read. Answered by
     /// [`WorkerMessage::Loan`] once that job has ended.
     #[n(27)]
     Borrow(#[n(0)] JobId, #[n(1)] JobId, #[n(2)] Box<Permit>),
+}
+
+/// A new key's word that it takes over one grant. Without it, a user could occupy another's address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Consent(#[n(0)] Signature);
+
+impl Consent {
+    pub fn is_given(&self, by: &PublicKeys, worker: Address, grant: GrantId) -> bool {
+        by.proof().verify(Label::Rotation, &codec::encode(&(worker, grant)), &self.0).is_ok()
+    }
+}
+
+impl ClientMessage {
+    pub fn rotate(
+        worker: Address,
+        grant: GrantId,
+        next: &Identity,
+        borrowers: Vec<Address>,
+    ) -> Self {
+        let consent = Consent(next.sign(Label::Rotation, &codec::encode(&(worker, grant))));
+        Self::Rotate(grant, next.public().clone(), borrowers, consent)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

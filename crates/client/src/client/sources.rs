@@ -193,7 +193,7 @@ impl Client {
         Err(Error::BadSource { name, why })
     }
 
-    fn permit(&self, terms: Terms) -> Permit {
+    pub(super) fn permit(&self, terms: Terms) -> Permit {
         let state = self.state();
         let book = state.core.book();
         let receipt =

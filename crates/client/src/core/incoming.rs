@@ -317,9 +317,9 @@ fn answers(reply: &WorkerMessage, question: &ClientMessage) -> bool {
         (ClientMessage::Fleet(number, _), WorkerMessage::Fleet(of, _)) => number == of,
         (ClientMessage::History(query), WorkerMessage::History(of, _)) => query == of,
         (ClientMessage::SharedBy(job), WorkerMessage::SharedBy(of, _))
-        | (ClientMessage::Release(job, _), WorkerMessage::Released(of, _)) => job == of,
+        | (ClientMessage::Release(job, ..), WorkerMessage::Released(of, _)) => job == of,
         (ClientMessage::Introduce(_), WorkerMessage::Card(_, card)) => !card.wants_keys,
-        (ClientMessage::Rotate(_, keys, _), WorkerMessage::Rotated(address)) => {
+        (ClientMessage::Rotate(_, keys, ..), WorkerMessage::Rotated(address)) => {
             keys.address() == *address
         }
         (

@@ -149,7 +149,9 @@ async fn a_change_of_rules_fails_if_a_sole_node_runs_and_does_not_take_it() {
     let block = |key| format!("block {}", sealrun_protocol::Address([key; 32]));
     admin(&sole.dir, &block(1)).await.unwrap();
 
-    let dir = sole.stop().await;
+    let Relay { node, dir } = sole;
+    drop(node);
+    until(|| Store::open(dir.path()).unwrap().lock().is_ok()).await;
     admin(&dir, &block(2)).await.unwrap();
     // As a node of an earlier release, which cannot read the rule, would.
     let _lock = Store::open(dir.path()).unwrap().lock().unwrap();

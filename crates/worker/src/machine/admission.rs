@@ -9,7 +9,7 @@ use super::{
     ending::unstarted,
     lookup::Spent,
     scheduler::{Active, Stage},
-    sessions::Caller,
+    sessions::{Caller, NO_SESSION},
     space::Upload,
 };
 use crate::state::{
@@ -26,6 +26,8 @@ use sealrun_protocol::{
     signed::Signed,
 };
 use sealrun_storage::Disk;
+
+const FARTHEST_CANCEL_MS: u64 = 365 * 24 * 3600 * 1000;
 
 /// What is known of a request's input blob.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -148,6 +150,11 @@ impl<D: Disk> Worker<D> {
             }
             decision => decision,
         };
+        let is_recorded = matches!(decision, Decision::Settle(_) | Decision::Accept { .. });
+        let decision = match is_recorded && self.is_too_far_to_record(caller, &request, cancel) {
+            true => Decision::NotNow(Wait::TooFarAhead),
+            false => decision,
+        };
         let is_ready = blob.is_none() || cancel || inputs == Inputs::Stored;
         let consumed = grant.as_ref().zip(request.key.as_ref()).filter(|(grant, _)| {
             matches!(decision, Decision::Accept { .. })
@@ -178,7 +185,9 @@ impl<D: Disk> Worker<D> {
                     if cancel {
                         self.cancel(used.job, "cancelled by its user")?;
                     } else if head.deadline_ms > self.state.clock.time_ms() {
-                        self.release(used.job, head.grant)?;
+                        let sources = request.sources.iter().flatten();
+                        let permits = Vec::from_iter(sources.filter_map(|it| it.permit));
+                        self.release(used.job, head.grant, &permits)?;
                     }
                     self.report_use(caller.session, &used);
                 }
@@ -238,6 +247,7 @@ impl<D: Disk> Worker<D> {
         self.scheduler.enqueue(job, active);
         if let Some(sources) = sources {
             self.sources.add(job, sources);
+            self.sources.set_permits(job, self.state.permits.get(&job).map_or(&[], Vec::as_slice));
             self.scheduler.job_mut(job).source_bytes = Some(0);
             self.set_stage(job, Stage::Awaiting);
         }
@@ -370,10 +380,18 @@ impl<D: Disk> Worker<D> {
         Ok(task.digest())
     }
 
+    /// A record stays until its request's deadline. But this clock may be the wrong one, and a cancel
+    /// must not be lost to that: it gets a wide margin, and one that was left cannot be repeated.
+    fn is_too_far_to_record(&self, caller: Caller, request: &Request, cancel: bool) -> bool {
+        let ahead_ms = request.deadline_ms.saturating_sub(self.state.clock.time_ms());
+        match cancel {
+            true => caller.session != NO_SESSION && ahead_ms > FARTHEST_CANCEL_MS,
+            false => ahead_ms > MAX_LIFETIME_MS,
+        }
+    }
+
     fn obstacle(&self, request: &Request, grant: &Grant) -> Option<Wait> {
-        if request.deadline_ms > self.state.clock.time_ms() + MAX_LIFETIME_MS {
-            Some(Wait::TooFarAhead)
-        } else if self.mode != Mode::Open {
+        if self.mode != Mode::Open {
             Some(Wait::Draining)
         } else if !self.has_room_for_request(request) {
             Some(Wait::DiskFull)

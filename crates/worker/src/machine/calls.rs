@@ -189,10 +189,12 @@ impl<D: Disk> Worker<D> {
             ClientMessage::Received(jobs) => self.note_received(user, jobs),
             ClientMessage::Missed(counters) => self.send_missed(caller, counters),
             ClientMessage::Join(secret) => self.join(caller, secret)?,
-            ClientMessage::Rotate(grant, keys, borrowers) => {
-                self.rotate(caller, grant, &keys, &borrowers.unwrap_or_default())?
+            ClientMessage::Rotate(grant, keys, borrowers, consent) => {
+                self.rotate(caller, grant, (&keys, consent), &borrowers)?
             }
-            ClientMessage::Release(job, grant) => self.ask_to_release(caller, job, grant)?,
+            ClientMessage::Release(job, grant, permits) => {
+                self.ask_to_release(caller, job, grant, &permits.unwrap_or_default())?
+            }
             ClientMessage::Introduce(keys) => self.introduce(&keys),
             ClientMessage::Fleet(number, marks) => self.report_to_fleet(caller, number, &marks),
             ClientMessage::Watch(job, _)

@@ -2,7 +2,10 @@
 
 use super::{Result, Worker, commits::Step, ending::REVOKED, scheduler::Stage, sessions::Caller};
 use crate::state::record::{Grant, Invite, Owner, Reading, Record};
-use sealrun_protocol::{Address, GrantId, Hash, JobId, PublicKeys, Secret, message::WorkerMessage};
+use sealrun_protocol::{
+    Address, GrantId, Hash, JobId, PublicKeys, Secret,
+    message::{Consent, WorkerMessage},
+};
 use sealrun_storage::Disk;
 use std::mem;
 
@@ -163,7 +166,7 @@ impl<D: Disk> Worker<D> {
         &mut self,
         caller: Caller,
         id: GrantId,
-        keys: &PublicKeys,
+        (keys, consent): (&PublicKeys, Consent),
         borrowers: &[Address],
     ) -> Result {
         let address = keys.address();
@@ -171,6 +174,9 @@ impl<D: Disk> Worker<D> {
             self.state.grants.get(&id).filter(|grant| grant.address == caller.user).cloned();
         let moved = |name| self.state.grant_named(name).is_some_and(|new| new.address == address);
         let denial = match &grant {
+            _ if !consent.is_given(keys, self.identity.address(), id) => {
+                Some("the new key has not signed for this change".into())
+            }
             Some(grant) if moved(&grant.name) => None,
             Some(grant) if grant.live => {
                 let clash = self.name_clash(&grant.name, address);

@@ -5,13 +5,14 @@
 
 use super::{Result, Worker, commits::Step, sessions::Caller};
 use crate::state::{
-    Phase,
+    Phase, State,
     record::{Grant, Permits, Record},
 };
 use sealrun_protocol::{
     Address, JobId, Label, SessionId, codec,
     fleet::{Kind, Roster},
     job::{Reason, Statement, Verdict},
+    limits::RETENTION_MS,
     message::{ClientMessage, WorkerMessage},
     signed::Signed,
     source::{Loan, MAX_BORROWERS, Permit, Terms},
@@ -24,7 +25,7 @@ use std::{collections::BTreeMap, mem};
 const MAX_WAITING: usize = 65_536;
 /// For one grant, whose record holds them.
 const MAX_FORMER_KEYS: usize = 32;
-const UNNAMED: &str = "its user's new key to send any job here that takes a file from that worker";
+const UNRELEASED: &str = "its user's new key to repeat its command, or run `sealrun release`";
 pub const UNREADABLE: &str = "its worker no longer has it, or this user may no longer read it";
 
 #[derive(Default)]
@@ -68,6 +69,10 @@ impl<D: Disk> Worker<D> {
     ) -> Result {
         let signer = permit.user.address();
         let reader = self.reader_behind(signer, job)?;
+        if reader.is_none() && self.may_be_renewed(signer) {
+            self.sessions.send(caller.session, WorkerMessage::Waiting(ticket, UNRELEASED.into()));
+            return Ok(());
+        }
         let Some(user) = reader.filter(|&user| self.state.may_read(user, &job)) else {
             return self.refuse_permit(caller.session, ticket, permit);
         };
@@ -76,7 +81,7 @@ impl<D: Disk> Worker<D> {
         } else {
             // It may be a thief's. A refusal would fail an honest job, so it waits to be named.
             let is_named = self.is_borrower_of(user, caller.user);
-            let why = if is_named { format!("job {job:.12} to end") } else { UNNAMED.into() };
+            let why = if is_named { format!("job {job:.12} to end") } else { UNRELEASED.into() };
             self.sessions.send(caller.session, WorkerMessage::Waiting(ticket, why));
             if !is_named {
                 return Ok(());
@@ -137,6 +142,14 @@ impl<D: Disk> Worker<D> {
         let Some(((heir, until_ms), &known)) = heir.zip(known) else { return Ok(None) };
         let receipt: Statement = codec::decode(&self.accepted(job, known)?.receipt.body)?;
         Ok((receipt.time_ms <= until_ms).then_some(heir))
+    }
+
+    /// A replaced key reads nothing, but a refusal would fail a job that the new one may yet release.
+    fn may_be_renewed(&self, signer: Address) -> bool {
+        let State { grants, clock, .. } = &self.state;
+        let mut replaced =
+            grants.values().filter(|it| it.address == signer).filter_map(|it| it.replaced);
+        replaced.any(|at| !clock.has_aged(&at, RETENTION_MS))
     }
 
     /// Such a worker takes no new job from the user's rotated keys.

@@ -5,7 +5,9 @@
 
 use super::{Result, Worker, commits::Step, ending::REVOKED, scheduler::Stage, sessions::Caller};
 use crate::state::record::{Grant, Record};
-use sealrun_protocol::{GrantId, JobId, limits::RETENTION_MS, message::WorkerMessage};
+use sealrun_protocol::{
+    GrantId, JobId, limits::RETENTION_MS, message::WorkerMessage, source::Permit,
+};
 use sealrun_storage::Disk;
 use std::collections::BTreeSet;
 
@@ -39,10 +41,16 @@ impl<D: Disk> Worker<D> {
     }
 
     /// Naming the grant makes a replay harmless, even if its identity has the name again later.
-    pub(super) fn ask_to_release(&mut self, caller: Caller, job: JobId, id: GrantId) -> Result {
+    pub(super) fn ask_to_release(
+        &mut self,
+        caller: Caller,
+        job: JobId,
+        id: GrantId,
+        permits: &[Permit],
+    ) -> Result {
         let is_theirs = self.state.job_of(caller.user, &job).is_some();
         let denial = match self.state.grant_of(caller.user).filter(|grant| grant.id == id) {
-            Some(_) if is_theirs => self.release(job, id)?,
+            Some(_) if is_theirs => self.release(job, id, permits)?,
             Some(_) => Some("only the job's own user can release it"),
             None => Some("this identity has no such grant on the worker"),
         };
@@ -52,7 +60,13 @@ impl<D: Disk> Worker<D> {
     }
 
     /// Has a live grant of the job's user vouch for it. Returns why that cannot be done.
-    pub(super) fn release(&mut self, job: JobId, by: GrantId) -> Result<Option<&'static str>> {
+    pub(super) fn release(
+        &mut self,
+        job: JobId,
+        by: GrantId,
+        permits: &[Permit],
+    ) -> Result<Option<&'static str>> {
+        self.renew_permits(job, self.state.grants[&by].address, permits)?;
         let Some(active) = self.scheduler.get(&job).filter(|_| self.is_suspended(job)) else {
             return Ok(None);
         };

@@ -14,7 +14,9 @@ use clock::Clock;
 use filings::{Filings, Note};
 use ledger::{KeyHome, Ledger, NameId};
 use record::{Claim, Grant, Head, Invite, Owner, Record};
-use sealrun_protocol::{Address, BlobId, GrantId, Hash, JobId, claims::Family, job::KeyScope};
+use sealrun_protocol::{
+    Address, BlobId, GrantId, Hash, JobId, claims::Family, job::KeyScope, source::Permit,
+};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 /// The sequence number of a record that is in the open batch. It is above every committed one.
@@ -59,6 +61,8 @@ pub struct State {
     pub homes: HashMap<Subject, u64>,
     /// The unfinished jobs that were released, each with the grant that did it.
     releases: BTreeMap<JobId, GrantId>,
+    /// Of unfinished jobs, for each source on another worker, in order.
+    pub permits: BTreeMap<JobId, Vec<Permit>>,
     by_name: BTreeMap<String, GrantId>,
     by_address: HashMap<Address, GrantId>,
     names: HashMap<NameId, String>,
@@ -98,6 +102,7 @@ pub enum Subject {
     Grant(GrantId),
     Invite(Hash),
     Release(JobId),
+    Permits(JobId),
     MailboxKey(Address),
     Fleet(crate::fleet::Subject),
     Doubt(Family),
@@ -128,6 +133,7 @@ impl State {
             }
             Record::Owner(owner) => self.owner = Some(owner.clone()),
             Record::Grant(grant) => self.apply_grant(grant),
+            Record::Permits(job, permits) => drop(self.permits.insert(*job, permits.clone())),
             Record::Released(job, grant) => drop(self.releases.insert(*job, *grant)),
             Record::Cancelled(job, why) => drop(self.cancels.insert(*job, why.clone())),
             Record::Leads(leads) => self.leads.clone_from(leads),
@@ -216,6 +222,7 @@ impl State {
             Subject::Uploaded => {
                 Some(Record::Claims(claims::Record::Uploaded(self.claims.uploaded.clone())))
             }
+            Subject::Permits(job) => Some(Record::Permits(job, self.permits.get(&job)?.clone())),
             Subject::Release(job) => Some(Record::Released(job, *self.releases.get(&job)?)),
             Subject::Cancel(job) => Some(Record::Cancelled(job, self.cancels.get(&job)?.clone())),
             Subject::Leads => Some(Record::Leads(self.leads.clone())),
@@ -324,6 +331,9 @@ impl State {
 
     fn end(&mut self, job: JobId, seq: u64) {
         self.step(&job, Phase::Ended, seq);
+        if self.permits.remove(&job).is_some() {
+            self.homes.remove(&Subject::Permits(job));
+        }
         if self.releases.remove(&job).is_some() {
             self.homes.remove(&Subject::Release(job));
         }
@@ -406,6 +416,7 @@ impl Subject {
             Record::Claims(claims::Record::Doubt(key)) => Some(Self::Doubt(*key)),
             Record::Claims(claims::Record::Uploaded(_)) => Some(Self::Uploaded),
             Record::Claims(claims::Record::Rival(job, _)) => Some(Self::Rival(*job)),
+            Record::Permits(job, _) => Some(Self::Permits(*job)),
             Record::Released(job, _) => Some(Self::Release(*job)),
             Record::Cancelled(job, _) => Some(Self::Cancel(*job)),
             Record::Leads(_) => Some(Self::Leads),

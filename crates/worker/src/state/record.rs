@@ -6,6 +6,7 @@ use sealrun_protocol::{
     Address, BlobId, GrantId, Hash, JobId, Reader, Secret, codec,
     job::{Action, KeyScope, Outcome, Request, Statement, Summary, Verdict},
     signed::Signed,
+    source::Permit,
 };
 use sealrun_runner::SupervisorId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -100,6 +101,9 @@ pub enum Record {
     /// When keys were last forgotten. It outlasts [`Self::ForgetKeys`].
     #[n(39)]
     Forgot(#[n(0)] u64),
+    /// They replace those of the job's request, which an earlier key of its user signed.
+    #[n(55)]
+    Permits(#[n(0)] JobId, #[n(1)] Vec<Permit>),
     #[n(19)]
     Stored(#[n(0)] Stored),
     #[n(20)]

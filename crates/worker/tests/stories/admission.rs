@@ -207,3 +207,14 @@ fn a_mistyped_setting_is_named() {
     }
     assert!(Config::parse(&format!("\u{feff}{}", SETTINGS.replace('\n', "\r\n"))).is_ok());
 }
+
+#[test]
+fn no_refusal_or_cancel_is_recorded_for_a_deadline_that_is_years_away() {
+    let mut bench = Bench::new();
+    let far = |request: &mut Request| request.deadline_ms += 100 * 365 * 24 * 3600 * 1000;
+    let [unknown, known] = ["nosuch", "echo"].map(|task| bench.request(OWNER, task, far));
+    for message in [ClientMessage::Submit(unknown), ClientMessage::Cancel(known)] {
+        let answer = bench.ask(OWNER, message);
+        assert!(matches!(answer[..], [WorkerMessage::NotNow(_, Wait::TooFarAhead)]));
+    }
+}

@@ -105,11 +105,8 @@ fn a_new_identity_keeps_its_keys_and_results() {
     let request = bench.keyed("sequence", "K");
     let job = bench.submit(OWNER, &request);
     bench.finish(job);
-    let rotate = ClientMessage::Rotate(
-        bench.card(OWNER).grant.unwrap(),
-        bench.users[1].public().clone(),
-        None,
-    );
+    let grant = bench.card(OWNER).grant.unwrap();
+    let rotate = ClientMessage::rotate(bench.address(), grant, &bench.users[1], Vec::new());
     assert_eq!(bench.ask(OWNER, rotate), [WorkerMessage::Rotated(bench.users[1].address())]);
     bench.restart();
     assert_eq!(bench.card(OWNER).grant, None);
@@ -230,11 +227,8 @@ fn a_pause_outlasts_restarts_and_the_owner_can_cancel_any_job() {
 }
 
 fn rotate(bench: &mut Bench, to: usize) {
-    let rotate = ClientMessage::Rotate(
-        bench.card(OWNER).grant.unwrap(),
-        bench.users[to].public().clone(),
-        None,
-    );
+    let grant = bench.card(OWNER).grant.unwrap();
+    let rotate = ClientMessage::rotate(bench.address(), grant, &bench.users[to], Vec::new());
     assert_eq!(
         bench.ask(OWNER, rotate).pop(),
         Some(WorkerMessage::Rotated(bench.users[to].address()))

@@ -162,7 +162,7 @@ fn only_the_present_identity_is_served() {
     assert_eq!(bench.search(OWNER, old, &key("K")), None);
 
     let grant = bench.card(GUEST).grant.unwrap();
-    bench.ask(GUEST, ClientMessage::Rotate(grant, bench.users[2].public().clone(), None));
+    bench.ask(GUEST, ClientMessage::rotate(bench.address(), grant, &bench.users[2], Vec::new()));
     for name in [key("K"), Name::Outcome(job)] {
         assert_eq!(bench.search(GUEST, old, &name), None);
         assert_eq!(bench.job_by(2, name), Some(job));

@@ -14,7 +14,7 @@ const NEW: usize = 2;
 /// Returns why it was denied.
 pub fn release(bench: &mut Bench, user: usize, job: JobId) -> Option<String> {
     let grant = bench.card(user).grant.unwrap_or_default();
-    let told = bench.ask(user, ClientMessage::Release(job, grant));
+    let told = bench.ask(user, ClientMessage::Release(job, grant, None));
     let answer = told.into_iter().find_map(|message| match message {
         WorkerMessage::Released(_, denial) => Some(denial),
         _ => None,
@@ -114,7 +114,7 @@ fn a_release_lasts_and_the_rest_are_cancelled_after_seven_days_of_running() {
 fn a_second_replacement_suspends_what_the_first_heir_released() {
     let (mut bench, [a, _]) = suspended();
     pause(&mut bench);
-    let stale = ClientMessage::Release(a, bench.card(NEW).grant.unwrap());
+    let stale = ClientMessage::Release(a, bench.card(NEW).grant.unwrap(), None);
     bench.ask(NEW, stale.clone());
     replace(&mut bench, "bob", OLD);
     replace(&mut bench, "bob", NEW);
@@ -128,8 +128,8 @@ fn a_change_of_key_suspends_nothing_and_does_not_escape_a_replacement() {
     let mut bench = Bench::new();
     bench.allow("bob", OLD);
     let [first, second, third] = [(); 3].map(|()| bench.start(OLD, "single"));
-    let keys = bench.users[NEW].public().clone();
-    let rotate = ClientMessage::Rotate(bench.card(OLD).grant.unwrap(), keys, None);
+    let grant = bench.card(OLD).grant.unwrap();
+    let rotate = ClientMessage::rotate(bench.address(), grant, &bench.users[NEW], Vec::new());
     bench.ask(OLD, rotate);
     bench.finish(first);
     replace(&mut bench, "bob", OLD);

@@ -110,8 +110,10 @@ impl Story {
                 self.send(&repeat, None);
             } else {
                 self.world.report.count("grant: a suspended job was released");
-                self.world
-                    .query(GUEST, ClientMessage::Release(job, card.grant.unwrap_or_default()));
+                self.world.query(
+                    GUEST,
+                    ClientMessage::Release(job, card.grant.unwrap_or_default(), None),
+                );
             }
         }
         self.ask_about(&jobs)?;

@@ -83,11 +83,15 @@ impl Story {
         let first = self.world.submit(GUEST, vec![draft.clone()])[0];
         self.wait_for(Self::open_work)?;
         let next = Arc::new(Identity::generate(&mut self.world.dice.rng()));
-        let rotate = ClientMessage::Rotate(grant, next.public().clone(), None);
-        self.ask(
-            STRANGER,
-            &ClientMessage::Rotate(grant, self.world.worker.public().clone(), None),
-        )?;
+        let worker = self.world.worker.clone();
+        let rotate = ClientMessage::rotate(worker.address(), grant, &next, Vec::new());
+        self.ask(STRANGER, &ClientMessage::rotate(worker.address(), grant, &worker, Vec::new()))?;
+        if let ClientMessage::Rotate(.., consent) = rotate {
+            let unsigned =
+                ClientMessage::Rotate(grant, worker.public().clone(), Vec::new(), consent);
+            let is_denied = matches!(self.ask(GUEST, &unsigned)?, WorkerMessage::Denied(_));
+            require(is_denied, Promise::Access, "a user took an address that is not theirs")?;
+        }
         self.world.query(GUEST, rotate.clone());
         self.trouble()?;
         let has_moved = matches!(self.ask(GUEST, &rotate)?, WorkerMessage::Rotated(_));

@@ -157,8 +157,8 @@ impl Story {
         // A worker that has shown no permit so far.
         self.move_in(STRANGER, None)?;
         let named = self.world.clients[STRANGER].user.address();
-        let (keys, borrowers) = (next.public().clone(), Some(vec![named]));
-        self.world.query(GUEST, ClientMessage::Rotate(grant.unwrap_or_default(), keys, borrowers));
+        let (worker, grant) = (self.world.worker.address(), grant.unwrap_or_default());
+        self.world.query(GUEST, ClientMessage::rotate(worker, grant, &next, vec![named]));
         self.until_answered()?;
         self.world.stop(Who::Copy(self.only_copy()), Stop::Kill);
         self.move_in(GUEST, Some(next.clone()))?;

@@ -73,6 +73,7 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::Owner(_)
         | Record::Grant(_)
         | Record::Released(..)
+        | Record::Permits(..)
         | Record::Cancelled(..)
         | Record::Leads(_)
         | Record::OnceKeyed(_)

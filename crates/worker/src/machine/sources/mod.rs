@@ -21,7 +21,11 @@ use super::{
     space::{Room, sealed},
 };
 use asker::{Asker, Slot};
-use sealrun_protocol::{BlobId, Hash, JobId, route::LinkCommand, source::Source};
+use sealrun_protocol::{
+    BlobId, Hash, JobId,
+    route::LinkCommand,
+    source::{Permit, Source},
+};
 use state::{Held, Reach, Wanted};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -60,6 +64,13 @@ impl Sources {
         let wanted = sources.into_iter().map(|source| Wanted { source, stage: Reach::Unasked });
         let borrower = Borrower { wanted: wanted.collect(), line: None, room: None, unpacked: 0 };
         self.jobs.insert(job, borrower);
+    }
+
+    /// One for each source on another worker, in order.
+    pub fn set_permits(&mut self, job: JobId, permits: &[Permit]) {
+        let wanted = self.jobs.get_mut(&job).into_iter().flat_map(|it| &mut it.wanted);
+        let old = wanted.filter_map(|it| it.source.permit.as_mut());
+        old.zip(permits).for_each(|(old, new)| *old = *new);
     }
 
     pub fn has(&self, job: &JobId) -> bool {

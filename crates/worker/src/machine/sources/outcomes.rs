@@ -8,14 +8,14 @@ use super::{
 use crate::{
     blobs::{Lender, Pick},
     machine::{Result, Worker, ending::unstarted, lending::UNREADABLE},
-    state::record::Claim,
+    state::record::{Claim, Record},
 };
 use sealrun_protocol::{
-    Hash, JobId,
+    Address, Hash, JobId,
     blob::Shape,
     codec,
     job::{Request, State, Statement, Verdict},
-    source::{Loan, MAX_SOURCES, Source},
+    source::{Loan, MAX_SOURCES, Permit, Source},
 };
 use sealrun_storage::Disk;
 use sealrun_transfer::wire::Pass;
@@ -48,6 +48,35 @@ impl<D: Disk> Worker<D> {
             } else if !source.files.iter().all(fits) {
                 return Err(format!("its parameters do not name the files of job {job:.12}"));
             }
+        }
+        Ok(())
+    }
+
+    /// Takes the permits of the user's present key, if the job has an earlier key's.
+    pub(in crate::machine) fn renew_permits(
+        &mut self,
+        job: JobId,
+        user: Address,
+        permits: &[Permit],
+    ) -> Result {
+        let sources = self.sources.wanted(&job).map(|it| &it.source);
+        let (own, remote) =
+            (self.identity.address(), Vec::from_iter(sources.filter(|it| it.permit.is_some())));
+        let is_users = |permit: &Permit| permit.user.address() == user;
+        let is_news = remote.len() == permits.len()
+            && !remote.iter().flat_map(|it| &it.permit).all(is_users)
+            && remote
+                .iter()
+                .zip(permits)
+                .all(|(it, new)| is_users(new) && new.allows(it.terms(own)));
+        if !is_news {
+            return Ok(());
+        }
+        self.record(Record::Permits(job, permits.into()))?;
+        self.sources.set_permits(job, permits);
+        if self.is_awaiting(job) {
+            self.reset_sources(job);
+            self.follow_stage(job);
         }
         Ok(())
     }
