@@ -11,8 +11,8 @@
 //! Nothing here accepts a job. The worker judges each [`Wish`] as if its user had just sent it.
 
 use crate::{
-    Address, BlobId, Hash, Identity, JobId, KeyProof, Label, PublicKeys, Rng, Signature, codec,
-    keys::KeyError, mailbox::MailboxKey, policy::Version, signed::Signed,
+    Address, BlobId, Epoch, Hash, Identity, JobId, KeyProof, Label, PublicKeys, Rng, Signature,
+    codec, keys::KeyError, mailbox::MailboxKey, policy::Version, signed::Signed,
 };
 use minicbor::{Decode, Encode};
 
@@ -52,6 +52,9 @@ pub struct Cover {
     /// It holds only cancels, for which a full quota still has room.
     #[n(3)]
     pub cancels: bool,
+    /// That of its requests, which the worker would not run in any other. `None` for cancels.
+    #[n(4)]
+    pub epoch: Option<Epoch>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -122,6 +125,9 @@ pub enum Answer {
     NotListed,
     #[n(3)]
     Full(#[n(0)] Limit),
+    /// The policy names another epoch than the cover.
+    #[n(4)]
+    OtherEpoch,
 }
 
 /// What an item would have exceeded.
@@ -220,8 +226,13 @@ mod tests {
     fn only_its_worker_opens_an_item_and_only_under_its_writers_name() {
         let mut rng = Rng::seeded(1);
         let [ada, bob, worker] = [(); 3].map(|()| Identity::generate(&mut rng));
-        let cover =
-            Cover { worker: worker.address(), lifetime_ms: 1, blobs: Vec::new(), cancels: true };
+        let cover = Cover {
+            worker: worker.address(),
+            lifetime_ms: 1,
+            blobs: Vec::new(),
+            cancels: true,
+            epoch: None,
+        };
         let wishes = vec![Wish::CancelId(JobId([1; 32]))];
         let item = Item::new(&ada, worker.public(), cover, wishes.clone(), &mut rng).unwrap();
         assert_eq!(item.open(&worker).map(|letter| letter.wishes), Some(wishes));

@@ -10,7 +10,7 @@
 //! ```
 
 use crate::{
-    Address, BlobId, Hash, Identity, KeyProof, Label, Signature, codec,
+    Address, BlobId, Epoch, Hash, Identity, KeyProof, Label, Signature, codec,
     mailbox::{ByteTag, Deposit, Slip},
 };
 use minicbor::{Decode, Encode, bytes::ByteArray};
@@ -53,6 +53,9 @@ pub struct Rules {
     pub recoveries: Vec<(Address, u64)>,
     #[n(4)]
     pub ends: Option<Ends>,
+    /// The journal's, so that no request for another is confirmed as left.
+    #[n(5)]
+    pub epoch: Option<Epoch>,
 }
 
 /// When the grants of some readers expire. The worker may be off then, so the mirrors must know.

@@ -76,6 +76,8 @@ impl<D: Disk> Mirror<D> {
             return Ok(Answer::Elsewhere);
         } else if policy.rules.readers.clearance(item.user.address()).is_none() {
             return Ok(Answer::NotListed);
+        } else if item.cover.epoch.zip(policy.rules.epoch).is_some_and(|(its, own)| its != own) {
+            return Ok(Answer::OtherEpoch);
         } else if self.left.has(worker, item.id()) {
             return Ok(Answer::Kept);
         }

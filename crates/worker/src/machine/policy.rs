@@ -159,6 +159,7 @@ impl<D: Disk> Worker<D> {
             backups: backups.collect(),
             recoveries: recoveries.clone(),
             ends: Some(self.ends()).filter(|ends| *ends != Ends::default()),
+            epoch: Some(self.journal.epoch()),
             ..Rules::default()
         };
         if let Some(seq) = self.journal.set_rules(rules, self.state.last_deletion)? {

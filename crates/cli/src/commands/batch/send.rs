@@ -215,7 +215,11 @@ impl Queue {
             Some(_) => self.window_bytes() / 2,
         };
         self.extra_bytes = window.clamp(WINDOW_BYTES[0], WINDOW_BYTES[1]) - WINDOW_BYTES[0];
-        if let Some(&Error::NotLeft(_, why @ (NotLeft::Full(_) | NotLeft::NotListed))) = error {
+        if let Some(&Error::NotLeft(
+            _,
+            why @ (NotLeft::Full(_) | NotLeft::NotListed | NotLeft::OtherEpoch),
+        )) = error
+        {
             self.refusal = Some(why);
         }
     }

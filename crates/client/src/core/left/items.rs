@@ -172,6 +172,7 @@ impl Sent {
         }
         let refusal = |mirror: &Address| match self.answers.get(mirror)? {
             Answer::NotListed => Some(NotLeft::NotListed),
+            Answer::OtherEpoch => Some(NotLeft::OtherEpoch),
             Answer::Full(limit) => Some(NotLeft::Full(*limit)),
             Answer::Kept | Answer::Elsewhere => None,
         };

@@ -11,7 +11,7 @@ use super::{Book, Core, Entry, Event, Fact, Record, peer::Peer};
 use inputs::Inputs;
 use items::{Items, Members};
 use sealrun_protocol::{
-    Address, JobId, Now,
+    Address, Epoch, JobId, Now,
     blob::Shape,
     job::Blob,
     left::{Cover, Item, Limit, MAX_BLOBS, SignedWord, Wish},
@@ -35,6 +35,8 @@ pub enum NotLeft {
     NotListed,
     Full(Limit),
     Expired,
+    /// The saved card is from before the worker's present epoch.
+    OtherEpoch,
 }
 
 /// The worker may have refused what was left, and the mirrors may have dropped or lost it. So a
@@ -102,13 +104,15 @@ impl Leaving {
         }
     }
 
-    /// The next item's wishes, all of one step.
+    /// The next item's wishes, all of one step and one epoch.
     fn pack(&mut self, book: &Book) -> Option<(Step, Vec<JobId>)> {
         let (step, mut jobs, mut bytes) = (self.due.first()?.0, Vec::new(), 0);
         while let Some(&(_, _, job)) = self.due.first().filter(|next| next.0 == step) {
             let entry = book.job(job).filter(|_| step != Step::Announce);
             bytes += entry.map_or(0, Entry::saved_bytes);
-            if !jobs.is_empty() && (bytes > ITEM_BYTES || jobs.len() == MAX_BLOBS) {
+            let epoch = |job| book.job(job).and_then(Entry::epoch);
+            let is_full = bytes > ITEM_BYTES || jobs.len() == MAX_BLOBS;
+            if jobs.first().is_some_and(|&first| is_full || epoch(first) != epoch(job)) {
                 break;
             }
             self.due.pop_first();
@@ -127,6 +131,10 @@ impl Entry {
             } else {
                 self.is_left() || self.receipt.is_some()
             }
+    }
+
+    fn epoch(&self) -> Option<Epoch> {
+        Some(self.request.as_ref()?.0.epoch)
     }
 
     pub fn is_left(&self) -> bool {
@@ -254,7 +262,7 @@ impl Core {
 
     fn seal_item(&mut self, worker: Address, step: Step, jobs: Vec<JobId>, now: Now) -> Option<()> {
         let cancels = step == Step::Cancel;
-        let mut cover = Cover { worker, lifetime_ms: 0, blobs: Vec::new(), cancels };
+        let mut cover = Cover { worker, lifetime_ms: 0, blobs: Vec::new(), cancels, epoch: None };
         let (mut wishes, mut sealed) = (Vec::new(), Vec::new());
         for job in jobs {
             let entry = self.book.job(job)?;
@@ -280,6 +288,7 @@ impl Core {
             let blob = entry.inputs().filter(|_| !cancels).map(|(blob, _)| blob);
             cover.blobs.extend(blob.map(|blob| (blob.id, Shape { len: blob.len }.pieces())));
             cover.lifetime_ms = cover.lifetime_ms.max(lifetime_ms);
+            cover.epoch = entry.epoch().filter(|_| !cancels);
             wishes.push(wish);
             sealed.push(job);
         }
@@ -333,7 +342,7 @@ impl NotLeft {
     /// See [`crate::Error::code`].
     pub fn code(self) -> &'static str {
         match self {
-            Self::NoPolicy => "unreachable",
+            Self::NoPolicy | Self::OtherEpoch => "unreachable",
             Self::NotListed => "not_allowed",
             Self::Full(_) => "left_quota",
             Self::Expired => "bad_ttl",
@@ -348,6 +357,10 @@ impl std::fmt::Display for NotLeft {
                 Self::NotListed => return f.write_str("they do not list you as one of its users"),
                 Self::NoPolicy => return f.write_str(
                     "none that answers knows its users, as when it has not run since an upgrade",
+                ),
+                Self::OtherEpoch => return f.write_str(
+                    "the worker's journal has changed epoch since this machine last reached it, so \
+                     it would not run this. Repeat it with --again once the worker is on",
                 ),
                 Self::Expired => return f.write_str("its --ttl is over"),
                 Self::Full(Limit::Room) => return f.write_str("they have too little room"),

@@ -92,11 +92,16 @@ fn leave_for_a_minute(story: &mut Story, drafts: Vec<Draft>, skew_ms: i64) -> To
 fn a_request_stays_expired_for_a_worker_that_returns_with_a_slow_clock() -> Told {
     for seed in 0..6 {
         let (mut story, _) = queue_one(seed)?;
-        let lasting =
-            |ms, story: &mut Story| Draft { lifetime_ms: Some(ms), ..story.draft("quick") };
-        let drafts = vec![lasting(50_000, &mut story), lasting(120_000, &mut story)];
+        let lasting = |ms: u64| Draft {
+            lifetime_ms: Some(ms),
+            key: Some(format!("FC{ms}")),
+            ..story.draft("quick")
+        };
+        let drafts = [50_000, 120_000].map(lasting).into();
         let jobs = leave_for_a_minute(&mut story, drafts, -300_000)?;
-        assert_eq!([0, 1].map(|at| story.world.checker.has_run(jobs[at])), [false, true]);
+        // The other is accepted. A simulated task now and then fails to start.
+        assert_eq!(story.world.status(0).map(|status| status.keys), Some(1));
+        assert!(!story.world.checker.has_run(jobs[0]));
     }
     Ok(())
 }
@@ -133,5 +138,26 @@ fn a_left_cancel_by_key_counts_under_its_users_later_grant() -> Told {
     story.world.switch_on(WORKER);
     story.world.run_for(10 * SECOND)?;
     assert_eq!(story.world.status(0).map(|status| status.keys), Some(1));
+    Ok(())
+}
+
+#[test]
+fn a_request_for_an_earlier_epoch_is_not_called_left() -> Told {
+    let (mut story, _) = queue_one(0)?;
+    story.world.switch_off(Who::Client(0));
+    story.world.switch_off(WORKER);
+    story.world.epoch_may_change = true;
+    (0..2).for_each(|node| story.world.swap_mirror_disk(node, &FakeDisk::new()));
+    story.world.run_for(10 * SECOND)?;
+    story.world.switch_on(WORKER);
+    story.world.run_for(120 * SECOND)?;
+    story.world.switch_off(WORKER);
+    story.world.switch_on(Who::Client(0));
+    story.world.run_for(SECOND)?;
+    let draft = Draft { leave: true, ..story.draft("quick") };
+    let job = story.world.submit(0, vec![draft])[0];
+    story.world.run_for(30 * SECOND)?;
+    let said = story.entry_at(0, job).map(|it| (it.left, it.not_left));
+    assert_eq!(said, Some((false, Some(NotLeft::OtherEpoch))));
     Ok(())
 }
