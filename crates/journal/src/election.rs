@@ -1,16 +1,18 @@
 //! Winning a term, and with it the certainty that the log held has every committed entry.
 
 mod detour;
+mod doubts;
 mod fetch;
 mod founding;
 mod rival;
 mod scout;
 
+pub(crate) use doubts::every_mirror;
 pub(crate) use founding::SILENT_MIRROR_ADVICE;
 pub(crate) use rival::ask_for_proof;
 
 use crate::{
-    Result,
+    Result, currency,
     leader::Leader,
     log::Log,
     manifest::{Manifest, Member, contains},
@@ -46,6 +48,8 @@ pub(crate) struct Election {
     next_bid_at: Option<Duration>,
     /// When the votes first sufficed, though a better log was still being copied.
     sufficed_at: Option<Duration>,
+    /// The last call before the votes sufficed, for as long as they do.
+    counted_at: Option<u64>,
     fetch: Fetch,
     losses: founding::Losses,
     /// What it waits for may need somebody's help.
@@ -67,7 +71,7 @@ struct Electorate {
     quorums: Vec<Vec<Member>>,
     /// For a new epoch, whose members are the one quorum: all that is left of the old members.
     survivors: Option<Vec<Member>>,
-    /// Every member that is not lost, if one says that it was restored. That one may have
+    /// Every member that is not lost, if one doubts its store. That one may have
     /// forgotten an entry or a vote that only one other has. Likewise if half are lost.
     witnesses: Vec<Member>,
 }
@@ -161,7 +165,7 @@ impl Election {
         } else {
             None
         };
-        let witnesses = if self.incumbent { Vec::new() } else { witnesses(manifest, mirrors) };
+        let witnesses = doubts::witnesses(manifest, mirrors);
         let quorums = manifest.quorums().map(<[Member]>::to_vec).collect();
         doubt.map_or(Ok(Electorate { quorums, survivors: None, witnesses }), Err)
     }
@@ -222,25 +226,35 @@ impl Election {
         let ballot = self.ballot.filter(|ballot| ballot.term > log.last().term);
         let missing = electorate.names(|m| !electorate.counts(mirrors, m, granted));
         let is_silent = |m: &Member| mirrors.peers.is_silent(m.address) && !mirrors.is_gone(m);
-        let silent =
-            electorate.names(|m| contains(&electorate.witnesses, m.address) && is_silent(m));
+        let silent = Vec::from_iter(electorate.witnesses.iter().filter(|m| is_silent(m)));
         let can_vote = |m: &Member| !is_silent(m) && !mirrors.is_lost(m);
         let is_short = !electorate.quorums.iter().all(|set| has_majority(set, can_vote));
         let unheard = electorate.names(|m| is_short && is_silent(m));
         let Some(ballot) = ballot.filter(|_| electorate.suffices(mirrors, granted)) else {
             self.ask_for_votes(&electorate, log, mirrors);
-            return Ok(if self.incumbent {
+            self.counted_at = None;
+            return Ok(if !silent.is_empty() && !self.fetch.is_busy() {
+                self.stall(every_mirror(silent))
+            } else if self.incumbent {
                 self.wait_for(rival::UNPROVEN.into())
             } else if self.fetch.is_busy() {
                 self.wait_for_copy()
-            } else if !silent.is_empty() {
-                self.stall(format!("every mirror, since one was restored from a backup: {silent}. {SILENT_MIRROR_ADVICE}"))
             } else if !unheard.is_empty() {
                 self.stall(format!("votes from mirrors: {unheard}. {SILENT_MIRROR_ADVICE}"))
             } else {
                 self.wait_for(format!("votes from mirrors: {missing}"))
             });
         };
+        // A mirror may have been restored since its vote, and have helped another copy to commit.
+        let call = *self.counted_at.get_or_insert(mirrors.peers.last_call());
+        let stands = |m: &Member, state: &MirrorState| {
+            granted(m, state) && mirrors.peers.get(m.address).is_some_and(|it| it.answered > call)
+        };
+        if !missing.is_empty() && !electorate.suffices(mirrors, stands) {
+            mirrors.peers.probe_if_stale(call);
+            self.ask_for_votes(&electorate, log, mirrors);
+            return Ok(self.wait_for(format!("votes from mirrors: {missing}")));
+        }
         if !self.incumbent && !own_mirrors_agree(log, mirrors) {
             let unheard = mirrors.own().filter(|&own| mirrors.peers.state(own).is_none());
             let unheard = Vec::from_iter(unheard.map(|own| own.to_string())).join(", ");
@@ -353,13 +367,6 @@ impl Electorate {
     }
 }
 
-fn witnesses(manifest: &Manifest, mirrors: &Mirrors) -> Vec<Member> {
-    let members = || manifest.quorums().flatten().filter(|member| !mirrors.is_lost(member));
-    let is_restored =
-        |m: &Member| mirrors.peers.state(m.address).is_some_and(|state| state.restored.is_some());
-    if members().any(is_restored) { members().cloned().collect() } else { Vec::new() }
-}
-
 fn refuses(state: &MirrorState, ballot: Ballot) -> bool {
     state.ballot.term >= ballot.term && state.ballot != ballot
 }
@@ -384,10 +391,15 @@ fn become_leader<D: Disk>(
 ) -> Leader {
     let mut manifest = log.manifest().map(|last| Manifest::clone(last)).unwrap_or_default();
     manifest.change.take_if(|change| !change.joint);
+    manifest.awaited = None;
     for member in &mut manifest.members {
         if let Some(node) = mirrors.directory.node_of(member) {
             member.node = Some(node.name.clone());
         }
+    }
+    if currency::may_have_gap(&log.memo, manifest.epoch, log.last(), electorate.survivors.is_none())
+    {
+        manifest.gap = Some(true);
     }
     let mut founders = Vec::new();
     if let Some(survivors) = &electorate.survivors {

@@ -17,7 +17,7 @@ use crate::{
 use feed::Feed;
 use losses::Loss;
 use membership::Membership;
-use restored::Restored;
+use restored::Doubt;
 use sealrun_protocol::{
     Address,
     mirror::{Ballot, MirrorState, Position, ToMirror},
@@ -41,7 +41,7 @@ pub(crate) struct Leader {
     feed: Feed,
     membership: Membership,
     loss: Option<Loss>,
-    restored: Restored,
+    doubts: BTreeMap<Address, Doubt>,
     /// The oldest entry that mirrors must keep, once that is committed, and an entry by which all
     /// the older results that are still needed have been named again.
     head: Option<(Position, u64)>,
@@ -75,7 +75,7 @@ impl Leader {
             feed: Feed::default(),
             membership: Membership::new(now),
             loss: None,
-            restored: Restored::default(),
+            doubts: BTreeMap::new(),
             head: None,
 
             outbid: None,
@@ -106,7 +106,7 @@ impl Leader {
 
     pub fn reaches_majority(&self, manifest: &Manifest, mirrors: &Mirrors, now: Duration) -> bool {
         let follows =
-            |m: &Member| mirrors.peers.is_reachable(m.address, now) && self.matched(m, mirrors) > 0;
+            |m: &Member| mirrors.peers.is_reachable(m.address, now) && self.counted(m, mirrors) > 0;
         manifest.quorums().all(|set| has_majority(set, follows))
     }
 
@@ -187,6 +187,7 @@ impl Leader {
         if !mirrors.awaits_left(&manifest) {
             self.advance_membership(&manifest, log, mirrors);
         }
+        self.note_awaited(log, mirrors);
         let manifest = log.manifest().cloned().unwrap_or_default();
         let followers: Vec<&Member> =
             manifest.active().filter(|m| self.may_feed(m, &manifest, mirrors)).collect();
@@ -217,8 +218,7 @@ impl Leader {
         }
 
         for member in followers {
-            let progress = (self.ballot, self.matched(member, mirrors), log.last().seq);
-            let level = self.restored.caught_up_call(member, progress, &mirrors.peers);
+            let level = self.level_call(member, (&manifest, log.manifest_seq()), mirrors);
             let state = mirrors.peers.state(member.address);
             if let Some(call) = level.or_else(|| self.trim_call(state?)) {
                 mirrors.peers.request(member, call);
@@ -248,7 +248,12 @@ impl Leader {
     }
 
     fn on_majority(&self, set: &[Member], mirrors: &Mirrors) -> u64 {
-        quorum::reached(set.iter().map(|member| self.matched(member, mirrors))).unwrap_or(0)
+        quorum::reached(set.iter().map(|member| self.counted(member, mirrors))).unwrap_or(0)
+    }
+
+    /// How far a mirror's word helps to commit.
+    fn counted(&self, member: &Member, mirrors: &Mirrors) -> u64 {
+        if self.is_doubted(member, mirrors) { 0 } else { self.matched(member, mirrors) }
     }
 
     /// How far a mirror holds this log, or 0 if that is short of this term.

@@ -6,6 +6,7 @@
 
 mod attachments;
 mod clock;
+mod currency;
 mod election;
 mod error;
 mod finder;
@@ -24,6 +25,7 @@ pub use log::release;
 pub use status::{MirrorHealth, MirrorRole, MirrorStatus, Phase, Repair, Status};
 
 use sealrun_protocol::Address;
+use sealrun_storage::Memo;
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -40,6 +42,8 @@ pub struct Settings {
     pub segment_bytes: usize,
     /// How often an idle worker checks that it still leads, and that its mirrors still have its log.
     pub heartbeat: Duration,
+    /// Of the last commit on this machine, by which a start can show its disk to be current.
+    pub memo: Memo,
 }
 
 impl Default for Settings {
@@ -51,6 +55,7 @@ impl Default for Settings {
             reserve_bytes: 1 << 20,
             segment_bytes: 8 << 20,
             heartbeat: Duration::from_secs(10),
+            memo: Memo::default(),
         }
     }
 }

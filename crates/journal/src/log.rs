@@ -22,7 +22,7 @@ use sealrun_protocol::{
     mailbox::Slip,
     mirror::{Clear, Entry, Position},
 };
-use sealrun_storage::{Disk, Reserve, SyncTicket};
+use sealrun_storage::{Disk, Memo, Reserve, SyncTicket};
 use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
 
 /// Small enough to stay in the processor's cache while it is checked and decrypted.
@@ -62,6 +62,7 @@ pub(crate) struct Log<D> {
     last_release: u64,
     /// The last entry whose results, or those that it points at, are worth withholding from a witness.
     pub last_bulky: u64,
+    pub memo: Memo,
 }
 
 impl<D: Disk> Log<D> {
@@ -108,6 +109,7 @@ impl<D: Disk> Log<D> {
             last_freeing: 0,
             last_release: 0,
             last_bulky: 0,
+            memo: settings.memo.clone(),
         };
         if matches!(repair, Some(Repair::Damage { .. })) {
             // The evidence is about to be removed.

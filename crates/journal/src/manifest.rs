@@ -26,6 +26,12 @@ pub(crate) struct Manifest {
     /// `None` until the worker has read its log for the first time.
     #[n(6)]
     pub rules: Option<Rules>,
+    /// The log may lack entries that were once committed, and the worker has yet to act on that.
+    #[n(8)]
+    pub gap: Option<bool>,
+    /// Members that have not answered since another doubted its store. A start needs their votes.
+    #[n(9)]
+    pub awaited: Option<Vec<Address>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -67,6 +73,10 @@ impl Manifest {
     pub fn active(&self) -> impl Iterator<Item = &Member> + Clone {
         let target = self.change.iter().flat_map(|change| &change.target);
         self.members.iter().chain(target.filter(|member| !contains(&self.members, member.address)))
+    }
+
+    pub fn awaits(&self, member: &Member) -> bool {
+        self.awaited.as_ref().is_some_and(|awaited| awaited.contains(&member.address))
     }
 
     pub fn names(&self, address: Address) -> bool {

@@ -3,6 +3,7 @@
 use crate::{
     Error,
     blobs::Gate,
+    machine::has_gone_back,
     store::{Change, Placement, Record, Store, Worker},
 };
 use sealrun_parcel::Parcel;
@@ -109,6 +110,9 @@ impl<D: Disk> Call<'_, D> {
             retired_in: worker.retired_in,
             retired_at: worker.retired_in.and(worker.retired_at),
             restored: self.restored(),
+            is_unproven: self
+                .restored()
+                .and((!has_gone_back(self.restore, worker.level_since)).then_some(true)),
             lacks_from: worker.lacks_from(),
             wall_ms: None,
             left: None,

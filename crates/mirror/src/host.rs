@@ -15,7 +15,9 @@ use crate::{
 use halt::halt_after_failed_sync;
 use sealrun_link::{Lane, Link, LinkConfig};
 use sealrun_protocol::{Address, Identity, Now, Rng};
-use sealrun_storage::{RealDisk, create_private_dir, lock_dir, on_thread, replace_file, sync_dir};
+use sealrun_storage::{
+    Memo, RealDisk, create_private_dir, lock_dir, on_thread, replace_file, sync_dir,
+};
 use std::{
     collections::{BTreeMap, HashSet},
     convert::Infallible,
@@ -35,7 +37,8 @@ use tokio::sync::oneshot;
 const STORE: &str = "journals";
 const BLOBS: &str = "blobs";
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
-/// A backup that is younger than this may pass for the store, if it is restored in place.
+/// A backup that is younger than this may pass for the store, if it is restored in place and then
+/// the machine reboots. It is then only doubted.
 const RENEW_INTERVAL: Duration = Duration::from_secs(5);
 /// Calls taken between two flushes, so that a flood cannot hold back the first of them for long.
 const MAX_BATCH: usize = 64;
@@ -46,6 +49,8 @@ pub struct Config {
     pub settings: Settings,
     /// The large results and inputs that one worker may keep here.
     pub blob_quota_bytes: u64,
+    /// See [`Memo::place`].
+    pub memo_place: PathBuf,
 }
 
 /// A mirror that has been opened and is not yet serving.
@@ -108,7 +113,12 @@ pub async fn run(
 impl Config {
     pub fn new(dir: impl Into<PathBuf>) -> Self {
         let BlobServerConfig { dir, quota_bytes, .. } = BlobServerConfig::new(dir.into());
-        Self { dir, settings: Settings::default(), blob_quota_bytes: quota_bytes }
+        Self {
+            dir,
+            settings: Settings::default(),
+            blob_quota_bytes: quota_bytes,
+            memo_place: Memo::place(),
+        }
     }
 }
 
@@ -120,7 +130,7 @@ impl Host {
         Self::read(config).map_err(|error| halt_after_failed_sync(&dir, error))
     }
 
-    fn read(Config { dir, settings, blob_quota_bytes }: Config) -> Result<Self, Error> {
+    fn read(Config { dir, settings, blob_quota_bytes, memo_place }: Config) -> Result<Self, Error> {
         create_private_dir(&dir)?;
         let lock = lock_dir(&dir)?.ok_or_else(|| Error::Locked(dir.clone()))?;
         let shared = Arc::new(Shared::default());
@@ -134,8 +144,10 @@ impl Host {
             Err(Error::Damaged(why)) => set_aside(&dir, &why).and_then(|()| open())?,
             other => other?,
         };
-        let origin = Origin::open(&dir.join(STORE), &mut Rng::system())?;
-        mirror.set_restore(origin.restore);
+        let memo = Memo::open(&memo_place, &dir, "mirror");
+        let origin = Origin::open(&dir.join(STORE), |saved, is_copy| {
+            mirror.judge_store(memo, saved, is_copy)
+        })?;
         // Written only when it changes, so that a full disk does not prevent a restart.
         let address = format!("{}\n", mirror.identity().address());
         if fs::read_to_string(dir.join("address")).ok().as_ref() != Some(&address) {

@@ -2,6 +2,7 @@
 
 mod access;
 mod dispatch;
+mod doubt;
 mod left;
 mod locate;
 mod maintenance;
@@ -10,6 +11,7 @@ mod reclaim;
 pub use reclaim::{Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
 
 pub use access::Download;
+pub(crate) use doubt::has_gone_back;
 
 use crate::{
     Error, Settings, Stats,
@@ -27,7 +29,7 @@ use sealrun_protocol::{
     route::{Datagram, LinkCommand, LinkEvent},
     session::Responder,
 };
-use sealrun_storage::Disk;
+use sealrun_storage::{Disk, Memo};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// Past this many unsynced bytes, or bytes of replies, the shell should stop reading.
@@ -58,6 +60,7 @@ pub struct Mirror<D> {
     gate: Gate,
     blobs: Option<Blobs>,
     restore: Option<u64>,
+    memo: Memo,
     stats: Stats,
     /// The tick and the store's uptime at opening.
     opened: (Duration, u64),
@@ -88,6 +91,7 @@ impl<D: Disk> Mirror<D> {
             gate: Gate::default(),
             blobs: None,
             restore: None,
+            memo: Memo::default(),
             space: Space::new(settings.clone(), &store)?,
             stats: Stats::default(),
             opened: (now.tick, store.index.uptime_ms),
@@ -163,7 +167,7 @@ impl<D: Disk> Mirror<D> {
     }
 
     pub fn poll_command(&mut self) -> Option<LinkCommand> {
-        self.commands.pop_front()
+        self.commands.pop_front().inspect(|_| self.write_memo())
     }
 
     /// When to call [`Mirror::handle_timeout`], as a [`Now::tick`].
@@ -197,8 +201,7 @@ impl<D: Disk> Mirror<D> {
         self.name_left_inputs();
     }
 
-    /// Names the latest restore of the store, by a random number that lasts until the next one.
-    /// Call it at every start, before any event. Each worker is told until it has made that good.
+    /// Takes a verdict of [`Self::judge_store`]. Each worker is told until it has made that good.
     pub fn set_restore(&mut self, restore: Option<u64>) {
         self.restore = restore;
         self.registers.set_restore(restore);

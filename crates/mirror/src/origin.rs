@@ -6,7 +6,7 @@
 //! `chown` and relabelling alter.
 
 use minicbor::{Decode, Encode};
-use sealrun_protocol::{Rng, codec};
+use sealrun_protocol::codec;
 use sealrun_storage::{fitted, sync_dir};
 use std::{
     fs::{self, File, Metadata},
@@ -22,8 +22,8 @@ const DRAFT: &str = "origin.new";
 #[derive(Clone)]
 pub struct Origin {
     dir: PathBuf,
-    /// Random for each restore. `None` if none is known.
-    pub restore: Option<u64>,
+    /// The mirror's latest doubt of its store.
+    restore: Option<u64>,
 }
 
 #[derive(Encode, Decode)]
@@ -38,27 +38,23 @@ struct Stamp {
 }
 
 impl Origin {
-    /// A store without the file is new, or older than the file, and is believed.
-    pub fn open(dir: &Path, rng: &mut Rng) -> io::Result<Self> {
+    /// `judge` is told the saved doubt and whether the folder is a copy, and gives the present doubt.
+    pub fn open(
+        dir: &Path,
+        judge: impl FnOnce(Option<u64>, bool) -> Option<u64>,
+    ) -> io::Result<Self> {
         let path = dir.join(FILE);
         let restore = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => judge(None, false),
             bytes => {
                 match (codec::decode::<Stamp>(&bytes?), Stamp::of(&fs::metadata(&path)?, None)) {
-                    (Ok(stamp), found) if stamp.is_same_file(&found) => stamp.restore,
-                    _ => {
-                        tracing::warn!(
-                            "{} was copied or restored from a backup. Until a worker has brought it \
-                         level, that worker starts only if all its mirrors answer",
-                            dir.display()
-                        );
-                        Some(rng.u64())
-                    }
+                    (Ok(stamp), found) if stamp.is_same_file(&found) => judge(stamp.restore, false),
+                    _ => judge(None, true),
                 }
             }
         };
         let origin = Self { dir: dir.into(), restore };
-        // On a full disk the old file stays, and leads the next start to the same verdict.
+        // On a full disk the old file stays, and leads the next start to doubt the store again.
         fitted(origin.renew()).map(|_| origin)
     }
 

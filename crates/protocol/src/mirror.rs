@@ -157,6 +157,9 @@ pub struct MirrorState {
     /// random for each restore. Set until [`ToMirror::Level`].
     #[n(7)]
     pub restored: Option<u64>,
+    /// Set beside that if the mirror knows of no restore, but cannot rule one out after a reboot.
+    #[n(17)]
+    pub is_unproven: Option<bool>,
     /// How many more bytes of results and inputs it can take from the worker, if there is a limit.
     #[n(8)]
     pub blob_room: Option<u64>,

@@ -11,6 +11,7 @@ pub mod fake;
 mod files;
 pub mod folder;
 pub mod frames;
+mod memo;
 pub mod os;
 mod per_process;
 mod queue_depth;
@@ -23,6 +24,7 @@ pub use files::{
     create_private_dir, fitted, is_failed_sync, is_full, is_unfinished, lock_dir, replace_file,
     sync_name,
 };
+pub use memo::Memo;
 #[cfg(unix)]
 pub use os::sync_file_system;
 pub use os::{FileExt, capacity, free_bytes, sync_dir};

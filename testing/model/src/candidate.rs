@@ -12,6 +12,8 @@ pub struct Candidate {
     pub votes: [Option<Position>; MIRRORS],
     /// Those of them that said that they were restored.
     pub restored: Set,
+    /// Those whose votes still stood when a majority had been collected.
+    pub recounted: Set,
 }
 
 impl World {
@@ -25,6 +27,7 @@ impl World {
         let voters = own.and_then(Log::manifest).map_or(Set::default(), |last| last.voters());
         for id in Id::all().filter(|&id| self.answers(id, rules)) {
             steps.extend(voters.has(id).then_some(Step::AskVote(machine, id)));
+            steps.extend(rules.rollback_shows.then_some(Step::Recount(machine, id)));
             let prefixes = 1..=self.mirrors[id.0].log.last_seq();
             steps.extend(prefixes.map(|upto| Step::Adopt(machine, id, upto)));
         }
@@ -60,6 +63,19 @@ impl World {
         Some(())
     }
 
+    pub(crate) fn recount(&mut self, machine: Machine, id: Id, rules: &Scenario) -> Option<()> {
+        let (worker, mirror) = (self.workers[machine as usize].as_mut()?, &self.mirrors[id.0]);
+        let Role::Candidate(candidate) = &mut worker.role else { return None };
+        let granted =
+            |id: Id| candidate.votes[id.0].is_some_and(|at| at <= position(&worker.log, rules));
+        let has_majority =
+            worker.log.manifest()?.quorums().iter().all(|set| set.has_majority(granted));
+        require(has_majority && granted(id) && mirror.ballot == worker.ballot)?;
+        candidate.recounted.set(id, true);
+        candidate.restored.set(id, mirror.restored);
+        Some(())
+    }
+
     pub(crate) fn ask_vote(&mut self, machine: Machine, id: Id, rules: &Scenario) -> Option<()> {
         let worker = self.workers[machine as usize].as_mut()?;
         let Role::Candidate(candidate) = &mut worker.role else { return None };
@@ -70,6 +86,7 @@ impl World {
         }
         mirror.vote(worker.ballot);
         if mirror.ballot == worker.ballot && mirror.knows() {
+            candidate.recounted = Set::default();
             // Its own log only improves, so all positions that are no better are alike.
             let theirs = position(&mirror.log, rules);
             let is_better = theirs > position(&worker.log, rules);
@@ -107,15 +124,21 @@ impl Worker {
         Some(())
     }
 
-    /// Needs a majority of each set in its own last manifest, none of them with a better log. A
-    /// start that has heard of a restored member needs all that are not lost.
+    /// Needs a majority of each set in its own last manifest, none of them with a better log. One
+    /// that has heard of a restored member needs all that are not lost.
     pub fn win(&mut self, lost: Set, rules: &Scenario) -> Option<()> {
-        let Role::Candidate(Candidate { votes, restored }) = &self.role else { return None };
+        let Role::Candidate(Candidate { votes, restored, recounted }) = &self.role else {
+            return None;
+        };
         let mut manifest = self.log.manifest()?;
         let granted = |id: Id| votes[id.0].is_some_and(|at| at <= position(&self.log, rules));
         let elected = manifest.quorums().iter().all(|set| set.has_majority(granted));
         require(elected || rules.has(Flaw::NoMirrors))?;
-        let is_warned = !self.has_job() && manifest.voters().ids().any(|id| restored.has(id));
+        // Only a rollback can take a vote back, so other searches are spared these steps.
+        let stands = manifest.voters().ids().all(granted)
+            || manifest.quorums().iter().all(|set| set.has_majority(|id| recounted.has(id)));
+        require(stands || !rules.rollback_shows || rules.has(Flaw::NoRecount))?;
+        let is_warned = manifest.voters().ids().any(|id| restored.has(id));
         if is_warned && !rules.has(Flaw::TrustRestoredMirror) {
             require(manifest.voters().ids().all(|id| granted(id) || lost.has(id)))?;
         }

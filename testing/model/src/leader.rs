@@ -19,6 +19,8 @@ pub struct Leader {
     /// Of the announced change.
     pub newcomers: Set,
     pub authorised: bool,
+    /// A restored mirror, and those that have followed no rival since this leader heard of it.
+    pub consulted: Set,
 }
 
 impl Leader {
@@ -48,6 +50,13 @@ impl Leader {
     /// Only a set that is being left may do without a majority, never the one that stays.
     fn is_committed(&self, manifest: Manifest, seq: usize, rules: &Scenario) -> bool {
         self.is_agreed(manifest, seq, rules) && self.on_majority(manifest.quorums()[1], seq)
+    }
+
+    fn may_count_restored(&self, manifest: Manifest, rules: &Scenario) -> bool {
+        manifest.voters().ids().all(|id| self.consulted.has(id) || self.lost.has(id))
+            || rules.reboot
+            || rules.has(Flaw::CountRestoredMirror)
+            || rules.has(Flaw::TrustRestoredMirror)
     }
 
     fn is_deposed(&self, manifest: Manifest) -> bool {
@@ -126,7 +135,9 @@ impl Worker {
             if active.has(id) {
                 steps.extend((1..=self.log.last_seq()).map(|upto| Step::Feed(machine, id, upto)));
                 steps.push(Step::NoticeLoss(machine, id));
-                steps.extend(scenario.rollback_shows.then_some(Step::Level(machine, id)));
+                if scenario.rollback_shows {
+                    steps.extend([Step::Consult(machine, id), Step::Level(machine, id)]);
+                }
             } else {
                 steps.push(Step::Retire(machine, id));
             }
@@ -237,7 +248,11 @@ impl World {
             return Some(());
         }
         leader.admitted.set(id, false);
+        if mirror.restored {
+            leader.consulted.set(id, true);
+        }
         leader.matched[id.0] = match mirror.log.last_term() == ballot.term {
+            _ if mirror.restored && !leader.may_count_restored(manifest, rules) => 0,
             _ if rules.has(Flaw::NoTermRecord) => upto,
             true => mirror.log.last_seq(),
             false => 0,
@@ -245,9 +260,21 @@ impl World {
         Some(())
     }
 
-    pub(crate) fn level(&mut self, machine: Machine, id: Id) -> Option<()> {
-        let (worker, mirror) = (self.workers[machine as usize].as_ref()?, &mut self.mirrors[id.0]);
+    pub(crate) fn consult(&mut self, machine: Machine, id: Id) -> Option<()> {
+        let (worker, theirs) =
+            (self.workers[machine as usize].as_mut()?, self.mirrors[id.0].ballot);
+        require(theirs == worker.ballot || theirs.term < worker.ballot.term)?;
+        let (leader, _) = worker.leading()?;
+        require(leader.consulted != Set::default())?;
+        leader.consulted.set(id, true);
+        Some(())
+    }
+
+    pub(crate) fn level(&mut self, machine: Machine, id: Id, rules: &Scenario) -> Option<()> {
+        let (worker, mirror) = (self.workers[machine as usize].as_mut()?, &mut self.mirrors[id.0]);
         require(mirror.ballot == worker.ballot && mirror.log == worker.log)?;
+        let (leader, manifest) = worker.leading()?;
+        require(leader.may_count_restored(manifest, rules))?;
         mirror.restored = false;
         Some(())
     }

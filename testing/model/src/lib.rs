@@ -56,8 +56,10 @@ pub struct Scenario {
     pub wipes: u8,
     /// Whether one mirror may return to an earlier state, or to an empty one, under its address.
     pub mirror_rollback: bool,
-    /// Whether that mirror can tell, and says so until a leader has brought it level.
+    /// Whether that mirror doubts its store, and says so until a leader has brought it level.
     pub rollback_shows: bool,
+    /// Whether its machine reboots too, so that it cannot tell the rollback from a power cut.
+    pub reboot: bool,
     /// Whether the job ends, and its outcome is left on the mirrors.
     pub outcomes: bool,
     /// Whether tasks run under supervisors, and the worker's process can stop without them.
@@ -96,6 +98,10 @@ pub enum Flaw {
     TrustRestoredMirror,
     /// A restored mirror stops saying so at the first entries that it is sent.
     LevelAtFirstAppend,
+    /// A leader counts a restored mirror before it has heard from the other members again.
+    CountRestoredMirror,
+    /// A start does not ask whether the votes that it has collected still stand.
+    NoRecount,
     /// A mirror hands out an outcome as soon as it has the entry.
     ServeOnAppend,
     /// The worker releases an outcome once a majority has it, though its own disk may not.
@@ -142,6 +148,7 @@ impl Default for Scenario {
             wipes: 0,
             mirror_rollback: false,
             rollback_shows: false,
+            reboot: false,
             outcomes: false,
             supervisors: false,
             founders: None,

@@ -36,10 +36,17 @@ impl World {
         for worker in self.workers.iter().flatten() {
             match &worker.role {
                 Role::Candidate(candidate) => {
-                    (candidate.votes[id.0], candidate.restored.has(id)).hash(&mut hasher)
+                    let sets = [candidate.restored, candidate.recounted];
+                    (candidate.votes[id.0], sets.map(|set| set.has(id))).hash(&mut hasher)
                 }
                 Role::Leader(leader) => {
-                    let sets = [leader.lost, leader.ahead, leader.admitted, leader.newcomers];
+                    let sets = [
+                        leader.lost,
+                        leader.ahead,
+                        leader.admitted,
+                        leader.newcomers,
+                        leader.consulted,
+                    ];
                     (leader.matched[id.0], sets.map(|set| set.has(id))).hash(&mut hasher);
                 }
             }

@@ -35,6 +35,8 @@ pub enum Step {
         term: u8,
     },
     AskVote(Machine, Id),
+    /// Has a majority's votes, and asks one mirror whether its own still stands.
+    Recount(Machine, Id),
     /// Copies a mirror's log, up to this entry.
     Adopt(Machine, Id, usize),
     Win(Machine),
@@ -53,6 +55,8 @@ pub enum Step {
     SendOutcome(Machine),
     /// Lets a mirror hand out the outcome.
     Release(Machine, Id),
+    /// Has heard of a restored mirror, and asks another whether it follows a rival.
+    Consult(Machine, Id),
     /// Tells a restored mirror that it is level again.
     Level(Machine, Id),
 
@@ -264,6 +268,7 @@ impl World {
             }
             Step::Rebid { machine, term } => self.worker(machine)?.bid(machine, term),
             Step::AskVote(machine, id) => self.ask_vote(machine, id, rules),
+            Step::Recount(machine, id) => self.recount(machine, id, rules),
             Step::Adopt(machine, id, upto) => {
                 let offered = self.mirrors[id.0].log.prefix(upto);
                 self.worker(machine)?.adopt(offered, rules)
@@ -309,7 +314,8 @@ impl World {
             }
             Step::SendOutcome(machine) => self.send_outcome(machine, rules),
             Step::Release(machine, id) => self.release(machine, id, rules),
-            Step::Level(machine, id) => self.level(machine, id),
+            Step::Consult(machine, id) => self.consult(machine, id),
+            Step::Level(machine, id) => self.level(machine, id, rules),
 
             Step::Announce(machine, target) => {
                 spend(&mut self.budget.changes)?;

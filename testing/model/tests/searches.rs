@@ -246,15 +246,35 @@ mod restored_mirror {
     }
 
     #[test]
+    fn it_does_so_after_a_reboot_too() {
+        let scenario = Scenario { reboot: true, ..both_restored() };
+        only_the_flaw_breaks(STARTS_ONCE, Flaw::TrustRestoredMirror, scenario);
+    }
+
+    /// Beyond the promises: a leader that never stopped counts a mirror that has only rebooted.
+    #[test]
+    #[ignore = "takes minutes"]
+    fn a_clone_that_runs_on_can_still_repeat_the_job() {
+        breaks(STARTS_ONCE, Scenario { original_stops: false, reboot: true, ..both_restored() });
+    }
+
+    #[test]
     fn it_says_so_until_it_is_level() {
         breaks(STARTS_ONCE, Scenario { flaw: Some(Flaw::LevelAtFirstAppend), ..both_restored() });
     }
 
-    /// Beyond the promises: a leader that never stopped still counts the mirror.
     #[test]
     #[ignore = "takes minutes"]
-    fn a_clone_that_runs_on_can_still_repeat_the_job() {
-        breaks(STARTS_ONCE, Scenario { original_stops: false, ..both_restored() });
+    fn a_leader_that_never_stopped_asks_every_member_too() {
+        let scenario = Scenario { original_stops: false, ..both_restored() };
+        only_the_flaw_breaks(STARTS_ONCE, Flaw::CountRestoredMirror, scenario);
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn a_vote_may_be_forgotten_while_the_others_are_collected() {
+        let flaw = Some(Flaw::NoRecount);
+        breaks(STARTS_ONCE, Scenario { original_stops: false, flaw, ..both_restored() });
     }
 }
 

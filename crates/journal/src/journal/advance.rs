@@ -2,7 +2,7 @@
 
 use super::{Journal, Role};
 use crate::{
-    Result,
+    Result, currency,
     election::{Election, Outcome},
     leader::Standing,
     manifest::contains,
@@ -15,6 +15,16 @@ use std::time::Duration;
 const SPACE_RETRY: Duration = Duration::from_millis(500);
 
 impl<D: Disk> Journal<D> {
+    /// Whether a start has had to lead a log that may lack entries which were once committed.
+    pub fn may_have_gap(&self) -> bool {
+        self.log.manifest().is_some_and(|manifest| manifest.gap.is_some())
+    }
+
+    /// Call it once all that follows from [`Self::may_have_gap`] has been appended.
+    pub fn forget_gap(&mut self) -> Result<()> {
+        self.amend(|manifest| manifest.gap = None)
+    }
+
     /// Looks at all the state and does what is due. Every input leads here.
     pub(super) fn advance(&mut self, now: Now) -> Result<()> {
         self.mirrors.peers.clock.set(now.tick);
@@ -57,13 +67,18 @@ impl<D: Disk> Journal<D> {
             Standing::Blocked => return self.stand_again(RIVAL_PATIENCE),
         }
         leader.review_losses(manifest, &mut self.mirrors);
+        leader.review_doubts(manifest, self.log.last().seq, &mut self.mirrors);
         // What was said of a set is not true of a part of it, which may hold none of a blob.
         let holding = manifest.quorums().last().unwrap_or_default();
         if !self.mirrors.filled.iter().all(|&mirror| contains(holding, mirror)) {
             self.mirrors.filled.clear();
         }
         let was_starting = self.committed == 0;
-        self.committed = self.committed.max(leader.committed(manifest, &self.log, &self.mirrors));
+        let committed = leader.committed(manifest, &self.log, &self.mirrors);
+        if committed > self.committed {
+            currency::note_commit(&self.log.memo, manifest.epoch, leader.term(), committed);
+            self.committed = committed;
+        }
         if self.log.manifest_seq() <= self.committed {
             self.has_recovery = manifest.rules.as_ref().is_some_and(|it| !it.backups.is_empty());
         }

@@ -1,7 +1,7 @@
 use super::{Journal, Role};
 use crate::{
     MirrorHealth, MirrorRole, MirrorStatus, Status,
-    election::SILENT_MIRROR_ADVICE,
+    election::{SILENT_MIRROR_ADVICE, every_mirror},
     manifest::{Manifest, Member, contains},
     mirrors::{REPLICATION_FACTOR, has_majority},
 };
@@ -50,7 +50,9 @@ impl<D: Disk> Journal<D> {
             owed.map_or(state.last.seq, |seq| state.last.seq.min(seq - 1))
         });
         let Member { address, node, .. } = member;
-        let lag = self.last_seq().saturating_sub(held);
+        let state = self.mirrors.peers.state(*address).filter(|_| role != MirrorRole::Former);
+        let is_in_doubt = state.is_some_and(|state| state.restored.is_some());
+        let lag = self.last_seq().saturating_sub(held).max(is_in_doubt.into());
         MirrorStatus {
             address: *address,
             node: node.clone(),
@@ -79,6 +81,14 @@ impl<D: Disk> Journal<D> {
         let majority = |states: &[MirrorHealth]| {
             manifest.quorums().all(|set| has_majority(set, |m| states.contains(&self.health(m))))
         };
+        let now = self.mirrors.peers.clock.now();
+        let mut awaited = match &self.role {
+            Role::Leader(leader) if !leader.reaches_majority(manifest, &self.mirrors, now) => {
+                leader.awaited(manifest, &self.mirrors)
+            }
+            _ => Vec::new(),
+        };
+        awaited.retain(|member| self.mirrors.peers.is_silent(member.address));
         let reason = match (&self.role, &self.mirrors.peers.link) {
             (Role::Fenced, _) => "its owner, because another copy of this worker has taken over",
             (_, Err(why)) => return Some(format!("the relay: {why}")),
@@ -93,6 +103,7 @@ impl<D: Disk> Journal<D> {
             _ if !majority(&[MirrorHealth::Answering, MirrorHealth::ShortOfSpace]) => {
                 "a majority of its mirrors"
             }
+            _ if !awaited.is_empty() => return Some(every_mirror(awaited)),
             _ if !majority(&[MirrorHealth::Answering]) => "space on its mirrors",
             _ if !self.log.has_room() => "space on the worker's disk",
             _ => return None,

@@ -79,6 +79,6 @@ impl Leader {
             })
         };
         let survivors = set.iter().filter(|m| !self.is_lost(m, mirrors) && !is_given_up(m));
-        survivors.map(|member| self.matched(member, mirrors)).min().unwrap_or(u64::MAX)
+        survivors.map(|member| self.counted(member, mirrors)).min().unwrap_or(u64::MAX)
     }
 }

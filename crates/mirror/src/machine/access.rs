@@ -1,6 +1,6 @@
 //! Holds each read until its worker's policy has been checked, and then serves it by that policy.
 
-use super::Mirror;
+use super::{Mirror, has_gone_back};
 use crate::{Error, mailbox, registers, store::Worker};
 use bytes::Bytes;
 use sealrun_protocol::{
@@ -164,8 +164,8 @@ impl<D: Disk> Mirror<D> {
         // With no policy at hand, any entry of the log may have followed one.
         let newest = held.map(|policy| policy.version).or(log.map(end_of)).max(retired_at);
         let newest = newest.unwrap_or_default();
-        let is_restored =
-            self.restore.is_some() && log.and_then(|it| it.level_since) != self.restore;
+        // A mere reboot must not strand the results of a worker that is off.
+        let is_restored = has_gone_back(self.restore, log.and_then(|it| it.level_since));
         let is_lost = is_restored || log.is_some_and(|log| log.successors.is_some());
         let objects = match question.claim {
             Some(Claim::Administrator { holder, fleet }) => {

@@ -39,6 +39,8 @@ const BUFFER_BYTES: usize = 256 * 1024;
 pub struct Store<D> {
     pub log: Log<D>,
     pub index: Index,
+    /// It was made just now, and so has forgotten nothing.
+    pub is_new: bool,
     seed: Secret,
     reserve: Reserve,
     overdraft_bytes: u64,
@@ -54,7 +56,8 @@ pub struct Store<D> {
 
 impl<D: Disk> Store<D> {
     pub fn open(mut disk: D, settings: &Settings, rng: &mut Rng) -> Result<Self, Error> {
-        if !disk.exists(CHECKPOINT)? {
+        let is_new = !disk.exists(CHECKPOINT)?;
+        if is_new {
             Log::create(&mut disk)?;
             let empty = (Secret(rng.bytes()), Log::<D>::START, &BTreeMap::new(), &Index::default());
             disk.replace(CHECKPOINT, &encode_checkpoint(empty))?;
@@ -72,6 +75,7 @@ impl<D: Disk> Store<D> {
         let mut store = Self {
             log,
             index,
+            is_new,
             seed,
             reserve,
             overdraft_bytes: settings.min_free_bytes / 4,

@@ -6,7 +6,11 @@ use std::{fs, os::unix::fs::FileExt, path::Path, process::Command, time::Duratio
 
 /// The last host's lock may linger in its thread, or in a child that another test is starting.
 fn open_when_free(dir: &Path) -> Host {
-    let mut tries = (0..5000).map(|_| Host::open(Config::new(dir)));
+    open_with(Config::new(dir))
+}
+
+fn open_with(config: Config) -> Host {
+    let mut tries = (0..5000).map(|_| Host::open(config.clone()));
     let opened = tries.find(|opened| {
         let is_locked = matches!(opened, Err(Error::Locked(_)));
         std::thread::sleep(Duration::from_millis(is_locked.into()));
@@ -68,7 +72,7 @@ fn a_mirror_that_found_damage_keeps_none_of_its_unread_blobs() {
 
 /// Starts a mirror in `dir/m`, and stops it again once it has said whether it was restored.
 async fn restore_seen(dir: &Path) -> Option<u64> {
-    let host = open_when_free(&dir.join("m"));
+    let host = open_with(Config { memo_place: dir.join("memory"), ..Config::new(dir.join("m")) });
     let mut caller = Caller::new(0, host.identity().public());
     let ((control, relay), (bulk, _bulk_relay)) = (Link::pair(), Link::pair());
     relay.emit(caller.call(ToMirror::Probe, &[]));
@@ -118,4 +122,19 @@ async fn a_folder_that_was_not_copied_is_believed() {
         shell(dir.path(), change);
         assert_eq!(restore_seen(dir.path()).await, None, "{change}");
     }
+}
+
+#[tokio::test]
+async fn a_reboot_raises_a_doubt_that_restarts_keep() {
+    let dir = tempfile::tempdir().unwrap();
+    assert_eq!(restore_seen(dir.path()).await, None);
+    shell(dir.path(), "rm -r memory");
+    let first = restore_seen(dir.path()).await;
+    assert!(first.is_some());
+    assert_eq!(restore_seen(dir.path()).await, first);
+    // A file in its place, so that no memo can be kept.
+    shell(dir.path(), "rm -r memory && touch memory");
+    let second = restore_seen(dir.path()).await;
+    assert!(second.is_some() && second != first);
+    assert_ne!(restore_seen(dir.path()).await, second);
 }

@@ -18,6 +18,9 @@ pub struct PauseStatus {
     pub task: Option<String>,
     pub interrupted_job: Option<JobId>,
     pub since: String,
+    /// Set if it covers only `require_key` tasks, and only its ID ends it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub waiting_for: Option<String>,
 }
 
 impl<D: Disk> Worker<D> {
@@ -36,11 +39,33 @@ impl<D: Disk> Worker<D> {
 
     /// Returns whether a pause had this ID.
     pub(super) fn resume(&mut self, id: &str) -> Result<bool> {
-        self.end_pauses(|pause| pause.id == id)
+        self.end_where(|pause| pause.id == id)
     }
 
-    /// Returns whether any has ended.
+    /// Returns whether any has ended. Somebody who ends their own pause may not know of a gap.
     pub(super) fn end_pauses(&mut self, ends: impl Fn(&Pause) -> bool) -> Result<bool> {
+        self.end_where(|pause| ends(pause) && !pause.is_after_gap())
+    }
+
+    pub(super) fn pause_of(&self, task: &str) -> Option<&Pause> {
+        let after_gap = self.state.pauses.after_gap().filter(|_| self.requires_key(task));
+        self.state.pauses.covering(task).or(after_gap)
+    }
+
+    /// A key that the journal has lost would pass for a new one.
+    pub(super) fn pause_if_gap(&mut self) -> Result {
+        if !self.journal.may_have_gap() {
+            return Ok(());
+        }
+        let pause = Pause { after_gap: Some(true), ..self.new_pause(None, None) };
+        tracing::warn!("tasks with require_key wait for {}", reason(&pause));
+        self.record(Record::Pauses(self.state.pauses.with(pause)))?;
+        // In this order, every log has the gap or its pause.
+        self.append_batch()?;
+        Ok(self.journal.forget_gap()?)
+    }
+
+    fn end_where(&mut self, ends: impl Fn(&Pause) -> bool) -> Result<bool> {
         let any = self.state.pauses.iter().any(&ends);
         if any {
             self.record(Record::Pauses(self.state.pauses.without(ends)))?;
@@ -71,22 +96,35 @@ impl<D: Disk> Worker<D> {
 
     /// New starts stop here and now, whether or not the record can be committed.
     fn begin_pause(&mut self, task: Option<String>, job: Option<JobId>) -> Result<String> {
-        let id = format!("{:016x}", u64::from_be_bytes(self.rng.bytes()));
-        let pause = Pause { id: id.clone(), task, job, since_ms: self.state.clock.time_ms() };
+        let pause = self.new_pause(task, job);
+        let id = pause.id.clone();
         self.record(Record::Pauses(self.state.pauses.with(pause)))?;
         self.scheduler.recall();
         Ok(id)
+    }
+
+    fn new_pause(&mut self, task: Option<String>, job: Option<JobId>) -> Pause {
+        let id = format!("{:016x}", u64::from_be_bytes(self.rng.bytes()));
+        Pause { id, task, job, since_ms: self.state.clock.time_ms(), after_gap: None }
     }
 }
 
 /// What a job waits for while this pause covers it.
 pub fn reason(pause: &Pause) -> String {
+    if pause.is_after_gap() {
+        return format!(
+            "the worker's owner, since its journal may have lost spent keys and revocations. Check \
+             the grants, cancel any job whose key has run, and then run `sealrun worker resume {}`",
+            pause.id
+        );
+    }
     let what = pause.task.as_ref().map_or("it".into(), |task| format!("the task {task:?}"));
     let cause = pause.job.map(|job| format!(", as job {job:.12} was interrupted"));
     format!("the worker's owner to resume {what}{}", cause.unwrap_or_default())
 }
 
 fn status(pause: &Pause) -> PauseStatus {
-    let Pause { id, task, job, since_ms } = pause.clone();
-    PauseStatus { id, task, interrupted_job: job, since: timestamp(since_ms) }
+    let Pause { id, task, job, since_ms, .. } = pause.clone();
+    let waiting_for = pause.is_after_gap().then(|| reason(pause));
+    PauseStatus { id, task, interrupted_job: job, since: timestamp(since_ms), waiting_for }
 }

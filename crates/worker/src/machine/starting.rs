@@ -117,9 +117,8 @@ impl<D: Disk> Worker<D> {
         let may_start = !self.is_halted()
             && self.scheduler.wants_to_start(self.commits.times(), self.now.tick)
             && self.may_record_starts();
-        let is_free = |task: &str| {
-            self.space.shortage_of(task).is_none() && self.state.pauses.covering(task).is_none()
-        };
+        let is_free =
+            |task: &str| self.space.shortage_of(task).is_none() && self.pause_of(task).is_none();
         let (tasks, window_left) = (&self.config.tasks, self.commits.window_left());
         may_start.then(|| self.scheduler.next(tasks, window_left, is_free))?
     }
@@ -324,6 +323,6 @@ impl<D: Disk> Worker<D> {
     }
 
     fn is_paused(&self, job: &Active) -> bool {
-        self.state.pauses.covering(job.task()).is_some()
+        self.pause_of(job.task()).is_some()
     }
 }

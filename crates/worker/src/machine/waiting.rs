@@ -228,7 +228,7 @@ impl<D: Disk> Worker<D> {
     /// What stops the starts of one task.
     fn blocking(&self, task: &str) -> Option<String> {
         let passing = self.scheduler.fault_of(task).or(self.space.shortage_of(task));
-        self.state.pauses.covering(task).map(pauses::reason).or(passing.map(Into::into))
+        self.pause_of(task).map(pauses::reason).or(passing.map(Into::into))
     }
 
     /// What stops every start.

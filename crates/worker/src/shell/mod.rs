@@ -29,7 +29,7 @@ use sealrun_journal::Settings;
 use sealrun_link::{Alarm, Link, LinkEvent};
 use sealrun_protocol::{JobId, Now, Rng, SessionId, message::Stream};
 use sealrun_runner::{Finished, Runner};
-use sealrun_storage::RealDisk;
+use sealrun_storage::{Memo, RealDisk};
 use std::{
     collections::HashMap,
     future::poll_fn,
@@ -150,6 +150,8 @@ pub async fn serve<L: Launcher + 'static>(
     let synced = forward(&sender, |()| Event::Synced);
     let disk = open_disk(&dir.join(setup::JOURNAL), Box::new(move || synced(())))?;
     let owner = setup::first_owner(&dir)?;
+    let journal =
+        Settings { memo: Memo::open(&Memo::place(), &dir, identity.address()), ..journal };
     let mut worker = Worker::open(
         disk,
         journal,

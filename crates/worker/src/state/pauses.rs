@@ -20,6 +20,15 @@ pub struct Pause {
     pub job: Option<JobId>,
     #[n(3)]
     pub since_ms: u64,
+    /// The journal may have lost spent keys, so it covers only the tasks that require one.
+    #[n(4)]
+    pub after_gap: Option<bool>,
+}
+
+impl Pause {
+    pub fn is_after_gap(&self) -> bool {
+        self.after_gap == Some(true)
+    }
 }
 
 impl Pauses {
@@ -28,17 +37,22 @@ impl Pauses {
     }
 
     pub fn of_worker(&self) -> Option<&Pause> {
-        self.iter().find(|pause| pause.task.is_none())
+        self.iter().find(|pause| pause.task.is_none() && !pause.is_after_gap())
     }
 
     pub fn covering(&self, task: &str) -> Option<&Pause> {
-        self.iter().find(|pause| pause.task.as_ref().is_none_or(|paused| paused == task))
+        self.of_worker().or(self.iter().find(|pause| pause.task.as_deref() == Some(task)))
+    }
+
+    pub fn after_gap(&self) -> Option<&Pause> {
+        self.iter().find(|pause| pause.is_after_gap())
     }
 
     /// Whoever looked into an earlier pause of the same scope has not seen this one's cause, so
     /// that pause's ID ends with it.
     pub fn with(&self, new: Pause) -> Self {
-        let mut others = self.without(|pause| pause.task == new.task);
+        let mut others =
+            self.without(|pause| pause.task == new.task && pause.after_gap == new.after_gap);
         others.0.push(new);
         others
     }

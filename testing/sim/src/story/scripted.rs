@@ -5,6 +5,7 @@ mod holders;
 mod homes;
 mod moves;
 mod outputs;
+mod snapshots;
 mod witnesses;
 
 use super::{DAY, HOUR, Story, TASKS};

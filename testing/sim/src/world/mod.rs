@@ -297,6 +297,14 @@ impl World {
 
     /// Ends the machine's process. Something restarts it a little later.
     pub fn stop(&mut self, who: Who, how: Stop) {
+        let memo = match who {
+            Who::Node(node) => Some(&mut self.nodes[node].memo),
+            Who::Copy(copy) => self.copies[copy].as_mut().map(|copy| &mut copy.memo),
+            _ => None,
+        };
+        if let (Some(memo), Stop::PowerLoss) = (memo, how) {
+            *memo = Default::default();
+        }
         if self[who].process != 0 {
             tracing::debug!("{who:?} stops: {how:?}");
             if let Who::Copy(_) = who {

@@ -19,7 +19,7 @@ use sealrun_relay::{
     quota::{Accounts, Quotas},
     router::{ConnectionId, Membership, Output, Router, Settings, State, TICK},
 };
-use sealrun_storage::fake::FakeDisk;
+use sealrun_storage::{Memo, fake::FakeDisk};
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::{Arc, Mutex, MutexGuard},
@@ -46,6 +46,10 @@ pub struct Node {
     pub is_damaged: bool,
     /// The mirror's address when it last ran.
     pub address: Address,
+    /// Blank after a power cut.
+    pub memo: Memo,
+    /// What the mirror last made of its store.
+    doubt: Option<u64>,
     membership: Membership,
     /// The host's rules, as they are saved.
     rules: Policy,
@@ -206,9 +210,16 @@ impl World {
         node.disk.restore(disk);
         (node.liar, node.is_damaged) = (None, false);
         if disk.used_bytes() == 0 {
-            (node.membership, node.rules, node.accounts) = Default::default();
+            (node.membership, node.rules, node.accounts, node.doubt) = Default::default();
             self.wiped_mirrors.push(node.address);
         }
+    }
+
+    /// Takes the node's volume back to a snapshot, while its machine stays up.
+    #[cfg(test)]
+    pub fn roll_back_volume(&mut self, node: usize, snapshot: &FakeDisk) {
+        self.stop(Who::Node(node), Stop::Kill);
+        self.nodes[node].disk.restore(snapshot);
     }
 
     pub(super) fn boot_node(&mut self, node: usize) {
@@ -227,10 +238,12 @@ impl World {
         }
         let opened = Mirror::open(disk.clone(), settings, rng.fork(), now)
             .and_then(|mut it| Ok((BlobServer::open(&mut it, &disk, quota, rng)?, it)));
-        let (blobs, mirror) = match opened {
+        let (blobs, mut mirror) = match opened {
             Ok(opened) => opened,
             Err(error) => return self.fail_node(node, error),
         };
+        let Node { memo, doubt, .. } = &mut self.nodes[node];
+        *doubt = mirror.judge_store(memo.clone(), *doubt, false);
         let peers = (0..self.nodes.len()).filter(|&peer| peer != node).map(url_of).collect();
         let membership = self.nodes[node].membership.clone();
         let settings = Settings { access: self.relay_access, ..Settings::new(url_of(node), peers) };

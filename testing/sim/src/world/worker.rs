@@ -14,7 +14,7 @@ use sealrun_protocol::{
     route::{LinkCommand, LinkEvent},
 };
 use sealrun_runner::SupervisorId;
-use sealrun_storage::fake::FakeDisk;
+use sealrun_storage::{Memo, fake::FakeDisk};
 use sealrun_worker::{
     Applied, Command, Config, Failover, Shares,
     machine::{Effect, Error, Status, Worker},
@@ -41,6 +41,8 @@ pub struct Copy {
     pub is_disabled: bool,
     /// Copies with the same number are folders on one computer.
     computer: u64,
+    /// Blank after a power cut.
+    pub(super) memo: Memo,
 }
 
 pub(super) struct Process {
@@ -104,9 +106,9 @@ impl World {
             self.boot_later(Who::Finder, 500);
         }
         self.shims.kill_all_of(copy);
-        let computer = self.dice.u64();
+        let (computer, memo) = (self.dice.u64(), Memo::default());
         self.copies[copy] =
-            Some(Copy { site, fenced: false, process: None, is_disabled: false, computer });
+            Some(Copy { site, fenced: false, process: None, is_disabled: false, computer, memo });
     }
 
     /// Puts a folder on the computer that has the `original`.
@@ -238,7 +240,7 @@ impl World {
     pub(super) fn boot_worker(&mut self, copy: usize) {
         let (mirrors, id) = (self.own_mirrors.clone(), SupervisorId(self.dice.u64()));
         let reserve_bytes = (self.margin_bytes / 2).min(256 << 10);
-        let site = &self.copy(copy).site;
+        let Copy { site, memo, .. } = &*self.copy(copy);
         let recovering = site.settings.is_empty();
         let mut config = match recovering {
             true => Config { mirrors, ..Config::default() },
@@ -246,7 +248,12 @@ impl World {
         };
         let slots = config.slots;
         config.applied.clone_from(&site.applied);
-        let journal = Settings { reserve_bytes, segment_bytes: 16 << 10, ..Settings::default() };
+        let journal = Settings {
+            reserve_bytes,
+            segment_bytes: 16 << 10,
+            memo: memo.clone(),
+            ..Settings::default()
+        };
         let (disk, now) = (site.disk.clone(), self.clock(Who::Copy(copy)));
         let owner = (self.clients[0].user.address(), Some(self.clients[0].user.public().clone()));
         let store = Store::new(self.worker.clone(), &disk, &mut self.dice, now.tick);

@@ -63,6 +63,33 @@ pub fn tell(dice: Dice) -> Result<Report, Violation> {
     Ok(lab.fleet.story.world.report)
 }
 
+#[test]
+fn a_key_outlasts_a_snapshot_of_one_node() -> Result<(), Violation> {
+    for how in [Stop::Kill, Stop::PowerLoss] {
+        let fleet = FleetStory::begin(Dice::new(0), "run: a node goes back")?;
+        let mut lab = Lab { fleet, orders: BTreeMap::new(), keys: 0, sent_at: Duration::ZERO };
+        lab.join_with_spent_keys()?;
+        lab.calm()?;
+        let (key, world) = (lab.new_key(), &mut lab.fleet.story.world);
+        let snapshot = world.nodes[0].disk.copy();
+        world.nodes[2].deaf_until = Duration::MAX;
+        lab.run(0, key);
+        lab.finish()?;
+        let world = &mut lab.fleet.story.world;
+        world.nodes[1].deaf_until = Duration::MAX;
+        match how {
+            Stop::Kill => world.roll_back_volume(0, &snapshot),
+            Stop::PowerLoss => world.swap_mirror_disk(0, &snapshot),
+        }
+        world.nodes[2].deaf_until = Duration::ZERO;
+        lab.run(1, key);
+        (0..120).try_for_each(|_| lab.pass(Duration::from_millis(500)))?;
+        lab.calm()?;
+        lab.expect_start(key, "it did not run once")?;
+    }
+    Ok(())
+}
+
 impl Lab {
     /// The first worker has run two keys by then, and the second has one of them in its queue.
     fn join_with_spent_keys(&mut self) -> Result<(), Violation> {

@@ -26,13 +26,19 @@ impl FleetStory {
         world.run_for(Duration::from_millis(400))?;
         world.stop(Who::Laptop(BOB), Stop::Kill);
         self.turn_off(Who::Node(0));
+        let has_rebooted = self.story.world.nodes[0].memo.read().is_none();
         self.edit(ADA, |edit| revoke(edit, "guest"))?;
 
         self.story.world.resume(Who::Node(0));
         (quorum::size(count)..count).for_each(|node| self.turn_off(Who::Node(node)));
         self.read_afresh();
-        self.wait_for_laptops()?;
+        // After a power cut, the first node counts only once it has read those that are now off.
+        match has_rebooted {
+            true => self.story.world.run_for(Duration::from_secs(5))?,
+            false => self.wait_for_laptops()?,
+        }
         (0..count).for_each(|node| self.story.world.resume(Who::Node(node)));
+        self.wait_for_laptops()?;
         let ada = self.story.world.fleet.laptops[ADA].identity.address();
         self.edit(BOB, move |edit| {
             edit.revoke("ada")?;

@@ -123,6 +123,8 @@ fn a_left_cancel_by_key_counts_under_its_users_later_grant() -> Told {
     story.world.change_grant(0, Some(Vec::new()));
     story.world.query(GUEST, ClientMessage::Tasks);
     story.world.run_for(SECOND)?;
+    // The card is not synced, so a power cut could take it.
+    story.world.stop(Who::Client(GUEST), crate::world::Stop::Kill);
     story.world.switch_off(Who::Client(GUEST));
     for tasks in [None, Some(Vec::new())] {
         story.world.change_grant(0, tasks);

@@ -1,0 +1,31 @@
+//! A member that doubts its store may have forgotten an entry or a vote that only one other has.
+
+use super::SILENT_MIRROR_ADVICE;
+use crate::{
+    manifest::{Manifest, Member},
+    mirrors::Mirrors,
+};
+use std::collections::BTreeSet;
+
+/// Every member that is not lost, if one doubts its store. Otherwise those that an earlier doubt
+/// still awaits.
+pub(super) fn witnesses(manifest: &Manifest, mirrors: &Mirrors) -> Vec<Member> {
+    let members = || manifest.quorums().flatten().filter(|member| !mirrors.is_lost(member));
+    let is_restored =
+        |m: &Member| mirrors.peers.state(m.address).is_some_and(|state| state.restored.is_some());
+    let is_in_doubt = members().any(is_restored);
+    members().filter(|member| is_in_doubt || manifest.awaits(member)).cloned().collect()
+}
+
+/// What a worker waits for while these are silent.
+pub(crate) fn every_mirror<'a>(silent: impl IntoIterator<Item = &'a Member>) -> String {
+    let name = |Member { address, node, .. }: &Member| match node {
+        Some(node) => format!("node {node:?} ({address})"),
+        None => address.to_string(),
+    };
+    let names = Vec::from_iter(BTreeSet::from_iter(silent.into_iter().map(name))).join(", ");
+    format!(
+        "every mirror, since one was rebooted or restored and may have forgotten what it \
+         confirmed. These are silent: {names}. {SILENT_MIRROR_ADVICE}"
+    )
+}

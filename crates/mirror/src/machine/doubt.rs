@@ -1,0 +1,61 @@
+//! Whether the store can be shown to hold all that this mirror has ever confirmed.
+//!
+//! If not, the mirror names its doubt by a number, which it reports until it has caught up. The low
+//! half is drawn anew only when the store is known to have gone back, and the high half every time.
+
+use super::Mirror;
+use sealrun_storage::{Disk, Memo};
+
+impl<D: Disk> Mirror<D> {
+    /// Call it at every start, before any event. `saved` is what it last returned, which must be
+    /// kept with the store. `is_copy` says that the store's files are not the ones that it wrote.
+    pub fn judge_store(&mut self, memo: Memo, saved: Option<u64>, is_copy: bool) -> Option<u64> {
+        let (number, noted) = (saved.unwrap_or(0), memo.read());
+        let is_old = |[doubt, synced, name]: [u64; 3]| {
+            name != self.name()
+                || synced > self.synced()
+                || last_restore(Some(doubt)) != last_restore(saved)
+        };
+        let doubt = if is_copy || !self.store.is_new && noted.is_some_and(is_old) {
+            tracing::warn!("the mirror's store was copied or restored. {UNTIL}");
+            Some(self.rng.u64())
+        } else if self.store.is_new || noted.is_some_and(|[doubt, ..]| doubt == number) {
+            saved
+        } else {
+            tracing::info!(
+                "nothing shows the mirror's store to be current after a reboot. {UNTIL}"
+            );
+            Some(self.rng.u64() << 32 | u64::from(last_restore(saved)))
+        };
+        self.memo = memo;
+        self.set_restore(doubt);
+        self.write_memo();
+        doubt
+    }
+
+    pub(super) fn write_memo(&self) {
+        self.memo.write([self.restore.unwrap_or(0), self.synced(), self.name()]);
+    }
+
+    /// Another store may have stood in for this one, as when its volume was not mounted.
+    fn name(&self) -> u64 {
+        u64::from_be_bytes(*self.identity.address().0.first_chunk().expect("an address is longer"))
+    }
+
+    fn synced(&self) -> u64 {
+        u64::from_be_bytes(self.store.log.durable().to_bytes())
+    }
+}
+
+const UNTIL: &str = "Until it has caught up, fleets and starting workers count it only if every \
+    other node answers. If one is gone for good, run `sealrun relay forget URL`";
+
+/// Whether the store is known to have gone back since a worker settled that earlier doubt.
+pub fn has_gone_back(doubt: Option<u64>, settled: Option<u64>) -> bool {
+    doubt.is_some() && last_restore(doubt) != last_restore(settled)
+}
+
+/// Names the last time that the store was known to have gone back, as of this doubt.
+fn last_restore(doubt: Option<u64>) -> u32 {
+    doubt.unwrap_or(0) as u32
+}

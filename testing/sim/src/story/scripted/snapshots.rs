@@ -1,0 +1,161 @@
+//! Stories of volumes that go back to a snapshot, which no file on them can show.
+
+use super::{SPAWNED, WORKER, witnesses::SECOND};
+use crate::{
+    Violation,
+    story::Story,
+    world::{Site, Stop, Who},
+};
+use sealrun_client::core::Draft;
+use sealrun_protocol::{JobId, message::ClientMessage};
+use sealrun_storage::fake::FakeDisk;
+use sealrun_worker::Command;
+use std::time::Duration;
+
+#[test]
+fn a_job_outlasts_snapshots_of_its_worker_and_a_node() -> Result<(), Violation> {
+    for how in [Stop::Kill, Stop::PowerLoss] {
+        let mut story = Story::untampered()?;
+        let (site, disk) = (story.site(), story.world.nodes[0].disk.copy());
+        story.world.nodes[2].deaf_until = Duration::MAX;
+        story.run_reagent("FC1")?;
+        story.world.nodes[1].deaf_until = Duration::MAX;
+        story.world.install(0, site);
+        story.roll_back(0, &disk, how);
+        story.world.nodes[2].deaf_until = Duration::ZERO;
+        story.repeat_requests()?;
+        story.assert_awaits(1);
+        story.calm()?;
+        story.audit()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_running_worker_counts_no_node_that_may_have_forgotten_its_clone() -> Result<(), Violation> {
+    let mut story = Story::untampered()?;
+    let (site, disk) = (story.site(), story.world.nodes[0].disk.copy());
+    story.world.nodes[2].deaf_until = Duration::MAX;
+    story.world[WORKER].paused_until = Duration::MAX;
+    story.world.hang_up(WORKER);
+    story.world.install(1, site);
+    story.world.run_for(10 * SECOND)?;
+    let job = story.submit("reagent", "FC1");
+    story.step_until(|story| story.state(job).is_some())?;
+    story.world.remove_copy(1);
+    story.world.nodes[1].deaf_until = Duration::MAX;
+    story.roll_back(0, &disk, Stop::Kill);
+    story.world.nodes[2].deaf_until = Duration::ZERO;
+    story.world.resume(WORKER);
+    // The node is level by the second time, and says nothing more.
+    for _ in 0..2 {
+        story.repeat_requests()?;
+        story.assert_awaits(1);
+        story.world.stop(WORKER, Stop::Kill);
+    }
+    story.calm()?;
+    story.audit()
+}
+
+#[test]
+fn a_node_that_only_restarted_counts_while_another_is_down() -> Result<(), Violation> {
+    let mut story = Story::untampered()?;
+    // A doubt that has been settled does not come back.
+    story.world.stop(Who::Node(0), Stop::PowerLoss);
+    story.calm()?;
+    story.world.nodes[1].deaf_until = Duration::MAX;
+    story.world.stop(Who::Node(0), Stop::Kill);
+    story.run_a_new_job()?;
+    story.world.stop(WORKER, Stop::PowerLoss);
+    story.run_a_new_job()
+}
+
+#[test]
+fn a_worker_that_outlives_its_mirrors_waits_for_its_owner_after_a_reboot() -> Result<(), Violation>
+{
+    for how in [Stop::Kill, Stop::PowerLoss] {
+        let mut story = Story::untampered()?;
+        story.world.epoch_may_change = true;
+        story.world.stop(WORKER, how);
+        (0..3).for_each(|node| story.world.swap_mirror_disk(node, &FakeDisk::new()));
+        assert_eq!(story.awaits_its_owner()?, how == Stop::PowerLoss);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_worker_that_went_back_with_all_its_mirrors_waits_for_its_owner() -> Result<(), Violation> {
+    let mut story = Story::untampered()?;
+    let disks = Vec::from_iter(story.world.nodes.iter().map(|node| node.disk.copy()));
+    let site = story.site();
+    // It leaves entries, and nothing that a client could hold the worker to.
+    story.world.command(0, Command::Pause { task: Some("slow".into()) });
+    story.world.run_for(SECOND)?;
+    story.world.restore_in_place(0, site);
+    (0..3).for_each(|node| story.roll_back(node, &disks[node], Stop::PowerLoss));
+    assert!(story.awaits_its_owner()?);
+    Ok(())
+}
+
+impl Story {
+    fn untampered() -> Result<Self, Violation> {
+        let mut story = Self::settled(0)?;
+        story.world.tampering_percent = 0;
+        Ok(story)
+    }
+
+    fn site(&self) -> Site {
+        self.world.copies[0].as_ref().expect("the original").site.copy()
+    }
+
+    fn roll_back(&mut self, node: usize, snapshot: &FakeDisk, how: Stop) {
+        match how {
+            Stop::Kill => self.world.roll_back_volume(node, snapshot),
+            Stop::PowerLoss => self.world.swap_mirror_disk(node, snapshot),
+        }
+    }
+
+    fn submit(&mut self, task: &str, key: &str) -> JobId {
+        let draft = Draft { key: Some(key.into()), ..self.draft(task) };
+        self.world.submit(0, vec![draft])[0]
+    }
+
+    fn run_reagent(&mut self, key: &str) -> Result<(), Violation> {
+        let job = self.submit("reagent", key);
+        self.step_until(|story| story.state(job).is_some())
+    }
+
+    /// For a minute, in which nothing may start.
+    fn repeat_requests(&mut self) -> Result<(), Violation> {
+        let spawned = self.world.report.counts[SPAWNED];
+        for request in self.world.clients[0].requests.clone() {
+            self.world.query(0, ClientMessage::Submit(request));
+        }
+        self.world.run_for(60 * SECOND)?;
+        assert_eq!(self.world.report.counts[SPAWNED], spawned);
+        Ok(())
+    }
+
+    fn assert_awaits(&self, node: usize) {
+        let why = self.world.status(0).and_then(|it| it.journal.waiting_for).expect("it waits");
+        let address = self.world.nodes[node].address.to_string();
+        assert!(why.contains(&address) && why.contains("relay forget"), "{why}");
+    }
+
+    /// Whether a reagent waits, through a restart and a plain `resume`, while other work runs.
+    fn awaits_its_owner(&mut self) -> Result<bool, Violation> {
+        self.world.run_for(30 * SECOND)?;
+        self.world.stop(WORKER, Stop::PowerLoss);
+        self.world.query(0, ClientMessage::Tasks);
+        self.world.run_for(30 * SECOND)?;
+        self.world.command(0, Command::Resume { pause: None, task: None });
+        let [reagent, other] =
+            [("reagent", "FC2"), ("quick", "Q")].map(|it| self.submit(it.0, it.1));
+        self.world.run_for(60 * SECOND)?;
+        assert!(self.state(other).is_some());
+        let has_waited = self.state(reagent).is_none();
+        self.world.end_a_pause(0);
+        self.step_until(|story| story.state(reagent).is_some())?;
+        Ok(has_waited)
+    }
+}
