@@ -1,6 +1,7 @@
 //! The shell around the core: it owns the link, the outbox and the clock.
 
 mod backups;
+mod boot;
 mod deadline;
 mod driver;
 mod fleet;
@@ -119,7 +120,8 @@ impl Client {
         });
         let outbox = unless_locked_out((&home, &contention, deadline), Decision::default(), outbox);
         let store = Store::new(outbox.await?, store::ROLL_BYTES);
-        let core = Core::new(home.identity(), options.observer.clone(), Rng::system());
+        let mut core = Core::new(home.identity(), options.observer.clone(), Rng::system());
+        core.set_boot_clock(boot::read);
         let client = Self(
             Arc::new(Shared {
                 transfers: Transfers::new(home.identity(), home.relays().clone()),

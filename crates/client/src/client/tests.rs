@@ -41,7 +41,8 @@ impl Offline {
         let name = Record::Name("lab".into(), Some(address));
         let tasks =
             Record::Tasks(address, vec![TaskInfo { name: "t".into(), ..Default::default() }]);
-        let records = vec![Record::Worker(keys), Record::Card(address, card, time_ms), tasks, name];
+        let records =
+            vec![Record::Worker(keys), Record::Card(address, card, time_ms, None), tasks, name];
         this.open().await.transact(|it| it.commit(records)).await.unwrap();
         this
     }
@@ -257,7 +258,7 @@ async fn a_reagent_goes_to_one_worker_even_when_its_job_is_history() {
         |consumes| vec![task("t", consumes), task("consumes-nothing", false), task("t2", true)];
     let records = vec![
         Record::Worker(keys.clone()),
-        Record::Card(keys.address(), pinned.card.unwrap(), pinned.seen_ms),
+        Record::Card(keys.address(), pinned.card.unwrap(), pinned.seen_ms, None),
         Record::Name("other".into(), Some(keys.address())),
         Record::Tasks(keys.address(), tasks(false)),
         Record::Tasks(worker().address(), tasks(true)),

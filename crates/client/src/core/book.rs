@@ -23,6 +23,7 @@ pub struct Book {
     /// Pairs of a job and a request that is its alias.
     aliases: BTreeSet<(JobId, JobId)>,
     next_order: u64,
+    pub(super) boot_clock: Option<super::BootClock>,
 }
 
 #[derive(Clone, Debug)]
@@ -31,6 +32,7 @@ pub struct Pinned {
     pub card: Option<Card>,
     /// This machine's clock when the card came.
     pub seen_ms: u64,
+    pub(super) boot: Option<super::Boot>,
     pub tasks: Vec<TaskInfo>,
     /// See [`Record::CardHolder`]. Earlier releases did not save it.
     pub(super) card_holder: Option<Address>,
@@ -44,8 +46,10 @@ impl Book {
     pub fn apply(&mut self, record: Record) {
         match record {
             Record::Worker(keys) => {
-                let (card, seen_ms, tasks, card_holder, is_removed, listed) = Default::default();
-                let pinned = Pinned { keys, card, seen_ms, tasks, card_holder, is_removed, listed };
+                let (card, seen_ms, boot, tasks, card_holder, is_removed, listed) =
+                    Default::default();
+                let pinned =
+                    Pinned { keys, card, seen_ms, boot, tasks, card_holder, is_removed, listed };
                 self.workers.entry(pinned.keys.address()).or_insert(pinned);
             }
             Record::Name(name, Some(address)) => {
@@ -59,9 +63,9 @@ impl Book {
                 self.workers.entry(address).and_modify(|pinned| pinned.is_removed = true);
             }
             Record::Name(name, None) => drop(self.names.remove(&name)),
-            Record::Card(address, card, seen_ms) => {
+            Record::Card(address, card, seen_ms, boot) => {
                 if let Some(pinned) = self.workers.get_mut(&address) {
-                    (pinned.card, pinned.seen_ms) = (Some(card), seen_ms);
+                    (pinned.card, pinned.seen_ms, pinned.boot) = (Some(card), seen_ms, boot);
                     pinned.listed.clear();
                 }
             }
@@ -190,7 +194,9 @@ impl Book {
         let mut records = Vec::new();
         for (address, pinned) in self.workers() {
             records.push(Record::Worker(pinned.keys.clone()));
-            records.extend(pinned.card.clone().map(|c| Record::Card(address, c, pinned.seen_ms)));
+            records.extend(
+                pinned.card.clone().map(|c| Record::Card(address, c, pinned.seen_ms, pinned.boot)),
+            );
             records.extend(pinned.card_holder.map(|user| Record::CardHolder(address, user)));
             records.push(Record::Tasks(address, pinned.tasks.clone()));
             records.extend(pinned.is_removed.then_some(Record::Removed(address)));
@@ -240,8 +246,8 @@ impl Book {
 
     /// Converts a worker's time to this machine's.
     pub fn local_ms(&self, worker: Address, time_ms: u64) -> u64 {
-        let offset = self.worker(worker).and_then(Pinned::clock_offset_ms).unwrap_or(0);
-        time_ms.saturating_add_signed(offset.saturating_neg())
+        let behind = |it: &Pinned| Some(self.seen_ms(it).wrapping_sub(it.card.as_ref()?.time_ms));
+        time_ms.saturating_add_signed(self.worker(worker).and_then(behind).unwrap_or(0) as i64)
     }
 
     /// Drops jobs from memory. An alias that is kept keeps the job that answers for it.

@@ -197,7 +197,7 @@ impl Core {
         let undated = |card: &Card| Card { time_ms: 0, ..card.clone() };
         let same = pinned.card.as_ref().map(undated) == Some(undated(&card));
         let recent = |saved: u64| saved.abs_diff(now.wall_ms) < CARD_SAVE_INTERVAL_MS;
-        let record = Record::Card(worker, card, now.wall_ms);
+        let record = Record::Card(worker, card, now.wall_ms, self.book.boot());
         let user = self.identity.address();
         if same && pinned.card_holder == Some(user) && peer.card_saved_ms.is_some_and(recent) {
             self.book.apply(record);

@@ -17,6 +17,7 @@ mod attachments;
 mod backlog;
 mod book;
 mod cards;
+mod clock;
 mod custody;
 mod entry;
 mod incoming;
@@ -36,6 +37,7 @@ mod seen;
 
 pub use book::{Book, Pinned};
 pub use cards::{CardChoice, CardNeed};
+pub use clock::{Boot, BootClock};
 pub use custody::{Handed, InputUse};
 pub use entry::{Entry, Hint, Said};
 pub use keys::{KeyJobs, KeyWord};
@@ -246,6 +248,10 @@ impl Core {
         if let Some(peer) = self.peers.get_mut(&query.1) {
             peer.queries.remove(&query);
         }
+    }
+
+    pub fn set_boot_clock(&mut self, clock: BootClock) {
+        self.book.set_boot_clock(clock);
     }
 
     /// How long ago the worker's card came. `None` if none has since this core was made.

@@ -359,8 +359,9 @@ impl Core {
         }
         let pinned = self.book.worker(request.worker).ok_or(PlanError::NoCard)?;
         let card = pinned.card.as_ref().ok_or(PlanError::NoCard)?;
-        // The card was written before it came, so this errs towards early expiry.
-        let worker_now = card.time_ms.saturating_add(now.wall_ms.saturating_sub(pinned.seen_ms));
+        // The card was written before it came, so its delay errs towards early expiry.
+        let age_ms = now.wall_ms.saturating_sub(self.book.seen_ms(pinned));
+        let worker_now = card.time_ms.saturating_add(age_ms);
         request.deadline_ms = worker_now.saturating_add(lifetime_ms);
         request.grant = card.grant.ok_or(PlanError::NotAllowed)?;
         request.epoch = card.epoch;

@@ -20,7 +20,7 @@ pub enum Record {
     Name(#[n(0)] String, #[n(1)] Option<Address>),
     /// With this machine's clock when it came.
     #[n(2)]
-    Card(#[n(0)] Address, #[n(1)] Card, #[n(2)] u64),
+    Card(#[n(0)] Address, #[n(1)] Card, #[n(2)] u64, #[n(3)] Option<super::Boot>),
     #[n(3)]
     Tasks(#[n(0)] Address, #[n(1)] Vec<TaskInfo>),
     #[n(4)]

@@ -81,6 +81,25 @@ fn a_key_with_other_content_is_left_to_the_worker() {
 }
 
 #[test]
+fn a_clock_that_is_put_right_stretches_no_deadline() {
+    use sealrun_client::core::{Boot, Record};
+    const STEP_MS: u64 = 300_000;
+    let mut pair = Pair::new(5);
+    let pinned =
+        pair.core.book().workers().next().map(|(at, it)| (at, it.card.clone(), it.seen_ms));
+    let (worker, card, seen_ms) = pinned.unwrap();
+    let then = Boot { id: Default::default(), began_ms: 0 };
+    pair.core.apply(Record::Card(worker, card.unwrap(), seen_ms, Some(then)));
+    pair.core.set_boot_clock(|| Some(Boot { id: Default::default(), began_ms: STEP_MS }));
+    pair.now.wall_ms += STEP_MS;
+    pair.clock_ahead_ms -= STEP_MS;
+    let job = pair.submit_many(1)[0];
+    let (request, _) = pair.core.book().job(job).unwrap().request.as_ref().unwrap();
+    assert!(request.deadline_ms <= pair.now.wall_ms + pair.clock_ahead_ms + 3_600_000);
+    assert_eq!(pair.view(job).may_start_until.unwrap().0, pair.now.wall_ms + 3_600_000);
+}
+
+#[test]
 fn deadlines_are_in_worker_time_and_err_early() {
     let mut pair = Pair::new(5);
     pair.run(600);

@@ -111,6 +111,7 @@ fn newest_of(history: &History, workers: &[Record], limit: usize, now_ms: u64) -
 
 fn book_of(history: &History, workers: &[Record], newest_first: &[JobId]) -> Result<Book> {
     let mut book = Book::default();
+    book.set_boot_clock(crate::client::boot::read);
     workers.iter().cloned().for_each(|record| book.apply(record));
     let records = |job: JobId| history.records(&(Hash(job.0)..=Hash(job.0)));
     for &job in newest_first.iter().rev() {
