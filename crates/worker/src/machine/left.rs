@@ -7,6 +7,7 @@
 use super::{
     Effect, Result, Worker,
     commits::Step,
+    lookup::Spent,
     sessions::{Caller, NO_SESSION},
 };
 use crate::{
@@ -17,7 +18,7 @@ use sealrun_protocol::{
     Address, BlobId, Hash, JobId, KeyProof,
     claims::Family,
     codec,
-    job::{Action, Payload, Request, VerifiedRequest},
+    job::{Action, Payload, Request, Verdict, VerifiedRequest},
     left::{Item, Wish, tray},
     limits::MAX_LIFETIME_MS,
     mailbox::MailboxKey,
@@ -190,6 +191,20 @@ impl<D: Disk> Worker<D> {
         Ok(self.spent(&grant, &key, None, None)?.is_none().then(|| (user, Family::of(&key))))
     }
 
+    /// A copy of a cancel by key may have come through the relay first, and been refused as expired.
+    fn cancel_despite_refusal(&mut self, cancel: JobId, signed: &Signed) -> Result {
+        let Request { action, key, user, .. } = codec::decode(&signed.body)?;
+        if let Some(&known) = self.state.jobs.get(&cancel).filter(|it| it.phase.is_final())
+            && let Some(key) = key.filter(|_| action == Action::CancelKey)
+            && let Verdict::Refused(..) = self.last_verdict(cancel, known)?.verdict
+            && let Some(grant) = self.state.grant_of(user).cloned()
+            && let Some(Spent::Own(used)) = self.spent(&grant, &key, None, None)?
+        {
+            self.cancel(used.job, "cancelled by its user")?;
+        }
+        Ok(())
+    }
+
     fn has_expired_cancel(&self, signed: &Signed) -> Result<bool> {
         if self.left.expired.is_empty() {
             return Ok(false);
@@ -246,7 +261,10 @@ impl<D: Disk> Worker<D> {
                     self.effects.push_back(Effect::Blobs(Call::Left(blob, tray)));
                 }
             }
-            Wish::Cancel(signed) => self.submit(caller, signed.clone(), true)?,
+            Wish::Cancel(signed) => {
+                self.cancel_despite_refusal(*job, signed)?;
+                self.submit(caller, signed.clone(), true)?
+            }
             Wish::CancelId(_) if is_own(self) => self.cancel_known(caller, *job)?,
             Wish::CancelId(_) => return Ok(true),
         }
