@@ -5,6 +5,7 @@ mod holders;
 mod homes;
 mod moves;
 mod outputs;
+mod settings;
 mod snapshots;
 mod witnesses;
 

@@ -1,0 +1,36 @@
+//! Stories of a worker's settings.
+
+use super::WORKER;
+use crate::{
+    Promise, Violation,
+    story::{Story, questions::require},
+    world::Stop,
+};
+
+impl Story {
+    fn expect_max_keys(&mut self, max_keys: usize) -> Result<(), Violation> {
+        self.calm()?;
+        let found = self.world.status(0).map(|status| status.max_keys);
+        require(found == Some(max_keys), Promise::Truth, format!("max_keys is {found:?}"))
+    }
+}
+
+#[test]
+fn an_edit_of_a_restored_file_does_not_replace_newer_settings() -> Result<(), Violation> {
+    let mut story = Story::settled(0)?;
+    let backup = story.world.copies[0].as_ref().expect("it is the only one").site.copy();
+    story.world.add_setting(0, "max_keys = 500");
+    story.expect_max_keys(500)?;
+    story.world.restore_in_place(0, backup);
+    story.world.add_setting(0, "max_keys = 700");
+    story.expect_max_keys(500)
+}
+
+#[test]
+fn an_edit_after_a_reload_that_a_power_cut_undid_is_applied() -> Result<(), Violation> {
+    let mut story = Story::settled(0)?;
+    story.world.add_setting(0, "max_keys = 500");
+    story.world.stop(WORKER, Stop::PowerLoss);
+    story.world.add_setting(0, "max_keys = 700");
+    story.expect_max_keys(700)
+}
