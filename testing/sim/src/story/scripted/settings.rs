@@ -28,9 +28,13 @@ fn an_edit_of_a_restored_file_does_not_replace_newer_settings() -> Result<(), Vi
 
 #[test]
 fn an_edit_after_a_reload_that_a_power_cut_undid_is_applied() -> Result<(), Violation> {
-    let mut story = Story::settled(0)?;
-    story.world.add_setting(0, "max_keys = 500");
-    story.world.stop(WORKER, Stop::PowerLoss);
-    story.world.add_setting(0, "max_keys = 700");
-    story.expect_max_keys(700)
+    // In some of them, the record reaches no disk.
+    for seed in 0..12 {
+        let mut story = Story::settled(seed)?;
+        story.world.add_setting(0, "max_keys = 500");
+        story.world.stop(WORKER, Stop::PowerLoss);
+        story.world.add_setting(0, "max_keys = 700");
+        story.expect_max_keys(700)?;
+    }
+    Ok(())
 }
