@@ -12,6 +12,7 @@ mod claims;
 use super::{Effect, Result, Worker, commits::Step, lookup::Work};
 use crate::state::{
     Job, Phase, Subject, UNWRITTEN,
+    filings::Note,
     ledger::KeyHome,
     record::{Accepted, Claim, Grant, Head, Record, SpentKey, Stored},
 };
@@ -174,6 +175,11 @@ impl<D: Disk> Worker<D> {
             }
             Some(Record::Grant(grant)) if self.is_obsolete(&grant, run) => {
                 self.state.forget_grant(&grant);
+                Ok(())
+            }
+            Some(Record::Mailbox(Note::Key(user, _))) if !self.state.has_had_grant(user) => {
+                self.state.filings.keys.remove(&user);
+                self.state.homes.remove(&subject);
                 Ok(())
             }
             Some(Record::Dropped(job, deadline_ms)) => self.cover(job, deadline_ms, run),

@@ -7,6 +7,8 @@ mod expiry;
 mod host;
 mod people;
 mod races;
+#[cfg(test)]
+mod scripted;
 
 use super::{Story, TASKS, faults::Fault, grants::GUEST};
 use crate::{
