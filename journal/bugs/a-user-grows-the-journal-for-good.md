@@ -8,13 +8,15 @@ deadlines left 399 kB.
 **Cause.** Every ended grant and mailbox key was carried forward, and a record stayed until any deadline that its sender
 chose.
 
-**Fix.** A name keeps its first grant, its last 16, and any that a job names. A refusal or alias gets "not now" beyond
-the usual limit, and a cancel beyond a year.
+**Fix.** A name keeps its first grant, its last 16, and any that a job names. A refusal or alias with a far deadline gets
+"not now". A cancelled job with one is dropped after its retention, like any other.
 
-**Cost.** `fleet revoke` of a forgotten address finds nobody. A cancel that was left on the mirrors is still recorded
-whatever its deadline: the worker's clock may be the wrong one, and the job would then run.
+**Cost.** `fleet revoke` of a forgotten address finds nobody.
+
+**Still open.** Each such cancel leaves its ID and deadline until then. "Not now" for cancels over a year ahead failed in
+3 seeds of 600: a client's wrong clock dates requests so, and only a cancel ends them.
 
 **Tests.** `the_journal_forgets_old_grants_and_still_accepts_no_request_under_one`,
-`no_refusal_or_cancel_is_recorded_for_a_deadline_that_is_years_away`,
+`a_deadline_that_is_years_away_keeps_no_refusal_and_only_the_id_of_a_cancel`,
 `testing/regressions/promises/rotations-grow-the-journal-for-good.py` and
 `testing/regressions/promises/far-deadlines-grow-the-journal-for-good.py`.

@@ -9,7 +9,7 @@ use super::{
     ending::unstarted,
     lookup::Spent,
     scheduler::{Active, Stage},
-    sessions::{Caller, NO_SESSION},
+    sessions::Caller,
     space::Upload,
 };
 use crate::state::{
@@ -26,8 +26,6 @@ use sealrun_protocol::{
     signed::Signed,
 };
 use sealrun_storage::Disk;
-
-const FARTHEST_CANCEL_MS: u64 = 365 * 24 * 3600 * 1000;
 
 /// What is known of a request's input blob.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -150,8 +148,9 @@ impl<D: Disk> Worker<D> {
             }
             decision => decision,
         };
+        // A record stays until its request's deadline. Only a cancel can end one that a wrong clock dated.
         let is_recorded = matches!(decision, Decision::Settle(_) | Decision::Accept { .. });
-        let decision = match is_recorded && self.is_too_far_to_record(caller, &request, cancel) {
+        let decision = match is_recorded && !cancel && self.is_too_far_ahead(request.deadline_ms) {
             true => Decision::NotNow(Wait::TooFarAhead),
             false => decision,
         };
@@ -380,14 +379,8 @@ impl<D: Disk> Worker<D> {
         Ok(task.digest())
     }
 
-    /// A record stays until its request's deadline. But this clock may be the wrong one, and a cancel
-    /// must not be lost to that: it gets a wide margin, and one that was left cannot be repeated.
-    fn is_too_far_to_record(&self, caller: Caller, request: &Request, cancel: bool) -> bool {
-        let ahead_ms = request.deadline_ms.saturating_sub(self.state.clock.time_ms());
-        match cancel {
-            true => caller.session != NO_SESSION && ahead_ms > FARTHEST_CANCEL_MS,
-            false => ahead_ms > MAX_LIFETIME_MS,
-        }
+    pub(super) fn is_too_far_ahead(&self, deadline_ms: u64) -> bool {
+        deadline_ms > self.state.clock.time_ms() + MAX_LIFETIME_MS
     }
 
     fn obstacle(&self, request: &Request, grant: &Grant) -> Option<Wait> {

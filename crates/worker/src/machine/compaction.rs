@@ -131,7 +131,8 @@ impl<D: Disk> Worker<D> {
         }
         let is_due = known.phase.is_final()
             && known.first_seq.max(known.last_seq) < run.upto
-            && head.deadline_ms <= self.state.clock.time_ms();
+            && (head.deadline_ms <= self.state.clock.time_ms()
+                || self.is_too_far_ahead(head.deadline_ms));
         if !is_due {
             self.carry_job((record, seq), head.job, known.claim)
         } else if known.is_uncollected() && self.outcome(head.job, known)?.output.is_some() {

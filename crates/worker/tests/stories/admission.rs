@@ -209,12 +209,18 @@ fn a_mistyped_setting_is_named() {
 }
 
 #[test]
-fn no_refusal_or_cancel_is_recorded_for_a_deadline_that_is_years_away() {
+fn a_deadline_that_is_years_away_keeps_no_refusal_and_only_the_id_of_a_cancel() {
     let mut bench = Bench::new();
     let far = |request: &mut Request| request.deadline_ms += 100 * 365 * 24 * 3600 * 1000;
     let [unknown, known] = ["nosuch", "echo"].map(|task| bench.request(OWNER, task, far));
-    for message in [ClientMessage::Submit(unknown), ClientMessage::Cancel(known)] {
-        let answer = bench.ask(OWNER, message);
-        assert!(matches!(answer[..], [WorkerMessage::NotNow(_, Wait::TooFarAhead)]));
-    }
+    let answer = bench.ask(OWNER, ClientMessage::Submit(unknown));
+    assert!(matches!(answer[..], [WorkerMessage::NotNow(_, Wait::TooFarAhead)]));
+
+    bench.ask(OWNER, ClientMessage::Cancel(known.clone()));
+    assert_eq!(bench.worker.status().jobs, 1);
+    bench.pass(crate::bench::DAY * 18);
+    bench.restart();
+    assert_eq!(bench.worker.status().jobs, 0);
+    let job = bench.submit(OWNER, &known);
+    assert!(matches!(bench.verdict(job), Some(Verdict::Unknown(_))));
 }
