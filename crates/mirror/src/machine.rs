@@ -120,7 +120,7 @@ impl<D: Disk> Mirror<D> {
             _ => {}
         }
         self.checks.handle_link(event);
-        self.serve_checked()
+        self.serve_checked(now)
     }
 
     /// Writes what the calls so far have changed, and starts one sync for all of them.
@@ -155,7 +155,7 @@ impl<D: Disk> Mirror<D> {
             self.store.log.start_sync();
         }
         self.checks.handle_timeout(now.tick);
-        self.serve_checked()?;
+        self.serve_checked(now)?;
         if self.maintenance_at <= now.tick {
             self.maintain(now)?;
         }

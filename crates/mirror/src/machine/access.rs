@@ -32,7 +32,7 @@ impl<D: Disk> Mirror<D> {
     /// Answered by [`Self::poll_download`], unless the other members stay silent.
     pub fn handle_download(&mut self, download: Download, now: Now) -> Result<(), Error> {
         self.handle_read(Read::Download(download), now)?;
-        self.serve_checked()
+        self.serve_checked(now)
     }
 
     /// A download whose check is over, and what its reader may read, if anything.
@@ -48,14 +48,14 @@ impl<D: Disk> Mirror<D> {
             Read::Download(_) | Read::Backup { .. } => true,
         };
         let policy = if is_worthwhile { self.policy_to_serve_by(worker)? } else { None };
-        let Some(policy) = policy else { return self.serve(read, None) };
+        let Some(policy) = policy else { return self.serve(read, None, now) };
         let claim = match read {
             Read::Backup { holder, .. } => match policy.rules.backup_of(holder) {
-                None => return self.serve(read, None),
+                None => return self.serve(read, None, now),
                 Some(_) if policy.members.is_empty() => Some(Claim::Owner(holder)),
                 Some(backup) => backup.fleet.map(|fleet| Claim::Administrator { holder, fleet }),
             },
-            _ if policy.members.is_empty() => return self.serve(read, None),
+            _ if policy.members.is_empty() => return self.serve(read, None, now),
             _ => None,
         };
         let question = self.checks.question([self.identity.address(), worker], &policy, claim);
@@ -82,7 +82,7 @@ impl<D: Disk> Mirror<D> {
     }
 
     /// Serves or refuses each read whose check is over.
-    pub(super) fn serve_checked(&mut self) -> Result<(), Error> {
+    pub(super) fn serve_checked(&mut self, now: Now) -> Result<(), Error> {
         self.commands.extend(std::iter::from_fn(|| self.checks.poll_command()));
         while let Some((read, checked)) = self.checks.poll_verdict() {
             let rules = match (checked, self.policy_to_serve_by(read.worker())?) {
@@ -92,13 +92,13 @@ impl<D: Disk> Mirror<D> {
                     .filter(|rules| rules.last_deletion == own.rules.last_deletion),
                 _ => None,
             };
-            self.serve(read, rules.as_ref())?;
+            self.serve(read, rules.as_ref(), now)?;
         }
         Ok(())
     }
 
-    fn serve(&mut self, read: Read, rules: Option<&Rules>) -> Result<(), Error> {
-        let clearance = |reader| rules?.readers.clearance(reader);
+    fn serve(&mut self, read: Read, rules: Option<&Rules>, now: Now) -> Result<(), Error> {
+        let clearance = |reader| rules?.clearance(reader, now.wall_ms);
         match read {
             // A deposit speaks only of what was committed before it, so no sync is awaited.
             Read::Search(search, from) => {

@@ -170,6 +170,7 @@ impl<D: Disk> Worker<D> {
             self.suspend(job)?;
         } else if self.is_halted()
             || self.is_paused(active)
+            || !self.is_allowed(active) && self.awaits_renewal(active.user())
             || self.awaits_upload(active.task())
             || self.is_recheck_overdue(job)
             || self.scheduler.would_overtake(job)
