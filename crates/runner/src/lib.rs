@@ -38,7 +38,7 @@ use minicbor::{Decode, Encode};
 use sealrun_protocol::{JobId, job::Span};
 
 pub use adoption::{kill_tasks_in, shims_in};
-pub use os::{Siblings, remove_tree};
+pub use os::{Siblings, most_slots, remove_tree};
 pub use runner::{Config, Runner};
 pub use shim::helper_main;
 pub use task::{Launch, ParamError, PauseScope, Task, Tasks, ValueError};

@@ -8,6 +8,7 @@ use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sealrun_protocol::limits::MAX_PAYLOAD_BYTES;
 
+const SPARE_FILES: usize = 256;
 /// The largest result, with room to spare for its sealing.
 const LARGEST_FILE_BYTES: u64 = MAX_PAYLOAD_BYTES / 4 * 5;
 
@@ -22,6 +23,13 @@ pub fn raise_open_files() -> Option<u64> {
         current
     });
     *AT_FIRST
+}
+
+/// How many slots the limit on open files allows. Each takes one of the worker's descriptors, and
+/// its journal and results need others.
+pub fn most_slots() -> usize {
+    let limit = getrlimit(Resource::Nofile).maximum.map_or(usize::MAX, |limit| limit as usize);
+    limit - SPARE_FILES.min(limit / 4 * 3)
 }
 
 /// Raises this process's soft limit on a file's size to the hard one, and returns what it was at

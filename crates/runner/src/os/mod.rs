@@ -33,7 +33,7 @@ pub use rustix::process::Pid;
 
 pub use channel::{Bell, Channel};
 pub use descendants::{Children, Reaped, is_parent, resume, watch_named_parent};
-pub use inherited::{raise_file_size, raise_open_files, restore_defaults};
+pub use inherited::{most_slots, raise_file_size, raise_open_files, restore_defaults};
 pub use mark::{FolderMark, Mark, kill_marked, marked};
 pub use namespace::account_name;
 pub use numbers::Number;

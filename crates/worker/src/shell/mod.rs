@@ -162,9 +162,14 @@ pub async fn serve<L: Launcher + 'static>(
         Now::system(),
     )?;
 
+    let slots = config.slots.min(sealrun_runner::most_slots());
+    if slots < config.slots {
+        tracing::warn!("the hard limit on open files allows only {slots} slots");
+        worker.limit_slots(slots);
+    }
     let tasks = sealrun_runner::Config {
         dir: dir.join(JOBS),
-        slots: config.slots as u32,
+        slots: slots as u32,
         private: privacy::hidden(&dir, &config.hide),
         siblings: privacy::other_workers(&dir),
         sandbox: config.sandbox,

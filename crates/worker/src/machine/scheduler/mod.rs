@@ -211,6 +211,13 @@ impl Scheduler {
     }
 }
 
+impl<D: sealrun_storage::Disk> super::Worker<D> {
+    /// For a machine that cannot have as many as the settings say. Call it before any job starts.
+    pub fn limit_slots(&mut self, most: usize) {
+        self.scheduler.slots = self.scheduler.slots.min(most);
+    }
+}
+
 impl Index<&JobId> for Scheduler {
     type Output = Active;
 
