@@ -1,0 +1,24 @@
+"""A user saves 200 results of 90 KB elsewhere, and goes on using the home two years later."""
+
+from steps import *
+
+TRIGGER = not os.environ.get("CONTROL")
+
+
+def case_a_home_lets_go_of_results_that_were_saved_long_ago():
+    with Rig() as rig:
+        rig.add_worker("w", rig.add_user(), tasks=QC)
+        rows = [f"w,qc,K{row}" for row in range(200 if TRIGGER else 2)]
+        rig.cli("batch", rig.sheet(["worker,task,key", *rows]), "--out", "saved")
+        clock, _ = wall_clock(rig, "+730d")
+        rig.kill("w"), rig.start_worker("w", clock)
+        for command in (["run", "w", "spend", "tag=later", "--wait", "30s"], ["jobs"]):
+            need(rig.spawn("later", *command, env=clock).wait() == 0, f"set-up: `{command[0]}` failed")
+        size = sum(file.stat().st_blocks * 512 for file in (rig.dir / "alice").rglob("*"))
+        need(
+            size < 9e6,
+            f"two years on, the home has {size / 1e6:.0f} MB for {len(rows)} results that were saved elsewhere",
+        )
+
+
+main(globals())

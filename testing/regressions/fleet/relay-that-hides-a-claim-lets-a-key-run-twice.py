@@ -1,0 +1,18 @@
+"""The relay's host answers from a copy of its store that lacks a claim. Both workers' disks are intact."""
+
+from sites import *
+
+TRIGGER = not os.environ.get("CONTROL")
+
+
+def case_a_fleets_key_outlasts_a_relay_that_hides_its_claim():
+    with Rig() as rig:
+        volume = node_on_a_volume(rig, 0)
+        two_instruments(rig)
+        with hidden_afterwards(rig, volume, TRIGGER):
+            rig.cli("run", "seq", *FC1, user="ada")
+        rig.cli("run", "seq2", *FC1, user="bob", ok=False)
+        started_once(rig)
+
+
+main(globals())

@@ -1,0 +1,129 @@
+"""Sites with several instruments, administrators or copies of a worker, and what befalls them."""
+
+import re
+
+from steps import *
+from volumes import *
+
+FC1 = ("reagent", "tag=FC1", "--key", "FC1", "--wait", "30s")
+# It sees none of the original's processes.
+OTHER_MACHINE = ("unshare", "--pid", "--fork", "--mount-proc", "--kill-child")
+
+
+def started_once(rig):
+    need(rig.starts()["FC1"] == 1, f"FC1 started {rig.starts()['FC1']} times")
+
+
+def two_instruments(rig):
+    fleet(rig)
+    add_fleet_worker(rig, "seq2")
+    invite(rig, "ada"), invite(rig, "bob")
+    for worker in ("seq", "seq2"):
+        rig.cli("run", worker, "reagent", f"tag=warm-{worker}", "--key", f"warm-{worker}")
+
+
+def two_administrators(rig):
+    fleet(rig), invite(rig, "bob")
+    rig.cli("fleet", "admin", "bob", "--wait", "20s")
+    rig.cli("run", "seq", "spend", "tag=warm", user="bob")
+
+
+def stored(rig, *edit, user="alice"):
+    """Makes an edit that waits on the relay for a worker that is off."""
+    done = rig.cli(*edit, user=user, ok=False)
+    need(done.returncode in (0, 14), f"set-up: {done.stderr.strip()[-200:]!r}")
+
+
+def alice_lets_a_guest_run(rig):
+    invitation = rig.cli("fleet", "invite", "guest", ok=False).stdout.strip()
+    rig.start_worker("seq")
+    if invitation:
+        rig.cli("join", invitation, user="guest", ok=False)
+        rig.cli("run", "seq", *FC1, user="guest", ok=False)
+    return rig.starts()["FC1"] > 0
+
+
+@contextlib.contextmanager
+def hidden_afterwards(rig, volume, is_hidden):
+    """The only node's host lies by omission: afterwards it answers as if the block had never run."""
+    rig.kill("relay0"), volume.snapshot(), rig.start_relay(0)
+    yield
+    rig.kill("relay0")
+    if is_hidden:
+        volume.roll_back()
+    rig.start_relay(0)
+
+
+def worker_behind_a_line(rig, tasks=""):
+    line = Line(rig)
+    rig.add_worker("w", rig.add_user(), urls=line.urls, tasks=tasks)
+    rig.cli("run", "w", "spend", "tag=warm")
+    return line
+
+
+def dial_directly(rig, folder):
+    """A copy's machine does not share its original's line."""
+    config = folder / "worker.toml"
+    config.write_text(re.sub(r"(?m)^relays = .*", f"relays = {json.dumps(rig.urls)}", config.read_text()))
+
+
+def start_a_copy(rig):
+    recover = [*OTHER_MACHINE, BINARY, "worker", "recover", "--dir", rig.dir / "copy", rig.addresses["w"]]
+    done = subprocess.run(recover, env=rig.env("alice"), capture_output=True, text=True, timeout=60)
+    need(done.returncode == 0, f"`worker recover` failed: {done.stderr.strip()[-150:]!r}")
+    dial_directly(rig, rig.dir / "copy")
+    start_under(rig, "copy", rig.dir / "copy", *OTHER_MACHINE)
+    until(
+        lambda: "leading" in rig.cli("worker", "status", "--dir", rig.dir / "copy", ok=False).stdout,
+        "the copy",
+    )
+
+
+def a_copy_runs_fc1_without_node_2(rig, line):
+    """Leaves the original running but cut off, and the copy and every node down."""
+    second_machine(rig)
+    time.sleep(2)
+    line.is_cut = True
+    rig.kill("relay2")
+    start_a_copy(rig)
+    rig.cli("run", "w", *FC1)
+    for name in ("copy", "relay0", "relay1"):
+        rig.kill(name)
+
+
+def instrument(rig):
+    """The task `drive` holds the instrument for some seconds, and counts a clash if it is in use."""
+    script = f"flock -n {rig.lab}/instrument sh -c 'echo held >> {rig.counter}; sleep $0' $1 || echo clash >> {rig.counter}"
+    command = json.dumps(["sh", "-c", script, "sh", "{seconds}"])
+    return f'[tasks.drive]\ncommand = {command}\nslots = 1\nparams.seconds = {{ type = "int" }}\n'
+
+
+def occupy_the_instrument(rig):
+    rig.cli("submit", "w", "drive", "seconds=90")
+    until(lambda: rig.starts()["held"], "the first run")
+
+
+def start_under(rig, name, folder, *wrapper):
+    with open(rig.dir / f"{name}.err", "ab") as log:
+        command = [*wrapper, BINARY, "worker", "run", "--dir", folder]
+        rig.processes[name] = subprocess.Popen(command, env=rig.env("alice"), stdout=log, stderr=log)
+
+
+def holders(rig):
+    """The nodes that have a large result."""
+    blobs = lambda index: (rig.dir / f"relay{index}/mirror/blobs").rglob("*")
+    return [
+        index for index in range(len(rig.ports)) if any(it.stat().st_size > 200_000 for it in blobs(index))
+    ]
+
+
+async def read_message(source):
+    """One WebSocket frame from a party, as it was sent and unmasked."""
+    header = await source.readexactly(2)
+    longer = await source.readexactly({126: 2, 127: 8}.get(header[1] & 127, 0))
+    mask = await source.readexactly(4)
+    masked = await source.readexactly(int.from_bytes(longer, "big") if longer else header[1] & 127)
+    key = (mask * (len(masked) // 4 + 1))[: len(masked)]
+    return header + longer + mask + masked, (int.from_bytes(masked) ^ int.from_bytes(key)).to_bytes(
+        len(masked)
+    )
