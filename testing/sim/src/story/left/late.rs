@@ -109,10 +109,14 @@ fn a_request_stays_expired_for_a_worker_that_returns_with_a_slow_clock() -> Told
 #[test]
 fn a_left_cancel_by_key_counts_past_its_deadline() -> Told {
     let (mut story, _) = queue_one(0)?;
+    // A third mirror would bring the cancel again, once the job is accepted.
+    story.world.switch_off(Who::Node(2));
+    story.world.run_for(30 * SECOND)?;
     let run = Draft { key: Some("FC1".into()), ..story.draft("quick") };
     let cancel = Draft::new(run.worker, Action::CancelKey);
     let cancel = Draft { key: run.key.clone(), lifetime_ms: Some(20_000), ..cancel };
     let jobs = leave_for_a_minute(&mut story, vec![run, cancel], 0)?;
+    assert_eq!(story.world.status(0).map(|status| status.keys), Some(1));
     assert!(!story.world.checker.has_run(jobs[0]));
     Ok(())
 }
