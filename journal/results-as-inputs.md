@@ -30,7 +30,8 @@ until the new key sends any step from that lender to that worker. That takes a l
 rotation, with a borrower outside that fleet, or a borrower that only another home knows. Its status says so.
 
 Putting the list in a fleet's succession would have covered the first case, but lets any user fill the roster. A lender in a fleet also
-refuses no key that its roster lacks, since that may be a new one. A replaced key's permits still fail, since a thief may have signed them.
+refuses no key that its roster lacks, since that may be a new one. A replaced key's permits serve nothing, since a thief may have signed them, and
+[a release renews them](bugs/a-step-fails-after-replace.md).
 
 ## Figures
 

@@ -31,8 +31,8 @@ No path to a double run, two outcomes or a wrong *refused* was found within the 
 |---|---|
 | Without mount namespaces, a task can change the modes and times of the worker's files. | Landlock has no right for either. A mode does not let a task read them. |
 | A replayed opening costs a key exchange once its session is forgotten. | No more than a fresh one, which anyone admitted can make. |
-| A user can grow the journal for good, by rotating, or by requests with far deadlines that are refused or cancelled. | It needs a grant, and a user can fill the disk with jobs anyway. |
-| A rotation does not prove that the caller holds the new key, so a user can occupy the address of someone who has yet to join. | That person's `join` fails and names the user. |
+| A user can grow the journal for good, by rotating, or by requests with far deadlines that are refused or cancelled. | [Mostly fixed since](bugs/a-user-grows-the-journal-for-good.md). |
+| A rotation does not prove that the caller holds the new key, so a user can occupy the address of someone who has yet to join. | [Fixed since](bugs/a-user-occupies-a-newcomers-address.md). |
 | After its key is forgotten and spent again, a dropped job's retry is called an alias or a conflict of the newer job. | It takes the owner's `forget-keys`, and nothing runs. |
 | A relay on loopback admits anybody until its first token, through a proxy that sets no forwarding header and a loopback `Host`. | Such a request looks like a local one. Admission gives no power over jobs. It can cost the host traffic and disk. |
 

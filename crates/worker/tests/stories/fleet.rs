@@ -437,4 +437,7 @@ fn a_job_that_ends_unstarted_after_its_worker_has_left_sends_nobody_elsewhere() 
         bench.outcome(OWNER, job).key_scope
     });
     assert_eq!(scopes, [Some(KeyScope::User), Some(KeyScope::Worker)]);
+    let unsent = bench.keyed("sequence", "FC3");
+    bench.ask(OWNER, ClientMessage::Cancel(unsent.clone()));
+    assert_eq!(bench.outcome(OWNER, Request::id(&unsent)).key_scope, Some(KeyScope::Worker));
 }
