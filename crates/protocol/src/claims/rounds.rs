@@ -50,6 +50,11 @@ impl<T> Rounds<T> {
         self.open.len()
     }
 
+    /// Whether a round has been repeated several times in vain.
+    pub fn is_stalled(&self) -> bool {
+        self.open.values().any(|round| round.timeouts > 3)
+    }
+
     pub fn begin(&mut self, about: T, put: Option<Batch>, look: Vec<KeyName>, now: Duration) {
         let seen = vec![BTreeMap::new(); look.len()];
         let query = Query { put, look, voters: self.mirrors.iter().flatten().copied().collect() };
@@ -75,7 +80,9 @@ impl<T> Rounds<T> {
         let mut asks_for_list = false;
         for (&number, round) in self.open.iter_mut().filter(|(_, round)| round.due_at <= now) {
             asks_for_list |= self.mirrors.is_empty() || round.timeouts > 0;
-            let awaited = round.query.voters.iter().filter(|it| !round.answered.contains(it));
+            // One that answered earlier may since have been restored, and have caught up without it.
+            round.answered.clear();
+            let awaited = round.query.voters.iter();
             let head = Envelope::ClaimQuery(number).encode();
             let to = Vec::from_iter(awaited.map(|&mirror| (Route::control(mirror), head.clone())));
             if !to.is_empty() {
@@ -128,5 +135,29 @@ impl<T> Rounds<T> {
         if round.answered.len() >= quorum::size(self.mirrors.len()) {
             self.done.extend(self.open.remove(&number).map(|round| (round.about, round.seen)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn answers_make_a_majority_only_between_two_sendings() {
+        let mirrors = [1, 2, 3].map(|byte| Address([byte; 32]));
+        let mut rounds =
+            Rounds { mirrors: mirrors.map(Some).into(), ..Rounds::new(Rng::seeded(0)) };
+        rounds.begin((), None, Vec::new(), Duration::ZERO);
+        let (&number, &Round { digest, .. }) = rounds.open.first_key_value().unwrap();
+        let answer = |rounds: &mut Rounds<()>, mirror| {
+            let data = Bytes::from(codec::encode(&Answer::default()));
+            let head = Envelope::ClaimAnswer(number, check(digest, mirror, &data)).encode();
+            rounds.handle_answer(&Delivery { from: Route::control(mirror), head, data });
+            rounds.poll_done().is_some()
+        };
+        assert!(!answer(&mut rounds, mirrors[0]));
+        rounds.handle_timeout(FIRST_TIMEOUT);
+        assert!(!answer(&mut rounds, mirrors[1]));
+        assert!(answer(&mut rounds, mirrors[0]));
     }
 }

@@ -59,6 +59,8 @@ pub struct Claims {
     parked: requests::Parked,
     rechecks: BTreeMap<JobId, recheck::Recheck>,
     upload: upload::Upload,
+    /// The nodes that the relay last listed as down.
+    away: Vec<String>,
 }
 
 enum Errand {
@@ -66,8 +68,8 @@ enum Errand {
     Contest(Group, u32),
     Settle(Claim, Vec<Family>),
     Upload(Claim, Vec<KeyName>),
-    /// Whether the mirrors still have the upload.
-    Check,
+    /// Whether the mirrors still have the upload, and these keys.
+    Check(Vec<Family>),
     Recheck(JobId),
 }
 
@@ -76,6 +78,23 @@ impl<D: Disk> Worker<D> {
         let Some(claims) = &mut self.claims else { return };
         claims.rounds.handle_link(event, self.now.tick);
         claims.upload.is_checked &= *event != LinkEvent::Up;
+        if let LinkEvent::Mirrors(list) = event {
+            claims.away =
+                list.iter().filter(|it| !it.up).map(|it| format!("{:?}", it.node)).collect();
+        }
+    }
+
+    /// Says which nodes hold up the roster or the claims, if any do.
+    pub(super) fn awaited_nodes(&self) -> Option<String> {
+        let claims = self.claims.as_ref().filter(|claims| !claims.away.is_empty())?;
+        (self.is_roster_stale() || claims.rounds.is_stalled()).then(|| {
+            format!(
+                "the relay's nodes {}. A fleet needs most nodes, and all of them after one has been \
+                 rebooted or restored. Bring them back. Only if one is gone for good, have the \
+                 relay's host run `sealrun relay forget URL`",
+                claims.away.join(", ")
+            )
+        })
     }
 
     pub(super) fn advance_claims(&mut self) -> Result {
@@ -89,7 +108,7 @@ impl<D: Disk> Worker<D> {
                 Errand::Contest(group, pauses) => self.judge(group, pauses, seen)?,
                 Errand::Settle(claim, keys) => self.note_settled(claim, keys)?,
                 Errand::Upload(..) => self.claims().upload.open -= 1,
-                Errand::Check => self.check_upload(&seen)?,
+                Errand::Check(_) => self.check_upload(&seen)?,
                 Errand::Recheck(job) => self.note_looked(job, seen),
             }
         }
@@ -312,7 +331,7 @@ impl<D: Disk> Worker<D> {
                 }
                 Errand::Settle(_, keys) => (named(keys), Vec::new()),
                 Errand::Upload(_, names) => (names.clone(), Vec::new()),
-                Errand::Check => (Vec::new(), vec![namer.uploaded()]),
+                Errand::Check(keys) => (Vec::new(), [named(keys), vec![namer.uploaded()]].concat()),
                 Errand::Recheck(job) => (Vec::new(), claims.rechecks[job].names.clone()),
             };
             let put = errand.claim().map(|claim| Batch::new(claim, names, &self.identity));
@@ -345,6 +364,7 @@ impl Claims {
             parked,
             rechecks,
             upload: Default::default(),
+            away: Vec::new(),
         }
     }
 
@@ -370,7 +390,7 @@ impl Errand {
         match self {
             Self::Contest(group, _) => group.claim,
             Self::Settle(claim, _) | Self::Upload(claim, _) => Some(*claim),
-            Self::Check | Self::Recheck(_) => None,
+            Self::Check(_) | Self::Recheck(_) => None,
         }
     }
 }

@@ -65,7 +65,8 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn check_upload(&mut self, seen: &Seen) -> Result {
-        match seen[0].contains_key(&self.identity.address()) || !self.has_uploaded_keys() {
+        let own = self.identity.address();
+        match seen.iter().all(|claims| claims.contains_key(&own)) || !self.has_uploaded_keys() {
             true => Ok(()),
             false => self.record(Record::Claims(claims::Record::Uploaded(None))),
         }
@@ -80,7 +81,12 @@ impl<D: Disk> Worker<D> {
 
     pub(super) fn advance_upload(&mut self) -> Result {
         if !mem::replace(&mut self.claims().upload.is_checked, true) && self.has_uploaded_keys() {
-            self.claims().errands.push((Errand::Check, Duration::ZERO));
+            // Mirrors that all went back, or a sole one that did, lack the newest keys first.
+            let mut newest = Vec::new();
+            for key in self.ledger_in_order().into_iter().take(KEYS_PER_ROUND) {
+                newest.extend(self.holds(key)?.then_some(key));
+            }
+            self.claims().errands.push((Errand::Check(newest), Duration::ZERO));
         }
         if !self.can_upload() {
             return Ok(());

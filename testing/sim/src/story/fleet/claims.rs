@@ -66,10 +66,7 @@ pub fn tell(dice: Dice) -> Result<Report, Violation> {
 #[test]
 fn a_key_outlasts_a_snapshot_of_one_node() -> Result<(), Violation> {
     for how in [Stop::Kill, Stop::PowerLoss] {
-        let fleet = FleetStory::begin(Dice::new(0), "run: a node goes back")?;
-        let mut lab = Lab { fleet, orders: BTreeMap::new(), keys: 0, sent_at: Duration::ZERO };
-        lab.join_with_spent_keys()?;
-        lab.calm()?;
+        let mut lab = Lab::on_three_nodes()?;
         let (key, world) = (lab.new_key(), &mut lab.fleet.story.world);
         let snapshot = world.nodes[0].disk.copy();
         world.nodes[2].deaf_until = Duration::MAX;
@@ -90,7 +87,31 @@ fn a_key_outlasts_a_snapshot_of_one_node() -> Result<(), Violation> {
     Ok(())
 }
 
+#[test]
+fn a_worker_claims_its_keys_again_once_every_node_has_gone_back() -> Result<(), Violation> {
+    let mut lab = Lab::on_three_nodes()?;
+    let snapshots = Vec::from_iter(lab.fleet.story.world.nodes.iter().map(|node| node.disk.copy()));
+    let key = lab.new_key();
+    lab.run(0, key);
+    lab.finish()?;
+    (0..3).for_each(|node| lab.fleet.story.world.swap_mirror_disk(node, &snapshots[node]));
+    lab.pass(Duration::from_secs(30))?;
+    lab.run(1, key);
+    lab.finish()?;
+    lab.expect_start(key, "it did not run once")
+}
+
 impl Lab {
+    #[cfg(test)]
+    fn on_three_nodes() -> Result<Self, Violation> {
+        let mut fleets = (0..).map(|seed| FleetStory::begin(Dice::new(seed), "run: nodes go back"));
+        let fits = |it: &Result<FleetStory, _>| it.iter().all(|it| it.story.world.nodes.len() == 3);
+        let fleet = fleets.find(fits).expect("most have three")?;
+        let mut lab = Self { fleet, orders: BTreeMap::new(), keys: 0, sent_at: Duration::ZERO };
+        lab.join_with_spent_keys()?;
+        lab.calm().map(|()| lab)
+    }
+
     /// The first worker has run two keys by then, and the second has one of them in its queue.
     fn join_with_spent_keys(&mut self) -> Result<(), Violation> {
         for at in 0..WORKERS {
