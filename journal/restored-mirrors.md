@@ -18,7 +18,8 @@ The searches restore the worker and one mirror of three.
 | The same, but the original worker runs on beside its copy | Starts twice | 460,857 |
 
 Closing the last row would mean that a running leader does not count a restored mirror until every member has answered. A
-worker with an intact disk would then stall whenever one node is down while another moves to a larger disk. Not built.
+worker with an intact disk would then stall whenever one node is down while another moves to a larger disk. It was
+[built later](snapshots.md).
 
 ## How it tells
 
@@ -31,4 +32,4 @@ worker with an intact disk would then stall whenever one node is down while anot
 
 The file holds a random number for each restore, and the store records for each worker which number it has made good. So a start
 on a full disk need write nothing, and a held-back call cannot end the warning of a later restore. A snapshot of a volume
-still goes unnoticed.
+takes [other means](snapshots.md).

@@ -25,7 +25,7 @@ pub(crate) fn every_mirror<'a>(silent: impl IntoIterator<Item = &'a Member>) -> 
     };
     let names = Vec::from_iter(BTreeSet::from_iter(silent.into_iter().map(name))).join(", ");
     format!(
-        "every mirror, since one was rebooted or restored and may have forgotten what it \
-         confirmed. These are silent: {names}. {SILENT_MIRROR_ADVICE}"
+        "every mirror, since one was rebooted or restored from a backup, and may have forgotten \
+         what it confirmed. These are silent: {names}. {SILENT_MIRROR_ADVICE}"
     )
 }
