@@ -35,7 +35,7 @@ def execute(script: Path, env: dict[str, str]) -> tuple[int, str]:
             done = subprocess.run(
                 [*ISOLATED, sys.executable, script],
                 cwd=ROOT,
-                env=env | {"TMPDIR": scratch},
+                env=env | {"TMPDIR": scratch, "SEALRUN_RUNTIME_DIR": "/dev/shm"},
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.STDOUT,

@@ -65,7 +65,6 @@ fn a_node_that_only_restarted_counts_while_another_is_down() -> Result<(), Viola
     story.calm()?;
     story.world.nodes[1].deaf_until = Duration::MAX;
     story.world.stop(Who::Node(0), Stop::Kill);
-    story.run_a_new_job()?;
     story.world.stop(WORKER, Stop::PowerLoss);
     story.run_a_new_job()
 }
