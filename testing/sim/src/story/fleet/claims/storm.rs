@@ -56,3 +56,31 @@ impl Lab {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::*;
+
+    /// No rival has taken the key yet, so only the roster can stop the job.
+    #[test]
+    fn a_worker_that_is_not_told_starts_no_freed_key() -> Result<(), Violation> {
+        for seed in 0..3 {
+            let fleet = FleetStory::begin(Dice::new(seed), "run: a key is freed")?;
+            let mut lab = Lab { fleet, orders: BTreeMap::new(), keys: 0, sent_at: Duration::ZERO };
+            lab.join_with_spent_keys()?;
+            let key = lab.new_key();
+            let job = lab.hold_in_queue(0, key)?;
+            let holder = lab.fleet.story.world.lab.instruments[0].identity.address();
+            let (id, family) =
+                (lab.fleet.ticket(&name(0)).membership.fleet, Family::of(&lab.key_of(job)));
+            lab.fleet.edit(ADA, move |edit| {
+                let freed = Namer::of(id, edit.roster()).map(|namer| namer.name(family));
+                edit.free(holder, Vec::from_iter(freed)).map(|()| Confirmed::default())
+            })?;
+            lab.command(0, Command::Resume { pause: None, task: None });
+            lab.finish()?;
+            assert_eq!(lab.starts(key), 0);
+        }
+        Ok(())
+    }
+}
