@@ -39,7 +39,10 @@ def sheets(rig: Rig) -> None:
         rows = batch(text, encoding=encoding)
         rig.expect(44, f"a sheet with {name} gives the same jobs", jobs(rows) == first, rows)
     foreign = "[Header]\nRun,7\n[Data]\nLane,Sample_ID\n1,s1\n2,s1\n1,s2\n"
-    rows = batch(foreign, "--worker=w0", "--task=needs-key", "--column=tag=Sample_ID", "--key=7-{Sample_ID}")
+    options = ["--worker=w0", "--task=needs-key", "--column=tag=Sample_ID", "--key=7-{Sample_ID}"]
+    rows = batch(foreign, *options)
+    rig.expect(44, "no reagent runs on a default beside a spare column", jobs(rows) == {None}, rows)
+    rows = batch(foreign, *options, "--ignore-column=Lane")
     rig.expect(44, "one sample's lanes are one job", len(jobs(rows) - {None}) == 2, rows)
     for bad in (
         "w0,needs-key,c,c,61",

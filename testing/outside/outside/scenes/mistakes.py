@@ -78,8 +78,10 @@ def stale_homes(rig: Rig) -> None:
     first = user.run("barcode", task="needs-key", key="40117")
     again = rig.person().run("barcode", task="needs-key", key="40117.0")
     rig.expect_same(91, "a number from a spreadsheet is the same key", again, first)
-    jobs = [user.run(f"lot-{key}", task="needs-key", key=key) for key in ("1.1", "1.10")]
+    jobs = [user.run(f"lot-{key}", task="needs-key", key=key) for key in ("1.1", "1.01", "1.10a")]
     rig.expect(91, "keys that differ stay apart", all(job["code"] == 0 for job in jobs), jobs)
+    padded = user.run("lot-1.10", task="needs-key", key="1.10")
+    rig.expect_job(91, "a key that differs only in zeros is refused", padded, state="refused")
 
 
 def seen_is_not_saved(rig: Rig) -> None:
