@@ -17,7 +17,10 @@ use sealrun_protocol::{
 };
 use sealrun_storage::Disk;
 use sealrun_transfer::piece_file::SLOT_BYTES;
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// For clocks that disagree about when a request expires.
 const GRACE_MS: u64 = 3600 * 1000;
@@ -33,6 +36,8 @@ pub struct LeftQuota {
 }
 
 pub struct Left {
+    /// When the members of the items' workers are next looked up.
+    pub review_at: Duration,
     run: u64,
     /// By worker, and then by place in its log. No inner map is empty.
     items: BTreeMap<Address, BTreeMap<u64, Kept>>,
@@ -68,7 +73,12 @@ impl Default for LeftQuota {
 
 impl Left {
     pub fn open<D: Disk>(store: &mut Store<D>, run: u64) -> Result<Self, Error> {
-        let mut left = Self { run, items: BTreeMap::new(), changed: BTreeSet::new() };
+        let mut left = Self {
+            review_at: Duration::ZERO,
+            run,
+            items: BTreeMap::new(),
+            changed: BTreeSet::new(),
+        };
         let logs = store.index.workers.iter().take_while(|(address, _)| is_tray(address));
         let logs = Vec::from_iter(logs.map(|(&at, log)| (at, log.first_seq()..=log.last.seq)));
         for (log, seqs) in logs {
@@ -103,6 +113,10 @@ impl Left {
     /// Of the worker's items, without their large inputs.
     pub fn bytes(&self, worker: Address) -> u64 {
         self.of(worker).map(|kept| kept.bytes).sum()
+    }
+
+    pub fn workers(&self) -> Vec<Address> {
+        self.items.keys().copied().collect()
     }
 
     pub fn all_bytes(&self) -> u64 {

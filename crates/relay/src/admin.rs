@@ -294,10 +294,13 @@ fn status(report: &Report) -> Result<(), Error> {
 pub(crate) fn disks_advice(may_lose_a_disk: bool) -> &'static str {
     match may_lose_a_disk {
         true => {
-            "the next one can go, with no roster or rule lost. Workers refill a new disk only \
-             while they run"
+            "the next one can go, with no roster, rule or left job lost. Workers refill a new disk \
+             only while they run"
         }
-        false => "replace none yet: a node is away or still merging, or this is the only one",
+        false => {
+            "replace none yet: a node is away or still merging, this is the only one, or jobs that \
+             were left for a worker need every disk until that worker has run"
+        }
     }
 }
 

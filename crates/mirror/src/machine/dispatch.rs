@@ -36,6 +36,7 @@ impl<D: Disk> Mirror<D> {
                 return Ok(());
             }
             Ok(Envelope::Registers(message)) => {
+                self.review_reliance(now)?;
                 let has_room = self.space.room_for(&self.store, &self.identity.address()) > Some(0);
                 let (message, store) = ((message, &*delivery.data), &mut self.store);
                 let answer = self.registers.handle_exchange(message, store, has_room, now)?;

@@ -4,7 +4,7 @@
 //! knows of each confirmed revocation and change of members.
 
 use super::{MAX_PENDING_BYTES, Mirror};
-use crate::{Error, left::Left};
+use crate::{Error, left::Left, registers::Reliance};
 use sealrun_protocol::{
     Address, Envelope, Hash, Now, codec,
     left::{Answer, Item, Limit, MAX_BLOBS, Mark, Word},
@@ -14,6 +14,10 @@ use sealrun_protocol::{
     route::{Datagram, Delivery},
 };
 use sealrun_storage::Disk;
+use std::time::Duration;
+
+/// At most, since it reads a policy for each worker that has items.
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
 impl<D: Disk> Mirror<D> {
     pub(super) fn handle_leave(&mut self, delivery: &Delivery, now: Now) -> Result<(), Error> {
@@ -62,6 +66,30 @@ impl<D: Disk> Mirror<D> {
         Ok((mirror::Answer::Left(mark, done), codec::encode(&items)))
     }
 
+    /// Works out which disks the items depend on, for the host who would replace one.
+    pub(super) fn review_reliance(&mut self, now: Now) -> Result<(), Error> {
+        if now.tick < self.left.review_at {
+            return Ok(());
+        }
+        self.left.review_at = now.tick + REVIEW_EVERY;
+        self.registers.reliance = Reliance::default();
+        for worker in self.left.workers() {
+            // A worker reads a mirror's items before it retires that mirror.
+            if self.store.worker(&worker).is_some_and(|log| log.successors.is_none())
+                && let Some((policy, _)) = self.held_policy(worker)?
+            {
+                self.rely_on(&policy);
+            }
+        }
+        Ok(())
+    }
+
+    fn rely_on(&mut self, policy: &Policy) {
+        for set in &policy.members {
+            self.registers.reliance.add(&Vec::from_iter(set.iter().map(|it| it.0)));
+        }
+    }
+
     pub(super) fn name_left_inputs(&mut self) {
         while let Some(blobs) = &self.blobs
             && let Some((worker, user)) = self.left.poll_change()
@@ -92,6 +120,7 @@ impl<D: Disk> Mirror<D> {
             return Ok(Answer::Full(limit));
         }
         self.left.keep(&mut self.store, item)?;
+        self.rely_on(policy);
         self.name_left_inputs();
         Ok(Answer::Kept)
     }

@@ -14,9 +14,11 @@
 
 mod claims;
 mod peers;
+mod reliance;
 mod standing;
 mod values;
 
+pub use reliance::Reliance;
 pub use values::{has_removed, is_register};
 
 use crate::{
@@ -52,9 +54,11 @@ const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// Bounds the time that checking one page's signatures takes.
 const VALUES_PER_PAGE: usize = 128;
 
-type Page = (Vec<Value>, Vec<Redirect>);
+type Page = (Vec<Value>, Vec<Redirect>, Reliance);
 
 pub struct Keeper {
+    /// Of this mirror's own left items.
+    pub reliance: Reliance,
     standing: Standing,
     /// What the disk has of that.
     saved: Option<Standing>,
@@ -105,7 +109,19 @@ impl Keeper {
         redirected.for_each(|(&worker, _)| changes.note(worker));
         let (peers, (restore, votes, waiting, waiting_bytes)) =
             (Peers::new(own, rng), Default::default());
-        Ok(Self { standing, saved, restore, peers, changes, claims, votes, waiting, waiting_bytes })
+        let reliance = Reliance::default();
+        Ok(Self {
+            reliance,
+            standing,
+            saved,
+            restore,
+            peers,
+            changes,
+            claims,
+            votes,
+            waiting,
+            waiting_bytes,
+        })
     }
 
     pub fn note_redirect(&mut self, worker: Address) {
@@ -121,9 +137,12 @@ impl Keeper {
         self.has_merged() || self.peers.is_alone()
     }
 
-    /// Whether every listed node answers and has a vote, so that any one can lose its disk.
+    /// Whether every listed node answers and has a vote, and no left item needs every disk.
     pub fn may_lose_a_disk(&self) -> bool {
-        self.has_merged() && !self.peers.is_alone() && self.peers.are_all_voting()
+        self.has_merged()
+            && !self.peers.is_alone()
+            && self.peers.are_all_voting()
+            && self.peers.can_spare_a_disk(&self.reliance)
     }
 
     /// The slot whose sync every answer must await.
@@ -210,7 +229,7 @@ impl Keeper {
             Exchange::Page { nonce, has_vote, .. } => (nonce, has_vote),
         };
         let Some(peer) = self.peers.awaited(nonce) else { return Ok(None) };
-        let Ok((page, redirects)) = codec::decode::<Page>(data) else { return Ok(None) };
+        let Ok((page, redirects, reliance)) = codec::decode::<Page>(data) else { return Ok(None) };
         for to in redirects.into_iter().take(VALUES_PER_PAGE) {
             if is_new_redirect(store, &to) {
                 if !has_room || store.is_blocked() {
@@ -245,7 +264,7 @@ impl Keeper {
                 self.votes.entry(key).or_default().insert(peer, vote);
             }
         }
-        self.peers.handle_page(&message, now.tick);
+        self.peers.handle_page(&message, reliance, now.tick);
         Ok(None)
     }
 
@@ -410,6 +429,7 @@ impl Keeper {
         let mut cursor =
             if cursor.run == run { cursor } else { Cursor { run, ..Cursor::default() } };
         let (mut page, mut bytes, mut count) = (Page::default(), 0, 0);
+        page.2 = self.reliance.clone();
         while count < VALUES_PER_PAGE
             && let Some(((slot, seq), after)) = self.next_value(cursor)
         {

@@ -11,7 +11,7 @@ fn begin(seed: u64, nodes: usize) -> Told<(Story, Vec<usize>)> {
     let world = World::new(Dice::new(seed), nodes, format!("slots = 4\n{TASKS}"));
     let mut story = Story::new(world, false);
     story.calm()?;
-    if nodes > 1 {
+    if nodes > 2 {
         story.wait_for(Story::few_or_lagging)?;
     }
     let members = story.member_nodes();
@@ -70,6 +70,26 @@ fn a_left_job_outlasts_a_power_cut_before_its_commit() -> Told {
         story.world.install(0, story.worker_backups[0].copy());
         story.end_faults();
         story.ensure_accepted(job)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_left_job_outlasts_disks_that_are_replaced_whenever_a_node_allows_it() -> Told {
+    for (nodes, first) in [(2, 0), (2, 1), (3, 0), (3, 2), (4, 1)] {
+        let (mut story, _) = begin(1, nodes)?;
+        let job = story.leave_one(0)?;
+        story.world.switch_off(Who::Client(0));
+        let is_allowed = |story: &Story| story.world.nodes.iter().any(|it| it.may_lose_a_disk());
+        for turn in 0..nodes {
+            story.world.run_for(Duration::from_secs(15))?;
+            if is_allowed(&story) {
+                story.world.swap_mirror_disk((first + turn) % nodes, &FakeDisk::new());
+            }
+        }
+        story.world.switch_on(WORKER);
+        story.ensure_accepted(job)?;
+        story.go_on_until(is_allowed)?;
     }
     Ok(())
 }
