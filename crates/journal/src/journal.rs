@@ -242,6 +242,11 @@ impl<D: Disk> Journal<D> {
         std::mem::take(&mut self.mirrors.peers.saw_restart)
     }
 
+    /// The mirrors that have been found to have forgotten the log since the last call.
+    pub fn take_forgetful_mirrors(&mut self) -> Vec<Address> {
+        std::mem::take(&mut self.mirrors.peers.forgetful).into_iter().collect()
+    }
+
     /// Whether an entry appended now is expected to commit: a majority of the members follows this
     /// copy and has answered in time. Silent members are probed, so it turns true again in
     /// [`Self::handle_link`] once they are back.

@@ -25,6 +25,7 @@ pub mod piece_file;
 pub mod pieces;
 pub mod puller;
 pub mod replicator;
+pub mod scrub;
 #[cfg(feature = "keys")]
 pub mod seal;
 pub mod server;

@@ -297,6 +297,15 @@ impl Replicator {
                 mirror.retry_at = now + FULL_PAUSE;
             }
         }
+        // Others take its place. Its question stays open, since it may have more than it can say.
+        for &blob in report.failed.iter().filter(|_| !mirror.former) {
+            let lacks = |it: &Tracked| !mirror.has_all(blob, it.item.count);
+            if self.blobs.get(&blob).is_some_and(lacks) && mirror.refused.insert(blob) {
+                tracing::warn!(mirror = %from, %blob, "a mirror cannot store a blob");
+                mirror.retry_at = now + FULL_PAUSE;
+                self.to_place.insert(blob);
+            }
+        }
         let (copies, blobs) = (&mirror.copies, &self.blobs);
         let settled = |(blob, piece): (BlobId, u32)| {
             let is_refused = || report.holdings.iter().any(|held| held.blob == blob && held.full);
@@ -304,6 +313,7 @@ impl Replicator {
                 || !blobs.contains_key(&blob)
                 || self.withdrawn.contains_key(&blob)
                 || is_refused()
+                || report.failed.contains(&blob)
         };
         mirror.window.handle_answer(report.stamp, settled, now);
         if (answered || mirror.has_unsent_questions) && !mirror.questions.is_empty() {

@@ -3,10 +3,13 @@
 //! The file is `ID.part` until every piece is synced, and then `ID`. The name is all the state
 //! there is: a partial file is scanned when first used, and a whole one goes back to being
 //! partial when a read finds damage.
+//!
+//! An I/O error is no proof of damage. Its pieces are not held for now, so they are repaired like
+//! missing ones, and they are tried again whenever somebody asks what is held.
 
 use crate::{
     piece_file::{Access, PieceFile},
-    pieces::{Piece, Pieces, covers, pieces},
+    pieces::{Piece, Pieces, covers, pieces, subtract},
     server::ReadPieces,
 };
 use sealrun_protocol::{
@@ -18,6 +21,7 @@ use sealrun_storage::{
     on_disk,
 };
 use std::{
+    collections::VecDeque,
     io,
     ops::Range,
     path::PathBuf,
@@ -26,8 +30,8 @@ use std::{
 };
 
 pub const ORIGIN: &str = "origin";
-/// How often everything at rest is read again, to find rot while other copies exist.
-const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
+/// A file that could not be opened, and has made way for a new one.
+const UNOPENED: &str = ".unopened";
 /// Between two runs of a scrub, which holds it to about 50 MB/s.
 const SCRUB_PAUSE: Duration = Duration::from_millis(20);
 
@@ -40,12 +44,22 @@ pub struct Stored {
     /// `None` until first used.
     state: Mutex<Option<State>>,
     /// Told what is held when that is first known and whenever it changes, in order.
-    on_change: Box<dyn Fn(&Pieces) + Send + Sync>,
+    on_change: Box<dyn Fn(Contents) + Send + Sync>,
+}
+
+/// What a disk has of a blob.
+#[derive(PartialEq)]
+pub struct Contents {
+    pub held: Pieces,
+    /// It may have more, which an I/O error hides for now.
+    pub has_unread: bool,
 }
 
 struct State {
     /// Synced, and not known to be damaged.
     held: Pieces,
+    /// What each failed read has taken out of `held`, in the order of the next tries.
+    unread: VecDeque<Pieces>,
     place: Place,
     /// The file's name may not have been synced yet.
     is_new: bool,
@@ -77,16 +91,6 @@ pub fn is_partial(file: &Listed) -> bool {
     file.name.ends_with(".part")
 }
 
-/// Never ends. Damage that it finds is discarded, and so is repaired like any missing piece.
-pub async fn scrub_daily(list: impl Fn() -> Vec<Arc<Stored>>) {
-    loop {
-        tokio::time::sleep(SCRUB_EVERY).await;
-        for stored in list() {
-            stored.scrub().await;
-        }
-    }
-}
-
 /// Whether a client supplied the blob.
 pub fn is_upload(folder: &dyn Folder, id: BlobId) -> bool {
     folder.open(&format!("{id}.upload")).is_ok()
@@ -96,7 +100,7 @@ impl Stored {
     pub fn in_folder(
         folder: Arc<dyn Folder>,
         id: BlobId,
-        on_change: impl Fn(&Pieces) + Send + Sync + 'static,
+        on_change: impl Fn(Contents) + Send + Sync + 'static,
     ) -> Arc<Self> {
         let (state, on_change) = (Mutex::new(None), Box::new(on_change));
         Arc::new(Self { folder, id, is_borrowed: false, state, on_change })
@@ -108,8 +112,15 @@ impl Stored {
         Self { folder, id, is_borrowed: true, state, on_change: Box::new(|_| {}) }
     }
 
+    pub fn id(&self) -> BlobId {
+        self.id
+    }
+
     pub fn try_held(&self) -> io::Result<Pieces> {
-        self.with_state(|state| Ok(state.held.clone()))
+        self.with_state(|state| {
+            self.retry_unread(state);
+            Ok(state.held.clone())
+        })
     }
 
     /// Reads the file again, and so finds pieces that a failed read made it give up.
@@ -118,6 +129,7 @@ impl Stored {
             let piece_file = self.open(state.place)?;
             if piece_file.is_none() {
                 state.held.clear();
+                state.unread.clear();
             }
             Ok(piece_file)
         })?;
@@ -128,7 +140,7 @@ impl Stored {
             found.extend(piece_file.read(run, Access::Direct)?.iter().map(|it| it.0..it.0 + 1));
         }
         self.with_state(|state| {
-            state.held = found;
+            (state.held, state.unread) = (found, VecDeque::new());
             Ok(())
         })?;
         // It gets the name of a whole file if it is one.
@@ -160,6 +172,7 @@ impl Stored {
                 self.folder.sync_names()?;
                 state.is_new = false;
             }
+            state.forget_unread(&indexes);
             state.held.extend(indexes);
             // If a crash undoes this, the next start only has to scan.
             if state.place == Place::Partial && covers(&state.held, 0..count) {
@@ -188,10 +201,26 @@ impl Stored {
         let mut state = self.lock();
         *state = None;
         // Up to 0.2.0, a worker marked what had been delivered.
-        for suffix in [".delivered", ".upload", &format!(".{ORIGIN}"), ".part", ""] {
+        for suffix in [".delivered", ".upload", &format!(".{ORIGIN}"), UNOPENED, ".part", ""] {
             unless_missing(self.folder.remove(&self.name(suffix)))?;
         }
-        *state = Some(State { held: Pieces::new(), place: Place::Removed, is_new: false });
+        *state = Some(State::empty(Place::Removed));
+        Ok(())
+    }
+
+    /// If the file cannot be opened, the next write makes a new one. Nothing is deleted. Call it only
+    /// when others have every piece.
+    pub fn replace_if_unopenable(&self) -> io::Result<()> {
+        let mut state = self.lock();
+        for place in [Place::Whole, Place::Partial] {
+            // With no descriptor to spare, no file opens.
+            if self.open(place).is_err() && self.folder.names().is_ok() && self.open(place).is_err()
+            {
+                self.folder.rename(&self.name_at(place), &self.name(UNOPENED))?;
+                tracing::warn!(blob = %self.id, "set aside a stored blob that cannot be opened");
+                *state = None;
+            }
+        }
         Ok(())
     }
 
@@ -199,6 +228,7 @@ impl Stored {
     pub fn drop_from(&self, first: u32, count: u32) -> io::Result<()> {
         self.with_state(|state| {
             state.held.remove(first..count);
+            state.forget_unread(&pieces(first..count));
             let piece_file = self.open_to_write(state, count)?;
             // A file that still had a whole one's name would be believed without a scan.
             self.folder.sync_names()?;
@@ -208,18 +238,17 @@ impl Stored {
 
     /// Stops holding pieces that proved bad, so that they can be written again.
     pub fn discard(&self, bad: impl IntoIterator<Item = u32>) {
+        let bad = Pieces::from_iter(bad.into_iter().map(|index| index..index + 1));
         let result = self.with_state(|state| {
-            bad.into_iter().for_each(|index| state.held.remove(index..index + 1));
-            match state.place {
-                Place::Whole if !self.is_borrowed => self.rename(state, Place::Partial),
-                _ => Ok(()),
-            }
+            subtract(&mut state.held, &bad);
+            state.forget_unread(&bad);
+            self.distrust(state)
         });
         tracing::warn!(blob = %self.id, error = ?result.err(), "found damage in a stored blob");
     }
 
     /// Reads everything, slowly, for the damage that it may find.
-    async fn scrub(self: Arc<Self>) {
+    pub(crate) async fn scrub(self: Arc<Self>) {
         let this = self.clone();
         for run in on_disk(move || this.held()).await.into_iter().flat_map(runs) {
             let this = self.clone();
@@ -232,21 +261,52 @@ impl Stored {
         let mut expected = Vec::new();
         let piece_file = self.with_state(|state| {
             expected.extend(run.clone().filter(|index| state.held.contains(index)));
-            let piece_file = self.open(state.place)?;
-            if piece_file.is_none() && !std::mem::take(&mut state.held).is_empty() {
-                state.place = Place::Nowhere;
+            let piece_file =
+                self.open(state.place).inspect_err(|_| state.set_unread(0..u32::MAX))?;
+            if piece_file.is_none() && !state.held.is_empty() {
+                *state = State::empty(Place::Nowhere);
             }
             Ok(piece_file)
         })?;
-        // A bad sector counts as damage.
-        let mut found =
-            piece_file.and_then(|piece_file| piece_file.read(run, access).ok()).unwrap_or_default();
+        let read = piece_file.map(|piece_file| piece_file.read(run.clone(), access)).transpose();
+        let note_failure = |_: &io::Error| {
+            let _ = self.with_state(|state| {
+                state.set_unread(run);
+                self.distrust(state)
+            });
+        };
+        let mut found = read.inspect_err(note_failure)?.unwrap_or_default();
         found.retain(|(index, _)| expected.contains(index));
         expected.retain(|&index| found.iter().all(|piece| piece.0 != index));
         if !expected.is_empty() {
             self.discard(expected);
         }
         Ok(found)
+    }
+
+    /// It stops at the first failure, since a bad sector may take seconds to say so.
+    fn retry_unread(&self, state: &mut State) {
+        while let Some(unread) = state.unread.pop_front() {
+            let first = unread.iter().cloned().flat_map(runs).next().expect("none is empty");
+            let read = |file: PieceFile| file.read(first.clone(), Access::Direct);
+            match self.open(state.place).and_then(|file| file.map(read).transpose()) {
+                Ok(None) => {}
+                Ok(Some(found)) => {
+                    let rest = unread.into_iter().map(|it| it.start.max(first.end)..it.end);
+                    let found = found.iter().map(|&(index, _)| index..index + 1);
+                    state.held.extend(rest.filter(|it| !it.is_empty()).chain(found));
+                }
+                Err(_) => return state.unread.push_back(unread),
+            }
+        }
+    }
+
+    /// The next start scans the file.
+    fn distrust(&self, state: &mut State) -> io::Result<()> {
+        match state.place {
+            Place::Whole if !self.is_borrowed => self.rename(state, Place::Partial),
+            _ => Ok(()),
+        }
     }
 
     fn open(&self, place: Place) -> io::Result<Option<PieceFile>> {
@@ -262,7 +322,7 @@ impl Stored {
             Place::Whole => self.rename(state, Place::Partial)?,
             Place::Partial if self.open(Place::Partial)?.is_some() => {}
             Place::Partial | Place::Nowhere => {
-                *state = State { held: Pieces::new(), place: Place::Partial, is_new: true };
+                *state = State { is_new: true, ..State::empty(Place::Partial) };
             }
         }
         let piece_file = PieceFile::new(self.folder.create(&self.name_at(state.place))?, self.id);
@@ -275,12 +335,13 @@ impl Stored {
     fn with_state<T>(&self, act: impl FnOnce(&mut State) -> io::Result<T>) -> io::Result<T> {
         let mut guard = self.lock();
         let (before, state) = match &mut *guard {
-            Some(state) => (Some(state.held.clone()), state),
+            Some(state) => (Some(state.contents()), state),
             unknown => (None, unknown.insert(self.load()?)),
         };
         let result = act(state);
-        if before.as_ref() != Some(&state.held) && state.place != Place::Removed {
-            (self.on_change)(&state.held);
+        let after = state.contents();
+        if before.as_ref() != Some(&after) && state.place != Place::Removed {
+            (self.on_change)(after);
         }
         result
     }
@@ -290,19 +351,21 @@ impl Stored {
             let Some(piece_file) = self.open(place)? else { continue };
             let all = 0..PieceFile::count(piece_file.file.size()?);
             if place == Place::Whole {
-                return Ok(State { held: pieces(all), place, is_new: false });
+                return Ok(State { held: pieces(all), ..State::empty(place) });
             }
             // The last process may have died before a sync, or seen one fail, so the cache is not asked.
             piece_file.file.sync()?;
             self.folder.sync_names()?;
-            let mut held = Pieces::new();
+            let mut state = State::empty(place);
             for run in runs(all) {
-                let found = piece_file.read(run, Access::Direct).unwrap_or_default();
-                held.extend(found.iter().map(|&(index, _)| index..index + 1));
+                match piece_file.read(run.clone(), Access::Direct) {
+                    Ok(found) => state.held.extend(found.iter().map(|it| it.0..it.0 + 1)),
+                    Err(_) => state.unread.push_back(pieces(run)),
+                }
             }
-            return Ok(State { held, place, is_new: false });
+            return Ok(state);
         }
-        Ok(State { held: Pieces::new(), place: Place::Nowhere, is_new: false })
+        Ok(State::empty(Place::Nowhere))
     }
 
     fn rename(&self, state: &mut State, to: Place) -> io::Result<()> {
@@ -326,6 +389,27 @@ impl Stored {
 
     fn lock(&self) -> MutexGuard<'_, Option<State>> {
         self.state.lock().expect("no panic under this lock")
+    }
+}
+
+impl State {
+    fn empty(place: Place) -> Self {
+        Self { held: Pieces::new(), unread: VecDeque::new(), place, is_new: false }
+    }
+
+    fn contents(&self) -> Contents {
+        Contents { held: self.held.clone(), has_unread: !self.unread.is_empty() }
+    }
+
+    fn set_unread(&mut self, range: Range<u32>) {
+        let unread: Pieces = self.held.intersection(&pieces(range)).collect();
+        subtract(&mut self.held, &unread);
+        self.unread.extend(Some(unread).filter(|it| !it.is_empty()));
+    }
+
+    fn forget_unread(&mut self, these: &Pieces) {
+        self.unread.iter_mut().for_each(|unread| subtract(unread, these));
+        self.unread.retain(|unread| !unread.is_empty());
     }
 }
 

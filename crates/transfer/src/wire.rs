@@ -164,6 +164,9 @@ pub struct Report {
     pub listed: Option<(BlobId, Vec<BlobId>)>,
     #[n(3)]
     pub moment: Moment,
+    /// An I/O error kept it from storing these, or from saying what it has of them.
+    #[n(4)]
+    pub failed: Vec<BlobId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

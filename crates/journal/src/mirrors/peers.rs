@@ -2,6 +2,7 @@
 //!
 //! Callers say on every pass what they want, and this sends only what is due.
 
+use super::knows;
 use super::peer::{Peer, Request, SILENT_STRIKES};
 use crate::{attachments::Unsent, clock::Clock, manifest::Member};
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use sealrun_protocol::{
     session::{DataDigest, Initiator, SessionError},
 };
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -34,6 +35,8 @@ pub(crate) struct Peers {
     pub is_rush: bool,
     /// A mirror has lost its session, and the journal's user has yet to hear of it.
     pub saw_restart: bool,
+    /// Likewise those that knew the log, and no longer do.
+    pub forgetful: BTreeSet<Address>,
     lost_at: Option<Duration>,
     had_outage: bool,
     pub identity: Arc<Identity>,
@@ -62,6 +65,7 @@ impl Peers {
             link: Err("not connected yet".into()),
             is_rush: false,
             saw_restart: false,
+            forgetful: BTreeSet::new(),
             lost_at: None,
             had_outage: false,
             identity,
@@ -286,7 +290,9 @@ impl Peers {
             self.saw_restart = true;
         }
         let body = opened.ok()?;
+        let knew = peer.state.as_ref().is_some_and(knows);
         let to_request = peer.note_reply(&body, counter, self.clock.now());
+        self.forgetful.extend((knew && !peer.state.as_ref().is_some_and(knows)).then_some(from));
         Some(Reply { from, body, data: delivery.data.clone(), to_request })
     }
 }

@@ -32,7 +32,7 @@ type Key = (Address, BlobId);
 pub struct Catalog {
     pub over_quota: HashSet<Address>,
     pub gate: Gate,
-    folder: Arc<dyn Folder>,
+    pub folder: Arc<dyn Folder>,
     limits: Limits,
     entries: BTreeMap<Key, Entry>,
     /// Each tray's worker, and the inputs that may be stored in it, with their pieces.

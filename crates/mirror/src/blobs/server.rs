@@ -8,7 +8,7 @@ use sealrun_protocol::{
 };
 use sealrun_storage::{create_private_dir, folder::RealFolder, on_disk};
 use sealrun_transfer::{
-    Task, now, piece_file::MAX_SEALED_BYTES, server::Server, stored::scrub_daily,
+    Task, now, piece_file::MAX_SEALED_BYTES, scrub::scrub_daily, server::Server,
 };
 use std::{io, ops::Deref, path::PathBuf, sync::Arc, time::Duration};
 use tokio::{
@@ -71,7 +71,8 @@ impl BlobServer {
         };
         let writers: Vec<_> = (0..WRITERS).map(start_writer).collect();
         let blobs = self.blobs.clone();
-        let _scrub = Task::spawn(scrub_daily(move || blobs.catalog().all()));
+        let folder = blobs.catalog().folder.clone();
+        let _scrub = Task::spawn(scrub_daily(folder, move || blobs.catalog().all()));
         let _tidy = Task::spawn(drop_unnamed(self.blobs.clone()));
         loop {
             tokio::select! {

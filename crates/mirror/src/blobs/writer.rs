@@ -25,6 +25,8 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 const SESSIONS: usize = 4096;
 /// Orders that wait for their session's next one. Beyond this many, 6 MiB, none waits.
 const MAX_WAITING: usize = 48;
+/// In one report, which must fit in a message.
+const MAX_FAILED: usize = 64;
 
 pub struct Call {
     pub from: Route,
@@ -83,6 +85,7 @@ struct Change {
 enum Begun {
     Done(Holding),
     Dropped(Item),
+    Failed(BlobId),
     Written(Item, Arc<Stored>, Unsynced),
 }
 
@@ -113,14 +116,16 @@ impl Writer {
                 if is_drop(&change) && !self.is_current(key, change.knows_of) {
                     continue;
                 }
-                begun.extend(unless_sync_failed(*worker, self.begin(*worker, change, now))?);
+                let failed = (!is_drop(&change)).then_some(Begun::Failed(key.1));
+                let outcome = unless_sync_failed(*worker, self.begin(*worker, change, now))?;
+                begun.extend(outcome.or(failed));
                 self.note_order(key);
             }
         }
         let begun = batch.sessions.values().flat_map(|work| &work.begun);
         let written = begun.filter_map(|begun| match begun {
             Begun::Written(_, _, unsynced) => Some(unsynced),
-            Begun::Done(_) | Begun::Dropped(_) => None,
+            Begun::Done(_) | Begun::Dropped(_) | Begun::Failed(_) => None,
         });
         // The first is about to be synced anyway.
         written.skip(1).for_each(Unsynced::start_writing);
@@ -139,14 +144,22 @@ impl Writer {
                 |from| self.blobs.catalog().list(worker, from).take(MAX_ORDER_ITEMS).collect();
             let listed = list_from.map(|from| (from, list(from)));
             let (mut reports, mut spans) = (Vec::new(), 0);
-            let mut report = Report { stamp, holdings: Vec::new(), listed, moment: self.moment };
+            let (holdings, failed) = Default::default();
+            let mut report = Report { stamp, holdings, listed, moment: self.moment, failed };
             for begun in begun {
-                let finished = unless_sync_failed(worker, self.finish(worker, begun))?;
-                let Some(holding) = finished else { continue };
+                let holding = match self.finish(worker, begun)? {
+                    Ok(holding) => holding,
+                    Err(blob) => {
+                        // Any more are named once they are asked about again.
+                        report.failed.extend((report.failed.len() < MAX_FAILED).then_some(blob));
+                        continue;
+                    }
+                };
                 // Each report must fit in a message.
                 spans += holding.pieces.0.len();
                 if report.holdings.len() == MAX_ORDER_ITEMS || spans > MAX_SPANS {
-                    let next = Report { holdings: Vec::new(), listed: None, ..report };
+                    let (holdings, failed) = Default::default();
+                    let next = Report { holdings, listed: None, failed, ..report };
                     reports.push(std::mem::replace(&mut report, next));
                     spans = holding.pieces.0.len();
                 }
@@ -232,16 +245,20 @@ impl Writer {
         }
     }
 
-    fn finish(&self, worker: Address, begun: Begun) -> io::Result<Holding> {
-        match begun {
+    /// The inner error names a blob that it has failed to store.
+    fn finish(&self, worker: Address, begun: Begun) -> io::Result<Result<Holding, BlobId>> {
+        Ok(match begun {
             Begun::Done(holding) => Ok(holding),
+            Begun::Failed(blob) => Err(blob),
             Begun::Dropped(item) => Ok(holding(item, &Pieces::new(), false)),
             Begun::Written(item, stored, unsynced) => {
-                let held = stored.sync(unsynced)?;
+                let Some(held) = unless_sync_failed(worker, stored.sync(unsynced))? else {
+                    return Ok(Err(item.blob));
+                };
                 self.blobs.catalog().written(worker, item.blob, &held);
                 Ok(holding(item, &held, false))
             }
-        }
+        })
     }
 
     fn change_readers(&self, worker: Address, held: &Held, new: Readers) -> io::Result<()> {
@@ -279,8 +296,8 @@ fn holding(item: Item, held: &Pieces, full: bool) -> Holding {
     Holding { blob: item.blob, pieces: Spans::of(held), full, readers: item.readers }
 }
 
-/// Any other failure may pass. A blob that it concerns is left out of the report, and so is asked
-/// about again: a disk that cannot say what it holds must not be reported as holding nothing.
+/// Any other failure may pass. A blob that it concerns gets no holding, and so is asked about
+/// again: a disk that cannot say what it holds must not be reported as holding nothing.
 fn unless_sync_failed<T>(worker: Address, result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if !is_failed_sync(&error) => {

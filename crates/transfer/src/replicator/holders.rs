@@ -8,7 +8,12 @@ use super::{
     mirror::{Health, Mirror},
 };
 use sealrun_protocol::{Address, BlobId, Hash, quorum, route::MirrorInfo};
-use std::{cmp::Reverse, collections::BTreeMap, mem, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
 
 /// To replace a holder is to send again all that it has, so the more that is, the longer it may lag.
 const WAIT_PER_PIECE: Duration = Duration::from_millis(100);
@@ -42,9 +47,9 @@ impl Replicator {
         whole.map(|mirror| mirror.address).collect()
     }
 
-    /// How many blobs lacked a holder at the last [`Self::place_blobs`].
-    pub fn short_count(&self) -> usize {
-        self.short.len()
+    /// The blobs that lacked a holder at the last [`Self::place_blobs`].
+    pub fn short(&self) -> &BTreeSet<BlobId> {
+        &self.short
     }
 
     pub(super) fn reconsider(&mut self) {
@@ -110,7 +115,9 @@ impl Replicator {
             (!mirror.is_down || pieces > FEW_PIECES)
                 && mirror.lag(now) < (WAIT_PER_PIECE * pieces as u32).min(LONGEST_WAIT)
         };
-        let mut silent = self.members().filter(|it| !it.copies.contains_key(&blob));
+        let mut silent = self
+            .members()
+            .filter(|it| !it.copies.contains_key(&blob) && !it.refused.contains(&blob));
         if silent.any(|it| it.health < written_off || is_worth_waiting_for(it, begun)) {
             return Vec::new();
         }

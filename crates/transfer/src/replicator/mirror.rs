@@ -61,7 +61,7 @@ pub(super) struct Mirror {
     pub questions: BTreeSet<BlobId>,
     /// One has come since the last probe. Each report puts the next probe off, which must not delay it.
     pub has_unsent_questions: bool,
-    /// Blobs for which it had no room.
+    /// Blobs for which it had no room, or that it failed to store.
     pub refused: BTreeSet<BlobId>,
     pub retry_at: Duration,
     /// Where its listing of its blobs goes on.

@@ -80,6 +80,7 @@ fn send(
                                 holdings: vec![holding],
                                 listed: None,
                                 moment: Default::default(),
+                                failed: Vec::new(),
                             },
                         );
                     }
@@ -169,6 +170,7 @@ fn a_retained_result_is_copied_again_only_once_its_holder_is_long_gone() {
                     holdings,
                     listed: None,
                     moment: Default::default(),
+                    failed: Vec::new(),
                 };
                 replicator.handle_report(mirror, &report, now);
             }
@@ -209,7 +211,13 @@ fn a_mirror_that_is_down_is_waited_for_only_if_much_would_be_sent_again() {
 fn report(now: Duration, held: u32) -> Report {
     let pieces = Spans::of(&pieces(0..held));
     let holdings = vec![Holding { blob: BLOB, pieces, full: false, readers: None }];
-    Report { stamp: stamp(now), holdings, listed: None, moment: Default::default() }
+    Report {
+        stamp: stamp(now),
+        holdings,
+        listed: None,
+        moment: Default::default(),
+        failed: Vec::new(),
+    }
 }
 
 #[test]
@@ -273,7 +281,7 @@ fn a_held_result_that_is_forgotten_is_never_sent() {
     replicator.set_held(BLOB, false);
     let mut steps = std::iter::from_fn(|| replicator.poll_step(now));
     assert!(steps.all(|step| matches!(step, Step::Probe(_))));
-    assert_eq!(replicator.short_count(), 0);
+    assert_eq!(replicator.short().len(), 0);
 }
 
 #[test]

@@ -39,6 +39,8 @@ pub enum BlobEvent {
     Kept(Purpose),
     /// Neither this disk nor the mirrors have the blob, or it does not match its own hashes.
     Lost(Purpose),
+    /// No whole copy of a job's result can be found for now. `Kept` or `Lost` may still follow.
+    Missing(JobId),
     Unpacked {
         job: JobId,
         result: Result<(), String>,
@@ -62,7 +64,8 @@ pub enum BlobEvent {
     Mirrored(Vec<Address>),
     /// A mirror has these, and the manager does not. They may be another copy's of this worker.
     Strays(Vec<BlobId>),
-    /// How many blobs these members are not known to hold in a quorum. It is sent when that changes.
+    /// How many blobs are not known to be both on this disk and on a quorum of these members. It is
+    /// sent when that changes.
     Short(Vec<Address>, usize),
     /// The mirrors have no room for this upload after all.
     Refused(BlobId),

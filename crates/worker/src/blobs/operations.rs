@@ -26,6 +26,8 @@ pub enum Operation {
     /// Reads a result's listing, to find what a job takes of it.
     Find(JobId, Payload, Box<Pick>, Option<Arc<Stored>>),
     Store(Box<Store>),
+    /// Makes way for a new file if the old one cannot be opened. The mirrors have every piece.
+    Replace(Arc<Stored>),
     Remove(BlobId, Arc<Stored>),
 }
 
@@ -56,6 +58,7 @@ impl Operation {
                     tracing::warn!(blob = %id, %error, "cannot read a stored blob");
                     shelf.tell(Event::Unreadable(id));
                 }
+                shelf.tell(Event::Loaded(id));
             }
             Self::List => {
                 let files = stored::list_in(&*shelf.folder).unwrap_or_default();
@@ -74,6 +77,11 @@ impl Operation {
                 let bad = store.write(shelf);
                 let Store { id, transfer, batch, .. } = *store;
                 shelf.tell(Event::Stored { id, transfer, batch, bad });
+            }
+            Self::Replace(stored) => {
+                if let Err(error) = stored.replace_if_unopenable() {
+                    tracing::warn!(blob = %stored.id(), %error, "cannot set a stored blob aside");
+                }
             }
             Self::Remove(id, stored) => {
                 stored.remove();

@@ -55,7 +55,7 @@ impl Shelf {
 
     fn handle(&self, id: BlobId) -> Arc<Stored> {
         let tell = self.tell.clone();
-        Stored::in_folder(self.folder.clone(), id, move |held| tell(Event::Held(id, held.clone())))
+        Stored::in_folder(self.folder.clone(), id, move |held| tell(Event::Held(id, held)))
     }
 
     fn lock(&self) -> MutexGuard<'_, BTreeMap<BlobId, Arc<Stored>>> {

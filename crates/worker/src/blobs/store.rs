@@ -12,9 +12,10 @@ use sealrun_transfer::{
     exchange::{Connect, Running},
     now,
     replicator::{Outgoing, dispatch},
+    scrub::scrub_daily,
     server::Server,
     sleep_until,
-    stored::{Stored, scrub_daily},
+    stored::Stored,
 };
 use std::{io, path::PathBuf, sync::Arc};
 use tokio::{
@@ -175,7 +176,7 @@ impl Network {
         let running = Running::start(connect, forward);
         let (outgoing, queue) = mpsc::unbounded_channel();
         let sending = Task::spawn(dispatch(queue, running.link.clone()));
-        let scrubbing = Task::spawn(scrub_daily(move || shelf.all()));
+        let scrubbing = Task::spawn(scrub_daily(shelf.folder.clone(), move || shelf.all()));
         let server = Server::start(running.link.clone());
         Self { running, server, outgoing, _tasks: [sending, scrubbing] }
     }

@@ -58,6 +58,10 @@ impl<D: Disk> Worker<D> {
         match &event {
             BlobEvent::Kept(Purpose::Result(job)) if has_exited(job) => self.blob_kept(*job),
             BlobEvent::Lost(Purpose::Result(job)) if has_exited(job) => self.blob_lost(*job),
+            BlobEvent::Missing(job) if has_exited(job) => {
+                self.blob_missing(*job);
+                Ok(())
+            }
             &BlobEvent::Kept(Purpose::Inputs(job)) if is_uploading(job) => {
                 self.upload_ended(job, Inputs::Stored)
             }
@@ -69,7 +73,10 @@ impl<D: Disk> Worker<D> {
                 outcome.holders = Some(holders.clone());
                 Ok(())
             }
-            BlobEvent::Kept(_) | BlobEvent::Lost(_) | BlobEvent::Holders(..) => Ok(()),
+            BlobEvent::Kept(_)
+            | BlobEvent::Lost(_)
+            | BlobEvent::Missing(_)
+            | BlobEvent::Holders(..) => Ok(()),
             &BlobEvent::Received(blob, bytes) => {
                 self.uploads.note_received(blob, bytes, now.tick);
                 Ok(())

@@ -26,6 +26,8 @@ impl<D: Disk> Worker<D> {
         if self.journal.take_mirror_restart() {
             self.effects.push_back(Effect::Blobs(Call::Ping));
         }
+        let forgetful = self.journal.take_forgetful_mirrors();
+        self.effects.extend(forgetful.into_iter().map(|it| Effect::Blobs(Call::Doubt(it))));
         let (journal, Readers { mirrors, mirror_addresses }) = (&self.journal, &mut self.readers);
         if journal.mirrors().ne(&mirrors[0]) || journal.former_mirrors().ne(&mirrors[1]) {
             *mirrors =

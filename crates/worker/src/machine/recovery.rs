@@ -83,6 +83,10 @@ impl<D: Disk> Worker<D> {
         }
         self.effects.push_front(Effect::RestoreStrays(blobs.clone()));
         self.effects.push_back(Effect::Sweep { blobs });
+        // An order to drop a blob does not outlast a restart, and a mirror may have missed it.
+        if self.state.last_deletion > 0 {
+            self.effects.push_back(Effect::Blobs(crate::blobs::Call::FindStrays));
+        }
         self.repeat_cancels()?;
         self.grants_narrowed = true;
         self.review_queue()?;

@@ -254,6 +254,63 @@ async fn rot_in_every_copy_is_repaired_from_the_others() {
     until(|| holders.iter().copied().map(Some).chain([None]).all(is_mended)).await;
 }
 
+/// A link to itself gives an error that is not "no such file".
+#[cfg(unix)]
+fn make_unopenable(path: &std::path::Path) {
+    let _ = fs::remove_file(path);
+    std::os::unix::fs::symlink(path, path).unwrap();
+}
+
+#[cfg(unix)]
+#[tokio::test]
+async fn pieces_are_held_again_once_an_io_error_has_passed() {
+    use sealrun_transfer::{answer::ReadPieces, stored::Stored};
+    let mut world = World::new();
+    let blob = world.mirrored(3 * MIB).await;
+    let (path, aside) = (world.copy(None, &blob), world.path("aside"));
+    let stored = Stored::borrowed(path.parent().unwrap().into(), blob.id);
+    let all = stored.held();
+    fs::rename(&path, &aside).unwrap();
+    make_unopenable(&path);
+    assert!(stored.read(0..1).is_empty() && stored.held().is_empty());
+    fs::remove_file(&path).unwrap();
+    // It opens, and cannot be read.
+    fs::create_dir(&path).unwrap();
+    fs::write(path.join("gives it a size"), "").unwrap();
+    assert!(stored.read(0..1).is_empty() && stored.held().is_empty());
+    fs::remove_dir_all(&path).unwrap();
+    fs::rename(&aside, &path).unwrap();
+    assert_eq!((stored.held(), stored.read(0..1).len()), (all, 1));
+}
+
+#[cfg(unix)]
+#[tokio::test]
+async fn a_copy_that_cannot_be_opened_is_made_again_in_a_new_file() {
+    let mut world = World::new();
+    let blob = world.mirrored(MIB).await;
+    let original = fs::read(world.copy(None, &blob)).unwrap();
+    make_unopenable(&world.copy(None, &blob));
+    world.restart_store();
+    world.store.call(Call::Keep(sealrun_worker::blobs::Purpose::Retained, blob.clone()));
+    until(|| fs::read(world.copy(None, &blob)).is_ok_and(|bytes| bytes == original)).await;
+}
+
+#[cfg(unix)]
+#[tokio::test]
+async fn a_mirror_that_cannot_store_a_blob_is_passed_over() {
+    for bad in 0..3 {
+        let mut world = World::new();
+        let any = world.mirrored(MIB).await;
+        let folder = world.copy(Some(bad), &any).parent().unwrap().to_owned();
+        let _ = fs::remove_dir_all(&folder);
+        make_unopenable(&folder);
+        for _ in 0..3 {
+            let blob = world.mirrored(MIB).await;
+            assert_eq!(world.holders(&blob).len(), 2);
+        }
+    }
+}
+
 #[tokio::test]
 async fn an_empty_disk_is_refilled_and_a_blob_that_is_nowhere_is_lost() {
     let mut world = World::new();

@@ -67,6 +67,29 @@ fn exited_with_its_blob_lost_is_interrupted_with_its_exit_code() {
 }
 
 #[test]
+fn exited_is_sealed_from_its_folder_without_a_silent_mirror() {
+    let (mut bench, job) = exited_then_restarted();
+    bench.effects.clear();
+    bench.worker.handle_blob_event(BlobEvent::Missing(job), bench.now).unwrap();
+    serve_disk(&mut bench, &Folder::Small);
+    assert!(bench.effects.iter().any(|it| matches!(it, Effect::Keep(Purpose::Result(_), _))));
+    bench.worker.handle_blob_event(BlobEvent::Kept(Purpose::Result(job)), bench.now).unwrap();
+    assert_eq!(bench.outcome(OWNER, job).state, State::Failed);
+}
+
+#[test]
+fn exited_with_no_folder_waits_for_a_silent_mirror() {
+    let (mut bench, job) = exited_then_restarted();
+    for _ in 0..2 {
+        bench.worker.handle_blob_event(BlobEvent::Missing(job), bench.now).unwrap();
+        serve_disk(&mut bench, &Folder::Gone);
+        assert_eq!(bench.verdict(job), Some(Verdict::Accepted));
+    }
+    bench.worker.handle_blob_event(BlobEvent::Kept(Purpose::Result(job)), bench.now).unwrap();
+    assert_eq!(bench.outcome(OWNER, job).output, Some(Payload::Blob(blob(&bench))));
+}
+
+#[test]
 fn exited_with_no_blob_yet_is_interrupted_with_its_exit_code() {
     let mut bench = Bench::new();
     let job = bench.start(OWNER, "echo");

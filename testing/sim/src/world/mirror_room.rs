@@ -49,11 +49,14 @@ impl World {
 
     /// The host confirms whatever `reclaim` shows.
     pub fn reclaim(&mut self, node: usize) {
+        self.reclaim_after(node, VANISHED_AFTER);
+    }
+
+    pub fn reclaim_after(&mut self, node: usize, silent_for: std::time::Duration) {
         let Some(blobs) = self.nodes[node].blobs().map(|it| it.blobs.clone()) else { return };
         if self.is_awake(Who::Node(node)) {
             self.step_mirror(node, |mirror, now| {
-                let mut order =
-                    Reclaim { workers: Vec::new(), silent_for: VANISHED_AFTER, code: None };
+                let mut order = Reclaim { workers: Vec::new(), silent_for, code: None };
                 order.code = Some(mirror.reclaim(&order, now)?.code);
                 let plan = mirror.reclaim(&order, now)?;
                 Ok(plan.tenants.iter().try_for_each(|tenant| blobs.reclaim(tenant.worker))?)

@@ -10,7 +10,10 @@ use sealrun_protocol::{
     route::{LinkCommand, LinkEvent, MirrorInfo, Route},
 };
 use sealrun_transfer::{
-    answer::Answer, download::Batch, pieces::Pieces, replicator::Outgoing, stored::Stored,
+    answer::Answer,
+    download::Batch,
+    replicator::Outgoing,
+    stored::{Contents, Stored},
 };
 use std::{collections::HashSet, path::PathBuf, sync::Arc};
 
@@ -23,6 +26,8 @@ pub enum Call {
     SetNodes(Vec<MirrorInfo>),
     /// The journal has seen a mirror restart, and its disk may be older than it was.
     Ping,
+    /// This mirror has forgotten the journal, so nothing that it has said of the blobs holds.
+    Doubt(Address),
     /// Whether a new result is to stay on this disk for now, since the relay is busy.
     Hold(BlobId, bool),
     /// From now on the blob is kept whole on this disk and on a quorum of the mirrors. It
@@ -56,7 +61,7 @@ pub enum Call {
     Forget(BlobId),
     /// Forgets each blob on this disk that is neither one of these nor named in an earlier call.
     Sweep(HashSet<BlobId>),
-    /// Room is short on the mirrors, so look for blobs there that nobody needs. Answer: `Strays`.
+    /// Looks for blobs on the mirrors that nobody needs. Answer: `Strays`.
     FindStrays,
     /// Has the mirrors drop those that have not come into use meanwhile.
     DropStrays(Vec<BlobId>),
@@ -81,9 +86,10 @@ pub enum Event {
         count: u32,
         stored: Arc<Stored>,
     },
-    /// The disk has just these pieces.
-    Held(BlobId, Pieces),
+    Held(BlobId, Contents),
     Unreadable(BlobId),
+    /// An [`Operation::Load`] has ended, after any event that it caused.
+    Loaded(BlobId),
     /// The blobs on the disk, with the bytes of each that is an upload.
     Found(Vec<(BlobId, Option<u64>)>),
     Stored {

@@ -27,7 +27,7 @@ use sealrun_transfer::{
     piece_file::SLOT_BYTES,
     pieces::{Pieces, covers},
     replicator::{Outgoing, Replicator, Sessions},
-    stored::Stored,
+    stored::{Contents, Stored},
     wire::Readers,
 };
 use std::{
@@ -105,6 +105,12 @@ struct Entry {
     unpacks: Vec<Unpack>,
     /// Storing its pieces has failed, and waits for the next retry.
     is_faulty: bool,
+    /// Failures to store its pieces, since the last success.
+    failed_stores: u32,
+    /// An I/O error may hide pieces that this disk has.
+    has_unread: bool,
+    /// An [`Operation::Load`] is trying them again.
+    is_loading: bool,
     /// When the mirrors were last asked because this disk lacks it.
     missed_at: Option<Duration>,
 }
@@ -161,17 +167,21 @@ impl Manager {
                     self.insert(id, count, stored, true);
                 }
             }
-            Event::Held(id, held) if self.loans.contains_key(&id) => {
+            Event::Held(id, Contents { held, .. }) if self.loans.contains_key(&id) => {
                 self.handle_loan_held(id, held)
             }
-            Event::Held(id, held) => {
+            Event::Held(id, Contents { held, has_unread }) => {
                 if self.entries.get(&id).is_some_and(|entry| entry.upload || entry.parked) {
                     let count: usize = held.iter().map(|range| range.len()).sum();
                     self.emit(BlobEvent::Received(id, (count * SLOT_BYTES) as u64));
                 }
-                self.update(id, |entry| entry.local = Some(held));
+                self.update(id, |entry| (entry.local, entry.has_unread) = (Some(held), has_unread));
             }
-            Event::Unreadable(id) => self.retry_later(id),
+            Event::Unreadable(id) => self.update(id, |entry| {
+                entry.has_unread |= entry.local.is_none();
+                entry.local.get_or_insert_default();
+            }),
+            Event::Loaded(id) => _ = self.entries.entry(id).and_modify(|it| it.is_loading = false),
             Event::Found(found) => self.sweep(found),
             Event::Stored { id, transfer, .. } if !self.fills.is_current(id, transfer) => {}
             Event::Stored { id, batch, bad, .. } if self.loans.contains_key(&id) => {
@@ -228,6 +238,8 @@ impl Manager {
         match call {
             Call::SetMirrors(members, former) => self.set_mirrors(members, former),
             Call::Ping => self.ping(),
+            Call::Doubt(_) if self.entries.is_empty() => {}
+            Call::Doubt(mirror) => self.handle_restart(mirror),
             Call::Hold(id, is_held) => self.replicator.set_held(id, is_held),
             Call::SetNodes(nodes) => self.replicator.set_nodes(&nodes),
             Call::Keep(Purpose::Retained, blob) => _ = self.adopt(blob, false),
@@ -333,6 +345,9 @@ impl Manager {
             waiting: Vec::new(),
             unpacks: Vec::new(),
             is_faulty: false,
+            failed_stores: 0,
+            has_unread: false,
+            is_loading: false,
             missed_at: None,
         };
         self.entries.insert(id, entry);
@@ -342,6 +357,9 @@ impl Manager {
     fn update(&mut self, id: BlobId, change: impl FnOnce(&mut Entry)) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         change(entry);
+        if entry.has_unread {
+            self.upkeep.retry_soon(self.now);
+        }
         self.returning.entry(id).and_modify(|bytes| *bytes = entry.missing_bytes());
         self.replicator.set_local(id, entry.local.clone().unwrap_or_default());
         self.go_on(id);

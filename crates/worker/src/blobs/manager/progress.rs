@@ -1,6 +1,6 @@
 //! What a blob's state calls for: answering jobs, and filling the disk.
 
-use super::{BlobEvent, Call, Manager, Output, Purpose, Unpack, not_unpacked};
+use super::{BlobEvent, Call, Manager, Operation, Output, Purpose, Unpack, not_unpacked};
 use bytes::Bytes;
 use sealrun_archive::Error;
 use sealrun_protocol::{BlobId, blob::Shape, timers::REVIEW_EVERY};
@@ -16,6 +16,8 @@ const REPAIRS: usize = 4;
 /// No further left input is begun while this much is being pulled. A client paces its uploads, but
 /// mirrors would send a whole sheet's at once, and overflow the relay's queue for the worker.
 const LEFT_PIECES: u32 = 64;
+/// After so many failures in a row, a repair may need a new file.
+const FAILED_STORES: u32 = 5;
 
 impl Manager {
     /// Does whatever a blob's state now allows.
@@ -69,8 +71,16 @@ impl Manager {
         } else if status.recoverable {
             self.returning.insert(id, entry.missing_bytes());
             self.to_repair.insert(id);
-        } else if status.all_answered || (status.quorum_answered && patience_over) {
+        } else if !entry.has_unread
+            && (status.all_answered || (status.quorum_answered && patience_over))
+        {
             self.give_up(id);
+        } else if patience_over {
+            for purpose in &entry.waiting {
+                if let &Purpose::Result(job) = purpose {
+                    self.outputs.push_back(Output::Worker(BlobEvent::Missing(job)));
+                }
+            }
         }
     }
 
@@ -121,6 +131,7 @@ impl Manager {
     pub(super) fn handle_stored(&mut self, id: BlobId, batch: Batch, bad: Result<Vec<u32>, Error>) {
         match bad {
             Ok(bad) => {
+                self.entries.entry(id).and_modify(|entry| entry.failed_stores = 0);
                 if self.fills.handle_stored(id, batch, &bad, self.now) {
                     self.stop_filling(id);
                     self.go_on(id);
@@ -135,7 +146,21 @@ impl Manager {
                 tracing::warn!(blob = %id, %error, "cannot store a blob yet");
                 self.stop_filling(id);
                 self.retry_later(id);
+                self.note_failed_store(id);
             }
+        }
+    }
+
+    fn note_failed_store(&mut self, id: BlobId) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        entry.failed_stores += 1;
+        let is_hidden = entry.has_unread && entry.local.as_ref().is_some_and(|it| it.is_empty());
+        if entry.failed_stores >= FAILED_STORES
+            && is_hidden
+            && self.replicator.status(id).recoverable
+        {
+            entry.failed_stores = 0;
+            self.outputs.push_back(Output::Disk(Operation::Replace(entry.stored.clone())));
         }
     }
 
@@ -204,7 +229,9 @@ impl Manager {
         if self.unsettled.take_if(|unsettled| unsettled.is_empty()).is_some() {
             self.emit(BlobEvent::Mirrored(self.members.clone()));
         }
-        let short = self.replicator.short_count();
+        let on_mirrors = self.replicator.short();
+        let only_here = self.returning.keys().filter(|id| !on_mirrors.contains(id));
+        let short = on_mirrors.len() + only_here.count();
         if self.swept && self.said_short.replace(short) != Some(short) {
             self.emit(BlobEvent::Short(self.members.clone(), short));
         }

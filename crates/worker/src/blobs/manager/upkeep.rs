@@ -3,7 +3,7 @@
 use super::{Manager, Operation, Output, Purpose};
 use sealrun_link::timing::backoff;
 use sealrun_protocol::{BlobId, timers::REVIEW_EVERY};
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Each mirror is asked about one blob now and then, which shows whether it has restarted.
@@ -42,6 +42,10 @@ impl Upkeep {
         (self.pinged_at, self.pings) = (now, 0);
     }
 
+    pub fn retry_soon(&mut self, now: Duration) {
+        self.retry_at.get_or_insert(now + RETRY_PAUSE);
+    }
+
     pub fn list_soon(&mut self) {
         self.list_at = self.listed_at.map_or(Duration::ZERO, |at| at + LEAST_LIST_GAP);
     }
@@ -50,7 +54,7 @@ impl Upkeep {
 impl Manager {
     pub(super) fn retry_later(&mut self, id: BlobId) {
         self.entries.entry(id).and_modify(|entry| entry.is_faulty = true);
-        self.upkeep.retry_at.get_or_insert(self.now + RETRY_PAUSE);
+        self.upkeep.retry_soon(self.now);
     }
 
     pub(super) fn upkeep_at(&self) -> Duration {
@@ -78,12 +82,16 @@ impl Manager {
     }
 
     fn retry(&mut self, id: BlobId) {
-        let Some(entry) = self.entries.get_mut(&id).filter(|it| it.is_faulty) else { return };
-        entry.is_faulty = false;
-        if entry.local.is_none() {
-            self.outputs.push_back(Output::Disk(Operation::Load(id, entry.stored.clone())));
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        if entry.has_unread {
+            self.upkeep.retry_soon(self.now);
+            if !mem::replace(&mut entry.is_loading, true) {
+                self.outputs.push_back(Output::Disk(Operation::Load(id, entry.stored.clone())));
+            }
         }
-        self.go_on(id);
+        if mem::take(&mut entry.is_faulty) {
+            self.go_on(id);
+        }
     }
 
     pub(super) fn ping(&mut self) {

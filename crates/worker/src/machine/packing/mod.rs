@@ -48,6 +48,9 @@ use sealrun_storage::Disk;
 use state::Packing;
 use std::mem;
 
+const ELSEWHERE: &str = "a silent mirror, or a disk that cannot be read, which may have the only \
+    copy of its result. `worker mirrors --declare-dead` gives up on a mirror";
+
 /// Proof that a blob is synced on a majority of the mirrors.
 #[derive(Clone, Debug)]
 pub struct Stored(Blob);
@@ -171,6 +174,16 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
+    /// A mirror that may have the rest is silent, perhaps for good. The folder need not wait for it.
+    pub(super) fn blob_missing(&mut self, job: JobId) {
+        let blob = self.blob(job).id;
+        let packer = self.packer(job);
+        if packer.is_mirroring() && packer.incomplete != Some(blob) {
+            packer.is_tentative = true;
+            self.open_blob(job);
+        }
+    }
+
     /// Whether a blob is being sealed, and no fault holds it up. A restart would go on with it too.
     pub(super) fn is_sealing(&self) -> bool {
         self.packers.iter().any(|(job, it)| {
@@ -183,6 +196,7 @@ impl<D: Disk> Worker<D> {
             return self.restore(job);
         }
         self.packer(job).state = Packing::Mirroring;
+        self.packer(job).is_tentative = false;
         self.effects.push_back(Effect::Keep(Purpose::Result(job), self.blob(job)));
     }
 
@@ -299,10 +313,21 @@ impl<D: Disk> Worker<D> {
             (false, 0) => self.mirror(job),
             (true, under_way) if under_way == failed.len() => {
                 failed.clear();
-                self.restore(job);
+                self.abandon_sealing(job);
             }
             _ => {}
         }
+    }
+
+    fn abandon_sealing(&mut self, job: JobId) {
+        let blob = self.blob(job).id;
+        let packer = self.packer(job);
+        if !mem::take(&mut packer.is_tentative) || packer.given_up {
+            return self.restore(job);
+        }
+        packer.incomplete = Some(blob);
+        self.scheduler.job_mut(job).waiting = Some(ELSEWHERE.into());
+        self.mirror(job);
     }
 
     /// The outcome holds all of the output, or the rest has been set aside.

@@ -2,6 +2,7 @@
 
 use super::{DiskOp, sealing::Sealing};
 use crate::blobs::Survey;
+use sealrun_protocol::BlobId;
 use std::{path::PathBuf, time::Duration};
 
 /// A job that is packing or exited. Its outcome so far is in its stage.
@@ -16,6 +17,10 @@ pub struct Packer {
     pub(super) may_have_holes: bool,
     /// An earlier run made its blob, perhaps from the folder of another copy of the worker.
     pub(super) inherited: bool,
+    /// Its blob is being sealed again while a copy may still turn up, so a failure is not final.
+    pub(super) is_tentative: bool,
+    /// The blob that such a try has failed to complete.
+    pub(super) incomplete: Option<BlobId>,
     /// How often its output has changed under a blob.
     pub(super) changes: u32,
     /// Its user cancelled it during a fault.
@@ -52,6 +57,8 @@ impl Packer {
             exit_recorded: false,
             may_have_holes: false,
             inherited: false,
+            is_tentative: false,
+            incomplete: None,
             changes: 0,
             given_up: false,
         }

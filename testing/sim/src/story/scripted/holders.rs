@@ -5,9 +5,10 @@ use crate::{
     Promise, Violation,
     checker::Owed,
     dice::Dice,
-    story::{Story, TASKS},
-    world::{Sizes, Stop, Who, World},
+    story::{Story, TASKS, questions::require},
+    world::{Site, Sizes, Stop, Who, World},
 };
+use sealrun_protocol::message::ClientMessage;
 use sealrun_storage::fake::FakeDisk;
 use sealrun_transfer::{answer::ReadPieces, piece_file::SLOT_BYTES};
 use std::time::Duration;
@@ -194,7 +195,62 @@ fn results_that_each_fill_one_mirror_do_not_block_each_other() -> Result<(), Vio
     Ok(())
 }
 
+#[test]
+fn a_rebuilt_worker_is_short_of_copies_until_its_results_are_back() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, owed) = Story::with_a_large_result(seed)?;
+        story.world.run_for(Duration::from_secs(5))?;
+        story.world.weather.latency = Duration::from_millis(20);
+        story.world.install(0, Site::empty());
+        let mirrors = story.mirrors_of_all_nodes();
+        let is_level = |it: sealrun_worker::machine::Status| it.jobs > 0 && it.short_of_copies == 0;
+        story.step_until(|story| story.world.status(0).is_some_and(is_level))?;
+        require(story.copies(&owed, &mirrors) >= 3, Promise::Custody, "level too soon")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_worker_that_wakes_after_a_reclaim_sends_every_result_again() -> Result<(), Violation> {
+    let (mut story, _) = Story::with_a_large_result(0)?;
+    for _ in 0..5 {
+        story.send_job_of(3);
+        story.wait_for(Story::open_work)?;
+    }
+    story.world[WORKER].paused_until = story.world.now + Duration::from_secs(3);
+    story.world.run_for(Duration::from_secs(2))?;
+    story.world.epoch_may_change = true;
+    (0..3).for_each(|node| story.world.reclaim_after(node, Duration::ZERO));
+    story.world.run_for(Duration::from_secs(90))?;
+    let mirrors = story.mirrors_of_all_nodes();
+    for owed in story.world.checker.owed_blobs(story.world.now) {
+        require(story.copies(&owed, &mirrors) >= 3, Promise::Custody, "a result lacks a copy")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_holder_that_missed_a_deletion_drops_the_result_after_a_restart() -> Result<(), Violation> {
+    let (mut story, owed) = Story::with_a_large_result(0)?;
+    let holds =
+        |story: &Story, node| !story.world.durable_on_mirror(node, owed.blob.id).held().is_empty();
+    let away = (0..3).find(|&node| holds(&story, node)).expect("it is mirrored");
+    story.world.switch_off(Who::Node(away));
+    story.world.checker.note_release(owed.job, true);
+    story.world.query(0, ClientMessage::Delete(owed.job));
+    story.world.run_for(Duration::from_secs(20))?;
+    story.world.switch_off(WORKER);
+    story.world.switch_on(Who::Node(away));
+    story.world.switch_on(WORKER);
+    story.world.run_for(Duration::from_secs(60))?;
+    require(!holds(&story, away), Promise::Custody, "a mirror keeps a deleted result")
+}
+
 impl Story {
+    fn mirrors_of_all_nodes(&self) -> Vec<sealrun_protocol::Address> {
+        self.world.nodes.iter().map(|node| node.address).collect()
+    }
+
     pub(super) fn with_a_large_result(seed: u64) -> Result<(Self, Owed), Violation> {
         let mut story = Self::settled(seed)?;
         loop {
