@@ -84,7 +84,9 @@ pub fn check_numbers(key: &str) -> Result<(), BadKey> {
 pub fn is_rounded(key: &str) -> bool {
     let number = key.replace(',', ".");
     let parts = number.split_once(['E', 'e']).filter(|_| number.parse::<f64>().is_ok());
-    parts.is_some_and(|(digits, power)| power.starts_with('+') || digits.contains('.'))
+    parts.is_some_and(|(digits, power)| {
+        power.starts_with('+') || digits.contains('.') && !power.starts_with('-')
+    })
 }
 
 /// Other keys, which a spreadsheet may have made this one from, or may make of it: `007` and `7`, or

@@ -27,6 +27,9 @@ pub struct Checked {
     /// How many of those rows repeat the key of an earlier one, and so share its job.
     pub repeats: usize,
     pub has_files: bool,
+    /// Problems with keys, each with the index of its job. A key that is spent already has none,
+    /// and changing it would spend its reagent again.
+    pub unless_spent: Vec<(usize, Problem)>,
     /// Columns that gave nothing to a job.
     pub skipped: BTreeSet<String>,
 }
@@ -84,6 +87,7 @@ pub fn check(
     problems.extend(pointed.into_iter().filter(|_| has_decimal_commas));
     if problems.is_empty() {
         (problems, checked.repeats) = repeated_keys(&checked.jobs, &places);
+        checked.unless_spent = refused_keys(&checked.jobs, &places);
     }
     if problems.is_empty() { Ok(checked) } else { Err(problems) }
 }
@@ -130,14 +134,8 @@ fn check_key(row: &Row, task: &TaskInfo) -> Option<Problem> {
     let message = match row.key.as_deref() {
         None if task.require_key => format!("the task {} needs a key", task.name),
         Some(key) if job_key::is_rounded(key) => BadKey::Rounded(key.into()).to_string(),
-        Some(key)
-            if task.require_key
-                && let Err(why) = job_key::check_numbers(key) =>
-        {
-            why.to_string()
-        }
         Some("") => "a key cannot be empty; leave it out, or give one".into(),
-        key => job_key::check(key?).err()?.to_string(),
+        _ => return None,
     };
     Some(Problem::in_cell(row.number, "key", message))
 }
@@ -292,21 +290,34 @@ fn repeated_keys(jobs: &[Job], places: &[(Address, &TaskInfo)]) -> (Vec<Problem>
         let found = cases.map(|case| *firsts.entry((worker, case, form(key, case))).or_insert(job));
         let earlier = Vec::from_iter(found.filter(|first| first.row != job.row));
         repeats += usize::from(!earlier.is_empty());
-        let lookalikes = if task.require_key { job_key::lookalikes(key) } else { Vec::new() };
-        let like = |key: &String| firsts.get(&(worker, Case::Folded, form(key, Case::Folded)));
-        problems.extend(lookalikes.iter().find_map(like).map(|first| {
-            let message = format!(
-                "it differs only in zeros from the key of row {}; add a letter to one",
-                first.row
-            );
-            Problem::in_cell(job.row, "key", message)
-        }));
         problems.extend(earlier.iter().find(|first| first.meaning != job.meaning).map(|first| {
             let message = format!("row {} gives the key {key:?} to other work", first.row);
             Problem::in_cell(job.row, "key", message)
         }));
     }
     (problems, repeats)
+}
+
+/// The keys that a worker would refuse as new ones.
+fn refused_keys(jobs: &[Job], places: &[(Address, &TaskInfo)]) -> Vec<(usize, Problem)> {
+    let mut reagents = HashMap::new();
+    let mut fault = |job: &Job, &(worker, task): &(Address, &TaskInfo)| {
+        let key = job.key.as_ref()?;
+        if !task.require_key {
+            return job_key::check(key).err().map(|why| why.to_string());
+        } else if let Err(why) = job_key::check(key).and_then(|()| job_key::check_numbers(key)) {
+            return Some(why.to_string());
+        }
+        reagents.entry((worker, form(key, Case::Folded))).or_insert(job.row);
+        let like = |key: &String| reagents.get(&(worker, form(key, Case::Folded))).copied();
+        let row = job_key::lookalikes(key).iter().find_map(like)?;
+        Some(format!("it differs only in zeros from the key of row {row}; add a letter to it"))
+    };
+    let problem = |(index, (job, place))| {
+        let why = format!("{}, unless this row has run before", fault(job, place)?);
+        Some((index, Problem::in_cell(job.row, "key", why)))
+    };
+    jobs.iter().zip(places).enumerate().filter_map(problem).collect()
 }
 
 fn with_defaults(params: &Params, task: &TaskInfo) -> Vec<Option<String>> {

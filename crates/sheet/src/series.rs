@@ -39,8 +39,7 @@ pub struct Series {
 /// A sheet that was run before, and has some of this one's rows without keys.
 struct Earlier {
     series: Hash,
-    /// How many of those.
-    shared: usize,
+    shared: HashSet<Hash>,
     /// Half of the shorter one's rows, with keys or without, are in the other.
     is_version: bool,
 }
@@ -113,10 +112,12 @@ fn as_first_written(dir: &dyn Folder, rows: &[Job]) -> Result<Vec<Hash>> {
     }
     let mut new = Vec::new();
     for (row, meanings) in all.iter_mut().zip(meanings) {
-        if unseen.contains(row) {
-            *row = meanings.iter().find_map(|it| firsts[it]).unwrap_or(*row);
-        }
-        for meaning in meanings.iter().filter(|it| firsts[it].is_none()) {
+        let found = meanings.iter().find_map(|it| firsts[it]);
+        let known = if unseen.contains(row) { found } else { Some(*row) };
+        *row = known.unwrap_or(*row);
+        // A known row may have run under other defaults, so only its cells are sure to be the same.
+        let sure = &meanings[usize::from(known.is_some())..];
+        for meaning in sure.iter().filter(|it| firsts[it].is_none()) {
             new.extend([meaning.0, row.0].as_flattened());
         }
     }
@@ -152,8 +153,8 @@ fn find(
     let (series, doubt) = match last {
         _ if rerun == Rerun::Again => (begin_again(dir, last.or(of_path), rng)?, None),
         Some(series) => (series, of_path.is_some_and(|it| it != series).then_some(keyless.len())),
-        None => match doubtful(&earlier(dir, &rows, &keyless)?, of_path, keyless.len()) {
-            Some(earlier) => (earlier.series, Some(earlier.shared)),
+        None => match doubtful(&earlier(dir, &rows, &keyless)?, of_path, keyless.len())? {
+            Some(earlier) => (earlier.series, Some(earlier.shared.len())),
             // Not random, so that two processes that start together agree.
             None => (of_path.unwrap_or(by_rows), None),
         },
@@ -193,15 +194,32 @@ fn mark(series: Hash) -> String {
 
 /// The earlier sheet that an edited one may or may not continue. `None` if it plainly continues the
 /// series of its path, or is new.
-fn doubtful(earlier: &[Earlier], of_path: Option<Hash>, keyless: usize) -> Option<&Earlier> {
-    let mut own = earlier.iter().filter(|it| Some(it.series) == of_path);
-    let best_own = own.clone().next_back();
-    let is_rival = |it: &&Earlier| {
-        let is_alike = it.is_version || it.shared > CONTROL_ROWS || 2 * it.shared >= keyless;
-        is_alike && best_own.is_none_or(|own| it.shared > own.shared)
+fn doubtful(
+    earlier: &[Earlier],
+    of_path: Option<Hash>,
+    keyless: usize,
+) -> Result<Option<&Earlier>> {
+    let is_own = |it: &&Earlier| Some(it.series) == of_path;
+    // Whether it has run too many rows that a series has not for them to be mere controls.
+    let outruns = |series: Option<Hash>| {
+        let sheets = earlier.iter().filter(|it| Some(it.series) == series);
+        let run = HashSet::<&Hash>::from_iter(sheets.flat_map(|it| &it.shared));
+        move |it: &&Earlier| match it.shared.iter().filter(|row| !run.contains(row)).count() {
+            0 => false,
+            more => is_own(it) || it.is_version || more > CONTROL_ROWS || 2 * more >= keyless,
+        }
     };
-    // A new sheet may have been saved over last week's.
-    earlier.iter().rfind(is_rival).or(best_own.filter(|_| !own.any(|it| it.is_version)))
+    let Some(rival) = earlier.iter().rfind(outruns(of_path)) else {
+        // A new sheet may have been saved over last week's.
+        let is_continued = earlier.iter().filter(is_own).any(|it| it.is_version);
+        return Ok(earlier.iter().rfind(is_own).filter(|_| !is_continued));
+    };
+    ensure!(
+        earlier.iter().find(outruns(Some(rival.series))).is_none(),
+        "its rows without keys have been run in several sheets, and may have started. Run each of \
+         those alone to keep their jobs; --again runs them a second time"
+    );
+    Ok(Some(rival))
 }
 
 /// Those that share most come last, and among them the latest.
@@ -210,15 +228,15 @@ fn earlier(dir: &dyn Folder, rows: &[Hash], keyless: &HashSet<Hash>) -> Result<V
     for list in dir.names()? {
         let Some(sheet) = list.strip_suffix(".rows") else { continue };
         let theirs = HashSet::from_iter(hashes(dir, &list)?);
-        let shared = theirs.intersection(keyless).count();
-        if shared > 0
+        let shared = &theirs & keyless;
+        if !shared.is_empty()
             && let Some(series) = load(dir, sheet)?
         {
             let is_version = 2 * theirs.intersection(&rows).count() >= theirs.len().min(rows.len());
             found.push((dir.replaced_at(&list)?, Earlier { series, shared, is_version }));
         }
     }
-    found.sort_by_key(|(saved_at, it)| (it.shared, *saved_at, it.series));
+    found.sort_by_key(|(saved_at, it)| (it.shared.len(), *saved_at, it.series));
     Ok(found.into_iter().map(|(_, it)| it).collect())
 }
 

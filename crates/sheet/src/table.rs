@@ -27,6 +27,10 @@ pub fn read(
     let headings = Vec::from_iter(headings.iter().map(|name| (*name, is_repeated(name))));
     // Sheets that were joined end to end repeat their header.
     let is_header = |record: &Record| {
+        // Under one heading, a cell in another letter case may be a value.
+        if table.header.filled() == 1 {
+            return record.cells == table.header.cells;
+        }
         let alike = record.headings().zip(table.header.headings()).filter(|(a, b)| is_alike(a, b));
         let filled = table.header.filled();
         record.filled() == filled && alike.filter(|(name, _)| !name.is_empty()).count() == filled

@@ -44,7 +44,11 @@ fn outcome(source: impl Read, flags: &str) -> Result<Vec<String>, Vec<String>> {
     let words = |problems: Vec<Problem>| Vec::from_iter(problems.iter().map(Problem::to_string));
     let sheet = super::read(source, &columns, &PARAMS.map(Into::into)).unwrap().map_err(words)?;
     let checked = super::check(sheet.rows, &catalogue(), &columns, Path::new("."));
-    let jobs = checked.map_err(words)?.jobs.into_iter().map(|job| {
+    let checked = checked.map_err(words)?;
+    if !checked.unless_spent.is_empty() {
+        return Err(words(checked.unless_spent.into_iter().map(|it| it.1).collect()));
+    }
+    let jobs = checked.jobs.into_iter().map(|job| {
         let named = [job.worker, job.task, job.key.unwrap_or("-".into())];
         Vec::from_iter(named.into_iter().chain(job.params.into_values())).join(" ")
     });

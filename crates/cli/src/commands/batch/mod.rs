@@ -148,6 +148,15 @@ async fn checked_sheet(client: &Client, args: &Batch) -> Result<Checked> {
     catalogue.extend(others);
     let checked = sheet::check(rows, &catalogue, columns, args.dir());
     let checked = checked.map_err(|problems| args.reject(&problems))?;
+    let unless_spent = async |(index, problem): &(usize, Problem)| {
+        let Job { worker, key, .. } = &checked.jobs[*index];
+        client.resolve(&format!("{worker}/{}", key.as_ref()?)).await.err().map(|_| problem.clone())
+    };
+    let problems = join_all(checked.unless_spent.iter().map(unless_spent)).await;
+    let problems = Vec::from_iter(problems.into_iter().flatten());
+    if !problems.is_empty() {
+        return Err(args.reject(&problems));
+    }
     if !checked.skipped.is_empty() {
         let skipped = Vec::from_iter(checked.skipped.iter().map(|heading| text::line(heading)));
         output::note(format_args!("no parameter takes the columns {}", skipped.join(", ")));

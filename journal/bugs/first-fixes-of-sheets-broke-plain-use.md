@@ -1,0 +1,18 @@
+# The first fixes of sheets broke plain use
+
+**Found by** a model that tested those fixes, before they were released.
+
+**How it showed.** `--resume` of a sheet with another's rows appended ran its own rows again. A row that was edited to a
+task's new default got the old job. A sheet with `run7.1` and `run7.10` that 0.3.0 had run was refused, with advice that
+spent a reagent again. `TAG` under the one heading `tag` was dropped, and `2.5E-06` was called rounded.
+
+**Cause.** One series was chosen for rows of two. A resumed row was saved with today's defaults. The check of keys did
+not ask whether they were spent. Two tests of text were too wide.
+
+**Fix.** A sheet whose rows ran in several series is refused. Defaults are saved only with a new row. A key that the
+worker would refuse is no problem if it has a job already. The two tests are narrower.
+
+**Tests.** `testing/regressions/client/resume-runs-the-sheets-own-rows-again.py`,
+`testing/regressions/client/edited-row-gets-the-job-with-the-old-value.py`,
+`testing/regressions/client/sheet-with-spent-lookalike-keys-is-refused.py`,
+`testing/regressions/client/value-is-taken-for-a-header-or-a-rounded-number.py`.
