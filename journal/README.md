@@ -5,6 +5,8 @@ those of the commits that it names. The [manual](../README.md#documentation) des
 older words: their parcel is now a datagram, its cargo is its data, a trunk is a peer link, a seat is a node, and a
 keeper is a shim.
 
+[bugs/](bugs) has a file for each bug: who found it, its cause, and its fix or why it is open.
+
 ## The journal and its mirrors
 
 | Entry | What it settles |
@@ -13,6 +15,9 @@ keeper is a shim.
 | [Compaction by carrying](compaction-by-carrying.md) | How keys, grants and unfinished jobs outlive a trim. |
 | [Terms and members](terms-and-members.md) | How a restored or cloned disk is caught, while mirrors come, go and lie. |
 | [A restored mirror](restored-mirrors.md) | How a mirror tells that its folder was copied, and what a start does then. |
+| [Disks that go back unseen](snapshots.md) | How a snapshot is noticed, what the doubt stops, and what no fix can notice. |
+| [Pointers and copies](pointers-and-copies.md) | When a mirror counts as holding a small result, and when `lost` may be signed. |
+| [Who owns a worker's settings](who-owns-the-settings.md) | When a file may replace what the journal says. |
 | [A rebuilt relay](rebuilt-relay.md) | When a running worker goes on after most of its mirrors are lost. |
 | [Mirror writes on a thin uplink](thin-uplinks.md) | Who makes the three copies, and what a slow line showed. |
 | [A small result is sent once](results-sent-once.md) | How one parcel serves the mirrors and the client, and the commit releases it. |
@@ -78,6 +83,7 @@ keeper is a shim.
 | [Results as inputs](results-as-inputs.md) | How a job waits for another, who may read for it, and what that saves. |
 | [Windows and macOS](windows-and-macos.md) | Names, locks and durability on other systems, and what can be checked without them. |
 | [Inputs and links](inputs-and-links.md) | Links, metadata, uploads that expire, and sheets made for other programs. |
+| [Which job a key names](which-job-a-key-names.md) | Why a home asks afresh, and what it says while the worker is off. |
 
 ## Keys, starts and output
 
@@ -91,6 +97,9 @@ keeper is a shim.
 | [Start permits](start-permits.md) | Starts that only a commit allows, keys spent for nothing, and who may download. |
 | [Storing output](packing.md) | Sealing a result without losing it, or needing its size twice. |
 | [One account of space](account-of-space.md) | Why room is promised before it is used. |
+| [One gate before every start](one-gate.md) | What is checked again when a job has waited. |
+| [The local word](local-word.md) | How a worker's own grants meet a fleet's roster. |
+| [Keys that differ only in zeros](lookalike-keys.md) | Why `7` is refused after `007`, and never taken for it. |
 
 ## Running tasks
 
@@ -107,6 +116,7 @@ keeper is a shim.
 | [Draining the flood](the-flood.md) | What was tried for the headline number, and why its goal is met on only one machine. |
 | [Taking turns](taking-turns.md) | How sweeps shared one machine, before [a lower priority](sweeps-without-turns.md) replaced turns. |
 | [What a spawn costs](spawn-cost.md) | Where a short job's processor time goes. |
+| [Success needs proof](proof-of-success.md) | What a job must show before it succeeds. |
 
 ## The shape of the code
 
