@@ -52,6 +52,16 @@ impl Replicator {
         &self.short
     }
 
+    /// Whether each member that is up has confirmed the readers of every blob that it may hold.
+    pub fn are_readers_stored(&self) -> bool {
+        self.members().filter(|mirror| mirror.health < Health::Failing).all(|mirror| {
+            !mirror
+                .questions
+                .iter()
+                .any(|blob| self.blobs.contains_key(blob) && mirror.may_hold(*blob))
+        })
+    }
+
     pub(super) fn reconsider(&mut self) {
         self.to_place.extend(&self.short);
     }

@@ -62,6 +62,8 @@ pub enum BlobEvent {
     Parked(BlobId, u64),
     /// These mirrors hold every blob between them. It follows the sweep, and each later change of mirrors.
     Mirrored(Vec<Address>),
+    /// The members that are up have all the readers that were set before this was asked for.
+    ReadersStored(u64),
     /// A mirror has these, and the manager does not. They may be another copy's of this worker.
     Strays(Vec<BlobId>),
     /// How many blobs are not known to be both on this disk and on a quorum of these members. It is

@@ -10,6 +10,7 @@
 mod claims;
 
 use super::{Effect, Result, Worker, commits::Step, lookup::Work};
+use crate::blobs::Call;
 use crate::state::{
     Job, Phase, Subject, UNWRITTEN,
     filings::Note,
@@ -19,7 +20,7 @@ use crate::state::{
 use sealrun_journal::Attachments;
 use sealrun_protocol::{GrantId, JobId, job::KeyScope};
 use sealrun_storage::Disk;
-use std::{collections::HashSet, mem};
+use std::{collections::HashSet, mem, time::Duration};
 
 /// Entries read between two looks at the sockets.
 const ENTRIES_PER_STEP: u64 = 16;
@@ -30,6 +31,8 @@ const CARRY_BYTES: u64 = 64 << 10;
 const IDLE_ENTRIES: u64 = 24;
 /// Of one name, that have ended.
 const KEPT_GRANTS: u64 = 16;
+/// How long a trim waits for the mirrors' blob stores. The journal must stay bounded without them.
+const READERS_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Compaction {
@@ -38,6 +41,8 @@ pub struct Compaction {
     done_to: u64,
     /// Where the log begins once the last trim is committed.
     trimmed_to: u64,
+    /// Where the next trim lets the log begin, and when it is made at the latest.
+    due_trim: Option<(u64, Duration)>,
     /// Deletions that are not committed yet.
     deleting: HashSet<JobId>,
     has_begun: bool,
@@ -57,8 +62,19 @@ struct Run {
     grants_in_use: Option<HashSet<GrantId>>,
 }
 
+impl Compaction {
+    pub fn note_readers_stored(&mut self, upto: u64) {
+        if let Some((_, by)) = self.due_trim.as_mut().filter(|it| it.0 == upto) {
+            *by = Duration::ZERO;
+        }
+    }
+}
+
 impl<D: Disk> Worker<D> {
     pub(super) fn compaction_can_go_on(&self) -> bool {
+        if let Some((_, by)) = self.compaction.due_trim {
+            return by <= self.now.tick;
+        }
         // What trims do not give back must not take the room that a deletion needs.
         let has_room = |run: &Run| !run.has_trimmed || self.journal.has_half_its_reserve();
         self.compaction.run.as_ref().is_some_and(has_room)
@@ -69,6 +85,9 @@ impl<D: Disk> Worker<D> {
     pub(super) fn compact(&mut self) -> Result {
         if !mem::replace(&mut self.compaction.has_begun, true) {
             self.finish_erasures()?;
+        }
+        if let Some((upto, _)) = self.compaction.due_trim.take_if(|it| it.1 <= self.now.tick) {
+            self.trim(upto)?;
         }
         if self.compaction.run.is_none()
             && let Some(expired) = self.state.clock.take_expired(self.config.retention_ms)
@@ -95,14 +114,31 @@ impl<D: Disk> Worker<D> {
         self.compaction.done_to = run.next;
         let is_worthwhile = run.has_met_jobs || run.next >= self.journal.first_seq() + IDLE_ENTRIES;
         if run.next == run.upto && is_worthwhile || run.carried_bytes >= CARRY_BYTES {
-            self.reserve(0)?;
-            self.append_batch()?;
-            self.journal.trim(run.next)?;
-            self.state.accepted_in = self.state.accepted_in.split_off(&(run.next, None));
-            self.compaction.trimmed_to = run.next;
+            self.trim_soon(run.next)?;
             (run.carried_bytes, run.has_trimmed) = (0, true);
         }
         self.compaction.run = Some(run).filter(|run| run.next < run.upto);
+        Ok(())
+    }
+
+    /// A mirror serves no blob whose list of readers is older than its log, and the worker may be
+    /// switched off at any time. So the carried jobs' new lists go first.
+    fn trim_soon(&mut self, upto: u64) -> Result {
+        if self.state.blobs.is_empty() {
+            return self.trim(upto);
+        }
+        self.reserve(0)?;
+        self.after_commit(Step::Effect(Effect::Blobs(Call::ConfirmReaders(upto))));
+        self.compaction.due_trim = Some((upto, self.now.tick + READERS_PATIENCE));
+        Ok(())
+    }
+
+    fn trim(&mut self, upto: u64) -> Result {
+        self.reserve(0)?;
+        self.append_batch()?;
+        self.journal.trim(upto)?;
+        self.state.accepted_in = self.state.accepted_in.split_off(&(upto, None));
+        self.compaction.trimmed_to = upto;
         Ok(())
     }
 

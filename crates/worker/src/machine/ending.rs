@@ -103,6 +103,10 @@ impl<D: Disk> Worker<D> {
                 self.journal.blobs_mirrored(mirrors);
                 Ok(())
             }
+            &BlobEvent::ReadersStored(upto) => {
+                self.compaction.note_readers_stored(upto);
+                Ok(())
+            }
             BlobEvent::Strays(strays) => self.drop_strays(strays),
             BlobEvent::Short(members, count) => {
                 self.space.short_of_copies = Some((members.clone(), *count));

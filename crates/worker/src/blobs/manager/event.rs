@@ -51,6 +51,8 @@ pub enum Call {
     /// The audiences that may download the blob, from this disk and from the mirrors. The first is
     /// that of the job's own user, and must be there.
     SetReaders(BlobId, Vec<Address>),
+    /// Answer: `ReadersStored`, with this number. It replaces an earlier one.
+    ConfirmReaders(u64),
     /// Who is in which audience from now on. The mirrors have that from the policy.
     SetAccess(Arc<Readers>),
     /// A client waits there for a result that is about to be sealed. If that is small, the

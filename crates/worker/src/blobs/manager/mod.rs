@@ -74,6 +74,8 @@ pub struct Manager {
     live: HashSet<BlobId>,
     /// The blobs that [`BlobEvent::Mirrored`] waits for, while it is owed.
     unsettled: Option<BTreeSet<BlobId>>,
+    /// The number of a [`Call::ConfirmReaders`] that awaits its answer.
+    confirming: Option<u64>,
     /// New results for which the mirrors have no room.
     refused: BTreeSet<BlobId>,
     /// The bytes that this disk lacks of each blob that it should have, and that may come back.
@@ -147,6 +149,7 @@ impl Manager {
             swept: false,
             live: HashSet::new(),
             unsettled: None,
+            confirming: None,
             refused: BTreeSet::new(),
             returning: BTreeMap::new(),
             said_returning: None,
@@ -275,6 +278,7 @@ impl Manager {
                 self.readers.insert(id, readers.clone());
                 self.replicator.set_readers(id, readers, self.now);
             }
+            Call::ConfirmReaders(number) => self.confirming = Some(number),
             Call::SetAccess(access) => self.access = access,
             Call::Push(id, client) => self.replicator.pushes.add(id, client, self.now),
             Call::Delivered(id) => self.replicator.pushes.remove(id),

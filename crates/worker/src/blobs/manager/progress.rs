@@ -229,6 +229,9 @@ impl Manager {
         if self.unsettled.take_if(|unsettled| unsettled.is_empty()).is_some() {
             self.emit(BlobEvent::Mirrored(self.members.clone()));
         }
+        if let Some(number) = self.confirming.take_if(|_| self.replicator.are_readers_stored()) {
+            self.emit(BlobEvent::ReadersStored(number));
+        }
         let on_mirrors = self.replicator.short();
         let only_here = self.returning.keys().filter(|id| !on_mirrors.contains(id));
         let short = on_mirrors.len() + only_here.count();

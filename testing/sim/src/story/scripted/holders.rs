@@ -1,6 +1,6 @@
 //! Stories of a large result's holders.
 
-use super::WORKER;
+use super::{DAY, HOUR, WORKER};
 use crate::{
     Promise, Violation,
     checker::Owed,
@@ -8,6 +8,7 @@ use crate::{
     story::{Story, TASKS, questions::require},
     world::{Site, Sizes, Stop, Who, World},
 };
+use sealrun_client::core::Draft;
 use sealrun_protocol::message::ClientMessage;
 use sealrun_storage::fake::FakeDisk;
 use sealrun_transfer::{answer::ReadPieces, piece_file::SLOT_BYTES};
@@ -244,6 +245,40 @@ fn a_holder_that_missed_a_deletion_drops_the_result_after_a_restart() -> Result<
     story.world.switch_on(WORKER);
     story.world.run_for(Duration::from_secs(60))?;
     require(!holds(&story, away), Promise::Custody, "a mirror keeps a deleted result")
+}
+
+#[test]
+fn a_worker_that_stops_just_as_it_compacts_leaves_its_results_served() -> Result<(), Violation> {
+    for (seed, runs_for_ms) in (0..3).flat_map(|seed| [30, 300, 3000].map(|ms| (seed, ms))) {
+        let mut story = Story::settled(seed)?;
+        story.world.set_output_sizes(Sizes { percent: 100, pieces: vec![3] });
+        let owed = loop {
+            let draft = Draft { key: Some(format!("k{}", story.drafts)), ..story.draft("quick") };
+            let job = story.world.submit(0, vec![draft])[0];
+            story.wait_for(Story::open_work)?;
+            let mut owed = story.world.checker.owed_blobs(story.world.now).into_iter();
+            if let Some(owed) = owed.find(|it| it.job == job) {
+                break owed;
+            }
+        };
+        story.world.leap(2 * HOUR);
+        story.world.run_for(Duration::from_secs(10))?;
+        let members = story.mirrors(true);
+        let holds =
+            |&node: &usize| !story.world.durable_on_mirror(node, owed.blob.id).held().is_empty();
+        let holders = Vec::from_iter((0..3).filter(holds));
+        story.world.access.bulk_is_cut_at = Some(holders[0]);
+        story.world.leap(9 * DAY);
+        story.world.run_for(Duration::from_millis(runs_for_ms))?;
+        story.world.switch_off(WORKER);
+        story.world.switch_off(Who::Node(holders[1]));
+        story.world.access.bulk_is_cut_at = None;
+        story.world.download(0, &owed.blob, &members);
+        story.world.run_for(Duration::from_secs(60))?;
+        let is_served = story.world.has_downloaded(0, owed.blob.id);
+        require(is_served, Promise::Custody, "no mirror serves the result")?;
+    }
+    Ok(())
 }
 
 impl Story {
