@@ -35,16 +35,9 @@ impl Client {
             if !job.state.is_over() {
                 self.expect_transfer();
             }
-            // A worker packs a result again if it changes while it is sealed.
-            let (preview, is_over) = (self.preview(id), job.state.is_over());
-            let latest = if is_over {
-                self.signed_chunks(id)
-            } else {
-                preview.as_ref().map(|it| it.chunks.clone())
-            };
-            let is_void = |old: &mut Box<Blob>| {
-                (is_over || latest.is_some()) && latest.as_ref() != Some(&old.chunks)
-            };
+            let preview = self.preview(id);
+            let signed = job.state.is_over().then(|| self.signed_chunks(id));
+            let is_void = |old: &mut Box<Blob>| is_void(old, preview.as_deref(), signed.as_ref());
             if let Some(old) = current.take_if(is_void) {
                 self.0.transfers.discard_early(&old).await;
             }
@@ -61,8 +54,10 @@ impl Client {
         }
     }
 
-    fn signed_chunks(&self, id: JobId) -> Option<Vec<Hash>> {
-        Some(self.state().core.book().answering(id)?.1.blob()?.chunks.clone())
+    fn signed_chunks(&self, id: JobId) -> Vec<Hash> {
+        let state = self.state();
+        let blob = state.core.book().answering(id).and_then(|(_, entry)| entry.blob());
+        blob.map(|it| it.chunks.clone()).unwrap_or_default()
     }
 
     fn preview(&self, id: JobId) -> Option<Box<Blob>> {
@@ -70,6 +65,39 @@ impl Client {
         match &state.core.book().answering(id).filter(|(_, entry)| entry.is_open())?.1.hint {
             Some(Hint::Storing(preview)) => preview.clone(),
             _ => None,
+        }
+    }
+}
+
+/// Whether what was fetched of `old` is of no use. A worker packs a result again if it changes while
+/// it is sealed. `signed` is there once the job is over, and is empty if it has no blob.
+fn is_void(old: &Blob, preview: Option<&Blob>, signed: Option<&Vec<Hash>>) -> bool {
+    signed.or(preview.map(|it| &it.chunks)).is_some_and(|latest| *latest != old.chunks)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Blob, Hash, is_void};
+    use sealrun_protocol::{BlobId, Secret};
+
+    #[test]
+    fn a_head_start_is_kept_only_while_it_may_be_the_result() {
+        let blob = |id, content| Blob {
+            id: BlobId([id; _]),
+            key: Secret([id; _]),
+            len: 1,
+            chunks: vec![Hash([content; _])],
+        };
+        let (old, resealed, changed) = (blob(1, 1), blob(2, 1), blob(3, 2));
+        for (case, preview, signed, expected) in [
+            ("the worker is silent", None, None, false),
+            ("sealed again", Some(&resealed), None, false),
+            ("packed again", Some(&changed), None, true),
+            ("signed", None, Some(&resealed.chunks), false),
+            ("another result is signed", None, Some(&changed.chunks), true),
+            ("ended without a result", None, Some(&Vec::new()), true),
+        ] {
+            assert_eq!(is_void(&old, preview, signed), expected, "{case}");
         }
     }
 }
