@@ -16,6 +16,9 @@ and `1.10`.
 `40.000` has the form `40`. Making `40000` look for that would let the key `1` block `1000`. So the ambiguous spelling
 is refused for reagents, as a rounded exponent is.
 
+A cancel is never refused, so it spends a lookalike too. Its outcome then has the user's scope, and sends nobody elsewhere,
+unless every spent lookalike has also ended without starting.
+
 ## What it does not cover
 - More than 8 leading zeros, or zeros that are *lost* from two numbers of one key at once.
 - `40000`, after an earlier release spent `40.000`.

@@ -47,7 +47,22 @@ impl<D: Disk> Worker<D> {
         }
         // The owner may have had the key forgotten, or marked another task, since.
         let is_sole = matches!(&self.shared_uses_of(job)?[..], [only] if only.job == job);
+        let is_sole = is_sole && !self.may_be_misspelt(job)?;
         Ok(Some(if is_sole { KeyScope::Worker } else { KeyScope::User }))
+    }
+
+    /// Whether the job's key may stand for another that has been consumed, or may yet be. A cancel
+    /// spends even such a key.
+    fn may_be_misspelt(&mut self, job: JobId) -> Result<bool> {
+        let Some(key) = self.key_of(job)? else { return Ok(false) };
+        for (_, used) in self.spent_lookalikes(&key)? {
+            let is_queued =
+                self.state.jobs.get(&used.job).is_some_and(|it| it.phase == Phase::Accepted);
+            if is_queued || self.may_have_run(&used)? {
+                return Ok(true);
+            }
+        }
+        Ok(job_key::check_numbers(&key).is_err())
     }
 
     /// Why a queued job must not start: another job has its key already, which the task's
@@ -164,18 +179,20 @@ impl<D: Disk> Worker<D> {
         if let Err(why) = job_key::check_numbers(key) {
             return Ok(Some(why.to_string()));
         }
+        Ok(self.spent_lookalikes(key)?.first().map(|(other, _)| {
+            format!(
+                "the key {other:?} is spent, and a spreadsheet may have changed its zeros; \
+                 if this is another reagent, add a letter to its key"
+            )
+        }))
+    }
+
+    fn spent_lookalikes(&mut self, key: &str) -> Result<Vec<(String, KeyUse)>> {
+        let mut all = Vec::new();
         for other in job_key::lookalikes(key) {
-            for entry in self.state.keys.matches(&other, Case::Folded) {
-                let used = self.key_use(entry)?;
-                if self.is_shared(&used) {
-                    return Ok(Some(format!(
-                        "the key {other:?} is spent, and a spreadsheet may have changed its zeros; \
-                         if this is another reagent, add a letter to its key"
-                    )));
-                }
-            }
+            all.extend(self.shared_uses(&other)?.into_iter().map(|used| (other.clone(), used)));
         }
-        Ok(None)
+        Ok(all)
     }
 
     pub(in crate::machine) fn find_key(&mut self, caller: Caller, key: String) -> Result {
@@ -287,10 +304,17 @@ impl<D: Disk> Worker<D> {
 
     /// The shared uses of a job's key.
     fn shared_uses_of(&mut self, job: JobId) -> Result<Vec<KeyUse>> {
+        self.key_of(job)?.map_or(Ok(Vec::new()), |key| self.shared_uses(&key))
+    }
+
+    fn key_of(&mut self, job: JobId) -> Result<Option<String>> {
         let request = self.accepted(job, self.state.jobs[&job])?.request;
-        let Some(key) = codec::decode::<Request>(&request.body)?.key else { return Ok(Vec::new()) };
+        Ok(codec::decode::<Request>(&request.body)?.key)
+    }
+
+    fn shared_uses(&mut self, key: &str) -> Result<Vec<KeyUse>> {
         let mut uses = Vec::new();
-        for entry in self.state.keys.matches(&key, Case::Folded) {
+        for entry in self.state.keys.matches(key, Case::Folded) {
             let used = self.key_use(entry)?;
             uses.extend(self.is_shared(&used).then_some(used));
         }

@@ -104,6 +104,21 @@ fn a_reagents_key_that_a_spreadsheet_may_have_changed_is_refused() {
 }
 
 #[test]
+fn a_cancel_of_a_lookalike_sends_no_used_reagent_elsewhere() {
+    let mut bench = lab();
+    let cancel = |bench: &mut Bench, key| {
+        let (job, _) = send(bench, OWNER, "", key);
+        bench.outcome(OWNER, job).key_scope.unwrap()
+    };
+    let (job, _) = send(&mut bench, BOB, "sequence", "007");
+    assert_eq!(cancel(&mut bench, "7"), KeyScope::User);
+    expire(&mut bench, BOB, job);
+    assert_eq!(cancel(&mut bench, "07"), KeyScope::User);
+    assert_eq!(cancel(&mut bench, "4.0117E+04"), KeyScope::User);
+    assert_eq!(["008", "8"].map(|key| cancel(&mut bench, key)), [KeyScope::Worker; 2]);
+}
+
+#[test]
 fn a_reagents_key_is_spent_for_everyone_in_every_spelling() {
     let mut bench = lab();
     let (job, _) = send(&mut bench, BOB, "sequence", "FC1");

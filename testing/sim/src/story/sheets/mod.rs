@@ -323,3 +323,20 @@ fn a_key_that_a_spreadsheet_has_changed_spends_no_second_reagent() -> Result<(),
     }
     Ok(())
 }
+
+#[test]
+fn a_cancel_of_a_changed_key_frees_no_used_reagent() -> Result<(), Violation> {
+    let story = &mut Lab::new(Dice::new(1))?.story;
+    let run = Draft { key: Some("007".into()), ..story.draft("reagent") };
+    let cancel = Draft { key: Some("7".into()), ..Draft::new(run.worker, Action::CancelKey) };
+    story.world.submit(0, vec![run]);
+    story.calm()?;
+    let job = story.world.submit(0, vec![cancel])[0];
+    story.calm()?;
+    let scope = story.world.checker.outcome(job).and_then(|it| it.key_scope);
+    require(
+        scope == Some(sealrun_protocol::job::KeyScope::User),
+        Promise::Truth,
+        "a used reagent may go elsewhere",
+    )
+}
