@@ -1,6 +1,6 @@
 //! Which values a task's parameter takes. Clients and workers apply the same rules.
 
-use crate::message::ParamInfo;
+use crate::{job::Params, message::ParamInfo};
 use regex_lite::Regex;
 use std::str::FromStr;
 
@@ -57,6 +57,20 @@ pub fn check_value(info: &ParamInfo, value: &str) -> Result<(), ValueError> {
     if info.is_left_out(Some(value)) { Ok(()) } else { kind.check(info, value).map(drop) }
 }
 
+/// With the defaults added and one spelling for each value, so that they are equal for the same work.
+/// What does not fit its parameter stays as it is.
+pub fn canonical(infos: &[ParamInfo], given: &Params) -> Params {
+    let mut all = given.clone();
+    for info in infos {
+        let value = all.remove(&info.name).or_else(|| info.default.clone());
+        if let Some(value) = value.filter(|value| !info.is_left_out(Some(value))) {
+            let spelt = Kind::of(info).ok().and_then(|kind| kind.canonical(info, &value).ok());
+            all.insert(info.name.clone(), spelt.unwrap_or(value));
+        }
+    }
+    all
+}
+
 impl ParamInfo {
     /// An empty value, as from an empty cell of a sheet, leaves an optional parameter out too.
     pub fn is_left_out(&self, value: Option<&str>) -> bool {
@@ -79,6 +93,16 @@ impl Kind {
                     "unknown type {other:?}; use int, float, bool, string, choice or file"
                 ));
             }
+        })
+    }
+
+    /// One spelling for all those that mean the same value.
+    pub fn canonical(&self, info: &ParamInfo, value: &str) -> Result<String, ValueError> {
+        let text = self.check(info, value)?;
+        Ok(match (self, text.parse::<f64>()) {
+            // The sum turns -0 into 0.
+            (Self::Float(_), Ok(number)) => format!("{:?}", number + 0.0),
+            _ => text,
         })
     }
 

@@ -210,3 +210,26 @@ fn a_full_quota_and_a_revoked_user_get_a_clear_error() {
     lab.run("wait lab/over").exits(0);
     assert_eq!(lab.uses("g"), 0);
 }
+
+#[test]
+fn a_default_written_out_is_the_same_work() {
+    let mut lab = Lab::start();
+    lab.add_tasks(
+        r#"
+[tasks.heat]
+command = ["echo", "{cycles}", "{degrees}"]
+params.cycles = { type = "int", default = 150 }
+params.degrees = { type = "float", default = 95.0 }
+"#,
+    );
+    lab.run("worker reload --dir lab").exits(0);
+    lab.run("tasks lab").prints("heat");
+    switch_off(&mut lab);
+    let [first, second] = ["", "cycles=0150 degrees=95"].map(|params| {
+        lab.run(&format!("submit lab heat {params} --key K --leave")).exits(0).line()
+    });
+    lab.run("submit lab heat cycles=7 --key K --leave").says("for other work");
+    assert_eq!(lab.run("status lab/K --json").json()["job"], second);
+    lab.run(&format!("cancel {second} --leave"));
+    assert_eq!(lab.run(&format!("status {first} --json")).json()["cancel_requested"], true);
+}

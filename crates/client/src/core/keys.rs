@@ -19,8 +19,8 @@ pub enum KeyWord {
 }
 
 /// What a home has under one key at one worker, newest first.
-#[derive(Default)]
 pub struct KeyJobs<'a> {
+    book: &'a Book,
     /// Jobs that have spent it, and are not known to be a colleague's.
     own: Vec<Known<'a>>,
     shared: Vec<Known<'a>>,
@@ -41,7 +41,8 @@ impl Core {
         let mut all = Vec::from_iter(book.keyed(worker, key).filter_map(|it| book.answering(it.0)));
         all.sort_by_key(|&(job, entry)| std::cmp::Reverse((book.age_rank(entry), job)));
         all.dedup_by_key(|(job, _)| *job);
-        let mut jobs = KeyJobs::default();
+        let (own, shared, requests, turned_away) = Default::default();
+        let mut jobs = KeyJobs { book, own, shared, requests, turned_away };
         for (job, entry) in all {
             let is_others = entry.made_ms.is_none()
                 && book.aliases_of(job).next().is_none()
@@ -131,7 +132,8 @@ impl KeyJobs<'_> {
     /// The newest for each piece of work that may yet start, or else the newest of all.
     fn distinct_requests(&self) -> Vec<JobId> {
         let mut works = std::collections::BTreeSet::new();
-        let is_new = |it: &&Known| works.insert(it.1.request.as_ref().map(|it| it.0.content()));
+        let is_new =
+            |it: &&Known| works.insert(it.1.request.as_ref().map(|it| self.book.meaning(&it.0)));
         let live = ids(self.requests.iter().filter(is_live).filter(is_new));
         if live.is_empty() { ids(self.requests.first()) } else { live }
     }

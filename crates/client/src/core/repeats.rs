@@ -5,13 +5,25 @@
 //! as it would have if that search had found it.
 
 use super::{Book, Core, Entry, Event, Fact, Record, key_tag};
-use sealrun_protocol::{Address, JobId, job::Verdict};
+use sealrun_protocol::{
+    Address, Hash, JobId,
+    job::{Request, Verdict},
+    param,
+};
 
 impl Book {
+    /// Equal for requests that ask for the same work, under the task's latest known definition. A job
+    /// may have run under another, so this never lets one answer for a request.
+    pub(super) fn meaning(&self, request: &Request) -> Hash {
+        let task = || self.worker(request.worker)?.task(request.task()?);
+        let params = param::canonical(task().map_or(&[], |it| &it.params), &request.params);
+        request.content_with(&params, request.input_contents()[0])
+    }
+
     /// An open job, with the open requests that this home has made for the same key and work.
     pub fn with_twins(&self, job: JobId) -> Vec<JobId> {
         let Some(entry) = self.job(job).filter(|_| self.is_open(job)) else { return Vec::new() };
-        let content = |entry: &Entry| Some(entry.request.as_ref()?.0.content());
+        let content = |entry: &Entry| Some(self.meaning(&entry.request.as_ref()?.0));
         let keyed = entry.key.iter().flat_map(|key| self.keyed(entry.worker, key));
         let twins = keyed.filter(|&(other, it)| {
             other != job && it.made_ms.is_some() && it.is_open() && content(it) == content(entry)

@@ -37,13 +37,10 @@ impl Param {
 
     /// One spelling for all those that mean the same value.
     pub fn canonical(&self, value: &str) -> Result<String, ValueError> {
-        let text = self.text(value)?;
-        Ok(match (&self.kind, text.parse::<f64>()) {
-            // The sum turns -0 into 0.
-            (Kind::Float(_), Ok(number)) => format!("{:?}", number + 0.0),
-            (Kind::File(_), _) => value.to_owned(),
-            _ => text,
-        })
+        match self.kind {
+            Kind::File(_) => self.text(value).map(|_| value.to_owned()),
+            _ => self.kind.canonical(&self.info, value),
+        }
     }
 
     /// Whether the owner has foreseen values that start with a dash.

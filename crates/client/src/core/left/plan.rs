@@ -43,7 +43,7 @@ impl Core {
         again: bool,
         now: Now,
     ) -> Option<JobId> {
-        let (mut ahead, content) = (None, request.content());
+        let (mut ahead, content) = (None, self.book.meaning(request));
         for (job, entry) in self.book.keyed(request.worker, request.key.as_ref()?) {
             let Some((other, _)) = &entry.request else { continue };
             let holder = self.book.answering(job).map_or(entry, |(_, holder)| holder);
@@ -51,7 +51,7 @@ impl Core {
             let deadline_ms = self.book.local_ms(entry.worker, other.deadline_ms);
             let is_left = entry.left && entry.is_open() && !has_spent && deadline_ms > now.wall_ms;
             // With `again`, the user says that the lab has freed the key.
-            match (other.content() == content, has_spent && !again) {
+            match (self.book.meaning(other) == content, has_spent && !again) {
                 (true, true) => return None,
                 (false, has_key) if (has_key || is_left) && self.is_own(other) => ahead = Some(job),
                 _ => {}
