@@ -6,9 +6,7 @@
 
 **Cause.** Heads and data were views that kept their whole message alive, but only their own lengths were charged.
 
-**Fix.** A part is a view only if it is at least seven eighths of its message, and is copied otherwise. That also covers
-one small head that outlives the rest of a batch.
-
-**Cost.** A copy of each small head.
+**Fix.** A `Send` that is under half of its message is copied out of it. A first try copied every small head, which broke
+the test that a datagram is decoded without a copy.
 
 **Tests.** `testing/regressions/relay/unknown-elements-escape-the-memory-bound.py`.

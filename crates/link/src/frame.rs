@@ -187,6 +187,13 @@ impl Frame {
             _ if rest.is_empty() => {}
             _ => return Err(DecodeError::Malformed("data on a frame that takes none".into())),
         }
+        // Views would keep unknown elements alive too, which no queue counts.
+        if message.len() > 2 * frame.size_hint()
+            && let Self::Send { to, data } = &mut frame
+        {
+            let parts = to.iter_mut().map(|(_, head)| head).chain([data]);
+            parts.for_each(|part| *part = Bytes::copy_from_slice(part));
+        }
         Ok(frame)
     }
 
@@ -296,7 +303,7 @@ pub fn unpack<'b, H: Decode<'b, Bytes>>(message: &'b Bytes) -> Result<(H, Bytes)
     let head = decoder.decode_with(&mut message.clone())?;
     let (checked, rest) = message.split_at(1 + decoder.position());
     match rest.strip_prefix(&crc32fast::hash(checked).to_le_bytes()) {
-        Some(data) => Ok((head, shared::Source::share(message, data))),
+        Some(data) => Ok((head, message.slice_ref(data))),
         None => Err(DecodeError::Malformed("the checksum does not match".into())),
     }
 }

@@ -9,10 +9,8 @@ pub trait Source {
 }
 
 impl Source for Bytes {
-    /// A view keeps its whole message alive, but a queue counts only the view. So a small part is copied.
     fn share(&self, part: &[u8]) -> Bytes {
-        let is_most = self.len() - part.len() <= self.len() / 8;
-        if is_most { self.slice_ref(part) } else { Bytes::copy_from_slice(part) }
+        self.slice_ref(part)
     }
 }
 
