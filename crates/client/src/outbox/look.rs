@@ -1,7 +1,7 @@
 //! Reading the outbox while another process holds it, so that a question joins no queue.
 
 use super::{HEADER_BYTES, Locked, Outbox, newest};
-use crate::{Result, error::At};
+use crate::Result;
 use std::{thread::sleep, time::Duration};
 
 /// A header is closed for as long as one sync takes.
@@ -40,15 +40,15 @@ impl Outbox {
 
     /// `None` in the middle of another's sync, whose records may yet be taken back. Otherwise
     /// whether this has taken the lock.
-    fn is_readable(&self) -> Result<Option<bool>> {
-        let is_free = self.segment.file.lock(false).locking(&self.segment.path)?;
+    fn is_readable(&mut self) -> Result<Option<bool>> {
+        let is_free = self.lock_segment(false)?;
         let is_readable = is_free
             || self.segment.header().is_ok_and(|header| !header.closed)
             || newest(&*self.dir)? > self.number;
         Ok(is_readable.then_some(is_free))
     }
 
-    fn until_readable(&self) -> Result<bool> {
+    fn until_readable(&mut self) -> Result<bool> {
         loop {
             sleep(RETRY);
             if let Some(is_free) = self.is_readable()? {

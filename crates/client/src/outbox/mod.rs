@@ -18,7 +18,7 @@ pub use parked::Parked;
 
 use crate::{Error, Result, core::Record, error::At};
 use sealrun_protocol::JobId;
-use sealrun_storage::folder::{Access, Folder, RealFolder};
+use sealrun_storage::folder::{Access, Folder, OpenFile, RealFolder};
 use segment::{HEADER_BYTES, Header, Segment};
 use std::{collections::HashSet, path::Path, sync::Arc};
 
@@ -26,6 +26,11 @@ pub struct Outbox {
     dir: Arc<dyn Folder>,
     number: u64,
     segment: Segment,
+    /// The segment, opened anew for each lock. A forked child shares the files that were open at the
+    /// fork, and would keep a lock on one of those after this process had been killed.
+    lock_file: Option<Box<dyn OpenFile>>,
+    /// From the first try at a lock until it is given up. All tries must use one file.
+    is_locking: bool,
     /// How far this process has read or written the segment.
     len: u64,
     jobs: HashSet<JobId>,
@@ -72,6 +77,8 @@ impl Outbox {
             dir,
             number,
             segment,
+            lock_file: None,
+            is_locking: false,
             len: HEADER_BYTES,
             jobs,
             history: None,
@@ -87,9 +94,22 @@ impl Outbox {
         Ok(locked.hold(wait)?.then_some(locked))
     }
 
-    /// Closing the old file would not give up its lock while a forked child has it open too.
+    /// The file that is open already serves if a repair has removed its name, or descriptors are short.
+    fn lock_segment(&mut self, wait: bool) -> Result<bool> {
+        if !std::mem::replace(&mut self.is_locking, true) {
+            self.lock_file = self.dir.edit(&segment::name(self.number)).ok();
+        }
+        self.lock_file.as_ref().unwrap_or(&self.segment.file).lock(wait).locking(&self.segment.path)
+    }
+
+    /// Closing the file would not give up its lock while a forked child has it open too.
+    fn unlock_segment(&mut self) -> Result<()> {
+        self.is_locking = false;
+        self.lock_file.take().as_ref().unwrap_or(&self.segment.file).unlock().at(&self.segment.path)
+    }
+
     fn move_to(&mut self, number: u64) -> Result<()> {
-        self.segment.file.unlock().at(&self.segment.path)?;
+        self.unlock_segment()?;
         self.segment = Segment::open(&*self.dir, number)?;
         (self.number, self.len, self.history) = (number, HEADER_BYTES, None);
         (self.parked, self.has_gap) = (None, true);
@@ -111,12 +131,11 @@ impl<'a> Locked<'a> {
     /// Takes the lock of the newest segment, and reads to its end.
     fn hold(&mut self, wait: bool) -> Result<bool> {
         loop {
-            let Segment { file, path } = &self.outbox.segment;
-            if !file.lock(false).locking(path)? {
+            if !self.outbox.lock_segment(false)? {
                 if !wait {
                     return Ok(false);
                 }
-                self.outbox.contention.during(|| file.lock(true)).locking(path)?;
+                self.outbox.contention.clone().during(|| self.outbox.lock_segment(true))?;
             }
             let header = self.outbox.segment.header();
             if !self.follow_roll(&header)? {
@@ -261,7 +280,7 @@ impl<'a> Locked<'a> {
 
 impl Drop for Locked<'_> {
     fn drop(&mut self) {
-        let _ = self.outbox.segment.file.unlock();
+        let _ = self.outbox.unlock_segment();
     }
 }
 
