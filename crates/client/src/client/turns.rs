@@ -9,6 +9,8 @@ use super::{
 use crate::{Error, Result};
 use sealrun_protocol::{JobId, Now};
 use sealrun_storage::on_thread;
+use std::{future::pending, panic::resume_unwind};
+use tokio::task::JoinSet;
 
 impl Client {
     pub(super) async fn transact<T: Send + 'static>(
@@ -33,7 +35,9 @@ impl Client {
     ) -> Result<T> {
         let (shared, decision) = (self.0.clone(), Decision::default());
         let callers = decision.clone();
-        let turn = async move {
+        // The lock is handed on in order, so a caller who is not being polled must not be in its queue.
+        let mut task = JoinSet::new();
+        task.spawn(async move {
             let mut store = shared.store.clone().lock_owned().await;
             on_thread(move || {
                 let mut transaction = enter(&mut store, shared.process())?;
@@ -49,6 +53,14 @@ impl Client {
                 value
             })
             .await
+        });
+        let turn = async {
+            match task.join_next().await.expect("one was spawned") {
+                Ok(result) => result,
+                Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
+                // The runtime is stopping.
+                Err(_) => pending().await,
+            }
         };
         unless_locked_out((self.home(), &self.0.contention, self.1), callers, turn).await
     }
