@@ -32,7 +32,7 @@ pub use per_process::PerProcess;
 pub use real::RealDisk;
 pub use reserve::Reserve;
 pub use syncs::{Executor, dedicated_thread};
-pub use threads::{on_disk, on_thread};
+pub use threads::{never_wait_for_threads, on_disk, on_thread};
 
 use std::{io, ops::Range};
 

@@ -37,6 +37,7 @@ struct State {
     free: usize,
     threads: usize,
     warned: bool,
+    uses_callers: bool,
 }
 
 /// Runs blocking work. As with tokio's `spawn_blocking`, it begins at once and runs to its end even
@@ -45,6 +46,12 @@ pub fn on_thread<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> impl Future<Output = T> + Send + 'static {
     POOL.get().run(work)
+}
+
+/// From now on, work is done on the calling thread if the pool has none and none can start. That
+/// suits a command, which must end, and not a daemon, which must stay responsive.
+pub fn never_wait_for_threads() {
+    POOL.get().lock().uses_callers = true;
 }
 
 /// Runs a short piece of disk work.
@@ -71,7 +78,7 @@ impl Pool {
         let work = move || drop(done.send(catch_unwind(AssertUnwindSafe(work))));
         self.lock().queue.push_back(Box::new(work));
         self.more.notify_one();
-        if !self.staff() {
+        if !self.staff() && !self.serve_here() {
             tokio::spawn(async {
                 while !self.staff() {
                     tokio::time::sleep(RETRY_PAUSE).await;
@@ -88,7 +95,7 @@ impl Pool {
         let mut state = self.lock();
         while state.free < state.queue.len() && state.threads < MAX_THREADS {
             if let Err(error) = (self.start_thread)(self) {
-                if !std::mem::replace(&mut state.warned, true) {
+                if !state.uses_callers && !std::mem::replace(&mut state.warned, true) {
                     tracing::warn!(%error, "cannot start a thread; files wait until one can start");
                 }
                 return false;
@@ -96,6 +103,14 @@ impl Pool {
             (state.free, state.threads, state.warned) = (state.free + 1, state.threads + 1, false);
         }
         true
+    }
+
+    /// Returns whether it has done the work that was queued last.
+    fn serve_here(&self) -> bool {
+        let mut state = self.lock();
+        let work = (state.uses_callers && state.threads == 0).then(|| state.queue.pop_back());
+        drop(state);
+        work.flatten().map(|work| work()).is_some()
     }
 
     fn serve(&self) {
@@ -140,6 +155,13 @@ mod tests {
         let both = Arc::new(Barrier::new(2));
         let [a, b] = [both.clone(), both].map(|both| starved.run(move || both.wait().is_leader()));
         assert_ne!(a.await, b.await);
+    }
+
+    #[tokio::test]
+    async fn a_command_with_no_thread_does_the_work_itself() {
+        let starved = &*Box::leak(Box::new(Pool::new(|_| Err(io::ErrorKind::WouldBlock.into()))));
+        starved.lock().uses_callers = true;
+        assert_eq!(tokio::time::timeout(RETRY_PAUSE, starved.run(|| 7)).await, Ok(7));
     }
 
     #[tokio::test]

@@ -11,7 +11,6 @@ use sealrun_protocol::{
     BlobId, Envelope, Identity, Rng, codec,
     route::{LinkEvent, Route},
 };
-use sealrun_storage::on_thread;
 use std::{
     collections::HashMap,
     sync::{Arc, LazyLock, Mutex, MutexGuard},
@@ -114,23 +113,32 @@ impl Running {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let own = runtime::Builder::new_current_thread().enable_all().build();
+        let (finished, until_finished) = oneshot::channel::<()>();
+        // With no descriptors or threads to spare, sharing is better than failing.
+        let runtime = own_thread(until_finished).unwrap_or_else(|_| runtime::Handle::current());
         let link = {
-            let _inside = own.as_ref().map(runtime::Runtime::enter);
+            let _inside = runtime.enter();
             connect()
         };
         let (sender, (stop, stopped)) = (link.sender(), oneshot::channel());
         let routing = route(link);
-        let serve = async move {
+        runtime.spawn(async move {
             tokio::select! { () = routing => {} _ = stopped => {} }
-        };
-        match own {
-            Ok(own) => drop(on_thread(move || own.block_on(serve))),
-            // With no descriptors to spare, sharing is better than failing.
-            Err(_) => drop(tokio::spawn(serve)),
-        }
+            drop(finished);
+        });
         Self { link: sender, _stop: stop }
     }
+}
+
+/// A runtime that runs until `end`. A thread of the pool for files would be missed there.
+fn own_thread(end: oneshot::Receiver<()>) -> std::io::Result<runtime::Handle> {
+    let (give, take) = std::sync::mpsc::channel::<runtime::Runtime>();
+    let serve = move || take.recv().map(|own| own.block_on(end));
+    std::thread::Builder::new().name("bulk".into()).spawn(serve)?;
+    let own = runtime::Builder::new_current_thread().enable_all().build()?;
+    let handle = own.handle().clone();
+    give.send(own).expect("the thread waits for it");
+    Ok(handle)
 }
 
 impl Drop for Mailbox {

@@ -170,13 +170,9 @@ fn a_worker_that_can_start_no_more_threads_goes_on() {
 }
 
 #[test]
-fn a_client_that_can_start_no_thread_waits_for_one() {
+fn a_client_that_can_start_no_thread_does_its_work_without() {
     let lab = Lab::start();
     let no_room_for_a_stack = "export RUST_MIN_STACK=1073741824 && ulimit -S -v 1000000";
     let mut run = lab.spawn_after(no_room_for_a_stack, "run lab use name=a");
-    eventually("it says so", || run.has_ended() || run.stderr().contains("cannot start a thread"));
-    assert!(!run.has_ended());
-    let ample = rustix::process::getrlimit(Resource::As);
-    rustix::process::prlimit(Some(run.pid()), Resource::As, ample).unwrap();
     run.finish().exits(0).prints("used a");
 }
