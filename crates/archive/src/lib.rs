@@ -27,7 +27,7 @@ pub use selection::Selection;
 #[cfg(target_os = "linux")]
 pub use source::Source;
 pub use staging::Staging;
-pub use verify::{verify, verify_listed};
+pub use verify::{find_saved, verify, verify_listed};
 
 use sealrun_protocol::{Hash, job::Payload, limits::MAX_INLINE_BYTES};
 use std::path::{Path, PathBuf};
@@ -62,6 +62,18 @@ pub struct Saved {
     pub renamed: Vec<Renamed>,
     /// The start of the archive, for [`verify_listed`].
     pub listing: Vec<u8>,
+}
+
+impl Saved {
+    fn at(dir: &Path, placed: &names::Placement) -> Self {
+        let members = placed.manifest.members();
+        let stream = |at: usize| dir.join(os::native_path(placed.path(at)));
+        let [stdout, stderr] = [0, 1].map(|at| (members[at].len > 0).then(|| stream(at)));
+        let as_saved = |at: usize| Entry { path: placed.path(at).into(), ..members[at] };
+        let files = (manifest::STREAM_NAMES.len()..members.len()).map(as_saved).collect();
+        let (renamed, listing) = (placed.renamed(), placed.manifest.head().to_vec());
+        Self { stdout, stderr, files, renamed, listing }
+    }
 }
 
 /// An archive with no files, or `None` if it is too large to travel inline.

@@ -7,7 +7,7 @@
 use super::{
     Saved,
     folder::Folder,
-    manifest::{Entry, Kind, Manifest, Overlap, STREAM_NAMES, split},
+    manifest::{Kind, Manifest, Overlap, split},
     names::Placement,
     os::{self, THIS_SYSTEM},
 };
@@ -168,11 +168,7 @@ impl Staging {
         let parents = BTreeSet::from_iter(saved.map(|at| split(self.placement.path(at)).0));
         self.root.sync_folders(members.len(), parents.iter().copied()).at(&self.dir)?;
         self.clear()?;
-        let [stdout, stderr] = [0, 1].map(|at| (members[at].len > 0).then(|| self.path(at)));
-        let as_saved = |at: usize| Entry { path: self.placement.path(at).into(), ..members[at] };
-        let files = (STREAM_NAMES.len()..members.len()).map(as_saved).collect();
-        let (renamed, listing) = (self.placement.renamed(), self.manifest.head().to_vec());
-        Ok(Saved { stdout, stderr, files, renamed, listing })
+        Ok(Saved::at(&self.dir, &self.placement))
     }
 
     /// Lets a folder be verified although it does not show every name, link or execute bit.

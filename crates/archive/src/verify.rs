@@ -10,7 +10,7 @@ use super::{
     os::{THIS_SYSTEM, native_path},
     staging::{listing_name, stage_name},
 };
-use crate::{At, Error, hash_chunk};
+use crate::{At, Error, Saved, hash_chunk};
 use sealrun_protocol::{
     blob::Shape,
     job::{Blob, Payload},
@@ -49,8 +49,16 @@ pub fn verify(payload: &Payload, dir: &Path) -> Result<Vec<Entry>, Error> {
 ///
 /// The listing needs no trust, since the signed hashes cover it.
 pub fn verify_listed(blob: &Blob, listing: &[u8], dir: &Path) -> Result<Vec<Entry>, Error> {
+    find_saved(blob, listing, dir)?;
+    Ok(Manifest::decode(listing, blob.len)?.into_files())
+}
+
+/// Like [`verify_listed`], and gives what saving the blob there gave.
+pub fn find_saved(blob: &Blob, listing: &[u8], dir: &Path) -> Result<Saved, Error> {
     let (root, manifest) = (Folder::open(dir).at(dir)?, Manifest::decode(listing, blob.len)?);
-    verify_blob(blob, &root, [find_placement(manifest, &root)?].into_iter())
+    let placed = find_placement(manifest, &root)?;
+    let saved = Saved::at(dir, &placed);
+    verify_blob(blob, &root, [placed].into_iter()).map(|_| saved)
 }
 
 fn verify_inline(bytes: &[u8], root: &Folder) -> Result<Vec<Entry>, Error> {

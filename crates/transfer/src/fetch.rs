@@ -63,7 +63,7 @@ impl Fetch {
     }
 
     /// Returns once `sink` has taken all of `wanted`, or fails. After each batch, `progress` gets
-    /// the bytes of plaintext in it, and [`Self::received`].
+    /// the bytes of plaintext in it, and [`Self::received`]. It also hears of each push.
     pub async fn run(
         &mut self,
         wanted: &Pieces,
@@ -71,7 +71,9 @@ impl Fetch {
         mut progress: impl FnMut(u64, u64),
     ) -> Result<(), Error> {
         let at_hand = match &self.inbox {
-            Some(inbox) => inbox.get(self.download.blob, wanted).await,
+            Some(inbox) => {
+                inbox.get(self.download.blob, wanted, || progress(0, self.received)).await
+            }
             None => Vec::new(),
         };
         self.rest();

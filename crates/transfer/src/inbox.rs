@@ -76,7 +76,12 @@ impl Inbox {
 
     /// Those of `wanted` that are here. On a thin line an outcome overtakes its pieces, and a pull
     /// would fetch them twice, so this waits while pushes keep the line busy.
-    pub async fn get(&self, blob: BlobId, wanted: &Pieces) -> Vec<Piece> {
+    pub async fn get(
+        &self,
+        blob: BlobId,
+        wanted: &Pieces,
+        mut on_push: impl FnMut(),
+    ) -> Vec<Piece> {
         let count: usize = wanted.iter().map(|range| range.len()).sum();
         // No more than this many can be ahead of them.
         for _ in 0..UNCOLLECTED_PIECES {
@@ -85,7 +90,7 @@ impl Inbox {
             if idle_at.is_none() || self.find(blob, wanted).len() == count {
                 break;
             }
-            tokio::select! { () = pushed => {} () = sleep_until(idle_at) => {} }
+            tokio::select! { () = pushed => on_push(), () = sleep_until(idle_at) => {} }
         }
         self.find(blob, wanted)
     }

@@ -8,7 +8,7 @@ use crate::{
 use sealrun_archive::Inline;
 use sealrun_protocol::{
     JobId, Now,
-    job::{Blob, Payload, Verdict},
+    job::{Blob, Excerpt, Payload, Verdict},
     message::{ClientMessage, WorkerMessage},
 };
 use sealrun_storage::on_thread;
@@ -26,17 +26,14 @@ impl Client {
         &self,
         id: JobId,
         dir: &Path,
-        progress: impl FnMut(Progress) + Send,
+        mut progress: impl FnMut(Progress) + Send,
     ) -> Result<Saved> {
         let job = self.over(id).await?;
-        let saved = match self.result(&job).await? {
-            Some(Payload::Blob(blob)) => self.download(&job, &blob, dir, progress).await?,
-            Some(Payload::Inline(bytes)) => {
-                let dir = dir.to_owned();
-                on_thread(move || Inline::read(&bytes)?.unpack(&dir)).await?
+        let saved = match self.save_result(&job, dir, &mut progress).await {
+            Err(gone @ (Error::Expired(_) | Error::Lost(_) | Error::Unreachable { .. })) => {
+                self.find_saved(&job, dir, progress).await.ok_or(gone)?
             }
-            None if job.outcome_digest.is_some() => Saved::default(),
-            None => return Err(Error::NoResult(job.job)),
+            saved => saved?,
         };
         if job.result_bytes.is_some() {
             let (dir, names) = (dir.to_owned(), self.0.synced_names.clone());
@@ -47,16 +44,54 @@ impl Client {
         Ok(saved)
     }
 
-    /// Adds the text and the file names of a large result, if they can be had in good time.
-    pub(super) async fn describe_result(&self, job: &mut Job) {
-        let id = job.job;
+    async fn save_result(
+        &self,
+        job: &Job,
+        dir: &Path,
+        progress: impl FnMut(Progress) + Send,
+    ) -> Result<Saved> {
+        match self.result(job).await? {
+            Some(Payload::Blob(blob)) => self.download(job, &blob, dir, progress).await,
+            Some(Payload::Inline(bytes)) => {
+                let dir = dir.to_owned();
+                Ok(on_thread(move || Inline::read(&bytes)?.unpack(&dir)).await?)
+            }
+            None if job.outcome_digest.is_some() => Ok(Saved::default()),
+            None => Err(Error::NoResult(job.job)),
+        }
+    }
+
+    /// A large result that this home has fetched before, if `dir` still holds all of it.
+    async fn find_saved(
+        &self,
+        job: &Job,
+        dir: &Path,
+        mut progress: impl FnMut(Progress),
+    ) -> Option<Saved> {
+        let (id, home, dir) = (job.job, self.home().clone(), dir.to_owned());
+        let (blob, _) = self.signed_blob(id).await?;
+        progress(Progress { total: blob.len, is_on_disk: true, ..Progress::default() });
+        on_thread(move || {
+            let listing = listing::load(&home, id)?;
+            sealrun_archive::find_saved(&blob, listing::checked(id, &listing)?, &dir).ok()
+        })
+        .await
+    }
+
+    async fn signed_blob(&self, id: JobId) -> Option<(Blob, Option<Box<Excerpt>>)> {
         let blob = self.with_jobs(vec![id], move |state| {
             let Verdict::Ended(outcome) = state.core.book().job(id)?.verdict()? else {
                 return None;
             };
             Some((outcome.output.as_ref()?.blob()?.clone(), outcome.excerpt.clone()))
         });
-        let Some((blob, excerpt)) = blob.await.ok().flatten().filter(|_| !job.expired) else {
+        blob.await.ok().flatten()
+    }
+
+    /// Adds the text and the file names of a large result, if they can be had in good time.
+    pub(super) async fn describe_result(&self, job: &mut Job) {
+        let id = job.job;
+        let Some((blob, excerpt)) = self.signed_blob(id).await.filter(|_| !job.expired) else {
             return;
         };
         let sources = self.sources(job);

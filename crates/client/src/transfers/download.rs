@@ -44,7 +44,7 @@ pub async fn download(
     let (mut wanted, opener) = (pieces(0..shape.pieces()), Arc::new(Opener::new(blob)?));
     let (staging, written) = match taken_over {
         Some(taken_over) => taken_over,
-        None => start(&mut fetch, &opener, blob, dir).await?,
+        None => start(&mut fetch, &opener, blob, dir, &mut progress).await?,
     };
     let mut download = Download { fetch, blob, shape, staging: staging.into(), progress };
     if download.staging.resumed {
@@ -112,8 +112,10 @@ async fn start(
     opener: &Arc<Opener>,
     blob: &Blob,
     dir: &Path,
+    mut progress: impl FnMut(Progress),
 ) -> Result<(Staging, Pieces), Error> {
-    let (manifest, head) = manifest(fetch, opener).await?;
+    let report = |received| progress(Progress { total: blob.len, received, ..Progress::default() });
+    let (manifest, head) = manifest(fetch, opener, report).await?;
     let written = pieces(0..Shape { len: head.len() as u64 }.pieces());
     let content = Payload::Blob(blob.clone()).content();
     let staging = loop {

@@ -46,7 +46,7 @@ impl Early {
         dir: &Path,
     ) -> Result<(), Error> {
         // An opener must see each piece once, and these come again below.
-        let (manifest, _) = manifest(&mut fetch, &Opener::new(blob)?.into()).await?;
+        let (manifest, _) = manifest(&mut fetch, &Opener::new(blob)?.into(), drop).await?;
         let (this, dir, content) =
             (self.clone(), dir.to_owned(), Payload::Blob(blob.clone()).content());
         let open = move || {

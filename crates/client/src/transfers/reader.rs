@@ -31,14 +31,16 @@ pub struct Reader {
 
 /// Fetches the pieces that hold the manifest, and returns their plaintext too. As with [`load`],
 /// no hash has vouched for them yet. A blob of one chunk comes whole, which saves a trip.
+/// `progress` gets [`Fetch::received`].
 pub async fn manifest(
     fetch: &mut Fetch,
     opener: &Arc<Opener>,
+    mut progress: impl FnMut(u64),
 ) -> Result<(Arc<Manifest>, Vec<u8>), Error> {
     let first = if opener.shape.chunks() == 1 { opener.shape.pieces() } else { 1 };
-    let (len, mut head) = (opener.shape.len, load(fetch, opener, 0..first).await?);
+    let (len, mut head) = (opener.shape.len, load(fetch, opener, 0..first, &mut progress).await?);
     let extent = Shape { len: len.min(Header::decode(&head)?.manifest_len() as u64) };
-    head.extend(load(fetch, opener, first..extent.pieces().max(first)).await?);
+    head.extend(load(fetch, opener, first..extent.pieces().max(first), progress).await?);
     Ok((Manifest::decode(&head, len)?.into(), head))
 }
 
@@ -48,6 +50,7 @@ async fn load(
     fetch: &mut Fetch,
     opener: &Arc<Opener>,
     range: Range<u32>,
+    mut progress: impl FnMut(u64),
 ) -> Result<Vec<u8>, Error> {
     let start = opener.shape.span(range.clone()).start;
     let bytes = Arc::new(Mutex::new(vec![0; opener.shape.bytes_in(range.clone())]));
@@ -59,7 +62,7 @@ async fn load(
             Ok(())
         })
     });
-    fetch.run(&pieces(range), sink, |_, _| {}).await?;
+    fetch.run(&pieces(range), sink, |_, received| progress(received)).await?;
     Ok(std::mem::take(&mut bytes.lock().expect("no panic under this lock")))
 }
 
@@ -85,7 +88,7 @@ impl Reader {
             return Err(Error::Malformed("the outcome's excerpt is too long"));
         }
         let range = (start / PIECE_BYTES as u64) as u32..Shape { len: end }.pieces();
-        let pieces = load(&mut self.fetch, &self.opener, range).await?;
+        let pieces = load(&mut self.fetch, &self.opener, range, drop).await?;
         let bytes = &pieces[start as usize % PIECE_BYTES..][..len as usize];
         let wrong = Error::Mismatch((start / CHUNK_BYTES as u64) as u32);
         (Hash::of(bytes) == hash).then(|| bytes.into()).ok_or(wrong)
@@ -114,7 +117,7 @@ impl Reader {
                 let range = first * PIECES_PER_CHUNK..self.opener.shape.pieces_of(end - 1).end;
                 self.loaded = Vec::new();
                 self.start = self.opener.shape.span(range.clone()).start;
-                self.loaded = load(&mut self.fetch, &self.opener, range).await?;
+                self.loaded = load(&mut self.fetch, &self.opener, range, drop).await?;
             }
             let rest = &self.loaded[(span.start - self.start) as usize..];
             let part = &rest[..(rest.len() as u64).min(span.end - span.start) as usize];
