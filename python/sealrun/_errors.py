@@ -104,6 +104,16 @@ class OtherWorker(Error):
         self.id = id
 
 
+class PartlySent(Error):
+    """Only some of a batch of steps were sent. Those are `ids`, and may run."""
+
+    code = "partly_sent"
+
+    def __init__(self, message: str, ids: Sequence[str] = ()) -> None:
+        super().__init__(message)
+        self.ids = list(ids)
+
+
 class KeyHeld(Error):
     """Another user has spent the key for the whole worker. That job may have run."""
 

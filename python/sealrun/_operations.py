@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any, Generic, TypeVar
 
 from . import _native
-from ._errors import NotYetKnown, ResultWarning, translated
+from ._errors import NotYetKnown, PartlySent, ResultWarning, translated
 from ._types import History, Job, LogChunk, Params, Seconds, Spec, Worker, parse_job, parse_worker
 
 T = TypeVar("T")
@@ -128,14 +128,17 @@ def submit_many(
 
     One with `leave` may be left instead, as for `submit`.
     A refusal raises nothing here: it shows in `as_completed`, where `Job.request` is the ID.
-    After `timeout`, raises `NotYetKnown` with all the IDs.
-    A request that takes files from another is saved only once that has its receipt.
+    After `timeout`, raises `NotYetKnown` with the IDs of those that are saved.
+    A request that takes files from another is saved only once that has its receipt. If it cannot
+    be, `PartlySent` is raised.
     """
 
-    def read(data: tuple[list[str], bool]) -> list[str]:
-        ids, answered = data
-        if not answered:
-            raise NotYetKnown("the requests are saved, but some have no receipt yet", ids)
+    def read(data: tuple[list[str], bool, str | None]) -> list[str]:
+        ids, is_late, unsaved = data
+        if is_late:
+            raise NotYetKnown(unsaved or "the requests are saved, but some have no receipt", ids)
+        if unsaved:
+            raise PartlySent(unsaved, ids)
         return ids
 
     return One(self._native.submit_many([_spec(s) for s in specs], _duration(timeout)), read)
@@ -157,7 +160,13 @@ def wait(
     With `check`, any end but success raises its `JobError`.
     After `timeout`, raises `NotYetKnown` and leaves the job alone. So does Ctrl-C.
     """
-    return One(self._native.wait(_reference(job), _duration(timeout)), _ended(self, check))
+
+    def read(data: Any) -> Job:
+        if data is None:
+            raise NotYetKnown("no worker has answered about the job yet", [_reference(job)])
+        return _ended(self, check)(data)
+
+    return One(self._native.wait(_reference(job), _duration(timeout)), read)
 
 
 def as_completed(

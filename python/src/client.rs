@@ -90,16 +90,21 @@ impl Client {
                 }
                 client.wait(id).await
             };
-            reach(&client, id, goal, limit).await
+            reach(&client, id, goal).await
         })
     }
 
-    /// Gives the IDs, and whether every one was answered in time.
+    /// Gives the IDs, whether time ran out, and why not all were saved, if so.
     fn submit_many(&self, specs: Vec<Spec>, limit: Option<Duration>) -> PyResult<Call> {
         let leaves = Vec::from_iter(specs.iter().map(|spec| spec.7));
         let specs = specs.into_iter().map(TryInto::try_into).collect::<PyResult<_>>()?;
         self.call_for(limit, |client| async move {
-            let ids = client.submit_many(specs).await?;
+            let ids = match client.submit_many(specs).await {
+                Err(ref error @ Error::PartlySent { ref sent, .. }) => {
+                    return Ok((sent.clone(), client.is_late(), Some(error.to_string())));
+                }
+                ids => ids?,
+            };
             let mut answered = 0;
             let receipts = async {
                 let to_leave = ids.iter().zip(&leaves).filter(|(_, leaves)| **leaves);
@@ -114,9 +119,9 @@ impl Client {
                 }
                 Ok(())
             };
-            within(limit, receipts).await?;
-            let is_complete = answered == ids.len();
-            Ok((ids, is_complete))
+            within(client.time_left(), receipts).await?;
+            let is_late = answered < ids.len();
+            Ok((ids, is_late, None))
         })
     }
 
@@ -124,17 +129,18 @@ impl Client {
         self.call(|client| async move { client.status(client.resolve(&job).await?).await })
     }
 
+    /// Gives null if time runs out before the job is found.
     fn wait(&self, job: String, limit: Option<Duration>) -> PyResult<Call> {
         self.call_for(limit, |client| async move {
-            let id = client.resolve(&job).await?;
-            reach(&client, id, client.wait(id), limit).await
+            let Some(id) = find(&client, &job).await? else { return Ok(None) };
+            reach(&client, id, client.wait(id)).await.map(Some)
         })
     }
 
     fn cancel(&self, job: String, leave: bool, limit: Option<Duration>) -> PyResult<Call> {
         self.call_for(limit, |client| async move {
             let id = client.cancel(&job).await?;
-            reach(&client, id, client.cancelled(id, leave), limit).await
+            reach(&client, id, client.cancelled(id, leave)).await
         })
     }
 
@@ -198,13 +204,16 @@ impl Client {
         let (client, runtime) = self.parts()?;
         Ok(Feed::start(&runtime, |items| async move {
             let (client, mut ids) = (client.within(limit), Vec::new());
-            for job in jobs {
-                ids.push(client.resolve(&job).await?);
+            for job in &jobs {
+                let Some(id) = find(&client, job).await? else {
+                    let _ = items.send(Item::json(&json!({ "remaining": jobs }))).await;
+                    return Ok(());
+                };
+                ids.push(id);
             }
             let mut endings = client.endings(&ids).await?;
-            let deadline = limit.and_then(|limit| tokio::time::Instant::now().checked_add(limit));
             loop {
-                let left = deadline.map(|at| at.duration_since(tokio::time::Instant::now()));
+                let left = client.time_left();
                 let (item, is_last) = match within(left, async { Ok(endings.next().await) }).await?
                 {
                     Some(Some(job)) => (Item::json(&job?), false),
@@ -243,7 +252,7 @@ impl Client {
         self.call_for(None, work)
     }
 
-    /// The limit applies to waits for a home that another process has locked.
+    /// The limit runs from now, for all the steps of the work.
     fn call_for<T: Serialize, F>(
         &self,
         limit: Option<Duration>,
@@ -302,14 +311,21 @@ impl TryFrom<Spec> for rust::Spec {
     }
 }
 
+/// `None` if time runs out before a worker has answered.
+async fn find(client: &rust::Client, job: &str) -> Result<Option<JobId>> {
+    match client.resolve_through_outage(job).await {
+        Err(Error::Unreachable { .. }) => Ok(None),
+        id => id.map(Some),
+    }
+}
+
 /// Running out of time is no error: it gives the job as it is.
 async fn reach(
     client: &rust::Client,
     id: JobId,
     goal: impl Future<Output = Result<rust::Job>>,
-    limit: Option<Duration>,
 ) -> Result<rust::Job> {
-    let job = match within(limit, goal).await? {
+    let job = match within(client.time_left(), goal).await? {
         Some(job) => Ok(job),
         None => {
             async {

@@ -172,3 +172,15 @@ def test_specs_name_each_other(client: sealrun.Client, script: Script) -> None:
     jobs = [client.wait(job) for job in ids]
     assert [(job.key, job.files) for job in jobs] == [(key, ["data"]) for key in "cba"]
     assert [job.sources[0].job for job in jobs[:2]] == ids[1:]
+
+
+def test_steps_that_are_partly_sent_name_those_that_were(
+    client: sealrun.Client, script: Script
+) -> None:
+    make = sealrun.Spec("lab", "script", script("echo > data"), key="a")
+    refused = sealrun.Spec("lab", "typed", {"cycles": "five", "paired": True}, key="b")
+    copy = sealrun.Spec("lab", "copy", {"input": "sealrun://lab/b/data"}, key="c")
+    with pytest.raises(sealrun.PartlySent) as partly:
+        client.submit_many([copy, make, refused])
+    states = [client.wait(job, check=False).state for job in partly.value.ids]
+    assert states == ["succeeded", "refused"]

@@ -40,9 +40,12 @@ pub enum Error {
     Fleet(#[from] crate::FleetError),
     #[error("nothing was sent: {0}")]
     Plan(#[from] PlanError),
-    /// `index` counts from 0. No job of the batch was sent, unless one takes files from another.
+    /// `index` counts from 0. Unless it is the cause of [`Self::PartlySent`], no job of the batch was sent.
     #[error("job {} of the batch: {source}", index + 1)]
     Spec { index: usize, source: Box<Error> },
+    /// `sent` is in the order of the batch.
+    #[error("only {} of the batch's jobs were sent, and those may run: {cause}", sent.len())]
+    PartlySent { sent: Vec<JobId>, cause: Box<Error> },
     #[error("{0:?} names no file; write another job's file as sealrun://WORKER/KEY/PATH")]
     BadFileUrl(String),
     #[error("it was not sent, since it cannot take files from {name}: {why}")]
@@ -153,6 +156,7 @@ impl Error {
             Self::Fleet(error) => error.code(),
             Self::Plan(error) => error.code(),
             Self::Spec { source, .. } => source.code(),
+            Self::PartlySent { .. } => "partly_sent",
             Self::BadFileUrl(_) | Self::BadSource { .. } | Self::SourceCycle => "bad_source",
             Self::NoSuchJob(_) => "no_such_job",
             Self::NoSuchKey(_) => "no_such_key",

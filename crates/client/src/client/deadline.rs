@@ -1,8 +1,9 @@
-//! Giving up on an outbox that another process holds.
+//! A call's deadline, and giving up on an outbox that another process holds.
 //!
 //! The system's lock has no time limit, and polling for it would lose to a busy process. So a thread
 //! waits for as long as it takes, and does its work only if its caller is still there.
 
+use super::workers::BRIEF_PATIENCE;
 use crate::{Client, Error, Home, Result, home::LEAST_LOCK_WAIT, outbox::Contention};
 use std::{
     pin::pin,
@@ -34,11 +35,27 @@ impl Drop for Decision {
 
 impl Client {
     /// A handle whose calls fail with [`Error::Locked`] if another process is holding the outbox
-    /// once `limit` has passed. The step that was waiting for it is then never done.
+    /// once `limit` has passed. The step that was waiting for it is then never done. Questions to
+    /// workers end then too, though each gets a few seconds.
     #[must_use]
     pub fn within(&self, limit: Option<Duration>) -> Self {
         let deadline = limit.and_then(|limit| Instant::now().checked_add(limit));
         Self(self.0.clone(), self.1.into_iter().chain(deadline).min())
+    }
+
+    /// What is left of the limit that [`Client::within`] set.
+    pub fn time_left(&self) -> Option<Duration> {
+        self.1.map(|at| at.saturating_duration_since(Instant::now()))
+    }
+
+    /// Whether that limit has passed.
+    pub fn is_late(&self) -> bool {
+        self.time_left() == Some(Duration::ZERO)
+    }
+
+    /// How long to wait for an answer that the call cannot do without.
+    pub(super) fn patience(&self) -> Duration {
+        self.0.options.patience.min(self.time_left().unwrap_or(Duration::MAX).max(BRIEF_PATIENCE))
     }
 
     /// How long this client has had to wait for other processes that use its home.

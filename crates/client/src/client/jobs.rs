@@ -38,6 +38,16 @@ impl Client {
         self.look(move |transaction| transaction.find_prefix(prefix)).await
     }
 
+    /// Like [`Client::resolve`], but asks a silent worker for as long as [`Client::within`] allows.
+    pub async fn resolve_through_outage(&self, reference: &str) -> Result<JobId> {
+        loop {
+            match self.resolve(reference).await {
+                Err(Error::Unreachable { .. }) if !self.is_late() => {}
+                answer => return answer,
+            }
+        }
+    }
+
     /// What is saved about a job. Asks nobody.
     pub async fn job(&self, id: JobId) -> Result<Job> {
         let job = self.with_jobs(vec![id], move |state| state.view(id)).await?;
@@ -169,29 +179,40 @@ impl Client {
     }
 
     /// For a job that another machine made, asks this worker or else every named one, or their mirrors.
+    /// There is no such job only if all of them say so.
     pub(super) async fn find_id(&self, job: JobId, worker: Option<Address>) -> Result<JobId> {
         match self.with_jobs(vec![job], move |_| job).await {
             Err(Error::NoSuchJob(_)) => {}
             known => return known,
         }
-        let ask = async |worker| match self
-            .briefly(worker, self.query(worker, ClientMessage::Request(job)))
-            .await
-        {
-            Some(WorkerMessage::Request(signed)) => {
-                (codec::decode::<Request>(&signed.body).ok()?.worker == worker).then_some(signed)
-            }
-            _ => None,
+        let may_be_key = worker.is_some();
+        let ask = async |worker| {
+            let answer = async {
+                self.pin(worker).await?;
+                Ok(self.query(worker, ClientMessage::Request(job)).await)
+            };
+            let answer = match may_be_key {
+                true => self.briefly(worker, answer).await.ok_or_else(|| self.unreachable(worker)),
+                false => self.patiently(worker, answer).await,
+            };
+            let WorkerMessage::Request(signed) = answer.flatten()? else { return Ok(None) };
+            let is_its = codec::decode::<Request>(&signed.body).is_ok_and(|it| it.worker == worker);
+            Ok(is_its.then_some(signed))
         };
         let named = || BTreeSet::from_iter(self.state().core.book().names().values().copied());
         let workers = worker.map_or_else(named, |worker| [worker].into());
         let mut answers = FuturesUnordered::from_iter(workers.into_iter().map(ask));
+        let mut failure = Error::NoSuchJob(job.to_string());
         while let Some(answer) = answers.next().await {
-            if let Some(signed) = answer {
-                let found = vec![Record::Job(job, Fact::Body(signed))];
-                return self.transact(|transaction| transaction.commit(found)).await.map(|()| job);
+            match answer {
+                Ok(Some(signed)) => {
+                    let found = vec![Record::Job(job, Fact::Body(signed))];
+                    return self.transact(|it| it.commit(found)).await.map(|()| job);
+                }
+                Ok(None) => {}
+                Err(silence) => failure = silence,
             }
         }
-        Err(Error::NoSuchJob(job.to_string()))
+        Err(failure)
     }
 }

@@ -1,6 +1,6 @@
 //! Asking a worker which job a key names.
 
-use super::Client;
+use super::{Client, sharing::Owner};
 use crate::{
     Error, Result,
     core::{KeyJobs, KeyWord},
@@ -21,8 +21,11 @@ impl Client {
         let word = match answer {
             Some(WorkerMessage::Found(_, Some(job))) => {
                 self.learn_request(job).await?;
-                let is_shared = has_requests && self.shared_by(job).await?.is_some();
-                if is_shared { KeyWord::Shared(job) } else { KeyWord::Spent(job) }
+                match if has_requests { self.owner(job).await? } else { Owner::User } {
+                    Owner::User => KeyWord::Spent(job),
+                    Owner::Colleague(_) => KeyWord::Shared(job),
+                    Owner::Unknown => KeyWord::Unanswered,
+                }
             }
             Some(WorkerMessage::KeyHeld(..)) => KeyWord::Held,
             // The worker tells an identity with no grant that every key is unused.
@@ -54,9 +57,9 @@ impl Client {
                 self.ask_briefly_for_key(worker, key).await
         {
             self.learn_request(job).await?;
-            return match self.ensure_own(job).await {
-                Err(Error::Denied(..)) if has_requests => Ok(None),
-                own => own.map(|()| Some(job)),
+            return match self.refuse_colleagues(job).await {
+                Err(Error::Denied(..)) | Ok(Owner::Unknown) if has_requests => Ok(None),
+                own => own.map(|_| Some(job)),
             };
         }
         Ok(None)

@@ -7,25 +7,38 @@ use sealrun_protocol::{
     message::{ClientMessage, WorkerMessage},
 };
 
+#[derive(PartialEq, Eq)]
+pub(super) enum Owner {
+    User,
+    Colleague(String),
+    /// The worker has not answered.
+    Unknown,
+}
+
 impl Client {
-    /// A worker ignores a colleague's cancel, so waiting for it would only mislead.
-    pub(super) async fn ensure_own(&self, id: JobId) -> Result<()> {
-        let Some(name) = self.shared_by(id).await? else { return Ok(()) };
-        let why = format!("only {name}, whose job it is, can cancel it");
-        Err(Error::Denied(self.job(id).await?.worker, why))
+    /// A worker ignores a colleague's cancel, so waiting for it would only mislead. For the same
+    /// reason, one may be saved for a job whose owner is unknown.
+    pub(super) async fn refuse_colleagues(&self, id: JobId) -> Result<Owner> {
+        match self.owner(id).await? {
+            Owner::Colleague(name) => {
+                let why = format!("only {name}, whose job it is, can cancel it");
+                Err(Error::Denied(self.job(id).await?.worker, why))
+            }
+            owner => Ok(owner),
+        }
     }
 
-    /// The colleague whose job it is, if the worker names one.
-    pub(super) async fn shared_by(&self, id: JobId) -> Result<Option<String>> {
+    pub(super) async fn owner(&self, id: JobId) -> Result<Owner> {
         let job = self.job(id).await?;
         // Another address may be this user's own, from before a change of key.
         if job.user == Some(self.address()) || job.submitted_at.is_some() {
-            return Ok(None);
+            return Ok(Owner::User);
         }
         let answer = self.query(job.worker_address, ClientMessage::SharedBy(id));
-        match self.briefly(job.worker_address, answer).await {
-            Some(WorkerMessage::SharedBy(_, name)) => Ok(name),
-            _ => Ok(None),
-        }
+        Ok(match self.briefly(job.worker_address, answer).await {
+            Some(WorkerMessage::SharedBy(_, Some(name))) => Owner::Colleague(name),
+            Some(_) => Owner::User,
+            None => Owner::Unknown,
+        })
     }
 }

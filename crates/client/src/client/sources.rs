@@ -1,6 +1,6 @@
 //! Inputs that name another job's file, as `sealrun://WORKER/JOB/PATH`.
 
-use super::{Client, Spec};
+use super::{Client, Spec, sharing::Owner};
 use crate::{Error, JobState, Result};
 use futures_util::{StreamExt, stream};
 use sealrun_protocol::{
@@ -153,9 +153,12 @@ impl Client {
             && why == NO_SUCH_KEY
             && let WorkerMessage::Found(_, Some(job)) =
                 self.ask(worker, ClientMessage::Find(key.into())).await?
-            && self.shared_by(job).await?.is_none()
         {
-            return Ok((self.find_worker(&url.worker).await?, id));
+            match self.owner(job).await? {
+                Owner::User => return Ok((self.find_worker(&url.worker).await?, id)),
+                Owner::Unknown => return Err(self.unreachable(worker)),
+                Owner::Colleague(_) => {}
+            }
         }
         source
     }
@@ -182,6 +185,8 @@ impl Client {
             job = self.job(id).await?;
             if job.upload == uploaded {
                 job = answer??;
+            } else if self.is_late() {
+                break;
             }
         }
         let why = match is_accepted(&job) {

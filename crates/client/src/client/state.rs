@@ -34,8 +34,6 @@ pub struct State {
     pub card_waiters: HashMap<Address, Arc<Notify>>,
     /// Why the link is down, unless it is up or on its first dial.
     pub down: Option<String>,
-    /// How often it has gone down. After a failover it may be up again before anybody has looked.
-    pub downs: u64,
     /// How many listings of large results have come.
     pub listings: u64,
     pub(super) read_ahead: ReadAhead,
@@ -68,7 +66,6 @@ impl State {
             wanted_keys: HashSet::new(),
             card_waiters: HashMap::new(),
             down: None,
-            downs: 0,
             listings: 0,
             read_ahead: ReadAhead::default(),
             answers: BTreeMap::new(),
@@ -179,7 +176,7 @@ impl State {
         self.core.handle_link(&event, now);
         match event {
             LinkEvent::Up => self.down = None,
-            LinkEvent::Down(why) => (self.down, self.downs) = (Some(why), self.downs + 1),
+            LinkEvent::Down(why) => self.down = Some(why),
             LinkEvent::Keys(keys) if self.wanted_keys.remove(&keys.address()) => {
                 self.unsaved.push(Record::Worker(keys.clone()));
                 self.core.apply(Record::Worker(keys));

@@ -107,6 +107,7 @@ impl Client {
     /// Submits all or none, under one sync and one signature for every 256.
     ///
     /// If some take files from others, all are checked first, and then each waits for those receipts.
+    /// A failure after the first of them have been saved is [`Error::PartlySent`].
     pub async fn submit_many(&self, specs: Vec<Spec>) -> Result<Vec<JobId>> {
         let workers = self.prepare_workers(&specs).await?;
         let sources = self.inner_sources(&specs, &workers).await?;
@@ -115,6 +116,7 @@ impl Client {
         }
         self.rehearse(specs.clone()).await?;
         let mut jobs = vec![JobId::default(); specs.len()];
+        let mut sent = BTreeSet::new();
         for wave in waves(sources.iter())? {
             let named = |&index: &usize| {
                 let mut spec = specs[index].clone();
@@ -122,10 +124,17 @@ impl Client {
                 spec
             };
             let part = wave.iter().map(named).collect();
-            let ids = self.submit_together(part, &workers).await.map_err(|error| match error {
-                Error::Spec { index, source } => Error::Spec { index: wave[index], source },
-                other => other,
+            let ids = self.submit_together(part, &workers).await.map_err(|error| {
+                let error = match error {
+                    Error::Spec { index, source } => Error::Spec { index: wave[index], source },
+                    other => other,
+                };
+                match Vec::from_iter(sent.iter().map(|&index: &usize| jobs[index])) {
+                    sent if sent.is_empty() => error,
+                    sent => Error::PartlySent { sent, cause: error.into() },
+                }
             })?;
+            sent.extend(&wave);
             wave.into_iter().zip(ids).for_each(|(index, id)| jobs[index] = id);
         }
         Ok(jobs)
@@ -213,7 +222,7 @@ impl Client {
     pub async fn cancel(&self, reference: &str) -> Result<JobId> {
         let Some((worker, key)) = reference.split_once('/') else {
             let job = self.resolve(reference).await?;
-            self.ensure_own(job).await?;
+            self.refuse_colleagues(job).await?;
             self.link();
             return self.transact(move |transaction| transaction.cancel(job).map(|()| job)).await;
         };

@@ -408,3 +408,22 @@ async fn a_name_that_another_process_has_removed_is_gone_even_across_rolls() {
         assert_eq!(idle.submit(Spec::new("lab", "t")).await.unwrap_err().code(), "unknown_worker");
     }
 }
+
+#[tokio::test]
+async fn a_silent_worker_is_not_taken_to_lack_a_job() {
+    let home = Offline::new().await;
+    let client = home.open().await.within(Some(Duration::ZERO));
+    let found = client.resolve_through_outage(&JobId::default().to_string()).await;
+    assert!(matches!(found, Err(Error::Unreachable { .. })), "{found:?}");
+}
+
+#[tokio::test]
+async fn a_caller_who_is_not_polled_holds_up_no_other() {
+    let home = Offline::new().await;
+    let client = home.open().await;
+    let held = client.0.store.lock().await;
+    let mut neglected = std::pin::pin!(client.jobs(1));
+    assert!(tokio::time::timeout(Duration::from_millis(10), &mut neglected).await.is_err());
+    drop(held);
+    assert!(tokio::time::timeout(Duration::from_secs(10), client.jobs(1)).await.is_ok());
+}

@@ -16,7 +16,7 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 /// How long to wait for a worker when what is saved will do.
-const BRIEF_PATIENCE: Duration = Duration::from_secs(3);
+pub(super) const BRIEF_PATIENCE: Duration = Duration::from_secs(3);
 const LOOKUP_RETRY: Duration = Duration::from_millis(250);
 
 /// A pinned worker, as of its last answer.
@@ -204,7 +204,7 @@ impl Client {
             tasks: tasks.iter().map(ToString::to_string).collect(),
             since: Now::system().tick,
             max_age: self.0.options.card_max_age,
-            patience: self.0.options.patience,
+            patience: self.patience(),
         };
         let answers = self.state().card_waiters.entry(worker).or_default().clone();
         loop {
@@ -255,7 +255,8 @@ impl Client {
             return;
         };
         self.send();
-        self.on_link_news(|it| (it.down.is_some() || is_over(&it.core)).then_some(())).await;
+        let end = self.on_link_news(|it| (it.core.is_cut_off() || is_over(&it.core)).then_some(()));
+        let _ = self.patiently(worker, end).await;
     }
 
     pub(super) async fn patiently<T>(
@@ -263,10 +264,10 @@ impl Client {
         worker: Address,
         answer: impl Future<Output = T>,
     ) -> Result<T> {
-        timeout(self.0.options.patience, answer).await.map_err(|_| self.unreachable(worker))
+        timeout(self.patience(), answer).await.map_err(|_| self.unreachable(worker))
     }
 
-    fn unreachable(&self, worker: Address) -> Error {
+    pub(super) fn unreachable(&self, worker: Address) -> Error {
         let state = self.state();
         let why = state.obstacle(worker).unwrap_or_else(|| {
             "check its address, and that it runs and uses the same relay".into()
@@ -284,20 +285,24 @@ impl Client {
             .await
     }
 
-    /// Gives up soon, and at once if the link is down or the answer `is_hopeless`.
+    /// Gives up soon after the first dial has ended, which a slow name server can put off. Gives up at
+    /// once if no node can be had or the answer `is_hopeless`. `None` says nothing of the answer.
     pub(super) async fn briefly_unless<T>(
         &self,
         answer: impl Future<Output = T>,
         is_hopeless: impl Fn(&Core) -> bool,
     ) -> Option<T> {
-        let downs = self.state().downs;
-        let gives_up = self.on_link_news(|it| {
-            (it.down.is_some() || it.downs != downs || is_hopeless(&it.core)).then_some(())
-        });
+        let gives_up =
+            self.on_link_news(|it| (it.core.is_cut_off() || is_hopeless(&it.core)).then_some(()));
+        let silence = async {
+            self.on_link_news(|it| (!it.core.is_on_first_dial()).then_some(())).await;
+            sleep(BRIEF_PATIENCE).await;
+        };
         tokio::select! {
             biased;
-            answer = timeout(BRIEF_PATIENCE.min(self.0.options.patience), answer) => answer.ok(),
+            answer = timeout(self.patience(), answer) => answer.ok(),
             () = gives_up => None,
+            () = silence => None,
         }
     }
 

@@ -133,8 +133,8 @@ impl Core {
 
     /// A worker that is only slow is not.
     fn is_out_of_reach(&self, need: &CardNeed, now: Now) -> bool {
-        let is_cut_off = self.lost_at.is_some() || self.down_at >= Some(need.since);
-        is_cut_off
+        self.is_cut_off()
+            || self.lost_at.is_some_and(|at| now.tick - at >= need.patience)
             || self.peers.get(&need.worker).is_some_and(|peer| {
                 let is_silent = |at| peer.heard_at < Some(at) && now.tick - at < need.max_age;
                 (peer.absent && need.since < peer.absent_at + ABSENT_GAP)

@@ -78,8 +78,8 @@ pub struct Core {
     bulk_was_up: bool,
     has_acted: bool,
     lost_at: Option<Duration>,
-    /// When the link last went down, even if it is up again.
-    down_at: Option<Duration>,
+    /// Whether a connection has ended, and no try at another has failed yet.
+    is_moving: bool,
     had_outage: bool,
     /// When the user last asked for something. `None` from then until the time is next known.
     asked_at: Option<Duration>,
@@ -153,7 +153,7 @@ impl Core {
             bulk_was_up: false,
             has_acted: false,
             lost_at: None,
-            down_at: None,
+            is_moving: false,
             had_outage: false,
             asked_at: None,
             backlog: Backlog::default(),
@@ -267,6 +267,16 @@ impl Core {
         self.peers.get(&worker).is_some_and(|peer| peer.absent)
     }
 
+    /// Whether no node can be had. A change of node, as from one that drains, is no such case.
+    pub fn is_cut_off(&self) -> bool {
+        self.lost_at.is_some() && (self.had_outage || !self.is_moving)
+    }
+
+    /// Whether the link has neither come up nor failed yet.
+    pub fn is_on_first_dial(&self) -> bool {
+        !self.link_is_up && self.lost_at.is_none()
+    }
+
     /// Whether the worker has owed an answer for a while, and was last asked a moment ago.
     pub fn is_silent(&self, worker: Address, now: Now) -> bool {
         let is_silent = |peer: &Peer| peer.is_silent(now.tick) && peer.was_just_asked(now.tick);
@@ -320,9 +330,8 @@ impl Core {
                 self.active.extend(self.peers.keys());
             }
             LinkEvent::Down(_) => {
-                self.link_is_up = false;
+                self.is_moving = std::mem::take(&mut self.link_is_up);
                 self.lost_at.get_or_insert(now.tick);
-                self.down_at = Some(now.tick);
             }
             LinkEvent::Outage => self.had_outage = true,
             LinkEvent::InLine(_) => self.backlog.handle_in_line(now.tick),

@@ -3,14 +3,15 @@
 use crate::pair::{Pair, ended};
 use sealrun_client::{
     JobState,
-    core::{Draft, Handed},
+    core::{CardChoice, CardNeed, Draft, Handed},
 };
 use sealrun_protocol::{
     JobId,
     job::{KeyScope, Outcome, Reason, State, Verdict},
     message::{ClientMessage, Progress, WorkerMessage},
+    route::LinkEvent,
 };
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 fn keyed(pair: &mut Pair, count: usize) -> Vec<JobId> {
     let drafts = (0..count).map(|n| Draft { key: Some(n.to_string()), ..pair.draft(n) });
@@ -123,4 +124,25 @@ fn a_reason_for_waiting_lasts_until_the_next_progress() {
     pair.reply(vec![queued]);
     pair.run(1);
     assert_eq!(pair.view(job).waiting, None);
+}
+
+#[test]
+fn a_change_of_node_is_no_reason_to_sign_under_the_saved_card() {
+    let down = || LinkEvent::Down("lost".into());
+    for (events, is_cut_off) in [
+        (vec![down()], false),
+        (vec![down(), LinkEvent::Up], false),
+        (vec![down(), down()], true),
+        (vec![down(), LinkEvent::Outage], true),
+    ] {
+        let mut pair = Pair::new(1);
+        let (worker, since, patience) =
+            (pair.draft(0).worker, pair.now.tick, Duration::from_secs(10));
+        let need = CardNeed { worker, tasks: Vec::new(), since, max_age: Duration::ZERO, patience };
+        pair.core.handle_link(&LinkEvent::Up, pair.now);
+        events.iter().for_each(|event| pair.core.handle_link(event, pair.now));
+        let choice =
+            if is_cut_off { CardChoice::Saved } else { CardChoice::Wait(since + patience) };
+        assert_eq!(pair.core.choose_card(&need, pair.now), choice, "{events:?}");
+    }
 }
