@@ -7,6 +7,8 @@ use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use std::{mem, thread};
 
+use crate::streams::Blocking;
+
 const MAX_WAITING_BYTES: usize = 1 << 20;
 /// After a write, lines gather for this long, so that a busy daemon wakes the thread rarely.
 const GATHER: Duration = Duration::from_millis(20);
@@ -27,7 +29,6 @@ struct Backlog {
 }
 
 /// From now on, no write to the [`Log`] and no panic waits for a reader.
-#[cfg_attr(not(target_os = "linux"), allow(dead_code))]
 pub fn start() -> io::Result<()> {
     thread::Builder::new().name("log".into()).spawn(write_lines)?;
     backlog().get_or_insert_default();
@@ -50,7 +51,7 @@ impl Write for Log {
         let mut guard = backlog();
         let Some(backlog) = guard.as_mut() else {
             drop(guard);
-            return io::stderr().write(line);
+            return Blocking(io::stderr()).write(line);
         };
         if !backlog.is_busy() {
             CHANGED.notify_all();

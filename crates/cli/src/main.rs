@@ -11,6 +11,7 @@ mod memory;
 mod os;
 mod output;
 mod stop;
+mod streams;
 #[cfg_attr(not(target_os = "linux"), allow(dead_code))] // The worker's commands use the rest.
 mod text;
 

@@ -12,7 +12,7 @@ use serde::Serialize;
 use tracing::Level;
 use tracing_subscriber::{filter::Targets, prelude::*};
 
-use crate::{log::Log, text};
+use crate::{log::Log, streams::Blocking, text};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Format {
@@ -42,12 +42,12 @@ impl Format {
     }
 }
 
-/// Passes on the client's warnings, such as that it is waiting for a thread.
+/// Passes on the client's warnings, such as that it is waiting for a lock.
 pub fn show_warnings() {
     let sources = ["sealrun_client", "sealrun_link", "sealrun_storage::threads"]
         .map(|source| (source, Level::WARN));
     let lines = tracing_subscriber::fmt::layer().without_time().with_target(false).with_ansi(false);
-    let lines = lines.with_writer(io::stderr).log_internal_errors(false);
+    let lines = lines.with_writer(|| Blocking(io::stderr())).log_internal_errors(false);
     // `worker restore` has started a log already.
     let _ = tracing_subscriber::registry().with(lines).with(Targets::from_iter(sources)).try_init();
 }
@@ -63,7 +63,7 @@ pub fn data(line: impl Display) -> Result<()> {
 
 /// Like [`data`], and returns whether the reader was still there.
 pub fn deliver(line: impl Display) -> Result<bool> {
-    match writeln!(io::stdout(), "{}", text::block(&line.to_string())) {
+    match writeln!(Blocking(io::stdout()), "{}", text::block(&line.to_string())) {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(false),
         result => result.map(|()| true).context(
             "cannot write to standard output; what was asked may have been done (`sealrun jobs` \
@@ -98,8 +98,8 @@ pub fn progress_bar(verb: &'static str) -> ProgressBar {
 impl TaskOutput {
     pub fn write(&mut self, stream: Stream, bytes: &[u8]) -> io::Result<()> {
         let (mut sink, terminal): (Box<dyn Write>, _) = match stream {
-            Stream::Stdout => (Box::new(io::stdout()), io::stdout().is_terminal()),
-            Stream::Stderr => (Box::new(io::stderr()), io::stderr().is_terminal()),
+            Stream::Stdout => (Box::new(Blocking(io::stdout())), io::stdout().is_terminal()),
+            Stream::Stderr => (Box::new(Blocking(io::stderr())), io::stderr().is_terminal()),
         };
         if terminal {
             // Tools draw progress with carriage returns, which could also hide what came before.
@@ -115,7 +115,7 @@ impl TaskOutput {
     pub fn write_json(&mut self, stream: Stream, bytes: &[u8]) -> io::Result<()> {
         let name = if stream == Stream::Stdout { "stdout" } else { "stderr" };
         let piece = serde_json::json!({ "stream": name, "text": self.decode(stream, bytes)? });
-        writeln!(io::stdout(), "{}", text::json(&piece)?)
+        writeln!(Blocking(io::stdout()), "{}", text::json(&piece)?)
     }
 
     fn decode(&mut self, stream: Stream, bytes: &[u8]) -> io::Result<String> {

@@ -1,10 +1,18 @@
 //! When a command stops waiting: at Ctrl-C, at SIGTERM, or at the end of `--wait`.
 
+use std::future::pending;
 use std::io;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
+
+use crate::{log, output, streams};
+
+/// How long a reader may take nothing once a signal has come, and once `--wait` has ended.
+const STALL_AFTER_SIGNAL: Duration = Duration::from_secs(1);
+const STALL_AFTER_WAIT: Duration = Duration::from_secs(10);
+const CHECK_EVERY: Duration = Duration::from_millis(250);
 
 pub struct Stop {
     interrupted: watch::Receiver<bool>,
@@ -43,5 +51,38 @@ impl Stop {
 
     pub fn deadline(&self) -> Option<Instant> {
         self.deadline
+    }
+
+    /// A write to a reader that has stalled holds up the command's only thread, so another ends the
+    /// process then. That loses nothing: a result counts as collected only once it is written.
+    pub fn watch_output(&self) {
+        let deadline = self.deadline;
+        let watch = move || -> io::Result<()> {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(async {
+                let stop = Self { deadline, ..Self::after(None)? };
+                stop.within(pending::<()>()).await;
+                if stop.unless_interrupted(until_stalled(STALL_AFTER_WAIT)).await.is_none() {
+                    until_stalled(STALL_AFTER_SIGNAL).await;
+                }
+                // Standard error may have stalled too.
+                if log::start().is_ok() {
+                    output::note(
+                        "error: nothing is reading the output, so it is cut short; the jobs are \
+                         left alone, and `sealrun jobs` lists them",
+                    );
+                    log::finish();
+                }
+                std::process::exit(1)
+            })
+        };
+        // A command that is short of threads does its work all the same.
+        let _ = std::thread::Builder::new().name("stop".into()).spawn(watch);
+    }
+}
+
+async fn until_stalled(limit: Duration) {
+    while streams::stalled_for() < limit {
+        sleep(CHECK_EVERY).await;
     }
 }

@@ -30,12 +30,15 @@ const FIRST_STALL: Duration = Duration::from_secs(4);
 pub struct LastProgress {
     moved_at: Mutex<Option<Instant>>,
     is_warned: AtomicBool,
+    /// One was given up, and none has moved since.
+    has_stalled: AtomicBool,
 }
 
 impl LastProgress {
     fn note(&self) {
         *self.moved_at() = Some(Instant::now());
         self.is_warned.store(false, Ordering::Relaxed);
+        self.has_stalled.store(false, Ordering::Relaxed);
     }
 
     fn warn_once(&self) {
@@ -49,10 +52,20 @@ impl LastProgress {
     }
 }
 
-/// An expired success and a lost result count, so that asking for them fails and does not give nothing.
+/// One that is gone counts, so that asking for it fails and does not give nothing.
 pub fn has_result(job: &Job) -> bool {
-    let at_hand = !job.expired || job.stdout.is_some();
+    let is_gone = job.expired && job.outcome_digest.is_some() && job.started != Some(false);
+    job.state == JobState::Succeeded || job.lost || job.result_bytes.is_some() || is_gone
+}
+
+/// A failure whose output is gone is still reported as that failure.
+pub fn has_output(job: &Job) -> bool {
+    let at_hand = !job.expired || job.stdout.is_some() || !(job.deleted || is_large(job));
     job.state == JobState::Succeeded || job.lost || (job.result_bytes.is_some() && at_hand)
+}
+
+fn is_large(job: &Job) -> bool {
+    job.result_bytes > Some(MAX_INLINE_BYTES as u64)
 }
 
 /// Draws `bar`, and fills in the job's text and file names.
@@ -63,13 +76,13 @@ pub async fn save(
     (last_progress, bar): (&LastProgress, ProgressBar),
     stop: &Stop,
 ) -> Result<Saved> {
-    let (mut before, is_on_disk) = (Progress::default(), &AtomicBool::new(false));
+    let (mut has_begun, is_on_disk) = (false, &AtomicBool::new(false));
     let download = client.fetch(job.request, dir, move |now: Progress| {
-        if now.done > before.done || now.received > before.received || before.is_on_disk {
+        // The first report only gives the size.
+        if std::mem::replace(&mut has_begun, true) {
             last_progress.note();
         }
         is_on_disk.store(now.is_on_disk, Ordering::Relaxed);
-        before = now;
         bar.set_length(now.total);
         bar.set_position(now.done);
     });
@@ -81,7 +94,11 @@ pub async fn save(
         }
     };
     let download = async { tokio::select!(saved = download => saved, never = disk_work => never) };
-    let saved = while_moving(download, last_progress, stop).await;
+    // Otherwise each of a sheet's downloads would wait out the same silence.
+    let saved = match is_large(job) && last_progress.has_stalled.load(Ordering::Relaxed) {
+        true => Err(stalled()),
+        false => while_moving(download, last_progress, stop).await,
+    };
     // A pipeline expects the folder even if the job left nothing.
     let saved = saved.and_then(|saved| Ok(std::fs::create_dir_all(dir).map(|()| saved)?));
     let retry = || format!("`sealrun fetch {:.12} --out DIR` resumes", job.job);
@@ -154,7 +171,7 @@ pub fn print_json(client: &Client, job: &Job, line: &impl Serialize) -> Result<(
 /// A job's whole result has been written to these streams. The home keeps a small one. A large one
 /// is collected only if they lead to files.
 fn hand_over(client: &Client, job: &Job, streams: impl IntoIterator<Item = Stream>) {
-    if job.result_bytes <= Some(MAX_INLINE_BYTES as u64) {
+    if !is_large(job) {
         client.collected(job.job);
     } else if let Some(files) = streams.into_iter().map(os::file_behind).collect::<Option<Vec<_>>>()
         && let Err(error) = client.collected_in(job.job, &files)
@@ -203,6 +220,11 @@ fn print_saved(
     Ok(())
 }
 
+fn stalled() -> anyhow::Error {
+    let why = "--wait has ended, and neither the worker nor its mirrors are sending";
+    failure::coded("stalled", anyhow!(why))
+}
+
 async fn while_moving<T>(
     download: impl Future<Output = Result<T, Error>>,
     last_progress: &LastProgress,
@@ -221,8 +243,8 @@ async fn while_moving<T>(
             Ok(result) => return Ok(result?),
             Err(_) if *last_progress.moved_at() != moved_at => {}
             Err(_) if ends_at.is_some_and(|at| at <= Instant::now()) => {
-                let why = "--wait has ended, and neither the worker nor its mirrors are sending";
-                return Err(failure::coded("stalled", anyhow!(why)));
+                last_progress.has_stalled.store(true, Ordering::Relaxed);
+                return Err(stalled());
             }
             Err(_) => {
                 last_progress.warn_once();

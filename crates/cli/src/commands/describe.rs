@@ -133,6 +133,11 @@ pub fn next_step(job: &Job) -> Option<String> {
         _ if job.started == Some(false) => {
             "your key stays spent; ask the lab before you use its sample elsewhere".into()
         }
+        _ if job.expired => {
+            "the worker no longer has what it left. It is never rerun, and may have used up what it \
+             was given"
+                .into()
+        }
         _ => format!(
             "`sealrun fetch {id} --out DIR` saves what it left. It is never rerun, and may have used \
              up what it was given"

@@ -72,7 +72,10 @@ pub struct Delivery {
 impl TimeLimit {
     /// Time that was spent waiting for a locked home has been used up already.
     pub fn start(&self, client: &Client) -> std::io::Result<Stop> {
-        Stop::after(self.wait.map(|wait| wait.saturating_sub(client.time_locked_out())))
+        let stop =
+            Stop::after(self.wait.map(|wait| wait.saturating_sub(client.time_locked_out())))?;
+        stop.watch_output();
+        Ok(stop)
     }
 }
 
@@ -107,8 +110,8 @@ pub async fn wait(
     to: Delivery,
     format: Format,
 ) -> Result<ExitCode> {
-    let id = client.resolve(&job.job).await?;
     let stop = to.limit.start(client)?;
+    let id = find(client, &job, &stop).await?;
     Ok(exit_code(&about(client, id, finish(client, id, to, &stop, format).await).await?))
 }
 
@@ -171,9 +174,9 @@ pub async fn fetch(
     limit: TimeLimit,
     format: Format,
 ) -> Result<ExitCode> {
-    let id = client.resolve(&job.job).await?;
-    let _head_start = client.head_start(id, &out);
     let stop = limit.start(client)?;
+    let id = find(client, &job, &stop).await?;
+    let _head_start = client.head_start(id, &out);
     let mut job = follow(client, id, client.outcome(id), &stop).await?;
     if collect::has_result(&job) {
         save(client, &mut job, &out, &stop).await?;
@@ -302,6 +305,15 @@ fn name_and_value(text: &str) -> Result<(String, String), String> {
     }
 }
 
+/// A silent worker is asked until `--wait` ends. With no such limit, a mistyped ID must not wait for good.
+async fn find(client: &Client, Reference { job }: &Reference, stop: &Stop) -> Result<JobId> {
+    let found = match stop.deadline() {
+        Some(_) => stop.unless_interrupted(client.resolve_through_outage(job)).await,
+        None => stop.unless_interrupted(client.resolve(job)).await,
+    };
+    Ok(found.ok_or_else(|| failure::coded("stopped", anyhow!("stopped by a signal")))??)
+}
+
 async fn send(client: &Client, request: Request, stop: &Stop) -> Result<JobId> {
     let readers = request.sharing.readers();
     let Request { worker, task, key, ttl, again, leave, .. } = request;
@@ -340,7 +352,7 @@ async fn finish(
     match format {
         Format::Json if saved.is_some() => output::json(&job)?,
         Format::Json => collect::print_json(client, &job, &job)?,
-        Format::Text if collect::has_result(&job) => {
+        Format::Text if collect::has_output(&job) => {
             collect::print(client, &job, saved.as_ref(), stop).await?;
         }
         Format::Text if job.is_whole() => client.collected(job.job),

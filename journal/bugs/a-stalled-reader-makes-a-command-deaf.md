@@ -1,0 +1,15 @@
+# A command whose reader had stalled ignored `--wait` and signals
+
+**Found by** a model that tested field conditions.
+
+**How it showed.** `batch --wait 5s` into a full pipe ended only at SIGKILL.
+
+**Cause.** The write blocked the only thread, which also handles the signals.
+
+**Fix.** Another thread ends the process with exit code 1 if a write has stood still for 1 s after a signal, or for 10 s
+once `--wait` has ended.
+
+**Cost.** A thread and a few descriptors. A pager that is left alone past `--wait` gets the output cut short, with an
+error.
+
+**Tests.** `testing/regressions/field/stalled-reader-makes-a-command-deaf-to-signals.py`.
