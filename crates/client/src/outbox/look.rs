@@ -6,6 +6,8 @@ use std::{thread::sleep, time::Duration};
 
 /// A header is closed for as long as one sync takes.
 const RETRY: Duration = Duration::from_millis(2);
+/// After this many tries the writer may be suspended, and what is settled will do.
+const TRIES: usize = 50;
 
 impl Outbox {
     /// Takes the lock only if it is free. Otherwise the result is only for reading.
@@ -24,7 +26,9 @@ impl Outbox {
                 // On Windows, taking the lock again would wait for this process itself.
                 return view.read_to_end(header?).map(|()| view);
             }
-            let Some(header) = header.ok().filter(|header| !header.closed) else { continue };
+            let Some(header) = header.ok().and_then(|header| view.outbox.last_open(header)) else {
+                continue;
+            };
             // It may be damage, or a failed write being undone. Only the lock's holder can tell.
             let Ok(scan) = view.outbox.segment.scan(view.outbox.len, header) else { break };
             let mut records = scan.records;
@@ -50,9 +54,14 @@ impl Outbox {
 
     fn until_readable(&mut self) -> Result<bool> {
         loop {
-            sleep(RETRY);
-            if let Some(is_free) = self.is_readable()? {
-                return Ok(is_free);
+            for _ in 0..TRIES {
+                sleep(RETRY);
+                if let Some(is_free) = self.is_readable()? {
+                    return Ok(is_free);
+                }
+            }
+            if self.segment.header().is_ok_and(|header| self.last_open(header).is_some()) {
+                return Ok(false);
             }
         }
     }

@@ -9,6 +9,7 @@ mod history;
 mod look;
 mod parked;
 mod segment;
+mod settled;
 #[cfg(test)]
 mod tests;
 
@@ -205,7 +206,9 @@ impl<'a> Locked<'a> {
         self.outbox.parked = None;
         let Outbox { dir, number, segment, .. } = &*self.outbox;
         // Closed first: after a crash in between, the next holder finds no successor and reopens it.
-        segment.set_header(Header { closed: true, ..segment.header()? })?;
+        let header = segment.header()?;
+        self.outbox.note_settled(header, header.synced);
+        segment.set_header(Header { closed: true, ..header })?;
         // What is parked, and what is not carried, rests on what this segment says of each job.
         segment.sync()?;
         if is_changed {
@@ -272,8 +275,10 @@ impl<'a> Locked<'a> {
     fn sync(&self, synced: u64) -> Result<()> {
         let segment = &self.outbox.segment;
         segment.sync()?;
+        self.outbox.note_settled(segment.header()?, synced);
         segment.set_header(Header { synced, closed: true })?;
         segment.sync()?;
+        self.outbox.clear_settled();
         segment.set_header(Header { synced, closed: false })
     }
 }

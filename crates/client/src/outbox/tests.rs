@@ -279,3 +279,23 @@ fn a_look_needs_no_lock_and_sees_no_request_that_may_be_taken_back() {
     let view = reader.look().unwrap();
     assert!(view.is_held && view.news.is_empty());
 }
+
+#[test]
+fn a_look_reads_what_is_settled_while_a_writer_is_suspended_in_its_second_sync() {
+    let dir = TempDir::new().unwrap();
+    let [mut writer, mut reader] =
+        [(); 2].map(|()| Outbox::open(dir.path(), Default::default()).unwrap());
+    let mut held = lock(&mut writer);
+    held.append(&[request(1)]).unwrap();
+    let (open, unsure) = (held.outbox.segment.header().unwrap(), segment::frames(&[request(2)]));
+    assert!(held.outbox.last_open(Header { closed: true, ..open }).is_none(), "the note is gone");
+
+    let synced = open.synced + unsure.len() as u64;
+    held.outbox.segment.file.write(open.synced, &unsure, Access::Cached).unwrap();
+    held.outbox.note_settled(open, synced);
+    held.outbox.segment.set_header(Header { synced, closed: true }).unwrap();
+    let view = reader.look().unwrap();
+    assert_eq!((view.is_held, &*view.news, &*view.tail), (false, &[request(1)][..], &[][..]));
+    drop((view, held));
+    assert_eq!(reader.look().unwrap().news, [request(2)]);
+}
