@@ -12,4 +12,5 @@ within that one turn.
 
 **Cost.** An open and a close for each turn.
 
-**Tests.** `testing/regressions/connectors/forked-child-keeps-the-home-locked.py`.
+**Tests.** `the_lock_is_not_on_the_file_that_a_forked_child_would_share`,
+`testing/regressions/connectors/forked-child-keeps-the-home-locked.py`.

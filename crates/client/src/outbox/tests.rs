@@ -299,3 +299,11 @@ fn a_look_reads_what_is_settled_while_a_writer_is_suspended_in_its_second_sync()
     drop((view, held));
     assert_eq!(reader.look().unwrap().news, [request(2)]);
 }
+
+#[test]
+fn the_lock_is_not_on_the_file_that_a_forked_child_would_share() {
+    let dir = TempDir::new().unwrap();
+    let mut outbox = Outbox::open(dir.path(), Default::default()).unwrap();
+    let held = lock(&mut outbox);
+    assert!(!held.outbox.segment.file.lock(false).unwrap());
+}
