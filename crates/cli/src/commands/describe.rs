@@ -96,7 +96,7 @@ pub fn next_step(job: &Job) -> Option<String> {
                 .into()
         }
         JobState::Refused if job.reason == Some(Reason::BadKey) => {
-            "type the same key afresh, and repeat the command".into()
+            "correct the key as the worker's reason says, and repeat the command".into()
         }
         JobState::Refused if job.key.is_some() => {
             "fix the cause and repeat the command, with the same worker and key".into()
