@@ -18,9 +18,11 @@ use sealrun_protocol::{
 use sealrun_storage::Disk;
 use std::time::Duration;
 
-/// From a recheck's first query to the launch. It is less than `fleet free` waits for a holder's
+/// From asking for the roster to the launch. It is less than `fleet free` waits for a holder's
 /// answer, so a worker that stood still for that long looks again.
 const FRESH: Duration = Duration::from_secs(5);
+/// From the look to the launch: its own round trip, a read that was under way, and the next.
+const LOOK_FRESH: Duration = FRESH.saturating_mul(3);
 
 pub struct Recheck {
     pub names: Vec<KeyName>,
@@ -32,7 +34,10 @@ enum Stage {
     Looking,
     /// Awaits a roster that is read after this.
     Seen(Duration, Seen),
-    Ended(Duration),
+    Ended {
+        at: Duration,
+        good_until: Duration,
+    },
 }
 
 impl<D: Disk> Worker<D> {
@@ -43,7 +48,7 @@ impl<D: Disk> Worker<D> {
         let Some(namer) = namer.filter(|_| self.consumes(job)) else { return Ok(true) };
         let now = self.now.tick;
         match self.claims().rechecks.get(&job).map(|it| (&it.stage, it.is_fresh(now))) {
-            Some((Stage::Ended(at), true)) if *at >= since => return Ok(true),
+            Some((Stage::Ended { at, .. }, true)) if *at >= since => return Ok(true),
             Some((Stage::Looking | Stage::Seen(..), _)) => return Ok(false),
             _ => {}
         }
@@ -59,7 +64,7 @@ impl<D: Disk> Worker<D> {
     /// The job would only keep a slot from others, since the relay's mirrors are not answering.
     pub(in crate::machine) fn is_recheck_overdue(&self, job: JobId) -> bool {
         let is_overdue =
-            |it: &Recheck| !it.is_fresh(self.now.tick) && !matches!(it.stage, Stage::Ended(_));
+            |it: &Recheck| !it.is_fresh(self.now.tick) && !matches!(it.stage, Stage::Ended { .. });
         self.claims.as_ref().is_some_and(|it| it.rechecks.values().any(is_overdue))
             && self.consumes(job)
     }
@@ -80,9 +85,11 @@ impl<D: Disk> Worker<D> {
         let (own, now, read_at) = (self.identity.address(), self.now.tick, self.roster_read_at());
         let claims = self.claims.as_mut().expect("the worker is in a fleet");
         let roster = self.state.fleet.roster(claims.fleet).expect("it has a namer");
-        claims.rechecks.retain(|_, it| it.is_fresh(now) || !matches!(it.stage, Stage::Ended(_)));
+        claims
+            .rechecks
+            .retain(|_, it| it.is_fresh(now) || !matches!(it.stage, Stage::Ended { .. }));
         let (mut rivals, mut needs_roster) = (Vec::new(), false);
-        for (&job, Recheck { names, stage, .. }) in &mut claims.rechecks {
+        for (&job, Recheck { names, began, stage }) in &mut claims.rechecks {
             let Stage::Seen(at, seen) = stage else { continue };
             if read_at < *at {
                 needs_roster = true;
@@ -94,7 +101,8 @@ impl<D: Disk> Worker<D> {
             });
             rivals.extend(takers.next().map(|rival| (job, rival)));
             drop(takers);
-            *stage = Stage::Ended(now);
+            *stage =
+                Stage::Ended { at: now, good_until: (read_at + FRESH).min(*began + LOOK_FRESH) };
         }
         if needs_roster {
             self.read_roster_now();
@@ -107,6 +115,10 @@ impl<D: Disk> Worker<D> {
 
 impl Recheck {
     fn is_fresh(&self, now: Duration) -> bool {
-        now < self.began + FRESH
+        now < match self.stage {
+            Stage::Looking => self.began + FRESH,
+            Stage::Seen(at, _) => at + FRESH,
+            Stage::Ended { good_until, .. } => good_until,
+        }
     }
 }
