@@ -11,8 +11,8 @@ somebody edited the files or a backup brought them back.
 | **Count revisions.** Files win if their copy has seen the latest. | Chosen. A copy that is ahead is as good as an equal one. |
 
 A stale file still decides any setting of the connection that was edited, since the worker reached its journal with it.
-Included files are never written, as other workers may share them. While one is stale the applied copy stays stale too,
-so that no restart takes it for an edit.
+Included files are never written, as other workers may share them. While one is stale the applied copy holds
+`worker.toml` alone, so that a restart takes an edit of that file, and none of theirs.
 
 The runner is made before the journal is read. Making it later would have put a gap into every start, so the rare start
 that needs another runner replaces its process instead.

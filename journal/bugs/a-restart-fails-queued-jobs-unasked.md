@@ -9,7 +9,7 @@
 **Fix.** The edit is applied, so a withdrawn task never runs, but its record says that nobody checked it. A job that
 does not fit waits until its task is back, or for `reload --force`.
 
-**Cost.** Such a job holds up the later jobs of its task.
+**Cost.** Such a job holds up its user's later jobs of its task.
 
 **Tests.** The stories `a_job_that_an_edit_at_a_restart_would_fail_waits_for_its_task` and
 `a_job_that_an_edit_at_a_restart_would_fail_does_so_when_forced`.

@@ -11,6 +11,7 @@ const CONNECTION: [&str; 4] = ["relays", "token", "ca", "proxy"];
 pub struct Applied {
     /// Releases up to 0.3.0 counted none, and saved no included file's text.
     pub revision: Option<u64>,
+    /// Of `worker.toml` alone while an included file has yet to be put back.
     pub text: String,
 }
 
@@ -35,6 +36,23 @@ impl Applied {
 }
 
 impl Config {
+    /// Whether `worker.toml` descends from the journal's text `saved`, and its included files may not.
+    pub(crate) fn has_seen_only_own(&self, saved: &str, latest: u64) -> bool {
+        let Some(Applied { revision: Some(seen), text }) = &self.applied else { return false };
+        saved.contains(SEPARATOR)
+            && !text.contains(SEPARATOR)
+            && (*seen > latest || *seen == latest && text == own_text(saved))
+    }
+
+    /// This `worker.toml`, with the journal's copy of each included file that it has one of.
+    pub(crate) fn restore_included(&self, saved: &str) -> Result<Self, ConfigError> {
+        let journal = Self::parse(saved)?;
+        let copy =
+            |(path, text)| journal.included().find(|it| it.0 == path).map_or(text, |it| it.1);
+        let texts = [own_text(&self.text)].into_iter().chain(self.included().map(copy));
+        Self::parse(&Vec::from_iter(texts).join(&SEPARATOR.to_string()))
+    }
+
     /// The journal's text `saved`, with the edits that this file has made to its connection.
     pub(crate) fn restore(&self, saved: &str) -> Result<Restored, ConfigError> {
         let table = |text: &str| own_text(text).parse::<toml::Table>();

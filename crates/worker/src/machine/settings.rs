@@ -5,6 +5,7 @@
 //! | say what the journal does | nothing changes |
 //! | have seen its latest revision | they replace it. Queued jobs that no longer fit wait for `reload --force` |
 //! | have not, as after a restore | it replaces them, but for edits of the connection |
+//! | have seen it only in `worker.toml`, as after a recovery | that file counts, with the journal's copies of those that it includes |
 
 use super::{Answer, Effect, Error, Mode, Result, Worker, commits::Step};
 use crate::{
@@ -56,8 +57,11 @@ impl<D: Disk> Worker<D> {
     /// Why these settings should be reloaded only with `--force`.
     pub fn objection(&self, config: &Config) -> Option<String> {
         let seen = config.applied.as_ref().and_then(|it| it.revision);
-        let is_old =
-            seen < self.settings.restored && self.state.settings.as_ref() != Some(&config.text);
+        let saved = self.state.settings.as_deref().unwrap_or_default();
+        let is_old = self.settings.restored.is_some_and(|restored| {
+            saved != config.text
+                && (seen < Some(restored) || config.has_seen_only_own(saved, restored))
+        });
         let old = is_old.then(|| {
             "worker.toml, or a file that it includes, may be older than the settings in force. \
              Put back the journal's copies, from the folder `included`"
@@ -85,7 +89,21 @@ impl<D: Disk> Worker<D> {
             Some(saved) if saved == self.config.text => {
                 self.save_settings(self.state.revision.is_unchecked)?
             }
-            Some(saved) if !self.has_seen(&saved) => self.restore_settings(&saved)?,
+            Some(saved) if self.config.has_seen_only_own(&saved, self.state.revision.number) => {
+                match self.config.restore_included(&saved) {
+                    Ok(config) if config.text == self.config.text => {
+                        self.save_settings(has_jobs)?
+                    }
+                    Ok(config) => {
+                        self.restore_settings(Restored { config, dropped: Vec::new() }, has_jobs)?
+                    }
+                    // The edit clashes with one of those copies.
+                    Err(_) => self.restore_settings(self.config.restore(&saved)?, false)?,
+                }
+            }
+            Some(saved) if !self.has_seen(&saved) => {
+                self.restore_settings(self.config.restore(&saved)?, false)?
+            }
             _ => self.save_settings(has_jobs)?,
         }
         self.config.slots = self.settings.started_with.slots;
@@ -156,8 +174,8 @@ impl<D: Disk> Worker<D> {
         }
     }
 
-    fn restore_settings(&mut self, saved: &str) -> Result {
-        let Restored { config, dropped } = self.config.restore(saved)?;
+    fn restore_settings(&mut self, restored: Restored, is_unchecked: bool) -> Result {
+        let Restored { config, dropped } = restored;
         // Other workers may share an included file, so none is written back.
         let differs = |file: &_| !self.config.included().any(|known| known == *file);
         let stale = Vec::from_iter(config.included().filter(differs).map(|it| it.0.to_owned()));
@@ -177,11 +195,11 @@ impl<D: Disk> Worker<D> {
         let text = Some(self.config.text.clone());
         let fits_runner = self.config.runs_like(&self.settings.started_with);
         if !fits_runner && self.mode != Mode::Stopping {
-            let applied = stale.is_empty().then(|| self.applied());
+            let applied = Some(self.applied(stale.is_empty()));
             return Err(Error::Restart(SaveSettings { restored: text, applied }));
         }
-        if self.config.text != saved {
-            self.record_settings(self.state.revision.is_unchecked)?;
+        if self.state.settings != text {
+            self.record_settings(is_unchecked || self.state.revision.is_unchecked)?;
         }
         self.settings.restored = Some(self.state.revision.number);
         self.effects.push_back(self.save_effect(text, stale.is_empty()));
@@ -195,7 +213,7 @@ impl<D: Disk> Worker<D> {
         {
             self.record_settings(is_unchecked)?;
         }
-        if self.config.applied != Some(self.applied()) {
+        if self.config.applied != Some(self.applied(true)) {
             self.effects.push_back(self.save_effect(None, true));
         }
         Ok(())
@@ -207,14 +225,12 @@ impl<D: Disk> Worker<D> {
     }
 
     fn save_effect(&self, restored: Option<String>, files_match: bool) -> Effect {
-        Effect::SaveSettings(SaveSettings {
-            restored,
-            applied: files_match.then(|| self.applied()),
-        })
+        Effect::SaveSettings(SaveSettings { restored, applied: Some(self.applied(files_match)) })
     }
 
-    fn applied(&self) -> Applied {
-        let text = self.state.settings.clone().unwrap_or_default();
+    fn applied(&self, files_match: bool) -> Applied {
+        let all = self.state.settings.as_deref().unwrap_or_default();
+        let text = if files_match { all } else { own_text(all) }.into();
         Applied { revision: Some(self.state.revision.number), text }
     }
 }

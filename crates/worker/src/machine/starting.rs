@@ -120,7 +120,8 @@ impl<D: Disk> Worker<D> {
         let is_free =
             |task: &str| self.space.shortage_of(task).is_none() && self.pause_of(task).is_none();
         let (tasks, window_left) = (&self.config.tasks, self.commits.window_left());
-        may_start.then(|| self.scheduler.next(tasks, window_left, is_free))?
+        let fits = |job| self.awaits_force(job).is_none();
+        may_start.then(|| self.scheduler.next(tasks, window_left, is_free, fits))?
     }
 
     /// On a full disk, a job would spend its reagent with nowhere to put the result. And a power

@@ -57,7 +57,6 @@ impl<D: Disk> Worker<D> {
         job: JobId,
         left: &mut Option<Room>,
     ) -> std::result::Result<(), String> {
-        self.awaits_force(job).map_or(Ok(()), Err)?;
         let name = self.scheduler[&job].task();
         let consumes = self.requires_key(name);
         if self.awaits_upload(name) {
@@ -161,7 +160,10 @@ impl<D: Disk> Worker<D> {
     pub(super) fn waiting_for(&self, job: &JobId) -> Option<String> {
         let active = self.scheduler.get(job)?;
         match active.stage() {
-            Stage::Queued => self.halt().or_else(|| self.blocking(active.task())),
+            Stage::Queued => self
+                .halt()
+                .or_else(|| self.misfit_ahead(Some(*job)))
+                .or_else(|| self.blocking(active.task())),
             Stage::Awaiting => self.sources.waiting_for(job),
             Stage::Launched if self.is_disk_used_up() => Some(DISK_FULL.into()),
             Stage::Exited(_) if self.space.are_mirrors_full() => Some(MIRRORS_FULL.into()),
@@ -182,6 +184,7 @@ impl<D: Disk> Worker<D> {
             .or(mirrors)
             .or_else(|| is_storing.then(storing)?)
             .or(queued)
+            .or_else(|| self.misfit_ahead(None))
             .or_else(upload)
             .or_else(|| self.sources.obstacle())
             .map(with_way_out)
@@ -223,6 +226,12 @@ impl<D: Disk> Worker<D> {
     /// lacking, the journal still has room.
     fn is_disk_used_up(&self) -> bool {
         self.journal.capacity().is_ok_and(|disk| disk.free < 1 << 20)
+    }
+
+    /// What the front of this job's queue, or of any, waits for if it no longer fits its task.
+    fn misfit_ahead(&self, of: Option<JobId>) -> Option<String> {
+        let mut fronts = self.state.revision.is_unchecked.then(|| self.scheduler.fronts(of))?;
+        fronts.find_map(|job| self.awaits_force(job))
     }
 
     /// What stops the starts of one task.

@@ -139,3 +139,40 @@ fn a_job_that_an_edit_at_a_restart_would_fail_does_so_when_forced() {
     bench.command(Command::Reload { force: true }).unwrap().unwrap();
     assert_eq!(bench.ending(job), (State::Failed, Some(false)));
 }
+
+#[test]
+fn an_edit_of_the_own_file_counts_while_an_included_one_is_not_back() {
+    let including = |own: &str, task| {
+        format!("include = ['shared.toml']{own}\0{}", NEWER.replace("newer", task))
+    };
+    for on_disk in ["newer", "older"] {
+        let mut bench = Bench::new();
+        let backup = back_up(&bench);
+        reload(&mut bench, &including(SETTINGS, "newer"));
+        restore(&mut bench, backup);
+        for _ in 0..2 {
+            bench.settings = including(&SETTINGS.replace("tasks.single", "tasks.edited"), on_disk);
+            bench.restart();
+            assert!(!has_task(&mut bench, "older") && !has_task(&mut bench, "single"));
+        }
+        assert!(has_task(&mut bench, "edited") && has_task(&mut bench, "newer"));
+    }
+}
+
+#[test]
+fn a_job_that_waits_for_its_task_holds_up_no_other_user() {
+    let mut bench = Bench::new();
+    bench.allow("bob", 1);
+    bench.add_tasks(NEWER);
+    bench.command(Command::Pause { task: None });
+    let misfit = bench.start(OWNER, "newer");
+    bench.settings = bench
+        .settings
+        .replace(NEWER, "[tasks.newer]\ncommand = ['/bin/true', '{n}']\nparams.n.type = 'int'\n");
+    bench.restart();
+    bench.command(Command::Resume { pause: None, task: None });
+    let request = bench.request(1, "newer", |it| it.params = [("n".into(), "1".into())].into());
+    let job = bench.submit(1, &request);
+    assert_eq!([job, misfit].map(|job| bench.runs(job)), [1, 0]);
+    assert!(bench.worker.status().waiting_for.unwrap().contains("--force"));
+}

@@ -36,6 +36,7 @@ impl Scheduler {
         tasks: &Tasks,
         window_left: usize,
         may_start: impl Fn(&str) -> bool,
+        fits: impl Fn(JobId) -> bool,
     ) -> Option<JobId> {
         let limit = |task: &str| {
             let limit = tasks.get(task).and_then(|task| task.slots);
@@ -45,9 +46,12 @@ impl Scheduler {
             |task: &str| limit(task).is_none_or(|it| self.started_by_task.of(task) < it);
         let consumes = |task: &str| tasks.get(task).is_none_or(|task| task.require_key);
         let held = |task: &str| self.fills_window(task, window_left) && !consumes(task);
-        let job = self.queue.peek(|task| {
-            below_limit(task) && !held(task) && self.fault_of(task).is_none() && may_start(task)
-        })?;
+        let job = self.queue.peek(
+            |task| {
+                below_limit(task) && !held(task) && self.fault_of(task).is_none() && may_start(task)
+            },
+            fits,
+        )?;
         let (active, task) = (&self.jobs[&job], self.jobs[&job].task());
         let may_go_ahead = || {
             self.runs.is_short(task)
@@ -59,6 +63,14 @@ impl Scheduler {
                 && active.inputs.as_ref().is_none_or(|it| it.size() <= MAX_AHEAD_INPUT_BYTES)
         };
         (self.started.len() < self.slots || may_go_ahead()).then_some(job)
+    }
+
+    /// The first queued job of each user and task, or only of this job's.
+    pub fn fronts(&self, like: Option<JobId>) -> impl Iterator<Item = JobId> {
+        let like = like.map(|job| &self.jobs[&job]);
+        let users = self.queue.users().filter(move |user| like.is_none_or(|it| it.user() == *user));
+        let fronts = users.flat_map(|user| self.queue.first_of_each_task(user));
+        fronts.filter(move |job| like.is_none_or(|it| it.task() == self.jobs[job].task()))
     }
 
     /// Takes a job from the queue. Returns whether it starts ahead of a slot.

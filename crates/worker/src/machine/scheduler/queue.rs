@@ -68,13 +68,26 @@ impl Queue {
     }
 
     /// The next job among the tasks that can start. A user with none of those keeps their place.
-    pub fn peek(&self, can_start: impl Fn(&str) -> bool) -> Option<JobId> {
+    /// A job that does not fit holds up only its user's later jobs of its task.
+    pub fn peek(
+        &self,
+        can_start: impl Fn(&str) -> bool,
+        fits: impl Fn(JobId) -> bool,
+    ) -> Option<JobId> {
         // Or every user would be looked at in vain, again and again.
         self.by_task.keys().find(|task| can_start(task))?;
         self.turns.iter().find_map(|user| {
             let tasks = self.users[user].tasks.iter().filter(|(task, _)| can_start(task));
-            tasks.filter_map(|(_, jobs)| jobs.front()).min().map(|&(_, job)| job)
+            tasks
+                .filter_map(|(_, jobs)| jobs.front())
+                .filter(|it| fits(it.1))
+                .min()
+                .map(|&(_, job)| job)
         })
+    }
+
+    pub fn users(&self) -> impl Iterator<Item = &str> {
+        self.turns.iter().map(String::as_str)
     }
 
     pub fn first_of_each_task(&self, user: &str) -> impl Iterator<Item = JobId> {
