@@ -311,6 +311,7 @@ impl Edit {
         let is_meant = |it: &&mut Party| it.kind == kind && it.name == name && it.is_live();
         for party in self.roster.parties_mut().filter(is_meant) {
             party.ended_ms = Some(time_ms);
+            party.revocations = party.revocations.or((kind == Kind::Person).then_some(0));
             keys.extend(party.keys.iter().filter(|&&key| key != signer));
         }
         // Even one that another entry names too, which `apply_revocations` spares.

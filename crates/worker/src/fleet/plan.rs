@@ -6,7 +6,7 @@ use sealrun_protocol::{
     Address, Hash,
     fleet::{FactId, Kind, Membership, Party, Roster},
 };
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 /// A change of grants, and the account that must commit with it.
 #[derive(Default)]
@@ -73,6 +73,15 @@ impl State {
         let named = self.fleet.open_accounts().filter(|(_, account)| account.name == name);
         let new = named.filter(|(_, account)| account.is_local != Some(true));
         new.map(|(&(fleet, id), it)| Record::Account(fleet, id, it.clone().made_local())).collect()
+    }
+
+    /// The names that have no grant by the word of the worker's own administrator, and not a fleet's.
+    pub fn revoked_locally(&self) -> BTreeSet<String> {
+        let by_fleet = |name: &String| {
+            self.fleet.accounts.values().any(|it| it.name == *name && it.is_local != Some(true))
+        };
+        let names = self.grants.values().map(|grant| &grant.name);
+        names.filter(|name| self.grant_named(name).is_none() && !by_fleet(name)).cloned().collect()
     }
 
     /// In an earlier release's account, only a grant that differs from the given one shows a local word.
@@ -221,8 +230,9 @@ impl Planner<'_> {
         let first = Some(person.replaces.unwrap_or(id));
         let mut entries = self.roster.parties(Kind::Person);
         let is_replaced = entries.any(|(_, next)| next.is_live() && next.replaces == first);
-        // A local grant passes to the next identity, unless a revocation came between.
-        let earlier = earlier.filter(|_| is_replaced && revocations.is_none());
+        // A local grant passes to the next identity, unless a revocation came between. An earlier
+        // release left no count, so its ending may have been one.
+        let earlier = earlier.filter(|_| is_replaced && revocations == Some(0));
         let account =
             Account { name, ended: true, earlier, limit, revocations, ..Account::default() };
         Some(match is_replaced {

@@ -295,11 +295,16 @@ impl<D: Disk> Worker<D> {
         }
         let records = new.into_iter().map(|(id, fact)| fleet::Record::Fact(fleet, id, fact));
         let records: Vec<_> = records.collect();
-        if !records.is_empty() {
-            self.reserve(codec::encoded_len(&records).min(MAX_ROSTER_BYTES))?;
-            self.fleet.is_applied = false;
+        if records.is_empty() {
+            return Ok(());
         }
-        records.into_iter().try_for_each(|record| self.record_for_fleet(record))
+        // Joining a fleet is no new invitation of the people who are in it.
+        let revoked = self.roster().is_none().then(|| self.state.revoked_locally());
+        let bytes = codec::encoded_len(&records) + revoked.as_ref().map_or(0, |_| PERSON_BYTES);
+        self.reserve(bytes.min(MAX_ROSTER_BYTES))?;
+        self.fleet.is_applied = false;
+        records.into_iter().try_for_each(|record| self.record_for_fleet(record))?;
+        revoked.iter().flatten().try_for_each(|name| self.note_local_word(name))
     }
 
     fn obey(&mut self, action: &Action) -> Result {

@@ -27,7 +27,13 @@ fn fleet() -> (Bench, Admin) {
     enrol(Bench::new())
 }
 
-fn enrol(mut bench: Bench) -> (Bench, Admin) {
+fn enrol(bench: Bench) -> (Bench, Admin) {
+    let (mut bench, admin) = join(bench);
+    assert!(bench.card(BOB).grant.is_some());
+    (bench, admin)
+}
+
+fn join(mut bench: Bench) -> (Bench, Admin) {
     let identity = Arc::new(Identity::from_text(&bench.users[OWNER].to_text()).unwrap());
     let replica = Replica::found("core".into(), ("ada".into(), identity.address()), Rng::seeded(2));
     let mut admin = Admin { identity, replica, successions: Vec::new() };
@@ -45,7 +51,6 @@ fn enrol(mut bench: Bench) -> (Bench, Admin) {
     admin.edit(&mut bench, |_| ());
     bench.settings.insert_str(0, &format!("fleet = '{}'", ticket.membership));
     bench.restart();
-    assert!(bench.card(BOB).grant.is_some());
     (bench, admin)
 }
 
@@ -55,6 +60,12 @@ impl Admin {
         let mut edit = self.replica.edit(self.identity.clone(), bench.now).unwrap();
         let value = change(&mut edit);
         self.replica.publish(edit, bench.now);
+        self.answer(bench);
+        value
+    }
+
+    /// Plays the relay's mirror.
+    fn answer(&mut self, bench: &mut Bench) {
         while let Some(LinkCommand::Send(mut datagram)) = self.replica.poll_command() {
             if let Some(Put::Roster(roster)) = codec::decode::<Query>(&datagram.data).unwrap().put {
                 let (digest, successions) = (Some(roster.digest()), self.successions.clone());
@@ -72,7 +83,6 @@ impl Admin {
             self.replica
                 .handle_link(&LinkEvent::Delivery(Delivery { from, head, data }), bench.now);
         }
-        value
     }
 
     fn is_confirmed(&self, bench: &mut Bench) -> bool {

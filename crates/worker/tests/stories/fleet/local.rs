@@ -1,11 +1,12 @@
 //! The word of the worker's own administrator, beside the roster's.
 
-use super::{Admin, BOB, DAY_MS, fleet};
+use super::{Admin, BOB, DAY_MS, fleet, join};
 use crate::bench::Bench;
 use sealrun_protocol::{
-    Identity,
-    fleet::{Edit, EditError, Grant, Terms},
+    Identity, Rng,
+    fleet::{Edit, EditError, Fact, Grant, Kind, Party, Replica, Terms},
     message::{ClientMessage, WorkerMessage},
+    route::{LinkEvent, MirrorInfo},
 };
 use sealrun_worker::Command;
 
@@ -128,5 +129,37 @@ fn a_local_change_of_identity_leaves_the_tasks_to_the_roster() {
     let (mut bench, mut admin) = fleet();
     say(&mut bench, |it| Command::Replacing(allow(it, "bob", OTHER, &[]).into()));
     publish(&mut bench, &mut admin, |edit| edit.disallow("bob", None));
+    assert_eq!([BOB, OTHER].map(|user| bench.card(user).grant), [None; 2]);
+}
+
+#[test]
+fn a_local_revocation_holds_when_the_worker_joins_a_fleet() {
+    let mut bench = Bench::new();
+    bench.allow("bob", BOB);
+    say(&mut bench, |_| Command::Revoke { name: "bob".into() });
+    let (mut bench, mut admin) = join(bench);
+    admin.tell(&mut bench);
+    bench.restart();
+    assert_eq!(bench.card(BOB).grant, None);
+    admin.invite(&mut bench, "bob", &terms(true), OTHER);
+    assert!(bench.card(OTHER).grant.is_some());
+}
+
+#[test]
+fn no_local_grant_passes_on_from_an_entry_that_an_earlier_release_ended() {
+    let (mut bench, mut admin) = fleet();
+    publish(&mut bench, &mut admin, |edit| edit.disallow("bob", None));
+    say(&mut bench, |it| allow(it, "bob", BOB, &["echo"]));
+    // All that its revocation left in the entry.
+    let mut roster = admin.replica.roster().clone();
+    let (id, bob) = roster.parties(Kind::Person).find(|it| it.1.name == "bob").unwrap();
+    roster.insert(id, Fact::Party(Party { ended_ms: Some(bench.now.wall_ms), ..bob.clone() }));
+    admin.replica = Replica::new(admin.replica.membership().clone(), roster, Rng::seeded(3));
+    let keys = Some(bench.identity.public().clone());
+    let mirror = MirrorInfo { node: "a".into(), keys, up: true, draining: false, id: None };
+    admin.replica.handle_link(&LinkEvent::Mirrors(vec![mirror]), bench.now);
+    admin.replica.read(bench.now);
+    admin.answer(&mut bench);
+    admin.invite(&mut bench, "bob", &terms(true), OTHER);
     assert_eq!([BOB, OTHER].map(|user| bench.card(user).grant), [None; 2]);
 }
