@@ -11,7 +11,8 @@ the time off.
 of those clocks imply. A stop also saves a reading.
 
 **Cost.** If most mirrors' clocks jump ahead while a worker is off, requests that wait for it expire early. If they lose
-as much time as the worker's does, as on one machine, the time off is still not counted.
+as much time as the worker's does, as on one machine, the time off is still not counted. Nor is it on
+[one mirror's word alone](a-nodes-wrong-clock-expires-left-jobs.md), past 15 minutes.
 
 **Tests.** The story `a_request_stays_expired_for_a_worker_that_returns_with_a_slow_clock`, and
 `testing/regressions/promises/restart-with-a-slow-clock-runs-an-expired-request.py`.

@@ -1,8 +1,8 @@
 //! Counts the time for which the worker was off, even if its clock is slow when it returns.
 //!
 //! The journal says by how much worker time leads each mirror's clock, so a start can tell from
-//! those clocks what worker time is now. That only ever moves it forward. A mirror whose clock is
-//! wrong, or that lies, can thus make a request expire early, but never late.
+//! those clocks what worker time is now. That only ever moves it forward, and for good. So a long
+//! step needs a second witness: another mirror, or this machine's clock having gone back.
 
 use super::{Mode, Result, Worker};
 use crate::state::record::Record;
@@ -14,6 +14,8 @@ use std::{collections::BTreeMap, mem, time::Duration};
 const NOISE_MS: u64 = 2000;
 /// After a jump of this machine's clock, the mirrors' are read again well within this.
 const SETTLING: Duration = Duration::from_secs(3);
+/// The longest step on one mirror's word alone.
+const DRIFT_MS: u64 = 15 * 60 * 1000;
 /// Keeps a lie from making worker time overflow.
 const LONGEST_ABSENCE_MS: u64 = 10 * 365 * 24 * 3600 * 1000;
 
@@ -35,6 +37,10 @@ impl<D: Disk> Worker<D> {
         let median = times.get(times.len().saturating_sub(1) / 2);
         if let Some(&time_ms) = median.filter(|&&it| it > own + NOISE_MS) {
             let behind_ms = (time_ms - own).min(LONGEST_ABSENCE_MS);
+            if times.len() == 1 && behind_ms > DRIFT_MS && !self.state.clock.has_stepped_back() {
+                tracing::warn!(behind_ms, "this machine's clock or its mirror's is wrong");
+                return;
+            }
             tracing::warn!(behind_ms, "by its mirrors' clocks, this machine's has lost time");
             self.state.clock.raise_to(own + behind_ms);
             self.state.clock.advance(self.now);

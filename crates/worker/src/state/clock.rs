@@ -55,6 +55,11 @@ impl Clock {
             || self.current.offset_ms.abs_diff(self.saved.offset_ms) > 1000
     }
 
+    /// Whether the wall clock has stepped back since the newest reading in the journal.
+    pub fn has_stepped_back(&self) -> bool {
+        self.current.offset_ms > self.saved.offset_ms
+    }
+
     /// Takes note of a reading in the journal.
     pub fn apply(&mut self, reading: Reading) {
         if self.counted.is_none() {
