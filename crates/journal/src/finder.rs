@@ -77,6 +77,19 @@ impl Finder {
         self.envelopes.pop_front()
     }
 
+    /// Whether most of the relay's mirrors have answered, among them all that are up, and most of the
+    /// lab's own. One of them then has any envelope that was confirmed.
+    pub fn has_heard_most(&self) -> bool {
+        let nodes = self.directory.nodes();
+        let silent = Vec::from_iter(nodes.iter().filter(|node| {
+            node.mirror.as_ref().is_none_or(|it| !self.answered.contains(&it.address))
+        }));
+        let own = self.own_mirrors.iter().filter(|it| self.answered.contains(it)).count();
+        silent.len() * 2 < nodes.len()
+            && silent.iter().all(|node| !node.up)
+            && (self.own_mirrors.is_empty() || own * 2 > self.own_mirrors.len())
+    }
+
     /// Whether every mirror has answered, so that no more envelopes will come.
     pub fn is_exhausted(&self) -> bool {
         let listed =

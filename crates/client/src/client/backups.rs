@@ -60,14 +60,14 @@ impl Client {
         {
             return Ok(keys);
         }
-        Ok(self.ask_for_keys(worker, mirrors, PATIENCE).await?.0)
+        Ok(self.ask_for_keys(worker, mirrors, PATIENCE, Finder::is_exhausted).await?.0)
     }
 
     /// Saves the sealed keys of every worker that this user administers. Call it before a rotation.
     pub async fn keep_backups(&self) -> Result<()> {
         let keep = async |(name, worker): (String, Address)| {
             let mirrors = self.state().core.book().mirrors_of(worker);
-            match self.ask_for_keys(worker, mirrors, PATIENCE).await {
+            match self.ask_for_keys(worker, mirrors, PATIENCE, Finder::has_heard_most).await {
                 Ok((_, envelope)) => {
                     let (dir, path) = (self.backups_dir(), self.backup_path(worker));
                     create_private_dir(&dir).at(&dir)?;
@@ -88,7 +88,9 @@ impl Client {
         let workers = files.filter_map(|file| file.file_name().to_str()?.parse().ok());
         let is_left = async |worker: Address| {
             let mirrors = self.state().core.book().mirrors_of(worker);
-            self.ask_for_keys(worker, mirrors, TIDYING_PATIENCE).await.is_err()
+            self.ask_for_keys(worker, mirrors, TIDYING_PATIENCE, Finder::has_heard_most)
+                .await
+                .is_err()
                 || fs::remove_file(self.backup_path(worker)).is_err()
         };
         let left = stream::iter(workers).map(is_left).buffer_unordered(AT_ONCE);
@@ -122,12 +124,13 @@ impl Client {
         worker: Address,
         mirrors: Vec<Address>,
         patience: Duration,
+        is_enough: fn(&Finder) -> bool,
     ) -> Result<(Identity, Vec<u8>), NoKeys> {
         let owner = self.home().identity();
         let link = Link::connect(self.home().relays().clone(), owner.clone(), None, Lane::Control);
         let mut finder = Finder::new(owner.clone(), worker, mirrors, Rng::system());
         let (give_up_at, mut offline) = (Now::system().tick + patience, None);
-        while !finder.is_exhausted() && Now::system().tick < give_up_at {
+        while !is_enough(&finder) && Now::system().tick < give_up_at {
             let wake_at = finder.poll_timeout().map_or(give_up_at, |at| at.min(give_up_at));
             match timeout_at(Now::instant(wake_at).into(), link.recv()).await {
                 Ok(LinkEvent::Down(why)) => offline = Some(why),
@@ -148,7 +151,7 @@ impl Client {
         }
         Err(match offline {
             Some(why) => NoKeys::Offline(why),
-            None if finder.is_exhausted() => NoKeys::Absent,
+            None if is_enough(&finder) => NoKeys::Absent,
             None => NoKeys::Unanswered,
         })
     }
