@@ -32,6 +32,9 @@ pub enum Command {
     /// An `Allow` or an `Invite` that may take its name from another address. No tasks then means
     /// those that the name has.
     Replacing(Box<Command>),
+    /// A change that is saved under this ID until it is confirmed. A backup may bring it back after a
+    /// later command has undone it, so it is obeyed once.
+    Once(u64, Box<Command>),
     Status,
     /// Answers with text for Prometheus.
     Metrics,
@@ -92,6 +95,9 @@ pub enum Command {
     },
 }
 
+/// An older one that a backup brings back is obeyed again, which only stops work.
+const REMEMBERED_COMMANDS: usize = 256;
+
 pub type Answer = std::result::Result<Value, String>;
 
 impl<D: Disk> Worker<D> {
@@ -135,6 +141,7 @@ impl<D: Disk> Worker<D> {
             command => {
                 let answer = match command {
                     Command::Replacing(command) => self.change(*command, true)?,
+                    Command::Once(id, command) => self.change_once(id, *command)?,
                     command => self.change(command, false)?,
                 };
                 self.after_policy(Step::Effect(Effect::Answer(number, answer)));
@@ -149,6 +156,17 @@ impl<D: Disk> Worker<D> {
         if self.mode == from {
             self.mode = to;
         }
+    }
+
+    fn change_once(&mut self, id: u64, command: Command) -> Result<Answer> {
+        if self.state.obeyed.contains(&id) {
+            return Ok(Ok(Value::Null));
+        }
+        // First, since a crash in between may repeat the command but must not lose it.
+        let answer = self.change(command, false)?;
+        let earlier = self.state.obeyed.rchunks(REMEMBERED_COMMANDS - 1).next();
+        self.record(Record::Obeyed([earlier.unwrap_or_default(), &[id]].concat()))?;
+        Ok(answer)
     }
 
     fn change(&mut self, command: Command, replace: bool) -> Result<Answer> {

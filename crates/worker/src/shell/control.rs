@@ -141,7 +141,7 @@ async fn answer(
         Ok(Call { version: VERSION, token: given, command })
             if Hash::of(&given.0) == Hash::of(&token.0) =>
         {
-            let path = unconfirmed.save(&command);
+            let (command, path) = unconfirmed.save(command);
             let answer = submit(command, &events).await?;
             path.iter().for_each(|path| unconfirmed::remove(path));
             answer

@@ -34,6 +34,8 @@ pub struct State {
     pub forgot_ms: Option<u64>,
     /// Every task that has ever had `require_key`.
     pub once_keyed: BTreeSet<String>,
+    /// The IDs of the latest saved commands that were obeyed.
+    pub obeyed: Vec<u64>,
     /// The unfinished jobs that are cancelled, and why.
     pub cancels: BTreeMap<JobId, String>,
     /// The last entry that gave up a result or forgot a key.
@@ -111,6 +113,7 @@ pub enum Subject {
     Cancel(JobId),
     Leads,
     OnceKeyed,
+    Obeyed,
     Dropped(JobId),
     Forgot,
 }
@@ -138,6 +141,7 @@ impl State {
             Record::Cancelled(job, why) => drop(self.cancels.insert(*job, why.clone())),
             Record::Leads(leads) => self.leads.clone_from(leads),
             Record::OnceKeyed(tasks) => self.once_keyed.clone_from(tasks),
+            Record::Obeyed(ids) => self.obeyed.clone_from(ids),
             Record::Dropped(job, deadline_ms) => drop(self.dropped.insert(*job, *deadline_ms)),
             Record::Forgot(time_ms) => self.forgot_ms = self.forgot_ms.max(Some(*time_ms)),
             Record::Invite(invite) => drop(self.invites.insert(invite.secret_hash, invite.clone())),
@@ -227,6 +231,7 @@ impl State {
             Subject::Cancel(job) => Some(Record::Cancelled(job, self.cancels.get(&job)?.clone())),
             Subject::Leads => Some(Record::Leads(self.leads.clone())),
             Subject::OnceKeyed => Some(Record::OnceKeyed(self.once_keyed.clone())),
+            Subject::Obeyed => Some(Record::Obeyed(self.obeyed.clone())),
             Subject::Dropped(job) => Some(Record::Dropped(job, *self.dropped.get(&job)?)),
             Subject::Forgot => self.forgot_ms.map(Record::Forgot),
             Subject::Invite(hash) => self.invites.get(&hash).cloned().map(Record::Invite),
@@ -421,6 +426,7 @@ impl Subject {
             Record::Cancelled(job, _) => Some(Self::Cancel(*job)),
             Record::Leads(_) => Some(Self::Leads),
             Record::OnceKeyed(_) => Some(Self::OnceKeyed),
+            Record::Obeyed(_) => Some(Self::Obeyed),
             Record::Dropped(job, _) => Some(Self::Dropped(*job)),
             Record::ForgetKeys(..) | Record::Forgot(_) => Some(Self::Forgot),
             Record::Invite(invite) => Some(Self::Invite(invite.secret_hash)),

@@ -176,3 +176,18 @@ fn a_job_that_waits_for_its_task_holds_up_no_other_user() {
     assert_eq!([job, misfit].map(|job| bench.runs(job)), [1, 0]);
     assert!(bench.worker.status().waiting_for.unwrap().contains("--force"));
 }
+
+#[test]
+fn a_saved_command_that_a_backup_brings_back_undoes_no_later_one() {
+    let mut bench = Bench::new();
+    let revoke = |id| Command::Once(id, Command::Revoke { name: "bob".into() }.into());
+    bench.allow("bob", 1);
+    let backup = back_up(&bench);
+    bench.command(revoke(1)).unwrap().unwrap();
+    bench.allow("bob", 1);
+    restore(&mut bench, backup);
+    for (id, is_allowed) in [(1, true), (2, false)] {
+        bench.command(revoke(id)).unwrap().unwrap();
+        assert_eq!(bench.card(1).grant.is_some(), is_allowed);
+    }
+}

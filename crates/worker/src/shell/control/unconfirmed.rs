@@ -36,26 +36,28 @@ impl Saved {
     }
 
     /// These commands commute, so they need no order. A full disk must not keep one from being obeyed.
-    pub fn save(&self, command: &Command) -> Option<PathBuf> {
+    /// Returns the command to obey, and its file.
+    pub fn save(&self, command: Command) -> (Command, Option<PathBuf>) {
         if !matches!(
             command,
             Command::Revoke { .. } | Command::Pause { .. } | Command::Cancel { .. }
         ) {
-            return None;
+            return (command, None);
         }
-        let path = self.0.join(format!("{:016x}.json", sealrun_protocol::Rng::system().u64()));
+        let id = sealrun_protocol::Rng::system().u64();
+        let (command, path) =
+            (Command::Once(id, command.into()), self.0.join(format!("{id:016x}.json")));
         let write = || {
             create_private_dir(&self.0)?;
-            replace_file(&path, &serde_json::to_vec(command)?)
+            replace_file(&path, &serde_json::to_vec(&command)?)
         };
-        write()
-            .inspect_err(|error| tracing::warn!(%error, "cannot write {}", path.display()))
-            .ok()?;
-        Some(path)
+        let written =
+            write().inspect_err(|error| tracing::warn!(%error, "cannot write {}", path.display()));
+        (command, written.is_ok().then_some(path))
     }
 }
 
-/// Synced, or a power cut could bring it back after a later command has undone it.
+/// Synced, since the worker remembers only so many commands.
 pub fn remove(path: &Path) {
     let sync = |()| File::open(path.parent().unwrap_or(path))?.sync_all();
     if let Err(error) = fs::remove_file(path).and_then(sync) {
