@@ -50,9 +50,16 @@ impl Entry<'_> {
         if self.kind() == FileType::RegularFile { self.stat.st_size as u64 } else { 0 }
     }
 
-    /// In seconds and nanoseconds.
-    pub fn modified(&self) -> (i64, u64) {
-        (self.stat.st_mtime, self.stat.st_mtime_nsec)
+    /// Those of its bytes that take room for its sake alone. Holes and hard links take none.
+    pub fn own_bytes(&self) -> u64 {
+        if self.stat.st_nlink > 1 { 0 } else { self.bytes().min(self.stat.st_blocks as u64 * 512) }
+    }
+
+    /// It wraps round, so it only shows a change.
+    pub fn modified_ns(&self) -> u64 {
+        (self.stat.st_mtime as u64)
+            .wrapping_mul(1_000_000_000)
+            .wrapping_add(self.stat.st_mtime_nsec)
     }
 
     /// Whether it is a folder that a walk passes over.

@@ -23,9 +23,10 @@ pub struct Sample {
     pub cpu_time: Duration,
     /// What the live ones have written to anything.
     pub written_bytes: u64,
-    /// The length of the logs and the job's files, and the latest time among those.
+    /// The length of the logs and the job's files.
     pub output_bytes: u64,
-    pub modified: (i64, u64),
+    /// The sum of those files' times. The latest alone could be that of a file that is dated ahead.
+    pub modified: u64,
     /// Whether one may have a file of the result open for writing, or has piped input to read.
     pub is_writing: bool,
 }
@@ -96,7 +97,7 @@ mod tests {
             let (cpu_ms, output_bytes, is_writing) = at(second);
             let (at, cpu_time) =
                 (began + Duration::from_secs(second), Duration::from_millis(cpu_ms));
-            Sample { at, cpu_time, written_bytes: 0, output_bytes, modified: (0, 0), is_writing }
+            Sample { at, cpu_time, written_bytes: 0, output_bytes, modified: 0, is_writing }
         };
         let mut linger = Linger::new(fixed.map(Duration::from_secs), sample(0));
         let is_due = |&second: &u64| {
@@ -127,7 +128,7 @@ mod tests {
 
     #[test]
     fn filling_a_file_that_has_its_full_length_is_work() {
-        let (at, cpu_time, modified) = (Instant::now(), Duration::ZERO, (0, 0));
+        let (at, cpu_time, modified) = (Instant::now(), Duration::ZERO, 0);
         let first = Sample {
             at,
             cpu_time,

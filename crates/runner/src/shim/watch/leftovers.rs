@@ -73,10 +73,10 @@ impl Watch<'_> {
     /// Also lists the processes by name.
     fn sample(&self) -> (Sample, String) {
         let activity = self.shim.children.activity();
-        let (mut is_writing, mut modified) = (activity.has_unread_input, (0, 0));
+        let (mut is_writing, mut modified) = (activity.has_unread_input, 0u64);
         // Careful tools write a result as scratch and then move it, so a change counts anywhere.
         let (output_bytes, is_all) = self.measure(|file| {
-            modified = modified.max(if file.bytes() > 0 { file.modified() } else { (0, 0) });
+            modified = modified.wrapping_add(if file.bytes() > 0 { file.modified_ns() } else { 0 });
             is_writing |= file.is_closed()
                 || activity.files_being_written.contains(&file.id())
                     && ![HOME, TMP].iter().any(|scratch| file.path.starts_with(scratch));
