@@ -78,6 +78,8 @@ impl Sandbox {
         slot: &Path,
         siblings: Option<Siblings>,
     ) -> io::Result<Self> {
+        // A fault of the worker's own disk must not pass for a missing folder.
+        find(slot)?;
         let mut present = Vec::new();
         for path in private {
             present.extend(if_reachable(find(path))?);
@@ -318,9 +320,13 @@ fn find(path: &Path) -> io::Result<Found> {
     Ok((path.canonicalize()?, path.metadata()?))
 }
 
-/// What the shim cannot reach, no task can. A shortage proves nothing.
+/// What the shim cannot reach, as on a share that is failing, no task can. A shortage of the
+/// shim's own proves nothing.
 fn if_reachable(found: io::Result<Found>) -> io::Result<Option<Found>> {
-    found.map(Some).or_else(|error| if super::is_shortage(&error) { Err(error) } else { Ok(None) })
+    found.map(Some).or_else(|error| match Errno::from_io_error(&error) {
+        Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::AGAIN) => Err(error),
+        _ => Ok(None),
+    })
 }
 
 /// Covers the private folder that holds the slot.
