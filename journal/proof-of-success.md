@@ -22,6 +22,8 @@ But `pkill sealrun` reaches shims and no task, and should not spoil a run of two
 | Doubt only jobs that end soon after the signal | Parking may take any time, and a unit may wait for ever. |
 | Look afterwards whether the task survived without a handler | A handler may have removed itself, as Node's `once` does. |
 | **Clear the doubt if the task had no handler before the signal, and is alive 2 s later** | Chosen. The signal would have killed it. |
+| **Clear it too if that task, seen without a handler since, exits by itself over 1 s after the signal** | Added. A sooner exit may only mean that the signal reached a child first. |
+| Clear it if some child without a handler survives | It would spare a script with `trap ... EXIT`. But `pkill -f sealrun` reaches a task by its paths and not its children, and a run that parked would succeed. |
 
 If the task dies and is reported before the shim's own signal comes, the job is `failed` or, after an exit with 0, `succeeded`. A kill of a whole control
 group usually takes the shim first, as the older process, and systemd's last step stops all processes before it signals any.

@@ -15,7 +15,7 @@ use super::logs::{Logs, MEMORY_BYTES};
 use super::{Order, Running, Shim};
 use crate::folders::{self, OUT};
 use crate::os::{self, Reaped};
-use crate::verdict::Verdict;
+use crate::verdict::{Status, Verdict};
 use crate::wire::Offer;
 use crate::{End, Finished, Output};
 use leftovers::Orphans;
@@ -39,6 +39,8 @@ const TRICKLE_EVERY: Duration = Duration::from_millis(250);
 const LONGEST_EXEC: Duration = Duration::from_secs(60);
 /// A signal that goes to every process has reached them all by then.
 const SIGNAL_SPREADS: Duration = Duration::from_secs(2);
+/// A task that exits sooner after it may have done so because it had reached a child first.
+const EXIT_TELLS_AFTER: Duration = Duration::from_secs(1);
 
 /// Fails if the program did not run for a reason that may pass.
 pub fn watch(shim: &mut Shim, offer: &Offer, running: Running) -> io::Result<Finished> {
@@ -56,6 +58,7 @@ pub fn watch(shim: &mut Shim, offer: &Offer, running: Running) -> io::Result<Fin
         orphans: None,
         is_unguarded: false,
         signalled_at: None,
+        is_still_unguarded: false,
         cpu_time: Duration::ZERO,
         linger: None,
         term_at: offer.launch.timeout.and_then(|it| Some((began.checked_add(it)?, End::TimedOut))),
@@ -124,6 +127,8 @@ struct Watch<'a> {
     is_unguarded: bool,
     /// When the shim was last sent SIGTERM, unless the task is known to have been spared.
     signalled_at: Option<Instant>,
+    /// Whether it was also found so at a check since.
+    is_still_unguarded: bool,
     /// Of the processes that have ended.
     cpu_time: Duration,
     /// From the task's own exit until what it left running is stopped.
@@ -170,13 +175,18 @@ impl Watch<'_> {
     fn reap(&mut self) -> bool {
         let was_running = self.verdict.end().is_none();
         if self.shim.children.take_signals() {
-            self.signalled_at = Some(Instant::now());
+            (self.signalled_at, self.is_still_unguarded) = (Some(Instant::now()), false);
             self.verdict.handle_shutdown();
         }
         let (reaped, none_left) = self.shim.children.reap(&mut self.process, &mut self.cpu_time);
         for child in reaped {
             match child {
-                Reaped::Task(exit) => self.verdict.handle_exit(exit),
+                Reaped::Task(exit) => {
+                    if matches!(exit, Ok(Status::Code(_))) && self.is_still_unguarded {
+                        self.spare_after(EXIT_TELLS_AFTER);
+                    }
+                    self.verdict.handle_exit(exit);
+                }
                 Reaped::Failed(pid, name, status) => {
                     self.verdict.handle_helper_exit(&name, status, self.sent_to(pid));
                 }
@@ -298,7 +308,7 @@ impl Watch<'_> {
         self.tripwire.advance();
         self.stamps.advance();
         self.mark_started();
-        self.check_signal(now);
+        self.check_signal();
         self.check_paths();
         if self.disk_failing {
             self.linger.iter_mut().for_each(|linger| linger.excuse(now));
@@ -323,18 +333,18 @@ impl Watch<'_> {
     }
 
     /// `pkill sealrun` reaches shims and no task. One that outlives the signal unguarded shows that.
-    fn check_signal(&mut self, now: Instant) {
-        match self.signalled_at {
-            None => self.is_unguarded = self.process.would_die_of_term(),
-            Some(at)
-                if now > at + SIGNAL_SPREADS
-                    && self.is_unguarded
-                    && self.process.would_die_of_term() =>
-            {
-                self.signalled_at = None;
-                self.verdict.handle_spared();
-            }
-            Some(_) => {}
+    fn check_signal(&mut self) {
+        if self.signalled_at.is_none() {
+            self.is_unguarded = self.process.would_die_of_term();
+        } else if self.is_unguarded && self.process.would_die_of_term() {
+            self.is_still_unguarded = true;
+            self.spare_after(SIGNAL_SPREADS);
+        }
+    }
+
+    fn spare_after(&mut self, spread: Duration) {
+        if self.signalled_at.take_if(|at| at.elapsed() > spread).is_some() {
+            self.verdict.handle_spared();
         }
     }
 

@@ -1,0 +1,13 @@
+# A SIGTERM to shims alone interrupts jobs that finish whole (partly open)
+
+- **Found by.** A model that reviewed the fixes to the runner.
+- **How it showed.** After `killall sealrun`, two jobs were `interrupted` with exit code 0: a bash script with `trap ...
+  EXIT`, and a task with no handler that exited 1.5 s later. No release had this.
+- **Cause.** The shim takes its own SIGTERM for a shutdown, unless the task has no handler and is alive 2 s later.
+- **Fix.** An exit of such a task over 1 s after the signal now clears the doubt too. The script's case is open: bash
+  handles SIGTERM for that trap, and looks just like a task that parks its instrument and exits with 0. [The
+  options](../proof-of-success.md#a-shutdown) would bring back that false success, which is worse.
+- **Cost.** A shutdown is missed if it reaches a task's child over 1 s after the shim, and the task then exits before
+  its own signal comes.
+- **Tests.** `testing/regressions/runner/a-sigterm-to-shims-alone-interrupts-whole-jobs.py`.
+  `testing/regressions/runner/a-sigterm-to-shims-alone-interrupts-a-script-with-a-trap.py` is expected to fail.
