@@ -11,8 +11,8 @@ spent.
 other promise it starts as before.
 A request with inline inputs is accepted on the same terms.
 
-**Cost.** A promise does not shrink as its job writes. Once a run has left less free than its whole `reserve`, small
-jobs now wait for its end, as large ones did.
+**Cost.** On a tight disk, small jobs wait for the room that a run [has yet to
+write](a-run-that-has-written-its-room-shuts-out-small-jobs.md).
 
 **Tests.** The story `a_small_job_does_not_take_the_room_of_a_run`, and
 `testing/regressions/results/small-results-take-a-runs-room.py`.

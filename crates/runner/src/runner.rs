@@ -13,7 +13,7 @@ use crate::folders::{self, Folders};
 use crate::shared::SharedQueue;
 use crate::supervisor::Supervisor;
 use crate::wire::Setup;
-use crate::{Adoptee, Finished, Launch, Output, Siblings, SupervisorId, os};
+use crate::{Adoptee, Finished, Launch, Output, Siblings, SupervisorId, inputs, os};
 
 const MAX_SLOTS: u16 = 4096;
 
@@ -154,6 +154,20 @@ impl Runner {
             tracing::warn!(%job, %error, "cannot read the job's log");
         }
         bytes
+    }
+
+    /// The room that a running job has taken since its start, or less. Blocks while it counts.
+    pub fn written_bytes(&self, job: JobId) -> io::Result<u64> {
+        let (folders, mut bytes) = (&self.0.folders, 0u64);
+        let workspaces = folders.slots()?.into_iter().map(|slot| folders.workspace(slot, job));
+        for folder in workspaces.chain([folders.job(job)]) {
+            os::walk(&folder, |entry| {
+                bytes = bytes.saturating_add(entry.own_bytes());
+                Ok(())
+            })?;
+        }
+        let given = folders::if_present(inputs::recorded_bytes(&folders.input_list(job)))?;
+        Ok(bytes.saturating_sub(given.unwrap_or(0)))
     }
 
     /// The logs and files that an earlier run left of this job. After an error, ask again later.

@@ -36,6 +36,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         the_default_limit_does_not_stop_a_reagents_run,
         no_log_is_dropped_however_far_past_the_limit,
         a_fault_is_waited_out_and_never_passes_for_no_output,
+        only_the_room_that_a_job_has_taken_counts_as_written,
         files_that_the_first_release_left_in_a_slot_are_salvaged,
     ]
 }
@@ -455,13 +456,33 @@ fn a_fault_is_waited_out_and_never_passes_for_no_output() {
     let done = fault(&|| fs::write(rig.lab().join("go"), "").unwrap());
     assert_eq!((&done.end, &done.remarks), (&End::Exited(0), &Remarks::default()));
     assert_eq!(rig::logs(&done.output).0 + &read(out(&done).join("a")), "log\n1\n");
+    let (delays, delayed) = std::sync::mpsc::channel();
+    rig.runner.on_delay(move |job, why| delays.send((job, why)).unwrap());
     assert!(fault(&|| rig.script(2, "true", "")).remarks.may_start_later);
+    // A lasting fault is put off too, but only one that may pass is announced.
+    let (delayed, why) = delayed.try_recv().unwrap();
+    assert!(delayed == job(2) && why.unwrap().contains("Too many open files"));
     assert_eq!(rig.run(2, "true", "").end, End::Exited(0));
 
     // A link that leads to itself fails every look at the job's folder.
     let folder = rig.top().join(format!("worker/run/jobs/{}", job(3)));
     std::os::unix::fs::symlink(&folder, &folder).unwrap();
     assert!(rig.runner.try_salvage(job(3)).is_err());
+}
+
+fn only_the_room_that_a_job_has_taken_counts_as_written() {
+    let rig = Rig::new(1);
+    fs::create_dir_all(rig.runner.inputs_dir(job(1))).unwrap();
+    fs::write(rig.runner.inputs_dir(job(1)).join("a"), [1; 50_000]).unwrap();
+    let script = format!(
+        "mv $0 .; truncate -s 1G holes; seq 1000 >b; seq 1000 >$TMPDIR/c; seq 9 >d; ln d e; \
+         echo >{}/written; sleep 600",
+        rig.lab().display()
+    );
+    let task = format!("command = ['sh', '-c', {script:?}, '{{x}}']\nparams.x.type = 'file'");
+    rig.launch(1, &task, &[("x", "a")]);
+    until(|| !rig.read("written").is_empty());
+    assert_eq!(rig.runner.written_bytes(job(1)).unwrap(), 2 * 3893);
 }
 
 fn files_that_the_first_release_left_in_a_slot_are_salvaged() {

@@ -1,7 +1,7 @@
 //! Turns a stored blob back into files.
 
 use super::Unpack;
-use sealrun_archive::{Error, Header, Inline, Manifest, Staging};
+use sealrun_archive::{Entry, Error, Header, Inline, Kind, Manifest, Staging};
 use sealrun_protocol::{
     blob::{Shape, runs},
     job::Payload,
@@ -17,11 +17,16 @@ pub fn save_stored(store_dir: &Path, payload: &Payload, dest: &Path) -> Result<b
 
 /// What a file system rounds each file and folder up to, as a rule.
 const BLOCK_BYTES: u64 = 4096;
+/// An empty file has no block, but its name takes room, and on some file systems its inode.
+const EMPTY_FILE_BYTES: u64 = 512;
 
 /// What an archive's files take on a disk.
 pub(super) fn bytes_as_files(manifest: &Manifest) -> u64 {
-    let blocks = |len: u64| len.div_ceil(BLOCK_BYTES).max(1);
-    manifest.files().iter().map(|entry| blocks(entry.len)).sum::<u64>().saturating_mul(BLOCK_BYTES)
+    let bytes = |entry: &Entry| match (entry.kind, entry.len) {
+        (Kind::File | Kind::Program, 0) => EMPTY_FILE_BYTES,
+        (_, len) => len.div_ceil(BLOCK_BYTES).max(1).saturating_mul(BLOCK_BYTES),
+    };
+    manifest.files().iter().map(bytes).fold(0, u64::saturating_add)
 }
 
 /// What a job's own inputs take as files. `None` if their listing cannot be read.

@@ -39,6 +39,8 @@ pub enum Effect {
         folder: Option<PathBuf>,
         op: DiskOp,
     },
+    /// Counts what these running jobs have written. Answer: [`Worker::handle_measured`].
+    Measure(Vec<JobId>),
     /// Deletes a job's folder.
     Discard(Disposable),
     /// Sets aside any output that a job's folder has, and deletes the rest.

@@ -378,6 +378,7 @@ impl<D: Disk> Worker<D> {
             || self.uploads.has_parked() && !self.scheduler.is_empty()
             || self.left.needs_rechecks()
             || self.space.is_short()
+            || self.space.relies_on_measures()
             || self.sources.needs_rechecks()
             || self.scheduler.storing() > 0
             || self.scheduler.is_held_up()
@@ -395,6 +396,7 @@ impl<D: Disk> Worker<D> {
         self.cancel_unreleased()?;
         self.scheduler.recheck_faults(self.now.tick);
         self.recheck_room();
+        self.measure_runs();
         self.commands.extend(self.sources.recheck());
         self.recheck_packing()?;
         self.sessions.tidy(self.now.tick);

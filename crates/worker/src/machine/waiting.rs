@@ -1,7 +1,9 @@
 //! What jobs need before they start, and what they are waiting for.
 
 use super::{
-    Effect, Result, Worker, pauses,
+    Effect, Result, Worker,
+    ending::unstarted,
+    pauses,
     scheduler::{Active, Stage},
     space::{DISK, MIRRORS, Need, Promise, Room, sealed},
 };
@@ -9,7 +11,7 @@ use crate::blobs::Call;
 use bytesize::ByteSize;
 use sealrun_protocol::{
     JobId,
-    job::{Payload, Request},
+    job::{Payload, Request, State},
 };
 use sealrun_storage::Disk;
 
@@ -125,6 +127,14 @@ impl<D: Disk> Worker<D> {
         let (Stage::Staging, Some(inputs)) = (active.stage(), active.inputs.clone()) else {
             return Ok(());
         };
+        // A reagent's key is not spent for that, since the owner may yet enlarge the disk.
+        if !self.requires_key(active.task())
+            && self.journal.capacity().is_ok_and(|disk| (1..bytes).contains(&disk.size))
+        {
+            let why =
+                format!("its inputs take {} as files, more than all of {DISK}", ByteSize(bytes));
+            return self.end(job, unstarted(State::Failed, &why));
+        }
         let more = Room::on_disk(bytes) - self.own_inputs_room(job);
         self.space.input_bytes.insert(job, bytes);
         if let Err(why) = self.room_left().take(more) {

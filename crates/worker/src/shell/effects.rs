@@ -39,6 +39,7 @@ impl Shell {
                 worker.handle_log(session, (job, stream, offset), bytes);
             }
             Effect::Pack { job, folder, op } => outputs.perform(job, folder, op),
+            Effect::Measure(jobs) => outputs.measure(jobs),
             Effect::Discard(proof) => outputs.discard(proof),
             Effect::Rescue(job) => outputs.rescue_later(job),
             Effect::Keep(purpose, blob) => store.call(Call::Keep(purpose, blob)),

@@ -115,6 +115,15 @@ impl Outputs {
         }));
     }
 
+    /// Leaves out a job whose files cannot be counted.
+    pub fn measure(&self, jobs: Vec<JobId>) {
+        let (runner, events) = (self.folders.runner.clone(), self.events.clone());
+        let measure = move |job| Some((job, runner.written_bytes(job).ok()?));
+        tokio::spawn(on_thread(move || {
+            _ = events.send(Event::Measured(jobs.into_iter().filter_map(measure).collect()));
+        }));
+    }
+
     pub fn discard(&mut self, proof: Disposable) {
         let output = self.open.remove(&proof.job());
         _ = self.to_sweep.send(Sweep::Discard(proof, output));

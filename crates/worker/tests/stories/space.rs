@@ -255,6 +255,41 @@ fn a_small_job_does_not_take_the_room_of_a_run() {
 }
 
 #[test]
+fn a_small_job_need_not_leave_free_what_a_run_has_written() {
+    let mut bench = with_disk(1000, BIG);
+    let run = bench.start(OWNER, "big");
+    leave_free(&bench, 200);
+    let measure = |bench: &mut Bench, megabytes| {
+        let asked = (0..30).find_map(|_| {
+            bench.pass(Duration::from_secs(1));
+            bench.effects.extract_if(.., |it| matches!(it, Effect::Measure(_))).next()
+        });
+        assert!(matches!(asked, Some(Effect::Measure(jobs)) if jobs == [run]));
+        bench.worker.handle_measured(vec![(run, megabytes * MB)], bench.now);
+        bench.pass(Duration::from_secs(2));
+    };
+    let small = bench.start(OWNER, "echo");
+    measure(&mut bench, 400);
+    assert_eq!(bench.running, [run]);
+    measure(&mut bench, 500);
+    assert_eq!(bench.running, [run, small]);
+    bench.finish(small);
+    // It has deleted them, and may write them again.
+    measure(&mut bench, 0);
+    bench.start(OWNER, "echo");
+    assert_eq!(bench.running, [run]);
+}
+
+#[test]
+fn inputs_whose_blocks_pass_the_disks_size_fail_their_job() {
+    let mut bench = with_disk(1000, "");
+    let request = bench.request(OWNER, "echo", |it| it.inputs = sealrun_archive::inline(b"", b""));
+    let job = bench.submit(OWNER, &request);
+    tell(&mut bench, BlobEvent::Outgrown(job, 1100 * MB));
+    assert_eq!(bench.ending(job), (State::Failed, Some(false)));
+}
+
+#[test]
 fn inputs_of_many_small_files_wait_for_the_room_of_their_blocks() {
     let mut bench = with_disk(1000, BIG);
     let unpacks =

@@ -6,6 +6,7 @@
 mod estimate;
 mod room;
 mod uploads;
+mod written;
 
 pub use estimate::Need;
 pub use room::{DISK, MIRRORS, Promise, Room, sealed};
@@ -16,6 +17,7 @@ use estimate::{Recent, Share};
 use sealrun_protocol::{Address, JobId, limits::MAX_INLINE_BYTES};
 use sealrun_runner::Tasks;
 use std::collections::{BTreeMap, HashMap};
+use written::Written;
 
 /// Never promised, so that the journal and small results go on.
 const MARGIN: Share = Share { one_in: 32, most: 64 << 20 };
@@ -29,6 +31,7 @@ pub struct Space {
     promises: BTreeMap<JobId, Promise>,
     /// Their sum.
     promised: Promise,
+    written: Written,
     /// Retained results and inputs that are still to come back to the disk. They are owed it too.
     pub returning: u64,
     /// What the inputs of some jobs have turned out to take as files.
@@ -71,6 +74,7 @@ impl Space {
 
     /// Replaces what the job was owed.
     pub fn set_promise(&mut self, job: JobId, new: Promise) {
+        self.written.forget(&job);
         let is_nothing = new == Promise::default();
         let old =
             if is_nothing { self.promises.remove(&job) } else { self.promises.insert(job, new) };
@@ -85,9 +89,16 @@ impl Space {
         free - self.promised.room - Room::on_disk(MARGIN.of(disk_size) + self.returning)
     }
 
-    /// Small jobs and requests may use half of the margin too.
+    /// Small jobs and requests may use half of the margin too, and need not leave free what runs
+    /// have already written.
     pub fn left_for_small_things(&self, free: u64) -> Room {
-        Room::on_disk(free.saturating_sub(self.owed() + MARGIN.of(self.disk_size) / 2))
+        let owed = self.owed().saturating_sub(self.written.total());
+        Room::on_disk(free.saturating_sub(owed + MARGIN.of(self.disk_size) / 2))
+    }
+
+    /// A run may delete what it has written, so it must then be measured again and again.
+    pub fn relies_on_measures(&self) -> bool {
+        self.written.total() > 0
     }
 
     /// The bytes of the disk that are spoken for.
