@@ -1,13 +1,28 @@
-# A failed `helper &` goes unseen if it ends before its script (no fix exists)
+# A failed `helper &` goes unseen if it ends before its script (open)
 
 - **Found by.** A model that tested the runner.
 - **How it showed.** `gzip <raw >reads.gz &` was killed while the script went on, and the job succeeded with a cut file.
 - **Cause.** The shell reaps its own children, so the shim never sees their ends.
-- **Fix.** None is possible. `false & sleep 1` must fail, and `false & sleep 1; wait $! || :` must succeed, since the
-  script handled the error. Under `strace`, bash makes the same `wait4` calls with the same results for both, and so
-  does dash: a shell reaps a child at once, and `wait` only reads its memory. So even ptrace or process accounting could
-  not tell them apart. Failing for every exit with an error would fail each `if grep -q`, and failing for every kill
-  each `timeout`. The manual promised too much, and now tells scripts to `wait $!`.
-- **Cost.** None.
+- **What holds.** No fix from outside is exact for every shell. `false & sleep 1` must fail, and
+  `false & sleep 1; wait $! || :` must succeed. Under `strace`, bash makes the same `wait4` calls with the same results
+  for both, and so does dash: a shell reaps a child at once, and `wait` only reads its memory. The manual now tells
+  scripts to `wait $!`.
+- **What did not.** We first concluded that no fix exists, since any would fail each `if grep -q` and each `timeout`. A
+  model that reviewed this refuted it. Only a `&` child opens `/dev/null` as its input and ignores SIGINT and SIGQUIT
+  before its exec. And `timeout` kills with SIGTERM, which is excused already.
+- **Left to try.** The reviewer tried the basis of both on plain shells. Neither has been tried inside sealrun.
+  - Trace the task, and fail or annotate a job whose background child died of a crash signal, such as the SIGXFSZ of
+    the reported case. That is wrong only for a crash that the script handled, but ptrace has real costs.
+  - For bash, name this file in `BASH_ENV`. It tells the pair above apart, catches SIGXFSZ, and passes `grep -q` and
+    `timeout`. A script's own traps replace it.
+
+    ```bash
+    unset BASH_ENV; set -T
+    declare -A _bg _seen
+    trap '[[ -z ${!:-} ]] || _bg[$!]=1' DEBUG
+    wait() { local p; for p in "$@"; do _seen[$p]=1; done; builtin wait "$@"; }
+    trap 'for _p in "${!_bg[@]}"; do [[ ${_seen[$_p]:-} ]] || kill -0 $_p 2>/dev/null || builtin wait $_p || exit 97; done' EXIT
+    ```
+
 - **Tests.** `testing/regressions/runner/failed-helper-that-the-shell-reaps-succeeds.py` shows it, and is expected to
   fail.
