@@ -306,8 +306,12 @@ impl<D: Disk> Worker<D> {
                 _,
             ) if !self.may_have_forgotten(request) => Decision::Declare(own),
             (Some(verdict), ..) => Decision::Declare(verdict),
-            (None, Some(verdict), _) if self.can_record() => Decision::Settle(verdict),
-            (None, Some(_), _) => Decision::NotNow(Wait::Busy),
+            (None, Some(_), _) if self.commits.is_backed_up() => Decision::NotNow(Wait::Busy),
+            // A cancel may use the room that is kept for ending jobs.
+            (None, Some(verdict), _) if cancel || self.journal.has_room() => {
+                Decision::Settle(verdict)
+            }
+            (None, Some(_), _) => Decision::NotNow(Wait::DiskFull),
             // This copy may be stale, and a newer one may know the grant.
             (.., None) => Decision::NotNow(Wait::NoGrant),
             (.., Some(grant)) if !grant.live => Decision::Declare(ungranted(spent)),
