@@ -10,5 +10,8 @@ static.
 
 **Fix.** The folder is unlocked explicitly, and the cache is one for each process.
 
+**Open.** A forked child can still hang, more rarely: at the 23rd try of its script, where it took one or two. The lock
+that it inherits now has not been traced, and that script is expected to fail.
+
 **Tests.** `testing/regressions/connectors/fetch-hangs-after-a-fork.py`, and
 `testing/regressions/connectors/child-forked-during-a-tls-dial-hangs.py`.

@@ -1,0 +1,11 @@
+# Pushed results delay a receipt (open)
+
+**Found by** a model that tested the relay.
+
+**How it shows.** On a slow line, a receipt waited seconds behind two results of 2 MB.
+
+**Cause.** Results of that size are pushed on the control connection.
+
+**Open.** No fix has been tried. They belong on the bulk connection.
+
+**Test.** `testing/regressions/relay/pushed-results-delay-a-receipt.py`, which is expected to fail.
