@@ -150,16 +150,21 @@ fn no_local_grant_passes_on_from_an_entry_that_an_earlier_release_ended() {
     let (mut bench, mut admin) = fleet();
     publish(&mut bench, &mut admin, |edit| edit.disallow("bob", None));
     say(&mut bench, |it| allow(it, "bob", BOB, &["echo"]));
-    // All that its revocation left in the entry.
+    let before = bench.registers.clone();
+    let ticket = admin.edit(&mut bench, |edit| {
+        edit.revoke("bob").and_then(|()| edit.invite("bob", &terms(true))).unwrap()
+    });
+    // That release wrote the same, but no count.
     let mut roster = admin.replica.roster().clone();
-    let (id, bob) = roster.parties(Kind::Person).find(|it| it.1.name == "bob").unwrap();
-    roster.insert(id, Fact::Party(Party { ended_ms: Some(bench.now.wall_ms), ..bob.clone() }));
+    let (id, bob) = roster.parties(Kind::Person).find(|it| !it.1.is_live()).unwrap();
+    roster.insert(id, Fact::Party(Party { revocations: None, ..bob.clone() }));
+    bench.registers = before;
     admin.replica = Replica::new(admin.replica.membership().clone(), roster, Rng::seeded(3));
     let keys = Some(bench.identity.public().clone());
     let mirror = MirrorInfo { node: "a".into(), keys, up: true, draining: false, id: None };
     admin.replica.handle_link(&LinkEvent::Mirrors(vec![mirror]), bench.now);
     admin.replica.read(bench.now);
     admin.answer(&mut bench);
-    admin.invite(&mut bench, "bob", &terms(true), OTHER);
+    admin.hand_over(&mut bench, &Identity::from_seed(ticket.seed), OTHER);
     assert_eq!([BOB, OTHER].map(|user| bench.card(user).grant), [None; 2]);
 }
