@@ -20,8 +20,9 @@ from cluster import Cluster, Failure, expect, wait_until
 
 SIZES = {"small": 2000, "medium": 50_000, "large": 6_000_000}
 SHEETS = ("keyed", "keyless")
-# A release took these for different reagents. The first four are now spellings of one key.
-SPENT_KEYS = ["40117", "40117.0", "40,117", "40.117", "Fc-é-1", "lot-7.00", "5,000", "1.10", "1.1"]
+SPENT_KEYS = ["40117", "Fc-é-1", "lot-7.00", "5,000", "1.10", "1.1", "007", "7"]
+# Releases before 0.3.0 took these for other reagents than the first above.
+NUMBERINGS = ["40117.0", "40,117", "40.117"]
 NEW_SPELLINGS = ["fC-É-1", "lot-7", "5000"]
 
 
@@ -29,7 +30,9 @@ class Upgrade:
     def __init__(self, cluster: Cluster, rows: int, kill: bool) -> None:
         self.cluster, self.rows, self.kill = cluster, rows, kill
         # Fleets, deletion and shims that outlive their worker came with 0.2.0.
-        self.is_first_release = cluster.run("nobody", "--version").endswith("0.1.0")
+        release = cluster.run("nobody", "--version").split()[-1]
+        self.is_first_release = release == "0.1.0"
+        self.spent_keys = SPENT_KEYS + NUMBERINGS * (release in ("0.1.0", "0.2.0"))
         self.workers = ["lab"] if self.is_first_release else ["lab", "seq"]
         self.how = signal.SIGKILL if kill else signal.SIGTERM
         self.digests: dict[str, str] = {}
@@ -66,7 +69,7 @@ class Upgrade:
             if not self.is_first_release:
                 cluster.run("ada", f"wait {deleted}")
                 cluster.run("ada", f"delete {deleted}")
-        for key in SPENT_KEYS:
+        for key in self.spent_keys:
             job = cluster.job("ada", f"run {worker} reagent tag={worker}-{key} --key {worker}-{key}")
             self.digests[f"{worker}-{key}"] = job["outcome_digest"]
         eve = f"eve-{worker}"
@@ -177,7 +180,7 @@ class Upgrade:
     def check_keys(self, home: str) -> None:
         cluster = self.cluster
         for worker in self.workers:
-            for key in (f"{worker}-{key}" for key in SPENT_KEYS):
+            for key in (f"{worker}-{key}" for key in self.spent_keys):
                 job = cluster.job(home, f"run {worker} reagent tag={key} --key {key} --wait 1m")
                 expect(job["outcome_digest"] == self.digests[key], f"{key} has another outcome now")
             for key in NEW_SPELLINGS:
@@ -193,7 +196,7 @@ class Upgrade:
         wait_until(
             "all keys are uploaded", lambda: "upload" not in cluster.attempt("ada", "fleet status").stderr
         )
-        for key in SPENT_KEYS + NEW_SPELLINGS:
+        for key in self.spent_keys + NEW_SPELLINGS:
             cluster.run("deputy", f"run newer reagent tag=elsewhere --key seq-{key} --wait 1m", 16)
 
     def expect_nothing(self, home: str, job: str) -> None:
