@@ -87,7 +87,7 @@ impl<D: Disk> Call<'_, D> {
                 Ok(Answer::Done)
             })?,
             ToMirror::Redirect(to) if to.worker.address() != self.caller => return Ok(None),
-            ToMirror::Redirect(_) if !self.has_place() => Answer::Full,
+            ToMirror::Redirect(_) if !self.may_redirect() => Answer::Full,
             ToMirror::Redirect(to) => {
                 if is_new_redirect(self.store, &to) {
                     self.change(Change::Redirect(to))?;
@@ -144,7 +144,13 @@ impl<D: Disk> Call<'_, D> {
 
     fn has_place(&self) -> bool {
         self.room.is_some()
-            && (self.store.worker(&self.caller).is_some() || self.gate.admits(self.caller, 0))
+            && (self.store.worker(&self.caller).is_some_and(Worker::has_place)
+                || self.gate.admits(self.caller, 0))
+    }
+
+    fn may_redirect(&self) -> bool {
+        self.room.is_some()
+            && (self.store.worker(&self.caller).is_some() || self.gate.admits_redirect(self.caller))
     }
 
     fn append(

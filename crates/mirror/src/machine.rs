@@ -207,10 +207,15 @@ impl<D: Disk> Mirror<D> {
         self.registers.set_restore(restore);
     }
 
-    /// The bytes kept for each worker.
+    /// The bytes kept for each worker that has a place.
     pub fn usage(&self) -> impl Iterator<Item = (Address, u64)> {
         let payer = |address| self.registers.claimant(&address).unwrap_or(address);
-        let workers = self.store.index.workers.iter().filter(|(address, _)| !is_tray(address));
+        let workers = self
+            .store
+            .index
+            .workers
+            .iter()
+            .filter(|(address, it)| !is_tray(address) && it.has_place());
         workers.map(move |(&address, worker)| {
             (payer(address), worker.used_bytes() + self.left.bytes(address))
         })

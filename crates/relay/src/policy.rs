@@ -9,7 +9,7 @@ use sealrun_protocol::{Address, Hash, codec};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A tenth of a mirror's places, so that no one token can take them all.
-const DEFAULT_PLACES: u64 = 20_000;
+pub(crate) const DEFAULT_PLACES: u64 = 20_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Policy {

@@ -4,7 +4,10 @@
 //! it has logged in as a worker with a token, which gives it one of that institute's places here.
 //! The mirror never forgets a ballot, so a place is not given back.
 
-use crate::{policy::Policy, router::Router};
+use crate::{
+    policy::{DEFAULT_PLACES, Policy},
+    router::Router,
+};
 use sealrun_protocol::Address;
 use std::collections::{BTreeMap, HashSet};
 
@@ -17,6 +20,8 @@ pub struct Quotas {
     /// Changes whenever `accounts` does.
     version: u64,
     institutes: BTreeMap<String, Use>,
+    /// How many each institute has been allowed since the mirror opened.
+    redirects: BTreeMap<String, u64>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -45,6 +50,16 @@ impl Quotas {
         if has_room {
             used.bytes = used.bytes.saturating_add(bytes);
         }
+        has_room
+    }
+
+    /// Whether a worker may leave the addresses of its lab's own mirrors. That takes no place.
+    pub fn admit_redirect(&mut self, worker: Address, router: &Router) -> bool {
+        let Some(name) = router.institute_of(worker) else { return router.is_open() };
+        let places = router.policy().institute(name).map_or(0, |it| it.places());
+        let count = self.redirects.entry(name.into()).or_default();
+        let has_room = *count < places.max(DEFAULT_PLACES);
+        *count += u64::from(has_room);
         has_room
     }
 

@@ -9,16 +9,30 @@ use std::sync::Arc;
 pub struct Gate {
     admits: Arc<dyn Fn(Address, u64) -> bool + Send + Sync>,
     room: Arc<dyn Fn(Address) -> u64 + Send + Sync>,
+    redirects: Arc<dyn Fn(Address) -> bool + Send + Sync>,
 }
 
 impl Gate {
     pub fn new(admits: impl Fn(Address, u64) -> bool + Send + Sync + 'static) -> Self {
-        Self { admits: Arc::new(admits), room: Arc::new(|_| u64::MAX) }
+        Self {
+            admits: Arc::new(admits),
+            room: Arc::new(|_| u64::MAX),
+            redirects: Arc::new(|_| true),
+        }
     }
 
     /// `room` is what is left of a worker's quota. It is asked for each reply, so it must be quick.
     pub fn with_room(self, room: impl Fn(Address) -> u64 + Send + Sync + 'static) -> Self {
         Self { room: Arc::new(room), ..self }
+    }
+
+    /// `admits` is asked before the first redirect of a worker that has no place, and needs none.
+    pub fn with_redirects(self, admits: impl Fn(Address) -> bool + Send + Sync + 'static) -> Self {
+        Self { redirects: Arc::new(admits), ..self }
+    }
+
+    pub fn admits_redirect(&self, worker: Address) -> bool {
+        (self.redirects)(worker)
     }
 
     pub fn room(&self, worker: Address) -> u64 {

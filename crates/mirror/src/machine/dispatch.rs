@@ -1,7 +1,14 @@
 //! Opens each datagram, and hands it to the part that answers it.
 
 use super::{MAX_PENDING_BYTES, Mirror, access::Read};
-use crate::{Error, blobs::Gate, calls::Call, registers, space::Space, store::Store};
+use crate::{
+    Error,
+    blobs::Gate,
+    calls::Call,
+    registers,
+    space::Space,
+    store::{Store, Worker},
+};
 use bytes::Bytes;
 use sealrun_protocol::{
     Address, Envelope, Now, codec,
@@ -138,6 +145,6 @@ impl<D: Disk> Mirror<D> {
 fn admits<D: Disk>(space: &Space, gate: &Gate) -> impl FnOnce(&Store<D>, Address, u64) -> bool {
     |store, key, bytes| {
         Some(bytes) <= space.room_for(store, &key)
-            && (store.worker(&key).is_some() || gate.admits(key, 0))
+            && (store.worker(&key).is_some_and(Worker::has_place) || gate.admits(key, 0))
     }
 }

@@ -196,6 +196,11 @@ impl Worker {
         self.results.as_ref().map_or(self.bytes, |results| results.added_to(self.bytes))
     }
 
+    /// One that has only left a redirect here has none.
+    pub fn has_place(&self) -> bool {
+        self.redirect.is_none() || self.ballot != Ballot::default() || self.bytes > 0
+    }
+
     pub fn lacks_from(&self) -> Option<u64> {
         Some(self.results.as_ref()?.lacks?.0)
     }

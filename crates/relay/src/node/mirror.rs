@@ -60,10 +60,17 @@ async fn serve(shared: &Arc<Shared>, config: Config) -> Result<(), sealrun_mirro
 fn gate(shared: Weak<Shared>) -> Gate {
     let same = shared.clone();
     let room = move |worker| same.upgrade().map_or(0, |shared| lock(&shared.quotas).room(worker));
+    let same = shared.clone();
+    let admits_redirect = move |worker| {
+        let Some(shared) = same.upgrade() else { return false };
+        let mut quotas = lock(&shared.quotas);
+        shared.hub.with(|router, _| quotas.admit_redirect(worker, router))
+    };
     Gate::new(move |worker, bytes| {
         let Some(shared) = shared.upgrade() else { return false };
         let mut quotas = lock(&shared.quotas);
         shared.hub.with(|router, _| quotas.admit(worker, bytes, router))
     })
     .with_room(room)
+    .with_redirects(admits_redirect)
 }

@@ -9,9 +9,11 @@ impl Process {
         lock(&self.quotas).keep_only(self.mirror.usage().map(|(worker, _)| worker));
         let (quotas, router) = (self.quotas.clone(), self.router.clone());
         let same = quotas.clone();
+        let (counts, logins) = (quotas.clone(), router.clone());
         let gate =
             Gate::new(move |worker, bytes| lock(&quotas).admit(worker, bytes, &lock(&router)))
-                .with_room(move |worker| lock(&same).room(worker));
+                .with_room(move |worker| lock(&same).room(worker))
+                .with_redirects(move |worker| lock(&counts).admit_redirect(worker, &lock(&logins)));
         self.blobs.blobs.set_gate(gate.clone());
         self.mirror.set_gate(gate);
     }
