@@ -9,6 +9,7 @@ const LAB: &str = env!("CARGO_BIN_EXE_sealrun-lab");
 
 async fn lab(dir: &Path, arguments: &str) -> Value {
     let mut command = Command::new(LAB);
+    command.env("SEALRUN_RUNTIME_DIR", "runtime");
     let output = command.args(arguments.split(' ')).current_dir(dir).output().await.unwrap();
     serde_json::from_slice(&output.stdout)
         .unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr)))

@@ -15,6 +15,8 @@ fn pass(arguments: &str) -> Value {
 
 fn lab(arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_sealrun-lab"));
+    // Each party's memo is then in its own folder, and none is left behind.
+    command.env("SEALRUN_RUNTIME_DIR", "runtime");
     command.args(arguments.split(' ')).args([
         "--dir",
         env!("CARGO_TARGET_TMPDIR"),
@@ -99,6 +101,7 @@ fn children_die_with_a_killed_lab() {
     let parent = std::fs::canonicalize(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let dir = tempfile::tempdir_in(parent).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_sealrun-lab"));
+    command.env("SEALRUN_RUNTIME_DIR", "runtime");
     command.args(["chaos", "--workers=2", "--users=2", "--jobs=100", "--dir"]).arg(dir.path());
     let mut lab = command.stderr(Stdio::piped()).spawn().unwrap();
     std::io::Read::read_exact(lab.stderr.as_mut().unwrap(), &mut [0]).unwrap();

@@ -101,6 +101,8 @@ impl Scratch {
             .args(shlex::split(line).unwrap())
             .current_dir(self.0.path())
             .env("SEALRUN_HOME", self.path(home))
+            // Each party's memo is then in its own folder, and none is left behind.
+            .env("SEALRUN_RUNTIME_DIR", "runtime")
             .env("SEALRUN_PARENT_PID", std::process::id().to_string())
             .envs(variables.iter().copied())
             .stdin(Stdio::null())
