@@ -403,7 +403,8 @@ async fn settle(link: &Link, errand: &mut impl Errand, patience: Duration) -> Re
     let (give_up_at, mut offline) = (Now::system().tick + patience, None);
     while let Some((due_at, commands)) = errand.poll() {
         if Now::system().tick >= give_up_at {
-            let full = "most of the relay's mirrors did not answer, or have no room";
+            let full = "most of the relay's mirrors did not answer, have no room, or have rebooted and wait \
+                for a node that is down";
             return Err(offline.unwrap_or(full.into()));
         }
         for command in commands {

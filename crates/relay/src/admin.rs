@@ -295,11 +295,14 @@ pub(crate) fn disks_advice(may_lose_a_disk: bool) -> &'static str {
     match may_lose_a_disk {
         true => {
             "the next one can go, with no roster, rule or left job lost. Workers refill a new disk \
-             only while they run"
+             only while they run, and one that was off when a node rebooted needs all its \
+             mirrors to start"
         }
         false => {
             "replace none yet: a node is away or still merging, this is the only one, or jobs that \
-             were left for a worker need every disk until that worker has run"
+             were left for a worker need every disk until that worker has run. If a node is away \
+             and another has rebooted, fleets and starting workers wait. Start it, or if it is \
+             gone for good, run `sealrun relay forget URL`"
         }
     }
 }

@@ -141,6 +141,26 @@ fn one_of_two_members_vouches_for_the_log() {
     assert_eq!((world.journal(0).epoch(), world.payloads(0)), (epoch, vec!["spent".into()]));
 }
 
+/// The worker's memo shows that it lacks none of its own commits, but not that no copy has run.
+#[test]
+fn one_of_two_members_does_not_vouch_after_a_reboot() {
+    let mut world = with_two_members();
+    let (epoch, snapshot) = (world.journal(0).epoch(), world.nodes[1].disk.copy());
+    world.cut_power(0, 0);
+    let own_memo = std::mem::take(&mut world.settings.memo);
+    let clone = world.add_copy(world.copies[0].disk.copy());
+    world.lead(clone);
+    world.commit(clone, b"started");
+    world.cut_power(clone, 0);
+
+    world.wipe_node(0);
+    world.restore_node(1, &snapshot);
+    world.nodes[1].mirror.judge_store(Default::default(), None, false);
+    world.settings.memo = own_memo;
+    world.lead(0);
+    assert_ne!(world.journal(0).epoch(), epoch, "its queue may have run");
+}
+
 #[test]
 fn a_leader_does_not_leave_out_a_silent_member_that_could_vouch_for_another_copy() {
     let mut world = with_two_members();

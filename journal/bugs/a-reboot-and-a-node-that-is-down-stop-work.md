@@ -1,0 +1,21 @@
+# A reboot and a node that is down stop work
+
+**Open.** **Found by** a model that reviewed the fixes to the journal. 0.3.0 did not have it.
+
+**How it shows.** One of three nodes is down, and another reboots. Fleets then start no job, and nobody can be revoked.
+And a worker that was off during any node's reboot, or the upgrade from 0.3.0, does not start while one node is down.
+Both last until that node returns or is forgotten. Nothing is lost or run twice.
+
+**Cause.** It is the price of [doubting a rebooted disk](../snapshots.md), which ended two ways to run a job twice.
+
+**Done.** The hosting guide, `relay status` and a fleet command's error state the cost, and the first two the way out.
+
+**Not built.**
+- A worker whose own memo is current could skip the wait. But one that was switched off has no memo, and a memo does
+  not show that no copy of the worker has run.
+- A rebooted mirror could compare each worker's ballot and position with its peers', and drop the doubt where it is not
+  behind. That would mend the start. It needs a new exchange, and the model's check.
+- A node that stops in order could leave its position in a peer's memory. That would spare fleets a planned reboot.
+
+**Tests**, expected to fail: `testing/regressions/core/one-node-down-and-a-past-reboot-keep-a-worker-from-starting.py` and
+`testing/regressions/fleet/a-reboot-while-one-node-is-down-stops-fleets-and-revocations.py`.
