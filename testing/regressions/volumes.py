@@ -1,5 +1,7 @@
 """Disks that can go back to a snapshot."""
 
+import ctypes
+
 from rig import *
 
 
@@ -34,3 +36,29 @@ def node_on_a_volume(rig, index):
     rig.start_relay(index)
     time.sleep(3)
     return volume
+
+
+class Machines(Rig):
+    """Each process has a memory of its own, which a reboot blanks."""
+
+    def memory(self, name):
+        return self.dir / f"{name}.memory"
+
+    def spawn(self, name, *args, user="alice", env=None):
+        self.memory(name).mkdir(mode=0o700, exist_ok=True)
+        env = {"SEALRUN_RUNTIME_DIR": str(self.memory(name))} | (env or {})
+        return super().spawn(name, *args, user=user, env=env)
+
+    def reboot(self, name):
+        need(name not in self.processes, f"set-up: {name} still runs")
+        shutil.rmtree(self.memory(name))
+
+
+def silent_share(path):
+    """Calls on it wait until the descriptor is closed."""
+    server = os.open("/dev/fuse", os.O_RDWR)
+    options = f"fd={server},rootmode=40000,user_id=0,group_id=0".encode()
+    need(
+        ctypes.CDLL(None).mount(b"share", bytes(path), b"fuse", 0, options) == 0, "cannot mount a FUSE share"
+    )
+    return server

@@ -1,0 +1,18 @@
+# A job that is confirmed as left never runs
+
+**Found by** the models that fixed left jobs, and reproduced on real processes by another.
+
+**How it shows.** `submit --leave` exited with 0, and nothing ran. The user's access had been ended and given again
+since the home saved its card; or the worker had refused the same request unheard, and was off again; or two of three
+nodes then lost their disks.
+
+**Cause.** The mirrors take a request without knowing its grant or an earlier refusal, and the worker later drops or
+refuses it. A worker that finds most mirrors gone begins a new epoch, in which no left request runs.
+
+**Open.** The first two need the mirrors to know more: the grant's number, and refusals.
+
+**Tests,** in `testing/regressions/`, which are expected to fail:
+
+- `client/job-left-under-an-ended-grant-never-runs.py`
+- `connectors/leave-confirms-a-refused-job-while-its-worker-is-off-again.py`
+- `connectors/left-job-is-lost-with-two-disks.py`

@@ -1,0 +1,23 @@
+"""Node 2 misses a claim, and nodes 0 and 1 lose their disks while the claim's worker is off. In the control only node 0 does."""
+
+from sites import *
+
+TRIGGER = not os.environ.get("CONTROL")
+
+
+def case_a_fleets_key_outlasts_the_loss_of_most_nodes_while_its_worker_is_off():
+    with Rig(relays=3) as rig:
+        two_instruments(rig)
+        rig.kill("relay2")
+        rig.cli("run", "seq", *FC1, user="ada")
+        rig.kill("seq"), rig.kill("relay0"), rig.kill("relay1")
+        for index in range(1 + TRIGGER):
+            shutil.rmtree(rig.dir / f"relay{index}")
+        for index in range(3):
+            rig.start_relay(index)
+        rig.cli("run", "seq2", "spend", "tag=back", "--wait", "40s", user="bob")
+        rig.cli("run", "seq2", *FC1, user="bob", ok=False)
+        started_once(rig)
+
+
+main(globals())
