@@ -16,3 +16,9 @@ worker would refuse is no problem if it has a job already. The two tests are nar
 `testing/regressions/client/edited-row-gets-the-job-with-the-old-value.py`,
 `testing/regressions/client/sheet-with-spent-lookalike-keys-is-refused.py`,
 `testing/regressions/client/value-is-taken-for-a-header-or-a-rounded-number.py`.
+
+**A second round.** Another model then broke that fix. A plate could not be resumed once a corrected row equalled a
+one-row trial, so two shared rows no longer count against a sheet that plainly continues its path. A second header `Tag`
+ran as a job under the one heading `tag`; since `TAG` may as well be a value, both are now errors, and the script above
+accepts that refusal. A key that the worker had refused counted as spent. The scripts are
+`an-edited-sheet-cannot-be-resumed.py`, `a-second-header-runs-as-a-job.py` and `a-refused-key-passes-the-sheets-check.py`.

@@ -134,6 +134,7 @@ fn check_key(row: &Row, task: &TaskInfo) -> Option<Problem> {
     let message = match row.key.as_deref() {
         None if task.require_key => format!("the task {} needs a key", task.name),
         Some(key) if job_key::is_rounded(key) => BadKey::Rounded(key.into()).to_string(),
+        Some(key) if let Err(why @ BadKey::TooLong) = job_key::check(key) => why.to_string(),
         Some("") => "a key cannot be empty; leave it out, or give one".into(),
         _ => return None,
     };

@@ -200,18 +200,19 @@ fn doubtful(
     keyless: usize,
 ) -> Result<Option<&Earlier>> {
     let is_own = |it: &&Earlier| Some(it.series) == of_path;
+    let is_continued = earlier.iter().filter(is_own).any(|it| it.is_version);
     // Whether it has run too many rows that a series has not for them to be mere controls.
     let outruns = |series: Option<Hash>| {
         let sheets = earlier.iter().filter(|it| Some(it.series) == series);
         let run = HashSet::<&Hash>::from_iter(sheets.flat_map(|it| &it.shared));
         move |it: &&Earlier| match it.shared.iter().filter(|row| !run.contains(row)).count() {
             0 => false,
-            more => is_own(it) || it.is_version || more > CONTROL_ROWS || 2 * more >= keyless,
+            more if is_own(it) || more > CONTROL_ROWS => true,
+            more => !is_continued && (it.is_version || 2 * more >= keyless),
         }
     };
     let Some(rival) = earlier.iter().rfind(outruns(of_path)) else {
         // A new sheet may have been saved over last week's.
-        let is_continued = earlier.iter().filter(is_own).any(|it| it.is_version);
         return Ok(earlier.iter().rfind(is_own).filter(|_| !is_continued));
     };
     ensure!(

@@ -27,12 +27,10 @@ pub fn read(
     let headings = Vec::from_iter(headings.iter().map(|name| (*name, is_repeated(name))));
     // Sheets that were joined end to end repeat their header.
     let is_header = |record: &Record| {
-        // Under one heading, a cell in another letter case may be a value.
-        if table.header.filled() == 1 {
-            return record.cells == table.header.cells;
-        }
-        let alike = record.headings().zip(table.header.headings()).filter(|(a, b)| is_alike(a, b));
         let filled = table.header.filled();
+        // Under one heading, a cell in another letter case may be a value.
+        let is_same = |(a, b): &(&str, &str)| a == b || filled > 1 && is_alike(a, b);
+        let alike = record.headings().zip(table.header.headings()).filter(is_same);
         record.filled() == filled && alike.filter(|(name, _)| !name.is_empty()).count() == filled
     };
     let rows = table.rows(text).filter(move |record| !is_header(record));
@@ -87,9 +85,9 @@ fn entry(headings: &[(&str, bool)], separator: char, record: Record) -> Result<E
     if let Some(first) = record.first().filter(|it| is_comment(it) && !is_formula_error(it)) {
         return Ok(Entry::Comment(number, first.into()));
     }
-    if headings.iter().filter(|(name, _)| !name.is_empty() && record.has(name)).count() > 1 {
-        let why =
-            "it looks like a second header, which differs from the first; run each sheet alone";
+    let named = headings.iter().filter(|(name, _)| !name.is_empty());
+    if named.clone().filter(|(name, _)| record.has(name)).count() >= named.count().min(2) {
+        let why = "it looks like a second header, which differs from the first; run each sheet alone or, if it is a value, add a column";
         return Err(Problem::in_row(number, why));
     }
     let first = record.cells.first().map_or("", String::as_str);

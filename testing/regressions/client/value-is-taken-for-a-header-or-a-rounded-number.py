@@ -1,4 +1,4 @@
-"""Two sheets that 0.3.0 read correctly."""
+"""No row is dropped in silence, and a small number is not called rounded."""
 
 from steps import *
 
@@ -10,7 +10,8 @@ def check(rows, count, *flags):
         rig.add_worker("w", rig.add_user())
         done = rig.cli("batch", rig.sheet(rows), "--worker", "w", "--task", "spend", *flags, ok=False)
         need(
-            len(rig.starts()) == count,
+            len(rig.starts()) == count
+            or (not rig.starts() and "row 3: it looks like a second" in done.stderr),
             f"exit {done.returncode}, {done.stderr.strip()!r}, starts {dict(rig.starts())}",
         )
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use futures_util::future::join_all;
-use sealrun_client::{Client, Error, Rehearsal, Spec, Worker};
+use sealrun_client::{Client, Error, JobState, Rehearsal, Spec, Worker};
 use sealrun_protocol::Rng;
 use sealrun_sheet::{
     self as sheet, Catalogue, Checked, Columns, Job, Known, Problem, Rerun, Series, Sheet,
@@ -150,7 +150,10 @@ async fn checked_sheet(client: &Client, args: &Batch) -> Result<Checked> {
     let checked = checked.map_err(|problems| args.reject(&problems))?;
     let unless_spent = async |(index, problem): &(usize, Problem)| {
         let Job { worker, key, .. } = &checked.jobs[*index];
-        client.resolve(&format!("{worker}/{}", key.as_ref()?)).await.err().map(|_| problem.clone())
+        let reference = format!("{worker}/{}", key.as_ref()?);
+        let job = async { client.job(client.resolve(&reference).await?).await };
+        let is_spent = job.await.is_ok_and(|job| job.state != JobState::Refused);
+        (!is_spent).then(|| problem.clone())
     };
     let problems = join_all(checked.unless_spent.iter().map(unless_spent)).await;
     let problems = Vec::from_iter(problems.into_iter().flatten());
