@@ -155,3 +155,4 @@ keeper is a shim.
 | [What binds the flood](what-binds-the-flood.md) | Where the rest of its time goes, and what was tried against that. |
 | [Datagrams between a client and a worker](client-datagrams.md) | What each job costs there, the client's share of the storm after a node dies, and each of its throttles. |
 | [The flood on NATS](flood-on-nats.md) | The fairest form of the same flood on NATS JetStream. |
+| [What the fixes of 0.4.0 cost](what-the-fixes-cost.md) | The flood and a single job, before and after. |
