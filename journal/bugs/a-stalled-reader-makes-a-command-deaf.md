@@ -6,10 +6,12 @@
 
 **Cause.** The write blocked the only thread, which also handles the signals.
 
-**Fix.** Another thread ends the process with exit code 1 if a write has stood still for 1 s after a signal, or for 10 s
-once `--wait` has ended.
+**Fix.** Another thread ends the process with exit code 1 if a write has stood still for 1 s after a signal.
+Doing so after `--wait` too [cut off slow readers](a-slow-reader-is-cut-off.md), and was undone.
 
-**Cost.** A thread and a few descriptors. A pager that is left alone past `--wait` gets the output cut short, with an
-error.
+**Cost.** A thread and a few descriptors.
+
+**Still open.** `--wait` alone does not end such a command:
+`testing/regressions/field/stalled-reader-outlasts-wait.py`.
 
 **Tests.** `testing/regressions/field/stalled-reader-makes-a-command-deaf-to-signals.py`.

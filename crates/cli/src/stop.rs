@@ -1,6 +1,5 @@
 //! When a command stops waiting: at Ctrl-C, at SIGTERM, or at the end of `--wait`.
 
-use std::future::pending;
 use std::io;
 use std::time::Duration;
 
@@ -9,9 +8,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::{log, output, streams};
 
-/// How long a reader may take nothing once a signal has come, and once `--wait` has ended.
+/// How long a reader may take nothing once a signal has come.
 const STALL_AFTER_SIGNAL: Duration = Duration::from_secs(1);
-const STALL_AFTER_WAIT: Duration = Duration::from_secs(10);
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 
 pub struct Stop {
@@ -54,16 +52,16 @@ impl Stop {
     }
 
     /// A write to a reader that has stalled holds up the command's only thread, so another ends the
-    /// process then. That loses nothing: a result counts as collected only once it is written.
+    /// process at a signal. That loses nothing: a result counts as collected only once it is written.
+    ///
+    /// The end of `--wait` cuts nothing: a reader that is busy with a row looks like one that has stalled.
     pub fn watch_output(&self) {
-        let deadline = self.deadline;
-        let watch = move || -> io::Result<()> {
+        let watch = || -> io::Result<()> {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             runtime.block_on(async {
-                let stop = Self { deadline, ..Self::after(None)? };
-                stop.within(pending::<()>()).await;
-                if stop.unless_interrupted(until_stalled(STALL_AFTER_WAIT)).await.is_none() {
-                    until_stalled(STALL_AFTER_SIGNAL).await;
+                crate::os::stop_signal()?.await;
+                while streams::stalled_for() < STALL_AFTER_SIGNAL {
+                    sleep(CHECK_EVERY).await;
                 }
                 // Standard error may have stalled too.
                 if log::start().is_ok() {
@@ -78,11 +76,5 @@ impl Stop {
         };
         // A command that is short of threads does its work all the same.
         let _ = std::thread::Builder::new().name("stop".into()).spawn(watch);
-    }
-}
-
-async fn until_stalled(limit: Duration) {
-    while streams::stalled_for() < limit {
-        sleep(CHECK_EVERY).await;
     }
 }
