@@ -6,8 +6,8 @@
 
 **Cause.** Large rows are saved one at a time, and each was given its own time to connect.
 
-**Fix.** Once a download has stalled past the limit, no other begins unless one has moved since.
+**Fix.** Once a download has stalled past the limit, no other of that worker begins unless one has moved since.
 
-**Cost.** A later row fails as `stalled` even if its own worker could have sent it.
+**Cost.** A later row of that worker fails as `stalled` even if a mirror could have sent it.
 
 **Tests.** `testing/regressions/client/batch-overruns-wait-for-each-large-row.py`.

@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use indicatif::ProgressBar;
 use sealrun_client::{Client, Error, Job, JobState, Progress, Renamed, Saved};
+use sealrun_protocol::Address;
 use sealrun_protocol::limits::MAX_INLINE_BYTES;
 use sealrun_protocol::message::Stream;
 use serde::Serialize;
@@ -30,21 +31,25 @@ const FIRST_STALL: Duration = Duration::from_secs(4);
 pub struct LastProgress {
     moved_at: Mutex<Option<Instant>>,
     is_warned: AtomicBool,
-    /// One was given up, and none has moved since.
-    has_stalled: AtomicBool,
+    /// The workers of which a download was given up, and none has moved since.
+    stalled: Mutex<HashSet<Address>>,
 }
 
 impl LastProgress {
-    fn note(&self) {
+    fn note(&self, worker: Address) {
         *self.moved_at() = Some(Instant::now());
         self.is_warned.store(false, Ordering::Relaxed);
-        self.has_stalled.store(false, Ordering::Relaxed);
+        self.stalled().remove(&worker);
     }
 
     fn warn_once(&self) {
         if !self.is_warned.swap(true, Ordering::Relaxed) {
             output::note("the download is standing still; trying on");
         }
+    }
+
+    fn stalled(&self) -> MutexGuard<'_, HashSet<Address>> {
+        self.stalled.lock().expect("no panic under this lock")
     }
 
     fn moved_at(&self) -> MutexGuard<'_, Option<Instant>> {
@@ -76,11 +81,12 @@ pub async fn save(
     (last_progress, bar): (&LastProgress, ProgressBar),
     stop: &Stop,
 ) -> Result<Saved> {
+    let worker = job.worker_address;
     let (mut has_begun, is_on_disk) = (false, &AtomicBool::new(false));
     let download = client.fetch(job.request, dir, move |now: Progress| {
         // The first report only gives the size.
         if std::mem::replace(&mut has_begun, true) {
-            last_progress.note();
+            last_progress.note(worker);
         }
         is_on_disk.store(now.is_on_disk, Ordering::Relaxed);
         bar.set_length(now.total);
@@ -90,14 +96,15 @@ pub async fn save(
     let disk_work = async {
         loop {
             sleep(FIRST_STALL / 4).await;
-            is_on_disk.load(Ordering::Relaxed).then(|| last_progress.note());
+            is_on_disk.load(Ordering::Relaxed).then(|| last_progress.note(worker));
         }
     };
     let download = async { tokio::select!(saved = download => saved, never = disk_work => never) };
     // Otherwise each of a sheet's downloads would wait out the same silence.
-    let saved = match is_large(job) && last_progress.has_stalled.load(Ordering::Relaxed) {
-        true => Err(stalled()),
-        false => while_moving(download, last_progress, stop).await,
+    let is_skipped = is_large(job) && last_progress.stalled().contains(&worker);
+    let saved = match is_skipped {
+        true => Err(stalled("another download from its worker has stood still")),
+        false => while_moving(download, worker, last_progress, stop).await,
     };
     // A pipeline expects the folder even if the job left nothing.
     let saved = saved.and_then(|saved| Ok(std::fs::create_dir_all(dir).map(|()| saved)?));
@@ -122,7 +129,7 @@ pub async fn print(client: &Client, job: &Job, saved: Option<&Saved>, stop: &Sto
     let mut sink = |stream, bytes: &[u8]| {
         used.extend((!bytes.is_empty()).then_some(stream));
         let written = output.write(stream, bytes);
-        last_progress.note();
+        last_progress.note(job.worker_address);
         match written {
             Err(error) if error.kind() == ErrorKind::BrokenPipe => {
                 is_cut_short = true;
@@ -138,7 +145,15 @@ pub async fn print(client: &Client, job: &Job, saved: Option<&Saved>, stop: &Sto
                 .and_then(|()| sink(Stream::Stderr, stderr.as_bytes()))
                 .map_err(|error| Error::Output(error).into())
         }
-        _ => while_moving(client.logs(job.request, false, sink), &last_progress, stop).await,
+        _ => {
+            while_moving(
+                client.logs(job.request, false, sink),
+                job.worker_address,
+                &last_progress,
+                stop,
+            )
+            .await
+        }
     };
     if printed.is_ok() && !is_cut_short && job.is_only_output() && saved.is_none() {
         hand_over(client, job, used);
@@ -220,13 +235,13 @@ fn print_saved(
     Ok(())
 }
 
-fn stalled() -> anyhow::Error {
-    let why = "--wait has ended, and neither the worker nor its mirrors are sending";
-    failure::coded("stalled", anyhow!(why))
+fn stalled(why: &str) -> anyhow::Error {
+    failure::coded("stalled", anyhow!("--wait has ended, and {why}"))
 }
 
 async fn while_moving<T>(
     download: impl Future<Output = Result<T, Error>>,
+    worker: Address,
     last_progress: &LastProgress,
     stop: &Stop,
 ) -> Result<T> {
@@ -243,8 +258,8 @@ async fn while_moving<T>(
             Ok(result) => return Ok(result?),
             Err(_) if *last_progress.moved_at() != moved_at => {}
             Err(_) if ends_at.is_some_and(|at| at <= Instant::now()) => {
-                last_progress.has_stalled.store(true, Ordering::Relaxed);
-                return Err(stalled());
+                last_progress.stalled().insert(worker);
+                return Err(stalled("neither the worker nor its mirrors are sending"));
             }
             Err(_) => {
                 last_progress.warn_once();
