@@ -12,8 +12,8 @@ silence about who shared a job meant that it was the user's own.
 `wait` and `fetch` with `--wait`, ask until their limit. A job's owner can be unknown, and then names no key. A cancel
 by ID is still saved for such a job, since a worker ignores a colleague's.
 
-**Cost.** While any named worker is off, a mistyped ID takes 10 s to fail, and Python's `wait` with no `timeout` waits
-for that worker.
+**Cost.** While any named worker is off, a mistyped ID takes 10 s to fail, and Python's `wait` with no `timeout` takes
+[longer](python-waits-for-good-for-a-mistyped-id.md).
 
 **Tests.** `a_silent_worker_is_not_taken_to_lack_a_job`,
 `testing/regressions/client/silence-is-reported-as-no-such-job.py`,

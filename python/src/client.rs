@@ -314,7 +314,7 @@ impl TryFrom<Spec> for rust::Spec {
 /// `None` if time runs out before a worker has answered.
 async fn find(client: &rust::Client, job: &str) -> Result<Option<JobId>> {
     match client.resolve_through_outage(job).await {
-        Err(Error::Unreachable { .. }) => Ok(None),
+        Err(Error::Unreachable { .. }) if client.time_left().is_some() => Ok(None),
         id => id.map(Some),
     }
 }

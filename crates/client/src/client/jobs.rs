@@ -17,6 +17,8 @@ use tokio::time::timeout;
 
 /// How long a last look may keep a caller whose time has run out.
 const LAST_LOOK: Duration = Duration::from_secs(2);
+/// Enough for a worker to restart.
+const SEARCH_FOR_ID: Duration = Duration::from_secs(30);
 
 impl Client {
     /// Sends and follows every open job in the outbox, and returns them, oldest first.
@@ -39,13 +41,24 @@ impl Client {
     }
 
     /// Like [`Client::resolve`], but asks a silent worker for as long as [`Client::within`] allows.
+    ///
+    /// With no such limit, a search among several workers still ends: the ID may be mistyped, and
+    /// the silent worker retired.
     pub async fn resolve_through_outage(&self, reference: &str) -> Result<JobId> {
+        let is_search = !reference.contains('/') && self.named_workers().len() > 1;
+        let (must_end, began) =
+            (is_search && self.time_left().is_none(), tokio::time::Instant::now());
         loop {
+            let is_over = || self.is_late() || (must_end && began.elapsed() >= SEARCH_FOR_ID);
             match self.resolve(reference).await {
-                Err(Error::Unreachable { .. }) if !self.is_late() => {}
+                Err(Error::Unreachable { .. }) if !is_over() => {}
                 answer => return answer,
             }
         }
+    }
+
+    fn named_workers(&self) -> BTreeSet<Address> {
+        self.state().core.book().names().values().copied().collect()
     }
 
     /// What is saved about a job. Asks nobody.
@@ -199,8 +212,7 @@ impl Client {
             let is_its = codec::decode::<Request>(&signed.body).is_ok_and(|it| it.worker == worker);
             Ok(is_its.then_some(signed))
         };
-        let named = || BTreeSet::from_iter(self.state().core.book().names().values().copied());
-        let workers = worker.map_or_else(named, |worker| [worker].into());
+        let workers = worker.map_or_else(|| self.named_workers(), |worker| [worker].into());
         let mut answers = FuturesUnordered::from_iter(workers.into_iter().map(ask));
         let mut failure = Error::NoSuchJob(job.to_string());
         while let Some(answer) = answers.next().await {
