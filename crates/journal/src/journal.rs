@@ -227,6 +227,14 @@ impl<D: Disk> Journal<D> {
             && self.log.has_room()
     }
 
+    /// Whether this disk or any member's is short of space.
+    pub fn is_any_short(&self) -> bool {
+        let is_short =
+            |address| self.mirrors.peers.state(address).is_some_and(|s| s.short_of_space);
+        !self.log.has_room()
+            || self.log.manifest().is_some_and(|it| it.active().any(|m| is_short(m.address)))
+    }
+
     /// Whether a full disk has left at least half of the room that was set aside.
     pub fn has_half_its_reserve(&self) -> bool {
         self.log.has_half_its_reserve()

@@ -387,7 +387,10 @@ impl Follower {
             due.is_some_and(|due| peers.clock.reached(due + grace))
         };
         let has_room = peer.state.as_ref().is_some_and(|state| !state.short_of_space);
+        // It would first have to be sent results that the other two may have.
+        let lacks_results = self.last_refusal.0 > self.acknowledged;
         has_room
+            && !lacks_results
             && !peer.is_overdue()
             && self.setbacks <= 1
             && !self.flights.front().is_some_and(is_late)

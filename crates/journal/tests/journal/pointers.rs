@@ -35,6 +35,17 @@ fn a_witness_that_stands_in_for_a_carry_is_given_the_results() {
 }
 
 #[test]
+fn a_former_witness_is_sent_no_carried_result_while_both_holders_answer() {
+    let (mut world, seqs) = with_results(3);
+    let [_, slow, _] = roles(&world);
+    world.nodes[slow].queueing = 100 * MS;
+    world.run_for(600 * SECOND);
+    let sent = world.uplink_results;
+    carry(&mut world, &seqs);
+    assert_eq!(world.uplink_results, sent);
+}
+
+#[test]
 fn a_witness_that_stands_in_for_a_deposit_is_given_the_result() {
     let (mut world, seqs) = with_results(3);
     let [_, away, _] = roles(&world);

@@ -74,11 +74,12 @@ pub fn rebuild(world: &mut World) {
 fn a_trim_copies_no_result_and_frees_those_that_are_not_named_again() {
     let (mut world, mut seqs) = with_results(3);
     let used = |world: &World| Vec::from_iter(disks(world).iter().map(FakeDisk::used_bytes));
-    let (before, sent) = (used(&world), world.uplink_results);
+    let (before, sent, bytes) = (used(&world), world.uplink_results, world.uplink_bytes);
     for _ in 0..3 {
         seqs = carry(&mut world, &seqs);
     }
     assert_eq!(world.uplink_results, sent, "no result is sent again");
+    assert!(world.uplink_bytes - bytes < 50_000, "{}", world.uplink_bytes - bytes);
     assert!(used(&world).iter().zip(&before).all(|(now, before)| *now < before + BYTES as u64));
     world.cut_power(0, 0);
     world.lead(0);

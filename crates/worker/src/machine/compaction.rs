@@ -27,6 +27,9 @@ const ENTRIES_PER_STEP: u64 = 16;
 /// Once this much has been appended again, the originals are trimmed before more is. So the
 /// journal's reserve is all the room that compaction needs.
 const CARRY_BYTES: u64 = 64 << 10;
+/// Once carried jobs point at this much of results, their commit is awaited. A mirror that lacks
+/// the results is sent them first, and every later commit waits for that.
+const KEPT_BYTES: u64 = 256 << 10;
 /// An idle worker writes so many in a day. A trim's own entry is larger, so it waits for them all.
 const IDLE_ENTRIES: u64 = 24;
 /// Of one name, that have ended.
@@ -56,10 +59,21 @@ struct Run {
     floor_ms: u64,
     /// Since the last trim.
     carried_bytes: u64,
+    /// Since the last pause.
+    kept_bytes: u64,
+    pause: Option<Pause>,
     has_trimmed: bool,
     has_met_jobs: bool,
     /// No job begins to name a grant that has ended, so one look is enough.
     grants_in_use: Option<HashSet<GrantId>>,
+}
+
+/// It falls within an entry, since one may have accepted hundreds of jobs.
+#[derive(Clone, Copy)]
+struct Pause {
+    /// Of the entry's records.
+    reviewed: usize,
+    awaited_seq: u64,
 }
 
 impl Compaction {
@@ -74,6 +88,10 @@ impl<D: Disk> Worker<D> {
     pub(super) fn compaction_can_go_on(&self) -> bool {
         if let Some((_, by)) = self.compaction.due_trim {
             return by <= self.now.tick;
+        }
+        if let Some(pause) = self.compaction.run.as_ref().and_then(|run| run.pause) {
+            // A full disk takes the carries only together with their trim.
+            return self.journal.committed() >= pause.awaited_seq || self.journal.is_any_short();
         }
         // What trims do not give back must not take the room that a deletion needs.
         let has_room = |run: &Run| !run.has_trimmed || self.journal.has_half_its_reserve();
@@ -98,14 +116,12 @@ impl<D: Disk> Worker<D> {
         let go_on = self.compaction_can_go_on();
         let Some(mut run) = self.compaction.run.take_if(|_| go_on) else { return Ok(()) };
         let step = run.next..run.upto.min(run.next + ENTRIES_PER_STEP);
-        while step.contains(&run.next) && run.carried_bytes < CARRY_BYTES {
-            let (seq, before) = (run.next, self.commits.written_bytes());
-            for record in self.entry(seq)?.to_vec() {
-                run.has_met_jobs |= record.statement().is_some() || record.ended().is_some();
-                self.review(record, seq, &mut run)?;
+        while step.contains(&run.next) && (run.carried_bytes < CARRY_BYTES || run.pause.is_some()) {
+            self.review_entry(&mut run)?;
+            if run.pause.is_some() {
+                break;
             }
             run.next += 1;
-            run.carried_bytes += self.commits.written_bytes() - before;
         }
         // No request is judged between a drop and this, and no answer leaves before it commits.
         if run.floor_ms > self.state.floor_ms {
@@ -113,11 +129,31 @@ impl<D: Disk> Worker<D> {
         }
         self.compaction.done_to = run.next;
         let is_worthwhile = run.has_met_jobs || run.next >= self.journal.first_seq() + IDLE_ENTRIES;
-        if run.next == run.upto && is_worthwhile || run.carried_bytes >= CARRY_BYTES {
+        let has_carried_enough = run.carried_bytes >= CARRY_BYTES && run.pause.is_none();
+        if run.next == run.upto && is_worthwhile || has_carried_enough {
             self.trim_soon(run.next)?;
             (run.carried_bytes, run.has_trimmed) = (0, true);
         }
         self.compaction.run = Some(run).filter(|run| run.next < run.upto);
+        Ok(())
+    }
+
+    /// Reviews the rest of the run's next entry, or pauses within it.
+    fn review_entry(&mut self, run: &mut Run) -> Result {
+        let (seq, pause) = (run.next, run.pause.take());
+        let records = self.entry(seq)?.to_vec().into_iter().enumerate();
+        for (reviewed, record) in records.skip(pause.map_or(0, |it| it.reviewed)) {
+            if run.kept_bytes >= KEPT_BYTES {
+                let awaited_seq = self.journal.last_seq() + u64::from(self.commits.is_open());
+                (run.kept_bytes, run.pause) = (0, Some(Pause { reviewed, awaited_seq }));
+                break;
+            }
+            let (written, kept) = (self.commits.written_bytes(), self.commits.kept_bytes());
+            run.has_met_jobs |= record.statement().is_some() || record.ended().is_some();
+            self.review(record, seq, run)?;
+            run.carried_bytes += self.commits.written_bytes() - written;
+            run.kept_bytes += self.commits.kept_bytes() - kept;
+        }
         Ok(())
     }
 

@@ -38,6 +38,7 @@ pub struct Commits {
     pending: VecDeque<Batch>,
     pending_bytes: usize,
     written_bytes: u64,
+    kept_bytes: u64,
     unflushed: bool,
     flushed_at: Duration,
     /// Statements that need no record, and are signed together.
@@ -81,6 +82,7 @@ impl Commits {
             pending,
             pending_bytes,
             written_bytes: 0,
+            kept_bytes: 0,
             unflushed,
             flushed_at,
             declarations,
@@ -111,6 +113,11 @@ impl Commits {
         self.written_bytes
     }
 
+    /// The size of the earlier entries' results that all records so far have pointed at.
+    pub fn kept_bytes(&self) -> u64 {
+        self.kept_bytes
+    }
+
     /// How many more bytes of small results may set out for the journal.
     pub fn window_left(&self) -> usize {
         self.window.bytes().saturating_sub(self.uncommitted_bytes())
@@ -132,6 +139,7 @@ impl Commits {
     pub fn push(&mut self, record: Record, bytes: usize) {
         self.open.bytes += bytes;
         self.written_bytes += (bytes - record.kept_bytes()) as u64;
+        self.kept_bytes += record.kept_bytes() as u64;
         self.open.records.push(record);
     }
 

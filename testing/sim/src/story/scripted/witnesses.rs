@@ -120,6 +120,31 @@ fn a_witness_that_stands_in_during_a_compaction_has_the_results() -> Result<(), 
 }
 
 #[test]
+fn a_commit_waits_for_few_of_the_results_that_a_compaction_carries() -> Result<(), Violation> {
+    let (mut story, [witness, away, _]) = Story::with_a_witness(0)?;
+    story.leave_small_results(20)?;
+    story.wait_for(Story::lagging_mirrors)?;
+    story.world.nodes[away].deaf_until = Duration::MAX;
+    let held = |story: &Story| story.world.nodes[witness].usage()[0];
+    let at_first = held(&story);
+    let (mut awaited, mut before) = (0, at_first);
+    for time in [2 * HOUR, 8 * DAY, 2 * HOUR] {
+        story.world.leap(time);
+        for _ in 0..6000 {
+            story.world.run_for(SECOND / 1000)?;
+            let sent = held(&story).saturating_sub(before);
+            assert!(sent < 600_000, "entry {awaited} waits behind {sent} bytes");
+            let journal = story.world.status(0).expect("it runs").journal;
+            if journal.committed >= awaited {
+                (awaited, before) = (journal.last_seq, held(&story));
+            }
+        }
+    }
+    assert!(held(&story) > at_first + 1_500_000, "the witness was given the results");
+    Ok(())
+}
+
+#[test]
 fn a_holder_that_missed_a_compaction_is_searched_for_the_results() -> Result<(), Violation> {
     for seed in 0..3 {
         let (mut story, [_, away, holder]) = Story::with_a_witness(seed)?;
