@@ -22,3 +22,4 @@ one-row trial, so two shared rows no longer count against a sheet that plainly c
 ran as a job under the one heading `tag`; since `TAG` may as well be a value, both are now errors, and the script above
 accepts that refusal. A key that the worker had refused counted as spent. The scripts are
 `an-edited-sheet-cannot-be-resumed.py`, `a-second-header-runs-as-a-job.py` and `a-refused-key-passes-the-sheets-check.py`.
+The last also shows a new `7` above a spent `007`, which passed because only the later row of such a pair was checked.

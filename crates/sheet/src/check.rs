@@ -301,24 +301,31 @@ fn repeated_keys(jobs: &[Job], places: &[(Address, &TaskInfo)]) -> (Vec<Problem>
 
 /// The keys that a worker would refuse as new ones.
 fn refused_keys(jobs: &[Job], places: &[(Address, &TaskInfo)]) -> Vec<(usize, Problem)> {
-    let mut reagents = HashMap::new();
-    let mut fault = |job: &Job, &(worker, task): &(Address, &TaskInfo)| {
-        let key = job.key.as_ref()?;
-        if !task.require_key {
-            return job_key::check(key).err().map(|why| why.to_string());
-        } else if let Err(why) = job_key::check(key).and_then(|()| job_key::check_numbers(key)) {
-            return Some(why.to_string());
+    let (mut reagents, mut faults) = (HashMap::new(), Vec::new());
+    for (index, (job, &(worker, task))) in jobs.iter().zip(places).enumerate() {
+        let Some(key) = &job.key else { continue };
+        let numbers = |()| if task.require_key { job_key::check_numbers(key) } else { Ok(()) };
+        if let Err(why) = job_key::check(key).and_then(numbers) {
+            faults.push((index, why.to_string()));
+        } else if task.require_key {
+            reagents.entry((worker, form(key, Case::Folded))).or_insert(index);
+            let like = |key: &String| reagents.get(&(worker, form(key, Case::Folded))).copied();
+            let Some(earlier) = job_key::lookalikes(key).iter().find_map(like) else { continue };
+            // If one of the two is spent, the worker refuses the other, whichever comes first.
+            for (one, other) in [(index, earlier), (earlier, index)] {
+                let row = jobs[other].row;
+                let why = format!(
+                    "it differs only in zeros from the key of row {row}; add a letter to it"
+                );
+                faults.push((one, why));
+            }
         }
-        reagents.entry((worker, form(key, Case::Folded))).or_insert(job.row);
-        let like = |key: &String| reagents.get(&(worker, form(key, Case::Folded))).copied();
-        let row = job_key::lookalikes(key).iter().find_map(like)?;
-        Some(format!("it differs only in zeros from the key of row {row}; add a letter to it"))
+    }
+    let problem = |(index, why): (usize, String)| {
+        let why = format!("{why}, unless this row has run before");
+        (index, Problem::in_cell(jobs[index].row, "key", why))
     };
-    let problem = |(index, (job, place))| {
-        let why = format!("{}, unless this row has run before", fault(job, place)?);
-        Some((index, Problem::in_cell(job.row, "key", why)))
-    };
-    jobs.iter().zip(places).enumerate().filter_map(problem).collect()
+    faults.into_iter().map(problem).collect()
 }
 
 fn with_defaults(params: &Params, task: &TaskInfo) -> Vec<Option<String>> {

@@ -16,4 +16,14 @@ def case_a_sheet_with_a_bad_key_sends_nothing():
         )
 
 
+def case_a_new_key_above_its_spent_lookalike_sends_nothing():
+    with Rig() as rig:
+        rig.add_worker("w", rig.add_user())
+        if not os.environ.get("CONTROL"):
+            rig.cli("run", "w", "reagent", "tag=x", "--key", "007")
+        sheet = rig.sheet(["worker,task,key,tag", "w,reagent,7,y", "w,reagent,007,x", "w,reagent,Z,z"])
+        done = rig.cli("batch", sheet, ok=False)
+        need(done.returncode != 0 and not rig.starts()["z"], f"exit {done.returncode}, {dict(rig.starts())}")
+
+
 main(globals())
