@@ -62,8 +62,9 @@ impl Fetch {
         self.download.expect_growth();
     }
 
-    /// Returns once `sink` has taken all of `wanted`, or fails. After each batch, `progress` gets
-    /// the bytes of plaintext in it, and [`Self::received`]. It also hears of each push.
+    /// Returns once `sink` has taken all of `wanted`, or fails. After each batch with a good piece,
+    /// `progress` gets the bytes of plaintext stored, and [`Self::received`]. It also hears of each
+    /// of the few pushes that are waited for.
     pub async fn run(
         &mut self,
         wanted: &Pieces,
@@ -93,7 +94,10 @@ impl Fetch {
             tokio::select! {
                 biased;
                 Some((bad, batch)) = batches.next() => {
-                    progress(self.download.handle_stored(batch, &bad?, now()), self.received);
+                    // A lying source can send bad pieces for ever.
+                    if let stored @ 1.. = self.download.handle_stored(batch, &bad?, now()) {
+                        progress(stored, self.received);
+                    }
                 }
                 Some(arrival) = self.mailbox.arrivals.recv() => self.handle(arrival),
                 () = sleep_until(self.download.poll_timeout(asked_at)) => {}
