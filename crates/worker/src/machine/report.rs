@@ -54,7 +54,8 @@ pub struct Status {
     /// Why the settings in force are not all those of its files.
     pub settings_warning: Option<String>,
     pub mirrors_full: bool,
-    /// Large results and inputs that have yet to be copied to a mirror.
+    /// Large results and inputs that have yet to be copied to a mirror. 1 while it starts, since it
+    /// cannot count them yet.
     pub short_of_copies: usize,
     pub clock_offset_ms: u64,
     pub floor_ms: u64,

@@ -50,6 +50,8 @@ impl<D: Disk> Worker<D> {
     pub(super) fn short_of_copies(&self) -> usize {
         let members = self.journal.mirrors().map(PublicKeys::address);
         match &self.space.short_of_copies {
+            // It has yet to read its journal, and 0 would say that a disk can go.
+            _ if !self.serving => 1,
             Some((counted, count)) if members.eq(counted.iter().copied()) => *count,
             _ => self.state.blobs.len(),
         }

@@ -212,6 +212,25 @@ fn a_rebuilt_worker_is_short_of_copies_until_its_results_are_back() -> Result<()
 }
 
 #[test]
+fn a_worker_that_starts_after_a_reclaim_is_short_of_copies_until_it_has_sent_them()
+-> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, owed) = Story::with_a_large_result(seed)?;
+        story.world.run_for(Duration::from_secs(5))?;
+        story.world.switch_off(WORKER);
+        story.world.run_for(Duration::from_secs(2))?;
+        story.world.epoch_may_change = true;
+        (0..3).for_each(|node| story.world.reclaim_after(node, Duration::ZERO));
+        let mirrors = story.mirrors_of_all_nodes();
+        story.world.switch_on(WORKER);
+        story
+            .step_until(|story| story.world.status(0).is_some_and(|it| it.short_of_copies == 0))?;
+        require(story.copies(&owed, &mirrors) >= 3, Promise::Custody, "level too soon")?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_worker_that_wakes_after_a_reclaim_sends_every_result_again() -> Result<(), Violation> {
     let (mut story, _) = Story::with_a_large_result(0)?;
     for _ in 0..5 {
