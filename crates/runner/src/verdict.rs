@@ -4,8 +4,8 @@ use libc::{SIGHUP, SIGINT, SIGKILL, SIGPIPE, SIGQUIT, SIGTERM};
 
 use crate::{End, Remarks};
 
-/// How scripts stop their helpers.
-const STOP_SIGNALS: [i32; 4] = [SIGTERM, SIGINT, SIGHUP, SIGQUIT];
+/// How scripts stop their helpers. SIGPIPE then reaches those that fed one.
+const STOP_SIGNALS: [i32; 5] = [SIGTERM, SIGINT, SIGHUP, SIGQUIT, SIGPIPE];
 /// A shell exits with this plus the signal that ended its command.
 const SIGNAL_BASE: i32 = 128;
 const MAX_NAMED_HELPERS: usize = 4;
@@ -99,8 +99,6 @@ impl Verdict {
     pub fn handle_helper_exit(&mut self, name: &str, status: Status, sent: Sent) {
         let is_stop = |signal| match signal {
             SIGKILL => sent == Sent::Any,
-            // It comes at the next write, however late. If the reader failed, its own end shows that.
-            SIGPIPE => true,
             _ => STOP_SIGNALS.contains(&signal) && sent != Sent::None,
         };
         let how = match status {

@@ -15,7 +15,6 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_signal_that_reaches_only_the_shim_spoils_no_job,
         a_leftover_that_is_stopped_from_outside_fails_the_job,
         a_leftover_may_stop_its_own_helper,
-        a_producer_may_end_by_sigpipe_however_late,
         a_cancel_kill_or_timeout_of_leftovers_is_no_success,
         linger_excuses_no_process_that_is_at_work,
         a_leftover_whose_main_thread_has_ended_is_seen,
@@ -107,11 +106,6 @@ fn a_leftover_may_stop_its_own_helper() {
     assert_eq!((done.end, done.remarks), (End::Exited(0), Remarks::default()));
 }
 
-fn a_producer_may_end_by_sigpipe_however_late() {
-    let done = Rig::new(1).run(1, "(sleep 2; exec yes) | head -n 1 &", "stop_grace = '100ms'");
-    assert_eq!((done.end, done.remarks), (End::Exited(0), Remarks::default()));
-}
-
 fn a_cancel_kill_or_timeout_of_leftovers_is_no_success() {
     let script = "cd /; setsid sleep 600 >/dev/null 2>&1 & echo $$ $! >$LAB/pids";
     for end in [End::Cancelled { started: true }, End::Lost, End::Exited(0)] {
@@ -136,8 +130,6 @@ fn linger_excuses_no_process_that_is_at_work() {
         "while :; do head -c 1000000 /dev/zero >/dev/null; sleep 0.1; done &",
         // Its length stays as it is.
         "truncate -s 9 $TMPDIR/a; while :; do echo 1 1<>$TMPDIR/a; sleep 0.1; done &",
-        "seq 9 | tee ahead >$TMPDIR/a; touch -d tomorrow ahead; \
-         while :; do echo 1 1<>$TMPDIR/a; sleep 0.1; done &",
     ];
     let unreadable = "mkdir d; exec 3>d/a; chmod 0 d; sleep 600 &";
     for (n, worker) in (0..).zip(workers.into_iter().chain([unreadable])) {

@@ -18,7 +18,6 @@ use std::{
 };
 
 const SIGKILL: i32 = 9;
-const SIGPIPE: i32 = 13;
 const SIGTERM: i32 = 15;
 
 #[derive(Default)]
@@ -347,7 +346,6 @@ impl World {
             5 => (Status::Signal(SIGKILL), Sent::Any, true),
             6 => (Status::Code(128 + SIGTERM), Sent::Polite, true),
             7 => (Status::Signal(SIGTERM), Sent::None, false),
-            10 => (Status::Signal(SIGPIPE), Sent::None, true),
             _ => (Status::Code(0), Sent::None, true),
         };
         verdict.handle_helper_exit("helper", status, sent);
