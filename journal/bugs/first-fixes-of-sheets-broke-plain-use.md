@@ -23,3 +23,7 @@ ran as a job under the one heading `tag`; since `TAG` may as well be a value, bo
 accepts that refusal. A key that the worker had refused counted as spent. The scripts are
 `an-edited-sheet-cannot-be-resumed.py`, `a-second-header-runs-as-a-job.py` and `a-refused-key-passes-the-sheets-check.py`.
 The last also shows a new `7` above a spent `007`, which passed because only the later row of such a pair was checked.
+
+**A third round.** `40.000` counted as spent because `40` was, so the spelling must now match. Two shared rows count again
+if they are half of the sheet's. The scripts are `sheet-row-gets-the-job-of-another-number.py` and
+`merged-sheet-reruns-another-sheets-rows-unasked.py`.

@@ -208,7 +208,7 @@ fn doubtful(
         move |it: &&Earlier| match it.shared.iter().filter(|row| !run.contains(row)).count() {
             0 => false,
             more if is_own(it) || more > CONTROL_ROWS => true,
-            more => !is_continued && (it.is_version || 2 * more >= keyless),
+            more => 2 * more >= keyless || it.is_version && !is_continued,
         }
     };
     let Some(rival) = earlier.iter().rfind(outruns(of_path)) else {

@@ -60,8 +60,8 @@ def left_and_a_lost_disk(rig: Rig) -> None:
         if lost is None:
             rig.recover()
         else:
-            rig.replace_disk(rig.relays[lost])
-            worker.start()
+            # The next disk may not go before the worker has read what is left.
+            rig.replace_disk(rig.relays[lost], meanwhile=worker.start)
         for request in left:
             request.expect_run(84, f"with node {away} away and node {lost} emptied")
         rig.await_level()

@@ -16,6 +16,7 @@ use clap::Args;
 use futures_util::future::join_all;
 use sealrun_client::{Client, Error, JobState, Rehearsal, Spec, Worker};
 use sealrun_protocol::Rng;
+use sealrun_protocol::job_key::{Case, fold};
 use sealrun_sheet::{
     self as sheet, Catalogue, Checked, Columns, Job, Known, Problem, Rerun, Series, Sheet,
 };
@@ -150,9 +151,14 @@ async fn checked_sheet(client: &Client, args: &Batch) -> Result<Checked> {
     let checked = checked.map_err(|problems| args.reject(&problems))?;
     let unless_spent = async |(index, problem): &(usize, Problem)| {
         let Job { worker, key, .. } = &checked.jobs[*index];
-        let reference = format!("{worker}/{}", key.as_ref()?);
+        let key = key.as_ref()?;
+        let reference = format!("{worker}/{key}");
+        // `40.000` also leads to the job of `40`.
+        let is_same = |own: &String| fold(own, Case::Folded) == fold(key, Case::Folded);
         let job = async { client.job(client.resolve(&reference).await?).await };
-        let is_spent = job.await.is_ok_and(|job| job.state != JobState::Refused);
+        let is_spent = job.await.is_ok_and(|job| {
+            job.state != JobState::Refused && job.key.as_ref().is_none_or(is_same)
+        });
         (!is_spent).then(|| problem.clone())
     };
     let problems = join_all(checked.unless_spent.iter().map(unless_spent)).await;
