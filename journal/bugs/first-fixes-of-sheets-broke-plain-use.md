@@ -27,3 +27,6 @@ The last also shows a new `7` above a spent `007`, which passed because only the
 **A third round.** `40.000` counted as spent because `40` was, so the spelling must now match. Two shared rows count again
 if they are half of the sheet's. The scripts are `sheet-row-gets-the-job-of-another-number.py` and
 `merged-sheet-reruns-another-sheets-rows-unasked.py`.
+
+**Open.** One or two rows that are pasted from another sheet into a longer one pass for controls, and run again unasked.
+`two-pasted-rows-run-again.py` is expected to fail. Choosing a series for each row would end the guess.

@@ -208,9 +208,10 @@ impl Client {
             };
             let upload_bytes = if bytes > MAX_INLINE_BYTES as u64 { bytes } else { 0 };
             found.push(Rehearsal { upload_bytes, sources });
-            // Without their inputs, jobs that differ may look the same.
-            let may_look_same = (bytes > 0 || !urls.is_empty()) && draft.key.is_none();
-            drafts.push(Draft { again: draft.again || may_look_same, ..draft });
+            // Without their inputs, jobs that differ may look the same, and a left one like other work.
+            let lacks_inputs = bytes > 0 || !urls.is_empty();
+            let again = draft.again || lacks_inputs && draft.key.is_none();
+            drafts.push(Draft { again, leave: draft.leave && !lacks_inputs, ..draft });
         }
         self.transact(move |transaction| transaction.plan(drafts).map(|_| found)).await
     }
