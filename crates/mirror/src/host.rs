@@ -138,7 +138,12 @@ impl Host {
             set_stray_blobs_aside(&dir)?;
             let shared = shared.clone();
             let disk = RealDisk::open(&dir.join(STORE), move || shared.wake_by_ref())?;
-            Mirror::open(disk, settings.clone(), Rng::system(), Now::system())
+            Mirror::open(
+                disk.waiting_for_descriptors(),
+                settings.clone(),
+                Rng::system(),
+                Now::system(),
+            )
         };
         let mut mirror = match open() {
             Err(Error::Damaged(why)) => set_aside(&dir, &why).and_then(|()| open())?,

@@ -12,11 +12,13 @@ use std::{
     ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
+    thread,
     time::{Duration, Instant},
 };
 
 const MAX_OPEN_FILES: usize = 64;
 const FREE_SPACE_AGE: Duration = Duration::from_millis(20);
+const DESCRIPTOR_RETRY: Duration = Duration::from_millis(100);
 
 pub struct RealDisk {
     dir: PathBuf,
@@ -26,6 +28,7 @@ pub struct RealDisk {
     tickets: SyncTicket,
     /// Free space is asked about for every job, which is too often for a system call.
     free: Cell<Option<(Instant, u64)>>,
+    waits_for_descriptors: bool,
 }
 
 impl RealDisk {
@@ -49,7 +52,21 @@ impl RealDisk {
         sync_dir(dir)?;
         let syncs = Arc::new(Syncer::new(dir.to_owned(), executor, on_synced));
         let (dir, open, dirty) = (dir.to_owned(), BTreeMap::new(), Changes::default());
-        Ok(Self { dir, open, dirty, syncs, tickets: 0, free: Cell::new(None) })
+        Ok(Self {
+            dir,
+            open,
+            dirty,
+            syncs,
+            tickets: 0,
+            free: Cell::new(None),
+            waits_for_descriptors: false,
+        })
+    }
+
+    /// A lack of descriptors then makes the disk slow, and does not fail it. Only for a thread that
+    /// holds none of those that it would wait for.
+    pub fn waiting_for_descriptors(self) -> Self {
+        Self { waits_for_descriptors: true, ..self }
     }
 
     fn file(&mut self, name: &str, create: bool) -> io::Result<Arc<File>> {
@@ -57,7 +74,8 @@ impl RealDisk {
             return Ok(file.clone());
         }
         let path = self.dir.join(name);
-        let file = os::private_options().read(true).write(true).create(create).open(path)?;
+        let open = || os::private_options().read(true).write(true).create(create).open(&path);
+        let file = with_descriptor(self.waits_for_descriptors, open)?;
         self.dirty.names |= create;
         if self.open.len() >= MAX_OPEN_FILES {
             self.open.pop_first();
@@ -72,9 +90,20 @@ impl RealDisk {
     }
 }
 
+/// If it `waits`, it repeats the step for as long as there is no descriptor to spare.
+pub(crate) fn with_descriptor<T>(waits: bool, step: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        match step() {
+            Err(error) if waits && os::lacks_descriptors(&error) => thread::sleep(DESCRIPTOR_RETRY),
+            result => return result,
+        }
+    }
+}
+
 impl Disk for RealDisk {
     fn list(&self) -> io::Result<Vec<String>> {
-        let names = fs::read_dir(&self.dir)?.map(|e| Ok(e?.file_name().to_string_lossy().into()));
+        let entries = with_descriptor(self.waits_for_descriptors, || fs::read_dir(&self.dir))?;
+        let names = entries.map(|e| Ok(e?.file_name().to_string_lossy().into()));
         let mut names = names.collect::<io::Result<Vec<String>>>()?;
         names.sort();
         Ok(names)
@@ -110,7 +139,7 @@ impl Disk for RealDisk {
 
     fn replace(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
         self.open.remove(name);
-        replace_file(&self.dir.join(name), bytes)
+        with_descriptor(self.waits_for_descriptors, || replace_file(&self.dir.join(name), bytes))
     }
 
     fn start_sync(&mut self) -> SyncTicket {

@@ -1,7 +1,7 @@
 //! Syncs a folder in the background. It has one sync under way at most, and the next one covers all
 //! that was asked for meanwhile.
 
-use crate::{SyncTicket, files::failed_sync, is_failed_sync, sync_dir};
+use crate::{SyncTicket, files::failed_sync, is_failed_sync, real::with_descriptor, sync_dir};
 use std::{
     fs::File,
     io,
@@ -107,7 +107,7 @@ impl Syncer {
             crate::os::sync_data(file).inspect_err(evict)?;
         }
         if changes.names {
-            sync_dir(&self.dir)?;
+            with_descriptor(true, || sync_dir(&self.dir))?;
         }
         Ok(changes.ticket)
     }

@@ -17,6 +17,7 @@ use std::{future::poll_fn, io, sync::Arc, time::Duration};
 use tokio::{sync::SemaphorePermit, time::timeout};
 
 const MAX_LOGIN_BYTES: usize = 4 << 10;
+/// It begins after the dial, in which a name server that is down takes as long by itself.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 const JOIN_REPEAT: Duration = Duration::from_millis(200);
 const FAREWELL: Duration = Duration::from_secs(1);
@@ -45,8 +46,7 @@ pub async fn welcome(shared: &Shared, mut socket: Socket, arrival: Arrival) {
 /// Dials another node, and serves the peer link.
 pub async fn join(shared: Arc<Shared>, dial: Dial) {
     let Dial { url, lane, .. } = &dial;
-    let joined = timeout(JOIN_TIMEOUT, introduce(&shared, url, *lane)).await;
-    match joined.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into())) {
+    match introduce(&shared, url, *lane).await {
         Ok((mut socket, member)) => {
             let id = shared.hub.with(|router, now| router.handle_dialled(&dial, member, now));
             let Some(id) = id else { return };
@@ -72,6 +72,8 @@ async fn admit<'a>(
 ) -> io::Result<Result<(ConnectionId, Option<SemaphorePermit<'a>>), Refusal>> {
     let key = if path == Path::Direct { shared.cluster_key() } else { shared.key.clone() };
     let (leaving, status) = shared.hub.with(|router, _| (router.is_leaving(), router.status()));
+    // A party gives up its present connection for a node that does not ask it to move on.
+    let leaving = leaving || shared.room.is_full();
     let greeter = Greeter::new(shared.me.clone(), key, leaving, &mut Rng::system())
         .with_status(status)
         .with_nonce(nonce);
@@ -123,8 +125,12 @@ async fn introduce(shared: &Shared, url: &str, lane: Lane) -> io::Result<(Socket
         return Err(io::Error::other(crate::Error::Plaintext(url.to_string())));
     }
     let dialled = sealrun_link::dial::dial(&url, &shared.dialling, 0, Purpose::Peer).await;
-    let (mut socket, _) = dialled.map_err(io::Error::other)?;
-    let mut joiner = Joiner::new(shared.me.clone(), key, lane, &mut Rng::system());
+    let (socket, _) = dialled.map_err(io::Error::other)?;
+    let joiner = Joiner::new(shared.me.clone(), key, lane, &mut Rng::system());
+    timeout(JOIN_TIMEOUT, shake_hands(socket, joiner)).await?
+}
+
+async fn shake_hands(mut socket: Socket, mut joiner: Joiner) -> io::Result<(Socket, Member)> {
     loop {
         let progress = match timeout(JOIN_REPEAT, poll_fn(|cx| socket.poll_message(cx))).await {
             Ok(message) => message?.map(|message| joiner.handle_message(message)),

@@ -20,6 +20,10 @@ impl Room {
         let reserve = (files / 16).max(256).min(files / 4);
         Self { connections: files - reserve, parties: Semaphore::new(files - 2 * reserve) }
     }
+
+    pub fn is_full(&self) -> bool {
+        self.parties.available_permits() == 0
+    }
 }
 
 /// Raises the soft limit on open files to the hard one, and returns it.

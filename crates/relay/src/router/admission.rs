@@ -116,6 +116,8 @@ struct Meter {
     rate: Option<u64>,
     /// When all that it has sent will have been paid for.
     paid_at: Duration,
+    /// The same for the control lane alone, which must not wait for what transfers owe.
+    control_paid_at: Duration,
     /// As of the last review.
     expiring_logins: usize,
 }
@@ -193,7 +195,7 @@ impl Admission {
             let meter = self.meter(&name);
             let meter = &mut self.meters[meter];
             if std::mem::replace(&mut meter.rate, rate) != rate {
-                meter.paid_at = Duration::ZERO;
+                (meter.paid_at, meter.control_paid_at) = Default::default();
             }
         }
         news
@@ -229,8 +231,22 @@ impl Admission {
     }
 
     /// Returns when the sender may go on, if it belongs to an institute.
-    pub fn count_sent(&mut self, login: &Login, bytes: usize, now: Now) -> Option<Duration> {
-        Some(self.meters[login.meter?].charge(bytes, now))
+    pub fn count_sent(
+        &mut self,
+        login: &Login,
+        lane: Lane,
+        bytes: usize,
+        now: Now,
+    ) -> Option<Duration> {
+        Some(self.meters[login.meter?].charge(lane, bytes, now))
+    }
+
+    /// Nobody waits for longer than their institute owes, which a new rate forgives.
+    pub fn review_throttles(&self, connections: &mut Connections) {
+        for party in connections.parties_mut() {
+            let Some(meter) = party.login().meter else { continue };
+            party.throttle_at_most(self.meters[meter].paid_at);
+        }
     }
 
     pub fn count_received(&mut self, login: &Login, frame: &Frame) {
@@ -291,11 +307,15 @@ impl Admission {
 
 impl Meter {
     /// Returns when the sender may go on.
-    fn charge(&mut self, bytes: usize, now: Now) -> Duration {
+    fn charge(&mut self, lane: Lane, bytes: usize, now: Now) -> Duration {
         self.traffic.sent_bytes += bytes as u64;
         let Some(rate) = self.rate else { return Duration::ZERO };
         let nanos = bytes.max(LEAST_CHARGE_BYTES) as u64 * 1_000_000_000 / rate.max(1);
-        self.paid_at = self.paid_at.max(now.tick) + Duration::from_nanos(nanos);
-        self.paid_at.saturating_sub(BURST)
+        let pay = |paid_at: &mut Duration| {
+            *paid_at = now.tick.max(*paid_at) + Duration::from_nanos(nanos);
+            paid_at.saturating_sub(BURST)
+        };
+        let for_all = pay(&mut self.paid_at);
+        if lane == Lane::Control { pay(&mut self.control_paid_at) } else { for_all }
     }
 }

@@ -222,6 +222,7 @@ impl Router {
             return;
         }
         self.review_logins(now);
+        self.admission.review_throttles(&mut self.connections);
         for rules in news.chunks(RULES_PER_FRAME) {
             self.cluster.broadcast(&News::Rules(rules.to_vec()), &mut self.connections);
         }
@@ -338,7 +339,7 @@ impl Router {
         let lane = connection.lane();
         let Some(party) = connection.party_mut() else { return };
         let address = party.login().address;
-        if let Some(until) = admission.count_sent(party.login(), frame.size_hint(), now) {
+        if let Some(until) = admission.count_sent(party.login(), lane, frame.size_hint(), now) {
             party.throttle(until);
             if until > now.tick {
                 connections.review_pause(id, now);

@@ -149,6 +149,34 @@ fn an_institute_is_held_to_its_rate_over_all_its_connections_and_others_are_not(
     assert!((2_000_000..2_150_000).contains(&bytes), "{bytes} bytes in 20 s and one burst");
 }
 
+#[test]
+fn a_new_rate_ends_the_pauses_of_the_old_one() {
+    let mut net = Net::new(2);
+    set(&mut net, 0, institute("ebi", &["ebi"], Some(50)));
+    let sender = login(&mut net, 1, Some("ebi")).unwrap();
+    net.send(sender, Route::control(address(2)), vec![0; 100_000]);
+    set(&mut net, 0, institute("other", &["other"], Some(1 << 20)));
+    net.run(10 * SECOND);
+    assert_eq!(net.state(sender), State::Paused);
+    set(&mut net, 0, institute("ebi", &["ebi"], Some(50 << 20)));
+    net.run(TICK);
+    assert_eq!(net.state(sender), State::Open);
+}
+
+#[test]
+fn transfers_pay_for_the_control_lane_too_but_never_pause_it() {
+    let mut net = Net::new(1);
+    set(&mut net, 0, institute("ebi", &["ebi"], Some(100_000)));
+    let control = login(&mut net, 0, Some("ebi")).unwrap();
+    let party = Party { tokens: vec!["ebi".into()], ..Party::new(address(3), None, Lane::Bulk) };
+    let bulk = net.login(0, party).unwrap();
+    for sender in [control, bulk] {
+        net.send(sender, Route::control(address(2)), vec![0; 80_000]);
+    }
+    net.send(control, Route::control(address(2)), "a receipt");
+    assert_eq!([control, bulk].map(|it| net.state(it)), [State::Open, State::Paused]);
+}
+
 fn limited(name: &str, storage: Option<u64>, workers: Option<u64>) -> Rule {
     let tokens = vec![token_digest(name)];
     Rule::Institute(Institute {

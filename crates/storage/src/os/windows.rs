@@ -216,3 +216,8 @@ fn repeat(
 fn is_code(error: &io::Error, code: u32) -> bool {
     error.raw_os_error() == Some(code as i32)
 }
+
+/// A process may have millions of handles.
+pub fn lacks_descriptors(_: &io::Error) -> bool {
+    false
+}

@@ -87,6 +87,10 @@ impl PartyState {
         self.throttled_until = until;
     }
 
+    pub fn throttle_at_most(&mut self, until: Duration) {
+        self.throttled_until = self.throttled_until.min(until);
+    }
+
     /// Returns whether to say that the address is absent, which is not repeated for each datagram.
     pub fn note_absent(&mut self, address: Address, now: Now) -> bool {
         let is_news = self.last_absent.is_none_or(|(old, next)| old != address || next <= now.tick);

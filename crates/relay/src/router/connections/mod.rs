@@ -95,6 +95,10 @@ impl Connections {
         self.table.iter().filter_map(|(id, connection)| Some((*id, connection.party()?)))
     }
 
+    pub fn parties_mut(&mut self) -> impl Iterator<Item = &mut PartyState> {
+        self.table.values_mut().filter_map(|connection| connection.party_mut())
+    }
+
     pub fn len(&self) -> usize {
         self.table.len()
     }
