@@ -1,4 +1,4 @@
-# A rate that is raised leaves connections paused (open)
+# A rate that is raised leaves connections paused
 
 **Found by** a model that tested the relay.
 
@@ -6,7 +6,6 @@
 
 **Cause.** A connection's pause is worked out again only at its next message, which is not read.
 
-**Open.** No fix has been tried. A change of rate should clear those pauses. The script passed in one run of three
-builds, for a reason that was not traced.
+**Fix.** At each change of the rules, no pause may outlast what its institute still owes, which a new rate forgives.
 
-**Test.** `testing/regressions/relay/lifted-rate-leaves-workers-paused.py`, which is expected to fail.
+**Test.** `testing/regressions/relay/lifted-rate-leaves-workers-paused.py`.

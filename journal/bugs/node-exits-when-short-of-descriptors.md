@@ -1,4 +1,4 @@
-# A node exits when it has no descriptor for a moment (open)
+# A node exits when it has no descriptor for a moment
 
 **Found by** a model that tested the relay.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Every error in opening a segment ends the mirror.
 
-**Open.** No fix has been tried. It should wait, as for a full disk.
+**Fix.** The mirror's thread and every background sync wait for a descriptor, so the disk only seems slow. Taking the
+error for a full disk would not have covered reads, nor the folder's sync. A worker's loop does not wait, since it may
+itself hold the descriptors.
 
-**Test.** `testing/regressions/relay/node-exits-when-short-of-descriptors.py`, which is expected to fail.
+**Test.** `testing/regressions/relay/node-exits-when-short-of-descriptors.py`.

@@ -1,4 +1,4 @@
-# Nodes never join while the first name server is down (open)
+# Nodes never join while the first name server is down
 
 **Found by** a model that tested the relay.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The 5 s for a join include the lookup, which takes just over 5 s.
 
-**Open.** No fix has been tried. A late lookup should serve the next dial.
+**Fix.** The 5 s begin once the socket is open. The dial has the 10 s that every other party's has.
 
-**Test.** `testing/regressions/relay/nodes-never-join-while-a-name-server-is-down.py`, which is expected to fail.
+**Test.** `testing/regressions/relay/nodes-never-join-while-a-name-server-is-down.py`.

@@ -1,4 +1,4 @@
-# Parties keep leaving a draining node for a full one (open)
+# Parties keep leaving a draining node for a full one
 
 **Found by** a model that tested the relay.
 
@@ -6,6 +6,7 @@
 
 **Cause.** The old connection is closed before the new one has logged in.
 
-**Open.** No fix has been tried. It should be kept until the welcome.
+**Fix.** A full node sets `draining` in its challenge, so a link declines it before it gives up its connection, and
+then seldom asks again. Keeping both connections until the welcome would have had two logins serve one address.
 
-**Test.** `testing/regressions/relay/parties-leave-a-working-node-for-a-full-one.py`, which is expected to fail.
+**Test.** `testing/regressions/relay/parties-leave-a-working-node-for-a-full-one.py`.

@@ -1,4 +1,4 @@
-# Under a rate, uploads delay every receipt (open)
+# Under a rate, uploads delay every receipt
 
 **Found by** a model that tested the relay.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Both lanes share one meter.
 
-**Open.** No fix has been tried. A control connection should pause only for its own lane's debt.
+**Fix.** A control connection pauses only for its own lane's debt, and a bulk one for both lanes'.
 
-**Test.** `testing/regressions/relay/uploads-under-a-rate-delay-receipts.py`, which is expected to fail.
+**Test.** `testing/regressions/relay/uploads-under-a-rate-delay-receipts.py`.
