@@ -11,6 +11,11 @@ not be opened was never repaired, and was tried in a tight loop.
 what is held. A worker calls no blob lost while it has unread pieces. If five repairs fail on a file that cannot be
 opened, and the mirrors have every piece, the file is renamed to `ID.unopened`, and goes with its blob.
 
+**The first fix was not whole.** CI failed its script once, and 13 of 16 runs side by side failed on a busy machine. The
+repair wrote `ID.part` and then renamed it to `ID`, which was the name that could not be opened. So it began again, some
+25 times a second, and passed only if a read fell before the rename. A finished file now keeps the partial name if it
+does not open under the whole one.
+
 **Cost.** A lasting error in the only copy makes a job wait until it is cancelled, where it was `interrupted`.
 
 **Tests.** `pieces_are_held_again_once_an_io_error_has_passed`,

@@ -177,6 +177,10 @@ impl Stored {
             // If a crash undoes this, the next start only has to scan.
             if state.place == Place::Partial && covers(&state.held, 0..count) {
                 self.rename(state, Place::Whole)?;
+                // If the fault was in that name, the repair would otherwise be undone each time.
+                if self.open(Place::Whole).is_err() {
+                    self.rename(state, Place::Partial)?;
+                }
             }
             Ok(state.held.clone())
         })
