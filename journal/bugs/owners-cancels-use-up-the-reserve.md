@@ -1,7 +1,7 @@
-# The owner's cancels use up a full disk's reserve (open)
+# The owner's cancels use up a full disk's reserve
 
 - **Found by.** A model that reviewed the last fixes of 0.4.0. Release 0.3.0 does not have it.
-- **How it shows.** On a full disk, about the 700th `worker cancel` hangs until there is room, and so does `delete`.
-- **Cause.** Each saved command records all 256 IDs that keep such commands from being obeyed twice.
-- **Open.** It should record only its own. Undoing that record would let a backup replay a revocation.
-- **Test.** `testing/regressions/operator/owners-cancels-use-up-the-reserve.py`, which is expected to fail.
+- **How it showed.** On a full disk, about the 700th `worker cancel` hung until there was room, and so did `delete`.
+- **Cause.** Each saved command recorded all 256 IDs that keep such commands from being obeyed twice.
+- **Fix.** It records only its own, with a number that keeps their order through compaction.
+- **Test.** `testing/regressions/operator/owners-cancels-use-up-the-reserve.py`.

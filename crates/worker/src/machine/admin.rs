@@ -95,9 +95,6 @@ pub enum Command {
     },
 }
 
-/// An older one that a backup brings back is obeyed again, which only stops work.
-const REMEMBERED_COMMANDS: usize = 256;
-
 pub type Answer = std::result::Result<Value, String>;
 
 impl<D: Disk> Worker<D> {
@@ -159,13 +156,13 @@ impl<D: Disk> Worker<D> {
     }
 
     fn change_once(&mut self, id: u64, command: Command) -> Result<Answer> {
-        if self.state.obeyed.contains(&id) {
+        if self.state.obeyed.values().any(|&obeyed| obeyed == id) {
             return Ok(Ok(Value::Null));
         }
         // First, since a crash in between may repeat the command but must not lose it.
         let answer = self.change(command, false)?;
-        let earlier = self.state.obeyed.rchunks(REMEMBERED_COMMANDS - 1).next();
-        self.record(Record::Obeyed([earlier.unwrap_or_default(), &[id]].concat()))?;
+        let number = self.state.obeyed.last_key_value().map_or(0, |(last, _)| last + 1);
+        self.record(Record::Obeyed(number, id))?;
         Ok(answer)
     }
 

@@ -21,6 +21,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 /// The sequence number of a record that is in the open batch. It is above every committed one.
 pub const UNWRITTEN: u64 = u64::MAX;
+/// An older one that a backup brings back is obeyed again, which only stops work.
+const REMEMBERED_COMMANDS: usize = 256;
 
 #[derive(Default)]
 pub struct State {
@@ -34,8 +36,8 @@ pub struct State {
     pub forgot_ms: Option<u64>,
     /// Every task that has ever had `require_key`.
     pub once_keyed: BTreeSet<String>,
-    /// The IDs of the latest saved commands that were obeyed.
-    pub obeyed: Vec<u64>,
+    /// The IDs of the latest saved commands that were obeyed, by their numbers.
+    pub obeyed: BTreeMap<u64, u64>,
     /// The unfinished jobs that are cancelled, and why.
     pub cancels: BTreeMap<JobId, String>,
     /// The last entry that gave up a result or forgot a key.
@@ -113,7 +115,7 @@ pub enum Subject {
     Cancel(JobId),
     Leads,
     OnceKeyed,
-    Obeyed,
+    Obeyed(u64),
     Dropped(JobId),
     Forgot,
 }
@@ -141,7 +143,14 @@ impl State {
             Record::Cancelled(job, why) => drop(self.cancels.insert(*job, why.clone())),
             Record::Leads(leads) => self.leads.clone_from(leads),
             Record::OnceKeyed(tasks) => self.once_keyed.clone_from(tasks),
-            Record::Obeyed(ids) => self.obeyed.clone_from(ids),
+            Record::Obeyed(number, id) => {
+                self.obeyed.insert(*number, *id);
+                if self.obeyed.len() > REMEMBERED_COMMANDS
+                    && let Some((oldest, _)) = self.obeyed.pop_first()
+                {
+                    self.homes.remove(&Subject::Obeyed(oldest));
+                }
+            }
             Record::Dropped(job, deadline_ms) => drop(self.dropped.insert(*job, *deadline_ms)),
             Record::Forgot(time_ms) => self.forgot_ms = self.forgot_ms.max(Some(*time_ms)),
             Record::Invite(invite) => drop(self.invites.insert(invite.secret_hash, invite.clone())),
@@ -231,7 +240,7 @@ impl State {
             Subject::Cancel(job) => Some(Record::Cancelled(job, self.cancels.get(&job)?.clone())),
             Subject::Leads => Some(Record::Leads(self.leads.clone())),
             Subject::OnceKeyed => Some(Record::OnceKeyed(self.once_keyed.clone())),
-            Subject::Obeyed => Some(Record::Obeyed(self.obeyed.clone())),
+            Subject::Obeyed(number) => Some(Record::Obeyed(number, *self.obeyed.get(&number)?)),
             Subject::Dropped(job) => Some(Record::Dropped(job, *self.dropped.get(&job)?)),
             Subject::Forgot => self.forgot_ms.map(Record::Forgot),
             Subject::Invite(hash) => self.invites.get(&hash).cloned().map(Record::Invite),
@@ -426,7 +435,7 @@ impl Subject {
             Record::Cancelled(job, _) => Some(Self::Cancel(*job)),
             Record::Leads(_) => Some(Self::Leads),
             Record::OnceKeyed(_) => Some(Self::OnceKeyed),
-            Record::Obeyed(_) => Some(Self::Obeyed),
+            Record::Obeyed(number, _) => Some(Self::Obeyed(*number)),
             Record::Dropped(job, _) => Some(Self::Dropped(*job)),
             Record::ForgetKeys(..) | Record::Forgot(_) => Some(Self::Forgot),
             Record::Invite(invite) => Some(Self::Invite(invite.secret_hash)),

@@ -95,9 +95,9 @@ pub enum Record {
     /// Every task that has ever had `require_key`.
     #[n(37)]
     OnceKeyed(#[n(0)] BTreeSet<String>),
-    /// The IDs of the latest saved commands that were obeyed, oldest first.
+    /// A saved command that was obeyed: how many came before it, and its ID.
     #[n(63)]
-    Obeyed(#[n(0)] Vec<u64>),
+    Obeyed(#[n(0)] u64, #[n(1)] u64),
     /// A job that is dropped, and its deadline, which is too recent for the floor.
     #[n(38)]
     Dropped(#[n(0)] JobId, #[n(1)] u64),

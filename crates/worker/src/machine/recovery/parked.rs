@@ -77,7 +77,7 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::Cancelled(..)
         | Record::Leads(_)
         | Record::OnceKeyed(_)
-        | Record::Obeyed(_)
+        | Record::Obeyed(..)
         | Record::Dropped(..)
         | Record::Forgot(_)
         | Record::Invite(_)
