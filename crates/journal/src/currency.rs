@@ -1,22 +1,37 @@
 //! Whether a log that this worker is about to lead may lack what it once committed.
 //!
-//! A quorum of mirrors usually shows that it does not. Where they cannot, only the machine's memory can.
+//! Only a quorum of mirrors can show that it does not. The machine's memory can show that it does,
+//! but knows nothing of what a copy of the worker has done elsewhere.
 
+use minicbor::{Decode, Encode};
 use sealrun_protocol::{Epoch, mirror::Position};
 use sealrun_storage::Memo;
+
+/// Whose commits a log may lack. The graver is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Gap {
+    /// Only those of another copy of the worker, if there ever was one.
+    #[n(0)]
+    Foreign,
+    /// This copy's too, since its disk may have gone back.
+    #[n(1)]
+    Own,
+}
 
 /// Call it before a commit has any effect.
 pub(crate) fn note_commit(memo: &Memo, epoch: Epoch, term: u64, seq: u64) {
     memo.write([short(epoch), term, seq]);
 }
 
-/// The log ends at `last`, in this epoch. `is_vouched` says that a quorum has voted for it.
-pub(crate) fn may_have_gap(memo: &Memo, epoch: Epoch, last: Position, is_vouched: bool) -> bool {
+/// The log ends at `last`, in this epoch. `is_vouched` says that enough mirrors have voted for it.
+pub(crate) fn gap(memo: &Memo, epoch: Epoch, last: Position, is_vouched: bool) -> Option<Gap> {
     match memo.read() {
-        Some([_, term, seq]) if (term, seq) > (last.term, last.seq) => true,
-        Some([noted, ..]) if noted == short(epoch) => false,
+        Some([_, term, seq]) if (term, seq) > (last.term, last.seq) => Some(Gap::Own),
         // A worker that is new has nothing to forget.
-        _ => !is_vouched && last.seq > 0,
+        _ if is_vouched || last.seq == 0 => None,
+        Some([noted, ..]) if noted == short(epoch) => Some(Gap::Foreign),
+        _ => Some(Gap::Own),
     }
 }
 

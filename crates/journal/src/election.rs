@@ -16,7 +16,9 @@ use crate::{
     leader::Leader,
     log::Log,
     manifest::{Manifest, Member, contains},
-    mirrors::{Mirrors, Reply, has_majority, is_believable, knows, meets_every_majority},
+    mirrors::{
+        Mirrors, Reply, has_gone_back, has_majority, is_believable, knows, meets_every_majority,
+    },
 };
 use fetch::{Fetch, claims_better};
 use sealrun_link::timing;
@@ -397,10 +399,16 @@ fn become_leader<D: Disk>(
             member.node = Some(node.name.clone());
         }
     }
-    if currency::may_have_gap(&log.memo, manifest.epoch, log.last(), electorate.survivors.is_none())
-    {
-        manifest.gap = Some(true);
-    }
+    // This term would overwrite whatever one that is still unheard has from another copy.
+    let is_cleared = |&it: &_| mirrors.peers.is_answering(it) && !claims_better(log, mirrors, it);
+    let remembers = |m: &Member| {
+        !mirrors.is_lost(m) && !mirrors.peers.state(m.address).is_some_and(has_gone_back)
+    };
+    let is_vouched = manifest.unheard.take().iter().flatten().all(is_cleared)
+        && electorate.survivors.is_none()
+        && manifest.quorums().all(|set| meets_every_majority(set, remembers));
+    let gap = currency::gap(&log.memo, manifest.epoch, log.last(), is_vouched);
+    manifest.gap = manifest.gap.max(gap);
     let mut founders = Vec::new();
     if let Some(survivors) = &electorate.survivors {
         if log.last().seq > 0 {

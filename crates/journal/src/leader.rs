@@ -41,6 +41,7 @@ pub(crate) struct Leader {
     feed: Feed,
     membership: Membership,
     loss: Option<Loss>,
+    has_noted_gap: bool,
     doubts: BTreeMap<Address, Doubt>,
     /// The oldest entry that mirrors must keep, once that is committed, and an entry by which all
     /// the older results that are still needed have been named again.
@@ -75,6 +76,7 @@ impl Leader {
             feed: Feed::default(),
             membership: Membership::new(now),
             loss: None,
+            has_noted_gap: false,
             doubts: BTreeMap::new(),
             head: None,
 
@@ -183,6 +185,7 @@ impl Leader {
         log: &mut Log<D>,
         mirrors: &mut Mirrors,
     ) -> Result<()> {
+        self.note_gap(log, mirrors);
         let manifest = log.manifest().cloned().unwrap_or_default();
         if !mirrors.awaits_left(&manifest) {
             self.advance_membership(&manifest, log, mirrors);

@@ -18,6 +18,7 @@ mod mirrors;
 mod status;
 
 pub use attachments::{Attached, Attachments, Recipient};
+pub use currency::Gap;
 pub use error::{Error, Result};
 pub use finder::Finder;
 pub use journal::Journal;

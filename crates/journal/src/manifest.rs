@@ -1,5 +1,6 @@
 //! The journal's own entries. Each is complete, so only the last one in a log matters.
 
+use crate::Gap;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, Epoch, PublicKeys,
@@ -28,10 +29,13 @@ pub(crate) struct Manifest {
     pub rules: Option<Rules>,
     /// The log may lack entries that were once committed, and the worker has yet to act on that.
     #[n(8)]
-    pub gap: Option<bool>,
+    pub gap: Option<Gap>,
     /// Members that have not answered since another doubted its store. A start needs their votes.
     #[n(9)]
     pub awaited: Option<Vec<Address>>,
+    /// Members that have not answered since another rebooted. Only they can rule out a gap.
+    #[n(10)]
+    pub unheard: Option<Vec<Address>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -137,6 +137,11 @@ pub(crate) fn knows(state: &MirrorState) -> bool {
     state.last.seq > 0 && state.successors.is_none()
 }
 
+/// Whether its store is known to have been restored, and it has yet to be brought level.
+pub(crate) fn has_gone_back(state: &MirrorState) -> bool {
+    state.restored.is_some() && state.is_unproven.is_none()
+}
+
 pub(crate) fn is_believable(term: u64, own: u64) -> bool {
     term <= own.saturating_add(MAX_TERM_LEAP)
 }

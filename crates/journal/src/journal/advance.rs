@@ -2,8 +2,8 @@
 
 use super::{Journal, Role};
 use crate::{
-    Result, currency,
-    election::{Election, Outcome},
+    Gap, Result, currency,
+    election::{Election, Outcome, every_mirror},
     leader::Standing,
     manifest::contains,
     mirrors::REPLICATION_FACTOR,
@@ -15,12 +15,22 @@ use std::time::Duration;
 const SPACE_RETRY: Duration = Duration::from_millis(500);
 
 impl<D: Disk> Journal<D> {
-    /// Whether a start has had to lead a log that may lack entries which were once committed.
-    pub fn may_have_gap(&self) -> bool {
-        self.log.manifest().is_some_and(|manifest| manifest.gap.is_some())
+    /// Whether it has had to lead a log that may lack entries which were once committed.
+    pub fn gap(&self) -> Option<Gap> {
+        self.log.manifest()?.gap
     }
 
-    /// Call it once all that follows from [`Self::may_have_gap`] has been appended.
+    /// What it waits for, while a mirror that has rebooted may have forgotten another copy of this
+    /// worker. Entries commit meanwhile, but nothing should be done that must not happen twice.
+    pub fn awaited_proof(&self) -> Option<String> {
+        let (Role::Leader(leader), Some(manifest)) = (&self.role, self.log.manifest()) else {
+            return Some("its mirrors to show that no other copy of it runs".into());
+        };
+        let witnesses = leader.witnesses(manifest, &self.mirrors);
+        (!witnesses.is_empty()).then(|| every_mirror(witnesses))
+    }
+
+    /// Call it once all that follows from [`Self::gap`] has been appended.
     pub fn forget_gap(&mut self) -> Result<()> {
         self.amend(|manifest| manifest.gap = None)
     }

@@ -2,10 +2,13 @@
 
 use super::Leader;
 use crate::{
+    Gap,
+    log::Log,
     manifest::{Manifest, Member},
     mirrors::{Mirrors, has_majority, meets_every_majority},
 };
-use std::time::Duration;
+use sealrun_storage::Disk;
+use std::{mem, time::Duration};
 
 /// How long a silent survivor is waited for.
 const SURVIVOR_PATIENCE: Duration = Duration::from_secs(10);
@@ -59,6 +62,18 @@ impl Leader {
         let searched = mirrors.directory.all().all(is_cleared);
         let paused = mirrors.pauses.has_paused(&mirrors.peers);
         self.loss = Some(Loss { since, call: Some(call), searched, paused });
+    }
+
+    /// Another copy may have run on members that have all forgotten it. Each loss is noted once.
+    pub(super) fn note_gap<D: Disk>(&mut self, log: &mut Log<D>, mirrors: &Mirrors) {
+        let Some(manifest) = log.manifest().cloned() else { return };
+        let remembers = |m: &Member| !self.is_lost(m, mirrors) && !self.is_restored(m, mirrors);
+        if manifest.quorums().all(|set| meets_every_majority(set, remembers)) {
+            self.has_noted_gap &= self.loss.is_some();
+        } else if !mem::replace(&mut self.has_noted_gap, true) && manifest.gap.is_none() {
+            let next = Manifest { gap: Some(Gap::Foreign), ..Manifest::clone(&manifest) };
+            log.append_manifest(self.term(), next);
+        }
     }
 
     /// Whether a majority is lost, and only the host or the owner can end the wait for the rest.

@@ -2,13 +2,15 @@
 //!
 //! A restored mirror may have forgotten that it followed another copy of this worker, which only one
 //! other member need know. So it counts only once every member has since shown that it follows none.
-//! A mere reboot does not stop a leader: see journal/snapshots.md.
+//! One that has only rebooted counts at once, but no reagent is spent until then: see
+//! journal/snapshots.md.
 
 use super::Leader;
 use crate::{
+    Gap,
     log::Log,
     manifest::{Manifest, Member, contains},
-    mirrors::{Mirrors, knows},
+    mirrors::{Mirrors, has_gone_back, knows},
 };
 use sealrun_protocol::mirror::ToMirror;
 use sealrun_storage::Disk;
@@ -21,6 +23,15 @@ pub(super) struct Doubt {
     end: u64,
     /// The last call before then, until every member has answered a later one.
     call: Option<u64>,
+    /// The store is known to have gone back.
+    is_restored: bool,
+}
+
+impl Doubt {
+    /// Whether the mirror's word does not count.
+    fn bars(self) -> bool {
+        self.is_restored && self.call.is_some()
+    }
 }
 
 impl Leader {
@@ -33,9 +44,11 @@ impl Leader {
             let new = restore.map(|restore| {
                 // A newcomer vouches for nothing until it has been filled.
                 let votes = manifest.quorums().any(|set| contains(set, member.address));
-                let call = (votes && knows(state) && state.is_unproven.is_none())
-                    .then(|| mirrors.peers.last_call());
-                Doubt { restore, end, call }
+                let call = (votes && knows(state)).then(|| mirrors.peers.last_call());
+                // A reboot does not settle an earlier restore.
+                let is_restored =
+                    call.is_some() && (has_gone_back(state) || known.is_some_and(Doubt::bars));
+                Doubt { restore, end, call, is_restored }
             });
             let Some(mut doubt) = new.or(known) else { continue };
             doubt.call.take_if(|call| self.unheard(member, *call, manifest, mirrors).is_empty());
@@ -46,28 +59,62 @@ impl Leader {
 
     /// The members whose answer is needed before another can be counted.
     pub fn awaited<'a>(&self, manifest: &'a Manifest, mirrors: &Mirrors) -> Vec<&'a Member> {
+        self.unheard_since(|doubt| doubt.is_restored, manifest, mirrors)
+    }
+
+    /// The members whose answer is needed to rule out that another copy has run.
+    pub fn witnesses<'a>(&self, manifest: &'a Manifest, mirrors: &Mirrors) -> Vec<&'a Member> {
+        self.unheard_since(|_| true, manifest, mirrors)
+    }
+
+    fn unheard_since<'a>(
+        &self,
+        matters: impl Fn(&Doubt) -> bool,
+        manifest: &'a Manifest,
+        mirrors: &Mirrors,
+    ) -> Vec<&'a Member> {
         let unheard = |member: &Member| {
-            Some(self.unheard(member, self.doubts.get(&member.address)?.call?, manifest, mirrors))
+            let doubt = self.doubts.get(&member.address).filter(|doubt| matters(doubt))?;
+            Some(self.unheard(member, doubt.call?, manifest, mirrors))
         };
         manifest.active().filter_map(unheard).flatten().collect()
     }
 
     /// Names them in the log if one is silent. The mirror can then be brought level meanwhile, and
-    /// the next start needs only those.
+    /// the next start looks only to those.
     pub(super) fn note_awaited<D: Disk>(&self, log: &mut Log<D>, mirrors: &Mirrors) {
         let Some(manifest) = log.manifest().cloned() else { return };
-        let awaited = self.awaited(&manifest, mirrors);
-        let is_silent = awaited.iter().any(|it| mirrors.peers.is_silent(it.address));
-        let awaited = (!awaited.is_empty()).then(|| awaited.iter().map(|it| it.address).collect());
-        if (is_silent || manifest.awaited.is_some()) && awaited != manifest.awaited {
-            log.append_manifest(self.term(), Manifest { awaited, ..Manifest::clone(&manifest) });
+        let note = |members: Vec<&Member>, noted: &Option<_>| {
+            let is_due =
+                noted.is_some() || members.iter().any(|m| mirrors.peers.is_silent(m.address));
+            (is_due && !members.is_empty()).then(|| members.iter().map(|it| it.address).collect())
+        };
+        let awaited = note(self.awaited(&manifest, mirrors), &manifest.awaited);
+        let unheard = note(self.witnesses(&manifest, mirrors), &manifest.unheard);
+        if (&awaited, &unheard) == (&manifest.awaited, &manifest.unheard) {
+            return;
         }
+        // One that was replaced for its silence will never be asked.
+        let has_left = |&address: &_| {
+            let is_gone = |m: &Member| m.address == address && mirrors.is_gone(m);
+            contains(&manifest.former, address) && !manifest.former.iter().any(is_gone)
+        };
+        let is_too_late = manifest.unheard.iter().flatten().any(has_left);
+        let gap = manifest.gap.max(is_too_late.then_some(Gap::Foreign));
+        let next = Manifest { awaited, unheard, gap, ..Manifest::clone(&manifest) };
+        log.append_manifest(self.term(), next);
+    }
+
+    /// Whether it had this log when it was restored, and has yet to be brought level.
+    pub(super) fn is_restored(&self, member: &Member, mirrors: &Mirrors) -> bool {
+        self.doubts.get(&member.address).is_some_and(|doubt| doubt.is_restored)
+            && mirrors.peers.state(member.address).is_some_and(has_gone_back)
     }
 
     pub(super) fn is_doubted(&self, member: &Member, mirrors: &Mirrors) -> bool {
         let restore = mirrors.peers.state(member.address).and_then(|state| state.restored);
         match self.doubts.get(&member.address) {
-            Some(doubt) => doubt.call.is_some() || restore.is_some_and(|it| it != doubt.restore),
+            Some(doubt) => doubt.bars() || restore.is_some_and(|it| it != doubt.restore),
             None => restore.is_some(),
         }
     }
@@ -84,7 +131,8 @@ impl Leader {
         let held = self.matched(member, mirrors);
         let is_noted = |call| {
             let unheard = self.unheard(member, call, manifest, mirrors);
-            held >= seq && unheard.iter().all(|it| manifest.awaits(it))
+            let noted = if doubt.is_restored { &manifest.awaited } else { &manifest.unheard };
+            held >= seq && unheard.iter().all(|it| noted.iter().flatten().any(|&a| a == it.address))
         };
         (held >= doubt.end && doubt.call.is_none_or(is_noted))
             .then_some(ToMirror::Level(self.ballot, restore))

@@ -278,12 +278,10 @@ impl<D: Disk> Worker<D> {
         match self.journal.phase() {
             Phase::Fenced => return Err(Error::Fenced),
             Phase::Starting => return Ok(()),
-            Phase::Leading if !self.serving => {
-                self.recover()?;
-                self.pause_if_gap()?;
-            }
+            Phase::Leading if !self.serving => self.recover()?,
             Phase::Leading => {}
         }
+        self.pause_if_gap()?;
         if now.tick >= self.recheck_at {
             self.recheck()?;
         }

@@ -18,7 +18,7 @@ pub struct PauseStatus {
     pub task: Option<String>,
     pub interrupted_job: Option<JobId>,
     pub since: String,
-    /// Set if it covers only `require_key` tasks, and only its ID ends it.
+    /// Set if it covers only jobs whose keys may have been spent, and only its ID ends it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub waiting_for: Option<String>,
 }
@@ -52,14 +52,36 @@ impl<D: Disk> Worker<D> {
         self.state.pauses.covering(task).or(after_gap)
     }
 
+    /// What a reagent waits for until the mirrors have shown that no copy of this worker spent it.
+    pub(super) fn awaited_proof(&self, task: &str) -> Option<String> {
+        self.requires_key(task).then(|| self.journal.awaited_proof())?
+    }
+
+    /// The pause that holds this job for its key, whatever its task.
+    pub(super) fn pause_of_key(&self, job: JobId) -> Option<&Pause> {
+        let has_key = || self.state.jobs[&job].key_scope.is_some();
+        self.state.pauses.after_gap().filter(|pause| pause.covers_every_key() && has_key())
+    }
+
+    /// What this job waits for, although others of its task may start.
+    pub(super) fn awaits_owner(&self, job: JobId) -> Option<String> {
+        self.awaits_force(job).or_else(|| self.pause_of_key(job).map(reason))
+    }
+
+    pub(super) fn is_held(&self, task: &str) -> bool {
+        self.pause_of(task).is_some() || self.awaited_proof(task).is_some()
+    }
+
     /// A key that the journal has lost would pass for a new one.
     pub(super) fn pause_if_gap(&mut self) -> Result {
-        if !self.journal.may_have_gap() {
-            return Ok(());
-        }
-        let pause = Pause { after_gap: Some(true), ..self.new_pause(None, None) };
-        tracing::warn!("tasks with require_key wait for {}", reason(&pause));
+        let Some(gap) = self.journal.gap() else { return Ok(()) };
+        let earlier = self.state.pauses.after_gap().and_then(|pause| pause.after_gap);
+        let pause = Pause { after_gap: earlier.max(Some(gap)), ..self.new_pause(None, None) };
+        let which =
+            if pause.covers_every_key() { "jobs with a key" } else { "tasks with require_key" };
+        tracing::warn!("{which} wait for {}", reason(&pause));
         self.record(Record::Pauses(self.state.pauses.with(pause)))?;
+        self.scheduler.recall();
         // In this order, every log has the gap or its pause.
         self.append_batch()?;
         Ok(self.journal.forget_gap()?)
@@ -114,7 +136,9 @@ pub fn reason(pause: &Pause) -> String {
     if pause.is_after_gap() {
         return format!(
             "the worker's owner, since its journal may have lost spent keys and revocations. Check \
-             the grants, cancel any job whose key has run, and then run `sealrun worker resume {}`",
+             the grants, and cancel any job whose key has run, here or on a copy of this worker. \
+             In a fleet, start the other workers, so that they claim their keys again. \
+             Then run `sealrun worker resume {}`",
             pause.id
         );
     }

@@ -117,10 +117,9 @@ impl<D: Disk> Worker<D> {
         let may_start = !self.is_halted()
             && self.scheduler.wants_to_start(self.commits.times(), self.now.tick)
             && self.may_record_starts();
-        let is_free =
-            |task: &str| self.space.shortage_of(task).is_none() && self.pause_of(task).is_none();
+        let is_free = |task: &str| self.space.shortage_of(task).is_none() && !self.is_held(task);
         let (tasks, window_left) = (&self.config.tasks, self.commits.window_left());
-        let fits = |job| self.awaits_force(job).is_none();
+        let fits = |job| self.awaits_owner(job).is_none();
         may_start.then(|| self.scheduler.next(tasks, window_left, is_free, fits))?
     }
 
@@ -230,6 +229,7 @@ impl<D: Disk> Worker<D> {
         // The replies that committed it may be the first to tell of a cancel that was left.
         if !self.has_obeyed_left_cancels(entry)
             || self.is_roster_stale()
+            || self.consumes(job) && self.is_paused(&self.scheduler[&job])
             || !self.is_rechecked(job, Duration::ZERO)?
         {
             return Ok(false);
@@ -325,6 +325,6 @@ impl<D: Disk> Worker<D> {
     }
 
     fn is_paused(&self, job: &Active) -> bool {
-        self.pause_of(job.task()).is_some()
+        self.is_held(job.task())
     }
 }

@@ -238,16 +238,17 @@ impl<D: Disk> Worker<D> {
         self.journal.capacity().is_ok_and(|disk| disk.free < 1 << 20)
     }
 
-    /// What the front of this job's queue, or of any, waits for if it no longer fits its task.
+    /// What the front of this job's queue, or of any, waits for if only the owner can let it start.
     fn misfit_ahead(&self, of: Option<JobId>) -> Option<String> {
-        let mut fronts = self.state.revision.is_unchecked.then(|| self.scheduler.fronts(of))?;
-        fronts.find_map(|job| self.awaits_force(job))
+        let may_wait = self.state.revision.is_unchecked || self.state.pauses.after_gap().is_some();
+        may_wait.then(|| self.scheduler.fronts(of))?.find_map(|job| self.awaits_owner(job))
     }
 
     /// What stops the starts of one task.
     fn blocking(&self, task: &str) -> Option<String> {
         let passing = self.scheduler.fault_of(task).or(self.space.shortage_of(task));
-        self.pause_of(task).map(pauses::reason).or(passing.map(Into::into))
+        let held = self.pause_of(task).map(pauses::reason).or_else(|| self.awaited_proof(task));
+        held.or(passing.map(Into::into))
     }
 
     /// What stops every start.

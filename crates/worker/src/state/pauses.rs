@@ -1,6 +1,7 @@
 //! While a pause lasts, across restarts too, the jobs that it covers are accepted and none starts.
 
 use minicbor::{Decode, Encode};
+use sealrun_journal::Gap;
 use sealrun_protocol::JobId;
 
 #[derive(Clone, Debug, Default, Encode, Decode)]
@@ -20,14 +21,19 @@ pub struct Pause {
     pub job: Option<JobId>,
     #[n(3)]
     pub since_ms: u64,
-    /// The journal may have lost spent keys, so it covers only the tasks that require one.
+    /// The journal may have lost spent keys, so it covers the tasks that require one.
     #[n(4)]
-    pub after_gap: Option<bool>,
+    pub after_gap: Option<Gap>,
 }
 
 impl Pause {
     pub fn is_after_gap(&self) -> bool {
-        self.after_gap == Some(true)
+        self.after_gap.is_some()
+    }
+
+    /// Whether it also covers the keyed jobs of other tasks.
+    pub fn covers_every_key(&self) -> bool {
+        self.after_gap == Some(Gap::Own)
     }
 }
 
@@ -51,8 +57,8 @@ impl Pauses {
     /// Whoever looked into an earlier pause of the same scope has not seen this one's cause, so
     /// that pause's ID ends with it.
     pub fn with(&self, new: Pause) -> Self {
-        let mut others =
-            self.without(|pause| pause.task == new.task && pause.after_gap == new.after_gap);
+        let mut others = self
+            .without(|pause| pause.task == new.task && pause.is_after_gap() == new.is_after_gap());
         others.0.push(new);
         others
     }

@@ -70,14 +70,13 @@ fn a_node_that_only_restarted_counts_while_another_is_down() -> Result<(), Viola
 }
 
 #[test]
-fn a_worker_that_outlives_its_mirrors_waits_for_its_owner_after_a_reboot() -> Result<(), Violation>
-{
-    for how in [Stop::Kill, Stop::PowerLoss] {
+fn a_worker_that_outlives_its_mirrors_waits_for_its_owner() -> Result<(), Violation> {
+    for how in [None, Some(Stop::Kill), Some(Stop::PowerLoss)] {
         let mut story = Story::untampered()?;
         story.world.epoch_may_change = true;
-        story.world.stop(WORKER, how);
+        how.into_iter().for_each(|how| story.world.stop(WORKER, how));
         (0..3).for_each(|node| story.world.swap_mirror_disk(node, &FakeDisk::new()));
-        assert_eq!(story.awaits_its_owner()?, how == Stop::PowerLoss);
+        assert_eq!(story.awaits_its_owner()?, [true, how == Some(Stop::PowerLoss)]);
     }
     Ok(())
 }
@@ -92,7 +91,41 @@ fn a_worker_that_went_back_with_all_its_mirrors_waits_for_its_owner() -> Result<
     story.world.run_for(SECOND)?;
     story.world.restore_in_place(0, site);
     (0..3).for_each(|node| story.roll_back(node, &disks[node], Stop::PowerLoss));
-    assert!(story.awaits_its_owner()?);
+    assert_eq!(story.awaits_its_owner()?, [true; 2]);
+    Ok(())
+}
+
+#[test]
+fn a_worker_whose_mirrors_all_went_back_waits_for_its_owner() -> Result<(), Violation> {
+    let mut story = Story::untampered()?;
+    let disks = Vec::from_iter(story.world.nodes.iter().map(|node| node.disk.copy()));
+    story.run_a_new_job()?;
+    story.world.stop(WORKER, Stop::PowerLoss);
+    (0..3).for_each(|node| story.roll_back(node, &disks[node], Stop::Kill));
+    assert_eq!(story.awaits_its_owner()?, [true; 2]);
+    Ok(())
+}
+
+#[test]
+fn a_reagent_waits_for_the_node_that_was_down_while_another_rebooted() -> Result<(), Violation> {
+    for restarts in [false, true] {
+        let mut story = Story::untampered()?;
+        story.world.nodes[1].deaf_until = Duration::MAX;
+        story.world.stop(Who::Node(0), Stop::PowerLoss);
+        story.world.run_for(60 * SECOND)?;
+        let [reagent, other] =
+            [("reagent", "FC2"), ("quick", "Q")].map(|it| story.submit(it.0, it.1));
+        story.world.run_for(60 * SECOND)?;
+        if restarts {
+            story.world.stop(WORKER, Stop::Kill);
+            story.world.run_for(60 * SECOND)?;
+        }
+        assert!(story.state(other).is_some() && story.state(reagent).is_none());
+        story.world.nodes[1].deaf_until = Duration::ZERO;
+        story.world.run_for(120 * SECOND)?;
+        // A new term has erased whatever the node could have shown.
+        assert_eq!(story.state(reagent).is_none(), restarts);
+    }
     Ok(())
 }
 
@@ -141,20 +174,22 @@ impl Story {
         assert!(why.contains(&address) && why.contains("relay forget"), "{why}");
     }
 
-    /// Whether a reagent waits, through a restart and a plain `resume`, while other work runs.
-    fn awaits_its_owner(&mut self) -> Result<bool, Violation> {
+    /// Whether a reagent and another keyed job wait, through a restart and a plain `resume`, while
+    /// other work runs.
+    fn awaits_its_owner(&mut self) -> Result<[bool; 2], Violation> {
         self.world.run_for(30 * SECOND)?;
         self.world.stop(WORKER, Stop::PowerLoss);
         self.world.query(0, ClientMessage::Tasks);
         self.world.run_for(30 * SECOND)?;
         self.world.command(0, Command::Resume { pause: None, task: None });
-        let [reagent, other] =
-            [("reagent", "FC2"), ("quick", "Q")].map(|it| self.submit(it.0, it.1));
+        let keyless = Draft { key: None, ..self.draft("quick") };
+        let other = self.world.submit(0, vec![keyless])[0];
+        self.step_until(|story| story.state(other).is_some())?;
+        let keyed = [("reagent", "FC2"), ("quick", "Q")].map(|it| self.submit(it.0, it.1));
         self.world.run_for(60 * SECOND)?;
-        assert!(self.state(other).is_some());
-        let has_waited = self.state(reagent).is_none();
+        let have_waited = keyed.map(|job| self.state(job).is_none());
         self.world.end_a_pause(0);
-        self.step_until(|story| story.state(reagent).is_some())?;
-        Ok(has_waited)
+        self.step_until(|story| keyed.iter().all(|&job| story.state(job).is_some()))?;
+        Ok(have_waited)
     }
 }
