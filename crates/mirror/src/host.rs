@@ -3,6 +3,7 @@
 
 mod control;
 mod halt;
+mod twins;
 
 pub use control::reclaim;
 pub use halt::refuse_after_failed_sync;
@@ -14,7 +15,10 @@ use crate::{
 };
 use halt::halt_after_failed_sync;
 use sealrun_link::{Lane, Link, LinkConfig};
-use sealrun_protocol::{Address, Identity, Now, Rng};
+use sealrun_protocol::{
+    Address, Identity, Now, Rng,
+    route::{LinkCommand, LinkEvent},
+};
 use sealrun_storage::{
     Memo, RealDisk, create_private_dir, lock_dir, on_thread, replace_file, sync_dir,
 };
@@ -33,6 +37,7 @@ use std::{
     time::Duration,
 };
 use tokio::sync::oneshot;
+use twins::Twins;
 
 const STORE: &str = "journals";
 const BLOBS: &str = "blobs";
@@ -58,6 +63,8 @@ pub struct Host {
     mirror: Mirror<RealDisk>,
     dir: PathBuf,
     origin: Origin,
+    /// Nodes compare their mirrors' keys instead.
+    twins: Option<Twins>,
     handle: Handle,
     lock: File,
 }
@@ -82,6 +89,8 @@ struct Exchange {
     occupancy: Occupancy,
     usage: Vec<(Address, u64)>,
     over_quota: Option<HashSet<Address>>,
+    /// A new doubt of the store, which its origin has yet to hold.
+    doubt: Option<u64>,
     reclaim: Option<(Reclaim, oneshot::Sender<Plan>)>,
 }
 
@@ -98,6 +107,7 @@ pub async fn run(
 ) -> Result<(), Error> {
     loop {
         tracing::info!(address = %host.identity().address(), "the mirror is open");
+        host.twins = Some(Twins::new(&host.identity(), Rng::system()));
         let dial = |lane| Link::connect(link.clone(), host.identity(), Some(lane), lane);
         let (control, bulk) = (dial(Lane::Control), dial(Lane::Bulk));
         match host.serve(control, bulk).await {
@@ -166,7 +176,7 @@ impl Host {
         let blobs = BlobServer::open(config, mirror.identity().clone())?;
         mirror.set_blobs((*blobs).clone());
         shared.report(&mut mirror, Now::system());
-        Ok(Self { mirror, dir, origin, handle: Handle { shared, blobs }, lock })
+        Ok(Self { mirror, dir, origin, twins: None, handle: Handle { shared, blobs }, lock })
     }
 
     pub fn identity(&self) -> Arc<Identity> {
@@ -187,7 +197,7 @@ impl Host {
     ///
     /// After [`Error::Damaged`] the store has been set aside: open a new host in the same folder.
     pub async fn serve(self, control: Link, bulk: Link) -> Result<(), Error> {
-        let Self { mirror, dir, origin, handle, lock } = self;
+        let Self { mirror, dir, origin, twins, handle, lock } = self;
         let renewing = keep_renewed(origin, handle.clone());
         let (folder, listening) = (dir.clone(), control::listen(dir.clone(), handle.clone()));
         let _stop = StopOnDrop(handle.shared.clone());
@@ -195,7 +205,7 @@ impl Host {
         let (done, result) = oneshot::channel();
         // A thread of its own, since hashing and writing would hold up the relay's routing.
         thread::Builder::new().name("mirror".into()).spawn(move || {
-            let mut result = drive(mirror, &control, &handle);
+            let mut result = drive(mirror, twins, &control, &handle);
             if let Err(Error::Damaged(why)) = &result {
                 result = set_aside(&dir, why).and(result);
             }
@@ -279,11 +289,14 @@ impl Drop for StopOnDrop {
 }
 
 /// Off the mirror's thread, so that no reply waits for these syncs.
-async fn keep_renewed(origin: Origin, handle: Handle) -> Infallible {
-    let mut renewed_at_bytes = 0;
+async fn keep_renewed(mut origin: Origin, handle: Handle) -> Infallible {
+    let mut renewed_at_bytes = Some(0);
     loop {
         tokio::time::sleep(RENEW_INTERVAL).await;
-        let (written_bytes, origin) = (handle.stats().written_bytes, origin.clone());
+        if let Some(doubt) = handle.shared.exchange().doubt.take() {
+            (origin.restore, renewed_at_bytes) = (Some(doubt), None);
+        }
+        let (written_bytes, origin) = (Some(handle.stats().written_bytes), origin.clone());
         if written_bytes != renewed_at_bytes {
             match on_thread(move || origin.renew()).await {
                 Ok(()) => renewed_at_bytes = written_bytes,
@@ -293,7 +306,12 @@ async fn keep_renewed(origin: Origin, handle: Handle) -> Infallible {
     }
 }
 
-fn drive(mut mirror: Mirror<RealDisk>, link: &Link, handle: &Handle) -> Result<(), Error> {
+fn drive(
+    mut mirror: Mirror<RealDisk>,
+    mut twins: Option<Twins>,
+    link: &Link,
+    handle: &Handle,
+) -> Result<(), Error> {
     let Handle { shared, blobs } = handle;
     shared.thread.get_or_init(thread::current);
     let waker = Waker::from(shared.clone());
@@ -317,8 +335,21 @@ fn drive(mut mirror: Mirror<RealDisk>, link: &Link, handle: &Handle) -> Result<(
             && !mirror.is_busy()
             && let Poll::Ready(event) = link.poll_recv(&mut context)
         {
-            mirror.handle_link(&event, now)?;
+            if let (Some(twins), LinkEvent::Delivery(delivery)) = (&mut twins, &event)
+                && let Some((reply, is_news)) = twins.handle(delivery)
+            {
+                if is_news {
+                    shared.exchange().doubt = Some(mirror.doubt_for_twin());
+                }
+                reply.into_iter().for_each(|reply| _ = link.send(LinkCommand::Send(reply)));
+            } else {
+                mirror.handle_link(&event, now)?;
+            }
             taken += 1;
+        }
+        // Reports wake this thread as often as that is due.
+        if let Some(call) = twins.as_mut().and_then(|twins| twins.poll_call(now.tick)) {
+            link.send(LinkCommand::Send(call));
         }
         while let Some(download) = blobs.poll_question(now.tick) {
             mirror.handle_download(download, now)?;

@@ -23,7 +23,7 @@ const DRAFT: &str = "origin.new";
 pub struct Origin {
     dir: PathBuf,
     /// The mirror's latest doubt of its store.
-    restore: Option<u64>,
+    pub restore: Option<u64>,
 }
 
 #[derive(Encode, Decode)]

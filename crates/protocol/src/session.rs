@@ -65,6 +65,9 @@ pub enum Envelope {
     /// The data is an [`Answer`](crate::claims::Answer), with its [check](crate::claims::check).
     #[n(51)]
     ClaimAnswer(#[n(0)] u64, #[n(1)] Hash),
+    /// Between processes that have one mirror's key: a step, the sender's nonce, and a proof.
+    #[n(60)]
+    Echo(#[n(0)] u8, #[n(1)] u64, #[n(2)] Hash),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

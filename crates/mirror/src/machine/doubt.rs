@@ -33,6 +33,19 @@ impl<D: Disk> Mirror<D> {
         doubt
     }
 
+    /// A clone has confirmed things in this mirror's name, or will, so it is as good as restored.
+    /// Returns the new doubt, which must be kept with the store.
+    pub fn doubt_for_twin(&mut self) -> u64 {
+        tracing::error!(
+            "another mirror runs with this one's key, since one was cloned from the other. Stop \
+             the clone and empty its folder. Until then workers reach only the last to connect"
+        );
+        let doubt = self.rng.u64();
+        self.set_restore(Some(doubt));
+        self.write_memo();
+        doubt
+    }
+
     pub(super) fn write_memo(&self) {
         self.memo.write([self.restore.unwrap_or(0), self.synced(), self.name()]);
     }
