@@ -18,7 +18,7 @@ worker's has the epoch, term and number of its last commit. After a reboot both 
 | A mirror finds | It is | Fleets and starts | A running worker | Reads while the worker is off |
 |---|---|---|---|---|
 | A new store, or its memo | current | count it | counts it | count it |
-| No memo | unproven | need every node | counts it | count it |
+| No memo | unproven | need every node | counts it, but reagents need every member once | count it |
 | A later memo, another store's, or a copied folder | restored | need every node | needs every member once | need every member |
 
 ## What the model found
@@ -42,17 +42,14 @@ another losing power. That is an ordinary outage, so a running worker counts an 
 
 ## What is left, and whether it has a fix
 
-- **Two copies of a worker, and a snapshot restored with a reboot.** The second try above closes it, at that price:
-  remove the test of `is_unproven` in `leader/restored.rs`. There is no cheaper fix, since the original sees the same
-  messages as in that ordinary outage.
-- **Two copies, and most mirrors lost before the first hears of the second.** Nothing that the first can reach has heard
-  of the second, so it sees what a lone worker sees after a relay is rebuilt. The only fix is to ask the owner every time.
+- **Two copies of a worker, and a snapshot restored with a reboot or most mirrors lost.** The original sees an ordinary
+  outage. So [only reagents wait](bugs/a-cut-off-original-runs-its-copys-job-again.md), and other work can run twice.
 - **A worker and its only mirror, or all three, restored with a reboot.** Every party then sees a power cut. Without the
   worker's reboot, its memo shows the gap.
 - **A snapshot with memory** takes the memo along. So does a disk that has run on another machine and comes back old,
   to one that has not rebooted since.
-- **Every copy of a claim lost or restored.** Its worker claims the key again when it next connects, and another can be
-  quicker. Waiting for every worker of the roster would close that, and stop all reagents while one is off. Not built.
+- **Every copy of a claim lost or restored.** Its worker claims the key again when it next connects, and the others
+  wait for their owners.
 - **A change of roster that one mirror took before it was restored** still counts towards that change's majority. Claims
   drop such an answer at each retry.
 - **A revocation that an unproven mirror forgot** can be overlooked by a read, if the one member that has it is silent.

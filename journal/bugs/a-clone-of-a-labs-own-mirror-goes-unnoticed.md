@@ -9,8 +9,12 @@ was recovered. The key ran again.
 **Cause.** Both have one address, and the worker talks to whichever connected last. Only nodes compare their mirrors'
 keys, and each store matches its own machine's memo.
 
-**Open.** Three mirrors with one clone were not tried.
+**Fix.** Such a mirror calls its own address every second. If another process answers and proves the key, both count as
+restored. Restored mirrors no longer vouch for a journal, so a worker that has only those waits for its owner.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
+Stopping one of the two, as nodes do, was rejected: booting a backup for a minute would take the real mirror down.
 
-- `field/clone-of-a-labs-own-mirror-lets-a-key-run-twice.py`
+**Not covered.** A clone that runs only while the original is off, or beside it for under a second.
+
+**Tests.** `only_a_live_process_with_the_same_key_is_a_twin`, and
+`testing/regressions/field/clone-of-a-labs-own-mirror-lets-a-key-run-twice.py`, in which the owner now ends the first pause.

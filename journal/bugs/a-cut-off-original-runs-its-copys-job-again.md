@@ -8,15 +8,15 @@ restored while the other was down, or both lost their disks. The original came b
 **Cause.** The original never stopped leading. A running leader counted a restored mirror at once, and [goes on after a
 lost majority](../rebuilt-relay.md) unless it was paused.
 
-**Fixed in part.** It now [hears every member](../snapshots.md) before it counts a mirror that is known to be restored,
-so `core/two-copies-and-a-restored-mirror-run-a-job-twice.py` holds. A snapshot that is restored with a reboot is not
-known to be.
+**Fix.** It [hears every member](../snapshots.md) before it counts a mirror that is known to be restored. One that has only
+rebooted counts at once, but no `require_key` job starts until every member has been heard. After a lost or restored
+majority nobody is left to ask, so those tasks pause for the owner, whether or not the worker has restarted.
 
-**Open. A lead.** A leader that has been out of touch with its quorum could act as a starting worker does: count a
-rebooted mirror only once every member has answered, and wait for its owner after a lost majority. It would stall in
-some cases where it now goes on.
+Stopping every commit after a reboot was tried earlier, and stalled ordinary outages.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
+**Cost.** Reagents wait when one node reboots while another is down, and after a relay is rebuilt or a sole mirror's folder
+is copied. Other tasks go on, and can still run on both copies.
 
-- `core/two-copies-and-a-restored-rebooted-mirror-run-a-job-twice.py`
-- `core/two-copies-and-a-lost-majority-run-a-job-twice.py`
+**Tests.** `a_reagent_waits_for_the_node…` and `a_worker_that_outlives_its_mirrors…` in the simulator, with their mutants.
+In `testing/regressions/core/`: `two-copies-and-a-restored-mirror-run-a-job-twice.py`,
+`two-copies-and-a-restored-rebooted-mirror-run-a-job-twice.py` and `two-copies-and-a-lost-majority-run-a-job-twice.py`.

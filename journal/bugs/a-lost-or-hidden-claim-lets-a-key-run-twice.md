@@ -9,13 +9,16 @@ intact.
 **Cause.** Only the mirrors tell one worker of another's keys. A worker checked that they still had its upload by
 looking for one marker, which the surviving store had.
 
-**Fixed in part.** The first worker now claims its keys again when it connects, so
-`fleet/key-runs-twice-after-most-nodes-are-lost.py` holds. While it is off, the key still runs on another.
+**Fixed for an honest relay.** The first worker claims its keys again when it connects. And a worker that finds most of its
+mirrors lost or restored [pauses its reagents](a-cut-off-original-runs-its-copys-job-again.md), until its owner has had the
+others started.
 
-**Open. A lead.** After such a loss, others could wait for every worker of the roster, which would stop all reagents
-while one is off. Against a host that lies, only asking the other workers helps, and they are often off.
+**Open for a relay that lies, and no fix is possible** while workers may be off: see
+[the argument](../snapshots.md#a-relay-that-lies-about-a-claim). A tester proposed asking the fleet's other workers. But the
+relay carries that question too, and would drop it. B then sees a silent A both when A is off and when A has run the key.
+To wait in both would stop every reagent whenever one instrument is off.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
-
-- `fleet/key-runs-twice-after-its-claim-is-lost-while-its-worker-is-off.py`
-- `fleet/relay-that-hides-a-claim-lets-a-key-run-twice.py`
+**Tests,** in `testing/regressions/fleet/`: `key-runs-twice-after-most-nodes-are-lost.py`,
+`key-runs-twice-after-its-claim-is-lost-while-its-worker-is-off.py` and `rolled-back-sole-node-lets-a-key-run-twice.py`.
+`relay-that-hides-a-claim-lets-a-key-run-twice.py` is expected to fail. Its host now forges the memo too, since the node
+would otherwise own up.

@@ -10,12 +10,20 @@ worker off and another node down, such a mirror also served a revoked user.
 **Cause.** Only [a memo in memory](../snapshots.md) shows that a disk went back. A reboot blanks it, and a snapshot with
 memory takes it along. A running worker and a read both count a mirror that has no memo.
 
-**Open.** In the first two cases every party sees what it sees after a power cut or a pause. The other two can be
-closed, at the price of a stall whenever one node reboots while another is down.
+**Fixed** for [the cut-off original](a-cut-off-original-runs-its-copys-job-again.md).
+
+**No fix is possible for the first two.**
+
+- *A worker and its only mirror.* In one world both machines lose power at time T. In the other they run a key after T, and
+  then go back to snapshots from T. Every disk and memory is the same in both, and the user's second machine knows nothing.
+  A worker that waits in the second waits after every power cut, where its queue is promised to run. An owner who is asked
+  each time would learn to say yes.
+- *A node with its memory.* In one world node 0 is paused at T, and in the other it takes a claim and goes back to T. Node 2
+  has heard nothing in either, and node 1 and the claim's worker are off. Only waiting for all three nodes for each claim
+  is safe in the second, and then one dead node would stop every reagent.
 
 **Tests,** in `testing/regressions/`, which are expected to fail:
 
 - `core/worker-and-its-only-mirror-restored-and-rebooted-run-a-job-twice.py`
 - `fleet/node-restored-with-its-memory-lets-a-key-run-twice.py`
-- `core/two-copies-and-a-restored-rebooted-mirror-run-a-job-twice.py`
 - `core/restored-rebooted-mirror-serves-a-revoked-user.py`

@@ -8,8 +8,10 @@ every disk meanwhile. It ran a key again, although the lab's mirrors were up. A 
 
 **Cause.** Only the relay's mirrors had the redirect, so the worker began a new epoch.
 
-**Open.** Nothing else that the worker can find names those mirrors.
+**Fix.** Nothing else that the worker can find names those mirrors, but it knows that nobody vouches for its disk. The pause
+that follows now holds every job with a key, until the owner recovers the worker with `--mirror` or resumes it.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
+**Cost.** The same holds for an intact worker that was rebooted while the relay was rebuilt.
 
-- `operator/restore-from-before-own-mirrors-and-a-lost-relay-run-twice.py`
+**Tests.** `a_worker_that_outlives_its_mirrors…` in the simulator, and
+`testing/regressions/operator/restore-from-before-own-mirrors-and-a-lost-relay-run-twice.py`.

@@ -39,18 +39,25 @@ def alice_lets_a_guest_run(rig):
     rig.start_worker("seq")
     if invitation:
         rig.cli("join", invitation, user="guest", ok=False)
-        rig.cli("run", "seq", *FC1, user="guest", ok=False)
+        # Reagents would be paused if the relay has lost its disks.
+        rig.cli("run", "seq", "spend", *FC1[1:], user="guest", ok=False)
     return rig.starts()["FC1"] > 0
 
 
 @contextlib.contextmanager
 def hidden_afterwards(rig, volume, is_hidden):
     """The only node's host lies by omission: afterwards it answers as if the block had never run."""
-    rig.kill("relay0"), volume.snapshot(), rig.start_relay(0)
+    rig.kill("relay0"), volume.snapshot()
+    memos = {it: it.read_bytes() for it in Path(rig.env("alice")["SEALRUN_RUNTIME_DIR"]).glob("*/mirror-*")}
+    need(memos, "set-up: the node has no memo")
+    rig.start_relay(0)
     yield
     rig.kill("relay0")
     if is_hidden:
         volume.roll_back()
+        # Or the node would own up to it.
+        for memo, saved in memos.items():
+            memo.write_bytes(saved)
     rig.start_relay(0)
 
 

@@ -14,6 +14,9 @@ def case_a_key_runs_once_beside_a_clone_of_its_mirror():
             rig.spawn(name, "mirror", "--dir", folders[name], *rig.relay_flags(None))
             time.sleep(4)
 
+        def pauses():
+            return rig.job("worker", "status", "--dir", rig.folders["w"])["pauses"]
+
         rig.add_worker("w", rig.add_user())
         start_mirror("original")
         address = (rig.dir / "original.out").read_text().split()[0]
@@ -27,7 +30,15 @@ def case_a_key_runs_once_beside_a_clone_of_its_mirror():
             subprocess.run(["mount", "-o", "loop", volume.saved, rig.dir / "cloned"], check=True)
             rig.mounts.append(rig.dir / "cloned")
             start_mirror("clone")
-        rig.cli("run", "w", *FC1)
+        # No copy of the worker has run, so its owner rightly lets it go on.
+        until(lambda: not TRIGGER or pauses(), "the pause for a cloned mirror")
+
+        def has_run():
+            for pause in pauses():
+                rig.cli("worker", "resume", "--dir", rig.folders["w"], pause["id"], ok=False)
+            return rig.job("run", "w", *FC1[:-1], "3s").get("state") == "succeeded"
+
+        until(has_run, "the first run", 60)
         # The original is restarted, as for an upgrade.
         rig.kill("w"), rig.kill("original"), start_mirror("original")
         shutil.rmtree(rig.folders["w"])

@@ -67,7 +67,11 @@ impl Leader {
     /// Another copy may have run on members that have all forgotten it. Each loss is noted once.
     pub(super) fn note_gap<D: Disk>(&mut self, log: &mut Log<D>, mirrors: &Mirrors) {
         let Some(manifest) = log.manifest().cloned() else { return };
-        let remembers = |m: &Member| !self.is_lost(m, mirrors) && !self.is_restored(m, mirrors);
+        // An owner who tells this copy to go on without a mirror has answered for that one.
+        let remembers = |m: &Member| {
+            mirrors.dead.contains(&m.address)
+                || !self.is_lost(m, mirrors) && !self.is_restored(m, mirrors)
+        };
         if manifest.quorums().all(|set| meets_every_majority(set, remembers)) {
             self.has_noted_gap &= self.loss.is_some();
         } else if !mem::replace(&mut self.has_noted_gap, true) && manifest.gap.is_none() {
