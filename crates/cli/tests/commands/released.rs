@@ -165,7 +165,9 @@ fn stop_says_what_to_do_about_a_released_worker_that_is_still_running() {
 
 fn unpack(release: &str) -> (Scratch, SocketAddr) {
     let (old, saved) = (Scratch::new(), format!("{SAVED}/{release}.tar.gz"));
-    let unpacked = Command::new("tar").args(["-xmzf", &saved]).current_dir(old.path("")).status();
+    // An upgrade is made in place. With this file the mirror would know itself for a restored backup.
+    let args = ["-xmzf", &saved, "--exclude", "journals/origin"];
+    let unpacked = Command::new("tar").args(args).current_dir(old.path("")).status();
     assert!(unpacked.unwrap().success());
     let listen = free_address();
     for folder in fs::read_dir(old.path("")).unwrap() {
