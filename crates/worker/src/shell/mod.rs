@@ -98,6 +98,7 @@ struct Shell {
 /// Runs the worker in `dir` until SIGTERM or SIGINT, which leave running jobs to its next start.
 /// SIGHUP reloads `worker.toml`. `home` is hidden from tasks, whatever that file says.
 pub async fn run(dir: &Path, home: Option<PathBuf>) -> Result<()> {
+    privacy::refuse_root_if_not_owner(dir)?;
     let config = setup::check(dir)?;
     let _lock = setup::lock(dir)?;
     run_locked(dir, config, home).await
@@ -126,7 +127,8 @@ pub async fn serve<L: Launcher + 'static>(
     let identity = Arc::new(setup::identity(&dir)?);
     let (sender, events) = mpsc::unbounded_channel();
     let mut helpers = JoinSet::new();
-    helpers.spawn(privacy::guard(&dir)?);
+    let guard = privacy::Guard::new(&dir)?;
+    helpers.spawn(guard.clone().keep_checking());
     let signals = [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()];
     for kind in signals {
         let (mut signal, sender) = (signal(kind)?, sender.clone());
@@ -175,8 +177,14 @@ pub async fn serve<L: Launcher + 'static>(
         siblings: privacy::other_workers(&dir),
         sandbox: config.sandbox,
     };
-    let launcher = start_runner(tasks, Box::new(forward(&sender, Event::Finished)))
-        .context("cannot prepare to run tasks")?;
+    let report = forward(&sender, Event::Finished);
+    let on_finished = move |finished| {
+        // Its task may have opened them.
+        guard.check();
+        report(finished)
+    };
+    let launcher =
+        start_runner(tasks, Box::new(on_finished)).context("cannot prepare to run tasks")?;
     let blobs = BlobStoreConfig {
         dir: dir.join(crate::kept::BLOBS),
         identity: identity.clone(),

@@ -4,30 +4,59 @@
 //! it. Whoever can enter it may read the key, or plant a `worker.toml`.
 
 use crate::setup;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use sealrun_runner::Siblings;
 use std::{
     fs::{File, Permissions},
     io,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 
-/// Closes the folder now. The future closes it again whenever it is found open.
-pub(super) fn guard(dir: &Path) -> Result<impl Future<Output = ()> + use<>> {
-    let folder = File::open(dir)?;
-    close(&folder).with_context(|| format!("cannot run `chmod 700` on {}", dir.display()))?;
-    Ok(async move {
-        loop {
-            tokio::time::sleep(CHECK_EVERY).await;
-            if let Err(error) = close(&folder) {
-                tracing::warn!(%error, "cannot close the worker's folder to other accounts");
-            }
+pub(super) struct Guard {
+    folder: File,
+    key: File,
+}
+
+impl Guard {
+    /// Closes the folder now.
+    pub(super) fn new(dir: &Path) -> Result<Arc<Self>> {
+        let (folder, key) = (File::open(dir)?, File::open(dir.join(setup::IDENTITY))?);
+        close(&folder).with_context(|| format!("cannot run `chmod 700` on {}", dir.display()))?;
+        Ok(Self { folder, key }.into())
+    }
+
+    /// Closes the folder and its key if they are found open.
+    pub(super) fn check(&self) {
+        if let Err(error) = close(&self.folder) {
+            tracing::warn!(%error, "cannot close the worker's folder to other accounts");
         }
-    })
+        // It may be a read-only mount, which no task can change either.
+        let _ = close(&self.key);
+    }
+
+    pub(super) async fn keep_checking(self: Arc<Self>) {
+        loop {
+            self.check();
+            tokio::time::sleep(CHECK_EVERY).await;
+        }
+    }
+}
+
+/// Root would leave files that the worker's own account cannot open. Some containers give the
+/// folder itself to another account, so the key says whose the worker is.
+pub(super) fn refuse_root_if_not_owner(dir: &Path) -> Result<()> {
+    let owner = dir.join(setup::IDENTITY).metadata().map_or(0, |key| key.uid());
+    ensure!(
+        owner == 0 || !rustix::process::geteuid().is_root(),
+        "{} belongs to another account; run this as that one, with `sudo -u '#{owner}'`",
+        dir.display()
+    );
+    Ok(())
 }
 
 /// The settings outlive the machine, so a recovered worker may name folders that are not here.
@@ -45,10 +74,10 @@ pub(super) fn other_workers(dir: &Path) -> Option<Siblings> {
     Some(Siblings { parent: dir.parent()?.into(), files })
 }
 
-fn close(folder: &File) -> io::Result<()> {
-    let mode = folder.metadata()?.permissions().mode();
+fn close(file: &File) -> io::Result<()> {
+    let mode = file.metadata()?.permissions().mode();
     if mode & 0o077 != 0 {
-        folder.set_permissions(Permissions::from_mode(mode & !0o077))?;
+        file.set_permissions(Permissions::from_mode(mode & !0o077))?;
         tracing::warn!("other accounts could look into the worker's folder; it is private now");
     }
     Ok(())
