@@ -7,8 +7,9 @@ reproduced on real processes by another.
 
 **Cause.** The search for the program blocks on the share, and its shim waits with it.
 
-**Open.** The search could have a limit, as the look at mount points has.
+**Fix.** The task's own process searches, just before its exec, so a cancel or the timeout ends it. The search for a
+reason, after a start that failed, has a limit of 2 s.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
+**Cost.** The job still waits for the share, as a shell would. Skipping that folder could start another program.
 
-- `field/hung-share-in-path-holds-a-job-for-good.py`
+**Test.** `testing/regressions/field/hung-share-in-path-holds-a-job-for-good.py`.

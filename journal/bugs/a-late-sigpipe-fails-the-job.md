@@ -5,6 +5,8 @@
 - **Cause.** SIGPIPE is excused only within `stop_grace`, like the signals that may come from outside.
 - **A fix that was undone.** Excusing it always let `producer | tee >(head) > all &` succeed with a cut file, as a second
   model showed. A false success is worse.
-- **Left to try.** Excuse it only for a process that had no result file open.
+- **Why no fix is safe.** Excusing only a process that had no result open is not enough. `(produce) | head &` and
+  `(produce; save) | head &` are the same to the shim up to the signal, which kills both inside `produce`. The first is
+  whole and the second is not. The script asks that the first succeed, so the second would too.
 - **Tests,** in `testing/regressions/runner/`: `a-producer-that-ends-by-sigpipe-fails-the-job.py`, which is expected to
   fail, and `writer-cut-off-by-sigpipe-succeeds.py`.

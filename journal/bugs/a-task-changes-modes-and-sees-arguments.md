@@ -1,4 +1,4 @@
-# A task can change the worker's modes, or see another job's arguments
+# A task can change the worker's modes, or see another job's arguments (partly open)
 
 **Found by** the developers, and reproduced on real processes by a model.
 
@@ -7,10 +7,12 @@ account, one user's task listed a parameter of another's job.
 
 **Cause.** Landlock has no right for modes. An ordinary account's sandbox shares `/proc` with the other jobs.
 
-**Open. A lead.** The worker could put the modes of its files back, as it does for its folder. Each job could get a PID
-namespace and its own `/proc`.
+**Fix.** The worker closes its folder and its key to other accounts again as each job ends, and every 2 s. That repairs
+the change and does not prevent it: without a mount namespace, Linux cannot refuse a `chmod` by its path.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
+**Open.** The arguments. An ordinary account may mount a `/proc` only for a PID namespace of its own, and that
+[let two jobs take one instrument's lock](../vouching-for-output.md#other-jobs-arguments). Covering `/proc` would break
+`/proc/self`, and so most runtimes.
 
-- `runner/task-changes-the-modes-of-the-workers-files.py`
-- `runner/task-sees-another-jobs-arguments.py`
+**Tests,** in `testing/regressions/runner/`: `task-changes-the-modes-of-the-workers-files.py`, and
+`task-sees-another-jobs-arguments.py`, which is expected to fail.

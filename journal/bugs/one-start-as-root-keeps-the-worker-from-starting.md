@@ -1,4 +1,4 @@
-# One start as root keeps a worker's service from starting (open)
+# One start as root keeps a worker's service from starting
 
 **Found by** a model that tested faults in the field.
 
@@ -6,6 +6,9 @@
 
 **Cause.** `worker run` does not check who owns the folder, and root replaces files in it.
 
-**Open.** No fix has been tried. `ensure_own` should guard that command too.
+**Fix.** `worker run` refuses to run as root if the worker's key belongs to another account. The folder's owner would not
+do: a container's volume often has another.
 
-**Test.** `testing/regressions/field/one-start-as-root-keeps-the-worker-from-starting.py`, which is expected to fail.
+**Cost.** Root must `chown` a worker that it means to take over.
+
+**Test.** `testing/regressions/field/one-start-as-root-keeps-the-worker-from-starting.py`.

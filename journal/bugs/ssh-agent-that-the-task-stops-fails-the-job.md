@@ -6,6 +6,7 @@
 
 **Cause.** The agent exits with 2 on SIGTERM, as a helper that crashed might. The manual lists the excused exits.
 
-**Open.** No safe fix is known: excusing detached processes would let crashed work succeed.
+**Open.** The shim sees neither the signal nor its sender, only a detached process that exits with 2. Excusing those
+would let crashed work succeed.
 
 **Test.** `testing/regressions/runner/ssh-agent-that-the-task-stops-fails-the-job.py`, which is expected to fail.

@@ -1,4 +1,4 @@
-# The logs of a job that is cancelled on a full disk end with the worker
+# The logs of a job that is cancelled on a full disk end with the worker (partly open)
 
 **Found by** the model that fixed [cancels on a full disk](a-cancel-on-a-full-disk-drops-output.md), and reproduced on
 real processes by another.
@@ -7,8 +7,12 @@ real processes by another.
 
 **Cause.** They are only in the shim's memory, and the shim ends with its worker.
 
-**Open.** The shim could stay until it has saved them.
+**Fix.** The shim stays until it has saved them.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
+**Cost.** `worker stop --wait` then waits for room.
 
-- `runner/cancel-on-a-full-disk-and-a-stop-lose-the-logs.py`
+**Open.** A worker that starts before there is room kills that shim, since no open job needs it. The shim cannot say on
+a full disk that it still holds something.
+
+**Tests,** in `testing/regressions/runner/`: `cancel-on-a-full-disk-and-a-stop-lose-the-logs.py`, and
+`cancel-on-a-full-disk-and-a-restart-lose-the-logs.py`, which is expected to fail.

@@ -47,6 +47,12 @@ pub const INPUTS: &str = "in";
 pub const HOME: &str = "home";
 pub const TMP: &str = "tmp";
 
+pub enum Leads {
+    Here,
+    Nowhere,
+    Elsewhere,
+}
+
 #[derive(Clone)]
 pub struct Folders {
     /// How this process reaches the folder. A shim's sandbox hides the full name from it.
@@ -121,12 +127,15 @@ impl Folders {
         self.root.join(format!("{SLOTS}/{slot}/{}", short_name(job)))
     }
 
-    /// Whether a slot's full name, which its task uses, leads to another folder, as it can after a
-    /// move. While it leads nowhere, the task is told so by each call that tries it.
-    pub fn is_name_taken(&self, slot: u16) -> bool {
+    /// Where a slot's full name, which its task uses, leads. A move can change that.
+    pub fn follow_name(&self, slot: u16) -> Leads {
         let id = |path: &Path| fs::metadata(path).map(|meta| (meta.dev(), meta.ino()));
         let slot = self.slot(slot);
-        matches!([id(&self.full_name(&slot)), id(&slot)], [Ok(named), Ok(own)] if named != own)
+        match [id(&self.full_name(&slot)), id(&slot)] {
+            [Ok(named), Ok(own)] if named != own => Leads::Elsewhere,
+            [Err(error), Ok(_)] if is_lasting(&error) => Leads::Nowhere,
+            _ => Leads::Here,
+        }
     }
 
     pub fn lock(&self, slot: u16) -> PathBuf {

@@ -10,8 +10,7 @@ const STOP_SIGNALS: [i32; 5] = [SIGTERM, SIGINT, SIGHUP, SIGQUIT, SIGPIPE];
 const SIGNAL_BASE: i32 = 128;
 const MAX_NAMED_HELPERS: usize = 4;
 const SHUT_DOWN: &str = "it was sent SIGTERM from outside, as at a shutdown";
-const ASTRAY: &str =
-    "the worker's folder was moved while it ran, so some of its files may be under the old name";
+const ASTRAY: &str = "the worker's folder was moved while it ran, so some of its files may be missing, or under the old name";
 
 #[derive(Default)]
 pub struct Verdict {
@@ -30,7 +29,7 @@ pub struct Verdict {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Sent {
     Any,
-    /// Whatever left it is only just gone, and had sent it no SIGKILL.
+    /// Whatever left it is there or only just gone, and is not known to have sent it SIGKILL.
     Polite,
     None,
 }
@@ -79,7 +78,7 @@ impl Verdict {
         self.is_shut_down = false;
     }
 
-    /// The paths that the task was given lead to other folders than its own.
+    /// The paths that the task was given lead to other folders than its own, or it may have tried them in vain.
     pub fn handle_astray(&mut self) {
         self.is_astray = true;
     }

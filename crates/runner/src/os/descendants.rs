@@ -1,5 +1,6 @@
 //! Finding and ending all the processes of a task.
 
+use std::collections::BTreeSet;
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::process::Child;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::{fs, io, mem, ptr};
 use rustix::process::{self, Pid, PidfdFlags, Signal};
 
 use super::procfs::{self, Activity};
+use super::tree::FileId;
 use super::{Process, check};
 use crate::verdict::Status;
 
@@ -109,6 +111,17 @@ impl Children {
     /// Those whose parent is the shim.
     pub fn orphans(&self) -> Vec<Pid> {
         children_of(process::getpid())
+    }
+
+    /// Those that were left to the shim alive, while the task runs.
+    pub fn detached(&self, task: &Process) -> Vec<Pid> {
+        self.orphans().into_iter().filter(|&pid| !task.is(pid) && !procfs::is_killed(pid)).collect()
+    }
+
+    pub fn open_folders(&self) -> BTreeSet<FileId> {
+        let mut open = BTreeSet::new();
+        each_descendant(|pid| open.extend(procfs::open_folders(pid)));
+        open
     }
 
     pub fn activity(&self) -> Activity {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags};
 use rustix::process::Pid;
 
 use super::tree::FileId;
@@ -25,6 +25,8 @@ pub struct Activity {
     pub written_bytes: u64,
     pub files_being_written: BTreeSet<FileId>,
     pub has_unread_input: bool,
+    /// Whether one has paused for a time, and will then go on by itself.
+    pub is_pausing: bool,
 }
 
 /// `/proc/PID/stat`.
@@ -37,6 +39,12 @@ struct Status {
 }
 
 impl Activity {
+    pub fn of(pid: Pid) -> Self {
+        let mut activity = Self::default();
+        activity.add(pid);
+        activity
+    }
+
     pub(super) fn add(&mut self, pid: Pid) {
         let Some(status) = Status::of(pid) else { return };
         let ticks_per_s = rustix::param::clock_ticks_per_second();
@@ -44,6 +52,9 @@ impl Activity {
         let counts = ["wchar", "write_bytes"].map(|name| field(pid, "io", name)?.parse().ok());
         self.written_bytes += counts.into_iter().flatten().max().unwrap_or(0u64);
         let Some(thread) = live_thread(pid) else { return };
+        // Nothing follows a `sleep` that no script waits for.
+        let is_last_step = status.name == "sleep" && status.parent == u64::from(std::process::id());
+        self.is_pausing |= !is_last_step && is_pausing(&thread);
         self.names.insert(status.name);
         for link in fs::read_dir(thread.join("fd")).into_iter().flatten().flatten() {
             // The link's own mode says how the file was opened.
@@ -60,6 +71,27 @@ impl Activity {
             self.has_unread_input |= pipe.and_then(rustix::io::ioctl_fionread).is_ok_and(|n| n > 0);
         }
     }
+}
+
+fn is_pausing(thread: &Path) -> bool {
+    let call = fs::read_to_string(thread.join("syscall")).unwrap_or_default();
+    let call = Vec::from_iter(call.split(' '));
+    match call[0].parse() {
+        Ok(libc::SYS_nanosleep | libc::SYS_clock_nanosleep) => true,
+        // A wait for no descriptor, as in the `sleep` of Python before 3.11.
+        Ok(libc::SYS_pselect6) => call.get(1) == Some(&"0x0"),
+        _ => false,
+    }
+}
+
+pub(super) fn open_folders(pid: Pid) -> impl Iterator<Item = FileId> {
+    let links = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    links.filter_map(|link| {
+        // The file may lie on a share that does not answer.
+        let file = rustix::fs::statx(CWD, link.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO);
+        let folder = file.ok().filter(|it| FileType::from_raw_mode(it.stx_mode.into()).is_dir())?;
+        Some((rustix::fs::makedev(folder.stx_dev_major, folder.stx_dev_minor), folder.stx_ino))
+    })
 }
 
 /// Numbers from another namespace's `/proc` would describe other processes, so a task that had run
@@ -91,6 +123,18 @@ pub(super) fn is_killed(pid: Pid) -> bool {
 pub(super) fn would_die_of_term(pid: Pid) -> bool {
     let lacks = |set| has_signal(pid, set, libc::SIGTERM) == Some(false);
     ["SigCgt", "SigIgn", "SigBlk", "ShdPnd"].into_iter().all(lacks) && live_thread(pid).is_some()
+}
+
+/// How often its threads have gone to sleep, if all sleep now and SIGTERM would have woken one.
+pub(super) fn sleep_number(pid: Pid) -> Option<u64> {
+    let lacks = |set| has_signal(pid, set, libc::SIGTERM) == Some(false);
+    let count = |thread: io::Result<fs::DirEntry>| {
+        let status = format!("task/{}/status", thread.ok()?.file_name().display());
+        field(pid, &status, "State").filter(|state| state.starts_with('S'))?;
+        field(pid, &status, "voluntary_ctxt_switches")?.parse::<u64>().ok()
+    };
+    let can_tell = lacks("SigIgn") && lacks("ShdPnd");
+    fs::read_dir(format!("/proc/{pid}/task")).ok().filter(|_| can_tell)?.map(count).sum()
 }
 
 /// Whether it is the first process of a PID namespace below that of `/proc`.

@@ -12,13 +12,20 @@ const FIRST_LINE_BYTES: u64 = 256;
 /// How many interpreters of interpreters, or links to links, are looked into.
 const MAX_DEPTH: usize = 8;
 
-/// `name` is a full path, or a name to look up in `path`.
-pub fn locate(name: &str, path: &str) -> io::Result<PathBuf> {
+/// The files that `name` may mean, in order. It is a full path, or a name to look up in `path`.
+pub(super) fn candidates(name: &str, path: &str) -> Vec<PathBuf> {
+    if name.contains('/') {
+        return vec![name.into()];
+    }
+    let dirs = path.split(':').filter(|dir| dir.starts_with('/'));
+    dirs.map(|dir| Path::new(dir).join(name)).collect()
+}
+
+fn locate(name: &str, path: &str) -> io::Result<PathBuf> {
     if name.contains('/') {
         return Ok(name.into());
     }
-    let dirs = path.split(':').filter(|dir| dir.starts_with('/'));
-    let files = dirs.map(|dir| Path::new(dir).join(name));
+    let files = candidates(name, path).into_iter();
     let can_run = |file: &PathBuf| may_run(file) && !file.is_dir();
     // As a shell does, it falls back on a file that will fail with a better reason.
     (files.clone().find(can_run).or_else(|| files.clone().find(|file| file.is_file())))

@@ -85,7 +85,7 @@ pub struct Process {
 
 /// All that the child needs, prepared beforehand because it must not allocate.
 struct Plan {
-    program: CString,
+    programs: Vec<CString>,
     args: StringList,
     env: StringList,
     dir: CString,
@@ -111,7 +111,7 @@ impl Process {
     /// An error means that the program did not run.
     pub fn spawn(command: Command) -> io::Result<Self> {
         let plan = Box::new(Plan {
-            program: find_program(&command)?,
+            programs: candidates(&command)?,
             args: StringList::new(command.args)?,
             env: StringList::new(command.env)?,
             dir: CString::new(command.dir.as_os_str().as_bytes())?,
@@ -181,6 +181,11 @@ impl Process {
         !self.reaped && procfs::would_die_of_term(self.pid)
     }
 
+    /// Changes whenever it wakes, as it would to handle SIGTERM. `None` unless it is asleep.
+    pub fn sleep_number(&self) -> Option<u64> {
+        (!self.reaped).then(|| procfs::sleep_number(self.pid)).flatten()
+    }
+
     /// Its number may have gone to another process since it was reaped.
     pub(super) fn is(&self, pid: Pid) -> bool {
         !self.reaped && pid == self.pid
@@ -245,13 +250,26 @@ fn exec(plan: &Plan) -> Result<usize, Errno> {
         syscall!(Sysno::rt_sigprocmask, libc::SIG_SETMASK, &raw const no_signals, 0, 8)?;
         let (args, env) = (plan.args.pointers.as_ptr(), plan.env.pointers.as_ptr());
         plan.is_prepared.store(true, Ordering::Release);
-        syscall!(Sysno::execve, plan.program.as_ptr(), args, env)
+        // The search is here, since a share in `PATH` may hang, and this process can be killed.
+        let mut result = Err(Errno::ENOENT);
+        for program in plan.programs.iter().map(|program| program.as_ptr()) {
+            result = syscall!(Sysno::faccessat, libc::AT_FDCWD, program, libc::X_OK);
+            if result.is_ok() {
+                result = syscall!(Sysno::execve, program, args, env);
+                // That is the answer for a folder.
+                if result != Err(Errno::EACCES) {
+                    break;
+                }
+            }
+        }
+        result
     }
 }
 
-fn find_program(command: &Command) -> io::Result<CString> {
+fn candidates(command: &Command) -> io::Result<Vec<CString>> {
     let name = command.args.first().ok_or(io::ErrorKind::InvalidInput)?;
-    Ok(CString::new(program::locate(name, search_path(&command.env))?.into_os_string().into_vec())?)
+    let files = program::candidates(name, search_path(&command.env)).into_iter();
+    files.map(|file| Ok(CString::new(file.into_os_string().into_vec())?)).collect()
 }
 
 /// The `PATH` among these variables.

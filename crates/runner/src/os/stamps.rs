@@ -4,11 +4,14 @@
 //! they had in the backup. The shim keeps giving them later ones, from a span so long ago that no
 //! clock and no task leads there. So an earlier time from that span has come from a backup.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_OMIT, utimensat};
+
+use super::tree::FileId;
 
 /// In 1981, since FAT and zip files begin in 1980.
 const FIRST: i64 = 350_000_000;
@@ -29,11 +32,14 @@ impl Stamps {
         Self { folders, have_gone_back: false }
     }
 
-    /// Makes the folders differ from every copy so far.
-    pub fn advance(&mut self) {
+    /// Makes the folders differ from every copy so far. `tar` fails if a folder changes while it
+    /// reads it, so one that the job has `open` keeps its time.
+    pub fn advance(&mut self, open: &BTreeSet<FileId>) {
         for (folder, latest) in &mut self.folders {
             self.have_gone_back |= is_before(folder, *latest);
-            *latest = stamp(folder, *latest + STEP).unwrap_or(*latest);
+            if !folder.metadata().is_ok_and(|meta| open.contains(&(meta.dev(), meta.ino()))) {
+                *latest = stamp(folder, *latest + STEP).unwrap_or(*latest);
+            }
         }
     }
 

@@ -18,6 +18,7 @@ use std::time::{Duration, SystemTime};
 
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
+use super::rewinds::Rewinds;
 use crate::folders::{self, Folders};
 use crate::{ShimId, SupervisorId};
 
@@ -32,7 +33,8 @@ pub struct Tripwire {
     len: u64,
     /// `None` if the account has no inotify instance to spare.
     events: Option<OwnedFd>,
-    slot_watch: Option<i32>,
+    watch: Option<i32>,
+    rewinds: Rewinds,
     /// Any event that is queued came after this.
     drained_at: SystemTime,
     is_tripped: bool,
@@ -42,6 +44,7 @@ impl Tripwire {
     /// For a job that is about to start. What happened to the folder between jobs harms none.
     pub fn arm(last: Option<Self>, folders: &Folders, shim: ShimId) -> io::Result<Self> {
         let Some(mut last) = last else { return Self::create(folders, shim) };
+        last.forget_files();
         if last.drain().is_some() {
             last.advance();
         }
@@ -60,16 +63,15 @@ impl Tripwire {
         file.write_all(name.as_bytes())?;
         let flags = CreateFlags::CLOEXEC | CreateFlags::NONBLOCK;
         let events = may_watch(slot).then(|| inotify::init(flags).ok()).flatten();
-        let events = events.filter(|it| {
-            inotify::add_watch(it, &path, WatchFlags::CLOSE_WRITE | WatchFlags::CLOSE_NOWRITE)
-                .is_ok()
-        });
+        let closed = WatchFlags::CLOSE_WRITE | WatchFlags::CLOSE_NOWRITE;
+        let watch = events.as_ref().and_then(|it| inotify::add_watch(it, &path, closed).ok());
+        let events = events.filter(|_| watch.is_some());
         // A backup that leaves the file out still lists the slot, which must wake the shim.
         let listed = WatchFlags::CLOSE_NOWRITE;
-        let slot_watch =
-            events.as_ref().and_then(|it| inotify::add_watch(it, folders.slot(slot), listed).ok());
+        events.iter().for_each(|it| _ = inotify::add_watch(it, folders.slot(slot), listed));
         let (len, drained_at) = (name.len() as u64, SystemTime::now());
-        Ok(Self { path, file, len, events, slot_watch, drained_at, is_tripped: false })
+        let rewinds = Rewinds::default();
+        Ok(Self { path, file, len, events, watch, rewinds, drained_at, is_tripped: false })
     }
 
     /// A restore that came since the job's end must still show.
@@ -92,7 +94,9 @@ impl Tripwire {
 
     /// `workspace` is that of a job that has run for `age`.
     pub fn handle_events(&mut self, workspace: &Path, age: Duration) {
-        let Some(read_at) = self.drain() else { return };
+        let read_at = self.drain();
+        self.is_tripped |= self.rewinds.is_any_put_back();
+        let Some(read_at) = read_at else { return };
         self.advance();
         // Until now this file matched the backup, so a restore may have passed it over. That leaves
         // a file that was made since the backup, yet is dated earlier in the job.
@@ -104,6 +108,15 @@ impl Tripwire {
             });
             Ok(())
         });
+        self.forget_files();
+        if let Some(events) = &self.events {
+            self.rewinds = Rewinds::new(events.as_fd(), workspace, began);
+        }
+    }
+
+    /// The job's processes are gone, and its files are about to be moved.
+    pub fn forget_files(&mut self) {
+        self.events.iter().for_each(|events| self.rewinds.forget(events.as_fd()));
     }
 
     /// Makes the file differ from every copy so far, even a snapshot, which opens no file.
@@ -127,7 +140,10 @@ impl Tripwire {
         let (mut queue, mut was_read) =
             (inotify::Reader::new(self.events.as_ref()?, &mut buffer), false);
         while let Ok(event) = queue.next() {
-            if Some(event.wd()) == self.slot_watch {
+            if event.events() == ReadFlags::MODIFY {
+                self.rewinds.handle_write(event.wd());
+            }
+            if Some(event.wd()) != self.watch && event.events() != ReadFlags::QUEUE_OVERFLOW {
                 continue;
             }
             let is_read = event.events() == ReadFlags::CLOSE_NOWRITE;

@@ -41,19 +41,25 @@ impl Shim<'_> {
             );
         }
         let _ = mem::take(&mut self.handing_over).into_inner().flatten().map(JoinHandle::join);
+        while self.keepers.borrow().iter().any(|it| !it.is_finished())
+            && self.look_for_end(true).is_none()
+        {
+            thread::sleep(RETRY_AFTER);
+        }
+    }
+
+    pub(super) fn look_for_order(&self, job: JobId, is_stuck: bool) -> Option<Order> {
+        self.look_for_end(is_stuck).or(self.folders.stop(job).exists().then_some(Order::Cancel))
     }
 
     /// No task outlives its named parent or its worker's folder. One that was only moved may still
     /// be in use, so that counts only for a shim that `is_stuck` on its disk.
-    pub(super) fn look_for_order(&self, job: JobId, is_stuck: bool) -> Option<Order> {
+    fn look_for_end(&self, is_stuck: bool) -> Option<Order> {
         let has_ended = |it: &OwnedFd| os::wait_readable(&[it.as_fd()], Some(Duration::ZERO))[0];
-        if self.lock.is_deleted()
+        let is_over = self.lock.is_deleted()
             || self.named_parent.as_ref().is_some_and(has_ended)
-            || is_stuck && !self.folders.name.exists()
-        {
-            return Some(Order::Kill);
-        }
-        self.folders.stop(job).exists().then_some(Order::Cancel)
+            || is_stuck && !self.folders.name.exists();
+        is_over.then_some(Order::Kill)
     }
 
     fn first_handover(&self, running: Option<JobId>) -> impl FnOnce() + Send + use<> {

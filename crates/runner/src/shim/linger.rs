@@ -29,6 +29,8 @@ pub struct Sample {
     pub modified: u64,
     /// Whether one may have a file of the result open for writing, or has piped input to read.
     pub is_writing: bool,
+    /// Whether one has only paused, so that it has more to do.
+    pub is_pausing: bool,
 }
 
 pub struct Linger {
@@ -37,7 +39,7 @@ pub struct Linger {
     began: Instant,
     last: Sample,
     busy_at: Instant,
-    /// When they were last busy, or changed the output at all.
+    /// When they were last busy or pausing, or changed the output at all.
     worked_at: Option<Instant>,
 }
 
@@ -57,7 +59,7 @@ impl Linger {
         if is_busy {
             self.busy_at = sample.at;
         }
-        if is_busy || growth > 0 || sample.modified != self.last.modified {
+        if is_busy || sample.is_pausing || growth > 0 || sample.modified != self.last.modified {
             self.worked_at = Some(sample.at);
         }
         self.last = sample;
@@ -97,7 +99,15 @@ mod tests {
             let (cpu_ms, output_bytes, is_writing) = at(second);
             let (at, cpu_time) =
                 (began + Duration::from_secs(second), Duration::from_millis(cpu_ms));
-            Sample { at, cpu_time, written_bytes: 0, output_bytes, modified: 0, is_writing }
+            Sample {
+                at,
+                cpu_time,
+                written_bytes: 0,
+                output_bytes,
+                modified: 0,
+                is_writing,
+                is_pausing: false,
+            }
         };
         let mut linger = Linger::new(fixed.map(Duration::from_secs), sample(0));
         let is_due = |&second: &u64| {
@@ -136,6 +146,7 @@ mod tests {
             output_bytes: 1 << 30,
             modified,
             is_writing: true,
+            is_pausing: false,
         };
         let mut linger = Linger::new(None, first);
         linger.observe(Sample { at: at + IDLE, written_bytes: 60 << 20, ..first });

@@ -10,11 +10,11 @@ mod logs;
 mod unstored;
 mod watch;
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::fs;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -65,6 +65,8 @@ struct Shim<'a> {
     named_parent: Option<OwnedFd>,
     /// Set once the worker is gone.
     handing_over: OnceCell<Option<JoinHandle<()>>>,
+    /// The threads that wait for room for output that is only in memory.
+    keepers: RefCell<Vec<JoinHandle<()>>>,
     children: Children,
     environment: Environment,
     /// Whether the last task logged more than a pipe holds, so that the next may too.
@@ -123,6 +125,7 @@ impl<'a> Shim<'a> {
             tripwire: None,
             named_parent: os::watch_named_parent(),
             handing_over: OnceCell::new(),
+            keepers: RefCell::default(),
             children,
             environment,
             talkative: false,
@@ -281,8 +284,12 @@ impl<'a> Shim<'a> {
 
     fn explain(&self, launch: &Launch, cause: &str) -> String {
         let program = launch.args.first().map_or("", String::as_str);
-        let hidden = self.setup.private.as_deref().unwrap_or_default();
-        let found = os::check_program(program, os::search_path(&launch.env), hidden).err();
+        let hidden = self.setup.private.clone().unwrap_or_default();
+        let (name, path) = (program.to_owned(), os::search_path(&launch.env).to_owned());
+        let check = move |_: &Path| os::check_program(&name, &path, &hidden).err();
+        let silent = || Some("its folder, or one in the task's PATH, does not answer".into());
+        let found = os::Probes::new().ask(program.as_ref(), check).ok();
+        let found = found.and_then(|answer| answer.unwrap_or_else(silent));
         format!("cannot start {program}: {}", found.as_deref().unwrap_or(cause))
     }
 }

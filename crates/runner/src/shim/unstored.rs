@@ -2,7 +2,8 @@
 
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::{fs, io, thread};
+use std::thread::{self, JoinHandle};
+use std::{fs, io};
 
 use sealrun_protocol::JobId;
 
@@ -19,15 +20,15 @@ pub struct Unstored {
 }
 
 impl Unstored {
-    /// The job ends at once, so a thread waits for whatever takes room.
-    pub fn keep(self) {
-        if self.try_to_keep().is_err() {
-            let _ = thread::Builder::new().spawn(move || {
-                while self.try_to_keep().is_err_and(|error| !folders::is_lasting(&error)) {
-                    thread::sleep(RETRY_AFTER);
-                }
-            });
-        }
+    /// The job ends at once, so a thread waits for whatever takes room, and the shim for that.
+    pub fn keep(self) -> Option<JoinHandle<()>> {
+        self.try_to_keep().err()?;
+        let keep = move || {
+            while self.try_to_keep().is_err_and(|error| !folders::is_lasting(&error)) {
+                thread::sleep(RETRY_AFTER);
+            }
+        };
+        thread::Builder::new().spawn(keep).ok()
     }
 
     fn try_to_keep(&self) -> io::Result<()> {

@@ -15,6 +15,9 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_signal_that_reaches_only_the_shim_spoils_no_job,
         a_leftover_that_is_stopped_from_outside_fails_the_job,
         a_leftover_may_stop_its_own_helper,
+        only_linger_excuses_the_sigkill_of_a_detached_process,
+        a_task_that_was_woken_to_park_is_not_taken_for_spared,
+        a_file_that_is_put_back_from_a_backup_is_noticed,
         a_cancel_kill_or_timeout_of_leftovers_is_no_success,
         linger_excuses_no_process_that_is_at_work,
         a_leftover_whose_main_thread_has_ended_is_seen,
@@ -101,6 +104,63 @@ fn a_leftover_that_is_stopped_from_outside_fails_the_job() {
     assert!(remarks.incomplete && remarks.notes[0].contains("sleep was killed by signal 15"));
 }
 
+fn only_linger_excuses_the_sigkill_of_a_detached_process() {
+    let rig = Rig::new(3);
+    let cases = [
+        ("/dev/null", "", true),
+        ("reads", "linger = '9s'", true),
+        ("$TMPDIR/log", "linger = '9s'", false),
+    ];
+    for (n, (file, settings, _)) in (0..).zip(cases) {
+        let script = format!("(sleep 600 >{file} & echo $! >pid); sleep 4; kill -9 $(cat pid)");
+        rig.script(n, &script, settings);
+    }
+    for done in [rig.next(), rig.next(), rig.next()] {
+        let (_, case) = (0..).zip(cases).find(|(n, _)| job(*n) == done.job).unwrap();
+        assert_eq!(done.remarks.incomplete, case.2, "{case:?}");
+    }
+}
+
+fn a_task_that_was_woken_to_park_is_not_taken_for_spared() {
+    let rig = Rig::new(1);
+    let script =
+        "trap 'sleep 8; exit 0' TERM; (sleep 4; echo $PPID $$ >$LAB/pids) & sleep 600 & wait $!";
+    rig.script(1, script, "linger = '1s'");
+    let [shim, task] = pids(&rig)[..] else { panic!() };
+    terminate(task);
+    thread::sleep(Duration::from_secs(2));
+    terminate(shim);
+    assert!(rig.next().remarks.unvouched);
+}
+
+fn a_file_that_is_put_back_from_a_backup_is_noticed() {
+    let restores = [
+        ("cp -p $COPY $FILE", true),
+        ("cp -p $COPY $FILE.new; mv $FILE.new $FILE", true),
+        ("chmod -R a+r .; ln same other; rm other; : >>same; mv same x; mv x same", false),
+    ];
+    for (restore, is_noticed) in restores {
+        let rig = Rig::new(1);
+        let step = |n| {
+            format!(
+                "echo {n} >>reads; touch $LAB/at{n}; until [ -e $LAB/go{n} ]; do sleep 0.1; done"
+            )
+        };
+        rig.script(1, &format!("echo 1 >same; {}; {}", step(1), step(2)), "");
+        let run = |script: &str| {
+            let names = "FILE=$(echo $PWD/worker/run/work/0/*/out/reads); COPY=$PWD/copy";
+            let mut shell = std::process::Command::new("sh");
+            shell.args(["-ec", &format!("{names}; {script}")]).current_dir(rig.top());
+            assert!(shell.status().unwrap().success());
+        };
+        until(|| rig.lab().join("at1").exists());
+        run("cp -p $FILE $COPY; cat worker/run/work/0.tripwire >/dev/null; sleep 2; touch lab/go1");
+        until(|| rig.lab().join("at2").exists());
+        run(&format!("(cd ${{FILE%/*}}; {restore}); touch lab/go2"));
+        assert_eq!(rig.next().remarks.unvouched, is_noticed, "{restore}");
+    }
+}
+
 fn a_leftover_may_stop_its_own_helper() {
     let done = Rig::new(1).run(1, "(sleep 600 & sleep 7; kill $!) &", "");
     assert_eq!((done.end, done.remarks), (End::Exited(0), Remarks::default()));
@@ -130,6 +190,7 @@ fn linger_excuses_no_process_that_is_at_work() {
         "while :; do head -c 1000000 /dev/zero >/dev/null; sleep 0.1; done &",
         // Its length stays as it is.
         "truncate -s 9 $TMPDIR/a; while :; do echo 1 1<>$TMPDIR/a; sleep 0.1; done &",
+        "(sleep 600; echo late >reads) &",
     ];
     let unreadable = "mkdir d; exec 3>d/a; chmod 0 d; sleep 600 &";
     for (n, worker) in (0..).zip(workers.into_iter().chain([unreadable])) {

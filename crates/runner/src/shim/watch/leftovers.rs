@@ -1,6 +1,6 @@
 //! The processes that a task leaves when it exits.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Instant;
 
 use super::Watch;
@@ -27,10 +27,26 @@ impl Watch<'_> {
         self.note_orphans();
     }
 
+    /// SIGKILL for a process that has detached itself may be the system's, for lack of memory. Only
+    /// `linger` can say that such a process is a daemon, and not if it has a result open.
+    pub(super) fn note_detached(&mut self) {
+        if self.verdict.end().is_some() {
+            return;
+        }
+        let mut new = self.shim.children.detached(&self.process);
+        new.retain(|pid| !self.detached.contains(pid));
+        if self.offer.launch.linger.is_some() && !new.is_empty() {
+            let mut results = BTreeSet::new();
+            self.measure(|file| results.extend((!is_scratch(file)).then(|| file.id())));
+            new.retain(|&pid| !os::Activity::of(pid).files_being_written.is_disjoint(&results));
+        }
+        self.detached.extend(new);
+    }
+
     /// A script stops its helpers before it exits, and they then have the usual time to end.
     pub(super) fn sent_to(&self, pid: os::Pid) -> Sent {
         let Some(orphans) = self.orphans.as_ref().filter(|it| !it.doomed.contains(&pid)) else {
-            return Sent::Any;
+            return if self.detached.contains(&pid) { Sent::Polite } else { Sent::Any };
         };
         match orphans.since.get(&pid) {
             Some(since) if since.elapsed() > self.offer.launch.stop_grace => Sent::None,
@@ -78,8 +94,7 @@ impl Watch<'_> {
         let (output_bytes, is_all) = self.measure(|file| {
             modified = modified.wrapping_add(if file.bytes() > 0 { file.modified_ns() } else { 0 });
             is_writing |= file.is_closed()
-                || activity.files_being_written.contains(&file.id())
-                    && ![HOME, TMP].iter().any(|scratch| file.path.starts_with(scratch));
+                || activity.files_being_written.contains(&file.id()) && !is_scratch(file);
         });
         let sample = Sample {
             at: Instant::now(),
@@ -88,6 +103,7 @@ impl Watch<'_> {
             output_bytes,
             modified,
             is_writing: is_writing || !is_all,
+            is_pausing: activity.is_pausing,
         };
         let names = Vec::from_iter(activity.names.into_iter().take(MAX_NAMED_PROCESSES));
         (sample, if names.is_empty() { "a process".into() } else { names.join(", ") })
@@ -103,4 +119,8 @@ impl Watch<'_> {
         });
         (bytes, walked.is_ok())
     }
+}
+
+pub(super) fn is_scratch(file: &os::Entry) -> bool {
+    [HOME, TMP].iter().any(|scratch| file.path.starts_with(scratch))
 }

@@ -1,8 +1,10 @@
 //! One task, from its spawn until none of its processes is left and its output is stored.
 
 mod leftovers;
+mod shutdown;
 mod store;
 
+use std::collections::HashSet;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -13,12 +15,13 @@ use sealrun_protocol::{Now, job::Span};
 use super::linger::Linger;
 use super::logs::{Logs, MEMORY_BYTES};
 use super::{Order, Running, Shim};
-use crate::folders::{self, OUT};
+use crate::folders::{self, Leads, OUT};
 use crate::os::{self, Reaped};
 use crate::verdict::{Status, Verdict};
 use crate::wire::Offer;
 use crate::{End, Finished, Output};
-use leftovers::Orphans;
+use leftovers::{Orphans, is_scratch};
+use shutdown::Shutdown;
 
 /// For this long only a task's end wakes the shim, and its logs wait in the pipes.
 const QUIET: Duration = Duration::from_millis(10);
@@ -37,10 +40,6 @@ const LOG_SLACK_BYTES: u64 = 128 * 1024;
 const TRICKLE_EVERY: Duration = Duration::from_millis(250);
 /// A program that has not begun by then is stuck, as on a share that does not answer.
 const LONGEST_EXEC: Duration = Duration::from_secs(60);
-/// A signal that goes to every process has reached them all by then.
-const SIGNAL_SPREADS: Duration = Duration::from_secs(2);
-/// A task that exits sooner after it may have done so because it had reached a child first.
-const EXIT_TELLS_AFTER: Duration = Duration::from_secs(1);
 
 /// Fails if the program did not run for a reason that may pass.
 pub fn watch(shim: &mut Shim, offer: &Offer, running: Running) -> io::Result<Finished> {
@@ -56,9 +55,10 @@ pub fn watch(shim: &mut Shim, offer: &Offer, running: Running) -> io::Result<Fin
         began,
         verdict: Verdict::default(),
         orphans: None,
-        is_unguarded: false,
-        signalled_at: None,
-        is_still_unguarded: false,
+        detached: HashSet::new(),
+        shutdown: Shutdown::default(),
+        named_at_ms: started_ms,
+        has_lost_name: false,
         cpu_time: Duration::ZERO,
         linger: None,
         term_at: offer.launch.timeout.and_then(|it| Some((began.checked_add(it)?, End::TimedOut))),
@@ -82,7 +82,9 @@ pub fn watch(shim: &mut Shim, offer: &Offer, running: Running) -> io::Result<Fin
         (began.elapsed(), Some(Span { started_ms, exited_ms: Now::system().wall_ms }));
     watch.drain_pipes(watch.offer.launch.max_output + os::MAX_PIPE_BYTES);
     watch.handle_tripwire();
+    watch.tripwire.forget_files();
     watch.check_paths();
+    watch.doubt_a_move();
     let is_restored = watch.stamps.have_gone_back();
     let is_bare = watch.remove_if_bare();
     let is_given_up = !is_bare && !watch.store_output();
@@ -123,12 +125,12 @@ struct Watch<'a> {
     verdict: Verdict,
     /// Set once the task has exited.
     orphans: Option<Orphans>,
-    /// Whether SIGTERM would have ended the task at once, at the last check before `signalled_at`.
-    is_unguarded: bool,
-    /// When the shim was last sent SIGTERM, unless the task is known to have been spared.
-    signalled_at: Option<Instant>,
-    /// Whether it was also found so at a check since.
-    is_still_unguarded: bool,
+    /// The processes whose SIGKILL is not taken for the task's own.
+    detached: HashSet<os::Pid>,
+    shutdown: Shutdown,
+    /// When the task's full paths were last seen to work, before they first did not.
+    named_at_ms: u64,
+    has_lost_name: bool,
     /// Of the processes that have ended.
     cpu_time: Duration,
     /// From the task's own exit until what it left running is stopped.
@@ -175,20 +177,21 @@ impl Watch<'_> {
     fn reap(&mut self) -> bool {
         let was_running = self.verdict.end().is_none();
         if self.shim.children.take_signals() {
-            (self.signalled_at, self.is_still_unguarded) = (Some(Instant::now()), false);
+            self.shutdown.handle_signal();
             self.verdict.handle_shutdown();
         }
         let (reaped, none_left) = self.shim.children.reap(&mut self.process, &mut self.cpu_time);
         for child in reaped {
             match child {
                 Reaped::Task(exit) => {
-                    if matches!(exit, Ok(Status::Code(_))) && self.is_still_unguarded {
-                        self.spare_after(EXIT_TELLS_AFTER);
+                    if matches!(exit, Ok(Status::Code(_))) && self.shutdown.handle_exit() {
+                        self.verdict.handle_spared();
                     }
                     self.verdict.handle_exit(exit);
                 }
                 Reaped::Failed(pid, name, status) => {
                     self.verdict.handle_helper_exit(&name, status, self.sent_to(pid));
+                    self.detached.remove(&pid);
                 }
             }
         }
@@ -212,7 +215,7 @@ impl Watch<'_> {
         }
         if ready[indexes.len()..children].contains(&true) {
             self.handle_tripwire();
-            self.stamps.advance();
+            self.advance_stamps();
         }
         let child_ended = ready[children];
         // A task that has already ended keeps its true outcome.
@@ -269,7 +272,7 @@ impl Watch<'_> {
             self.shim.lock.renew();
             // This is when a folder gets restored.
             self.tripwire.advance();
-            self.stamps.advance();
+            self.advance_stamps();
             self.check_paths();
             self.mark_started();
             let order = self.shim.look_for_order(self.offer.launch.job, self.disk_failing);
@@ -306,9 +309,12 @@ impl Watch<'_> {
         self.shim.lock.renew();
         self.handle_tripwire();
         self.tripwire.advance();
-        self.stamps.advance();
+        self.advance_stamps();
         self.mark_started();
-        self.check_signal();
+        if self.shutdown.check(&self.process, now - self.began) {
+            self.verdict.handle_spared();
+        }
+        self.note_detached();
         self.check_paths();
         if self.disk_failing {
             self.linger.iter_mut().for_each(|linger| linger.excuse(now));
@@ -332,26 +338,34 @@ impl Watch<'_> {
         (self.term_at, self.kill_at) = (None, Some(now + self.offer.launch.stop_grace));
     }
 
-    /// `pkill sealrun` reaches shims and no task. One that outlives the signal unguarded shows that.
-    fn check_signal(&mut self) {
-        if self.signalled_at.is_none() {
-            self.is_unguarded = self.process.would_die_of_term();
-        } else if self.is_unguarded && self.process.would_die_of_term() {
-            self.is_still_unguarded = true;
-            self.spare_after(SIGNAL_SPREADS);
-        }
-    }
-
-    fn spare_after(&mut self, spread: Duration) {
-        if self.signalled_at.take_if(|at| at.elapsed() > spread).is_some() {
-            self.verdict.handle_spared();
-        }
-    }
-
     fn check_paths(&mut self) {
-        if self.shim.folders.is_name_taken(self.shim.setup.slot) {
-            self.verdict.handle_astray();
+        let now_ms = Now::system().wall_ms;
+        match self.shim.folders.follow_name(self.shim.setup.slot) {
+            Leads::Here if !self.has_lost_name => self.named_at_ms = now_ms,
+            Leads::Here => {}
+            Leads::Nowhere => self.has_lost_name = true,
+            Leads::Elsewhere => self.verdict.handle_astray(),
         }
+    }
+
+    /// A task may ignore that its full paths fail. It is trusted if it says which `outputs` it
+    /// needs, or has shown that it writes its result by relative paths.
+    fn doubt_a_move(&mut self) {
+        let is_success = self.verdict.end() == Some(&End::Exited(0));
+        if self.has_lost_name && is_success && self.offer.launch.outputs.is_empty() {
+            let mut has_written = false;
+            self.measure(|file| {
+                let is_later = file.modified_ns() / 1_000_000 >= self.named_at_ms;
+                has_written |= is_later && file.bytes() > 0 && !is_scratch(file);
+            });
+            if !has_written {
+                self.verdict.handle_astray();
+            }
+        }
+    }
+
+    fn advance_stamps(&mut self) {
+        self.stamps.advance(&self.shim.children.open_folders());
     }
 
     fn handle_tripwire(&mut self) {

@@ -59,7 +59,8 @@ impl Watch<'_> {
                 ));
                 let (folders, job) = (self.shim.folders.clone(), self.offer.launch.job);
                 let (workspace, logs) = (self.workspace.clone(), self.logs.unsaved());
-                Unstored { folders, job, workspace, logs }.keep();
+                let keeper = Unstored { folders, job, workspace, logs }.keep();
+                self.shim.keepers.borrow_mut().extend(keeper);
                 if self.logs.unsaved_bytes() > MEMORY_BYTES {
                     (0..2).for_each(|index| self.logs.truncate_unsaved(index, MEMORY_BYTES / 2));
                 }
