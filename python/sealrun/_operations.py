@@ -185,7 +185,9 @@ def as_completed(
         data = json.loads(item)
         if rest := data.get("remaining"):
             raise NotYetKnown(f"{len(rest)} jobs are not known to be over", rest)
-        return _handed_over(self, parse_job(data))
+        job = _handed_over(self, parse_job(data))
+        self._native.seen(job.job)
+        return job
 
     return Many(self._native.endings([_reference(j) for j in jobs], _duration(timeout)), read)
 

@@ -160,6 +160,13 @@ impl Client {
         Ok(())
     }
 
+    /// Likewise, since a feed reads ahead.
+    fn seen(&self, job: &str) -> PyResult<()> {
+        let job = job.parse().map_err(|e| PyValueError::new_err(format!("{e}")))?;
+        self.parts().into_iter().for_each(|(client, _)| client.seen(job));
+        Ok(())
+    }
+
     fn resume(&self) -> PyResult<Call> {
         self.call(|client| async move { client.resume().await })
     }
@@ -211,7 +218,7 @@ impl Client {
                 };
                 ids.push(id);
             }
-            let mut endings = client.endings(&ids).await?;
+            let mut endings = client.endings(&ids).await?.unseen();
             loop {
                 let left = client.time_left();
                 let (item, is_last) = match within(left, async { Ok(endings.next().await) }).await?

@@ -38,7 +38,7 @@ pub struct Layout<'a> {
 pub enum Keep {
     Nothing,
     ExecuteBits,
-    /// Those, and which files came from one folder.
+    /// Those, the files' order in time, and which came from one folder.
     All,
 }
 
@@ -51,6 +51,7 @@ struct Member {
     kind: Kind,
     /// `None` for a folder, which has changed only if its members have.
     version: Option<Version>,
+    modified: Option<SystemTime>,
 }
 
 impl Inputs {
@@ -92,7 +93,9 @@ impl Inputs {
             let kind = if is_plain { Kind::File } else { member.kind };
             // Two parameters may be given the same file.
             if let btree_map::Entry::Vacant(place) = entries.entry(path.clone()) {
-                place.insert((Entry { path, kind, len: member.len() }.into(), Some(member)));
+                let modified = member.modified.filter(|_| keep == Keep::All);
+                let found = Found { modified, ..Entry { path, kind, len: member.len() }.into() };
+                place.insert((found, Some(member)));
             }
         }
         let (found, sources): (Vec<Found>, _) = entries.into_values().unzip();
@@ -171,16 +174,17 @@ fn member(param: &str, root: &Path, step: walkdir::DirEntry) -> Result<Member, E
         name.extend([b"/", part.as_encoded_bytes()].concat());
     }
     let source = step.into_path();
-    let (kind, version) = match source.metadata().at(&source)? {
-        found if found.is_dir() => (Kind::Folder, None),
+    let (kind, version, modified) = match source.metadata().at(&source)? {
+        found if found.is_dir() => (Kind::Folder, None, None),
         found if found.is_file() => {
             // Opening shows that it can be read, and makes a file server tell its present state.
             let file = os::open_input(&source).at(&source)?;
-            (os::file_kind(&file.metadata().at(&source)?), Some(os::version(&file).at(&source)?))
+            let (found, version) = (file.metadata().at(&source)?, os::version(&file).at(&source)?);
+            (os::file_kind(&found), Some(version), found.modified().ok())
         }
         _ => return Err(Error::Inputs(format!("{source:?} is not a regular file or a folder"))),
     };
-    Ok(Member { param: param.into(), name, source, kind, version })
+    Ok(Member { param: param.into(), name, source, kind, version, modified })
 }
 
 fn walk_error(error: walkdir::Error, root: &Path) -> Error {

@@ -17,8 +17,12 @@ use unicode_normalization::UnicodeNormalization;
 const BRAILLE_BLANK: char = '\u{2800}';
 /// Each number more than doubles the guesses at a key.
 const RESPELT_NUMBERS: usize = 3;
-/// A lookalike has at most this many zeros before a number, and after its fraction.
-const PADDING: [usize; 2] = [8, 3];
+/// A lookalike has at most this many zeros around the numbers in which it differs, all together.
+const PADDING: usize = 8;
+/// Of those, at most this many follow one fraction.
+const FRACTION_PADDING: usize = 3;
+/// Their claims must fit in one query. Only a key with several fractions has more.
+const MAX_LOOKALIKES: usize = 1024;
 
 /// Letter case is folded only for `require_key` tasks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -73,7 +77,7 @@ pub fn check_numbers(key: &str) -> Result<(), BadKey> {
         matches!(number.as_bytes(), [b'1'..=b'9', more @ .., b'.', b'0', b'0', b'0']
             if more.len() < 3 && !more.contains(&b'.'))
     };
-    match numbers(&key).into_iter().map(|at| &key[at]).find(is_ambiguous) {
+    match numbers(&key, '.').into_iter().map(|at| &key[at]).find(is_ambiguous) {
         Some(number) => Err(BadKey::Ambiguous(number.into())),
         None if is_rounded(&key) => Err(BadKey::Rounded(key)),
         None => Ok(()),
@@ -92,32 +96,49 @@ pub fn is_rounded(key: &str) -> bool {
 /// Other keys, which a spreadsheet may have made this one from, or may make of it: `007` and `7`, or
 /// `1.10` and `1.1`. They can also name different tubes, so they are never taken for it.
 pub fn lookalikes(key: &str) -> Vec<String> {
-    let key = form(key, Case::Kept);
-    let (mut all, mut barest) = (Vec::new(), key.clone());
-    for at in numbers(&key).into_iter().rev().take(RESPELT_NUMBERS) {
-        let (whole, fraction) = key[at.clone()].split_once('.').unwrap_or((&key[at.clone()], ""));
-        let whole = format!("{:0>1}", whole.trim_start_matches('0'));
-        let bare = [&whole, ".", fraction.trim_end_matches('0')].concat();
-        let bare = bare.trim_end_matches('.');
-        let before = (0..=PADDING[0]).map(|zeros| "0".repeat(zeros) + bare);
-        let after = (1..=PADDING[1]).map(|zeros| bare.to_owned() + &"0".repeat(zeros));
-        for number in before.chain(after.filter(|_| bare.contains('.'))) {
-            all.push([&key[..at.start], &number, &key[at.end..]].concat());
-        }
-        barest.replace_range(at, bare);
+    let (typed, own) = (fold(key, Case::Kept), form(key, Case::Kept));
+    // Its form takes `12.250` for thousands, but that may be a fraction.
+    let mut all = paddings(&own, '.');
+    if typed != own {
+        all.extend(paddings(&typed, '.'));
     }
-    all.push(barest);
-    // `1.100` has thousands.
-    all.retain(|other| *other != key && plain(other) == *other);
-    all.sort_unstable();
-    all.dedup();
+    if typed.contains(',') {
+        all.extend(paddings(&typed, ','));
+    }
+    all.sort_by_key(|(_, zeros)| *zeros);
+    let mut seen = std::collections::BTreeSet::from([own]);
+    let forms = all.iter().map(|(other, _)| plain(other));
+    forms.filter(|other| seen.insert(other.clone())).take(MAX_LOOKALIKES).collect()
+}
+
+/// The key with other zeros around its last numbers, and how many were put in. `mark` begins a fraction.
+fn paddings(key: &str, mark: char) -> Vec<(String, usize)> {
+    let mut all = vec![(key.to_owned(), 0)];
+    // From the back, so that the earlier numbers keep their places.
+    for at in numbers(key, mark).into_iter().rev().take(RESPELT_NUMBERS) {
+        let (typed, so_far) = (&key[at.clone()], all.len());
+        let (whole, fraction) = typed.split_once(mark).unwrap_or((typed, ""));
+        let (whole, fraction) = (whole.trim_start_matches('0'), fraction.trim_end_matches('0'));
+        let bare = format!("{whole:0>1}{mark}{fraction}");
+        for after in 0..=if fraction.is_empty() { 0 } else { FRACTION_PADDING } {
+            for before in 0..=PADDING - after {
+                let number = "0".repeat(before) + bare.trim_end_matches(mark) + &"0".repeat(after);
+                for index in (0..so_far).filter(|_| number != typed) {
+                    let (other, zeros) = (&all[index].0, all[index].1 + before + after);
+                    if zeros <= PADDING {
+                        all.push(([&other[..at.start], &number, &other[at.end..]].concat(), zeros));
+                    }
+                }
+            }
+        }
+    }
     all
 }
 
-/// Each run of digits, with the points inside it.
-fn numbers(key: &str) -> Vec<Range<usize>> {
+/// Each run of digits, with the marks inside it.
+fn numbers(key: &str, mark: char) -> Vec<Range<usize>> {
     let (mut found, mut start) = (Vec::new(), 0);
-    for run in key.split_inclusive(|c: char| !c.is_ascii_digit() && c != '.') {
+    for run in key.split_inclusive(|c: char| !c.is_ascii_digit() && c != mark) {
         let is_digit = |c: char| c.is_ascii_digit();
         let ends = run.find(is_digit).zip(run.rfind(is_digit));
         found.extend(ends.map(|(first, last)| start + first..start + last + 1));
@@ -418,12 +439,16 @@ mod tests {
 
     #[test]
     fn a_number_without_its_zeros_is_a_lookalike_both_ways() {
-        let is_like = |a, b: &str| lookalikes(a).contains(&b.into());
-        for (a, b) in [("007123", "7123"), ("r7-01_L2", "r7-1_L2"), ("1.10", "1.1"), ("00", "0")] {
+        let is_like = |a, b: &str| lookalikes(a).contains(&form(b, Case::Kept));
+        let one = [("007123", "7123"), ("r7-01_L2", "r7-1_L2"), ("1.10", "1.1"), ("00", "0")];
+        let several = [("01-02", "1-2"), ("01-2", "1-02"), ("000071-A01-1.10", "71-A1-1.1")];
+        let fractions = [("12.250", "12.25"), ("07.10", "7.1"), ("8,10", "8,1")];
+        for (a, b) in one.into_iter().chain(several).chain(fractions) {
             assert!(is_like(a, b) && is_like(b, a), "{a} and {b}");
         }
-        assert!(is_like("01-02", "1-2") && is_like("007.0", "7"));
-        for (a, b) in [("1", "10"), ("1.1", "1100"), ("1.01", "1.1"), ("7", "7"), ("FC", "FC0")] {
+        assert!(is_like("007.0", "7"));
+        assert!(lookalikes("01.10-01.10-01.10-01.10").len() < crate::claims::MAX_NAMES / 2);
+        for (a, b) in [("1", "10"), ("1.1", "11"), ("1.01", "1.1"), ("7", "7"), ("FC", "FC0")] {
             assert!(!is_like(a, b) && !is_like(b, a), "{a} and {b}");
         }
     }

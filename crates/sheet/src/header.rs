@@ -73,15 +73,38 @@ impl Table {
             .filter(|record| record.first().is_some())
     }
 
-    /// The row in brackets that ends it, with the next, unless it names a known kind of section.
-    pub fn end(&self, text: &str) -> Option<[Record; 2]> {
+    /// The first row in brackets below the table that is likely a mere label, with a row under it
+    /// that looks like a job.
+    pub fn label(&self, text: &str, wanted: &Wanted) -> Option<[usize; 2]> {
         self.section.as_ref()?;
-        let mut below =
-            records(text, self.separator).skip_while(|it| it.number <= self.header.number);
-        let end = below.find(|record| record.section().is_some())?;
-        let kind = end.section()?.rsplit('_').next()?;
-        let is_known = SECTION_KINDS.iter().any(|it| is_alike(it, kind));
-        Some([end, below.find(|it| it.first().is_some()).filter(|_| !is_known)?])
+        let below = records(text, self.separator).skip_while(|it| it.number <= self.header.number);
+        let mut label = None;
+        for record in below.filter(|it| it.first().is_some() && !it.is_comment()) {
+            if let Some(name) = record.section() {
+                let kind = name.rsplit('_').next().unwrap_or(name);
+                let is_known = SECTION_KINDS.iter().any(|it| is_alike(it, kind));
+                let is_data = wanted.columns.section.is_none() && wanted.is_data(name);
+                label = (is_data || !is_known).then_some((record.number, is_data));
+            } else if let Some((number, is_data)) = label {
+                // Another table of the same samples has a header of its own.
+                if is_data && self.header.headings().any(|it| !it.is_empty() && record.has(it)) {
+                    label = None;
+                } else if record.fills(self.header.filled()) {
+                    return Some([number, record.number]);
+                }
+            }
+        }
+        None
+    }
+
+    /// A row that looks like a job, under a header of its own before the first section.
+    pub fn outsider(&self, text: &str, wanted: &Wanted) -> Option<usize> {
+        self.section.as_ref().filter(|_| wanted.columns.section.is_none())?;
+        let mut above = records(text, self.separator).take_while(|it| it.section().is_none());
+        let width = above.find(|it| wanted.fit(it).is_some())?.filled();
+        above
+            .find(|it| !it.is_comment() && (it.fills(width) || it.filled() == width))
+            .map(|it| it.number)
     }
 }
 

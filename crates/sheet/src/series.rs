@@ -2,12 +2,13 @@
 //!
 //! One run of a sheet is a *series*. The home saves the last series of each path and of each set of
 //! rows, so neither editing a sheet nor moving it repeats a job. When the two disagree, or the sheet
-//! only resembles an earlier one, the user must choose.
+//! only resembles an earlier one, the user must choose. A row that is pasted from another sheet is
+//! *adopted*: it stays in the series in which it has run.
 //!
 //! A series that `--again` began is marked until its end has been seen, or repeating that command
 //! after a crash would begin one more.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -44,6 +45,21 @@ struct Earlier {
     is_version: bool,
 }
 
+/// What a sheet continues.
+struct Choice {
+    series: Hash,
+    /// How many rows keep their jobs only if the user says so.
+    doubt: Option<usize>,
+    /// The rows that have run only in other series, each with one of those.
+    pasted: BTreeMap<Hash, Hash>,
+}
+
+impl Choice {
+    fn plain(series: Hash) -> Self {
+        Self { series, doubt: None, pasted: BTreeMap::new() }
+    }
+}
+
 impl Series {
     /// `path` is canonical.
     pub fn join(
@@ -62,8 +78,9 @@ impl Series {
             Vec::from_iter(rows.iter().zip(&all).map(|(row, it)| row.key.is_none().then_some(*it)));
         let keyless = works.iter().flatten().copied().collect();
         let (series, is_known) = find(&*dir, all, keyless, path, rerun, rng)?;
-        let mut seen = HashMap::new();
+        let (mut seen, adopted) = (HashMap::new(), adopted(&*dir, series)?);
         let mut tag = |work: Hash| {
+            let series = adopted.get(&work).unwrap_or(&series);
             // Identical rows are replicates, each with its own job.
             let replicate: u64 = *seen.entry(work).and_modify(|count| *count += 1).or_default();
             Hash::labelled(
@@ -150,14 +167,15 @@ fn find(
         [saved(&files[0])?, saved(&files[1])?, saved(&files[2])?];
     // The last series that has run just these rows.
     let last = of_both.filter(|_| of_both == of_path).or(of_rows);
-    let (series, doubt) = match last {
-        _ if rerun == Rerun::Again => (begin_again(dir, last.or(of_path), rng)?, None),
-        Some(series) => (series, of_path.is_some_and(|it| it != series).then_some(keyless.len())),
-        None => match doubtful(&earlier(dir, &rows, &keyless)?, of_path, keyless.len())? {
-            Some(earlier) => (earlier.series, Some(earlier.shared.len())),
+    let Choice { series, doubt, pasted } = match last {
+        _ if rerun == Rerun::Again => Choice::plain(begin_again(dir, last.or(of_path), rng)?),
+        Some(series) => {
+            let doubt = of_path.is_some_and(|it| it != series).then_some(keyless.len());
+            Choice { doubt, ..Choice::plain(series) }
+        }
+        None => continued(&earlier(dir, &rows, &keyless)?, of_path, keyless.len())
             // Not random, so that two processes that start together agree.
-            None => (of_path.unwrap_or(by_rows), None),
-        },
+            .unwrap_or(Choice::plain(of_path.unwrap_or(by_rows))),
     };
     if let Some(shared) = doubt {
         ensure!(
@@ -166,6 +184,7 @@ fn find(
              started. --resume keeps their jobs; --again runs them a second time"
         );
     }
+    adopt(dir, series, &pasted)?;
     for (file, _) in files.iter().zip(saved).filter(|(_, saved)| *saved != Some(series)) {
         file.iter().try_for_each(|file| save(dir, file, series.to_string().as_bytes()))?;
     }
@@ -192,35 +211,47 @@ fn mark(series: Hash) -> String {
     format!("{series}.again")
 }
 
-/// The earlier sheet that an edited one may or may not continue. `None` if it plainly continues the
-/// series of its path, or is new.
-fn doubtful(
-    earlier: &[Earlier],
-    of_path: Option<Hash>,
-    keyless: usize,
-) -> Result<Option<&Earlier>> {
+/// The series that an edited sheet may continue. `None` if the sheet is new.
+fn continued(earlier: &[Earlier], of_path: Option<Hash>, keyless: usize) -> Option<Choice> {
     let is_own = |it: &&Earlier| Some(it.series) == of_path;
-    let is_continued = earlier.iter().filter(is_own).any(|it| it.is_version);
-    // Whether it has run too many rows that a series has not for them to be mere controls.
-    let outruns = |series: Option<Hash>| {
-        let sheets = earlier.iter().filter(|it| Some(it.series) == series);
-        let run = HashSet::<&Hash>::from_iter(sheets.flat_map(|it| &it.shared));
-        move |it: &&Earlier| match it.shared.iter().filter(|row| !run.contains(row)).count() {
-            0 => false,
-            more if is_own(it) || more > CONTROL_ROWS => true,
-            more => 2 * more >= keyless || it.is_version && !is_continued,
+    let is_related = |it: &&Earlier| {
+        is_own(it) || it.is_version || it.shared.len() > CONTROL_ROWS.min((keyless - 1) / 2)
+    };
+    // Of those that share most, the path's own.
+    let closest = earlier.iter().filter(is_related).max_by_key(|it| (it.shared.len(), is_own(it)));
+    let series = closest?.series;
+    let (same, others): (Vec<_>, Vec<_>) = earlier.iter().partition(|it| it.series == series);
+    let run = HashSet::<&Hash>::from_iter(same.iter().flat_map(|it| &it.shared));
+    let elsewhere = others.iter().flat_map(|it| it.shared.iter().map(|row| (*row, it.series)));
+    let pasted = BTreeMap::from_iter(elsewhere.filter(|(row, _)| !run.contains(row)));
+    // A new sheet may have been saved over last week's.
+    let is_edit = Some(series) == of_path && same.iter().any(|it| it.is_version);
+    let doubted = pasted.len() + if is_edit { 0 } else { run.len() };
+    Some(Choice { series, doubt: (doubted > 0).then_some(doubted), pasted })
+}
+
+fn adopt(dir: &dyn Folder, series: Hash, pasted: &BTreeMap<Hash, Hash>) -> Result<()> {
+    let mut pairs = Vec::new();
+    for other in BTreeSet::from_iter(pasted.values()) {
+        let theirs = adopted(dir, *other)?;
+        for (row, _) in pasted.iter().filter(|(_, from)| *from == other) {
+            pairs.extend([row.0, theirs.get(row).unwrap_or(other).0].as_flattened());
         }
-    };
-    let Some(rival) = earlier.iter().rfind(outruns(of_path)) else {
-        // A new sheet may have been saved over last week's.
-        return Ok(earlier.iter().rfind(is_own).filter(|_| !is_continued));
-    };
-    ensure!(
-        earlier.iter().find(outruns(Some(rival.series))).is_none(),
-        "its rows without keys have been run in several sheets, and may have started. Run each of \
-         those alone to keep their jobs; --again runs them a second time"
-    );
-    Ok(Some(rival))
+    }
+    if pairs.is_empty() {
+        return Ok(());
+    }
+    save(dir, &format!("{series}.{:.32}.adopted", Hash::of(&pairs)), &pairs)
+}
+
+/// The rows that have their jobs in another series, each with that series.
+fn adopted(dir: &dyn Folder, series: Hash) -> Result<BTreeMap<Hash, Hash>> {
+    let (prefix, mut pairs) = (series.to_string(), BTreeSet::new());
+    for name in dir.names()?.iter().filter(|it| it.starts_with(&prefix) && it.ends_with(".adopted"))
+    {
+        pairs.extend(hashes(dir, name)?.as_chunks().0.iter().map(|&[row, from]| (row, from)));
+    }
+    Ok(pairs.into_iter().collect())
 }
 
 /// Those that share most come last, and among them the latest.

@@ -34,14 +34,17 @@ pub fn read(
         record.filled() == filled && alike.filter(|(name, _)| !name.is_empty()).count() == filled
     };
     let rows = table.rows(text).filter(move |record| !is_header(record));
-    let end = table.end(text).filter(|[_, next]| next.fills(table.header.filled())).map(|[end, _]| {
-        let why = "it would end the table, but the row below looks like a job; if it is a label, put a '#' before it";
-        Err(Problem::in_row(end.number, why))
+    let end = table.label(text, wanted).map(|[label, row]| {
+        let why = format!("it would end the table, but row {row} looks like a job; if it is a label, put a '#' before it");
+        Err(Problem::in_row(label, why))
+    });
+    let outsider = table.outsider(text, wanted).map(|row| {
+        Err(Problem::in_row(row, "it looks like a job, but is in no section; run each sheet alone"))
     });
     let header = table.header.misquoted.map(|index| {
         Err(Problem::in_cell(table.header.number, &(index + 1).to_string(), MISQUOTED))
     });
-    let above = titles(text, table, wanted).into_iter().chain(header);
+    let above = outsider.into_iter().chain(titles(text, table, wanted)).chain(header);
     above.chain(rows.map(move |record| entry(&headings, table.separator.into(), record))).chain(end)
 }
 

@@ -15,6 +15,10 @@ def case_rows_that_ran_in_another_sheet_do_not_run_again_unasked():
             rig.starts()["x"] == 1,
             f"exit {done.returncode} {done.stderr.strip()!r}, starts {dict(rig.starts())}",
         )
+        rig.cli("batch", rig.sheet(["tag", *plate, *extra, "new"], "plate.csv"), *flags, "--resume")
+        need(
+            rig.starts() == dict.fromkeys([*plate, *extra, "new"], 1), f"with --resume: {dict(rig.starts())}"
+        )
 
 
 main(globals())

@@ -3,7 +3,7 @@
 use super::{Client, updates::Goal};
 use crate::{
     Error, Job, JobState, Proof, Result,
-    core::{Fact, Record},
+    core::{Core, Fact, Record},
 };
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use sealrun_protocol::{
@@ -69,8 +69,29 @@ impl Client {
 
     /// The caller is being given this view. If it shows the end, the same work may be submitted anew.
     pub(super) fn note_seen(&self, job: &Job) {
+        if job.state.is_over() {
+            self.seen(job.job);
+        }
+    }
+
+    /// As [`Self::note_seen`], unless a call has failed to save the result. A repeat is then most
+    /// likely meant to try that again.
+    fn note_glance(&self, job: &Job) {
+        if job.expired || self.state().core.book().job(job.job).is_none_or(|it| !it.unsaved) {
+            self.note_seen(job);
+        }
+    }
+
+    /// The user has been given this job's end, so the same work may be submitted anew. Only
+    /// [`Updates::unseen`](super::Updates::unseen) leaves it to the caller to say this.
+    pub fn seen(&self, job: JobId) {
+        self.note(|core| core.note_seen(job));
+    }
+
+    /// `change` returns whether it has left something to save.
+    pub(super) fn note(&self, change: impl FnOnce(&mut Core) -> bool) {
         let mut state = self.state();
-        if job.state.is_over() && state.core.note_seen(job.job) {
+        if change(&mut state.core) {
             state.take_events();
             state.wake();
             drop(state);
@@ -91,7 +112,7 @@ impl Client {
     /// What is saved about the newest `limit` jobs and all open ones, oldest first. Asks nobody.
     pub async fn jobs(&self, limit: usize) -> Result<Vec<Job>> {
         let jobs = self.look(move |transaction| transaction.list(limit)).await?;
-        jobs.iter().for_each(|job| self.note_seen(job));
+        jobs.iter().for_each(|job| self.note_glance(job));
         Ok(jobs)
     }
 
@@ -106,7 +127,7 @@ impl Client {
         }
         // The mirrors have a large result too, so only a lost link is a reason to stop at once.
         self.briefly_unless(self.describe_result(&mut job), |_| false).await;
-        self.note_seen(&job);
+        self.note_glance(&job);
         Ok(job)
     }
 

@@ -2,7 +2,7 @@
 
 use super::Client;
 use crate::{Error, Job, JobState, Result};
-use sealrun_protocol::{JobId, limits::MAX_INLINE_BYTES};
+use sealrun_protocol::JobId;
 use std::{
     collections::{HashMap, HashSet},
     panic::resume_unwind,
@@ -19,6 +19,8 @@ const LISTINGS_AT_ONCE: usize = 32;
 pub struct Updates {
     client: Client,
     goal: Goal,
+    /// Whether an end that is given counts as seen by the user.
+    is_seen: bool,
     /// With the fingerprint of the last view that was passed on.
     remaining: HashMap<JobId, Option<u64>>,
     /// A job gets a few notices in its life, and one each time that it is asked about.
@@ -127,6 +129,7 @@ impl Client {
         let updates = Updates {
             client: self.clone(),
             goal,
+            is_seen: true,
             remaining,
             changed,
             finished: Vec::new(),
@@ -159,15 +162,25 @@ impl Client {
 }
 
 impl Updates {
+    /// For a caller who reads ahead of its user, and calls [`Client::seen`] for each end that it passes on.
+    pub fn unseen(mut self) -> Self {
+        self.is_seen = false;
+        self
+    }
+
     /// Dropping the call loses nothing.
     pub async fn next(&mut self) -> Option<Result<Job>> {
         let next = self.next_view().await?;
-        // Until a large result is fetched, a repeated command is most likely meant to resume that.
-        let is_large = |job: &Job| job.result_bytes > Some(MAX_INLINE_BYTES as u64) && !job.expired;
+        // Until a result is saved, a repeated command is most likely meant to resume that.
+        let has_result = |job: &Job| job.result_bytes.is_some() && !job.expired;
         match (&next, self.goal) {
-            (Err(_), _) | (_, Goal::Reply | Goal::Changes) => {}
-            (Ok(job), Goal::Outcome) if is_large(job) => {}
-            (Ok(job), _) => self.client.note_seen(job),
+            (Ok(job), Goal::Outcome) if has_result(job) => {
+                self.client.note(|core| core.note_unsaved(job.job));
+            }
+            (Ok(job), Goal::Observed | Goal::Outcome | Goal::Described) if self.is_seen => {
+                self.client.note_seen(job);
+            }
+            _ => {}
         }
         Some(next)
     }

@@ -2,7 +2,7 @@
 
 use super::{
     Entry, Fact, Record, Said, key_tags,
-    record::{likeness_tag, work_tag},
+    record::{likeness_tag, lookalike_tags, work_tag},
 };
 use sealrun_protocol::{
     Address, Hash, JobId, PublicKeys, codec,
@@ -168,7 +168,7 @@ impl Book {
     }
 
     /// A job at another worker that may have consumed what this key names. The jobs with the key's
-    /// tags must be in the book.
+    /// [tags](Self::tags_elsewhere) must be in the book.
     pub fn consumer_elsewhere(&self, worker: Address, key: &str) -> Option<(JobId, &Entry)> {
         let consumes = |entry: &Entry| match (entry.key_scope(), entry.task()) {
             (Some(KeyScope::Worker), _) => true,
@@ -179,8 +179,21 @@ impl Book {
             }
             (scope, None) => scope.is_none(),
         };
-        let mut others = self.tagged(likeness_tag(key)).filter(|(_, it)| it.worker != worker);
-        others.find(|(job, it)| consumes(it) && self.may_have_run(*job))
+        let mut alike = self.tags_elsewhere(key).into_iter().flat_map(|tag| self.tagged(tag));
+        alike.find(|(job, it)| it.worker != worker && consumes(it) && self.may_have_run(*job))
+    }
+
+    /// The tags under which another worker may have been given the reagent with this key.
+    pub fn tags_elsewhere(&self, key: &str) -> Vec<Hash> {
+        match self.workers().nth(1) {
+            Some(_) => lookalike_tags(key),
+            None => vec![likeness_tag(key)],
+        }
+    }
+
+    /// Whether any worker has marked a task with this name `require_key`.
+    pub fn is_marked(&self, task: &str) -> bool {
+        self.workers().any(|(_, pinned)| pinned.requires_key(task))
     }
 
     /// Records that rebuild one job.
@@ -314,6 +327,7 @@ impl Book {
                 self.note_alias(job);
             }
             Fact::Unseen(work) => self.set(job, |entry| entry.unseen = Some(work)),
+            Fact::Unsaved => self.set(job, |entry| entry.unsaved = true),
             Fact::Seen => self.set(job, |entry| entry.seen = true),
             Fact::Replaced => self.set(job, |entry| entry.replaced = true),
         }

@@ -34,6 +34,8 @@ pub struct Entry {
     pub cancel_left: bool,
     pub(super) unseen: Option<Hash>,
     pub(super) seen: bool,
+    /// See [`Fact::Unsaved`].
+    pub unsaved: bool,
     /// What this process knows of those two. It is not saved.
     pub(super) leaving: Standing,
     /// See [`Fact::Repeats`].
@@ -210,6 +212,7 @@ impl Entry {
             (self.left, Fact::Left),
             (self.cancel_left, Fact::CancelLeft),
             (self.seen, Fact::Seen),
+            (self.unsaved, Fact::Unsaved),
         ];
         facts.extend(flags.into_iter().filter_map(|(set, fact)| set.then_some(fact)));
         facts.extend(self.repeats.map(Fact::Repeats));

@@ -225,9 +225,11 @@ impl Core {
     /// The job that a key or an intent already stands for. One that was turned away never ran.
     fn named(&self, name: Hash, keyed: bool, again: bool) -> Option<JobId> {
         let jobs = self.book.tagged(name).filter(|(_, entry)| !entry.is_turned_away());
+        let is_own = |entry: &Entry| entry.request.as_ref().is_none_or(|it| self.is_own(&it.0));
         let serves = |&(job, entry): &(JobId, &Entry)| match self.book.is_open(job) {
-            true => entry.request.as_ref().is_none_or(|(body, _)| !keyed || self.is_own(body)),
-            false => !(keyed && again),
+            true => !keyed || is_own(entry),
+            // One that was only read here may be a colleague's.
+            false => !(keyed && again) && (entry.made_ms.is_some() || is_own(entry)),
         };
         jobs.filter(serves).max_by_key(|(_, entry)| self.book.age_rank(entry)).map(|(job, _)| job)
     }
@@ -302,8 +304,7 @@ impl Core {
     ) -> Result<(), PlanError> {
         let book = &self.book;
         let (Some(key), Action::Run(task)) = (&request.key, &request.action) else { return Ok(()) };
-        let is_marked = || book.workers().any(|(_, pinned)| pinned.requires_key(task));
-        if !*seen.tasks.entry(task.clone()).or_insert_with(is_marked) {
+        if !*seen.tasks.entry(task.clone()).or_insert_with(|| book.is_marked(task)) {
             return Ok(());
         }
         let (tag, consumes) = (likeness_tag(key), book.requires_key(request.worker, task));
@@ -314,12 +315,15 @@ impl Core {
         let namesake = |&(job, entry): &(JobId, &Entry)| {
             is_rival(entry.worker) && entry.task() == Some(task) && book.may_have_run(job)
         };
-        if let Some((job, entry)) = consumer.or_else(|| book.tagged(tag).find(namesake)) {
+        let tags = book.tags_elsewhere(key);
+        let mut alike = tags.iter().flat_map(|tag| book.tagged(*tag));
+        if let Some((job, entry)) = consumer.or_else(|| alike.find(namesake)) {
             return Err(PlanError::Elsewhere { worker: book.name_of(entry.worker), job });
         }
         for name in [Some(task.clone())].into_iter().chain(consumes.then_some(None)) {
-            let other = *seen.workers.entry((name, tag)).or_insert(request.worker);
-            if is_rival(other) {
+            seen.workers.entry((name.clone(), tag)).or_insert(request.worker);
+            let given = tags.iter().filter_map(|tag| seen.workers.get(&(name.clone(), *tag)));
+            if let Some(other) = given.copied().find(|other| is_rival(*other)) {
                 return Err(PlanError::TwoWorkers(book.name_of(other)));
             }
         }

@@ -100,6 +100,9 @@ pub enum Fact {
     /// A call has given its end to the user.
     #[n(44)]
     Seen,
+    /// A call was about to save its result, so a mere look at its end does not make it seen.
+    #[n(45)]
+    Unsaved,
 }
 
 impl Record {
@@ -143,6 +146,12 @@ pub fn key_tag(worker: Address, key: &str) -> Hash {
 /// Shared by every job, at any worker, whose key a person might take for this one.
 pub(super) fn likeness_tag(key: &str) -> Hash {
     Hash::labelled("sealrun/1/client/likeness", &[form(key, Case::Folded).as_bytes()])
+}
+
+/// That tag, and those of the keys that differ from this one only in zeros.
+pub(super) fn lookalike_tags(key: &str) -> Vec<Hash> {
+    let others = sealrun_protocol::job_key::lookalikes(key);
+    [key].into_iter().chain(others.iter().map(String::as_str)).map(likeness_tag).collect()
 }
 
 /// Jobs with these tags must be in the book before anything is decided about the key.

@@ -15,6 +15,15 @@ impl Core {
         }
         is_news
     }
+
+    /// Its user has asked for the result in a folder. Returns whether that is news.
+    pub fn note_unsaved(&mut self, job: JobId) -> bool {
+        let is_news = self.book.job(job).is_some_and(|it| it.is_unseen() && !it.unsaved);
+        if is_news {
+            self.save(Record::Job(job, Fact::Unsaved));
+        }
+        is_news
+    }
 }
 
 impl Book {

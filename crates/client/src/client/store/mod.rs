@@ -141,10 +141,16 @@ impl<'a> Transaction<'a> {
         key_tags(worker, key).into_iter().try_for_each(|tag| self.recall_tagged(tag))
     }
 
+    /// Brings back every job that may have consumed what this key names.
+    pub fn recall_elsewhere(&mut self, key: &str) -> Result<()> {
+        let tags = self.state().core.book().tags_elsewhere(key);
+        tags.into_iter().try_for_each(|tag| self.recall_tagged(tag))
+    }
+
     /// Withdraws "it never will" from a job whose key this home has also given to another worker.
     pub fn look_elsewhere(&mut self, job: &mut Job) -> Result<()> {
         let Some(key) = job.key.as_ref().filter(|_| job.frees_key()) else { return Ok(()) };
-        self.recall_key(job.worker_address, key)?;
+        self.recall_elsewhere(key)?;
         let state = self.state();
         let other = state.core.book().consumer_elsewhere(job.worker_address, key);
         job.other_worker = other.map(|(_, entry)| state.core.book().name_of(entry.worker));

@@ -11,6 +11,14 @@ use std::mem;
 impl Transaction<'_> {
     pub fn plan(&mut self, drafts: Vec<Draft>) -> Result<Plan> {
         drafts.iter().flat_map(Draft::tags).try_for_each(|tag| self.recall_tagged(tag))?;
+        for Draft { action, key, again, .. } in &drafts {
+            let is_marked = |task| self.state().core.book().is_marked(task);
+            if let Some(key) =
+                key.as_ref().filter(|_| !again && action.task().is_some_and(is_marked))
+            {
+                self.recall_elsewhere(key)?;
+            }
+        }
         self.recall_rivals(&drafts)?;
         let plan = self.state().core.plan(drafts, self.now());
         plan.map_err(|(index, error)| Error::at_index(index)(error.into()))

@@ -30,7 +30,7 @@ use std::{
     time::Duration,
 };
 
-/// With every numbering and lookalike of each, their names still fit in one query.
+/// With every numbering of each, their names still fit in one query.
 const KEYS_PER_ROUND: usize = 64;
 /// Past this, keys gather for larger rounds.
 const MAX_ROUNDS: usize = 32;
@@ -234,7 +234,14 @@ impl<D: Disk> Worker<D> {
 
     fn intend(&mut self) -> Result {
         let claims = self.claims();
-        let keys = Vec::from_iter(claims.fresh.drain(..claims.fresh.len().min(KEYS_PER_ROUND)));
+        let mut names = 0;
+        // A key with several numbers has hundreds of lookalikes.
+        let fits = |key: &&Family| {
+            names += claims.attempts.get(*key).map_or(1, |(attempt, _)| attempt.names.len());
+            names <= sealrun_protocol::claims::MAX_NAMES
+        };
+        let count = claims.fresh.iter().take(KEYS_PER_ROUND).take_while(fits).count();
+        let keys = Vec::from_iter(claims.fresh.drain(..count));
         claims.writing.extend(&keys);
         keys.iter().for_each(|key| _ = claims.unsettled.remove(key));
         keys.iter().try_for_each(|&key| self.doubt(key))?;

@@ -291,6 +291,28 @@ fn a_sheet_that_is_moved_and_edited_repeats_no_row() -> Result<(), Violation> {
 }
 
 #[test]
+fn a_row_that_is_pasted_into_another_sheet_keeps_its_job() -> Result<(), Violation> {
+    let mut lab = Lab::new(Dice::new(1))?;
+    let all = Vec::from_iter((0..12).map(|n| Sample::new(n, false, &mut lab.story.world.dice)));
+    let steps: [(&str, &[usize]); 6] = [
+        ("/a.csv", &[0, 1, 2, 3]),
+        ("/b.csv", &[4, 5, 6, 7]),
+        ("/c.csv", &[8, 9, 10, 11]),
+        ("/a.csv", &[0, 1, 2, 3, 4]),
+        ("/c.csv", &[8, 9, 10, 11, 0, 4]),
+        ("/d.csv", &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11]),
+    ];
+    for (path, rows) in steps {
+        lab.samples.iter_mut().for_each(|it| it.is_commented_out = true);
+        lab.samples.extend(rows.iter().map(|&at| all[at].clone()));
+        lab.meant.extend(rows.iter().map(|&at| (all[at].args(), 1)));
+        lab.path = path.into();
+        lab.run_to_the_end(Rerun::Unspecified)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_new_sheet_does_not_get_last_weeks_control_unasked() -> Result<(), Violation> {
     for path in ["/a.csv", "/b.csv"] {
         let mut lab = Lab::new(Dice::new(1))?;
@@ -311,7 +333,7 @@ fn a_new_sheet_does_not_get_last_weeks_control_unasked() -> Result<(), Violation
 #[test]
 fn a_key_that_a_spreadsheet_has_changed_spends_no_second_reagent() -> Result<(), Violation> {
     let story = &mut Lab::new(Dice::new(1))?.story;
-    for keys in [["007123", "7123"], ["40000", "40.000"]] {
+    for keys in [["007123", "7123"], ["01-02", "1-2"], ["40000", "40.000"]] {
         let mut runs = 0;
         for key in keys {
             let draft = Draft { key: Some(key.into()), ..story.draft("reagent") };
