@@ -185,8 +185,13 @@ fn metadata_changes_the_archive_but_not_the_plain_content() {
         let [bam, bai, far] =
             ["s.bam", "s.bam.bai", "far/s.bam.bai"].map(|it| from.path().join(it));
         fs::create_dir(from.path().join("far")).unwrap();
+        let date = |path: &Path, seconds| {
+            let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(seconds);
+            fs::File::options().write(true).open(path).unwrap().set_modified(time).unwrap();
+        };
         for (path, len) in [(&bam, len), (&bai, 3), (&far, 3)] {
             fs::write(path, vec![7; len]).unwrap();
+            date(path, 1000);
         }
         let contents = |bai| {
             let inputs = scan(&[("bam", &bam), ("bai", bai)]).unwrap();
@@ -199,6 +204,10 @@ fn metadata_changes_the_archive_but_not_the_plain_content() {
         let (with_bit, plain) = contents(&far);
         assert_ne!(with_bit, bare);
         assert_eq!([plain, contents(&bai).1], [Some([bare, with_bit]); 2]);
+        date(&far, 2000);
+        let (with_order, plain) = contents(&far);
+        assert_ne!(with_order, with_bit);
+        assert_eq!(plain, Some([bare, with_bit]));
     }
 }
 
