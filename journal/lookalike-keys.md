@@ -20,9 +20,10 @@ A cancel is never refused, so it spends a lookalike too. Its outcome then has th
 unless every spent lookalike has also ended without starting.
 
 ## What it does not cover
-- More than 8 leading zeros, or zeros that are *lost* from two numbers of one key at once.
+- More than 8 zeros in all.
 - `40000`, after an earlier release spent `40.000`.
 
 ## Cost
-Up to 34 more lookups and claim names for each reagent's key, so a round of claims takes 64 keys, not 128. Tubes `1.1`
+More lookups and claim names for each reagent's key: 8 with one whole number, 44 with two, 164 with three, and 1,024 at most.
+A round of claims takes at most 64 keys, and fewer if their names would not fit. Tubes `1.1`
 and `1.10` need a letter in one key.

@@ -28,5 +28,7 @@ The last also shows a new `7` above a spent `007`, which passed because only the
 if they are half of the sheet's. The scripts are `sheet-row-gets-the-job-of-another-number.py` and
 `merged-sheet-reruns-another-sheets-rows-unasked.py`.
 
-**Open.** One or two rows that are pasted from another sheet into a longer one pass for controls, and run again unasked.
-`two-pasted-rows-run-again.py` is expected to fail. Choosing a series for each row would end the guess.
+**A fourth round.** One or two rows that were pasted from another sheet passed for controls, and ran again unasked. A sheet
+that continues a series now asks about every row that has run only in another. With `--resume` it *adopts* those rows, which
+keep their first series, so joined sheets resume too. Only a wholly new sheet may share a control unasked. The tests are
+`two-pasted-rows-run-again.py`, and the story `a_row_that_is_pasted_into_another_sheet_keeps_its_job` with two mutants.

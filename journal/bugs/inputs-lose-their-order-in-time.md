@@ -1,4 +1,4 @@
-# Inputs lose their order in time (open)
+# Inputs lose their order in time
 
 **Found by** a model that tested the client.
 
@@ -6,6 +6,8 @@
 
 **Cause.** An input's entries carry no time, so they are dated in the order of their names.
 
-**Open.** No fix has been tried. The time could go in under `Keep::All`, which keys do not compare.
+**Fix.** The order goes in under `Keep::All`, which keys do not compare.
 
-**Test.** `testing/regressions/client/inputs-lose-their-order-in-time.py`, which is expected to fail.
+**Cost.** Inputs whose order in time is not that of their names are read once more, for the digest without it.
+
+**Test.** `testing/regressions/client/inputs-lose-their-order-in-time.py`.
