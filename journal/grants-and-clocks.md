@@ -46,8 +46,8 @@ for good, and every 90-day grant was then born expired.
 The time left runs down with the worker's running time. It is never more than the clock leaves, or than the length that
 the administrator gave, and it never grows. So a wrong clock touches only the grants that the worker knows meanwhile.
 
-Two faults remain, since a worker cannot tell a correction from an error. A clock that is ahead shortens present grants
-for good. Under a slow clock, time with the power off does not count. Every `fleet` command that hears from a worker
+That left two faults: a clock that was ahead shortened grants for good, and a slow one missed the time with the power off.
+[The mirrors' clocks are now a second witness](bugs/a-clock-that-jumps-ahead-cancels-a-reagents-queue.md). Every `fleet` command that hears from a worker
 warns if its clock is 15 minutes from the administrator's.
 
 ## `40117.0`

@@ -1,4 +1,4 @@
-# A clock that jumps ahead cancels a reagent's queue (open)
+# A clock that jumps ahead cancels a reagent's queue
 
 **Found by** a model that tested the promises, after the developers had noted it.
 
@@ -7,7 +7,13 @@ cancelled.
 
 **Cause.** The wall clock can shorten a grant, and nothing lengthens it again.
 
-**Open.** No fix has been tried. A grant that only the clock has ended should hold its jobs, and return with the clock.
+**Fix.** A grant's time left is cut short only as far as the worker's clock and most mirrors' agree. While just one of
+them is past its end, the grant stays, and its jobs and requests wait. Ending it and giving it back would have changed
+its ID, and so refused the jobs that were left under it.
 
-**Test.** `testing/regressions/promises/a-clock-that-jumps-ahead-cancels-a-reagents-queue.py`, which is expected to
-fail.
+**Cost.** A wrong clock on most mirrors holds those users' jobs until it is put right. Mirrors that share the worker's
+clock, or a host that lies to match it, are no second witness.
+
+**Tests.** `a_grant_that_only_one_clock_ends_starts_nothing_and_loses_nothing`, the mutant `one-clock-ends-a-grant`, and
+`testing/regressions/promises/a-clock-that-jumps-ahead-cancels-a-reagents-queue.py`. Two older stories, which move both
+clocks, now make one more call, during which the worker reads its mirror's.

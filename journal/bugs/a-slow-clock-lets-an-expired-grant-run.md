@@ -1,4 +1,4 @@
-# A slow clock lets an expired grant run a job (open)
+# A slow clock lets an expired grant run a job
 
 **Found by** a model that tested the promises, after the developers had noted it.
 
@@ -7,6 +7,7 @@ job.
 
 **Cause.** A grant's time with the power off is counted by the worker's clock alone.
 
-**Open.** No fix has been tried. Starts could be held when the mirrors' time says that the grant is over.
+**Fix.** A grant that the mirrors' clocks have ended is [in doubt](a-clock-that-jumps-ahead-cancels-a-reagents-queue.md),
+so it starts nothing. The worker still serves that user's results until its own clock or running time agrees.
 
-**Test.** `testing/regressions/promises/a-slow-clock-lets-an-expired-grant-run.py`, which is expected to fail.
+**Test.** `testing/regressions/promises/a-slow-clock-lets-an-expired-grant-run.py`.

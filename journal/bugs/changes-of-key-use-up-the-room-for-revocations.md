@@ -8,9 +8,9 @@ the mirrors.
 **Cause.** Each change adds an address to the roster, and the administrator's next write takes them all in, beyond the
 192 KiB that a mirror accepts.
 
-**Open. A lead.** A write that only takes access away could leave the new addresses out, since readers find them in the
-registers anyway.
+**Fix.** A roster that would be too large leaves out the newest keys of the present members who have the most. Readers
+find those in the registers. Administrators and those who have been revoked keep all of theirs, since workers end grants
+by them.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
-
-- `fleet/rotations-use-up-the-room-for-revocations.py`
+**Tests.** `changes_of_key_leave_a_full_roster_room_for_a_revocation`, and
+`testing/regressions/fleet/rotations-use-up-the-room-for-revocations.py`.

@@ -234,6 +234,9 @@ pub enum Wait {
     #[n(7)]
     #[error("the worker is asking the relay's mirrors whether another of its fleet has this key")]
     Claim,
+    #[n(8)]
+    #[error("the worker's clock and its mirrors' disagree on whether your grant has expired")]
+    Clocks,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

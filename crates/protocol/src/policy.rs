@@ -11,6 +11,7 @@
 
 use crate::{
     Address, BlobId, Epoch, Hash, Identity, KeyProof, Label, Signature, codec,
+    fleet::GrantTag,
     mailbox::{ByteTag, Deposit, Slip},
 };
 use minicbor::{Decode, Encode, bytes::ByteArray};
@@ -59,9 +60,25 @@ pub struct Rules {
 }
 
 /// When the grants of some readers expire. The worker may be off then, so the mirrors must know.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
-#[cbor(transparent)]
-pub struct Ends(#[n(0)] BTreeMap<ByteArray<16>, u64>);
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Ends {
+    #[n(0)]
+    readers: BTreeMap<ByteArray<16>, End>,
+    #[n(1)]
+    pub fleet: Address,
+    /// Of the roster that they come from. Only a later one can renew a grant.
+    #[n(2)]
+    pub version: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct End {
+    #[n(0)]
+    pub time_ms: u64,
+    /// The grant that lasts until then.
+    #[n(1)]
+    pub grant: GrantTag,
+}
 
 /// The identities with a live grant, and the audiences that each is in. An audience stands for a
 /// user's name or a group. A blob names audiences, so its own list need not follow their changes.
@@ -193,29 +210,33 @@ impl Rules {
         self.backups.iter().find(|backup| backup.holder == holder)
     }
 
-    /// `None` for an identity that may read nothing at that time.
-    pub fn clearance(&self, reader: Address, wall_ms: u64) -> Option<Clearance> {
-        let end = self.ends.as_ref().and_then(|ends| ends.0.get(&prefix(&reader.0)));
-        self.readers.clearance(reader).filter(|_| end.is_none_or(|&end_ms| wall_ms < end_ms))
-    }
-
     /// Leaves out the readers for whom an entry has no room. Only the worker itself serves those.
     pub fn fitted(mut self) -> Self {
         let mut excess = codec::encoded_len(&self).saturating_sub(MAX_RULES_BYTES);
         while excess > 0
             && let Some((reader, audiences)) = self.readers.0.pop_last()
         {
-            let end = self.ends.as_mut().and_then(|ends| ends.0.remove(&reader));
-            let end_bytes = end.map_or(0, |end_ms| reader.len() + codec::encoded_len(&end_ms));
+            let end = self.ends.as_mut().and_then(|ends| ends.readers.remove(&reader));
+            let end_bytes = end.map_or(0, |end| reader.len() + codec::encoded_len(&end));
             excess = excess.saturating_sub(reader.len() + 8 * audiences.len() + end_bytes);
         }
         self
     }
 }
 
-impl FromIterator<(Address, u64)> for Ends {
-    fn from_iter<I: IntoIterator<Item = (Address, u64)>>(ends: I) -> Self {
-        Self(ends.into_iter().map(|(reader, end_ms)| (prefix(&reader.0), end_ms)).collect())
+impl Ends {
+    /// `None` if there are none.
+    pub fn new(
+        fleet: Address,
+        version: u64,
+        ends: impl Iterator<Item = (Address, End)>,
+    ) -> Option<Self> {
+        let readers = BTreeMap::from_iter(ends.map(|(reader, end)| (prefix(&reader.0), end)));
+        (!readers.is_empty()).then_some(Self { readers, fleet, version })
+    }
+
+    pub fn of(&self, reader: Address) -> Option<End> {
+        self.readers.get(&prefix(&reader.0)).copied()
     }
 }
 

@@ -7,8 +7,9 @@ pub use plan::{Change, Planner};
 
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
-    Address,
+    Address, Hash,
     fleet::{Fact, FactId, Roster},
+    policy::End,
 };
 use std::collections::BTreeMap;
 
@@ -29,6 +30,10 @@ pub enum Record {
     /// The worker time at which it left, or `None` once it is back.
     #[n(3)]
     Left(#[n(0)] Address, #[n(1)] Option<u64>),
+    /// The hash of a name that was revoked here, and the entries that are older than that, and so do
+    /// not undo it. `None` until the roster has been read again. It holds in any fleet.
+    #[n(4)]
+    Older(#[n(0)] Hash, #[n(1)] Option<Vec<FactId>>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -37,6 +42,7 @@ pub enum Subject {
     Account(Address, FactId),
     Expiry(Address, FactId),
     Left(Address),
+    Older(Hash),
 }
 
 /// What this worker has made of one person's entry.
@@ -72,7 +78,7 @@ pub struct Account {
     revocations: Option<u32>,
     /// When the last of the roster's grants to them expires, if they have no other access.
     #[n(9)]
-    ends_ms: Option<u64>,
+    end: Option<End>,
 }
 
 #[derive(Default)]
@@ -81,15 +87,21 @@ pub struct Saved {
     accounts: BTreeMap<(Address, FactId), Account>,
     expiries: BTreeMap<(Address, FactId), u64>,
     left: BTreeMap<Address, Option<u64>>,
+    older: BTreeMap<Hash, Option<Vec<FactId>>>,
 }
 
 impl Record {
+    pub fn older(name: &str, entries: Option<Vec<FactId>>) -> Self {
+        Self::Older(Hash::of(name.as_bytes()), entries)
+    }
+
     pub fn subject(&self) -> Subject {
         match *self {
             Self::Fact(fleet, id, _) => Subject::Fact(fleet, id),
             Self::Account(fleet, id, _) => Subject::Account(fleet, id),
             Self::Expiry(fleet, id, _) => Subject::Expiry(fleet, id),
             Self::Left(fleet, _) => Subject::Left(fleet),
+            Self::Older(name, _) => Subject::Older(name),
         }
     }
 }
@@ -103,6 +115,7 @@ impl Saved {
             Record::Account(fleet, id, account) => drop(self.accounts.insert((fleet, id), account)),
             Record::Expiry(fleet, id, ran_ms) => drop(self.expiries.insert((fleet, id), ran_ms)),
             Record::Left(fleet, time_ms) => drop(self.left.insert(fleet, time_ms)),
+            Record::Older(name, entries) => drop(self.older.insert(name, entries)),
         }
     }
 
@@ -117,6 +130,7 @@ impl Saved {
                 Record::Expiry(fleet, id, self.expiry(fleet, id)?)
             }
             Subject::Left(fleet) => Record::Left(fleet, *self.left.get(&fleet)?),
+            Subject::Older(name) => Record::Older(name, self.older.get(&name)?.clone()),
         })
     }
 
@@ -141,6 +155,10 @@ impl Saved {
         self.expiries.get(&(fleet, id)).copied()
     }
 
+    fn older(&self, name: &str) -> Option<&Option<Vec<FactId>>> {
+        self.older.get(&Hash::of(name.as_bytes()))
+    }
+
     /// The names under which a group's members have their grants here.
     pub fn members(&self, group: &str) -> impl Iterator<Item = &str> {
         self.memberships().filter(move |it| it.0 == group).map(|(_, name)| name)
@@ -153,8 +171,8 @@ impl Saved {
     }
 
     /// Each name whose access runs out, and when.
-    pub fn ends(&self) -> impl Iterator<Item = (&str, u64)> {
-        self.open_accounts().filter_map(|(_, it)| Some((&*it.name, it.ends_ms?)))
+    pub fn ends(&self) -> impl Iterator<Item = (&str, End)> {
+        self.open_accounts().filter_map(|(_, it)| Some((&*it.name, it.end?)))
     }
 
     /// The names whose grants follow this fleet's roster.

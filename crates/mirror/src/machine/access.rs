@@ -98,19 +98,19 @@ impl<D: Disk> Mirror<D> {
     }
 
     fn serve(&mut self, read: Read, rules: Option<&Rules>, now: Now) -> Result<(), Error> {
-        let clearance = |reader| rules?.clearance(reader, now.wall_ms);
         match read {
             // A deposit speaks only of what was committed before it, so no sync is awaited.
             Read::Search(search, from) => {
-                let is_allowed = clearance(search.reader.address()).is_some();
+                let is_allowed = self.clearance(rules, search.reader.address(), now)?.is_some();
                 let datagrams = mailbox::search(&mut self.store, &search, is_allowed, from)?;
                 self.commands.extend(datagrams.into_iter().map(LinkCommand::Send));
             }
             Read::Download(download) => {
+                let clearance = self.clearance(rules, download.reader, now)?;
                 let (log, tag) =
                     (self.store.worker(&download.worker), policy::tombstone_tag(download.blob));
                 let is_deleted = log.is_some_and(|log| log.slip_entry(&tag).is_some());
-                let clearance = clearance(download.reader).filter(|_| !is_deleted);
+                let clearance = clearance.filter(|_| !is_deleted);
                 let clearance =
                     clearance.zip(log).map(|(it, log)| it.with_log_start(log.first_seq()));
                 self.downloads.push_back((download, clearance));
@@ -128,6 +128,23 @@ impl<D: Disk> Mirror<D> {
             }
         }
         Ok(())
+    }
+
+    /// `None` for an identity that may read nothing now.
+    fn clearance(
+        &mut self,
+        rules: Option<&Rules>,
+        reader: Address,
+        now: Now,
+    ) -> Result<Option<Clearance>, Error> {
+        let Some(rules) = rules else { return Ok(None) };
+        if let Some(ends) = &rules.ends
+            && let Some(end) = ends.of(reader).filter(|end| end.time_ms <= now.wall_ms)
+            && !registers::has_renewed(&mut self.store, ends, end.grant, now.wall_ms)?
+        {
+            return Ok(None);
+        }
+        Ok(rules.readers.clearance(reader))
     }
 
     /// `None` unless this mirror is a member, as far as it knows. A log that is older than policies

@@ -19,7 +19,7 @@ mod standing;
 mod values;
 
 pub use reliance::Reliance;
-pub use values::{has_removed, is_register};
+pub use values::{has_removed, has_renewed, is_register};
 
 use crate::{
     Error,

@@ -9,8 +9,9 @@ use crate::{
 };
 use sealrun_protocol::{
     Address, Hash, codec,
-    fleet::{MAX_COPIES, MAX_ROSTER_BYTES, SealedRoster, Value},
+    fleet::{GrantTag, MAX_COPIES, MAX_ROSTER_BYTES, SealedRoster, Value},
     mirror::Entry,
+    policy::Ends,
 };
 use sealrun_storage::Disk;
 
@@ -42,6 +43,17 @@ pub fn has_removed<D: Disk>(
     admin: Address,
 ) -> Result<bool, Error> {
     Ok(rosters(store, fleet)?.iter().any(|(_, roster)| roster.has_removed(admin)))
+}
+
+/// Whether each roster that is held for the fleet has since renewed the grant beyond that time.
+pub fn has_renewed<D: Disk>(
+    store: &mut Store<D>,
+    ends: &Ends,
+    grant: GrantTag,
+    time_ms: u64,
+) -> Result<bool, Error> {
+    let held = rosters(store, ends.fleet)?;
+    Ok(!held.is_empty() && held.iter().all(|(_, it)| it.renews(ends.version, grant, time_ms)))
 }
 
 /// With their slots. The first is the one that the mirror votes for.

@@ -329,6 +329,34 @@ fn a_revoked_administrator_loses_office_though_another_entry_has_had_their_key()
 }
 
 #[test]
+fn changes_of_key_leave_a_full_roster_room_for_a_revocation() {
+    let (mut net, mut ada) = Net::new(1);
+    let mut worker = net.add_worker(&mut ada);
+    let tickets = net.edit(&mut ada, |edit| {
+        let tickets = (0..).map_while(|number| edit.invite(&format!("p{number}"), &terms()).ok());
+        Ok(Vec::from_iter(tickets))
+    });
+    let mut members = Vec::new();
+    for ticket in &tickets[..130] {
+        let mut member = net.holder(ticket);
+        let mut steps = vec![claim(ticket, &member)];
+        for _ in 0..14 {
+            let next = net.holder(ticket);
+            steps.push(Succession::new(&member.identity, &next.identity));
+            member = next;
+        }
+        for (at, step) in (0..3).flat_map(|at| steps.iter().map(move |step| (at, step))) {
+            net.ask(at, &ada, Some(Put::Succession(step.clone())));
+        }
+        members.push(member);
+    }
+    net.read(&mut ada);
+    net.edit(&mut ada, |edit| edit.revoke("p0"));
+    net.read(&mut worker);
+    assert!(!worker.knows(&members[0]) && members[1..].iter().all(|it| worker.knows(it)));
+}
+
+#[test]
 fn a_full_roster_still_takes_a_pause() {
     let (mut net, mut ada) = Net::new(1);
     let worker = net.add_worker(&mut ada).identity.address();

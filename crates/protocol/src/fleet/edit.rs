@@ -16,7 +16,7 @@ const FULL_FOR_ORDERS_BYTES: usize = FULL_BYTES + 8 * 1024;
 /// What sealing adds for each party.
 const PARTY_BYTES: usize = 68;
 /// What using a ticket adds.
-const KEY_BYTES: usize = 34;
+pub(super) const KEY_BYTES: usize = 34;
 /// The margin is for appointments that other administrators make at the same time.
 const FULL_ADMINS: usize = MAX_ADMINS * 3 / 4;
 /// Whoever has handed over their key already must be able to finish.
@@ -212,10 +212,11 @@ impl Edit {
         if let Some(worker) = &grant.worker {
             self.live(Kind::Worker, worker)?;
         }
-        self.remove(
-            |it| matches!(it, Fact::Grant(it) if it.to == grant.to && it.worker == grant.worker),
-        );
-        self.add_grant(grant)
+        let is_same = |it: &Grant| it.to == grant.to && it.worker == grant.worker;
+        let is_dated = |it: &Grant| it.expires_ms.or(it.given_ms).is_some();
+        let renews = self.roster.grants().any(|it| is_same(it) && is_dated(it));
+        self.remove(|it| matches!(it, Fact::Grant(it) if is_same(it)));
+        self.add_grant(grant, renews)
     }
 
     /// Removes the grants to a person or group: all, or those that name this worker.
@@ -328,7 +329,7 @@ impl Edit {
         let least = longest.min(end(expires_ms));
         for grant in own.into_iter().filter(|it| end(it.expires_ms) >= least) {
             self.remove(|fact| matches!(fact, Fact::Grant(it) if *it == grant));
-            self.add_grant(Grant { expires_ms, ..grant })?;
+            self.add_grant(Grant { expires_ms, ..grant }, true)?;
         }
         Ok(())
     }
@@ -403,8 +404,8 @@ impl Edit {
             || !is_person && self.roster.grants().any(|grant| grant.to == name)
     }
 
-    fn add_grant(&mut self, grant: Grant) -> Result {
-        let given_ms = grant.expires_ms.map(|_| self.time_ms);
+    fn add_grant(&mut self, grant: Grant, renews: bool) -> Result {
+        let given_ms = (renews || grant.expires_ms.is_some()).then_some(self.time_ms);
         self.add(Fact::Grant(Grant { given_ms, ..grant })).map(drop)
     }
 

@@ -16,7 +16,7 @@ pub use registers::{
     Succession, Value,
 };
 pub use replica::Replica;
-pub use roster::{Action, Fact, FactId, Grant, Kind, Mark, Order, Party, Roster};
+pub use roster::{Action, Fact, FactId, Grant, GrantTag, Kind, Mark, Order, Party, Roster};
 pub use sealed::{Admin, SealedRoster};
 pub use ticket::{Membership, Ticket};
 

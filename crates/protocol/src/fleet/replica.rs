@@ -299,7 +299,7 @@ impl Replica {
                 roster.set_version(self.latest.saturating_add(1));
                 let (keys, context) = ((fleet, secret), (now.wall_ms, &mut self.rng));
                 let replaces = [&known[..], &self.forebears].concat();
-                Some(Put::Roster(SealedRoster::new(&roster, keys, replaces, signer, context)))
+                Some(Put::Roster(SealedRoster::new(roster, keys, replaces, signer, context)))
             }
             (Some(Write::Succession(succession)), _) => {
                 // First, so that no answer is cut short before it.

@@ -1,7 +1,7 @@
 //! What a fleet's administrators have decided. Rosters merge in any order, and never go back.
 
 use super::Admin;
-use crate::{Address, JobId, KeyName};
+use crate::{Address, Hash, JobId, KeyName, codec};
 use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -13,6 +13,9 @@ const UNREADABLE: FactId = 1;
 
 /// Random, so that administrators need not agree on it.
 pub type FactId = u64;
+
+/// Stands for a grant and its renewals, to a mirror, which must not learn whose they are.
+pub type GrantTag = u64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
@@ -97,7 +100,8 @@ pub struct Grant {
     pub tasks: Vec<String>,
     #[n(3)]
     pub expires_ms: Option<u64>,
-    /// By the same clock as the expiry, so that a worker knows how long it may last at most.
+    /// By the same clock as the expiry, so that a worker knows how long it may last at most. A
+    /// grant for good has it if it renews one that had an expiry.
     #[n(4)]
     pub given_ms: Option<u64>,
 }
@@ -251,6 +255,18 @@ impl Roster {
         self.0.values().filter_map(|fact| if let Fact::Grant(it) = fact { Some(it) } else { None })
     }
 
+    pub fn tag_of(&self, grant: &Grant) -> GrantTag {
+        let named = codec::encode(&(self.founder(), &grant.to, &grant.worker));
+        let hash = Hash::labelled("sealrun/1/fleet/grant", &[&named]);
+        GrantTag::from_be_bytes(hash.0.as_chunks().0[0])
+    }
+
+    /// The end of each grant that may be the renewal of another.
+    pub(super) fn ends(&self) -> BTreeMap<GrantTag, Option<u64>> {
+        let dated = self.grants().filter(|grant| grant.given_ms.is_some());
+        dated.map(|grant| (self.tag_of(grant), grant.expires_ms)).collect()
+    }
+
     /// Each group, with one of its members.
     pub fn memberships(&self) -> impl Iterator<Item = (&str, &str)> {
         self.0.values().filter_map(|fact| match fact {
@@ -311,6 +327,19 @@ impl Roster {
     pub(super) fn open_keys(&self) -> Vec<Address> {
         let parties = self.parties(Kind::Person).chain(self.parties(Kind::Worker));
         parties.filter_map(|(_, party)| party.open_key()).collect()
+    }
+
+    /// Leaves out so many changes of key, from the present people who have made the most. Readers
+    /// find them in the registers all the same. Returns whether there were any.
+    pub(super) fn shed_keys(&mut self, count: usize) -> bool {
+        let admins: HashSet<_> = self.admins().map(|admin| admin.address).collect();
+        let may_shed =
+            |it: &&mut Party| it.is_live() && !it.keys.iter().any(|key| admins.contains(key));
+        let mut keys = Vec::from_iter(self.parties_mut().filter(may_shed).map(|it| &mut it.keys));
+        let shed = (0..count).map_while(|_| {
+            keys.iter_mut().filter(|it| it.len() > 2).max_by_key(|it| it.len())?.pop()
+        });
+        shed.count() > 0
     }
 
     /// Every ticket's address, and every key that a live party has had.

@@ -1,11 +1,15 @@
 //! A roster as the mirrors keep it: who may sign it is in clear, and the rest is sealed.
 
-use super::{Fact, FactId, Kind, Roster, edit::GRACE_MS, ticket::admins_only};
+use super::{
+    Fact, FactId, GrantTag, Kind, MAX_ROSTER_BYTES, Roster,
+    edit::{GRACE_MS, KEY_BYTES},
+    ticket::admins_only,
+};
 use crate::{
     Address, Hash, Identity, KeyProof, Label, Rng, Secret, Signature, cipher::Cipher, codec,
 };
 use minicbor::{Decode, Encode, bytes::ByteVec};
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 /// Past and present. It bounds the signatures that a stranger can make a mirror check.
 pub(super) const MAX_ADMINS: usize = 64;
@@ -52,6 +56,9 @@ pub(super) struct Contents {
     wrapped_keys: Vec<ByteVec>,
     #[cbor(n(5), with = "minicbor::bytes")]
     ciphertext: Vec<u8>,
+    /// Tells the mirrors of renewals while a worker is off. A full roster leaves it out.
+    #[n(6)]
+    ends: Option<BTreeMap<GrantTag, Option<u64>>>,
 }
 
 impl Admin {
@@ -80,10 +87,29 @@ impl Admin {
 }
 
 impl SealedRoster {
+    /// Members change keys without asking, which must not take the room that revocations need.
     pub(super) fn new(
+        mut roster: Roster,
+        keys: (Address, Secret),
+        replaces: Vec<Hash>,
+        signer: &Identity,
+        (time_ms, rng): (u64, &mut Rng),
+    ) -> Self {
+        let mut ends = Some(roster.ends()).filter(|ends| !ends.is_empty());
+        loop {
+            let (has_ends, clear) = (ends.is_some(), (replaces.clone(), ends.take()));
+            let sealed = Self::seal(&roster, keys, clear, signer, (time_ms, rng));
+            let excess = codec::encoded_len(&sealed).saturating_sub(MAX_ROSTER_BYTES);
+            if excess == 0 || !has_ends && !roster.shed_keys(excess.div_ceil(KEY_BYTES)) {
+                return sealed;
+            }
+        }
+    }
+
+    fn seal(
         roster: &Roster,
         (fleet, secret): (Address, Secret),
-        replaces: Vec<Hash>,
+        (replaces, ends): (Vec<Hash>, Option<BTreeMap<GrantTag, Option<u64>>>),
         signer: &Identity,
         (time_ms, rng): (u64, &mut Rng),
     ) -> Self {
@@ -111,6 +137,7 @@ impl SealedRoster {
             admins: roster.admins().cloned().collect(),
             wrapped_keys: wrapped_keys.collect(),
             ciphertext: seal(&key, codec::encode(roster)),
+            ends,
         });
         let signature = signer.sign(Label::Roster, &Hash::of(&body).0);
         Self { body, signer: signer.proof(), signature }
@@ -135,6 +162,13 @@ impl SealedRoster {
 
     pub fn has_removed(&self, admin: Address) -> bool {
         self.claims().is_some_and(|it| it.admins.iter().any(|it| it.address == admin && it.removed))
+    }
+
+    /// Whether it is later than that version, and has the grant last beyond that time.
+    pub fn renews(&self, version: u64, grant: GrantTag, time_ms: u64) -> bool {
+        let ends = self.claims().filter(|it| it.version > version).and_then(|it| it.ends);
+        let end = ends.and_then(|mut ends| ends.remove(&grant));
+        end.is_some_and(|end| end.is_none_or(|end_ms| time_ms < end_ms))
     }
 
     /// Whether its signer is in office, as far as a mirror that holds these for the fleet can tell.

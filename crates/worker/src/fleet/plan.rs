@@ -4,7 +4,8 @@ use super::{Account, Record, Tasks};
 use crate::state::{State, record::Grant};
 use sealrun_protocol::{
     Address, Hash,
-    fleet::{FactId, Kind, Membership, Party, Roster},
+    fleet::{self, FactId, Kind, Membership, Party, Roster},
+    policy::End,
 };
 use std::{cmp::Reverse, collections::BTreeSet};
 
@@ -34,7 +35,7 @@ pub struct Planner<'a> {
 impl Account {
     /// The worker's own administrator has allowed or revoked its name.
     fn made_local(self) -> Self {
-        Self { is_local: Some(true), ends_ms: None, ..self }
+        Self { is_local: Some(true), end: None, ..self }
     }
 }
 
@@ -62,7 +63,7 @@ impl State {
         });
         let leave = |(&(fleet, id), account): (&(Address, FactId), &Account)| {
             let address = self.grant_named(&account.name).map(|grant| grant.address);
-            let account = Account { groups: Vec::new(), ends_ms: None, ..self.upgraded(account) };
+            let account = Account { groups: Vec::new(), end: None, ..self.upgraded(account) };
             (fleet, id, self.grant_change(account, address, None))
         };
         others.map(leave).collect()
@@ -72,16 +73,35 @@ impl State {
     pub fn local_word(&self, name: &str) -> Vec<Record> {
         let named = self.fleet.open_accounts().filter(|(_, account)| account.name == name);
         let new = named.filter(|(_, account)| account.is_local != Some(true));
-        new.map(|(&(fleet, id), it)| Record::Account(fleet, id, it.clone().made_local())).collect()
+        let new = new.map(|(&(fleet, id), it)| Record::Account(fleet, id, it.clone().made_local()));
+        let is_revoked = self.grant_named(name).is_none() && self.fleet.fleets().next().is_some();
+        new.chain(is_revoked.then(|| Record::older(name, None))).collect()
     }
 
     /// The names that have no grant by the word of the worker's own administrator, and not a fleet's.
     pub fn revoked_locally(&self) -> BTreeSet<String> {
-        let by_fleet = |name: &String| {
-            self.fleet.accounts.values().any(|it| it.name == *name && it.is_local != Some(true))
-        };
-        let names = self.grants.values().map(|grant| &grant.name);
-        names.filter(|name| self.grant_named(name).is_none() && !by_fleet(name)).cloned().collect()
+        self.names().into_iter().filter(|name| self.is_revoked_locally(name)).cloned().collect()
+    }
+
+    fn names(&self) -> BTreeSet<&String> {
+        self.grants.values().map(|grant| &grant.name).collect()
+    }
+
+    fn is_revoked_locally(&self, name: &str) -> bool {
+        let by_fleet = |it: &Account| it.name == name && it.is_local != Some(true);
+        self.grant_named(name).is_none() && !self.fleet.accounts.values().any(by_fleet)
+    }
+
+    /// Whether a local revocation of this name must be taken for later than every entry, since no
+    /// read of the roster has followed it. Releases up to 0.3.0 left no record.
+    fn is_unordered(&self, name: &str) -> bool {
+        self.fleet.older(name).map_or_else(|| self.is_revoked_locally(name), Option::is_none)
+    }
+
+    /// Whether the name was revoked here after that entry was made.
+    fn is_revoked_after(&self, name: &str, entry: FactId) -> bool {
+        let older = self.fleet.older(name).and_then(Option::as_ref);
+        self.is_unordered(name) || older.is_some_and(|it| it.contains(&entry))
     }
 
     /// In an earlier release's account, only a grant that differs from the given one shows a local word.
@@ -119,7 +139,7 @@ impl Planner<'_> {
         let worker = self.worker.filter(|_| !account.name.is_empty());
         let groups = worker.map(|_| self.roster.groups_of(&person.name));
         account.groups = groups.into_iter().flatten().map(Into::into).collect();
-        account.ends_ms = self.end_of_access(person, &account);
+        account.end = self.end_of_access(person, &account);
         // The worker's own administrator may have given the name to an address of their choice.
         let holder = self.state.grant_named(&account.name).map(|grant| grant.address);
         let last = account.address.replace(address);
@@ -148,6 +168,33 @@ impl Planner<'_> {
             false => saved.map(|_| account)?,
         };
         Some(account).filter(|account| saved != Some(account))
+    }
+
+    /// An unused invitation has no address, so nobody can tell whether it is for somebody who is
+    /// revoked here. The roster must come from a read that began after each local revocation.
+    pub fn order_revocations(&self) -> Vec<Record> {
+        let older = |name: &String| {
+            let holder = self.state.holder(name);
+            let may_be_theirs = |&(id, person): &(FactId, &Party)| {
+                let is_theirs = |it| self.every_address(id, person).contains(&it);
+                person.is_live()
+                    && self.saved(id).is_none()
+                    && (person.address().is_none() || holder.is_some_and(is_theirs))
+            };
+            let entries = self.roster.parties(Kind::Person).filter(may_be_theirs);
+            Record::older(name, Some(entries.map(|(id, _)| id).collect()))
+        };
+        let names = self.state.names().into_iter();
+        names.filter(|name| self.state.is_unordered(name)).map(older).collect()
+    }
+
+    /// The person's name here and all their grants, if any of those that count for them expires.
+    pub fn expiring(&self, id: FactId, person: &Party) -> Option<(String, Vec<fleet::Grant>)> {
+        let account = self.saved(id).filter(|it| !it.ended && it.is_local != Some(true))?;
+        let mut grants = Vec::from_iter(self.roster.grants_of(&person.name, self.worker?).cloned());
+        let for_good = |tasks| fleet::Grant { tasks, ..fleet::Grant::of_all(&person.name) };
+        grants.extend(account.earlier.clone().map(for_good));
+        grants.iter().any(|it| it.expires_ms.is_some()).then(|| (account.name.clone(), grants))
     }
 
     fn saved(&self, id: FactId) -> Option<&Account> {
@@ -191,13 +238,14 @@ impl Planner<'_> {
         open.any(|((fleet, _), account)| *fleet == self.membership.fleet && account.name == name)
     }
 
-    fn end_of_access(&self, person: &Party, account: &Account) -> Option<u64> {
+    fn end_of_access(&self, person: &Party, account: &Account) -> Option<End> {
         let worker =
             self.worker.filter(|_| account.is_local != Some(true) && account.earlier.is_none())?;
         let grants = self.roster.grants_of(&person.name, worker);
         let useful =
             grants.filter(|it| within(Some(it.tasks.clone()), account.limit.as_deref()).is_some());
-        useful.map(|grant| grant.expires_ms).collect::<Option<Vec<_>>>()?.into_iter().max()
+        let last = useful.max_by_key(|grant| grant.expires_ms.unwrap_or(u64::MAX))?;
+        Some(End { time_ms: last.expires_ms?, grant: self.roster.tag_of(last) })
     }
 
     /// Of all the person's entries. The first is nobody's. 0.2.0 gave it their name between two identities.
@@ -294,7 +342,8 @@ impl Planner<'_> {
         let (earlier, limit) =
             last.map(|(_, it)| (it.earlier.clone(), it.limit.clone())).unwrap_or_default();
         // No roster gave a grant that comes before the account.
-        let is_local = Some(state.grant_named(&name).is_some());
+        let is_revoked = state.holder(&name).is_some() && state.is_revoked_after(&name, id);
+        let is_local = Some(state.grant_named(&name).is_some() || is_revoked);
         Some(Account { name, earlier, limit, is_local, ..Account::default() })
     }
 }

@@ -6,6 +6,7 @@
 use super::{
     Mode, Result, Worker,
     claims::Ruling,
+    commits::draft,
     ending::unstarted,
     lookup::Spent,
     scheduler::{Active, Stage},
@@ -19,7 +20,7 @@ use crate::state::{
 };
 use sealrun_protocol::{
     BlobId, Hash, JobId, codec,
-    job::{Action, KeyScope, Payload, Reason, Request, State, Verdict, VerifiedRequest},
+    job::{Action, KeyScope, Payload, Reason, Request, State, Statement, Verdict, VerifiedRequest},
     job_key,
     limits::{CHUNK_BYTES, MAX_LIFETIME_MS, MAX_PAYLOAD_BYTES},
     message::{Wait, WorkerMessage},
@@ -103,18 +104,22 @@ impl<D: Disk> Worker<D> {
 
     /// Cancels a job that has a record, or the job that it is an alias of.
     pub(super) fn cancel_known(&mut self, caller: Caller, job: JobId) -> Result {
-        let known = self.state.jobs[&job];
         if self.state.grant_of(caller.user).is_some() {
-            let mut target = job;
-            if known.phase == Phase::Settled
-                && let Verdict::Alias(first) = self.last_verdict(job, known)?.verdict
-            {
-                target = first;
-            }
+            let target = self.original(job)?;
             self.cancel(target, "cancelled by its user")?;
         }
         self.watch(caller.session, job, true);
         Ok(())
+    }
+
+    /// The job that this is an alias of, or else itself.
+    pub(super) fn original(&mut self, job: JobId) -> Result<JobId> {
+        if let Some(&known) = self.state.jobs.get(&job).filter(|it| it.phase == Phase::Settled)
+            && let Verdict::Alias(first) = self.last_verdict(job, known)?.verdict
+        {
+            return Ok(first);
+        }
+        Ok(job)
     }
 
     pub(super) fn admit(
@@ -183,7 +188,7 @@ impl<D: Disk> Worker<D> {
                 if let Some(Spent::Own(used)) = spent.filter(|_| alias) {
                     if cancel {
                         self.cancel(used.job, "cancelled by its user")?;
-                    } else if head.deadline_ms > self.state.clock.time_ms() {
+                    } else if !self.state.has_passed(head.deadline_ms) {
                         let sources = request.sources.iter().flatten();
                         let permits = Vec::from_iter(sources.filter_map(|it| it.permit));
                         self.release(used.job, head.grant, &permits)?;
@@ -201,7 +206,9 @@ impl<D: Disk> Worker<D> {
                 let readers = self.readers_for(&request).filter(|_| !cancel);
                 let (signed, request) = request.into_parts();
                 let upload = self.uploads.take(job);
-                let (receipt, bytes) = (self.draft(job, Verdict::Accepted), signed.body.len());
+                let time_ms = self.state.time_for(head.deadline_ms);
+                let receipt = draft(&Statement { job, time_ms, verdict: Verdict::Accepted });
+                let bytes = signed.body.len();
                 if cancel {
                     // A crash between the two records would run a job that was never checked.
                     self.reserve(bytes + 4096)?;
@@ -339,7 +346,7 @@ impl<D: Disk> Worker<D> {
         grant: &Grant,
         cancel: bool,
     ) -> std::result::Result<Hash, (Reason, String)> {
-        if request.deadline_ms <= self.state.clock.time_ms() {
+        if self.state.has_passed(request.deadline_ms) {
             let mut why = String::from("the request expired before the worker could accept it");
             if request.inputs.as_ref().and_then(Payload::blob).is_some() {
                 why += ". What was uploaded is kept: repeat the command, with a longer --ttl if need be";
@@ -390,6 +397,8 @@ impl<D: Disk> Worker<D> {
     fn obstacle(&self, request: &Request, grant: &Grant) -> Option<Wait> {
         if self.mode != Mode::Open {
             Some(Wait::Draining)
+        } else if request.task().is_some_and(|task| self.is_grant_in_doubt(&grant.name, task)) {
+            Some(Wait::Clocks)
         } else if !self.has_room_for_request(request) {
             Some(Wait::DiskFull)
         } else if !self.journal.has_recovery() {

@@ -13,14 +13,20 @@ use crate::{
 };
 use sealrun_protocol::{
     Address, JobId, codec,
-    fleet::{Action, Fact, FactId, Kind, MAX_ROSTER_BYTES, Mark, Order, Replica, Report, Roster},
+    fleet::{
+        Action, Fact, FactId, Grant, Kind, MAX_ROSTER_BYTES, Mark, Order, Replica, Report, Roster,
+    },
     job::Statement,
     message::WorkerMessage,
     route::LinkEvent,
 };
 use sealrun_storage::Disk;
 use serde_json::json;
-use std::{collections::HashSet, mem, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    mem,
+    time::Duration,
+};
 
 /// Administrators tell a worker of a change at once. This is for when that is lost.
 const READ_INTERVAL: Duration = Duration::from_secs(300);
@@ -31,6 +37,8 @@ const CATCH_UP_LIMIT: Duration = Duration::from_secs(10);
 /// Room for one person's records, which must commit together.
 const PERSON_BYTES: usize = 128 * 1024;
 const LISTED_JOBS: usize = 200;
+const CLOCKS: &str =
+    "the worker's clock and its mirrors' to agree on whether its grant has expired";
 pub const BY_ORDER: &str = "cancelled by the fleet's administrator";
 
 #[derive(Default)]
@@ -41,6 +49,8 @@ pub struct Fleet {
     is_applied: bool,
     /// The jobs that orders cancel. One may still be in its user's outbox.
     cancelled: HashSet<JobId>,
+    /// The grants of each user who has one that expires.
+    expiring: HashMap<String, Vec<Grant>>,
 }
 
 struct Member {
@@ -54,9 +64,11 @@ struct Member {
     /// revocation or a renewal.
     is_stale: bool,
     is_offline: bool,
+    /// The journal says which invitations are older than each local revocation.
+    is_ordered: bool,
     /// Calls wait for that read until this tick.
     stale_until: Option<Duration>,
-    /// When the next grant expires.
+    /// When the next grant falls in doubt or expires.
     expiry: Option<Moment>,
     /// The newest record, which commits after all the others.
     newest: Option<Subject>,
@@ -114,9 +126,26 @@ impl<D: Disk> Worker<D> {
         fleet.is_some_and(|it| self.state.fleet.followers(it.fleet).any(|name| name == user))
     }
 
+    /// Whether the clocks disagree on whether the user may still run the task.
+    pub(super) fn is_grant_in_doubt(&self, user: &str, task: &str) -> bool {
+        let grants = self.fleet.expiring.get(user);
+        grants.is_some_and(|grants| expiry::is_in_doubt(grants, task, self.moment()))
+    }
+
+    /// What a job waits for if so.
+    pub(super) fn awaits_clocks(&self, job: JobId) -> Option<String> {
+        let active = self.has_expiring_grants().then(|| &self.scheduler[&job])?;
+        self.is_grant_in_doubt(active.user(), active.task()).then(|| CLOCKS.into())
+    }
+
+    pub(super) fn has_expiring_grants(&self) -> bool {
+        !self.fleet.expiring.is_empty()
+    }
+
     /// Records that the worker's own administrator has allowed or revoked this name. It belongs in
     /// the same entry as the grant.
     pub(super) fn note_local_word(&mut self, name: &str) -> Result {
+        self.fleet.expiring.remove(name);
         if let Some((membership, roster)) = self.config.fleet.clone().zip(self.roster().cloned()) {
             let (membership, roster) = (&membership, &roster);
             for (id, person) in roster.parties(Kind::Person) {
@@ -132,6 +161,10 @@ impl<D: Disk> Worker<D> {
                 }
             }
         }
+        if let Some(member) = &mut self.fleet.member {
+            // This begins any read anew.
+            (member.next_read_at, member.is_ordered) = (self.now.tick, false);
+        }
         self.state.local_word(name).into_iter().try_for_each(|it| self.record_for_fleet(it))
     }
 
@@ -146,6 +179,7 @@ impl<D: Disk> Worker<D> {
             self.fleet.member.iter_mut().for_each(|member| member.expiry = None);
             self.fleet.is_applied = false;
             self.await_roster();
+            self.journal.refresh_mirrors();
         }
         let mut has_caught_up = self.config.fleet.is_none() && !self.fleet.is_applied;
         if let Some(member) = &mut self.fleet.member {
@@ -168,6 +202,9 @@ impl<D: Disk> Worker<D> {
                 // What the clock has gained on the running time is journalled now and then.
                 self.fleet.is_applied &= member.expiry.is_none();
                 self.save_roster()?;
+            }
+            if is_read {
+                self.order_revocations()?;
             }
         }
         // Nobody can use a grant then, and one that ended would refuse the requests that name it.
@@ -262,6 +299,7 @@ impl<D: Disk> Worker<D> {
             next_read_at: self.now.tick,
             is_stale: true,
             is_offline: false,
+            is_ordered: false,
             stale_until: Some(self.now.tick + CATCH_UP_LIMIT),
             expiry: None,
             newest: None,
@@ -307,6 +345,17 @@ impl<D: Disk> Worker<D> {
         revoked.iter().flatten().try_for_each(|name| self.note_local_word(name))
     }
 
+    fn order_revocations(&mut self) -> Result {
+        let Some(member) = &mut self.fleet.member else { return Ok(()) };
+        if mem::replace(&mut member.is_ordered, true) {
+            return Ok(());
+        }
+        let (membership, roster) = (member.replica.membership(), member.replica.roster());
+        let planner =
+            Planner { state: &self.state, membership, roster, worker: None, reserved: OWNER };
+        planner.order_revocations().into_iter().try_for_each(|it| self.record_for_fleet(it))
+    }
+
     fn obey(&mut self, action: &Action) -> Result {
         tracing::info!(?action, "ordered by the fleet's administrator");
         match action {
@@ -316,8 +365,10 @@ impl<D: Disk> Worker<D> {
                 self.pause(task).map(drop)
             }
             Action::Resume(pause) => self.resume(pause).map(drop),
-            Action::Cancel(job) if self.scheduler.get(job).is_some() => self.cancel(*job, BY_ORDER),
-            Action::Cancel(_) => Ok(()),
+            Action::Cancel(job) => match self.original(*job)? {
+                job if self.scheduler.get(&job).is_some() => self.cancel(job, BY_ORDER),
+                _ => Ok(()),
+            },
         }
     }
 
@@ -355,6 +406,9 @@ impl<D: Disk> Worker<D> {
                 self.change_account(membership.fleet, id, change)?;
             }
         }
+        let planner = Planner { state: &self.state, membership, roster, worker, reserved: OWNER };
+        let people = roster.parties(Kind::Person);
+        self.fleet.expiring = people.filter_map(|(id, it)| planner.expiring(id, it)).collect();
         self.keep_an_owner(roster)
     }
 
@@ -383,7 +437,9 @@ impl<D: Disk> Worker<D> {
     }
 
     fn moment(&self) -> Moment {
-        Moment { wall_ms: self.now.wall_ms, ran_ms: self.state.clock.ran_ms() }
+        let (own, ran_ms) = (self.now.wall_ms, self.state.clock.ran_ms());
+        let theirs = self.mirrors_clock().unwrap_or(own);
+        Moment { early_ms: own.min(theirs), late_ms: own.max(theirs), ran_ms }
     }
 
     fn is_expiry_due(&self) -> bool {
@@ -391,7 +447,8 @@ impl<D: Disk> Worker<D> {
     }
 
     fn next_expiry(&self) -> Option<Duration> {
-        Some(Duration::from_millis(self.moment().until(self.fleet.member.as_ref()?.expiry?)))
+        let expiry = self.fleet.member.as_ref()?.expiry?;
+        Some(Duration::from_millis(self.moment().until(expiry)))
     }
 
     fn change_account(&mut self, fleet: Address, id: FactId, change: Change) -> Result {

@@ -185,7 +185,7 @@ impl<D: Disk> Worker<D> {
     fn is_too_late_to_spend(&mut self, it: &Undecided) -> Result<Option<(Address, Family)>> {
         let Wish::Cancel(signed) = &it.wish else { return Ok(None) };
         let Request { action, key, user, deadline_ms, .. } = codec::decode(&signed.body)?;
-        let is_expired = action == Action::CancelKey && deadline_ms <= self.state.clock.time_ms();
+        let is_expired = action == Action::CancelKey && self.state.has_passed(deadline_ms);
         let grant = self.state.grant_of(user).filter(|_| is_expired).cloned();
         let Some((grant, key)) = grant.zip(key) else { return Ok(None) };
         Ok(self.spent(&grant, &key, None, None)?.is_none().then(|| (user, Family::of(&key))))
@@ -249,7 +249,7 @@ impl<D: Disk> Worker<D> {
             self.wake_keyless();
         }
         match wish {
-            Wish::Announce(_, deadline_ms) if *deadline_ms <= self.state.clock.time_ms() => {
+            Wish::Announce(_, deadline_ms) if self.state.has_passed(*deadline_ms) => {
                 return Ok(true);
             }
             Wish::Announce(..) => {}

@@ -158,7 +158,7 @@ impl<D: Disk> Worker<D> {
             readers: Readers::clone(readers),
             backups: backups.collect(),
             recoveries: recoveries.clone(),
-            ends: Some(self.ends()).filter(|ends| *ends != Ends::default()),
+            ends: self.ends(),
             epoch: Some(self.journal.epoch()),
             ..Rules::default()
         };
@@ -184,9 +184,10 @@ impl<D: Disk> Worker<D> {
         readers
     }
 
-    fn ends(&self) -> Ends {
-        let holder = |(name, ends_ms)| Some((self.state.grant_named(name)?.address, ends_ms));
-        self.state.fleet.ends().filter_map(holder).collect()
+    fn ends(&self) -> Option<Ends> {
+        let holder = |(name, end)| Some((self.state.grant_named(name)?.address, end));
+        let (fleet, version) = (self.config.fleet.as_ref()?.fleet, self.roster()?.version());
+        Ends::new(fleet, version, self.state.fleet.ends().filter_map(holder))
     }
 
     /// The owner, and every administrator of the worker's fleet.

@@ -119,7 +119,7 @@ impl<D: Disk> Worker<D> {
             && self.may_record_starts();
         let is_free = |task: &str| self.space.shortage_of(task).is_none() && !self.is_held(task);
         let (tasks, window_left) = (&self.config.tasks, self.commits.window_left());
-        let fits = |job| self.awaits_owner(job).is_none();
+        let fits = |job| self.awaits_owner(job).is_none() && self.awaits_clocks(job).is_none();
         may_start.then(|| self.scheduler.next(tasks, window_left, is_free, fits))?
     }
 
@@ -171,6 +171,7 @@ impl<D: Disk> Worker<D> {
         } else if self.is_halted()
             || self.is_paused(active)
             || !self.is_allowed(active) && self.awaits_renewal(active.user())
+            || self.awaits_clocks(job).is_some()
             || self.awaits_upload(active.task())
             || self.is_recheck_overdue(job)
             || self.scheduler.would_overtake(job)
@@ -229,6 +230,7 @@ impl<D: Disk> Worker<D> {
         // The replies that committed it may be the first to tell of a cancel that was left.
         if !self.has_obeyed_left_cancels(entry)
             || self.is_roster_stale()
+            || self.awaits_clocks(job).is_some()
             || self.consumes(job) && self.is_paused(&self.scheduler[&job])
             || !self.is_rechecked(job, Duration::ZERO)?
         {

@@ -40,7 +40,7 @@ impl<D: Disk> Worker<D> {
 
     /// Otherwise one user could have another's blob deleted by naming it as an input.
     pub(super) fn blob_is_taken(&self, job: JobId, blob: &Blob) -> bool {
-        self.uploads.has_rival(job, blob.id, self.state.clock.time_ms())
+        self.uploads.has_rival(job, blob.id, |ms| self.state.has_passed(ms))
             || self.state.blobs.values().any(|&id| id == blob.id)
             || self.scheduler.jobs().any(|(_, active)| active.holds(blob.id))
     }
@@ -77,7 +77,7 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn expire_uploads(&mut self) -> Result {
-        for (job, is_late) in self.uploads.overdue(self.state.clock.time_ms(), self.now.tick) {
+        for (job, is_late) in self.uploads.overdue(|ms| self.state.has_passed(ms), self.now.tick) {
             if is_late {
                 self.upload_ended(job, Inputs::Unseen)?;
             }

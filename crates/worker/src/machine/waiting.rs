@@ -240,8 +240,11 @@ impl<D: Disk> Worker<D> {
 
     /// What the front of this job's queue, or of any, waits for if only the owner can let it start.
     fn misfit_ahead(&self, of: Option<JobId>) -> Option<String> {
-        let may_wait = self.state.revision.is_unchecked || self.state.pauses.after_gap().is_some();
-        may_wait.then(|| self.scheduler.fronts(of))?.find_map(|job| self.awaits_owner(job))
+        let may_wait = self.state.revision.is_unchecked
+            || self.state.pauses.after_gap().is_some()
+            || self.has_expiring_grants();
+        let mut fronts = may_wait.then(|| self.scheduler.fronts(of))?;
+        fronts.find_map(|job| self.awaits_owner(job).or_else(|| self.awaits_clocks(job)))
     }
 
     /// What stops the starts of one task.

@@ -1,12 +1,25 @@
 //! Worker time, which never goes back, and how old the journal's entries are.
 
 use super::record::Reading;
+use minicbor::{Decode, Encode};
 use sealrun_protocol::Now;
 use std::{collections::VecDeque, time::Duration};
 
 /// Idle workers write a reading this often, so that their running time counts.
 pub const READING_INTERVAL_MS: u64 = 3600 * 1000;
+/// A shorter step of the clock costs a request little of its lifetime.
+const JUMP_MS: u64 = 60 * 1000;
 const MARK_INTERVAL_MS: u64 = 600 * 1000;
+
+/// A span that worker time passed over at once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Skip {
+    /// Where it landed.
+    #[n(0)]
+    pub to_ms: u64,
+    #[n(1)]
+    pub len_ms: u64,
+}
 
 #[derive(Default)]
 pub struct Clock {
@@ -16,6 +29,8 @@ pub struct Clock {
     /// The tick that `current.ran_ms` was last advanced to.
     counted: Option<Duration>,
     marks: VecDeque<Reading>,
+    /// The wall clock's last jump ahead, and the offset then.
+    jump: Option<(Skip, u64)>,
 }
 
 impl Clock {
@@ -28,7 +43,19 @@ impl Clock {
         if now.wall_ms + reading.offset_ms < reading.time_ms {
             reading.offset_ms = reading.time_ms + elapsed_ms - now.wall_ms;
         }
-        reading.time_ms = now.wall_ms + reading.offset_ms;
+        let to_ms = now.wall_ms + reading.offset_ms;
+        let len_ms = to_ms.saturating_sub(reading.time_ms + elapsed_ms);
+        if len_ms > JUMP_MS {
+            self.jump = Some((Skip { to_ms, len_ms }, reading.offset_ms));
+        }
+        reading.time_ms = to_ms;
+    }
+
+    /// As much of the wall clock's last jump ahead as it has since taken back.
+    pub fn retracted(&self) -> Option<Skip> {
+        let (jump, offset_ms) = self.jump?;
+        let back_ms = self.current.offset_ms.saturating_sub(offset_ms);
+        Some(Skip { len_ms: jump.len_ms.min(back_ms), ..jump })
     }
 
     pub fn time_ms(&self) -> u64 {

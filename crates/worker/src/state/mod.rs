@@ -10,7 +10,7 @@ pub mod pauses;
 pub mod record;
 mod sharing;
 
-use clock::Clock;
+use clock::{Clock, Skip};
 use filings::{Filings, Note};
 use ledger::{KeyHome, Ledger, NameId};
 use record::{Claim, Grant, Head, Invite, Owner, Record};
@@ -29,6 +29,7 @@ pub struct State {
     pub clock: Clock,
     /// Of worker time over each mirror's clock.
     pub leads: BTreeMap<Address, i64>,
+    pub skip: Skip,
     pub floor_ms: u64,
     /// The dropped jobs that the floor does not cover yet, with their deadlines.
     pub dropped: BTreeMap<JobId, u64>,
@@ -114,6 +115,7 @@ pub enum Subject {
     Rival(JobId),
     Cancel(JobId),
     Leads,
+    Skip,
     OnceKeyed,
     Obeyed(u64),
     Dropped(JobId),
@@ -142,6 +144,7 @@ impl State {
             Record::Released(job, grant) => drop(self.releases.insert(*job, *grant)),
             Record::Cancelled(job, why) => drop(self.cancels.insert(*job, why.clone())),
             Record::Leads(leads) => self.leads.clone_from(leads),
+            Record::Skip(skip) => self.skip = *skip,
             Record::OnceKeyed(tasks) => self.once_keyed.clone_from(tasks),
             Record::Obeyed(number, id) => {
                 self.obeyed.insert(*number, *id);
@@ -239,6 +242,7 @@ impl State {
             Subject::Release(job) => Some(Record::Released(job, *self.releases.get(&job)?)),
             Subject::Cancel(job) => Some(Record::Cancelled(job, self.cancels.get(&job)?.clone())),
             Subject::Leads => Some(Record::Leads(self.leads.clone())),
+            Subject::Skip => Some(Record::Skip(self.skip)),
             Subject::OnceKeyed => Some(Record::OnceKeyed(self.once_keyed.clone())),
             Subject::Obeyed(number) => Some(Record::Obeyed(number, *self.obeyed.get(&number)?)),
             Subject::Dropped(job) => Some(Record::Dropped(job, *self.dropped.get(&job)?)),
@@ -313,6 +317,16 @@ impl State {
         let ended = || self.last_ended.get(name).map(|last| last.1);
         let live = self.grant_named(name).map(|grant| grant.address);
         live.or_else(ended).or_else(|| Some(unordered()?.address))
+    }
+
+    /// Worker time for a request. One that was dated before a [`Skip`] does not count that span.
+    pub fn time_for(&self, deadline_ms: u64) -> u64 {
+        let skipped_ms = if deadline_ms < self.skip.to_ms { self.skip.len_ms } else { 0 };
+        self.clock.time_ms().saturating_sub(skipped_ms)
+    }
+
+    pub fn has_passed(&self, deadline_ms: u64) -> bool {
+        deadline_ms <= self.time_for(deadline_ms)
     }
 
     fn begin(&mut self, head: Head, phase: Phase, key_scope: Option<KeyScope>, seq: u64) {
@@ -434,6 +448,7 @@ impl Subject {
             Record::Released(job, _) => Some(Self::Release(*job)),
             Record::Cancelled(job, _) => Some(Self::Cancel(*job)),
             Record::Leads(_) => Some(Self::Leads),
+            Record::Skip(_) => Some(Self::Skip),
             Record::OnceKeyed(_) => Some(Self::OnceKeyed),
             Record::Obeyed(number, _) => Some(Self::Obeyed(*number)),
             Record::Dropped(job, _) => Some(Self::Dropped(*job)),

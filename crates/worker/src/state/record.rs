@@ -92,6 +92,9 @@ pub enum Record {
     /// By how many milliseconds worker time is ahead of each mirror's clock.
     #[n(36)]
     Leads(#[n(0)] BTreeMap<Address, i64>),
+    /// The last span that a wrong clock made worker time pass over.
+    #[n(58)]
+    Skip(#[n(0)] super::clock::Skip),
     /// Every task that has ever had `require_key`.
     #[n(37)]
     OnceKeyed(#[n(0)] BTreeSet<String>),

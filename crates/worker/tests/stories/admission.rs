@@ -224,3 +224,26 @@ fn a_deadline_that_is_years_away_keeps_no_refusal_and_only_the_id_of_a_cancel() 
     let job = bench.submit(OWNER, &known);
     assert!(matches!(bench.verdict(job), Some(Verdict::Unknown(_))));
 }
+
+#[test]
+fn a_jump_of_the_clock_expires_a_request_unless_no_mirror_saw_it_and_it_is_taken_back() {
+    let year_ms = 365 * 24 * 3_600_000;
+    for (is_seen, is_taken_back) in [(false, true), (true, true), (false, false)] {
+        let mut bench = Bench::new();
+        let early = bench.request(OWNER, "echo", |_| ());
+        let late = bench.request(OWNER, "echo", |_| ());
+        bench.now.wall_ms += year_ms;
+        bench.mirror_ahead_ms = if is_seen { 0 } else { -(year_ms as i64) };
+        bench.pass(HOUR / 12);
+        if is_taken_back {
+            (bench.now.wall_ms, bench.mirror_ahead_ms) = (bench.now.wall_ms - year_ms, 0);
+        }
+        bench.pass(HOUR / 12);
+        bench.restart();
+        let job = bench.submit(OWNER, &early);
+        assert_eq!(bench.runs(job) == 1, !is_seen && is_taken_back);
+        bench.pass(HOUR);
+        let job = bench.submit(OWNER, &late);
+        assert!(matches!(bench.verdict(job), Some(Verdict::Refused(Reason::Expired, _))));
+    }
+}

@@ -66,6 +66,8 @@ pub struct Bench {
     pub identity: Arc<Identity>,
     mirror: Mirror<FakeDisk>,
     pub mirror_disk: FakeDisk,
+    /// How far the mirror's clock is from the worker's.
+    pub mirror_ahead_ms: i64,
     sessions: Vec<Initiator>,
     rng: Rng,
 }
@@ -105,6 +107,7 @@ impl Bench {
             registers: None,
             identity,
             mirror_disk,
+            mirror_ahead_ms: 0,
             sessions: Vec::new(),
             rng,
         };
@@ -309,7 +312,7 @@ impl Bench {
         let head = Envelope::Mailbox(Message::Search(search)).encode();
         let from = Route::Back { node: 0, connection: user as u64 };
         let delivery = LinkEvent::Delivery(Delivery { from, head, data: Bytes::new() });
-        self.mirror.handle_link(&delivery, self.now).unwrap();
+        self.mirror.handle_link(&delivery, self.mirror_now()).unwrap();
         let answers = Vec::from_iter(std::iter::from_fn(|| self.mirror.poll_command()));
         let LinkCommand::Send(datagram) = &answers[0] else { panic!("no answer") };
         match Envelope::decode(&datagram.to[0].1) {
@@ -389,13 +392,17 @@ impl Bench {
         self.applied = files.applied.or(self.applied.take());
     }
 
+    fn mirror_now(&self) -> Now {
+        Now { wall_ms: self.now.wall_ms.strict_add_signed(self.mirror_ahead_ms), ..self.now }
+    }
+
     fn run_mirror(&mut self) -> bool {
         if self.mirror.poll_timeout().is_some_and(|at| at <= self.now.tick) {
-            self.mirror.handle_timeout(self.now).unwrap();
+            self.mirror.handle_timeout(self.mirror_now()).unwrap();
         }
-        self.mirror.flush(self.now).unwrap();
+        self.mirror.flush(self.mirror_now()).unwrap();
         let mut any = self.mirror_disk.finish_syncs();
-        self.mirror.handle_synced(self.now).unwrap();
+        self.mirror.handle_synced(self.mirror_now()).unwrap();
         while let Some(command) = self.mirror.poll_command() {
             if let LinkCommand::Send(mut datagram) = command {
                 let from = Route::control(self.mirror.identity().address());
@@ -438,7 +445,7 @@ impl Bench {
             } else if route == Route::control(keys.address()) {
                 let from = Route::control(self.identity.address());
                 let delivery = Delivery { from, head, data: datagram.data.clone() };
-                self.mirror.handle_link(&LinkEvent::Delivery(delivery), self.now).unwrap();
+                self.mirror.handle_link(&LinkEvent::Delivery(delivery), self.mirror_now()).unwrap();
             } else if let Route::Part { start, end, .. } = route {
                 self.attachments
                     .extend(attachment::split(datagram.data.slice(start as usize..end as usize)));

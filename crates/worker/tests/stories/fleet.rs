@@ -335,6 +335,8 @@ fn a_grant_outlasts_a_boot_with_a_flat_clock_battery() {
 fn a_clock_that_was_once_ahead_does_not_end_later_grants() {
     let (mut bench, mut admin) = expiring(3 * DAY);
     bench.now.wall_ms += 200 * DAY_MS;
+    // The worker reads its mirror's clock meanwhile.
+    bench.card(BOB);
     assert_eq!(bench.card(BOB).grant, None);
     bench.now.wall_ms -= 200 * DAY_MS;
     let now_ms = bench.now.wall_ms;
@@ -342,6 +344,30 @@ fn a_clock_that_was_once_ahead_does_not_end_later_grants() {
     admin.tell(&mut bench);
     bench.pass(2 * DAY);
     assert!(bench.card(BOB).grant.is_some());
+}
+
+#[test]
+fn a_grant_that_only_one_clock_ends_starts_nothing_and_loses_nothing() {
+    let year_ms = 365 * DAY_MS as i64;
+    // The worker's clock is ahead, or its mirror's is.
+    for (own_ms, mirror_ms) in [(year_ms, -year_ms), (0, year_ms)] {
+        let (mut bench, _) = expiring(3 * DAY);
+        let grant = bench.card(BOB).grant;
+        let [running, queued] = [(); 2].map(|()| bench.start(BOB, "single"));
+        bench.now.wall_ms = bench.now.wall_ms.strict_add_signed(own_ms);
+        bench.mirror_ahead_ms = mirror_ms;
+        bench.pass(SECOND * 60);
+        bench.finish(running);
+        let new = bench.start(BOB, "echo");
+        bench.pass(SECOND * 60);
+        assert_eq!((bench.runs(queued), bench.verdict(new)), (0, None));
+        assert!(bench.card(BOB).waiting.is_some_and(|reason| reason.contains("clock")));
+
+        bench.now.wall_ms = bench.now.wall_ms.strict_add_signed(-own_ms);
+        bench.mirror_ahead_ms = 0;
+        bench.pass(SECOND * 60);
+        assert_eq!((bench.card(BOB).grant, bench.runs(queued)), (grant, 1));
+    }
 }
 
 #[test]
@@ -374,6 +400,8 @@ fn an_expiry_is_committed_before_it_refuses_and_no_later_clock_undoes_it() {
     let held = bench.request(BOB, "echo", |request| request.deadline_ms += 3 * DAY_MS);
     bench.syncs = false;
     bench.now.wall_ms += DAY_MS;
+    // The worker reads its mirror's clock meanwhile.
+    bench.card(BOB);
     let job = bench.submit(BOB, &held);
     assert_eq!(bench.verdict(job), None);
     bench.syncs = true;

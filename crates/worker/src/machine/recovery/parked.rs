@@ -76,6 +76,7 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::Permits(..)
         | Record::Cancelled(..)
         | Record::Leads(_)
+        | Record::Skip(_)
         | Record::OnceKeyed(_)
         | Record::Obeyed(..)
         | Record::Dropped(..)

@@ -136,8 +136,9 @@ impl Uploads {
     }
 
     /// Whether another request that is still valid names this blob.
-    pub fn has_rival(&self, job: JobId, blob: BlobId, time_ms: u64) -> bool {
-        let is_rival = |open: &Open| open.job != job && open.upload.request.deadline_ms > time_ms;
+    pub fn has_rival(&self, job: JobId, blob: BlobId, has_passed: impl Fn(u64) -> bool) -> bool {
+        let is_rival =
+            |open: &Open| open.job != job && !has_passed(open.upload.request.deadline_ms);
         self.open.iter().any(|open| open.upload.blob.id == blob && is_rival(open))
     }
 
@@ -189,8 +190,8 @@ impl Uploads {
     }
 
     /// The requests whose clients have gone or whose deadlines have passed, and true for the latter.
-    pub fn overdue(&self, time_ms: u64, tick: Duration) -> Vec<(JobId, bool)> {
-        let is_late = |open: &Open| open.upload.request.deadline_ms <= time_ms;
+    pub fn overdue(&self, has_passed: impl Fn(u64) -> bool, tick: Duration) -> Vec<(JobId, bool)> {
+        let is_late = |open: &Open| has_passed(open.upload.request.deadline_ms);
         let over =
             self.open.iter().filter(|it| is_late(it) || tick >= it.heard_at + ABANDONED_AFTER);
         over.map(|open| (open.job, is_late(open))).collect()

@@ -85,6 +85,24 @@ fn a_local_revocation_holds_against_an_invitation_that_came_before_it() {
 }
 
 #[test]
+fn only_an_invitation_that_follows_a_local_users_revocation_undoes_it() {
+    for (name, is_later) in [("cy", false), ("cyril", false), ("cy", true)] {
+        let (mut bench, mut admin) = fleet();
+        say(&mut bench, |it| allow(it, name, OTHER, &[]));
+        let mut invite =
+            |bench: &mut Bench| admin.edit(bench, |edit| edit.invite("cy", &terms(false)).unwrap());
+        let mut ticket = invite(&mut bench);
+        say(&mut bench, |_| Command::Revoke { name: name.into() });
+        if is_later {
+            ticket = invite(&mut bench);
+        }
+        bench.restart();
+        admin.hand_over(&mut bench, &Identity::from_seed(ticket.seed), OTHER);
+        assert_eq!(bench.card(OTHER).grant.is_some(), is_later, "{name}");
+    }
+}
+
+#[test]
 fn a_change_of_key_moves_a_local_grant_of_another_name() {
     let (mut bench, mut admin) = fleet();
     publish(&mut bench, &mut admin, |edit| edit.disallow("bob", None));

@@ -33,7 +33,7 @@ impl FleetStory {
         self.boot_with_clock(skew_ms)?;
         self.story.expect_no_harm(&jobs)?;
 
-        for skew_ms in [FLAT_BATTERY_MS, skew_ms] {
+        for skew_ms in [FLAT_BATTERY_MS, -FLAT_BATTERY_MS, skew_ms] {
             let is_kept = grant.is_some() && self.boot_with_clock(skew_ms)? == grant;
             self.expect(is_kept, Promise::Truth, "a grant ended before its date")?;
         }

@@ -1,0 +1,21 @@
+# After a step of a worker's clock, left jobs expired at once
+
+**Found by** a model that tested the core.
+
+**How it showed.** A worker's clock was a year ahead for 2 s. A job that was later left for 7 days was refused as expired.
+
+**Cause.** Worker time never goes back, so it stayed a year ahead of every card that a home had saved.
+
+**Fix.** The worker journals a jump of over a minute that most mirrors never showed and that its own clock took back. A
+request whose deadline lies before the end of that span does not count it. Its receipt is dated likewise, so it still
+precedes the deadline. The floor, which keeps a request from running twice, is untouched.
+
+**Options that lost.** Holding a jump back for some minutes stalls each worker whose clock is put right, and mends only
+short faults. The mirrors' word alone would let a host revive expired requests.
+
+**Limits.** Only the last such jump is kept, and only if the clock came back before the worker's next restart. A request
+that arrives meanwhile is refused, with its key unspent. If a host hides time that has passed, and the worker's clock
+then goes back by as much, requests are accepted that much too late.
+
+**Tests.** `a_jump_of_the_clock_expires_a_request_unless_no_mirror_saw_it_and_it_is_taken_back`, and
+`testing/regressions/core/after-a-clock-step-left-jobs-and-cancels-expire.py`.
