@@ -26,6 +26,8 @@ use std::{
 const AGES: &str = "ages";
 /// How long a measurement of the disk's free space is used for.
 const MEASURE_EVERY: Duration = Duration::from_millis(100);
+/// A blob that gets no piece for so long keeps its pieces, and must be admitted again for the rest.
+const PROMISE_LASTS: Duration = Duration::from_secs(20);
 
 type Key = (Address, BlobId);
 
@@ -41,6 +43,8 @@ pub struct Catalog {
     usage: BTreeMap<Address, u64>,
     /// Promised, and not yet on the disk.
     unwritten: u64,
+    /// The blobs that this is promised to, and since when each has had no piece, once that is known.
+    unfinished: BTreeMap<Key, Option<Duration>>,
     /// The disk's free space less the reserve, and when that was measured.
     free: Option<(u64, Duration)>,
 }
@@ -65,9 +69,20 @@ impl Catalog {
     pub fn open(folder: Arc<dyn Folder>, limits: Limits) -> io::Result<Self> {
         let _ = folder.remove(AGES);
         let workers = folder.list()?.into_iter().filter_map(|found| found.name.parse().ok());
-        let (over_quota, gate, entries, trays, usage, unwritten, free) = Default::default();
-        let mut catalog =
-            Self { over_quota, gate, folder, limits, entries, trays, usage, unwritten, free };
+        let (over_quota, gate, entries, trays, usage, unwritten, unfinished, free) =
+            Default::default();
+        let mut catalog = Self {
+            over_quota,
+            gate,
+            folder,
+            limits,
+            entries,
+            trays,
+            usage,
+            unwritten,
+            unfinished,
+            free,
+        };
         for worker in workers {
             let folder = catalog.folder_of(worker);
             let mut readers = readers::list(&*folder)?;
@@ -132,14 +147,18 @@ impl Catalog {
 
     /// How many more bytes this worker could store now.
     pub fn room(&mut self, worker: Address, now: Duration) -> u64 {
+        let spare = self.spare_bytes(now);
         let used = self.usage.get(&worker).copied().unwrap_or(0);
         let quota = if self.over_quota.contains(&worker) { 0 } else { self.limits.quota_bytes };
-        quota.saturating_sub(used).min(self.spare_bytes(now))
+        quota.saturating_sub(used).min(spare)
     }
 
     /// Free space, less the reserve and what is promised to workers that are still sending.
     pub fn spare_bytes(&mut self, now: Duration) -> u64 {
         self.free.take_if(|(_, at)| now > *at + MEASURE_EVERY);
+        if self.free.is_none() {
+            self.end_idle_promises(now);
+        }
         let (free, _) = *self.free.get_or_insert_with(|| {
             let disk = self.folder.capacity().unwrap_or_default();
             (disk.free.saturating_sub(self.limits.margin_on(disk)), now)
@@ -147,9 +166,20 @@ impl Catalog {
         free.saturating_sub(self.unwritten)
     }
 
+    /// Its worker may be gone for good, and others' results would wait for room that nobody uses.
+    fn end_idle_promises(&mut self, now: Duration) {
+        let is_idle = |_: &Key, at: &mut Option<_>| now >= *at.get_or_insert(now) + PROMISE_LASTS;
+        for (key, _) in Vec::from_iter(self.unfinished.extract_if(.., is_idle)) {
+            self.change(key, |entry| entry.promised = entry.written);
+        }
+    }
+
     /// Whether the whole blob fits. If it does, `take` promises it the room.
     pub fn admit(&mut self, worker: Address, item: Item, take: bool, now: Duration) -> bool {
         let key = (worker, item.blob);
+        if take {
+            self.unfinished.entry(key).and_modify(|at| *at = Some(now));
+        }
         let promised = self.entries.get(&key).map_or(0, |entry| entry.promised);
         let needed = bytes(item.count).saturating_sub(promised);
         if needed == 0 {
@@ -163,6 +193,7 @@ impl Catalog {
         if fits && take {
             self.insert(key);
             self.change(key, |entry| entry.promised = bytes(item.count));
+            self.unfinished.entry(key).and_modify(|at| *at = Some(now));
         }
         fits
     }
@@ -180,6 +211,8 @@ impl Catalog {
         let mut added = 0;
         self.change((worker, blob), |entry| {
             added = written.saturating_sub(std::mem::replace(&mut entry.written, written));
+            // The promise may have ended during a slow sync.
+            entry.promised = entry.promised.max(written);
         });
         self.free.iter_mut().for_each(|(free, _)| *free = free.saturating_sub(added));
     }
@@ -213,6 +246,10 @@ impl Catalog {
         let (promised, unwritten) = (entry.promised, entry.unwritten());
         change(entry);
         self.unwritten = self.unwritten + entry.unwritten() - unwritten;
+        match entry.unwritten() {
+            0 => drop(self.unfinished.remove(&key)),
+            _ => drop(self.unfinished.entry(key).or_default()),
+        }
         let used = self.usage.entry(key.0).or_default();
         *used = *used + entry.promised - promised;
         if *used == 0 {
