@@ -224,7 +224,12 @@ impl<D: Disk> Journal<D> {
         let state = |address| self.mirrors.peers.state(address);
         let roomy = |set| has_majority(set, |m| state(m.address).is_none_or(|s| !s.short_of_space));
         self.log.manifest().is_none_or(|manifest| manifest.quorums().all(roomy))
-            && self.log.has_room()
+            && self.has_room_on_disk()
+    }
+
+    /// Whatever the mirrors have.
+    pub fn has_room_on_disk(&self) -> bool {
+        self.log.has_room()
     }
 
     /// Whether this disk or any member's is short of space.

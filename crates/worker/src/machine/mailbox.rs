@@ -219,8 +219,9 @@ impl<D: Disk> Worker<D> {
         wait + (self.commits.times().last * EXTRA_COMMITS).min(LONGEST_EXTRA)
     }
 
+    /// A deposit is part of finishing a job, for which a mirror that is short of space keeps room.
     fn may_deposit(&self) -> bool {
-        self.commits.uncommitted_bytes() < MAX_UNCOMMITTED_BYTES && self.journal.has_room()
+        self.commits.uncommitted_bytes() < MAX_UNCOMMITTED_BYTES && self.journal.has_room_on_disk()
     }
 
     fn make_deposits(&mut self) -> Result {
