@@ -113,6 +113,11 @@ pub fn capacity(dir: &Path) -> io::Result<Capacity> {
     Ok(Capacity { size, free: if lacks_inodes { 0 } else { free } })
 }
 
+/// `None` if the file system counts none, or cannot be asked.
+pub fn free_inodes(dir: &Path) -> Option<u64> {
+    rustix::fs::statvfs(dir).ok().filter(|stats| stats.f_files > 0).map(|stats| stats.f_favail)
+}
+
 /// Tells one disk from another.
 pub fn device(file: &File) -> io::Result<u64> {
     Ok(file.metadata()?.dev())

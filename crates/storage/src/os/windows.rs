@@ -142,6 +142,11 @@ pub fn capacity(dir: &Path) -> io::Result<Capacity> {
     Ok(Capacity { size, free })
 }
 
+/// Its file systems have no fixed number of them.
+pub fn free_inodes(_: &Path) -> Option<u64> {
+    None
+}
+
 /// All disks count as one.
 pub fn device(_: &File) -> io::Result<u64> {
     Ok(0)

@@ -2,7 +2,7 @@
 //!
 //! The worker's state machine decides which of these calls to make. All of them block.
 
-use super::Shelf;
+use super::{Shelf, unpack::bytes_as_files};
 use crate::machine::OutputDisk;
 use sealrun_archive::{At, Error, Header, Manifest, Source, hash_chunk};
 use sealrun_protocol::{
@@ -47,6 +47,8 @@ const HASHED_BYTES: u64 = 64 << 10;
 pub struct Survey {
     /// Of the archive.
     pub len: u64,
+    /// What its files take on a disk.
+    pub bytes_as_files: u64,
     /// The archive itself, if it is small enough.
     pub inline: Option<Payload>,
     /// Otherwise, what the outcome says of its start.
@@ -213,8 +215,9 @@ impl OutputDisk for JobOutput {
         let len = source.manifest.len();
         let inline = pack::inline(len, &|bytes: &mut [u8], at| source.read_at(bytes, at))?;
         let excerpt = inline.is_none().then(|| excerpt(&source)).transpose()?;
-        let survey =
-            Survey { len, inline, excerpt, note: source.note.clone(), is_whole: source.is_whole };
+        let (note, is_whole) = (source.note.clone(), source.is_whole);
+        let bytes_as_files = bytes_as_files(&source.manifest);
+        let survey = Survey { len, bytes_as_files, inline, excerpt, note, is_whole };
         self.state().source = Some(source.into());
         Ok(Some(survey))
     }

@@ -2,8 +2,9 @@
 
 use super::{
     BlobEvent, Call, Event, Manager, Output, Shelf, Unpack, check_hashes,
-    unpack::{measure, unpack_inputs},
+    unpack::{bytes_as_files, leaves_inodes, listing, unpack_inputs},
 };
+use sealrun_archive::Manifest;
 use sealrun_link::{Link, LinkConfig, LinkEvent};
 use sealrun_protocol::{Identity, Rng, limits::CHUNK_BYTES, route::Lane};
 use sealrun_storage::{folder::RealFolder, on_disk, on_thread};
@@ -156,10 +157,10 @@ impl Shell {
             let _permit = permits.acquire().await;
             let work = move || {
                 // The listing of a source was read before its room was promised.
-                let bytes =
-                    unpack.pick.is_none().then(|| measure(&unpack.payload, stored.as_deref()));
-                if let Some(bytes) = bytes.flatten().filter(|&bytes| bytes > unpack.room) {
-                    return shelf.tell(Event::Answer(BlobEvent::Outgrown(unpack.job, bytes)));
+                let own =
+                    unpack.pick.is_none().then(|| listing(&unpack.payload, stored.as_deref()));
+                if let Some(why) = own.flatten().and_then(|it| obstacle(&unpack, &it, &shelf)) {
+                    return shelf.tell(Event::Answer(why));
                 }
                 let result = unpack_inputs(&unpack, stored.as_deref());
                 shelf.tell(Event::Unpacked(unpack, result));
@@ -167,6 +168,19 @@ impl Shell {
             on_thread(work).await;
         });
     }
+}
+
+/// Why inputs with this listing are not to be unpacked now.
+fn obstacle(unpack: &Unpack, listing: &Manifest, shelf: &Shelf) -> Option<BlobEvent> {
+    let (bytes, files) = (bytes_as_files(listing), listing.files().len() as u64);
+    if bytes > unpack.room {
+        return Some(BlobEvent::Outgrown(unpack.job, bytes));
+    }
+    let free = sealrun_storage::os::free_inodes(shelf.folder.path())?;
+    (!leaves_inodes(files, free, unpack.owed)).then(|| {
+        let why = format!("they need {files} inodes of {free}, which a running job may need");
+        BlobEvent::UnpackLater(unpack.job, why)
+    })
 }
 
 impl Network {

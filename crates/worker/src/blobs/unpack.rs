@@ -29,8 +29,14 @@ pub(super) fn bytes_as_files(manifest: &Manifest) -> u64 {
     manifest.files().iter().map(bytes).fold(0, u64::saturating_add)
 }
 
-/// What a job's own inputs take as files. `None` if their listing cannot be read.
-pub(super) fn measure(payload: &Payload, stored: Option<&Stored>) -> Option<u64> {
+/// Whether so many new files leave running jobs an inode for each block that they are `owed`. Few
+/// disks have as many, so a small share of the `free` ones may be taken anyway.
+pub(super) fn leaves_inodes(files: u64, free: u64, owed: u64) -> bool {
+    owed == 0 || files <= free.saturating_sub(owed / BLOCK_BYTES).max(free / 16)
+}
+
+/// The listing of a job's own inputs, if it can be read.
+pub(super) fn listing(payload: &Payload, stored: Option<&Stored>) -> Option<Manifest> {
     let manifest = match payload {
         Payload::Inline(bytes) => Manifest::decode(bytes, payload.size()),
         Payload::Blob(blob) => {
@@ -48,7 +54,7 @@ pub(super) fn measure(payload: &Payload, stored: Option<&Stored>) -> Option<u64>
             Manifest::decode(&read(header.manifest_len())?, blob.len)
         }
     };
-    Some(bytes_as_files(&manifest.ok()?))
+    manifest.ok()
 }
 
 /// After an error, nothing of them is left.

@@ -45,7 +45,8 @@ impl Shell {
             Effect::Keep(purpose, blob) => store.call(Call::Keep(purpose, blob)),
             Effect::Unpack(job, payload, pick) => {
                 let (dest, room) = (runner.inputs_dir(job), worker.room_to_unpack(job));
-                store.call(Call::Unpack(Unpack { job, payload, pick, dest, room }))
+                let owed = worker.owed_to_runs();
+                store.call(Call::Unpack(Unpack { job, payload, pick, dest, room, owed }))
             }
             Effect::Forget(blob) => store.call(Call::Forget(blob)),
             Effect::Blobs(call) => store.call(call),

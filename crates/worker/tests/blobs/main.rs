@@ -245,6 +245,7 @@ async fn rot_in_every_copy_is_repaired_from_the_others() {
     world.store.call(Call::Unpack(Unpack {
         pick: None,
         room: u64::MAX,
+        owed: 0,
         job: JOB,
         payload: Payload::Blob(blob.clone()),
         dest: world.path("unpacked"),
@@ -449,6 +450,7 @@ async fn an_upload_resumes_after_both_sides_restart() {
     world.store.call(Call::Unpack(Unpack {
         pick: None,
         room: u64::MAX,
+        owed: 0,
         job: JOB,
         payload: Payload::Blob(blob),
         dest: world.path("inputs"),

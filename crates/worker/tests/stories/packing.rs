@@ -36,7 +36,14 @@ impl OutputDisk for Folder {
 
     fn survey(&self, _: u64) -> io::Result<Option<Survey>> {
         let (len, note) = (u64::from(CHUNKS) * CHUNK_BYTES as u64, Some("a FIFO".into()));
-        Ok(Some(Survey { len, inline: None, excerpt: None, note, is_whole: false }))
+        Ok(Some(Survey {
+            len,
+            bytes_as_files: len,
+            inline: None,
+            excerpt: None,
+            note,
+            is_whole: false,
+        }))
     }
 
     fn hash(&self) -> io::Result<Vec<Hash>> {

@@ -201,6 +201,7 @@ impl OutputDisk for Folder {
         match self {
             Self::Small | Self::Changed => Ok(Some(Survey {
                 len: 1 << 20,
+                bytes_as_files: 1 << 20,
                 inline: None,
                 excerpt: None,
                 note: None,

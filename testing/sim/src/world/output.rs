@@ -274,6 +274,7 @@ impl OutputDisk for JobDisk<'_> {
         let survey = |folder: &Folder| Survey {
             excerpt: super::sources::excerpt(folder.len).filter(|_| self.has_listing),
             len: folder.len,
+            bytes_as_files: folder.len,
             inline: Some(folder.payload(Secret([0; 32]))).filter(|it| it.blob().is_none()),
             note: folder.undeliverable.map(|_| "not delivered: a FIFO".into()),
             is_whole: folder.undeliverable.is_none(),

@@ -73,7 +73,7 @@ impl World {
             }
             Effect::Unpack(job, payload, pick) => {
                 let dest = self.files.as_ref().map_or("in".into(), |it| it.path("inputs", job));
-                Call::Unpack(Unpack { job, payload, pick, dest, room: u64::MAX })
+                Call::Unpack(Unpack { job, payload, pick, dest, room: u64::MAX, owed: 0 })
             }
             Effect::Forget(blob) => {
                 self.checker.note_forgotten(blob, self.now);

@@ -78,6 +78,8 @@ pub struct Unpack {
     pub dest: PathBuf,
     /// The most that a job's own inputs may take as files.
     pub room: u64,
+    /// The bytes that are promised to running jobs, which need inodes too.
+    pub owed: u64,
 }
 
 pub enum Event {

@@ -23,7 +23,7 @@ mod state;
 
 pub use disk::{DiskOp, OutputDisk, Tried};
 pub(super) use notes::{OVERSIZE, remark};
-pub use sealing::Sealed;
+pub use sealing::{SEALING_BYTES, Sealed};
 pub use state::Packer;
 
 use super::{Effect, Result, Worker, commits::Step, scheduler::Stage};
@@ -244,7 +244,10 @@ impl<D: Disk> Worker<D> {
     /// The outcome of a job whose survey made this payload.
     fn with_output(&mut self, job: JobId, survey: Survey, payload: Payload) -> Outcome {
         self.scheduler.note_result(job, codec::encoded_len(&payload));
-        let Survey { excerpt, note, is_whole, .. } = survey;
+        let Survey { excerpt, note, is_whole, bytes_as_files, .. } = survey;
+        if self.outcome_so_far(job).state == State::Succeeded && payload.blob().is_some() {
+            self.space.note_files(self.scheduler[&job].task(), bytes_as_files);
+        }
         let mut outcome =
             Outcome { output: Some(payload), excerpt, ..self.outcome_so_far(job).clone() };
         remark(&mut outcome, note, !is_whole);

@@ -2,7 +2,7 @@
 
 use super::DiskOp;
 use crate::blobs::{LARGE_BYTES, Opened};
-use sealrun_protocol::job::Blob;
+use sealrun_protocol::{job::Blob, limits::CHUNK_BYTES};
 use std::{
     collections::{BTreeSet, VecDeque},
     ops::Range,
@@ -12,6 +12,7 @@ use std::{
 const AT_ONCE: usize = 3;
 /// How many chunks may be on the disk twice.
 const WINDOW: u32 = 8;
+pub const SEALING_BYTES: u64 = WINDOW as u64 * CHUNK_BYTES as u64;
 
 /// Proof that these chunks are synced in a blob that a committed record names, with its listing.
 #[derive(Clone, Debug)]

@@ -10,9 +10,14 @@ const RECENT_RESULTS: usize = 16;
 const FIRST_RUN: Share = Share { one_in: 4, most: 1 << 30 };
 const ANY_RUN: Share = Share { one_in: 16, most: 64 << 20 };
 
-/// The sizes of a task's results, latest first, and whether each job succeeded.
+/// A task's last results, latest first.
 #[derive(Default)]
-pub struct Recent(VecDeque<(u64, bool)>);
+pub struct Recent {
+    /// Of their archives, and whether each job succeeded.
+    sizes: VecDeque<(u64, bool)>,
+    /// What the successes took as files, each of which is rounded up to whole blocks.
+    as_files: VecDeque<u64>,
+}
 
 #[derive(Clone, Copy, Default)]
 pub struct Need {
@@ -30,17 +35,22 @@ pub struct Share {
 
 impl Recent {
     pub fn note(&mut self, bytes: u64, succeeded: bool) {
-        self.0.truncate(RECENT_RESULTS - 1);
-        self.0.push_front((bytes, succeeded));
+        self.sizes.truncate(RECENT_RESULTS - 1);
+        self.sizes.push_front((bytes, succeeded));
+    }
+
+    pub fn note_files(&mut self, bytes: u64) {
+        self.as_files.truncate(RECENT_RESULTS - 1);
+        self.as_files.push_front(bytes);
     }
 
     pub fn largest(&self) -> Option<u64> {
-        self.0.iter().map(|&(bytes, _)| bytes).max()
+        self.sizes.iter().map(|&(bytes, _)| bytes).max()
     }
 
     /// The median success. A job that cannot be repeated is not risked on less than the largest.
     fn usual(&self, task: &Task) -> Option<u64> {
-        let mut sizes = Vec::from_iter(self.0.iter().filter(|it| it.1).map(|it| it.0));
+        let mut sizes = Vec::from_iter(self.sizes.iter().filter(|it| it.1).map(|it| it.0));
         sizes.sort_unstable();
         let last = sizes.len().checked_sub(1)?;
         Some(sizes[if task.require_key { last } else { last / 2 }])
@@ -54,11 +64,14 @@ impl Need {
             return Self { ample: promise, least: promise };
         }
         let largest = recent.and_then(Recent::largest);
-        let ample = promise(task, largest, disk_size);
+        let as_files = recent.and_then(|it| it.as_files.iter().copied().max()).unwrap_or(0);
+        let with_files = |it: Promise| Promise { room: it.room.max(Room::on_disk(as_files)), ..it };
+        let ample = with_files(promise(task, largest, disk_size));
         if largest.is_none_or(|bytes| bytes <= MAX_INLINE_BYTES as u64) {
             return Self { ample, least: ample };
         }
         let least = promise(task, recent.and_then(|recent| recent.usual(task)), disk_size);
+        let least = if task.require_key { with_files(least) } else { least };
         Self { ample, least: if ample.room.holds(least.room) { least } else { ample } }
     }
 }

@@ -12,7 +12,7 @@ pub use estimate::Need;
 pub use room::{DISK, MIRRORS, Promise, Room, sealed};
 pub use uploads::{Spare, Upload, Uploads, behind_inputs};
 
-use super::entry_for;
+use super::{entry_for, packing::SEALING_BYTES};
 use estimate::{Recent, Share};
 use sealrun_protocol::{Address, JobId, limits::MAX_INLINE_BYTES};
 use sealrun_runner::Tasks;
@@ -58,6 +58,11 @@ impl Space {
         entry_for(&mut self.recent, task).note(bytes, succeeded);
     }
 
+    /// A task has succeeded, and left files that take this much of the disk.
+    pub fn note_files(&mut self, task: &str, bytes: u64) {
+        entry_for(&mut self.recent, task).note_files(bytes);
+    }
+
     pub fn knows(&self, task: &str) -> bool {
         self.recent.contains_key(task)
     }
@@ -86,14 +91,20 @@ impl Space {
     /// What may be promised to the next jobs, given the disk's size and what is free.
     pub fn left_for_starts(&mut self, disk_size: u64, free: Room) -> Room {
         self.disk_size = disk_size;
-        free - self.promised.room - Room::on_disk(MARGIN.of(disk_size) + self.returning)
+        free - self.promised.room - Room::on_disk(self.margin(1) + self.returning)
     }
 
     /// Small jobs and requests may use half of the margin too, and need not leave free what runs
     /// have already written.
     pub fn left_for_small_things(&self, free: u64) -> Room {
         let owed = self.owed().saturating_sub(self.written.total());
-        Room::on_disk(free.saturating_sub(owed + MARGIN.of(self.disk_size) / 2))
+        Room::on_disk(free.saturating_sub(owed + self.margin(2)))
+    }
+
+    /// One part in so many of the margin, or what sealing a large result needs beside its files.
+    fn margin(&self, one_in: u64) -> u64 {
+        let large = self.promised.room.mirrors.max(self.written.total());
+        (MARGIN.of(self.disk_size) / one_in).max(large.min(SEALING_BYTES))
     }
 
     /// A run may delete what it has written, so it must then be measured again and again.

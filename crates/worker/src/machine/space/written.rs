@@ -40,17 +40,26 @@ impl<D: Disk> Worker<D> {
         self.space.written = Written { bytes, asked_at: None, next_at };
     }
 
+    /// The bytes of the disk that running jobs are promised for large results.
+    pub fn owed_to_runs(&self) -> u64 {
+        self.large_runs().map(|job| self.space.promise_to(&job).room.disk).sum()
+    }
+
+    fn large_runs(&self) -> impl Iterator<Item = JobId> {
+        let large = self.space.promises.iter().filter(|(job, promise)| {
+            promise.room.disk > MAX_INLINE_BYTES as u64
+                && self.scheduler.get(job).is_some_and(|it| it.is_launched())
+        });
+        large.map(|(job, _)| *job)
+    }
+
     /// Only while whole promises leave nothing, since it matters only then.
     pub(in crate::machine) fn measure_runs(&mut self) {
         let Written { asked_at, next_at, .. } = self.space.written;
         if !self.scheduler.has_launched() || self.room_left().disk > 0 {
             self.space.written.bytes.clear();
         } else if asked_at.is_none() && next_at <= self.now.tick {
-            let large = self.space.promises.iter().filter(|(job, promise)| {
-                promise.room.disk > MAX_INLINE_BYTES as u64
-                    && self.scheduler.get(job).is_some_and(|it| it.is_launched())
-            });
-            let jobs = Vec::from_iter(large.map(|(job, _)| *job));
+            let jobs = Vec::from_iter(self.large_runs());
             if !jobs.is_empty() {
                 self.space.written.asked_at = Some(self.now.tick);
                 self.effects.push_back(Effect::Measure(jobs));
