@@ -8,8 +8,10 @@ The run then failed with "No space left on device".
 
 **Cause.** The worker promises bytes, and not inodes.
 
-**Open.** It could count both.
+**Fix.** Beside a run that is promised room, a job's own inputs wait unless they leave an inode for each promised block, or
+take at most a sixteenth of the free ones. Without that second rule, a large `reserve` on ext4, which has an inode for
+four blocks, would stop every job with inputs.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
+**Not covered.** Files that a job takes from another job's result are counted only in bytes.
 
-- `results/input-files-take-a-runs-inodes.py`
+**Test.** `testing/regressions/results/input-files-take-a-runs-inodes.py`.

@@ -8,8 +8,6 @@ a full disk, and spent its key.
 
 **Cause.** Without `reserve`, a result's room is guessed from the length of earlier archives, and not from their blocks.
 
-**Open.** Packing could count the blocks, as unpacking does.
+**Fix.** The survey counts the blocks, as unpacking does, and a task's next job is promised as many.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
-
-- `results/many-tiny-output-files-fail-a-reagent.py`
+**Test.** `testing/regressions/results/many-tiny-output-files-fail-a-reagent.py`.

@@ -70,10 +70,8 @@ const _: () = assert!(shorter(RECEIVED_DELAY, DEPOSIT_GRACE) && shorter(DEPOSIT_
 /// A node waits this long for a party to say that its turn is over. With less than a commit takes
 /// after a node's death, the line would go on moving while nothing is answered.
 pub const TURN_LASTS: Duration = secs(3);
-/// A worker holds a result for its turn no longer than this, since the relay's word is only a hint.
-pub const LONGEST_HOLD: Duration = secs(30);
 
-const _: () = assert!(shorter(LONGEST_REDIAL, TURN_LASTS) && shorter(TURN_LASTS, LONGEST_HOLD));
+const _: () = assert!(shorter(LONGEST_REDIAL, TURN_LASTS));
 
 // Two copies of one worker.
 

@@ -37,8 +37,6 @@ pub struct Replicator {
     mirrors: Vec<Mirror>,
     blobs: BTreeMap<BlobId, Tracked>,
     pub pushes: Pushes,
-    /// Blobs that are not sent yet, since they would only wait in a busy relay.
-    held: BTreeSet<BlobId>,
     /// How many blobs have been tracked.
     arrivals: u64,
     map: holders::Map,
@@ -169,16 +167,6 @@ impl Replicator {
         }
     }
 
-    /// The blob need not be tracked yet.
-    pub fn set_held(&mut self, blob: BlobId, is_held: bool) {
-        _ = if is_held { self.held.insert(blob) } else { self.held.remove(&blob) };
-        self.to_place.insert(blob);
-    }
-
-    pub fn is_held(&self, blob: BlobId) -> bool {
-        self.held.contains(&blob)
-    }
-
     pub fn set_awaited(&mut self, blob: BlobId, is_awaited: bool) {
         if let Some(tracked) = self.blobs.get_mut(&blob).filter(|it| it.is_awaited != is_awaited) {
             tracked.is_awaited = is_awaited;
@@ -216,7 +204,6 @@ impl Replicator {
     /// Has the mirrors drop a blob, tracked or not.
     pub fn forget(&mut self, blob: BlobId, now: Duration) {
         self.pushes.remove(blob);
-        self.held.remove(&blob);
         self.short.remove(&blob);
         self.withdrawn.remove(&blob);
         self.to_place.remove(&blob);
@@ -231,9 +218,7 @@ impl Replicator {
 
     /// Asks every mirror afresh what it has.
     pub fn survey(&mut self, blob: BlobId, now: Duration) {
-        if !self.is_held(blob) {
-            self.mirrors.iter_mut().for_each(|mirror| mirror.ask([blob], now));
-        }
+        self.mirrors.iter_mut().for_each(|mirror| mirror.ask([blob], now));
     }
 
     /// What is under way to this mirror, or to all, is lost. If the mirror `restarted`, it may

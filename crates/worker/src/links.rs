@@ -6,8 +6,6 @@
 //!   second. It stands in until then.
 //! - In a rush, the links between nodes are the narrowest part. It then takes its own node's mirror
 //!   a copy of its own. See `journal/around-the-trunks.md`.
-//!
-//! Places in line are always the serving link's, so that none is left behind when it stands in.
 
 use sealrun_protocol::route::{Datagram, LinkCommand, LinkEvent, Route};
 
@@ -58,11 +56,7 @@ impl Failover {
 
     /// Returns the event for the worker.
     pub fn handle_serving_link(&mut self, event: LinkEvent) -> Option<LinkEvent> {
-        let is_wanted = self.is_active
-            || matches!(
-                event,
-                LinkEvent::Delivery(_) | LinkEvent::InLine(_) | LinkEvent::GoAhead(_)
-            );
+        let is_wanted = self.is_active || matches!(event, LinkEvent::Delivery(_));
         match event {
             LinkEvent::Up => self.is_serving_link_up = true,
             LinkEvent::Down(_) => {
@@ -83,7 +77,7 @@ impl Failover {
 
     pub fn share(&self, command: LinkCommand) -> Shares {
         match (command, self.shortcut()) {
-            (command, _) if self.is_active || matches!(command, LinkCommand::Backlog(..)) => {
+            (command, _) if self.is_active => {
                 Shares { serving_link: Some(command), mirror_link: None }
             }
             (LinkCommand::Send(Datagram { to, data }), Some((node, mirror)))
@@ -114,10 +108,7 @@ impl Failover {
 mod tests {
     use super::*;
     use LinkEvent::Up;
-    use sealrun_protocol::{
-        Identity, Rng,
-        route::{Cargo, MirrorInfo},
-    };
+    use sealrun_protocol::{Identity, Rng, route::MirrorInfo};
 
     fn down() -> LinkEvent {
         LinkEvent::Down("lost".into())
@@ -153,18 +144,6 @@ mod tests {
         let mut links = both_up();
         assert_eq!(links.handle_serving_link(down()), None);
         assert_eq!(links.handle_mirror_link(down()), Some(down()));
-    }
-
-    #[test]
-    fn places_in_line_go_by_the_serving_link_whether_or_not_it_stands_in() {
-        let (mut links, ask) = (both_up(), || LinkCommand::Backlog(Cargo::Results, 1));
-        for change in [LinkEvent::Rush(true), down(), Up] {
-            links.handle_mirror_link(change);
-            assert_eq!(links.share(ask()), Shares { serving_link: Some(ask()), mirror_link: None });
-            for answer in [LinkEvent::InLine(Cargo::Results), LinkEvent::GoAhead(Cargo::Results)] {
-                assert_eq!(links.handle_serving_link(answer.clone()), Some(answer));
-            }
-        }
     }
 
     #[test]

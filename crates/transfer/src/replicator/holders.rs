@@ -82,7 +82,7 @@ impl Replicator {
 
     fn place(&mut self, blob: BlobId, now: Duration) {
         let lacking = quorum::size(self.members().count()).saturating_sub(self.holders(blob).len());
-        let is_due = lacking > 0 && !self.is_held(blob);
+        let is_due = lacking > 0;
         let chosen = if is_due { self.candidates(blob, lacking, now) } else { Vec::new() };
         let Some(tracked) = self.blobs.get_mut(&blob) else { return };
         match lacking {

@@ -7,11 +7,13 @@ use crate::{
     pieces::{Pieces, covers},
     wire::{MAX_PUSHED_PIECES, UNCOLLECTED_PIECES},
 };
-use sealrun_protocol::{BlobId, route::Route, timers::LONGEST_HOLD};
+use sealrun_protocol::{BlobId, route::Route};
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
 /// So long after its first piece, a result is not pushed, and no longer counts.
 const LIFETIME: Duration = Duration::from_secs(10);
+/// Sealing, and other blobs, may come before it.
+const FIRST_PIECE_WITHIN: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Pushes {
@@ -33,7 +35,7 @@ impl Pushes {
         self.awaited.push_back(Awaited {
             blob,
             client,
-            until: now + LONGEST_HOLD + LIFETIME,
+            until: now + FIRST_PIECE_WITHIN + LIFETIME,
             count: 0,
             pushed: Pieces::new(),
         });

@@ -251,40 +251,6 @@ fn resumes_on_both_holders(is_first_prompt: bool) {
 }
 
 #[test]
-fn a_held_result_is_neither_sent_nor_asked_about_until_it_is_let_go() {
-    let (mut replicator, now) = (replicator(), Duration::ZERO);
-    for (name, count) in [(1, 3), (2, 2), (3, 1)] {
-        replicator.set_held(BlobId([name; 16]), true);
-        replicator.track(BlobId([name; 16]), count, true, now);
-        replicator.set_local(BlobId([name; 16]), pieces(0..count));
-        replicator.survey(BlobId([name; 16]), now);
-    }
-    let sent_after = |replicator: &mut Replicator, names: &[u8]| {
-        names.iter().for_each(|&name| replicator.set_held(BlobId([name; 16]), false));
-        let steps = std::iter::from_fn(|| replicator.poll_step(now));
-        let name = |step| if let Step::Write { item, .. } = step { item.blob.0[0] } else { 0 };
-        Vec::from_iter(steps.map(name))
-    };
-    assert_eq!((sent_after(&mut replicator, &[]), replicator.poll_timeout()), (vec![], None));
-    assert_eq!(sent_after(&mut replicator, &[1]), [1]);
-    assert_eq!(sent_after(&mut replicator, &[2, 3]), [3, 2]);
-}
-
-#[test]
-fn a_held_result_that_is_forgotten_is_never_sent() {
-    let (mut replicator, now) = (replicator(), Duration::ZERO);
-    replicator.set_held(BLOB, true);
-    replicator.track(BLOB, 4, true, now);
-    replicator.set_local(BLOB, pieces(0..4));
-    replicator.forget(BLOB, now);
-    assert!(!replicator.is_held(BLOB));
-    replicator.set_held(BLOB, false);
-    let mut steps = std::iter::from_fn(|| replicator.poll_step(now));
-    assert!(steps.all(|step| matches!(step, Step::Probe(_))));
-    assert_eq!(replicator.short().len(), 0);
-}
-
-#[test]
 fn a_late_report_does_not_spare_a_retired_mirrors_copy() {
     let (mut replicator, now) = (Replicator::default(), Duration::from_secs(1));
     let [new, old] = [0, 1].map(|n| Address([n; 32]));

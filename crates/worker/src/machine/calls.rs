@@ -3,7 +3,6 @@
 use super::{
     Command, Result, Worker,
     commits::Step,
-    scheduler::Active,
     sessions::{Call, Caller, Stored},
 };
 use crate::state::{Phase, Subject};
@@ -51,7 +50,6 @@ impl<D: Disk> Worker<D> {
     /// The link that clients' calls come by is new, so calls and replies may have been lost.
     pub fn handle_reconnected(&mut self) {
         self.sessions.wake_watchers();
-        self.rush.handle_reconnected();
         self.doubt_roster();
     }
 
@@ -231,12 +229,6 @@ impl<D: Disk> Worker<D> {
             ClientMessage::Request(job) => self.sessions.send_stored(session, job, Stored::Request),
             // Its log is in its outcome now, and an empty answer would pass for all of it.
             ClientMessage::Log(job, ..) if self.state.jobs[&job].phase == Phase::Ended => {
-                self.watch(session, job, true);
-            }
-            ClientMessage::Log(job, ..)
-                if self.scheduler.get(&job).is_some_and(Active::is_held) =>
-            {
-                self.stop_holding(job)?;
                 self.watch(session, job, true);
             }
             ClientMessage::Log(job, stream, offset) => {

@@ -46,7 +46,6 @@ mod recording;
 mod recovery;
 mod replies;
 mod report;
-mod rush;
 mod scheduler;
 mod sessions;
 mod settings;
@@ -119,7 +118,6 @@ pub struct Worker<D: Disk> {
     packers: BTreeMap<JobId, packing::Packer>,
     policy: policy::Policy,
     readers: readers::Readers,
-    rush: rush::Rush,
     settings: settings::Standing,
     sources: sources::Sources,
     spill: spill::Spill,
@@ -210,7 +208,6 @@ impl<D: Disk> Worker<D> {
             packers: BTreeMap::new(),
             policy: Default::default(),
             readers: Default::default(),
-            rush: Default::default(),
             sources: Default::default(),
             spill: Default::default(),
             supervision: Default::default(),
@@ -227,7 +224,6 @@ impl<D: Disk> Worker<D> {
 
     pub fn handle_link(&mut self, event: LinkEvent, now: Now) -> Result {
         self.set_time(now);
-        self.rush.handle_link(&event, now.tick);
         self.handle_fleet_link(&event);
         self.handle_claims_link(&event);
         self.sources.asker.handle_link(&event, now);
@@ -301,8 +297,7 @@ impl<D: Disk> Worker<D> {
         self.lend_ended()?;
         self.advance_sources()?;
         self.start_jobs()?;
-        self.take_turns()?;
-        self.advance_spill()?;
+        self.remove_spilled()?;
         self.schedule_uploads();
         self.obey_policy();
         self.compact()?;
@@ -338,8 +333,6 @@ impl<D: Disk> Worker<D> {
             at_once,
             self.flush_at(),
             self.deposits_due_at(),
-            self.next_turn_at(),
-            self.spill.poll_timeout(),
             self.fleet_timeout(),
             self.claims_timeout(),
             self.sources.poll_timeout(self.now.tick).filter(|_| self.serving),

@@ -108,7 +108,6 @@ impl<D: Disk> Worker<D> {
                     self.sessions.publish_stored(stored.job);
                 }
                 if let Some(job) = record.ended() {
-                    self.end_turn_of(job);
                     self.spill.note_ended(&job);
                     self.lending.note_ended(job);
                     self.sources.note_ended(job);

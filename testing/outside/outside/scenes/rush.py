@@ -1,22 +1,18 @@
-"""A relay that is working off an outage asks workers to hold results back. That may cost only time."""
+"""A relay that is working off an outage has long lines. No result waits for them."""
 
 import os
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from functools import partial
 
-from .. import counter, link
+from .. import link
 from ..session import Identity
 from ..stalls import STALL_SECONDS
 from .rig import Rig
 
 BACKLOG, SMALL_RESULTS = 15, 1
-AHEAD = 150  # On each node. Their turns take longer than a worker waits for its own.
-LONGEST_HOLD_SECONDS = 30
+AHEAD = 150  # On each node. Their turns take about a minute.
 ROWS = 4
 
 
@@ -40,42 +36,17 @@ def _keep_lines_long(rig: Rig) -> None:
 
 
 def results_in_a_rush(rig: Rig) -> None:
-    worker, user = rig.set_up(), rig.person()
+    rig.set_up()
     _keep_lines_long(rig)
-
-    def restart(end: Callable[[], None]) -> None:
-        end()
-        worker.start()
-
-    def crash() -> None:
-        time.sleep(2)  # A result that is held is written down within half a second.
-        worker.kill(shims=True)
-
-    events: dict[str, Callable[[], None]] = {
-        "kill": partial(restart, partial(worker.kill, shims=False)),
-        "crash": partial(restart, crash),
-        "stop": partial(restart, worker.stop),
-        "wait": lambda: None,
-    }
-    for name, event in events.items():
-        gate, sheet = rig.gate(), rig.folder / f"{name}.csv"
-        tags = [f"{name}-{row}" for row in range(ROWS)]
-        sheet.write_text("worker,task,tag,gate\n" + "".join(f"w0,effect,{t},{gate.param}\n" for t in tags))
-        with ThreadPoolExecutor() as pool:
-            rows = pool.submit(user.lines, "batch", sheet, f"--wait={2 * LONGEST_HOLD_SECONDS}s")
-            for tag in tags:
-                rig.await_start(tag)
-            time.sleep(1)  # For a new worker to hear of the rush.
-            gate.open()
-            for tag in tags:
-                rig.await_report(f" {tag} {counter.WRITTEN}")
-            for task in ("effect", "needs-key"):
-                job = rig.person().run(f"{name}-{task}", f"--wait={STALL_SECONDS}s", task=task)
-                rig.expect_job(99, "a job with a key does not wait for a turn", job, state="succeeded")
-            assert not rows.done(), "no result was held back"
-            event()
-        states = Counter(row.get("state") for row in rows.result())
-        rig.expect(99, f"held results come after a {name}", states == {"succeeded": ROWS}, states)
+    time.sleep(1)  # For the worker to hear of the rush.
+    sheet = rig.folder / "rush.csv"
+    sheet.write_text("worker,task,tag\n" + "".join(f"w0,effect,rush-{row}\n" for row in range(ROWS)))
+    rows = rig.person().lines("batch", sheet, f"--wait={STALL_SECONDS}s")
+    states = Counter(row.get("state") for row in rows)
+    rig.expect(99, "a sweep's results do not wait for a turn", states == {"succeeded": ROWS}, states)
+    for task in ("effect", "needs-key"):
+        job = rig.person().run(f"rush-{task}", f"--wait={STALL_SECONDS}s", task=task)
+        rig.expect_job(99, "a job with a key does not wait for a turn", job, state="succeeded")
 
 
 SCENES = [results_in_a_rush]

@@ -28,8 +28,6 @@ pub enum Call {
     Ping,
     /// This mirror has forgotten the journal, so nothing that it has said of the blobs holds.
     Doubt(Address),
-    /// Whether a new result is to stay on this disk for now, since the relay is busy.
-    Hold(BlobId, bool),
     /// From now on the blob is kept whole on this disk and on a quorum of the mirrors. It
     /// is repeated after each start. Answer: `Kept` or `Lost`.
     Keep(Purpose, Blob),

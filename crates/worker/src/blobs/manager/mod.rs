@@ -214,7 +214,7 @@ impl Manager {
 
     /// Whether the shell must open the link, if it has not yet.
     pub fn needs_link(&self) -> bool {
-        self.entries.keys().any(|id| !self.replicator.is_held(*id))
+        !self.entries.is_empty()
             || self.replicator.poll_timeout().is_some()
             || !self.loans.is_empty()
     }
@@ -243,7 +243,6 @@ impl Manager {
             Call::Ping => self.ping(),
             Call::Doubt(_) if self.entries.is_empty() => {}
             Call::Doubt(mirror) => self.handle_restart(mirror),
-            Call::Hold(id, is_held) => self.replicator.set_held(id, is_held),
             Call::SetNodes(nodes) => self.replicator.set_nodes(&nodes),
             Call::Keep(Purpose::Retained, blob) => _ = self.adopt(blob, false),
             Call::Keep(purpose, blob) => self.keep(purpose, blob, false),

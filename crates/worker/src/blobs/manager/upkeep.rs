@@ -95,7 +95,7 @@ impl Manager {
     }
 
     pub(super) fn ping(&mut self) {
-        if let Some(&any) = self.entries.keys().find(|&&id| !self.replicator.is_held(id)) {
+        if let Some(&any) = self.entries.keys().next() {
             (self.upkeep.pinged_at, self.upkeep.pings) = (self.now, self.upkeep.pings + 1);
             self.replicator.survey(any, self.now);
         }

@@ -107,7 +107,6 @@ impl<D: Disk> Worker<D> {
         self.record(Record::Exited(job, outcome.clone()))?;
         self.set_stage(job, Stage::Packing(Box::new(outcome)));
         self.after_commit(Step::Effect(Effect::Forget(blob)));
-        self.end_turn_of(job);
         match self.packers[&job] {
             Packer { given_up: true, .. } => self.keep_instead(job),
             Packer { changes: MAX_CHANGES.., .. } => self.set_aside(job),

@@ -277,7 +277,6 @@ impl<D: Disk> Worker<D> {
         };
         let key = Secret(self.rng.bytes());
         let blob = Blob { id: blob_id(&key), key, len: survey.len, chunks };
-        self.hold_blob(job, &blob);
         let payload = Payload::Blob(blob);
         let client = self.sessions.waiting_client(job);
         self.effects
@@ -336,7 +335,7 @@ impl<D: Disk> Worker<D> {
     /// The outcome holds all of the output, or the rest has been set aside.
     fn finish(&mut self, job: JobId, outcome: Outcome) -> Result {
         self.packers.remove(&job);
-        self.hold_outcome(job, outcome).map_or(Ok(()), |outcome| self.end_packed(job, outcome))
+        self.end_packed(job, outcome)
     }
 
     pub(super) fn end_packed(&mut self, job: JobId, outcome: Outcome) -> Result {

@@ -57,7 +57,7 @@ pub enum Stage {
     Packing(Box<Outcome>),
     /// The journal names its result's blob, which is being sealed or mirrored.
     Exited(Box<Outcome>),
-    /// Its small result, of so many bytes, waits for a turn at a busy relay.
+    #[allow(dead_code)]
     Held(u64),
 }
 
@@ -113,10 +113,6 @@ impl Active {
     /// Or awaits its sources.
     pub fn is_queued(&self) -> bool {
         matches!(self.stage, Stage::Queued | Stage::Awaiting)
-    }
-
-    pub fn is_held(&self) -> bool {
-        matches!(self.stage, Stage::Held(_))
     }
 
     pub fn is_launched(&self) -> bool {

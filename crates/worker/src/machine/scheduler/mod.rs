@@ -83,10 +83,6 @@ impl Scheduler {
         self.jobs.iter().map(|(&job, active)| (job, active))
     }
 
-    pub fn unfinished(&self) -> usize {
-        self.jobs.len()
-    }
-
     pub fn is_empty(&self) -> bool {
         self.jobs.is_empty()
     }

@@ -1,7 +1,5 @@
 //! Runs on a relay that admits only institutes with a token, and holds each to its quotas.
 
-#[cfg(test)]
-mod held;
 mod rush;
 
 use super::{Story, TASKS, questions::require};
@@ -38,7 +36,7 @@ pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
         Relay::limit_a_rate,
         Relay::limit_storage,
         Relay::rush_after_an_outage,
-        Relay::hold_a_blob,
+        Relay::send_a_blob_in_a_rush,
     ];
     for _ in 0..3 {
         relay.story.world.dice.pick(&scenes)(&mut relay)?;

@@ -9,7 +9,7 @@ use sealrun_protocol::route::Cargo;
 use std::{ops::Range, time::Duration};
 
 /// A node needs a minute for so many backlogs that are never answered.
-pub(super) const LONG_LINE: usize = 240;
+const LONG_LINE: usize = 240;
 
 impl Relay {
     /// Another institute's crowd is first in line, and the lab's backlog still gets an early turn.
@@ -37,22 +37,15 @@ impl Relay {
         require(is_over, Promise::Progress, "a line stood still, although all were answered")
     }
 
-    /// A large result waits for the end of a rush at any node, but not for ever.
-    pub(super) fn hold_a_blob(&mut self) -> Result<(), Violation> {
-        self.story.world.report.count("relay: a result waited for a rush");
+    /// Until it is mirrored, a result would be lost with its worker's disk.
+    pub(super) fn send_a_blob_in_a_rush(&mut self) -> Result<(), Violation> {
+        self.story.world.report.count("relay: a result was sent in a rush");
         let world = &mut self.story.world;
-        let (node, ends) = (world.dice.below(world.nodes.len()), world.dice.percent(70));
+        let node = world.dice.below(world.nodes.len());
         world.gather_crowd(node, &self.token, Cargo::Requests, LONG_LINE);
         world.run_for(SECOND)?;
-        let (before, job) = (self.blob_bytes(), self.submit(2));
-        self.story.world.run_for(3 * SECOND)?;
-        let is_held = self.blob_bytes() <= before;
-        require(is_held, Promise::Progress, "a large result was sent into a rush")?;
-        if ends {
-            self.story.world.disperse_crowd(node);
-        }
-        let within = if ends { 10 * SECOND } else { 40 * SECOND };
-        self.expect_end(job, within, "a rush held a large result for too long")?;
+        let job = self.submit(2);
+        self.expect_end(job, 10 * SECOND, "a rush held a large result back")?;
         self.story.world.disperse_crowd(node);
         Ok(())
     }
@@ -75,6 +68,21 @@ fn a_job_ends_in_a_rush_while_a_node_is_down() -> Result<(), Violation> {
         world.run_for(SECOND)?;
         let job = relay.submit(0);
         relay.expect_end(job, 10 * SECOND, "a rush kept a job from its quorum")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_result_waits_for_a_rush() -> Result<(), Violation> {
+    for seed in 0..4 {
+        let mut relay = Relay::new(crate::dice::Dice::new(seed), 3)?;
+        relay.send_a_blob_in_a_rush()?;
+        let world = &mut relay.story.world;
+        (0..3).for_each(|node| world.gather_crowd(node, &relay.token, Cargo::Results, LONG_LINE));
+        world.run_for(SECOND)?;
+        for job in Vec::from_iter((0..8).map(|_| relay.submit(0))) {
+            relay.expect_end(job, 5 * SECOND, "a rush held a small result back")?;
+        }
     }
     Ok(())
 }

@@ -55,12 +55,6 @@ impl World {
         }
     }
 
-    /// What a node tells a worker that follows its mirrors, true or not.
-    #[cfg(test)]
-    pub fn hint(&mut self, who: Who, event: sealrun_protocol::route::LinkEvent) {
-        self.handle_on(who, Role::Mirrors, event);
-    }
-
     pub fn send_junk(&mut self, who: Who, bytes: usize) {
         self.send_on(who, Role::Control, junk(self.worker.address(), bytes));
     }
