@@ -347,9 +347,9 @@ impl<D: Disk> Worker<D> {
         self.serving
     }
 
-    /// No job is running, and a restart would finish the rest as well as this run can.
+    /// No job is running, and no result is on its way to the mirrors. The next start may be on another disk.
     pub fn is_idle(&self) -> bool {
-        self.scheduler.is_idle(self.now.tick) && !self.is_sealing()
+        self.scheduler.is_idle(self.now.tick) && !self.is_storing()
     }
 
     pub fn is_all_committed(&self) -> bool {

@@ -184,11 +184,14 @@ impl<D: Disk> Worker<D> {
         }
     }
 
-    /// Whether a blob is being sealed, and no fault holds it up. A restart would go on with it too.
-    pub(super) fn is_sealing(&self) -> bool {
-        self.packers.iter().any(|(job, it)| {
-            matches!(it.state, Packing::Sealing(_)) && self.scheduler[job].waiting.is_none()
-        })
+    /// Whether a blob is being sealed or mirrored, and no fault holds it up.
+    pub(super) fn is_storing(&self) -> bool {
+        let can_mirror = self.journal.can_commit(self.now) && !self.space.are_mirrors_full();
+        let goes_on = |packer: &Packer| match packer.state {
+            Packing::Opening | Packing::Sealing(_) => true,
+            _ => packer.is_mirroring() && can_mirror,
+        };
+        self.packers.iter().any(|(job, it)| goes_on(it) && self.scheduler[job].waiting.is_none())
     }
 
     fn mirror(&mut self, job: JobId) {
