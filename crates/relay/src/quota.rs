@@ -2,7 +2,7 @@
 //!
 //! A mirror knows a caller only by its key, and anyone can make keys. So a key gets room only once
 //! it has logged in as a worker with a token, which gives it one of that institute's places here.
-//! The mirror never forgets a ballot, so a place is not given back.
+//! The mirror never forgets a ballot, so only its host can give a place back.
 
 use crate::{
     policy::{DEFAULT_PLACES, Policy},
@@ -105,6 +105,14 @@ impl Quotas {
             None => !is_open,
         };
         usage.iter().map(|&(worker, _)| worker).filter(is_over).collect()
+    }
+
+    /// Frees the place of a worker whose data the host has reclaimed.
+    pub fn release(&mut self, worker: Address) {
+        if let Some(name) = self.accounts.remove(&worker) {
+            self.institutes.get_mut(&name).expect("it had this worker").workers -= 1;
+            self.version += 1;
+        }
     }
 
     /// Frees the places of all other workers. For a mirror that has just opened, perhaps empty.

@@ -10,6 +10,7 @@ pub struct Gate {
     admits: Arc<dyn Fn(Address, u64) -> bool + Send + Sync>,
     room: Arc<dyn Fn(Address) -> u64 + Send + Sync>,
     redirects: Arc<dyn Fn(Address) -> bool + Send + Sync>,
+    release: Arc<dyn Fn(Address) + Send + Sync>,
 }
 
 impl Gate {
@@ -18,6 +19,7 @@ impl Gate {
             admits: Arc::new(admits),
             room: Arc::new(|_| u64::MAX),
             redirects: Arc::new(|_| true),
+            release: Arc::new(drop),
         }
     }
 
@@ -29,6 +31,15 @@ impl Gate {
     /// `admits` is asked before the first redirect of a worker that has no place, and needs none.
     pub fn with_redirects(self, admits: impl Fn(Address) -> bool + Send + Sync + 'static) -> Self {
         Self { redirects: Arc::new(admits), ..self }
+    }
+
+    /// `release` is told of each worker whose data the host has reclaimed.
+    pub fn with_release(self, release: impl Fn(Address) + Send + Sync + 'static) -> Self {
+        Self { release: Arc::new(release), ..self }
+    }
+
+    pub fn release(&self, worker: Address) {
+        (self.release)(worker)
     }
 
     pub fn admits_redirect(&self, worker: Address) -> bool {

@@ -81,6 +81,7 @@ impl<D: Disk> Mirror<D> {
             tracing::warn!(%worker, "dropping all of a worker's data, at the host's command");
             self.left.drop(&mut self.store, worker, |_| true)?;
             self.name_left_inputs();
+            self.gate.release(worker);
             if let Some(log) = self.store.worker(&worker).filter(|log| log.bytes > 0) {
                 let call = log.newest_call.saturating_add(1);
                 self.store.add(&Record::Change(worker, Change::Call(call)))?;

@@ -32,7 +32,8 @@ pub async fn host(shared: Arc<Shared>, dir: PathBuf) -> Error {
 
 async fn serve(shared: &Arc<Shared>, config: Config) -> Result<(), sealrun_mirror::Error> {
     let mut host = on_thread(|| Host::open(config)).await?;
-    let known = host.handle().usage().into_iter().map(|(worker, _)| worker);
+    // One that was reclaimed while the node was stopped has only its ballot.
+    let known = host.handle().usage().into_iter().filter(|it| it.1 > 0).map(|(worker, _)| worker);
     lock(&shared.quotas).keep_only(known);
     host.set_gate(gate(Arc::downgrade(shared)));
     let keys = host.identity().public().clone();
@@ -66,11 +67,15 @@ fn gate(shared: Weak<Shared>) -> Gate {
         let mut quotas = lock(&shared.quotas);
         shared.hub.with(|router, _| quotas.admit_redirect(worker, router))
     };
+    let same = shared.clone();
+    let release =
+        move |worker| same.upgrade().iter().for_each(|it| lock(&it.quotas).release(worker));
     Gate::new(move |worker, bytes| {
         let Some(shared) = shared.upgrade() else { return false };
         let mut quotas = lock(&shared.quotas);
         shared.hub.with(|router, _| quotas.admit(worker, bytes, router))
     })
     .with_room(room)
+    .with_release(release)
     .with_redirects(admits_redirect)
 }

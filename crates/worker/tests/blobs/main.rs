@@ -443,7 +443,14 @@ async fn an_upload_resumes_after_both_sides_restart() {
     assert_eq!(world.event().await, Kept(INPUTS));
     assert!(world.sent(None) < 56 * MIB, "{}", world.sent(None));
     let (payload, dest) = (Payload::Blob(blob.clone()), world.path("inputs"));
-    world.store.call(Call::Unpack(Unpack { job: JOB, payload, pick: None, dest, room: 40 << 20, owed: 0 }));
+    world.store.call(Call::Unpack(Unpack {
+        job: JOB,
+        payload,
+        pick: None,
+        dest,
+        room: 40 << 20,
+        owed: 0,
+    }));
     // The folder takes a block too.
     assert_eq!(world.event().await, Outgrown(JOB, (40 << 20) + 4096));
     assert!(!world.path("inputs").exists());
