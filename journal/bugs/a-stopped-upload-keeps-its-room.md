@@ -6,7 +6,8 @@
 
 **Cause.** A mirror promises a blob all its room at the first piece, and never took that back.
 
-**Fix.** The promise ends after 20 s without a piece. The pieces stay, and the rest must be admitted again, as a whole.
+**Fix.** After 20 s without a piece, others may have the disk's room. The pieces stay, and the rest must fit again as a
+whole. A first try also gave back the worker's own quota, which the simulator's check of promises refused.
 
 **Cost.** A result whose line breaks for longer may find its room taken, and then waits on its worker.
 

@@ -26,7 +26,7 @@ use std::{
 const AGES: &str = "ages";
 /// How long a measurement of the disk's free space is used for.
 const MEASURE_EVERY: Duration = Duration::from_millis(100);
-/// A blob that gets no piece for so long keeps its pieces, and must be admitted again for the rest.
+/// A blob that gets no piece for so long gives up the disk's room for the rest. It keeps its quota.
 const PROMISE_LASTS: Duration = Duration::from_secs(20);
 
 type Key = (Address, BlobId);
@@ -63,6 +63,8 @@ struct Entry {
     /// Room for the whole blob is promised at its first piece, so that two cannot each get half.
     promised: u64,
     written: u64,
+    /// See [`PROMISE_LASTS`].
+    is_idle: bool,
 }
 
 impl Catalog {
@@ -147,10 +149,9 @@ impl Catalog {
 
     /// How many more bytes this worker could store now.
     pub fn room(&mut self, worker: Address, now: Duration) -> u64 {
-        let spare = self.spare_bytes(now);
         let used = self.usage.get(&worker).copied().unwrap_or(0);
         let quota = if self.over_quota.contains(&worker) { 0 } else { self.limits.quota_bytes };
-        quota.saturating_sub(used).min(spare)
+        quota.saturating_sub(used).min(self.spare_bytes(now))
     }
 
     /// Free space, less the reserve and what is promised to workers that are still sending.
@@ -170,7 +171,7 @@ impl Catalog {
     fn end_idle_promises(&mut self, now: Duration) {
         let is_idle = |_: &Key, at: &mut Option<_>| now >= *at.get_or_insert(now) + PROMISE_LASTS;
         for (key, _) in Vec::from_iter(self.unfinished.extract_if(.., is_idle)) {
-            self.change(key, |entry| entry.promised = entry.written);
+            self.change(key, |entry| entry.is_idle = true);
         }
     }
 
@@ -179,6 +180,12 @@ impl Catalog {
         let key = (worker, item.blob);
         if take {
             self.unfinished.entry(key).and_modify(|at| *at = Some(now));
+        }
+        if let Some(entry) = self.entries.get(&key).filter(|entry| entry.is_idle) {
+            if entry.promised.saturating_sub(entry.written) > self.spare_bytes(now) {
+                return false;
+            }
+            self.change(key, |entry| entry.is_idle = !take);
         }
         let promised = self.entries.get(&key).map_or(0, |entry| entry.promised);
         let needed = bytes(item.count).saturating_sub(promised);
@@ -193,7 +200,6 @@ impl Catalog {
         if fits && take {
             self.insert(key);
             self.change(key, |entry| entry.promised = bytes(item.count));
-            self.unfinished.entry(key).and_modify(|at| *at = Some(now));
         }
         fits
     }
@@ -211,8 +217,6 @@ impl Catalog {
         let mut added = 0;
         self.change((worker, blob), |entry| {
             added = written.saturating_sub(std::mem::replace(&mut entry.written, written));
-            // The promise may have ended during a slow sync.
-            entry.promised = entry.promised.max(written);
         });
         self.free.iter_mut().for_each(|(free, _)| *free = free.saturating_sub(added));
     }
@@ -236,7 +240,8 @@ impl Catalog {
         let folder = self.folder_of(worker);
         self.entries.entry((worker, blob)).or_insert_with(|| {
             let stored = Stored::in_folder(folder.clone(), blob, |_| {});
-            Entry { held: Held { stored, readers: None, folder, blob }, promised: 0, written: 0 }
+            let held = Held { stored, readers: None, folder, blob };
+            Entry { held, promised: 0, written: 0, is_idle: false }
         });
     }
 
@@ -275,7 +280,7 @@ impl Limits {
 
 impl Entry {
     fn unwritten(&self) -> u64 {
-        self.promised.saturating_sub(self.written)
+        if self.is_idle { 0 } else { self.promised.saturating_sub(self.written) }
     }
 }
 
