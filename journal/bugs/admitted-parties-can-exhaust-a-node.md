@@ -9,11 +9,9 @@ counted against `--workers`, so its successor never started.
 **Cause.** Read buffers are outside the bound. A mirror promises a blob all its room at the first piece. It never frees
 a place, since it must not forget a ballot.
 
-**Open. A lead.** Charge read buffers to the bound. Take back the unwritten room of an upload that has stopped. Keep a
-reclaimed worker's ballot, but stop counting it.
+**Open. A lead.** Charge read buffers to the bound. [The room](a-stopped-upload-keeps-its-room.md) and
+[the place](a-reclaimed-worker-keeps-its-place.md) are fixed.
 
 **Tests,** in `testing/regressions/`, which are expected to fail:
 
 - `relay/half-sent-messages-escape-the-memory-bound.py`
-- `results/first-piece-of-a-result-keeps-all-its-room.py`
-- `relay/reclaimed-worker-keeps-its-place.py`
