@@ -24,7 +24,6 @@ impl<D: Disk> Worker<D> {
                 self.effects.extend(active.is_launched().then_some(Effect::Cancel(job)));
                 self.record(Record::Cancelled(job, why.into()))
             }
-            Stage::Held(_) => Ok(()),
             Stage::Packing(_) | Stage::Exited(_) if why == REVOKED => Ok(()),
             Stage::Packing(_) | Stage::Exited(_) => self.cancel_packing(job),
         }

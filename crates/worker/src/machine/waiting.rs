@@ -42,7 +42,6 @@ impl<D: Disk> Worker<D> {
                 Promise { room: self.sources.promise(&job), caution: 0 }
             }
             Stage::Queued | Stage::Awaiting | Stage::Suspended => Promise::default(),
-            &Stage::Held(bytes) => Promise { room: Room::both(bytes), caution: 0 },
             Stage::Staging => Promise {
                 room: result().room + self.inputs_room(job) + inline_inputs(active),
                 ..result()

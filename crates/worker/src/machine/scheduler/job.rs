@@ -57,8 +57,6 @@ pub enum Stage {
     Packing(Box<Outcome>),
     /// The journal names its result's blob, which is being sealed or mirrored.
     Exited(Box<Outcome>),
-    #[allow(dead_code)]
-    Held(u64),
 }
 
 impl Active {

@@ -144,7 +144,7 @@ impl Scheduler {
             Stage::Awaiting | Stage::Staging | Stage::Starting(_) => Progress::Queued(0),
             Stage::Launched if active.waiting.is_some() => Progress::Queued(0),
             Stage::Launched => Progress::Running,
-            Stage::Packing(_) | Stage::Exited(_) | Stage::Held(_) => Progress::Storing,
+            Stage::Packing(_) | Stage::Exited(_) => Progress::Storing,
         })
     }
 
@@ -174,7 +174,7 @@ impl Scheduler {
                 self.launched += usize::from(matches!(stage, Stage::Launched));
             }
             Stage::Packing(_) => *self.packing_by_task.of_mut(active.task()) += 1,
-            Stage::Exited(_) | Stage::Held(_) => {}
+            Stage::Exited(_) => {}
         }
         mem::replace(&mut active.stage, stage)
     }

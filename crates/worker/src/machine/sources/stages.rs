@@ -18,9 +18,7 @@ impl<D: Disk> Worker<D> {
         match self.scheduler[&job].stage() {
             Stage::Awaiting => _ = self.sources.due.insert(job),
             Stage::Queued => borrower.unpacked = 0,
-            Stage::Suspended | Stage::Packing(_) | Stage::Exited(_) | Stage::Held(_) => {
-                self.release_sources(job)
-            }
+            Stage::Suspended | Stage::Packing(_) | Stage::Exited(_) => self.release_sources(job),
             Stage::Staging | Stage::Starting(_) | Stage::Launched => self.leave_line(job),
         }
     }
