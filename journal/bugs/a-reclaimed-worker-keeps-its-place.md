@@ -6,7 +6,10 @@
 
 **Cause.** A mirror must not forget a ballot, and so never freed a place.
 
-**Fix.** The ballot stays, but a confirmed `reclaim` frees the place. So does a node's start, for a worker of which it
-has only a ballot. Nothing that a worker can do frees one, so ballots stay bounded.
+**Fix.** The ballot stays, but a confirmed `reclaim` frees the place.
+Nothing that a worker can do frees one, so ballots stay bounded.
+
+**Not covered.** The node must be running. Freeing, at a node's start, the place of each worker that has only a ballot was
+tried, and let anybody with a token add ballots without end.
 
 **Test.** `testing/regressions/relay/reclaimed-worker-keeps-its-place.py`.

@@ -32,8 +32,7 @@ pub async fn host(shared: Arc<Shared>, dir: PathBuf) -> Error {
 
 async fn serve(shared: &Arc<Shared>, config: Config) -> Result<(), sealrun_mirror::Error> {
     let mut host = on_thread(|| Host::open(config)).await?;
-    // One that was reclaimed while the node was stopped has only its ballot.
-    let known = host.handle().usage().into_iter().filter(|it| it.1 > 0).map(|(worker, _)| worker);
+    let known = host.handle().usage().into_iter().map(|(worker, _)| worker);
     lock(&shared.quotas).keep_only(known);
     host.set_gate(gate(Arc::downgrade(shared)));
     let keys = host.identity().public().clone();
