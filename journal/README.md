@@ -59,7 +59,7 @@ keeper is a shim.
 | [Fewer packets](fewer-packets.md) | What the nodes read and write in a flood, what each saving gained, and the storm after a node dies. |
 | [The rush](rush.md) | How fast backlogs are let go, and why blobs wait on their workers. |
 | [Around the trunks](around-the-trunks.md) | The links between nodes set the flood's pace. What each change gains, and what is left. |
-| [Receipts first](receipts-first.md) | Why results take turns behind the requests, and what each step gained. |
+| [Receipts first](receipts-first.md) | Why results took turns behind the requests until 0.4.0, and what each step gained. |
 | [Why a journal stalled after an outage](stall-after-an-outage.md) | Nodes that waited for a core, and a witness that stood in too late. |
 | [Figures of 0.2.0](figures-of-0.2.0.md) | What that release measured, on the commits named. |
 | [WebSocket buffers](websocket-buffers.md) | Why sealrun does its own buffering. |
