@@ -6,8 +6,11 @@
 
 **Cause.** A login signs only the nonce and the lane. It gives a route, and no key.
 
-**Open. A lead.** Sign the host name that was dialled too. Each node must then know every name under which it is
-reached.
+**Open, since a node cannot tell.** A user dials one address, and something there passes the challenge and the login between
+them and a node. That is what the mock does, and also what nginx, a load balancer and a tunnel do. The node and the user
+get the same bytes in both worlds. Signing the name that was dialled helps only if the node is told every name that leads to
+it, and refusing the others would shut out each released set-up behind a proxy. Binding the login to the TLS session
+fails there too, and a hostile relay can always claim to be such a proxy. The login gives a route, and no key or grant.
 
 **Tests,** in `testing/regressions/`, which are expected to fail:
 

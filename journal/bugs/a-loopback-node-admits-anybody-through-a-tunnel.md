@@ -6,8 +6,10 @@
 
 **Cause.** Until its first token, a node admits whatever looks local, and a tunnel to a loopback address does.
 
-**Open. A lead.** Require a token or `--open` on loopback too. That would break the first example of the manual as it
-was released.
+**Open, since a node cannot tell.** `ssh -R` is a local process of the operator's account that connects to loopback, and the
+stranger chooses every byte that it sends. So does the operator's own client. Refusing both means a token or `--open` on
+loopback too, which breaks the first example of the released manual. Admission lets a stranger use the node's queues and
+room, but gives no power over any job.
 
 **Tests,** in `testing/regressions/`, which are expected to fail:
 

@@ -9,9 +9,17 @@ an invitation.
 **Cause.** A worker that was off learns of changes only from the mirrors, and nothing that an administrator signs says
 that a roster is still current.
 
-**Open. A lead.** Rosters could expire unless an administrator renews them, which would bound the time, and would stop a
-fleet whose administrators are away. After a loss, a worker that finds the relay without the roster that it knows could
-wait for every administrator in that one.
+**Open, since the design cannot prevent it.** Take two worlds. In one, nobody changed the roster while the worker was
+off, and the administrators are away. In the other, Bob revoked Ada or Alice, and the relay hides or has lost that. The
+worker has the same disk and gets the same signed bytes in both, since its only way to Bob is the relay. Alice's roster on
+an empty node names the worker's as its forebear, just as one that she wrote in office would. Likewise, the second use of an
+invitation is the only use in the first world.
+
+So a worker that waits in the second world waits in the first: after every restart, until each administrator whom it
+knows has come online, since any one may be the removed one. One lost laptop would then stop a fleet for good. Rosters that
+expire would only bound the time, and stop a fleet whose administrators are on leave.
+
+No command calls such a change confirmed. Each names the workers that have yet to confirm it, and `--wait` waits for them.
 
 **Tests,** in `testing/regressions/`, which are expected to fail:
 

@@ -8,7 +8,10 @@ ended as a conflict.
 **Cause.** The secret that names keys never changes, and [every claim is a veto](../claims.md), since a worker's roster
 may lack a new worker.
 
-**Open. A lead.** A claim could carry an administrator's signature on its worker's ticket, and count only with that.
+**Open.** Ignoring the claims of strangers was weighed, and not built. Ada can sign with a fresh key. A worker then sees the
+same as when a new worker has spent the key, and the roster that enrolled it was lost or is hidden. To ignore the claim there
+runs a reagent twice, whereas a false claim costs a conflict that `fleet free` ends. An administrator's signature on each
+worker's ticket would tell the two apart, but the workers of earlier releases have none, so a claim without one must still count.
 
 **Tests,** in `testing/regressions/`, which are expected to fail:
 

@@ -126,6 +126,14 @@ impl<D: Disk> Worker<D> {
         fleet.is_some_and(|it| self.state.fleet.followers(it.fleet).any(|name| name == user))
     }
 
+    /// Whether this identity has no grant, and such a roster may give it one.
+    pub(super) fn has_lapsed(&self, user: Address) -> bool {
+        let is_theirs = |name: &str| self.state.holder(name) == Some(user);
+        let fleet = self.config.fleet.as_ref().filter(|_| self.is_roster_stale());
+        self.state.grant_of(user).is_none()
+            && fleet.is_some_and(|it| self.state.fleet.followers(it.fleet).any(is_theirs))
+    }
+
     /// Whether the clocks disagree on whether the user may still run the task.
     pub(super) fn is_grant_in_doubt(&self, user: &str, task: &str) -> bool {
         let grants = self.fleet.expiring.get(user);

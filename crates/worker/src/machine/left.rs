@@ -41,12 +41,16 @@ pub struct Left {
     cancels: VecDeque<Undecided>,
     /// Those that were tried and have no record yet, as when their key must first be claimed.
     unrecorded: Vec<Undecided>,
+    /// How many keys were spent when those were last looked at.
+    keys_spent: usize,
     /// Cancels by key that have expired, and so cannot spend their keys. They are answered last, and
     /// until then cancel each left request of their user for that key.
     expired: Vec<((Address, Family), Undecided)>,
     due: VecDeque<Undecided>,
     /// Until the next recheck.
     waiting: Vec<Undecided>,
+    /// Of users whose grants have run out, until the roster says whether they were renewed.
+    lapsed: Vec<Undecided>,
     /// The wish that is being tried has had an answer that needs no record.
     pub is_declared: bool,
 }
@@ -82,8 +86,15 @@ impl Left {
             && self.items.values().any(|it| it.cancels.contains(&job))
     }
 
+    fn push(&mut self, undecided: Undecided) {
+        match undecided.wish {
+            Wish::Cancel(_) | Wish::CancelId(_) => self.cancels.push_back(undecided),
+            Wish::Announce(..) | Wish::Submit(_) => self.due.push_back(undecided),
+        }
+    }
+
     fn has_recorded_cancels(&self) -> bool {
-        self.cancels.is_empty() && self.unrecorded.is_empty()
+        self.cancels.is_empty() && self.lapsed.is_empty() && self.unrecorded.is_empty()
     }
 
     pub fn needs_rechecks(&self) -> bool {
@@ -94,14 +105,25 @@ impl Left {
 impl<D: Disk> Worker<D> {
     pub(super) fn advance_left(&mut self) -> Result {
         self.journal.take_left().into_iter().for_each(|item| self.open_left(&item));
-        let Left { cancels, unrecorded, .. } = &mut self.left;
-        cancels.extend(unrecorded.extract_if(.., |it| self.state.jobs.contains_key(&it.job)));
+        if !self.is_roster_stale() {
+            mem::take(&mut self.left.lapsed).into_iter().for_each(|it| self.left.push(it));
+        }
+        let Left { cancels, unrecorded, keys_spent, .. } = &mut self.left;
+        // A job that was just accepted may have the key of one, and must not start ahead of it.
+        let has_new_key = mem::replace(keys_spent, self.state.keys.len()) != *keys_spent;
+        let is_due = |it: &mut Undecided| has_new_key || self.state.jobs.contains_key(&it.job);
+        cancels.extend(unrecorded.extract_if(.., is_due));
         for _ in 0..WISHES_PER_STEP {
             let next = match self.left_can_go_on() {
                 true => self.left.cancels.pop_front().or_else(|| self.left.due.pop_front()),
                 false => None,
             };
             let Some(undecided) = next else { break };
+            self.update_grants()?;
+            if self.has_lapsed(self.left.items[&undecided.item].user.address()) {
+                self.left.lapsed.push(undecided);
+                continue;
+            }
             match self.is_too_late_to_spend(&undecided)? {
                 Some(key) => self.left.expired.push((key, undecided)),
                 None => self.try_wish(undecided)?,
@@ -135,7 +157,8 @@ impl<D: Disk> Worker<D> {
 
     /// At least all that were left before the mirrors got that entry.
     pub(super) fn has_obeyed_left_cancels(&self, entry: u64) -> bool {
-        self.left.cancels.is_empty() && self.journal.has_read_left(entry)
+        let Left { cancels, lapsed, .. } = &self.left;
+        cancels.is_empty() && lapsed.is_empty() && self.journal.has_read_left(entry)
     }
 
     fn open_left(&mut self, item: &Item) {
@@ -165,11 +188,7 @@ impl<D: Disk> Worker<D> {
                 }
             };
             cancels.extend(matches!(wish, Wish::Cancel(_)).then_some(job));
-            let queue = match wish {
-                Wish::Cancel(_) | Wish::CancelId(_) => &mut self.left.cancels,
-                Wish::Announce(..) | Wish::Submit(_) => &mut self.left.due,
-            };
-            queue.push_back(Undecided { item: id, job, wish, inputs });
+            self.left.push(Undecided { item: id, job, wish, inputs });
             undecided += 1;
         }
         if undecided == 0 {

@@ -69,7 +69,11 @@ impl<D: Disk> Worker<D> {
     ) -> Result {
         let signer = permit.user.address();
         let reader = self.reader_behind(signer, job)?;
-        if reader.is_none() && self.may_be_renewed(signer) {
+        if reader.is_none() && self.has_lapsed(signer) {
+            let why = "its worker to read the fleet's roster".into();
+            self.sessions.send(caller.session, WorkerMessage::Waiting(ticket, why));
+            return Ok(());
+        } else if reader.is_none() && self.may_be_renewed(signer) {
             self.sessions.send(caller.session, WorkerMessage::Waiting(ticket, UNRELEASED.into()));
             return Ok(());
         }
@@ -147,8 +151,12 @@ impl<D: Disk> Worker<D> {
     /// A replaced key reads nothing, but a refusal would fail a job that the new one may yet release.
     fn may_be_renewed(&self, signer: Address) -> bool {
         let State { grants, clock, .. } = &self.state;
-        let mut replaced =
-            grants.values().filter(|it| it.address == signer).filter_map(|it| it.replaced);
+        // It may have been rotated before that, and only the name's last key has the mark.
+        let own = grants.values().filter(|it| it.address == signer);
+        let since = own.flat_map(|own| {
+            grants.values().filter(move |it| it.name == own.name && it.ended >= own.ended)
+        });
+        let mut replaced = since.filter_map(|it| it.replaced);
         replaced.any(|at| !clock.has_aged(&at, RETENTION_MS))
     }
 

@@ -279,6 +279,14 @@ impl Admin<'_> {
         let rows = statuses[0][list].as_array();
         let rows = rows.with_context(|| format!("no answer from {name}, so nothing was sent"))?;
         ensure!(prefix.as_deref() != Some(""), "the ID is empty");
+        // Somebody who ends their own pause may not know of a gap.
+        let (rows, gaps): (Vec<_>, Vec<_>) =
+            rows.iter().partition(|row| prefix.is_some() || row["waiting_for"].is_null());
+        if let Some(why) = gaps.first().and_then(|row| row["waiting_for"].as_str())
+            && rows.is_empty()
+        {
+            bail!("only its ID ends the pause of {name}, which waits for {}", text::line(why));
+        }
         let ids = rows.iter().filter_map(|row| row[field].as_str());
         match Vec::from_iter(ids.filter(|id| id.starts_with(prefix.as_deref().unwrap_or(""))))[..] {
             [id] => Ok(id.into()),
