@@ -197,7 +197,7 @@ impl Client {
 
     fn fetch(&self, job: String, dir: PathBuf) -> PyResult<Call> {
         self.call(|client| async move {
-            let saved = client.fetch(client.resolve(&job).await?, &dir, |_| {}).await?;
+            let saved = client.fetch(client.resolve_afresh(&job).await?, &dir, |_| {}).await?;
             let renamed = saved.renamed.into_iter().map(|it| (it.path, it.saved_as));
             Ok((
                 Vec::from_iter(saved.files.into_iter().map(|file| file.path)),
@@ -282,6 +282,7 @@ impl Client {
         let open = lock(&self.open);
         let (client, runtime) =
             open.as_ref().ok_or_else(|| plain_failure("the client is closed"))?;
+        client.home().check_identity().map_err(failure)?;
         Ok((client.clone(), runtime.handle().clone()))
     }
 

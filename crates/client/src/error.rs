@@ -116,6 +116,14 @@ pub enum Error {
     )]
     PendingCancel(JobId),
     #[error(
+        "a job or a cancel of yours is left for {0}, which is off, and would not obey it from an \
+         identity that was replaced; try again once it is on. If your key was stolen, have the \
+         fleet's administrator revoke it now"
+    )]
+    PendingLeft(String),
+    #[error("this home's identity was replaced after the client was opened; open a new client")]
+    Replaced,
+    #[error(
         "the outbox {path:?} is damaged at byte {offset}, so a request that was sent may be missing \
          from it; `sealrun repair` keeps all that is readable"
     )]
@@ -152,7 +160,7 @@ impl Error {
             Self::NameTaken(_) => "name_taken",
             Self::Unreachable { .. } => "unreachable",
             Self::OtherRelay(_) => "other_relay",
-            Self::Denied(..) => "denied",
+            Self::Denied(..) | Self::Replaced => "denied",
             Self::Fleet(error) => error.code(),
             Self::Plan(error) => error.code(),
             Self::Spec { source, .. } => source.code(),
@@ -163,7 +171,10 @@ impl Error {
             Self::KeyHeld { .. } => "key_held",
             Self::Ambiguous(_) | Self::AmbiguousKey(..) => "ambiguous_job",
             Self::NotOver(_) => "not_over",
-            Self::Unsent(_) | Self::PendingJob(_) | Self::PendingCancel(_) => "pending",
+            Self::Unsent(_)
+            | Self::PendingJob(_)
+            | Self::PendingCancel(_)
+            | Self::PendingLeft(_) => "pending",
             Self::NotLeft(_, why) | Self::CancelNotLeft(_, why) | Self::EarlierNotLeft(why) => {
                 why.code()
             }

@@ -141,6 +141,14 @@ impl Home {
         self.dir.join("listings")
     }
 
+    /// Fails if another process has changed keys. Workers ignore the old one, and do not say why.
+    pub fn check_identity(&self) -> Result<()> {
+        match read_identity(&self.dir.join(IDENTITY)) {
+            Ok(Some(present)) if present.address() != self.address() => Err(Error::Replaced),
+            _ => Ok(()),
+        }
+    }
+
     pub(crate) fn is_rotating(&self) -> bool {
         self.dir.join(NEXT_IDENTITY).exists()
     }

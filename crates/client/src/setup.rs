@@ -85,6 +85,10 @@ pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Add
     }
     let mut all = Vec::from_iter(workers.iter().map(|it| it.address).chain(in_fleets.clone()));
     ensure_answered(&old, &all).await?;
+    // The roster may have the new key already, and then nothing is gained by waiting.
+    if !home.is_rotating() {
+        ensure_nothing_left(&old, &fleets).await?;
+    }
     all.truncate(sealrun_protocol::source::MAX_BORROWERS);
     let borrowers = all;
     workers.retain(|it| !in_fleets.contains(&it.address));
@@ -150,6 +154,14 @@ async fn ensure_answered(old: &Client, workers: &[Address]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Nor what another machine has left under it. Only a fleet's worker can be off during a rotation.
+async fn ensure_nothing_left(old: &Client, fleets: &[Fleet]) -> Result<()> {
+    let workers = Vec::from_iter(fleets.iter().flat_map(Fleet::workers));
+    let answers = futures_util::future::join_all(workers.iter().map(|it| old.has_left(it.1))).await;
+    let waiting = workers.iter().zip(answers).find(|(_, has_left)| *has_left);
+    waiting.map_or(Ok(()), |((name, _), _)| Err(Error::PendingLeft(name.to_string())))
 }
 
 /// After [`Error::Damaged`], keeps every record that is readable. Returns how many bytes were not.

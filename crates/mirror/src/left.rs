@@ -110,6 +110,10 @@ impl Left {
         self.of(worker).any(|kept| kept.id == id)
     }
 
+    pub fn has_any(&self, worker: Address, user: Address) -> bool {
+        self.of(worker).any(|kept| kept.user == user)
+    }
+
     /// Of the worker's items, without their large inputs.
     pub fn bytes(&self, worker: Address) -> u64 {
         self.of(worker).map(|kept| kept.bytes).sum()

@@ -11,8 +11,8 @@
 //! Nothing here accepts a job. The worker judges each [`Wish`] as if its user had just sent it.
 
 use crate::{
-    Address, BlobId, Epoch, Hash, Identity, JobId, KeyProof, Label, PublicKeys, Rng, Signature,
-    codec, keys::KeyError, mailbox::MailboxKey, policy::Version, signed::Signed,
+    Address, BlobId, Epoch, GrantId, Hash, Identity, JobId, KeyProof, Label, PublicKeys, Rng,
+    Signature, codec, keys::KeyError, mailbox::MailboxKey, policy::Version, signed::Signed,
 };
 use minicbor::{Decode, Encode};
 
@@ -55,6 +55,9 @@ pub struct Cover {
     /// That of its requests, which the worker would not run in any other. `None` for cancels.
     #[n(4)]
     pub epoch: Option<Epoch>,
+    /// Likewise.
+    #[n(5)]
+    pub grant: Option<GrantId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -128,6 +131,9 @@ pub enum Answer {
     /// The policy names another epoch than the cover.
     #[n(4)]
     OtherEpoch,
+    /// The policy names another grant for the user than the cover.
+    #[n(5)]
+    OtherGrant,
 }
 
 /// What an item would have exceeded.
@@ -232,6 +238,7 @@ mod tests {
             blobs: Vec::new(),
             cancels: true,
             epoch: None,
+            grant: None,
         };
         let wishes = vec![Wish::CancelId(JobId([1; 32]))];
         let item = Item::new(&ada, worker.public(), cover, wishes.clone(), &mut rng).unwrap();

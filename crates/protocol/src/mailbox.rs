@@ -101,11 +101,19 @@ pub enum Message {
     #[n(2)]
     Searched(#[n(0)] Address, #[n(1)] u64, #[n(2)] u32),
     /// Asks which mirrors this worker has. The number is random, so that nobody answers unasked.
+    /// It may also ask whether a user has [left](crate::left) anything for that worker.
     #[n(3)]
-    Locate(#[n(0)] Address, #[n(1)] u64),
+    Locate(#[n(0)] Address, #[n(1)] u64, #[n(2)] Option<Address>),
     /// Repeats the question, and adds the mirror that answers and the members as it last knew them.
+    /// The last field says whether it keeps an item of that user.
     #[n(4)]
-    Located(#[n(0)] Address, #[n(1)] u64, #[n(2)] Address, #[n(3)] Vec<Address>),
+    Located(
+        #[n(0)] Address,
+        #[n(1)] u64,
+        #[n(2)] Address,
+        #[n(3)] Vec<Address>,
+        #[n(4)] Option<bool>,
+    ),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

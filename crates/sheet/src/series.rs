@@ -8,7 +8,7 @@
 //! A series that `--again` began is marked until its end has been seen, or repeating that command
 //! after a crash would begin one more.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, hash_map};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -41,6 +41,8 @@ pub struct Series {
 struct Earlier {
     series: Hash,
     shared: HashSet<Hash>,
+    /// How many rows those are, with their replicates.
+    shared_rows: usize,
     /// Half of the shorter one's rows, with keys or without, are in the other.
     is_version: bool,
 }
@@ -79,8 +81,9 @@ impl Series {
         let keyless = works.iter().flatten().copied().collect();
         let (series, is_known) = find(&*dir, all, keyless, path, rerun, rng)?;
         let (mut seen, adopted) = (HashMap::new(), adopted(&*dir, series)?);
-        let mut tag = |work: Hash| {
-            let series = adopted.get(&work).unwrap_or(&series);
+        let series_of = |work: Hash| *adopted.get(&work).unwrap_or(&series);
+        let works = as_run(&*dir, rows, works, series_of)?;
+        let mut tag = |(series, work): (Hash, Hash)| {
             // Identical rows are replicates, each with its own job.
             let replicate: u64 = *seen.entry(work).and_modify(|count| *count += 1).or_default();
             Hash::labelled(
@@ -108,11 +111,7 @@ fn as_first_written(dir: &dyn Folder, rows: &[Job]) -> Result<Vec<Hash>> {
         Some(key) => Hash::labelled("sealrun/1/sheet/key", &[&work.0, key.as_bytes()]),
         None => work,
     };
-    let text = |row: &Job| {
-        let work =
-            serde_json::json!([row.worker, row.task, Vec::from_iter(&row.params)]).to_string();
-        with_key(row, Hash::labelled("sealrun/1/sheet/row", &[work.as_bytes()]))
-    };
+    let text = |row: &Job| with_key(row, text_of(row));
     let mut all = Vec::from_iter(rows.iter().map(text));
     let meanings =
         Vec::from_iter(rows.iter().map(|row| [row.meaning, row.cells].map(|it| with_key(row, it))));
@@ -142,6 +141,49 @@ fn as_first_written(dir: &dyn Folder, rows: &[Job]) -> Result<Vec<Hash>> {
         save(dir, &format!("{}.meanings", Hash::of(&new)), &new)?;
     }
     Ok(all)
+}
+
+fn text_of(row: &Job) -> Hash {
+    let text = serde_json::json!([row.worker, row.task, Vec::from_iter(&row.params)]).to_string();
+    Hash::labelled("sealrun/1/sheet/row", &[text.as_bytes()])
+}
+
+/// Each row's series, and its name there. The words that it was first written in may have run in that
+/// series under other defaults, and then it goes by its meaning.
+fn as_run(
+    dir: &dyn Folder,
+    rows: &[Job],
+    works: Vec<Option<Hash>>,
+    series_of: impl Fn(Hash) -> Hash,
+) -> Result<Vec<Option<(Hash, Hash)>>> {
+    // For a series and a work: each text, set of cells or meaning that it was given with, and its name then.
+    let mut known = HashMap::<_, HashMap<Hash, Hash>>::new();
+    for series in BTreeSet::from_iter(works.iter().flatten().map(|work| series_of(*work))) {
+        for [work, given, name] in lists(dir, series, "run")? {
+            known.entry((series, work)).or_default().insert(given, name);
+        }
+    }
+    let (mut names, mut new) = (Vec::new(), BTreeMap::<_, Vec<u8>>::new());
+    for (row, work) in rows.iter().zip(works) {
+        names.push(work.map(|work| {
+            let series = series_of(work);
+            let given = known.entry((series, work)).or_default();
+            let ways = [text_of(row), row.cells, row.meaning];
+            let found = ways.iter().find_map(|it| given.get(it)).copied();
+            let name = found.unwrap_or(if given.is_empty() { work } else { row.meaning });
+            // Once it has a job, its meaning under today's defaults says nothing of that.
+            let has_job = given.values().any(|it| *it == name);
+            for &it in &ways[..if has_job { 2 } else { 3 }] {
+                if let hash_map::Entry::Vacant(place) = given.entry(it) {
+                    place.insert(name);
+                    new.entry(series).or_default().extend([work.0, it.0, name.0].as_flattened());
+                }
+            }
+            (series, name)
+        }));
+    }
+    new.iter().try_for_each(|(series, bytes)| add_list(dir, *series, "run", bytes))?;
+    Ok(names)
 }
 
 /// The series is on disk before any of its jobs can be.
@@ -215,7 +257,10 @@ fn mark(series: Hash) -> String {
 fn continued(earlier: &[Earlier], of_path: Option<Hash>, keyless: usize) -> Option<Choice> {
     let is_own = |it: &&Earlier| Some(it.series) == of_path;
     let is_related = |it: &&Earlier| {
-        is_own(it) || it.is_version || it.shared.len() > CONTROL_ROWS.min((keyless - 1) / 2)
+        is_own(it)
+            || it.is_version
+            || it.shared_rows > CONTROL_ROWS
+            || 2 * it.shared.len() >= keyless
     };
     // Of those that share most, the path's own.
     let closest = earlier.iter().filter(is_related).max_by_key(|it| (it.shared.len(), is_own(it)));
@@ -238,38 +283,62 @@ fn adopt(dir: &dyn Folder, series: Hash, pasted: &BTreeMap<Hash, Hash>) -> Resul
             pairs.extend([row.0, theirs.get(row).unwrap_or(other).0].as_flattened());
         }
     }
-    if pairs.is_empty() {
-        return Ok(());
-    }
-    save(dir, &format!("{series}.{:.32}.adopted", Hash::of(&pairs)), &pairs)
+    add_list(dir, series, "adopted", &pairs)
 }
 
 /// The rows that have their jobs in another series, each with that series.
 fn adopted(dir: &dyn Folder, series: Hash) -> Result<BTreeMap<Hash, Hash>> {
-    let (prefix, mut pairs) = (series.to_string(), BTreeSet::new());
-    for name in dir.names()?.iter().filter(|it| it.starts_with(&prefix) && it.ends_with(".adopted"))
-    {
-        pairs.extend(hashes(dir, name)?.as_chunks().0.iter().map(|&[row, from]| (row, from)));
+    Ok(lists(dir, series, "adopted")?.into_iter().map(|[row, from]| (row, from)).collect())
+}
+
+/// Each list is a file of its own, so that two processes never replace each other's.
+fn add_list(dir: &dyn Folder, series: Hash, kind: &str, bytes: &[u8]) -> Result<()> {
+    if bytes.is_empty() {
+        return Ok(());
     }
-    Ok(pairs.into_iter().collect())
+    save(dir, &format!("{series}.{:.32}.{kind}", Hash::of(bytes)), bytes)
+}
+
+/// The entries of all a series' lists of one kind.
+fn lists<const N: usize>(
+    dir: &dyn Folder,
+    series: Hash,
+    kind: &str,
+) -> Result<BTreeSet<[Hash; N]>> {
+    let (prefix, mut entries) = (series.to_string(), BTreeSet::new());
+    for name in dir.names()?.iter().filter(|it| it.starts_with(&prefix) && it.ends_with(kind)) {
+        entries.extend(hashes(dir, name)?.as_chunks().0);
+    }
+    Ok(entries)
 }
 
 /// Those that share most come last, and among them the latest.
 fn earlier(dir: &dyn Folder, rows: &[Hash], keyless: &HashSet<Hash>) -> Result<Vec<Earlier>> {
-    let (rows, mut found) = (HashSet::from_iter(rows.iter().copied()), Vec::new());
+    let (copies, mut found) = (count(rows), Vec::new());
     for list in dir.names()? {
         let Some(sheet) = list.strip_suffix(".rows") else { continue };
-        let theirs = HashSet::from_iter(hashes(dir, &list)?);
-        let shared = &theirs & keyless;
+        let theirs = count(&hashes(dir, &list)?);
+        let shared = HashSet::from_iter(theirs.keys().copied().filter(|it| keyless.contains(it)));
         if !shared.is_empty()
             && let Some(series) = load(dir, sheet)?
         {
-            let is_version = 2 * theirs.intersection(&rows).count() >= theirs.len().min(rows.len());
-            found.push((dir.replaced_at(&list)?, Earlier { series, shared, is_version }));
+            let common = theirs.keys().filter(|it| copies.contains_key(it)).count();
+            let is_version = 2 * common >= theirs.len().min(copies.len());
+            let shared_rows = shared.iter().map(|it| theirs[it].min(copies[it])).sum();
+            found.push((
+                dir.replaced_at(&list)?,
+                Earlier { series, shared, shared_rows, is_version },
+            ));
         }
     }
     found.sort_by_key(|(saved_at, it)| (it.shared.len(), *saved_at, it.series));
     Ok(found.into_iter().map(|(_, it)| it).collect())
+}
+
+fn count(rows: &[Hash]) -> HashMap<Hash, usize> {
+    let mut copies = HashMap::new();
+    rows.iter().for_each(|row| *copies.entry(*row).or_default() += 1);
+    copies
 }
 
 fn hashes(dir: &dyn Folder, name: &str) -> Result<Vec<Hash>> {

@@ -309,7 +309,7 @@ fn name_and_value(text: &str) -> Result<(String, String), String> {
 async fn find(client: &Client, Reference { job }: &Reference, stop: &Stop) -> Result<JobId> {
     let found = match stop.deadline() {
         Some(_) => stop.unless_interrupted(client.resolve_through_outage(job)).await,
-        None => stop.unless_interrupted(client.resolve(job)).await,
+        None => stop.unless_interrupted(client.resolve_afresh(job)).await,
     };
     Ok(found.ok_or_else(|| failure::coded("stopped", anyhow!("stopped by a signal")))??)
 }

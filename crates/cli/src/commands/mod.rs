@@ -60,6 +60,7 @@ async fn perform<T>(
     command: impl AsyncFnOnce(&Client) -> Result<T>,
 ) -> Result<T> {
     output::show_warnings();
+    crate::os::survive_file_limit();
     sealrun_storage::never_wait_for_threads();
     let usual = Options::default();
     let patience = time_limit.map_or(usual.patience, |it| it.clamp(LEAST_PATIENCE, usual.patience));

@@ -22,6 +22,12 @@ pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
     })
 }
 
+/// From now on, a write past the limit on a file's size fails, instead of ending the process.
+pub fn survive_file_limit() {
+    // The handler outlives its stream.
+    let _ = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()));
+}
+
 /// Makes one word of it, for the system's shell.
 pub fn quote(text: &str) -> String {
     shlex::try_quote(text).map_or_else(|_| text.into(), Cow::into_owned)

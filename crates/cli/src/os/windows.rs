@@ -34,3 +34,6 @@ pub fn make_private_command(folder: &str) -> String {
 pub fn file_behind(_: Stream) -> Option<(File, PathBuf)> {
     None
 }
+
+/// Windows has no such limit.
+pub fn survive_file_limit() {}

@@ -66,6 +66,7 @@ impl Client {
     /// Saves the sealed keys of every worker that this user administers. Call it before a rotation.
     pub async fn keep_backups(&self) -> Result<()> {
         let keep = async |(name, worker): (String, Address)| {
+            self.locate_mirrors(worker).await;
             let mirrors = self.state().core.book().mirrors_of(worker);
             match self.ask_for_keys(worker, mirrors, PATIENCE, Finder::has_heard_most).await {
                 Ok((_, envelope)) => {

@@ -40,7 +40,28 @@ impl Client {
         self.look(move |transaction| transaction.find_prefix(prefix)).await
     }
 
-    /// Like [`Client::resolve`], but asks a silent worker for as long as [`Client::within`] allows.
+    /// Like [`Client::resolve`], for a caller who wants the result. While no relay can be reached, a
+    /// key does not lead to an ended job, since the lab may have freed it for another.
+    pub async fn resolve_afresh(&self, reference: &str) -> Result<JobId> {
+        let id = self.resolve(reference).await?;
+        let is_cut_off = self.state().core.is_cut_off();
+        let Some((_, key)) = reference.split_once('/').filter(|_| is_cut_off) else {
+            return Ok(id);
+        };
+        let job = self.job(id).await?;
+        if !job.state.is_over() {
+            return Ok(id);
+        }
+        let mut answer = self.ask(job.worker_address, ClientMessage::Find(key.into())).await;
+        if let Err(Error::Unreachable { why, .. }) = &mut answer {
+            *why +=
+                &format!(". The key last led to job {id:.12}, which its ID finds with no relay");
+        }
+        answer?;
+        self.resolve(reference).await
+    }
+
+    /// Like [`Client::resolve_afresh`], but asks a silent worker for as long as [`Client::within`] allows.
     ///
     /// With no such limit, a search among several workers still ends: the ID may be mistyped, and
     /// the silent worker retired.
@@ -50,7 +71,7 @@ impl Client {
             (is_search && self.time_left().is_none(), tokio::time::Instant::now());
         loop {
             let is_over = || self.is_late() || (must_end && began.elapsed() >= SEARCH_FOR_ID);
-            match self.resolve(reference).await {
+            match self.resolve_afresh(reference).await {
                 Err(Error::Unreachable { .. }) if !is_over() => {}
                 answer => return answer,
             }

@@ -245,6 +245,28 @@ impl Client {
         error
     }
 
+    /// Asks around for a worker's present mirrors, which it may have changed since its last card.
+    pub(crate) async fn locate_mirrors(&self, worker: Address) {
+        let locate = async {
+            while self.pin(worker).await.is_err() {}
+            self.state().core.locate_mirrors(worker, Now::system());
+            self.send();
+            // An answer counts even after the attempt's end, and brings no news.
+            while self.state().core.awaits_members(worker) {
+                sleep(LOOKUP_RETRY / 10).await;
+            }
+        };
+        self.briefly_unless(locate, |_| false).await;
+    }
+
+    /// Whether the worker is silent, and its mirrors keep a request or a cancel that any of this
+    /// user's machines has left.
+    pub(crate) async fn has_left(&self, worker: Address) -> bool {
+        self.locate_mirrors(worker).await;
+        let has_left = self.state().core.has_left(worker);
+        has_left && self.briefly(worker, self.query(worker, ClientMessage::Tasks)).await.is_none()
+    }
+
     /// An absent worker cannot say that a key has run already, but its mirrors may have that job.
     pub(super) async fn learn_keys(&self, worker: Address, keys: &[&str]) {
         if keys.is_empty() || !self.state().core.is_absent(worker) {

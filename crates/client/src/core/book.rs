@@ -172,6 +172,12 @@ impl Book {
     pub fn consumer_elsewhere(&self, worker: Address, key: &str) -> Option<(JobId, &Entry)> {
         let consumes = |entry: &Entry| match (entry.key_scope(), entry.task()) {
             (Some(KeyScope::Worker), _) => true,
+            // It may have needed its key, before the task was renamed or the grant ended.
+            (None, Some(task))
+                if self.worker(entry.worker).is_none_or(|it| it.task(task).is_none()) =>
+            {
+                true
+            }
             (_, Some(task)) => [entry.worker, worker].iter().any(|at| self.requires_key(*at, task)),
             // A cancel consumes nothing, but may have found the key spent.
             (_, None) if entry.request.is_some() => {

@@ -24,6 +24,8 @@ pub(super) struct Locator {
     asked: BTreeSet<Address>,
     awaited: BTreeSet<Address>,
     awaits_list: bool,
+    /// A member keeps something that this user has left.
+    has_left: bool,
     /// `None` once the attempt has ended.
     pub give_up_at: Option<Duration>,
     rest_until: Duration,
@@ -47,6 +49,18 @@ impl Core {
         self.peers.get(&worker).is_some_and(|peer| peer.locator.give_up_at.is_some())
     }
 
+    /// Whether a member has said, when last located, that it keeps a request or a cancel of this user.
+    pub fn has_left(&self, worker: Address) -> bool {
+        self.peers.get(&worker).is_some_and(|peer| peer.locator.has_left)
+    }
+
+    /// Whether somebody who was asked for the members has neither answered nor is known to be away.
+    pub fn awaits_members(&self, worker: Address) -> bool {
+        self.peers
+            .get(&worker)
+            .is_some_and(|it| it.locator.awaits_list || !it.locator.awaited.is_empty())
+    }
+
     pub(super) fn locate_on_listed(&mut self, list: &[MirrorInfo], now: Now) {
         let up = list.iter().filter(|it| it.up).filter_map(|it| Some(it.keys.as_ref()?.address()));
         let up = Vec::from_iter(up);
@@ -65,13 +79,14 @@ impl Core {
     pub(super) fn handle_located(
         &mut self,
         (worker, nonce): (Address, u64),
-        mirror: Address,
+        (mirror, has_left): (Address, bool),
         members: Vec<Address>,
         now: Now,
     ) -> Option<()> {
         let Peer { locator, .. } = self.peers.get_mut(&worker)?;
         (locator.nonce == nonce && locator.awaited.remove(&mirror)).then_some(())?;
         if members.contains(&mirror) {
+            locator.has_left |= has_left;
             locator.rest_until = now.tick + REST;
             if !self.book.mirrors_of(worker).contains(&mirror) {
                 let earlier = self.book.worker(worker)?.listed.iter().copied();
@@ -96,7 +111,8 @@ impl Core {
 
     fn ask_for_members(&mut self, worker: Address, mirrors: Vec<Address>, now: Now) {
         let Some(Peer { locator, mailbox, .. }) = self.peers.get_mut(&worker) else { return };
-        let head = Envelope::Mailbox(Message::Locate(worker, locator.nonce)).encode();
+        let user = Some(self.identity.address());
+        let head = Envelope::Mailbox(Message::Locate(worker, locator.nonce, user)).encode();
         for mirror in mirrors {
             if locator.asked.len() < MAX_ASKED && locator.asked.insert(mirror) {
                 locator.awaited.insert(mirror);

@@ -150,8 +150,8 @@ impl Core {
                 self.ask_mirror(worker, rest, now);
                 Some(())
             }
-            Message::Located(worker, nonce, mirror, members) => {
-                self.handle_located((worker, nonce), mirror, members, now)
+            Message::Located(worker, nonce, mirror, members, has_left) => {
+                self.handle_located((worker, nonce), (mirror, has_left == Some(true)), members, now)
             }
             Message::Search(_) | Message::Locate(..) => None,
         }
@@ -249,6 +249,8 @@ impl Core {
         }
         mailbox.rest_until = now.tick + backoff(REST, mailbox.repeats, REST * MOST_GROWTH);
         mailbox.rounds_ended += 1;
+        // What is to be left may have waited for this.
+        self.active.insert(worker);
         self.searches_ended += 1;
         if !mailbox.keys.is_empty() {
             self.start_search(worker, now);
@@ -305,7 +307,9 @@ fn wanted(peer: &Peer, book: &Book, made_before_ms: u64) -> Vec<Name> {
         }
     }
     let mut jobs = Vec::from_iter(peer.tracked().filter_map(|job| Some((job, book.job(job)?))));
-    jobs.retain(|(_, entry)| entry.receipt.is_some() || entry.made_ms < Some(made_before_ms));
+    jobs.retain(|(_, entry)| {
+        entry.receipt.is_some() || entry.is_left_again() || entry.made_ms < Some(made_before_ms)
+    });
     jobs.sort_unstable_by_key(|(_, entry)| entry.order);
     for (job, entry) in jobs {
         names.push(Name::Outcome(job));

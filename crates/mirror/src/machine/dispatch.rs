@@ -26,8 +26,8 @@ impl<D: Disk> Mirror<D> {
             Ok(Envelope::Mailbox(Message::Search(search))) => {
                 return self.handle_read(Read::Search(search.into(), delivery.from), now);
             }
-            Ok(Envelope::Mailbox(Message::Locate(worker, nonce))) => {
-                return self.handle_locate(worker, nonce, delivery.from);
+            Ok(Envelope::Mailbox(Message::Locate(worker, nonce, user))) => {
+                return self.handle_locate(worker, nonce, user, delivery.from);
             }
             Ok(Envelope::Leave) => return self.handle_leave(delivery, now),
             Ok(Envelope::Policy(message)) => return self.handle_policy(*message, &delivery.data),

@@ -15,6 +15,7 @@ impl<D: Disk> Mirror<D> {
         &mut self,
         worker: Address,
         nonce: u64,
+        user: Option<Address>,
         from: Route,
     ) -> Result<(), Error> {
         let members = match self.store.worker(&worker).and_then(|log| log.moved_to().cloned()) {
@@ -24,7 +25,8 @@ impl<D: Disk> Mirror<D> {
                 policy.flat_map(|(it, _)| it.members).flatten().map(|member| member.0).collect()
             }
         };
-        let answer = Message::Located(worker, nonce, self.identity.address(), members);
+        let has_left = user.map(|user| self.left.has_any(worker, user));
+        let answer = Message::Located(worker, nonce, self.identity.address(), members, has_left);
         let datagram = Datagram::new(from, Envelope::Mailbox(answer).encode());
         self.commands.push_back(LinkCommand::Send(datagram));
         Ok(())

@@ -117,12 +117,12 @@ fn the_latest_redirect_is_kept_and_shown_to_clients_and_drops_nothing() {
         (chain.at(4), Some(redirect(&rig, 1, 9)))
     );
 
-    let head = Envelope::Mailbox(Message::Locate(rig.address(1), 1)).encode();
+    let head = Envelope::Mailbox(Message::Locate(rig.address(1), 1, None)).encode();
     let delivery =
         Delivery { from: Route::control(rig.address(0)), head, data: Default::default() };
     rig.mirror.handle_link(&LinkEvent::Delivery(delivery), rig.now).unwrap();
     let Some(LinkCommand::Send(answer)) = rig.mirror.poll_command() else { panic!("no answer") };
-    let Ok(Envelope::Mailbox(Message::Located(.., members))) = Envelope::decode(&answer.to[0].1)
+    let Ok(Envelope::Mailbox(Message::Located(.., members, _))) = Envelope::decode(&answer.to[0].1)
     else {
         panic!("another answer")
     };

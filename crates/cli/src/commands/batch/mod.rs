@@ -156,10 +156,19 @@ async fn checked_sheet(client: &Client, args: &Batch) -> Result<Checked> {
         // `40.000` also leads to the job of `40`.
         let is_same = |own: &String| fold(own, Case::Folded) == fold(key, Case::Folded);
         let job = async { client.job(client.resolve(&reference).await?).await };
-        let is_spent = job.await.is_ok_and(|job| {
-            job.state != JobState::Refused && job.key.as_ref().is_none_or(is_same)
-        });
-        (!is_spent).then(|| problem.clone())
+        let message = match job.await {
+            Ok(job) if job.state != JobState::Refused && job.key.as_ref().is_none_or(is_same) => {
+                return None;
+            }
+            // The advice to change the key would spend a reagent again.
+            Err(error @ (Error::Unreachable { .. } | Error::AmbiguousKey(..))) => {
+                format!(
+                    "this key is taken only if it has run before, so do not change it yet: {error}"
+                )
+            }
+            _ => return Some(problem.clone()),
+        };
+        Some(Problem { message, ..problem.clone() })
     };
     let problems = join_all(checked.unless_spent.iter().map(unless_spent)).await;
     let problems = Vec::from_iter(problems.into_iter().flatten());

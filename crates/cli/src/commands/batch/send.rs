@@ -217,7 +217,10 @@ impl Queue {
         self.extra_bytes = window.clamp(WINDOW_BYTES[0], WINDOW_BYTES[1]) - WINDOW_BYTES[0];
         if let Some(&Error::NotLeft(
             _,
-            why @ (NotLeft::Full(_) | NotLeft::NotListed | NotLeft::OtherEpoch),
+            why @ (NotLeft::Full(_)
+            | NotLeft::NotListed
+            | NotLeft::OtherEpoch
+            | NotLeft::OtherGrant),
         )) = error
         {
             self.refusal = Some(why);

@@ -173,6 +173,7 @@ impl Sent {
         let refusal = |mirror: &Address| match self.answers.get(mirror)? {
             Answer::NotListed => Some(NotLeft::NotListed),
             Answer::OtherEpoch => Some(NotLeft::OtherEpoch),
+            Answer::OtherGrant => Some(NotLeft::OtherGrant),
             Answer::Full(limit) => Some(NotLeft::Full(*limit)),
             Answer::Kept | Answer::Elsewhere => None,
         };

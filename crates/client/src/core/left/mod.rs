@@ -11,7 +11,7 @@ use super::{Book, Core, Entry, Event, Fact, Record, peer::Peer};
 use inputs::Inputs;
 use items::{Items, Members};
 use sealrun_protocol::{
-    Address, Epoch, JobId, Now,
+    Address, Epoch, GrantId, JobId, Now,
     blob::Shape,
     job::Blob,
     left::{Cover, Item, Limit, MAX_BLOBS, SignedWord, Wish},
@@ -37,6 +37,8 @@ pub enum NotLeft {
     Expired,
     /// The saved card is from before the worker's present epoch.
     OtherEpoch,
+    /// Or from before the user's present grant.
+    OtherGrant,
 }
 
 /// The worker may have refused what was left, and the mirrors may have dropped or lost it. So a
@@ -104,15 +106,15 @@ impl Leaving {
         }
     }
 
-    /// The next item's wishes, all of one step and one epoch.
+    /// The next item's wishes, all of one step, one epoch and one grant.
     fn pack(&mut self, book: &Book) -> Option<(Step, Vec<JobId>)> {
         let (step, mut jobs, mut bytes) = (self.due.first()?.0, Vec::new(), 0);
         while let Some(&(_, _, job)) = self.due.first().filter(|next| next.0 == step) {
             let entry = book.job(job).filter(|_| step != Step::Announce);
             bytes += entry.map_or(0, Entry::saved_bytes);
-            let epoch = |job| book.job(job).and_then(Entry::epoch);
+            let terms = |job| book.job(job).and_then(Entry::terms);
             let is_full = bytes > ITEM_BYTES || jobs.len() == MAX_BLOBS;
-            if jobs.first().is_some_and(|&first| is_full || epoch(first) != epoch(job)) {
+            if jobs.first().is_some_and(|&first| is_full || terms(first) != terms(job)) {
                 break;
             }
             self.due.pop_first();
@@ -133,12 +135,17 @@ impl Entry {
             }
     }
 
-    fn epoch(&self) -> Option<Epoch> {
-        Some(self.request.as_ref()?.0.epoch)
+    /// What its request took from the worker's card.
+    fn terms(&self) -> Option<(Epoch, GrantId)> {
+        self.request.as_ref().map(|(request, _)| (request.epoch, request.grant))
     }
 
     pub fn is_left(&self) -> bool {
         self.left && (self.cancel || self.leaving != Standing::Asked)
+    }
+
+    pub(super) fn is_left_again(&self) -> bool {
+        self.left && self.leaving == Standing::Asked
     }
 
     pub fn is_cancel_left(&self) -> bool {
@@ -248,7 +255,13 @@ impl Core {
         for (job, step, result) in ended {
             self.end_step(job, step, result, now);
         }
-        while is_off && self.peers[&worker].leaving.items.has_room() {
+        if is_off && self.next_may_be_refused(worker) {
+            self.advance_search(worker, now);
+        }
+        while is_off
+            && self.peers[&worker].leaving.items.has_room()
+            && !(self.is_searching(worker) && self.next_may_be_refused(worker))
+        {
             let Some((step, jobs)) = self.peers.get_mut(&worker)?.leaving.pack(&self.book) else {
                 break;
             };
@@ -260,9 +273,18 @@ impl Core {
         Some(())
     }
 
+    /// Whether the next request to be left has been left before, so that a deposit may say that the
+    /// worker has turned it away.
+    fn next_may_be_refused(&self, worker: Address) -> bool {
+        self.peers[&worker].leaving.due.first().is_some_and(|&(step, _, job)| {
+            step != Step::Cancel && self.book.job(job).is_some_and(Entry::is_left_again)
+        })
+    }
+
     fn seal_item(&mut self, worker: Address, step: Step, jobs: Vec<JobId>, now: Now) -> Option<()> {
         let cancels = step == Step::Cancel;
-        let mut cover = Cover { worker, lifetime_ms: 0, blobs: Vec::new(), cancels, epoch: None };
+        let mut cover =
+            Cover { worker, lifetime_ms: 0, blobs: Vec::new(), cancels, epoch: None, grant: None };
         let (mut wishes, mut sealed) = (Vec::new(), Vec::new());
         for job in jobs {
             let entry = self.book.job(job)?;
@@ -288,7 +310,7 @@ impl Core {
             let blob = entry.inputs().filter(|_| !cancels).map(|(blob, _)| blob);
             cover.blobs.extend(blob.map(|blob| (blob.id, Shape { len: blob.len }.pieces())));
             cover.lifetime_ms = cover.lifetime_ms.max(lifetime_ms);
-            cover.epoch = entry.epoch().filter(|_| !cancels);
+            (cover.epoch, cover.grant) = entry.terms().filter(|_| !cancels).unzip();
             wishes.push(wish);
             sealed.push(job);
         }
@@ -342,7 +364,7 @@ impl NotLeft {
     /// See [`crate::Error::code`].
     pub fn code(self) -> &'static str {
         match self {
-            Self::NoPolicy | Self::OtherEpoch => "unreachable",
+            Self::NoPolicy | Self::OtherEpoch | Self::OtherGrant => "unreachable",
             Self::NotListed => "not_allowed",
             Self::Full(_) => "left_quota",
             Self::Expired => "bad_ttl",
@@ -361,6 +383,10 @@ impl std::fmt::Display for NotLeft {
                 Self::OtherEpoch => return f.write_str(
                     "the worker's journal has changed epoch since this machine last reached it, so \
                      it would not run this. Repeat it with --again once the worker is on",
+                ),
+                Self::OtherGrant => return f.write_str(
+                    "your access was given anew since this machine last reached the worker, so it \
+                     would not run this. Repeat it with --again once the worker is on",
                 ),
                 Self::Expired => return f.write_str("its --ttl is over"),
                 Self::Full(Limit::Room) => return f.write_str("they have too little room"),
