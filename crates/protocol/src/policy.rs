@@ -10,7 +10,7 @@
 //! ```
 
 use crate::{
-    Address, BlobId, Epoch, Hash, Identity, KeyProof, Label, Signature, codec,
+    Address, BlobId, Epoch, GrantId, Hash, Identity, KeyProof, Label, Signature, codec,
     fleet::GrantTag,
     mailbox::{ByteTag, Deposit, Slip},
 };
@@ -57,6 +57,9 @@ pub struct Rules {
     /// The journal's, so that no request for another is confirmed as left.
     #[n(5)]
     pub epoch: Option<Epoch>,
+    /// Likewise for a grant.
+    #[n(6)]
+    pub regrants: Option<Regrants>,
 }
 
 /// When the grants of some readers expire. The worker may be off then, so the mirrors must know.
@@ -79,6 +82,11 @@ pub struct End {
     #[n(1)]
     pub grant: GrantTag,
 }
+
+/// The present grants of the readers who may have had another.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Regrants(#[n(0)] BTreeMap<ByteArray<16>, GrantId>);
 
 /// The identities with a live grant, and the audiences that each is in. An audience stands for a
 /// user's name or a group. A blob names audiences, so its own list need not follow their changes.
@@ -210,6 +218,12 @@ impl Rules {
         self.backups.iter().find(|backup| backup.holder == holder)
     }
 
+    /// Whether the user is known to have another grant now.
+    pub fn has_replaced(&self, user: Address, grant: GrantId) -> bool {
+        let present = self.regrants.as_ref().and_then(|it| it.0.get(&prefix(&user.0)));
+        present.is_some_and(|present| *present != grant)
+    }
+
     /// Leaves out the readers for whom an entry has no room. Only the worker itself serves those.
     pub fn fitted(mut self) -> Self {
         let mut excess = codec::encoded_len(&self).saturating_sub(MAX_RULES_BYTES);
@@ -219,6 +233,8 @@ impl Rules {
             let end = self.ends.as_mut().and_then(|ends| ends.readers.remove(&reader));
             let end_bytes = end.map_or(0, |end| reader.len() + codec::encoded_len(&end));
             excess = excess.saturating_sub(reader.len() + 8 * audiences.len() + end_bytes);
+            let grant = self.regrants.as_mut().and_then(|it| it.0.remove(&reader));
+            excess = excess.saturating_sub(grant.map_or(0, |it| reader.len() + it.0.len()));
         }
         self
     }
@@ -237,6 +253,12 @@ impl Ends {
 
     pub fn of(&self, reader: Address) -> Option<End> {
         self.readers.get(&prefix(&reader.0)).copied()
+    }
+}
+
+impl FromIterator<(Address, GrantId)> for Regrants {
+    fn from_iter<I: IntoIterator<Item = (Address, GrantId)>>(grants: I) -> Self {
+        Self(grants.into_iter().map(|(reader, grant)| (prefix(&reader.0), grant)).collect())
     }
 }
 

@@ -289,7 +289,8 @@ impl Client {
             (draft.inputs, draft.plain_inputs, spool) = (Some(payload), plain, sealed);
         }
         if let Some(name) = draft.intent {
-            draft.intent = Some(self.intent(name, contents).await?);
+            let intent = self.intent(name, contents).await?;
+            draft.intent = Some(self.intent_for_sources(intent, &draft).await?);
         }
         Ok((draft, spool))
     }
@@ -332,6 +333,26 @@ impl Client {
             ..Draft::new(worker, Action::Run(task))
         };
         Ok(Outline { draft, files, urls })
+    }
+
+    /// A source's key leads to another job once the lab has freed it, and that is other work too. The
+    /// intent alone stands for the sources that it was first submitted with.
+    async fn intent_for_sources(&self, intent: Hash, draft: &Draft) -> Result<Hash> {
+        let jobs = |sources: &[Source]| BTreeSet::from_iter(sources.iter().map(|it| it.job.0));
+        let Some(own) = draft.sources.as_deref().map(jobs) else { return Ok(intent) };
+        let ids = Vec::from_iter(own.iter().copied()).concat();
+        let other = Hash::labelled("sealrun/1/client/intent/sources", &[&intent.0, &ids]);
+        self.transact(move |transaction| {
+            [intent, other].into_iter().try_for_each(|tag| transaction.recall_tagged(tag))?;
+            let state = transaction.state();
+            let book = state.core.book();
+            let has_changed = book.tagged(intent).any(|(_, entry)| {
+                let theirs = entry.request.as_ref().and_then(|it| it.0.sources.as_deref());
+                !entry.is_turned_away() && theirs.is_some_and(|theirs| jobs(theirs) != own)
+            });
+            Ok(if has_changed || book.tagged(other).next().is_some() { other } else { intent })
+        })
+        .await
     }
 
     /// The caller knows only the paths of the inputs, and other contents are other work. A home may

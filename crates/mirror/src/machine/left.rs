@@ -106,6 +106,12 @@ impl<D: Disk> Mirror<D> {
             return Ok(Answer::NotListed);
         } else if item.cover.epoch.zip(policy.rules.epoch).is_some_and(|(its, own)| its != own) {
             return Ok(Answer::OtherEpoch);
+        } else if item
+            .cover
+            .grant
+            .is_some_and(|it| policy.rules.has_replaced(item.user.address(), it))
+        {
+            return Ok(Answer::OtherGrant);
         } else if self.left.has(worker, item.id()) {
             return Ok(Answer::Kept);
         }

@@ -139,6 +139,11 @@ impl<D: Disk> Worker<D> {
             Some(grant) => self.spent_for(job, &request, grant)?,
             None => None,
         };
+        let spent = match spent {
+            // It is then refused as a new key.
+            Some(Spent::Own(used)) if !cancel && self.may_mean_another(&request, used.job)? => None,
+            spent => spent,
+        };
         let id = grant.as_ref().map_or(request.grant, |grant| grant.id);
         let head = Head { job, grant: id, deadline_ms: request.deadline_ms };
         let blob = request.inputs.as_ref().and_then(Payload::blob).cloned();
@@ -262,6 +267,18 @@ impl<D: Disk> Worker<D> {
     fn spent_for(&mut self, job: JobId, request: &Request, grant: &Grant) -> Result<Option<Spent>> {
         let Some(key) = &request.key else { return Ok(None) };
         self.spent(grant, key, request.task(), Some(job))
+    }
+
+    /// Whether a reagent's key, such as `40.000`, leads to the job of `40` but may stand for `40000`.
+    fn may_mean_another(&mut self, request: &Request, first: JobId) -> Result<bool> {
+        use sealrun_protocol::job_key::{Case, check_numbers, fold};
+        let consumes = request.task().is_some_and(|task| self.requires_key(task));
+        let key = request.key.as_ref().filter(|key| consumes && check_numbers(key).is_err());
+        let known = self.state.jobs.get(&first).filter(|it| it.key_scope.is_some()).copied();
+        let Some((key, known)) = key.zip(known) else { return Ok(false) };
+        let first: Request =
+            sealrun_protocol::codec::decode(&self.accepted(first, known)?.request.body)?;
+        Ok(first.key.is_some_and(|own| fold(&own, Case::Folded) != fold(key, Case::Folded)))
     }
 
     /// The answer to a request that the journal may once have had, and can no longer record.

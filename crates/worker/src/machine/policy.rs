@@ -8,7 +8,7 @@ use crate::{blobs::Call, state::record::Record};
 use sealrun_client::seal_recovery;
 use sealrun_protocol::{
     Address, BlobId, Hash, JobId, PublicKeys, Reader,
-    policy::{Backup, Ends, Readers, Rules, dated},
+    policy::{Backup, Ends, Readers, Regrants, Rules, dated},
     route::LinkCommand,
 };
 use sealrun_storage::Disk;
@@ -160,6 +160,7 @@ impl<D: Disk> Worker<D> {
             recoveries: recoveries.clone(),
             ends: self.ends(),
             epoch: Some(self.journal.epoch()),
+            regrants: Some(self.regrants()).filter(|it| *it != Regrants::default()),
             ..Rules::default()
         };
         if let Some(seq) = self.journal.set_rules(rules, self.state.last_deletion)? {
@@ -182,6 +183,15 @@ impl<D: Disk> Worker<D> {
             }
         }
         readers
+    }
+
+    fn regrants(&self) -> Regrants {
+        let ended = self.state.grants.values().filter(|grant| !grant.live);
+        let former = std::collections::BTreeSet::from_iter(ended.map(|grant| grant.address));
+        let live = self.state.live_grants();
+        live.filter(|it| former.contains(&it.address) || self.state.next_ended(&it.name) > 0)
+            .map(|grant| (grant.address, grant.id))
+            .collect()
     }
 
     fn ends(&self) -> Option<Ends> {

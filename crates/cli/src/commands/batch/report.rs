@@ -298,7 +298,10 @@ impl<'a> Report<'a> {
                 && THIS_SYSTEM.holds(key)
                 && !self.shared_names.contains(&folded_name(key))
         };
-        let name = job.key.as_ref().filter(usable).cloned();
+        // The home may know the job under another spelling of its key.
+        let row = self.followed.get(&job.request).and_then(|rows| rows.first());
+        let key = row.map_or(&job.key, |&index| &self.rows[index].key);
+        let name = key.as_ref().filter(usable).cloned();
         Some(out.join(name.unwrap_or_else(|| job.job.to_string())))
     }
 }
