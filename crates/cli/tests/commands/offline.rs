@@ -58,8 +58,10 @@ fn status_says_when_it_cannot_list_a_large_result() {
 fn a_download_that_never_moves_ends_with_the_wait() {
     let mut lab = Lab::start();
     lab.run("run lab script 'text=seq 200000 > big' --key K").exits(0);
+    let job = lab.run("status lab/K --json").json()["job"].as_str().unwrap().to_owned();
     lab.relay.kill();
-    let stalled = lab.run("fetch lab/K --out out --wait 1s --json").exits(1);
+    lab.run("fetch lab/K --out out --wait 1s").exits(1).says(&job[..12]);
+    let stalled = lab.run(&format!("fetch {job} --out out --wait 1s --json")).exits(1);
     assert!(!stalled.stderr.contains("trying on"), "{stalled:#?}");
     assert_eq!(stalled.json()["error"]["code"], "stalled");
     lab.start_relay();

@@ -384,8 +384,9 @@ fn a_result_is_collected_only_once_its_user_has_all_of_it() {
         lab.run(whole).exits(0);
     }
     eventually("the worker has heard", || uncollected(&lab) == "offline");
+    let job = lab.run("status lab/offline --json").json()["job"].as_str().unwrap().to_owned();
     lab.relay.kill();
-    lab.run("fetch lab/offline --out c").exits(0);
+    lab.run(&format!("fetch {job} --out c")).exits(0);
     lab.start_relay();
     lab.run("run lab use name=a").exits(0);
     eventually("a later command has told it", || uncollected(&lab).is_empty());
