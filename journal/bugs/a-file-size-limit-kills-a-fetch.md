@@ -7,8 +7,6 @@ processes by another.
 
 **Cause.** The client leaves that signal as it is. With the signal ignored, it gives a clear error.
 
-**Open.** It could ignore the signal itself.
+**Fix.** A user's commands catch the signal, so the write fails and they say why.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
-
-- `field/file-size-limit-kills-a-fetch.py`
+**Test.** `testing/regressions/field/file-size-limit-kills-a-fetch.py`.

@@ -7,10 +7,14 @@ WORKER/KEY` did too, although the key had run again from a laptop.
 
 **Cause.** A home answers a repeat from its outbox, and a key too if nobody else does.
 
-**Open.** The first is [kept on purpose](a-freed-key-still-gives-the-old-job.md), as the last guard against a second
-run, and `--again` lifts it.
+**Fix.** With no relay, `wait` and `fetch` no longer take a key for an ended job. They ask until their time is over, and
+the error names the job's ID, which still works offline. `status`, `logs` and `proof` give what is saved, as before.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
+**Cost.** Collecting by key needs a relay. Two tests that did so offline now use the ID.
 
-- `operator/plain-repeat-of-a-forgotten-key-gives-the-old-job.py`
-- `client/freed-key-gives-the-old-job-offline.py`
+**Open.** The plain repeat is [kept on purpose](a-freed-key-still-gives-the-old-job.md), and says how to run the job. Running it
+unasked would rerun every resumed sheet after a lab has forgotten keys for room, and drop the last guard once a ledger is lost.
+`operator/forgotten-key-still-gives-the-old-job.py` demands that nothing runs, so no program can pass both scripts.
+
+**Tests,** in `testing/regressions/`: `client/freed-key-gives-the-old-job-offline.py`, and
+`operator/plain-repeat-of-a-forgotten-key-gives-the-old-job.py`, which is expected to fail.
