@@ -42,6 +42,7 @@ pub(crate) struct Leader {
     membership: Membership,
     loss: Option<Loss>,
     has_noted_gap: bool,
+    pub has_warned_of_strangers: bool,
     doubts: BTreeMap<Address, Doubt>,
     /// The oldest entry that mirrors must keep, once that is committed, and an entry by which all
     /// the older results that are still needed have been named again.
@@ -77,6 +78,7 @@ impl Leader {
             membership: Membership::new(now),
             loss: None,
             has_noted_gap: false,
+            has_warned_of_strangers: false,
             doubts: BTreeMap::new(),
             head: None,
 

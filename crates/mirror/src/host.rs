@@ -160,6 +160,9 @@ impl Host {
             other => other?,
         };
         let memo = Memo::open(&memo_place, &dir, "mirror");
+        if let Err(error) = memo.supersede(mirror.identity().address()) {
+            tracing::warn!(%error, "an earlier folder of this mirror may still pass for current");
+        }
         let origin = Origin::open(&dir.join(STORE), |saved, is_copy| {
             mirror.judge_store(memo, saved, is_copy)
         })?;

@@ -19,6 +19,8 @@ pub struct Memo(Arc<Mutex<Kept>>);
 struct Kept {
     numbers: Option<Numbers>,
     file: Option<File>,
+    #[cfg(unix)]
+    path: Option<std::path::PathBuf>,
 }
 
 impl Memo {
@@ -50,7 +52,7 @@ mod files {
         io::{self, Read},
         os::unix::{
             ffi::OsStrExt,
-            fs::{MetadataExt, OpenOptionsExt},
+            fs::{MetadataExt, OpenOptionsExt, symlink},
         },
         path::{self, Path, PathBuf},
         sync::Arc,
@@ -77,6 +79,28 @@ mod files {
             });
             Self(Arc::new(kept.into()))
         }
+
+        /// Call it before this party's folder is used. Its earlier folder on this machine, if it
+        /// had another, falls behind from now on, so that one's memo is dropped.
+        pub fn supersede(&self, party: impl ToString) -> io::Result<()> {
+            let Some(own) = self.0.lock().expect("no holder panics").path.clone() else {
+                return Ok(());
+            };
+            let latest = own.with_file_name(format!("latest-{}", party.to_string()));
+            match fs::read_link(&latest) {
+                Ok(earlier) if earlier == own => return Ok(()),
+                Ok(earlier) => [&earlier, &latest].into_iter().try_for_each(|it| remove(it))?,
+                Err(_) => {}
+            }
+            symlink(own, latest)
+        }
+    }
+
+    fn remove(path: &Path) -> io::Result<()> {
+        match fs::remove_file(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            other => other,
+        }
     }
 
     fn load(place: &Path, dir: &Path, party: &str) -> io::Result<Kept> {
@@ -98,12 +122,12 @@ mod files {
             .create(true)
             .truncate(false)
             .mode(0o600)
-            .open(path)?;
+            .open(&path)?;
         let mut bytes = [[0; 8]; 3];
         let numbers = match file.read_exact(bytes.as_flattened_mut()) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => None,
             read => read.map(|()| Some(bytes.map(u64::from_be_bytes)))?,
         };
-        Ok(Kept { numbers, file: Some(file) })
+        Ok(Kept { numbers, file: Some(file), path: Some(path::absolute(path)?) })
     }
 }

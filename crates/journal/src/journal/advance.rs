@@ -58,6 +58,7 @@ impl<D: Disk> Journal<D> {
             self.log.append_releases(term, std::mem::take(&mut self.released))?;
         }
         self.lead()?;
+        self.warn_of_strangers();
         if !matches!(self.role, Role::Fenced) {
             let eager = self.is_short_of_mirrors();
             self.mirrors.directory.refresh(&mut self.mirrors.peers, eager);

@@ -3,10 +3,14 @@ use crate::{
     MirrorHealth, MirrorRole, MirrorStatus, Status,
     election::{SILENT_MIRROR_ADVICE, every_mirror},
     manifest::{Manifest, Member, contains},
-    mirrors::{REPLICATION_FACTOR, has_majority},
+    mirrors::{Mirrors, REPLICATION_FACTOR, has_majority},
 };
 use sealrun_protocol::{Address, Now};
 use sealrun_storage::Disk;
+use std::{mem, time::Duration};
+
+/// Ample for a new node to meet the others.
+const STRANGER_PATIENCE: Duration = Duration::from_secs(10);
 
 impl<D: Disk> Journal<D> {
     /// What each member's clock shows, going by its last answer to a probe.
@@ -38,6 +42,37 @@ impl<D: Disk> Journal<D> {
             mirrors: active.chain(former).collect(),
             waiting_for: self.waiting_for(&manifest),
         }
+    }
+
+    /// Says once that the relay has never heard of most members. A start says so by itself.
+    pub(super) fn warn_of_strangers(&mut self) {
+        let strangers = self.log.manifest().and_then(|manifest| self.strangers(manifest));
+        let Role::Leader(leader) = &mut self.role else { return };
+        let has_warned = mem::replace(&mut leader.has_warned_of_strangers, strangers.is_some());
+        if let (Some(why), false) = (strangers, has_warned) {
+            tracing::warn!("waiting for {why}");
+        }
+    }
+
+    /// A node that has yet to meet the others lists only itself, so this proves no loss.
+    fn strangers(&self, manifest: &Manifest) -> Option<String> {
+        let Mirrors { peers, directory, .. } = &self.mirrors;
+        let is_stranger = |member: &Member| {
+            let silent_since = peers.get(member.address).and_then(|peer| peer.silent_since);
+            silent_since.is_some_and(|since| peers.clock.now() >= since + STRANGER_PATIENCE)
+                && member.node.is_some()
+                && directory.node_of(member).is_none()
+                && !self.mirrors.is_gone(member)
+        };
+        let is_stalled = !manifest.quorums().all(|set| has_majority(set, |m| !is_stranger(m)));
+        let strangers = manifest.active().filter(|member| is_stranger(member));
+        (is_stalled && peers.link.is_ok() && directory.is_listed()).then(|| {
+            format!(
+                "mirrors that the relay does not list: {}. Its URL may have led to another cluster. \
+                 {SILENT_MIRROR_ADVICE}",
+                Vec::from_iter(strangers.map(|member| member.address.to_string())).join(", ")
+            )
+        })
     }
 
     fn describe(&self, member: &Member, role: MirrorRole) -> MirrorStatus {
@@ -100,6 +135,7 @@ impl<D: Disk> Journal<D> {
                      they last answered, so another copy may have run. {SILENT_MIRROR_ADVICE}"
                 ));
             }
+            _ if let Some(why) = self.strangers(manifest) => return Some(why),
             _ if !majority(&[MirrorHealth::Answering, MirrorHealth::ShortOfSpace]) => {
                 "a majority of its mirrors"
             }

@@ -7,20 +7,20 @@ use super::values;
 use crate::{Error, store::Store};
 use sealrun_protocol::{
     Address, Hash, KeyName,
-    claims::{Answer, Batch, Claim},
+    claims::{Answer, Batch, Claim, Step},
     fleet::Value,
 };
 use sealrun_storage::Disk;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem};
 
-/// Bounds the memory that one worker can take, at about 70 bytes each.
+/// Of claims that are not free. A free is never refused, so no count bounds those.
 const MAX_NAMES_PER_WORKER: usize = 4 << 20;
 
 #[derive(Default)]
 pub struct Claims {
     /// Under a name, and a place in `workers`.
     latest: BTreeMap<(KeyName, u32), Claim>,
-    /// Each with the number of its names.
+    /// Each with the number of its claims that are not free.
     workers: Vec<(Address, usize)>,
     /// Each log's slot, and its worker's place.
     slots: BTreeMap<Address, u32>,
@@ -57,12 +57,16 @@ impl Claims {
             self.workers.push((batch.worker(), 0));
             self.workers.len() as u32 - 1
         });
-        let before = self.latest.len();
+        let standing = &mut self.workers[place as usize].1;
+        let weight = |claim: &Claim| usize::from(claim.step != Step::Free);
         for &name in &batch.names {
-            let held = self.latest.entry((name, place)).or_insert(batch.claim);
-            *held = batch.claim.max(*held);
+            let held = self.latest.entry((name, place)).or_insert_with(|| {
+                *standing += weight(&batch.claim);
+                batch.claim
+            });
+            let earlier = mem::replace(held, batch.claim.max(*held));
+            *standing = *standing + weight(held) - weight(&earlier);
         }
-        self.workers[place as usize].1 += self.latest.len() - before;
         self.batches.push((place, seq));
     }
 

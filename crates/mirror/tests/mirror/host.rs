@@ -125,6 +125,16 @@ async fn a_folder_that_was_not_copied_is_believed() {
 }
 
 #[tokio::test]
+async fn a_folder_is_doubted_once_its_copy_has_run_at_another_path() {
+    let dir = tempfile::tempdir().unwrap();
+    assert_eq!(restore_seen(dir.path()).await, None);
+    shell(dir.path(), "cp -a m bigger");
+    let memo_place = dir.path().join("memory");
+    drop(open_with(Config { memo_place, ..Config::new(dir.path().join("bigger")) }));
+    assert!(restore_seen(dir.path()).await.is_some());
+}
+
+#[tokio::test]
 async fn a_reboot_raises_a_doubt_that_restarts_keep() {
     let dir = tempfile::tempdir().unwrap();
     assert_eq!(restore_seen(dir.path()).await, None);

@@ -20,6 +20,9 @@ pub struct Attempt {
     pub is_taken: bool,
     /// Since when intents have held it up.
     pub blocked_at: Option<Duration>,
+    /// Its take that met a rival's, and when a round last showed that to stand. The rival may have
+    /// met it too, and so be about to withdraw.
+    pub collided: Option<(Claim, Duration)>,
 }
 
 /// The keys that share a round.
@@ -65,6 +68,9 @@ impl Judge<'_> {
         for (index, (&name, claims)) in attempt.names.iter().zip(seen).enumerate() {
             for (worker, claim) in claims {
                 if worker == self.own {
+                    if let Some((_, at)) = attempt.collided.as_mut().filter(|it| it.0 == claim) {
+                        *at = self.now;
+                    }
                     is_overruled |= index == 0 && group.claim.is_some_and(|own| claim > own);
                 } else if claim.step != Step::Free && !self.roster.has_freed(worker, name) {
                     let first = if claim.step == Step::Take { &mut taker } else { &mut intender };
@@ -73,11 +79,19 @@ impl Judge<'_> {
             }
         }
         let step = group.claim.map(|claim| claim.step);
+        if step == Some(Step::Take) {
+            attempt.collided = group.claim.filter(|_| taker.is_some()).map(|own| (own, self.now));
+        }
+        let may_withdraw = attempt.collided.is_some_and(|(_, at)| self.now < at + CLAIM_PATIENCE);
         let is_patient = attempt.blocked_at.is_none_or(|since| self.now < since + CLAIM_PATIENCE);
         let intender = intender.filter(|_| is_patient && step != Some(Step::Take));
         match (taker, intender, step) {
             // Only a journal that has been lost can have written that.
             _ if is_overruled => Next::Lost(self.own),
+            (Some(_), ..) if may_withdraw => {
+                attempt.blocked_at = None;
+                Next::Look
+            }
             (Some(rival), ..) if group.roster_after.is_some() => Next::Lost(rival),
             (Some(_), ..) => {
                 attempt.blocked_at = None;

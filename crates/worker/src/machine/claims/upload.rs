@@ -154,7 +154,7 @@ impl<D: Disk> Worker<D> {
             let (_, waiters) = claims.attempts.entry(family).or_insert_with(|| {
                 keys.push(family);
                 (
-                    Attempt { names: namer.names(&key), is_taken: true, blocked_at: None },
+                    Attempt { names: namer.names(&key), is_taken: true, ..Attempt::default() },
                     Default::default(),
                 )
             });

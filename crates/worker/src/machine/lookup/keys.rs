@@ -47,8 +47,13 @@ impl<D: Disk> Worker<D> {
         }
         // The owner may have had the key forgotten, or marked another task, since.
         let is_sole = matches!(&self.shared_uses_of(job)?[..], [only] if only.job == job);
-        let is_sole = is_sole && !self.may_be_misspelt(job)?;
+        let is_sole = is_sole && !self.may_have_lost_keys() && !self.may_be_misspelt(job)?;
         Ok(Some(if is_sole { KeyScope::Worker } else { KeyScope::User }))
+    }
+
+    /// Until the owner has looked into a gap, any key may have run before.
+    fn may_have_lost_keys(&self) -> bool {
+        self.state.pauses.after_gap().is_some() || self.journal.gap().is_some()
     }
 
     /// Whether the job's key may stand for another that has been consumed, or may yet be. A cancel
@@ -98,7 +103,9 @@ impl<D: Disk> Worker<D> {
             }
             let started = match entry.home {
                 KeyHome::Job(job) if self.state.jobs[&job].phase == Phase::Ended => {
-                    self.outcome(job, self.state.jobs[&job])?.started
+                    let outcome = self.outcome(job, self.state.jobs[&job])?;
+                    let is_sole = outcome.key_scope == Some(KeyScope::Worker);
+                    outcome.started.filter(|_| is_sole || !self.may_have_lost_keys())
                 }
                 _ => used.and_then(|used| used.expired?.started),
             };

@@ -7,7 +7,11 @@ use crate::{
     world::{Site, Stop, Who},
 };
 use sealrun_client::core::Draft;
-use sealrun_protocol::{JobId, message::ClientMessage};
+use sealrun_protocol::{
+    JobId,
+    job::{KeyScope, Verdict},
+    message::ClientMessage,
+};
 use sealrun_storage::fake::FakeDisk;
 use sealrun_worker::Command;
 use std::time::Duration;
@@ -103,6 +107,21 @@ fn a_worker_whose_mirrors_all_went_back_waits_for_its_owner() -> Result<(), Viol
     story.world.stop(WORKER, Stop::PowerLoss);
     (0..3).for_each(|node| story.roll_back(node, &disks[node], Stop::Kill));
     assert_eq!(story.awaits_its_owner()?, [true; 2]);
+    Ok(())
+}
+
+#[test]
+fn a_cancel_promises_nothing_of_a_key_that_may_have_been_forgotten() -> Result<(), Violation> {
+    let mut story = Story::untampered()?;
+    (0..3).for_each(|node| story.world.swap_mirror_disk(node, &FakeDisk::new()));
+    story.world.run_for(30 * SECOND)?;
+    let job = story.submit("reagent", "FC2");
+    story.world.run_for(30 * SECOND)?;
+    story.world.cancel(0, job);
+    story.step_until(|story| story.state(job).is_some())?;
+    let entry = story.world.clients[0].book().and_then(|book| book.job(job));
+    let Some(Verdict::Ended(outcome)) = entry.and_then(|it| it.verdict()) else { panic!("no end") };
+    assert_eq!((outcome.started, outcome.key_scope), (Some(false), Some(KeyScope::User)));
     Ok(())
 }
 
