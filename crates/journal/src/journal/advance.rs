@@ -30,6 +30,11 @@ impl<D: Disk> Journal<D> {
         (!witnesses.is_empty()).then(|| every_mirror(witnesses))
     }
 
+    /// For a caller that has found others' records to be lost.
+    pub fn note_gap(&mut self) -> Result<()> {
+        self.amend(|manifest| manifest.gap = manifest.gap.max(Some(Gap::Foreign)))
+    }
+
     /// Call it once all that follows from [`Self::gap`] has been appended.
     pub fn forget_gap(&mut self) -> Result<()> {
         self.amend(|manifest| manifest.gap = None)

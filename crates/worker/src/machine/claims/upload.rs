@@ -66,6 +66,12 @@ impl<D: Disk> Worker<D> {
 
     pub(super) fn check_upload(&mut self, seen: &Seen) -> Result {
         let own = self.identity.address();
+        // Mirrors that lack even the mark have lost the other workers' claims too.
+        let is_wiped = seen.last().is_some_and(|marks| !marks.contains_key(&own));
+        if is_wiped && self.has_uploaded_keys() && self.state.pauses.after_gap().is_none() {
+            self.journal.note_gap()?;
+            self.pause_if_gap()?;
+        }
         match seen.iter().all(|claims| claims.contains_key(&own)) || !self.has_uploaded_keys() {
             true => Ok(()),
             false => self.record(Record::Claims(claims::Record::Uploaded(None))),
