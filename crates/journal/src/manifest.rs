@@ -36,6 +36,9 @@ pub(crate) struct Manifest {
     /// Members that have not answered since another rebooted. Only they can rule out a gap.
     #[n(10)]
     pub unheard: Option<Vec<Address>>,
+    /// The relay's mirrors, when all last had the claims of the worker's fleet.
+    #[n(11)]
+    pub registers: Option<Vec<Seat>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -38,6 +38,7 @@ struct Round<T> {
     seen: Seen,
     due_at: Duration,
     timeouts: u32,
+    needs_all: bool,
 }
 
 impl<T> Rounds<T> {
@@ -52,15 +53,41 @@ impl<T> Rounds<T> {
 
     /// Whether a round has been repeated several times in vain.
     pub fn is_stalled(&self) -> bool {
-        self.open.values().any(|round| round.timeouts > 3)
+        self.open.values().any(|round| round.timeouts > 3 && !round.needs_all)
     }
 
     pub fn begin(&mut self, about: T, put: Option<Batch>, look: Vec<KeyName>, now: Duration) {
+        self.send(about, put, look, false, now);
+    }
+
+    /// A round that asks nothing, and ends only once every mirror has answered.
+    pub fn call_roll(&mut self, about: T, now: Duration) {
+        self.send(about, None, Vec::new(), true, now);
+    }
+
+    fn send(
+        &mut self,
+        about: T,
+        put: Option<Batch>,
+        look: Vec<KeyName>,
+        needs_all: bool,
+        now: Duration,
+    ) {
         let seen = vec![BTreeMap::new(); look.len()];
         let query = Query { put, look, voters: self.mirrors.iter().flatten().copied().collect() };
         let data = Bytes::from(codec::encode(&query));
         let (digest, answered) = (Hash::of(&data), Vec::new());
-        let round = Round { about, query, data, digest, answered, seen, due_at: now, timeouts: 0 };
+        let round = Round {
+            about,
+            query,
+            data,
+            digest,
+            answered,
+            seen,
+            due_at: now,
+            timeouts: 0,
+            needs_all,
+        };
         self.open.insert(self.rng.u64(), round);
         self.handle_timeout(now);
     }
@@ -111,8 +138,8 @@ impl<T> Rounds<T> {
     fn handle_mirrors(&mut self, list: &[MirrorInfo], now: Duration) {
         let mirrors = Vec::from_iter(quorum::voters(list).into_iter().map(|(address, _)| address));
         if mem::replace(&mut self.mirrors, mirrors) != self.mirrors {
-            for Round { about, query, .. } in mem::take(&mut self.open).into_values() {
-                self.begin(about, query.put, query.look, now);
+            for Round { about, query, needs_all, .. } in mem::take(&mut self.open).into_values() {
+                self.send(about, query.put, query.look, needs_all, now);
             }
         }
     }
@@ -132,7 +159,9 @@ impl<T> Rounds<T> {
             }
         }
         round.answered.push(mirror);
-        if round.answered.len() >= quorum::size(self.mirrors.len()) {
+        let needed =
+            if round.needs_all { self.mirrors.len() } else { quorum::size(self.mirrors.len()) };
+        if round.answered.len() >= needed {
             self.done.extend(self.open.remove(&number).map(|round| (round.about, round.seen)));
         }
     }

@@ -61,6 +61,7 @@ pub struct Claims {
     upload: upload::Upload,
     /// The nodes that the relay last listed as down.
     away: Vec<String>,
+    is_calling_roll: bool,
 }
 
 enum Errand {
@@ -71,6 +72,8 @@ enum Errand {
     /// Whether the mirrors still have the upload, and these keys.
     Check(Vec<Family>),
     Recheck(JobId),
+    /// Whether each of the relay's disks has been filled.
+    Roll,
 }
 
 impl<D: Disk> Worker<D> {
@@ -103,6 +106,13 @@ impl<D: Disk> Worker<D> {
         if !self.can_claim() {
             return Ok(());
         }
+        if self.journal.review_registers()?
+            && !mem::replace(&mut self.claims().is_calling_roll, true)
+        {
+            let now = self.now.tick;
+            self.claims().rounds.call_roll(Errand::Roll, now);
+        }
+        self.pause_if_gap()?;
         while let Some((errand, seen)) = self.claims().rounds.poll_done() {
             match errand {
                 Errand::Contest(group, pauses) => self.judge(group, pauses, seen)?,
@@ -110,6 +120,10 @@ impl<D: Disk> Worker<D> {
                 Errand::Upload(..) => self.claims().upload.open -= 1,
                 Errand::Check(_) => self.check_upload(&seen)?,
                 Errand::Recheck(job) => self.note_looked(job, seen),
+                Errand::Roll => {
+                    self.claims().is_calling_roll = false;
+                    self.journal.confirm_registers()?;
+                }
             }
         }
         self.advance_rechecks()?;
@@ -340,6 +354,7 @@ impl<D: Disk> Worker<D> {
                 Errand::Upload(_, names) => (names.clone(), Vec::new()),
                 Errand::Check(keys) => (Vec::new(), [named(keys), vec![namer.uploaded()]].concat()),
                 Errand::Recheck(job) => (Vec::new(), claims.rechecks[job].names.clone()),
+                Errand::Roll => Default::default(),
             };
             let put = errand.claim().map(|claim| Batch::new(claim, names, &self.identity));
             claims.rounds.begin(errand, put, look, now);
@@ -372,6 +387,7 @@ impl Claims {
             rechecks,
             upload: Default::default(),
             away: Vec::new(),
+            is_calling_roll: false,
         }
     }
 
@@ -397,7 +413,7 @@ impl Errand {
         match self {
             Self::Contest(group, _) => group.claim,
             Self::Settle(claim, _) | Self::Upload(claim, _) => Some(*claim),
-            Self::Check(_) | Self::Recheck(_) => None,
+            Self::Check(_) | Self::Recheck(_) | Self::Roll => None,
         }
     }
 }
