@@ -1,6 +1,7 @@
 //! The mirror's state machine. It holds each reply until what that reports is synced.
 
 mod access;
+mod audits;
 mod dispatch;
 mod doubt;
 mod left;
@@ -49,6 +50,7 @@ pub struct Mirror<D> {
     sessions: Responder<()>,
     checks: Checks<access::Read>,
     registers: Keeper,
+    audits: audits::Audits,
     left: Left,
     downloads: VecDeque<(Download, Option<Clearance>)>,
     /// Replies in order, each with the place that must be synced first.
@@ -80,6 +82,7 @@ impl<D: Disk> Mirror<D> {
             checks: Checks::new(settings.lost_mirrors.clone(), rng.fork()),
             registers: Keeper::open(identity.address(), &mut store, rng.fork())?,
             left: Left::open(&mut store, rng.u64())?,
+            audits: Default::default(),
             downloads: VecDeque::new(),
             identity,
             rng,
@@ -120,6 +123,8 @@ impl<D: Disk> Mirror<D> {
             _ => {}
         }
         self.checks.handle_link(event);
+        self.audits.handle_link(event);
+        self.audit(now)?;
         self.serve_checked(now)
     }
 
@@ -155,6 +160,7 @@ impl<D: Disk> Mirror<D> {
             self.store.log.start_sync();
         }
         self.checks.handle_timeout(now.tick);
+        self.audit(now)?;
         self.serve_checked(now)?;
         if self.maintenance_at <= now.tick {
             self.maintain(now)?;
@@ -205,6 +211,7 @@ impl<D: Disk> Mirror<D> {
     pub fn set_restore(&mut self, restore: Option<u64>) {
         self.restore = restore;
         self.registers.set_restore(restore);
+        self.begin_audits();
     }
 
     /// The bytes kept for each worker that has a place.

@@ -25,7 +25,15 @@ pub struct Download {
 pub(super) enum Read {
     Search(Box<Search>, Route),
     Download(Download),
-    Backup { worker: Address, holder: Address, session: SessionId, call: u64, from: Route },
+    /// Nobody's: it shows whether this mirror's policy is the newest after a reboot.
+    Audit(Address),
+    Backup {
+        worker: Address,
+        holder: Address,
+        session: SessionId,
+        call: u64,
+        from: Route,
+    },
 }
 
 impl<D: Disk> Mirror<D> {
@@ -45,7 +53,7 @@ impl<D: Disk> Mirror<D> {
         let worker = read.worker();
         let is_worthwhile = match &read {
             Read::Search(search, _) => mailbox::may_find(&self.store, search),
-            Read::Download(_) | Read::Backup { .. } => true,
+            Read::Download(_) | Read::Backup { .. } | Read::Audit(_) => true,
         };
         let policy = if is_worthwhile { self.policy_to_serve_by(worker)? } else { None };
         let Some(policy) = policy else { return self.serve(read, None, now) };
@@ -85,7 +93,12 @@ impl<D: Disk> Mirror<D> {
     pub(super) fn serve_checked(&mut self, now: Now) -> Result<(), Error> {
         self.commands.extend(std::iter::from_fn(|| self.checks.poll_command()));
         while let Some((read, checked)) = self.checks.poll_verdict() {
-            let rules = match (checked, self.policy_to_serve_by(read.worker())?) {
+            let own = self.policy_to_serve_by(read.worker())?;
+            if checked.as_ref().zip(own.as_ref()).is_some_and(|(it, own)| own.version >= it.version)
+            {
+                self.audits.unproven.remove(&read.worker());
+            }
+            let rules = match (checked, own) {
                 (Some(checked), Some(own)) if own.version >= checked.version => Some(own.rules),
                 // Its own log still holds whatever it has not seen deleted.
                 (Some(checked), Some(own)) => Some(checked.rules)
@@ -105,6 +118,7 @@ impl<D: Disk> Mirror<D> {
                 let datagrams = mailbox::search(&mut self.store, &search, is_allowed, from)?;
                 self.commands.extend(datagrams.into_iter().map(LinkCommand::Send));
             }
+            Read::Audit(_) => {}
             Read::Download(download) => {
                 let clearance = self.clearance(rules, download.reader, now)?;
                 let (log, tag) =
@@ -181,8 +195,9 @@ impl<D: Disk> Mirror<D> {
         // With no policy at hand, any entry of the log may have followed one.
         let newest = held.map(|policy| policy.version).or(log.map(end_of)).max(retired_at);
         let newest = newest.unwrap_or_default();
-        // A mere reboot must not strand the results of a worker that is off.
-        let is_restored = has_gone_back(self.restore, log.and_then(|it| it.level_since));
+        let level_since = log.and_then(|it| it.level_since);
+        let is_restored = has_gone_back(self.restore, level_since)
+            || self.restore != level_since && self.audits.unproven.contains(&question.worker);
         let is_lost = is_restored || log.is_some_and(|log| log.successors.is_some());
         let objects = match question.claim {
             Some(Claim::Administrator { holder, fleet }) => {
@@ -204,7 +219,9 @@ impl Read {
     fn worker(&self) -> Address {
         match self {
             Self::Search(search, _) => search.worker,
-            Self::Download(Download { worker, .. }) | Self::Backup { worker, .. } => *worker,
+            Self::Download(Download { worker, .. })
+            | Self::Backup { worker, .. }
+            | Self::Audit(worker) => *worker,
         }
     }
 }

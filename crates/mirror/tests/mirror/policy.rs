@@ -283,6 +283,22 @@ fn a_restored_member_has_no_vote_while_a_majority_is_whole() {
 }
 
 #[test]
+fn a_rebooted_member_has_no_vote_until_it_has_heard_every_other() {
+    for has_heard in [false, true] {
+        let mut cluster = Cluster::new();
+        if !has_heard {
+            cluster.revoke(&[0]);
+            cluster.up = vec![1, 2];
+        }
+        cluster.rigs[1].mirror.set_restore(Some(9 << 32));
+        cluster.deliver(1, LinkEvent::Up);
+        cluster.run(1);
+        cluster.up = vec![1, 2];
+        assert_eq!([cluster.serves(1), cluster.serves(2)], [has_heard; 2]);
+    }
+}
+
+#[test]
 fn the_operator_of_a_labs_last_mirror_can_give_up_the_others() {
     let addresses = |rigs: &[Rig]| rigs.iter().map(|it| it.mirror.identity().address()).collect();
     let mut cluster =

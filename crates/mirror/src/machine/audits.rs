@@ -1,0 +1,81 @@
+//! After a reboot, a store may have gone back unseen and forgotten a revocation.
+//!
+//! So its word on a worker's policy does not count until a check has heard every other member. Such
+//! checks are made unasked, or a node that fails weeks later would strand the results of a worker
+//! that has been off since.
+
+use super::{Mirror, access::Read, has_gone_back};
+use crate::Error;
+use sealrun_protocol::{Address, Now, backoff, route::LinkEvent};
+use sealrun_storage::Disk;
+use std::{collections::BTreeSet, time::Duration};
+
+/// Leaves most of the room for checks to readers.
+const BATCH: usize = 256;
+/// Longer than a check lasts.
+const FIRST_PAUSE: Duration = Duration::from_secs(6);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+
+#[derive(Default)]
+pub(super) struct Audits {
+    pub unproven: BTreeSet<Address>,
+    /// Those that this pass has yet to check.
+    queue: Vec<Address>,
+    passes: u32,
+    /// `None` until there is a link.
+    due_at: Option<Duration>,
+    /// How many nodes the relay last listed as up.
+    nodes_up: usize,
+}
+
+impl Audits {
+    pub fn handle_link(&mut self, event: &LinkEvent) {
+        let is_hopeful = match event {
+            LinkEvent::Up => true,
+            LinkEvent::Mirrors(list) => {
+                let up = list.iter().filter(|node| node.up).count();
+                std::mem::replace(&mut self.nodes_up, up) < up
+            }
+            _ => false,
+        };
+        if is_hopeful {
+            (self.passes, self.due_at) = (0, Some(Duration::ZERO));
+        }
+    }
+}
+
+impl<D: Disk> Mirror<D> {
+    pub(super) fn begin_audits(&mut self) {
+        let logs = self.store.index.workers.iter();
+        let doubted =
+            logs.filter(|(_, log)| self.restore.is_some() && self.restore != log.level_since);
+        let unproven = doubted.filter(|(_, log)| !has_gone_back(self.restore, log.level_since));
+        self.audits.unproven = unproven.map(|(&worker, _)| worker).collect();
+    }
+
+    /// Maintenance wakes the mirror often enough for this.
+    pub(super) fn audit(&mut self, now: Now) -> Result<(), Error> {
+        let audits = &mut self.audits;
+        if audits.unproven.is_empty() || audits.due_at.is_none_or(|at| now.tick < at) {
+            return Ok(());
+        }
+        if audits.queue.is_empty() {
+            audits.queue.extend(&audits.unproven);
+            audits.passes = audits.passes.saturating_add(1);
+        }
+        let batch = audits.queue.split_off(audits.queue.len().saturating_sub(BATCH));
+        let passes = if audits.queue.is_empty() { audits.passes.saturating_sub(1) } else { 0 };
+        audits.due_at = Some(now.tick + backoff(FIRST_PAUSE, passes, LONGEST_PAUSE));
+        for worker in batch {
+            let is_doubted =
+                self.store.worker(&worker).is_some_and(|it| it.level_since != self.restore);
+            // Registers and left items are logs too, and have no policy.
+            if is_doubted && self.held_policy(worker)?.is_some() {
+                self.handle_read(Read::Audit(worker), now)?;
+            } else {
+                self.audits.unproven.remove(&worker);
+            }
+        }
+        Ok(())
+    }
+}
