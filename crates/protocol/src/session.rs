@@ -64,7 +64,8 @@ pub enum Envelope {
     ClaimQuery(#[n(0)] u64),
     /// The data is an [`Answer`](crate::claims::Answer), with its [check](crate::claims::check).
     #[n(51)]
-    ClaimAnswer(#[n(0)] u64, #[n(1)] Hash),
+    /// One that is too long for a datagram comes in parts, each with its place and their count.
+    ClaimAnswer(#[n(0)] u64, #[n(1)] Hash, #[n(2)] Option<(u8, u8)>),
     /// Between processes that have one mirror's key: a step, the sender's nonce, and a proof.
     #[n(60)]
     Echo(#[n(0)] u8, #[n(1)] u64, #[n(2)] Hash),

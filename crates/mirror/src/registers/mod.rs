@@ -173,22 +173,22 @@ impl Keeper {
         }
     }
 
-    /// Returns the answer, and the slot whose sync it must await. It needs no read of the peers,
+    /// Returns the answer's parts, with the slot whose sync they await. It needs no read of the peers,
     /// since its worker merges a majority's answers.
     pub fn handle_claims<D: Disk>(
         &mut self,
         (number, delivery): (u64, &Delivery),
         store: &mut Store<D>,
         admits: impl FnOnce(&Store<D>, Address, u64) -> bool,
-    ) -> Result<Option<(Address, Datagram)>, Error> {
+    ) -> Result<Vec<(Address, Datagram)>, Error> {
         let Ok(wire::Query { put, look, voters }) = codec::decode(&delivery.data) else {
-            return Ok(None);
+            return Ok(Vec::new());
         };
         // A disk that has read this one must be counted, or it would never hear of a late write.
         let is_current = !self.counts_a_lost_disk(&voters)
             && self.peers.mirrors().all(|(_, peer)| voters.contains(&peer));
         if !self.has_vote() || !self.peers.is_listed() || !is_current || look.len() > MAX_NAMES {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         let slot = put.as_ref().map(|batch| claims::slot(batch.worker())).unwrap_or_default();
         if let Some(batch) = put.filter(|batch| self.claims.is_news(batch)) {
@@ -199,14 +199,19 @@ impl Keeper {
             let key = if is_free && store.worker(&slot).is_some() { slot } else { worker };
             let is_admitted = has_room && batch.is_genuine() && admits(store, key, bytes);
             if !(is_admitted && self.write_claims(batch, store)?) {
-                return Ok(None);
+                return Ok(Vec::new());
             }
         }
         let data = codec::encode(&self.claims.look(&look));
         let check = wire::check(Hash::of(&delivery.data), self.peers.own(), &data);
-        let to = vec![(delivery.from, Envelope::ClaimAnswer(number, check).encode())];
-        let fits = data.len() <= MAX_ENTRY_PAYLOAD_BYTES;
-        Ok(fits.then(|| (slot, Datagram { to, data: data.into() })))
+        let parts = data.chunks(MAX_ENTRY_PAYLOAD_BYTES);
+        let count = parts.len();
+        let datagram = |(place, part): (usize, &[u8])| {
+            let place = (count > 1).then_some((place as u8, count as u8));
+            let to = vec![(delivery.from, Envelope::ClaimAnswer(number, check, place).encode())];
+            (slot, Datagram { to, data: part.to_vec().into() })
+        };
+        Ok(parts.enumerate().filter(|_| count <= wire::MAX_PARTS).map(datagram).collect())
     }
 
     /// The worker to which a log of claims is charged.

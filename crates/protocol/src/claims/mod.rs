@@ -17,6 +17,8 @@ use std::collections::BTreeMap;
 
 /// In a batch, and in a query's list.
 pub const MAX_NAMES: usize = 4096;
+/// Of one answer. That is room for every key of a round from some 3,500 workers.
+pub const MAX_PARTS: usize = 32;
 
 /// The later of two is the greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]

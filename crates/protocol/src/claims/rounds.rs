@@ -1,6 +1,6 @@
 //! Sends queries about claims to all the relay's mirrors, until a majority has answered each.
 
-use super::{Answer, Batch, Claim, Query, check};
+use super::{Answer, Batch, Claim, MAX_PARTS, Query, check};
 use crate::{
     Address, Envelope, Hash, KeyName, Rng, backoff, codec, quorum,
     route::{Datagram, Delivery, LinkCommand, LinkEvent, MirrorInfo, Route},
@@ -39,6 +39,8 @@ struct Round<T> {
     due_at: Duration,
     timeouts: u32,
     needs_all: bool,
+    /// Of long answers, under their checks and places.
+    parts: BTreeMap<(Hash, u8), Bytes>,
 }
 
 impl<T> Rounds<T> {
@@ -86,6 +88,7 @@ impl<T> Rounds<T> {
             seen,
             due_at: now,
             timeouts: 0,
+            parts: BTreeMap::new(),
             needs_all,
         };
         self.open.insert(self.rng.u64(), round);
@@ -145,8 +148,10 @@ impl<T> Rounds<T> {
     }
 
     fn handle_answer(&mut self, Delivery { head, data, .. }: &Delivery) {
-        let Ok(Envelope::ClaimAnswer(number, sum)) = Envelope::decode(head) else { return };
+        let Ok(Envelope::ClaimAnswer(number, sum, part)) = Envelope::decode(head) else { return };
         let Some(round) = self.open.get_mut(&number) else { return };
+        let whole = part.map_or(Some(data.clone()), |part| round.join(sum, part, data));
+        let Some(data) = &whole else { return };
         let mut awaited = round.query.voters.iter().filter(|it| !round.answered.contains(it));
         let Some(&mirror) = awaited.find(|&&it| check(round.digest, it, data) == sum) else {
             return;
@@ -167,6 +172,19 @@ impl<T> Rounds<T> {
     }
 }
 
+impl<T> Round<T> {
+    /// Returns the answer once all its parts have come. A repeat fills in those that were lost.
+    fn join(&mut self, sum: Hash, (place, count): (u8, u8), data: &Bytes) -> Option<Bytes> {
+        if self.parts.len() >= 2 * MAX_PARTS * self.query.voters.len() {
+            self.parts.clear();
+        }
+        self.parts.insert((sum, place), data.clone());
+        let places = (sum, 0)..(sum, count);
+        (self.parts.range(places.clone()).count() == count.into())
+            .then(|| self.parts.extract_if(places, |_, _| true).flat_map(|it| it.1).collect())
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -180,7 +198,7 @@ mod tests {
         let (&number, &Round { digest, .. }) = rounds.open.first_key_value().unwrap();
         let answer = |rounds: &mut Rounds<()>, mirror| {
             let data = Bytes::from(codec::encode(&Answer::default()));
-            let head = Envelope::ClaimAnswer(number, check(digest, mirror, &data)).encode();
+            let head = Envelope::ClaimAnswer(number, check(digest, mirror, &data), None).encode();
             rounds.handle_answer(&Delivery { from: Route::control(mirror), head, data });
             rounds.poll_done().is_some()
         };
