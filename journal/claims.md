@@ -88,8 +88,7 @@ had uploaded them 0.23 s after its start, on loopback.
 
 A mirror keeps every batch for good, which is some 700 bytes for a key that is claimed alone, and reads them all at its
 start. That costs room and time, and never an answer: a mirror that cannot store a claim does not reply, so the request stays `pending` with
-nothing recorded. It takes 4 million names from a worker, and frees beyond that. An answer must fit in a datagram, so some 160 workers that each have claims
-to the same 128 keys would stall a round. Two takes can still collide after an intent has been ignored, and both then lose.
+nothing recorded. It takes 4 million claims that are not free from a worker.
 
 ## Cancels that hung
 

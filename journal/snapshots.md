@@ -18,7 +18,7 @@ worker's has the epoch, term and number of its last commit. After a reboot both 
 | A mirror finds | It is | Fleets and starts | A running worker | Reads while the worker is off |
 |---|---|---|---|---|
 | A new store, or its memo | current | count it | counts it | count it |
-| No memo | unproven | need every node | counts it, but reagents need every member once | count it |
+| No memo | unproven | need every node | counts it, but reagents need every member once | need every member once |
 | A later memo, another store's, or a copied folder | restored | need every node | needs every member once | need every member |
 
 ## What the model found
@@ -52,8 +52,6 @@ another losing power. That is an ordinary outage, so a running worker counts an 
   wait for their owners.
 - **A change of roster that one mirror took before it was restored** still counts towards that change's majority. Claims
   drop such an answer at each retry.
-- **A revocation that an unproven mirror forgot** can be overlooked by a read, if the one member that has it is silent.
-  Otherwise one reboot and one node down would strand every result of a worker that is off.
 
 ## A relay that lies about a claim
 

@@ -11,14 +11,15 @@ looking for one marker, which the surviving store had.
 
 **Fixed for an honest relay.** The first worker claims its keys again when it connects. And a worker that finds most of its
 mirrors lost or restored [pauses its reagents](a-cut-off-original-runs-its-copys-job-again.md), until its owner has had the
-others started.
+others started. A worker whose members are not the relay's nodes pauses if its own mark is gone, or most of the disks that it
+last saw filled. One that joins the fleet after the loss knows of none.
 
 **Open for a relay that lies, and no fix is possible** while workers may be off: see
 [the argument](../snapshots.md#a-relay-that-lies-about-a-claim). A tester proposed asking the fleet's other workers. But the
 relay carries that question too, and would drop it. B then sees a silent A both when A is off and when A has run the key.
 To wait in both would stop every reagent whenever one instrument is off.
 
-**Tests,** in `testing/regressions/fleet/`: `key-runs-twice-after-most-nodes-are-lost.py`,
+**Tests,** in `testing/regressions/fleet/`: `key-runs-twice-after-most-nodes-are-lost.py`, the two `key-runs-twice-on-own-mirrors-…`,
 `key-runs-twice-after-its-claim-is-lost-while-its-worker-is-off.py` and `rolled-back-sole-node-lets-a-key-run-twice.py`.
 `relay-that-hides-a-claim-lets-a-key-run-twice.py` is expected to fail. Its host now forges the memo too, since the node
 would otherwise own up.

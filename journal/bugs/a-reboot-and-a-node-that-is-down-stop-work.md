@@ -17,5 +17,9 @@ Both last until that node returns or is forgotten. Nothing is lost or run twice.
   behind. That would mend the start. It needs a new exchange, and the model's check.
 - A node that stops in order could leave its position in a peer's memory. That would spare fleets a planned reboot.
 
+**Why they were left.** The fleet's case is the same to every party as a snapshot that forgot a claim which only the dead node
+has, so going on in one runs a key twice in the other. Comparing positions has a hole too: an entry that the mirror confirmed
+and forgot can reach a peer after the comparison, and its leader then counts both.
+
 **Tests**, expected to fail: `testing/regressions/core/one-node-down-and-a-past-reboot-keep-a-worker-from-starting.py` and
 `testing/regressions/fleet/a-reboot-while-one-node-is-down-stops-fleets-and-revocations.py`.

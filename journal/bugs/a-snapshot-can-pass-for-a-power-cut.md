@@ -12,6 +12,11 @@ memory takes it along. A running worker and a read both count a mirror that has 
 
 **Fixed** for [the cut-off original](a-cut-off-original-runs-its-copys-job-again.md).
 
+**Fixed** for the revoked user. A rebooted mirror's word on a policy counts only once a check has heard every other member.
+It makes those checks unasked, so results wait only if a node has been down since the mirror's process started, and the worker
+has been off since the reboot. See `a_rebooted_member_has_no_vote…` and
+`testing/regressions/core/restored-rebooted-mirror-serves-a-revoked-user.py`.
+
 **No fix is possible for the first two.**
 
 - *A worker and its only mirror.* In one world both machines lose power at time T. In the other they run a key after T, and
@@ -26,4 +31,3 @@ memory takes it along. A running worker and a read both count a mirror that has 
 
 - `core/worker-and-its-only-mirror-restored-and-rebooted-run-a-job-twice.py`
 - `fleet/node-restored-with-its-memory-lets-a-key-run-twice.py`
-- `core/restored-rebooted-mirror-serves-a-revoked-user.py`

@@ -8,9 +8,7 @@ log said only that it was connected. `worker status` showed a mirror as unreacha
 **Cause.** The worker took the other cluster's mirror as its member. A member that the relay does not list is not taken
 for lost, since a new node lists only itself.
 
-**Open. A lead.** Warn when a quorum is missing and the relay does not list those members, and name `worker mirrors
---declare-dead`.
+**Fix.** After 10 s, the log and `worker status` name the members that the relay does not list, and `--declare-dead`. The
+worker still waits for that word, since the other cluster may be the right one.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
-
-- `operator/worker-that-met-another-cluster-stalls-in-silence.py`
+**Test.** `testing/regressions/operator/worker-that-met-another-cluster-stalls-in-silence.py`.

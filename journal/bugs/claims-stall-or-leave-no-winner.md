@@ -9,11 +9,11 @@ had claimed and freed 4.2 million keys.
 **Cause.** A take that still stands at a second look is a conflict, even if it has lost too. Mirrors keep freed claims
 for good, and say nothing if an answer exceeds a datagram or a worker has 2²² names.
 
-**Open. A lead.** A loser could wait for the rival's free or its word that it won. Answers could be paged. A worker
-could sign a floor under which its freed claims may be dropped.
+**Fix.** A worker whose take met a rival's goes on looking until its own free has been stored for 10 s, so the two meet
+again with intents. A long answer comes in parts, which share its check. Only claims that are not free count towards the limit.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
+**Cost.** The true loser of such a collision hears of its conflict 10 s later. A rival whose free is later still does cause
+a conflict, with nothing run. Mirrors still keep freed claims for good.
 
-- `fleet/two-takes-collide-and-both-lose.py`
-- `fleet/many-freed-claims-stall-a-sheet.py`
-- `fleet/worker-with-four-million-claims-gets-no-answer.py`
+**Tests,** in `testing/regressions/fleet/`: `two-takes-collide-and-both-lose.py`, `many-freed-claims-stall-a-sheet.py` and
+`worker-with-four-million-claims-gets-no-answer.py`.

@@ -13,5 +13,8 @@ ran the queue meanwhile, and that the survivor went back to a snapshot as it reb
 and the same memo, and would run the queue again. And a power cut, the likeliest cause, blanks its memo too. With three
 mirrors, the loss of one voids nothing.
 
+**Tried.** Keeping the epoch, and pausing reagents for the owner, saved the script's queue. But the unit test below then committed
+one entry twice in one epoch, so a job without a key could run twice. That is worse than an honest `interrupted`, and was undone.
+
 **Tests.** `testing/regressions/core/one-of-two-mirrors-lost-still-voids-the-queue-after-a-reboot.py` is expected to fail.
 `one_of_two_members_does_not_vouch_after_a_reboot` in `crates/journal/tests/journal/moves.rs` has the copy and the snapshot.

@@ -1,0 +1,13 @@
+# "It never will" was said of a key that may have been forgotten
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** A restored worker had lost its mirrors, and paused its reagents. A cancel of a key that had run was still
+signed as never started, for every user, which sends the reagent to another instrument.
+
+**Cause.** The key's scope trusted the ledger, whatever the pause said of it.
+
+**Fix.** While that pause stands, an outcome speaks only for its own job, and frees no claim in a fleet.
+
+**Tests.** `a_cancel_promises_nothing_of_a_key…` in the simulator, and
+`testing/regressions/operator/never-will-is-said-of-a-key-that-ran.py`.
