@@ -7,7 +7,10 @@ signed as never started, for every user, which sends the reagent to another inst
 
 **Cause.** The key's scope trusted the ledger, whatever the pause said of it.
 
-**Fix.** While that pause stands, an outcome speaks only for its own job, and frees no claim in a fleet.
+**Fix.** While that pause stands, an outcome speaks only for its own job.
+
+**Tried.** Keeping a fleet's claim after such a cancel. In the simulator that left a key which had never run barred for
+everybody, so the claim is still freed. An earlier take of the forgotten history usually has a higher stamp, and stands.
 
 **Tests.** `a_cancel_promises_nothing_of_a_key…` in the simulator, and
 `testing/regressions/operator/never-will-is-said-of-a-key-that-ran.py`.

@@ -47,7 +47,7 @@ impl<D: Disk> Worker<D> {
         }
         // The owner may have had the key forgotten, or marked another task, since.
         let is_sole = matches!(&self.shared_uses_of(job)?[..], [only] if only.job == job);
-        let is_sole = is_sole && !self.may_have_lost_keys() && !self.may_be_misspelt(job)?;
+        let is_sole = is_sole && !self.may_be_misspelt(job)? && !self.may_have_lost_keys();
         Ok(Some(if is_sole { KeyScope::Worker } else { KeyScope::User }))
     }
 
@@ -103,9 +103,7 @@ impl<D: Disk> Worker<D> {
             }
             let started = match entry.home {
                 KeyHome::Job(job) if self.state.jobs[&job].phase == Phase::Ended => {
-                    let outcome = self.outcome(job, self.state.jobs[&job])?;
-                    let is_sole = outcome.key_scope == Some(KeyScope::Worker);
-                    outcome.started.filter(|_| is_sole || !self.may_have_lost_keys())
+                    self.outcome(job, self.state.jobs[&job])?.started
                 }
                 _ => used.and_then(|used| used.expired?.started),
             };

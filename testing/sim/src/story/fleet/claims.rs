@@ -413,7 +413,12 @@ impl Lab {
             };
             lab.fleet.story.world.lab.instruments[..WORKERS].iter().all(is_level)
         })?;
-        (0..WORKERS).for_each(|at| self.command(at, Command::Resume { pause: None, task: None }));
+        for at in 0..WORKERS {
+            let status = self.fleet.story.world.lab.instruments[at].status();
+            for pause in status.into_iter().flat_map(|it| it.pauses) {
+                self.command(at, Command::Resume { pause: Some(pause.id), task: None });
+            }
+        }
         self.finish()?;
         self.fleet.wait_until("no node says that the next disk can go", FleetStory::are_nodes_level)
     }
