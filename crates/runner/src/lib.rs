@@ -115,7 +115,7 @@ pub struct Remarks {
     /// Its folder is not, or may not be, as its task and its shim left it.
     #[n(4)]
     pub unvouched: bool,
-    /// With [`End::Lost`]: only this folder on this machine could spawn it, so it runs nowhere.
+    /// With [`End::Lost`]: only this machine could spawn it, and it runs here no longer.
     #[cbor(n(5), default)]
     pub is_gone: bool,
 }

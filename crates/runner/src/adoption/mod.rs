@@ -23,7 +23,7 @@ pub trait Host: JobFiles {
     fn search(&mut self, supervisors: &BTreeSet<SupervisorId>) -> io::Result<Vec<ShimId>>;
     /// Whether the worker that started it is still there, so that it will hand nothing over.
     fn has_worker(&self, shim: ShimId) -> bool;
-    /// Whether that supervisor is known to have run in this very folder, on this very machine.
+    /// Whether that supervisor is known to have run in this very folder, since this machine started.
     fn is_own(&self, supervisor: SupervisorId) -> bool;
     fn is_alive(&mut self, shim: ShimId) -> io::Result<bool>;
     /// Leaves no process in these slots, and saves what was in them.
@@ -47,6 +47,8 @@ pub struct Adoption {
     /// The jobs whose ends are still to be found. `None` until the worker has said which.
     awaited: Option<Vec<Adoptee>>,
     has_searched: bool,
+    /// The supervisors that the search found on this machine without their workers.
+    found: BTreeSet<SupervisorId>,
     to_cancel: BTreeSet<JobId>,
     handed_over: BTreeMap<SupervisorId, HandedOver>,
     /// Each handover that has been read, and the jobs without a committed outcome that rest on it.
@@ -146,8 +148,9 @@ impl Adoption {
                 Fate::Over(end) => {
                     let mut finished = Finished::unstarted(adoptee.job, end);
                     // Where a start is in doubt, the supervisor may have a twin.
-                    finished.remarks.is_gone =
-                        adoptee.may_requeue && adoptee.supervisor.is_some_and(|it| host.is_own(it));
+                    finished.remarks.is_gone = adoptee.supervisor.is_some_and(|it| {
+                        self.found.contains(&it) || adoptee.may_requeue && host.is_own(it)
+                    });
                     ends.push(finished);
                 }
                 Fate::Exited(id) => ends.extend(self.take_exit(host, id, adoptee.job)),
@@ -173,8 +176,10 @@ impl Adoption {
         };
         let mut found = host.search(&awaited.iter().filter_map(|it| it.supervisor).collect())?;
         found.retain(|shim| !self.shims.contains(shim));
-        let (in_use, detached): (Vec<_>, _) = found.iter().partition(|&&it| host.has_worker(it));
+        let (in_use, detached): (Vec<_>, Vec<ShimId>) =
+            found.iter().partition(|&&it| host.has_worker(it));
         self.evict(host, in_use)?;
+        self.found.extend(detached.iter().map(|shim| shim.supervisor));
         self.shims.extend(detached);
         self.has_searched = true;
         Ok(())

@@ -112,6 +112,17 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
+    /// Keeps other jobs from an instrument that this one may still be driving.
+    pub(super) fn pause_if_sole(&mut self, job: JobId) -> Result {
+        let task = self.scheduler[&job].task().to_owned();
+        let is_sole = self.config.tasks.get(&task).is_some_and(|it| it.slots == Some(1));
+        if is_sole && self.pause_scope(&task).is_none() {
+            let id = self.begin_pause(Some(task.clone()), Some(job))?;
+            tracing::warn!(%job, task, pause = id, "this job may still be running on the old machine; make sure that it is not, and then run `sealrun worker resume`");
+        }
+        Ok(())
+    }
+
     pub(super) fn pause_scope(&self, task: &str) -> Option<PauseScope> {
         self.config.tasks.get(task)?.pause_on_interrupt
     }
