@@ -67,4 +67,5 @@ holds a job's `SEALRUN_SLOT` costs about 1%.
 A worker rests after a lost job, in case that job runs on under the copy that it has just fenced. It no longer does if the
 job's supervisor is in the folder's own list, under the same inode, machine ID and network cards. The boot's ID would be
 exact, but a power cut changes it. A cloned machine that keeps its card's address loses the rest, and nothing else. The
-first job after a kill of the worker and all its processes took 0.09 s.
+first job after a kill of the worker and all its processes took 0.09 s. That clone then
+[shared an instrument](bugs/two-copies-drive-one-instrument.md), so the boot's ID is now used after all.

@@ -24,5 +24,9 @@
     trap 'for _p in "${!_bg[@]}"; do [[ ${_seen[$_p]:-} ]] || kill -0 $_p 2>/dev/null || builtin wait $_p || exit 97; done' EXIT
     ```
 
+- **Why neither was built.** Tracing [can stall an instrument](a-job-can-succeed-with-its-output-cut-short.md). The
+  `BASH_ENV` file gives every script an exit trap, and so a handler for SIGTERM, which blunts the test for a shutdown. It
+  fails `helper & kill $!`, and does nothing for `sh` or for a script with its own trap. From Linux 6.15 a pidfd tells
+  how another's child ended, which would catch a helper that lives long enough to be seen. That is untried.
 - **Tests.** `testing/regressions/runner/failed-helper-that-the-shell-reaps-succeeds.py` shows it, and is expected to
   fail.

@@ -21,7 +21,10 @@ has been reported cannot be doubted later. `linger` says that idle processes can
 | A detached process is killed | SIGKILL is not excused for a process that the shim has seen alive without its parent, unless the task sets `linger` and the process had no result open. A killed group, as with `timeout -s KILL`, is never seen so. | A task that ends its own daemon by SIGKILL needs `linger`. | SIGTERM, by which tasks stop their loggers, and a kill within a second of detaching. |
 | `linger` stops a writer | A process in a timed sleep has more to do, so stopping it fails the job. A bare `sleep` is excepted. | A polling loop that is left running fails its job, even with `linger`. | A writer that waits for input. So does every daemon. |
 
-**Open.** The shutdown that reaches the task first, and the last column.
+**Open.** The last column, and the shutdown that reaches the task first. A task that handles a signal and exits with 0
+leaves its parent no trace of that signal, and holding each result for some seconds only moves the limit. A tracer would
+see it, but by ptrace(2) a traced task stops at every signal until its tracer answers. A shim that waits for its disk
+would then stall an instrument, and no debugger or leak checker could attach. That was not built.
 
 **Tests.** `only_linger_excuses…`, `a_file_that_is_put_back…` and `linger_excuses_no_process…` in
 `crates/runner/tests/processes`. In `testing/regressions/`:

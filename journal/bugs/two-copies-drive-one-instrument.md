@@ -1,4 +1,4 @@
-# Two copies of a worker drive one instrument at once
+# Two copies of a worker drive one instrument at once (partly open)
 
 **Found by** the developers, and reproduced on real processes by a model.
 
@@ -8,10 +8,16 @@ or its machine was cloned with its ID. The copy started the next job while the f
 **Cause.** The original kills its tasks only once a mirror shows it the rival, which a cut prevents. The copy rests for
 4 s at most, and not at all if its disk and machine look like the original's.
 
-**Open. A lead.** A copy that cannot see the lost job's processes end could pause that task until `worker resume`. The
-rest could be skipped only on the same boot with the shim seen dead, which costs 4 s after a power cut.
+**Fix.** The rest is skipped only in the same boot and PID namespace, or if the job's shim was found on this machine.
+If `worker recover` finds no trace of a running job whose task has `slots = 1`, it pauses that task.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
+**Cost.** After a power cut that lost a job, nothing starts for 4 s. After such a recovery, somebody must run
+`worker resume`.
 
-- `core/copy-and-cut-off-original-drive-one-instrument.py`
-- `core/cloned-machine-skips-the-rest.py`
+**Open.** A clone or an old copy that is simply started does not pause, and cannot tell a dead original from one that is
+cut off. Pausing there too would stop an unattended instrument after each restore, and the outside check demands that a
+clone runs the queue. `pause_on_interrupt` covers it.
+
+**Tests.** The simulator's mutant `recovery-does-not-pause`. In `testing/regressions/core/`:
+`copy-and-cut-off-original-drive-one-instrument.py`, `cloned-machine-skips-the-rest.py`, and
+`clone-and-cut-off-original-drive-one-instrument.py`, which is expected to fail.

@@ -13,6 +13,26 @@ use sealrun_transfer::answer::ReadPieces;
 use sealrun_worker::Command;
 
 #[test]
+fn a_recovered_worker_leaves_an_instrument_to_the_lost_job() -> Result<(), Violation> {
+    let mut story = Story::settled(0)?;
+    story.world.tampering_percent = 0;
+    let submit = |story: &mut Story| {
+        let draft = story.draft("single");
+        story.world.submit(0, vec![draft])[0]
+    };
+    let spawned = |story: &Story| story.world.report.counts.get(super::SPAWNED).copied();
+    let before = spawned(&story);
+    submit(&mut story);
+    story.step_until(|story| spawned(story) > before)?;
+    story.world.install(0, Site::empty());
+    let next = submit(&mut story);
+    story.world.run_for(60 * SECOND)?;
+    assert!(story.state(next).is_none());
+    story.world.end_a_pause(0);
+    story.step_until(|story| story.state(next).is_some())
+}
+
+#[test]
 fn holders_stay_until_the_member_that_is_left_has_the_result() -> Result<(), Violation> {
     for seed in 0..3 {
         let (mut story, owed, [left, ..]) = Story::with_holders(seed)?;
