@@ -45,6 +45,10 @@ impl Host for Elsewhere {
         false
     }
 
+    fn has_processes(&self, _: ShimId) -> bool {
+        false
+    }
+
     fn is_own(&self, _: SupervisorId) -> bool {
         false
     }

@@ -137,6 +137,10 @@ impl Host for RealHost {
             && self.holder(shim).is_ok_and(|it| it.is_some_and(|it| it.has_worker()))
     }
 
+    fn has_processes(&self, shim: ShimId) -> bool {
+        self.marks.contains_key(&shim)
+    }
+
     fn is_own(&self, supervisor: SupervisorId) -> bool {
         self.proofs.contains(&proof(self.place, supervisor))
     }

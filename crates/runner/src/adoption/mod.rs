@@ -23,6 +23,8 @@ pub trait Host: JobFiles {
     fn search(&mut self, supervisors: &BTreeSet<SupervisorId>) -> io::Result<Vec<ShimId>>;
     /// Whether the worker that started it is still there, so that it will hand nothing over.
     fn has_worker(&self, shim: ShimId) -> bool;
+    /// Whether the search saw a process of that slot, and not only its files.
+    fn has_processes(&self, shim: ShimId) -> bool;
     /// Whether that supervisor is known to have run in this very folder, since this machine started.
     fn is_own(&self, supervisor: SupervisorId) -> bool;
     fn is_alive(&mut self, shim: ShimId) -> io::Result<bool>;
@@ -179,7 +181,8 @@ impl Adoption {
         let (in_use, detached): (Vec<_>, Vec<ShimId>) =
             found.iter().partition(|&&it| host.has_worker(it));
         self.evict(host, in_use)?;
-        self.found.extend(detached.iter().map(|shim| shim.supervisor));
+        let seen = detached.iter().filter(|&&shim| host.has_processes(shim));
+        self.found.extend(seen.map(|shim| shim.supervisor));
         self.shims.extend(detached);
         self.has_searched = true;
         Ok(())

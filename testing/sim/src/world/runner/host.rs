@@ -65,6 +65,10 @@ impl machine::Host for Host<'_> {
         self.world.shims.has_worker(shim)
     }
 
+    fn has_processes(&self, shim: ShimId) -> bool {
+        self.world.shims.is_alive(shim)
+    }
+
     fn is_own(&self, supervisor: SupervisorId) -> bool {
         self.world.shims.places.get(&supervisor) == Some(&self.copy)
     }
