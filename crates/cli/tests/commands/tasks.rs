@@ -39,10 +39,13 @@ fn a_job_says_when_it_ran_although_its_worker_was_away_at_its_end() {
     lab.run(&format!("submit lab script 'text={script}' --key K")).exits(0);
     eventually("it starts", || began.exists());
     lab.worker.kill();
+    let has_handover = |kind: &str| {
+        let all = std::fs::read_dir(lab.path("lab/jobs/handovers"));
+        all.into_iter().flatten().flatten().any(|it| it.path().extension().unwrap() == kind)
+    };
+    eventually("the shim is on its own", || has_handover("earlier"));
     lab.write("go", "");
-    let handovers =
-        || std::fs::read_dir(lab.path("lab/jobs/handovers")).into_iter().flatten().flatten();
-    eventually("it ends", || handovers().any(|it| it.path().extension().unwrap() == "last"));
+    eventually("it ends", || has_handover("last"));
     let back = humantime::format_rfc3339_millis(std::time::SystemTime::now()).to_string();
     lab.start_worker();
     let job = lab.run("wait lab/K --json").exits(0).json();

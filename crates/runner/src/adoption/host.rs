@@ -33,6 +33,8 @@ pub struct RealHost {
     here: BTreeSet<ShimId>,
     /// Those that a search has found, in any folder.
     found: BTreeSet<ShimId>,
+    /// Those of them that had a live process then.
+    seen_alive: BTreeSet<ShimId>,
     /// What each earlier shim's processes carry. It names the folder as it was called then.
     marks: BTreeMap<ShimId, Mark>,
     /// The supervisors that were not found in this folder, and their own if a shim is still in it.
@@ -62,6 +64,7 @@ impl RealHost {
             place,
             proofs,
             found: [].into(),
+            seen_alive: [].into(),
             elsewhere: [].into(),
             failing_since: None,
         })
@@ -104,6 +107,7 @@ impl Host for RealHost {
             let Some(supervisor) = named.filter(|it| supervisors.contains(it)) else { continue };
             let shim = ShimId { supervisor, slot: mark.slot() };
             found.insert(shim);
+            self.seen_alive.extend(os::is_alive(pid).then_some(shim));
             if self.here.iter().all(|it| it.supervisor != supervisor) {
                 let known = self.elsewhere.entry(supervisor).or_default();
                 *known = known.take().or(other);
@@ -138,7 +142,7 @@ impl Host for RealHost {
     }
 
     fn has_processes(&self, shim: ShimId) -> bool {
-        self.marks.contains_key(&shim)
+        self.seen_alive.contains(&shim)
     }
 
     fn is_own(&self, supervisor: SupervisorId) -> bool {

@@ -23,7 +23,7 @@ pub trait Host: JobFiles {
     fn search(&mut self, supervisors: &BTreeSet<SupervisorId>) -> io::Result<Vec<ShimId>>;
     /// Whether the worker that started it is still there, so that it will hand nothing over.
     fn has_worker(&self, shim: ShimId) -> bool;
-    /// Whether the search saw a process of that slot, and not only its files.
+    /// Whether the search saw a live process of that slot, and not only its files.
     fn has_processes(&self, shim: ShimId) -> bool;
     /// Whether that supervisor is known to have run in this very folder, since this machine started.
     fn is_own(&self, supervisor: SupervisorId) -> bool;

@@ -122,7 +122,7 @@ pub(super) fn is_killed(pid: Pid) -> bool {
 /// Whether it is alive, and SIGTERM would end it at once.
 pub(super) fn would_die_of_term(pid: Pid) -> bool {
     let lacks = |set| has_signal(pid, set, libc::SIGTERM) == Some(false);
-    ["SigCgt", "SigIgn", "SigBlk", "ShdPnd"].into_iter().all(lacks) && live_thread(pid).is_some()
+    ["SigCgt", "SigIgn", "SigBlk", "ShdPnd"].into_iter().all(lacks) && is_alive(pid)
 }
 
 /// How often its threads have gone to sleep, if all sleep now and SIGTERM would have woken one.
@@ -152,6 +152,10 @@ fn field(pid: Pid, file: &str, name: &str) -> Option<String> {
     let text = fs::read(format!("/proc/{pid}/{file}")).ok()?;
     let text = String::from_utf8_lossy(&text);
     text.lines().find_map(|line| Some(line.strip_prefix(name)?.strip_prefix(':')?.trim().into()))
+}
+
+pub fn is_alive(pid: Pid) -> bool {
+    live_thread(pid).is_some()
 }
 
 /// The folder of one. A process's own describes its main thread, which may end before the others.
