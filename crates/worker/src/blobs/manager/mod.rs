@@ -371,11 +371,12 @@ impl Manager {
     /// An upload stays, for a later request to name again.
     fn sweep(&mut self, found: Vec<(BlobId, Option<u64>)>) {
         let live = mem::take(&mut self.live);
-        for (id, uploaded) in found.into_iter().filter(|(id, _)| !live.contains(id)) {
+        for (id, uploaded) in found {
             match uploaded {
+                // A job may have taken it since the sweep was asked for.
+                _ if live.contains(&id) || self.shelf.get(id).is_some() => {}
                 Some(bytes) => self.emit(BlobEvent::Parked(id, bytes)),
-                None if self.shelf.get(id).is_none() => self.forget(id),
-                None => {}
+                None => self.forget(id),
             }
         }
     }
