@@ -104,7 +104,14 @@ impl<D: Disk> Worker<D> {
         let result = self.space.need(self.scheduler[&job].task(), &self.config.tasks).least;
         let room = self.inputs_room(job) + Room::on_disk(result.room.disk);
         self.sources.jobs.entry(job).and_modify(|it| it.room = Some(room));
-        let Err(why) = self.room_left().take(self.sources.promise(&job)) else { return true };
+        let found = self.room_left().take(self.sources.promise(&job));
+        let Sources { jobs, turns, due, .. } = &mut self.sources;
+        if let Some(line) = &jobs[&job].line
+            && turns.set_lacks_room(line, job, found.is_err())
+        {
+            due.extend(turns.with_turns(line).filter(|other| *other != job));
+        }
+        let Err(why) = found else { return true };
         self.sources.jobs.entry(job).and_modify(|it| it.room = None);
         self.sources.stuck.insert(job, why);
         false

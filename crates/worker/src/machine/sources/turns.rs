@@ -4,7 +4,10 @@
 //! task and source's worker has a line of its own, so that no job holds up another kind.
 
 use sealrun_protocol::{Address, JobId};
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+};
 
 /// So many at the head of a line have a turn, which hides a far relay's round trips.
 const TURNS: usize = 64;
@@ -14,32 +17,46 @@ const AHEAD_BYTES: u64 = 64 << 20;
 /// A user, a task, and the worker of the first source.
 pub type Line = (String, String, Address);
 
-/// Each job with the bytes that it will fetch, once those are known.
 #[derive(Default)]
-pub struct Turns(BTreeMap<Line, VecDeque<(JobId, u64)>>);
+pub struct Turns(BTreeMap<Line, VecDeque<Place>>);
+
+struct Place {
+    job: JobId,
+    /// What it will fetch, once that is known.
+    bytes: u64,
+    /// It fetches nothing then, so later jobs do not wait for it.
+    lacks_room: bool,
+}
 
 impl Turns {
     pub fn join(&mut self, line: Line, job: JobId) {
-        self.0.entry(line).or_default().push_back((job, 0));
+        self.0.entry(line).or_default().push_back(Place { job, bytes: 0, lacks_room: false });
     }
 
     pub fn leave(&mut self, line: &Line, job: JobId) {
         let Some(jobs) = self.0.get_mut(line) else { return };
-        jobs.iter().position(|it| it.0 == job).map(|at| jobs.remove(at));
+        jobs.iter().position(|it| it.job == job).map(|at| jobs.remove(at));
         if jobs.is_empty() {
             self.0.remove(line);
         }
     }
 
     pub fn with_turns(&self, line: &Line) -> impl Iterator<Item = JobId> {
-        self.0.get(line).into_iter().flatten().take(TURNS).map(|it| it.0)
+        self.0.get(line).into_iter().flatten().take(TURNS).map(|it| it.job)
     }
 
     /// The first `slots` may fetch whatever their size.
     pub fn may_fetch(&mut self, line: &Line, job: JobId, bytes: u64, slots: usize) -> bool {
         let Some(jobs) = self.0.get_mut(line) else { return false };
-        let Some(at) = jobs.iter().position(|it| it.0 == job) else { return false };
-        jobs[at].1 = bytes;
-        at < slots || jobs.range(..=at).map(|it| it.1).sum::<u64>() <= AHEAD_BYTES
+        let Some(at) = jobs.iter().position(|it| it.job == job) else { return false };
+        jobs[at].bytes = bytes;
+        let ahead = || jobs.range(..at).filter(|it| !it.lacks_room).map(|it| it.bytes);
+        ahead().count() < slots || ahead().sum::<u64>() + bytes <= AHEAD_BYTES
+    }
+
+    /// Returns whether that is news.
+    pub fn set_lacks_room(&mut self, line: &Line, job: JobId, lacks_room: bool) -> bool {
+        let place = self.0.get_mut(line).and_then(|jobs| jobs.iter_mut().find(|it| it.job == job));
+        place.is_some_and(|it| mem::replace(&mut it.lacks_room, lacks_room) != lacks_room)
     }
 }
