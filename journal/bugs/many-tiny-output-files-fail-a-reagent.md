@@ -10,7 +10,7 @@ a full disk, and spent its key.
 
 **Fix.** The survey counts the blocks, as unpacking does, and a task's next job is promised as many.
 
-**Open.** The count is not in the journal, so a restart forgets it until the task's next result. That shows in
-`testing/regressions/results/many-tiny-output-files-are-forgotten-at-a-restart.py`, which is expected to fail.
+Where that is over twice the archive, it is also in the journal, since a restart recalls only the archives.
 
-**Test.** `testing/regressions/results/many-tiny-output-files-fail-a-reagent.py`.
+**Tests,** in `testing/regressions/results/`: `many-tiny-output-files-fail-a-reagent.py` and
+`many-tiny-output-files-are-forgotten-at-a-restart.py`.

@@ -97,6 +97,9 @@ impl<D: Disk> Worker<D> {
 
     /// So that a restart does not forget how much room each task needs.
     fn recall_result_sizes(&mut self) -> Result {
+        for (task, &bytes) in &self.state.as_files {
+            self.space.note_files(task, bytes);
+        }
         let known = |job: &JobId| Some((*job, *self.state.jobs.get(job)?));
         let mut jobs: Vec<_> = self.state.blobs.keys().filter_map(known).collect();
         jobs.sort_unstable_by_key(|(_, known)| known.last_seq);

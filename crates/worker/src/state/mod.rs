@@ -37,6 +37,8 @@ pub struct State {
     pub forgot_ms: Option<u64>,
     /// Every task that has ever had `require_key`.
     pub once_keyed: BTreeSet<String>,
+    /// See [`Record::AsFiles`].
+    pub as_files: BTreeMap<String, u64>,
     /// The IDs of the latest saved commands that were obeyed, by their numbers.
     pub obeyed: BTreeMap<u64, u64>,
     /// The unfinished jobs that are cancelled, and why.
@@ -117,6 +119,7 @@ pub enum Subject {
     Leads,
     Skip,
     OnceKeyed,
+    AsFiles,
     Obeyed(u64),
     Dropped(JobId),
     Forgot,
@@ -146,6 +149,7 @@ impl State {
             Record::Leads(leads) => self.leads.clone_from(leads),
             Record::Skip(skip) => self.skip = *skip,
             Record::OnceKeyed(tasks) => self.once_keyed.clone_from(tasks),
+            Record::AsFiles(tasks) => self.as_files.clone_from(tasks),
             Record::Obeyed(number, id) => {
                 self.obeyed.insert(*number, *id);
                 if self.obeyed.len() > REMEMBERED_COMMANDS
@@ -244,6 +248,7 @@ impl State {
             Subject::Leads => Some(Record::Leads(self.leads.clone())),
             Subject::Skip => Some(Record::Skip(self.skip)),
             Subject::OnceKeyed => Some(Record::OnceKeyed(self.once_keyed.clone())),
+            Subject::AsFiles => Some(Record::AsFiles(self.as_files.clone())),
             Subject::Obeyed(number) => Some(Record::Obeyed(number, *self.obeyed.get(&number)?)),
             Subject::Dropped(job) => Some(Record::Dropped(job, *self.dropped.get(&job)?)),
             Subject::Forgot => self.forgot_ms.map(Record::Forgot),
@@ -450,6 +455,7 @@ impl Subject {
             Record::Leads(_) => Some(Self::Leads),
             Record::Skip(_) => Some(Self::Skip),
             Record::OnceKeyed(_) => Some(Self::OnceKeyed),
+            Record::AsFiles(_) => Some(Self::AsFiles),
             Record::Obeyed(number, _) => Some(Self::Obeyed(*number)),
             Record::Dropped(job, _) => Some(Self::Dropped(*job)),
             Record::ForgetKeys(..) | Record::Forgot(_) => Some(Self::Forgot),

@@ -98,6 +98,9 @@ pub enum Record {
     /// Every task that has ever had `require_key`.
     #[n(37)]
     OnceKeyed(#[n(0)] BTreeSet<String>),
+    /// What some tasks' recent results took as files, where that was far more than their archives.
+    #[n(62)]
+    AsFiles(#[n(0)] BTreeMap<String, u64>),
     /// A saved command that was obeyed: how many came before it, and its ID.
     #[n(63)]
     Obeyed(#[n(0)] u64, #[n(1)] u64),

@@ -289,3 +289,22 @@ fn in_a_new_epoch_nothing_old_starts_and_outcomes_are_still_served() {
     assert!(matches!(bench.verdict(held), Some(Verdict::Unknown(_))));
     assert_eq!(bench.spawned, [done, started]);
 }
+
+#[test]
+fn an_outcome_that_release_0_3_0_held_back_is_committed() {
+    use sealrun_protocol::{Rng, cipher::Cipher, codec, job::Outcome};
+    use sealrun_storage::Disk;
+    let mut bench = Bench::new();
+    let job = bench.start(OWNER, "single");
+    let output = sealrun_archive::inline(b"held", b"");
+    let outcome = Outcome { output: output.clone(), ..Outcome::new(State::Succeeded, Some(true)) };
+    let mut sealed = codec::encode(&vec![(job, outcome)]);
+    let cipher = Cipher::new(&bench.identity.derive("sealrun/1/held"));
+    cipher.seal(&[], &mut sealed, 0, &mut Rng::seeded(1));
+    bench.disk.write_at("held-1", 0, &sealed).unwrap();
+    bench.disk.sync_now().unwrap();
+    bench.restart();
+    let outcome = bench.outcome(OWNER, job);
+    assert_eq!((outcome.state, outcome.output), (State::Succeeded, output));
+    assert!(!bench.disk.exists("held-1").unwrap());
+}

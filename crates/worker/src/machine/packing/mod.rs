@@ -247,10 +247,7 @@ impl<D: Disk> Worker<D> {
     /// The outcome of a job whose survey made this payload.
     fn with_output(&mut self, job: JobId, survey: Survey, payload: Payload) -> Outcome {
         self.scheduler.note_result(job, codec::encoded_len(&payload));
-        let Survey { excerpt, note, is_whole, bytes_as_files, .. } = survey;
-        if self.outcome_so_far(job).state == State::Succeeded && payload.blob().is_some() {
-            self.space.note_files(self.scheduler[&job].task(), bytes_as_files);
-        }
+        let Survey { excerpt, note, is_whole, .. } = survey;
         let mut outcome =
             Outcome { output: Some(payload), excerpt, ..self.outcome_so_far(job).clone() };
         remark(&mut outcome, note, !is_whole);
@@ -278,6 +275,9 @@ impl<D: Disk> Worker<D> {
         else {
             unreachable!("only hashing makes a blob")
         };
+        if self.outcome_so_far(job).state == State::Succeeded {
+            self.note_files(job, &survey)?;
+        }
         let key = Secret(self.rng.bytes());
         let blob = Blob { id: blob_id(&key), key, len: survey.len, chunks };
         let payload = Payload::Blob(blob);
@@ -293,6 +293,18 @@ impl<D: Disk> Worker<D> {
             self.after_commit(Step::Effect(Effect::Forget(upload)));
         }
         Ok(())
+    }
+
+    /// A restart recalls only the archives' sizes, so it is told when those would mislead.
+    fn note_files(&mut self, job: JobId, survey: &Survey) -> Result {
+        let task = self.scheduler[&job].task().to_owned();
+        let most = self.space.note_files(&task, survey.bytes_as_files);
+        let mut tasks = self.state.as_files.clone();
+        match survey.bytes_as_files > 2 * survey.len || tasks.get(&task) == Some(&most) {
+            true => tasks.insert(task, most),
+            false => tasks.remove(&task),
+        };
+        if tasks == self.state.as_files { Ok(()) } else { self.record(Record::AsFiles(tasks)) }
     }
 
     fn open_blob(&mut self, job: JobId) {

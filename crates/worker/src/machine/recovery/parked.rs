@@ -78,6 +78,7 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::Leads(_)
         | Record::Skip(_)
         | Record::OnceKeyed(_)
+        | Record::AsFiles(_)
         | Record::Obeyed(..)
         | Record::Dropped(..)
         | Record::Forgot(_)

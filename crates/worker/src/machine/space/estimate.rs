@@ -39,9 +39,14 @@ impl Recent {
         self.sizes.push_front((bytes, succeeded));
     }
 
-    pub fn note_files(&mut self, bytes: u64) {
+    pub fn note_files(&mut self, bytes: u64) -> u64 {
         self.as_files.truncate(RECENT_RESULTS - 1);
         self.as_files.push_front(bytes);
+        self.most_as_files()
+    }
+
+    fn most_as_files(&self) -> u64 {
+        self.as_files.iter().copied().max().unwrap_or(0)
     }
 
     pub fn largest(&self) -> Option<u64> {
@@ -64,7 +69,7 @@ impl Need {
             return Self { ample: promise, least: promise };
         }
         let largest = recent.and_then(Recent::largest);
-        let as_files = recent.and_then(|it| it.as_files.iter().copied().max()).unwrap_or(0);
+        let as_files = recent.map_or(0, Recent::most_as_files);
         let with_files = |it: Promise| Promise { room: it.room.max(Room::on_disk(as_files)), ..it };
         let ample = with_files(promise(task, largest, disk_size));
         if largest.is_none_or(|bytes| bytes <= MAX_INLINE_BYTES as u64) {

@@ -58,9 +58,9 @@ impl Space {
         entry_for(&mut self.recent, task).note(bytes, succeeded);
     }
 
-    /// A task has succeeded, and left files that take this much of the disk.
-    pub fn note_files(&mut self, task: &str, bytes: u64) {
-        entry_for(&mut self.recent, task).note_files(bytes);
+    /// A task has succeeded, and left files that take this much of the disk. Returns the recent most.
+    pub fn note_files(&mut self, task: &str, bytes: u64) -> u64 {
+        entry_for(&mut self.recent, task).note_files(bytes)
     }
 
     pub fn knows(&self, task: &str) -> bool {
