@@ -12,7 +12,10 @@ looking for one marker, which the surviving store had.
 **Fixed for an honest relay.** The first worker claims its keys again when it connects. And a worker that finds most of its
 mirrors lost or restored [pauses its reagents](a-cut-off-original-runs-its-copys-job-again.md), until its owner has had the
 others started. A worker whose members are not the relay's nodes pauses if its own mark is gone, or most of the disks that it
-last saw filled. One that joins the fleet after the loss knows of none.
+last saw filled.
+
+**Open for a worker that joins after the loss**, which knows of none (`new-worker-runs-a-key-whose-claim-was-lost.py`, expected to
+fail). It could wait for the mark of every worker in the roster, but one that has never run has none. That was not tried.
 
 **Open for a relay that lies, and no fix is possible** while workers may be off: see
 [the argument](../snapshots.md#a-relay-that-lies-about-a-claim). A tester proposed asking the fleet's other workers. But the
