@@ -10,6 +10,10 @@ its author. Only that author's next command ends it.
 
 **Open. A lead.** The notice could carry the signed removal, so that any reader completes it.
 
+Two other ways were weighed, and not built. If the target could lift the notice, a thief could put the removal off for ever.
+If the target could still revoke, a removal that is on its way could lack that confirmed revocation, which the notice is
+there to prevent.
+
 **Tests,** in `testing/regressions/`, which are expected to fail:
 
 - `fleet/half-done-removal-blocks-an-administrator.py`

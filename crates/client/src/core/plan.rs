@@ -170,7 +170,9 @@ impl Core {
                 let known = || self.named(name, keyed, again).or_else(|| self.respelt(&request));
                 let serves = |job: &JobId| {
                     let ends_early = leave_ms.is_some_and(|ms| self.ends_early(*job, ms, now));
-                    let is_followed = (ends_early || self.is_stuck(*job)) && self.may_follow(*job);
+                    let is_followed =
+                        (ends_early || self.is_stuck(*job) || self.is_late_repeat(*job))
+                            && self.may_follow(*job);
                     !(is_followed || again && self.is_outdated(*job))
                 };
                 planned.get(&name).copied().or_else(|| known().filter(serves))
@@ -241,6 +243,16 @@ impl Core {
             let cannot_upload = entry.lacks_inputs && entry.is_open() && !entry.left;
             entry.receipt.is_none() && !entry.cancel && (is_unknown || cannot_upload)
         })
+    }
+
+    /// Whether a repeat came too late to release the job that it leads to, which may be suspended.
+    fn is_late_repeat(&self, job: JobId) -> bool {
+        let Some(Entry { request: Some((request, _)), last_word: Some(said), .. }) =
+            self.book.job(job)
+        else {
+            return false;
+        };
+        self.book.is_open(job) && said.statement.time_ms >= request.deadline_ms
     }
 
     /// Whether a second request for a keyed job is safe. It is if the ledger that will judge it is
