@@ -39,10 +39,7 @@ const UNREADABLE: &str = "the worker cannot read the command";
 pub(super) struct OtherRelease;
 
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "the command is not confirmed, so run it again. The worker already obeys a revocation or a \
-     pause, even after a restart, but its mirrors may not"
-)]
+#[error("the command is not confirmed, so run it again")]
 struct Unconfirmed;
 
 #[derive(Serialize, Deserialize)]
@@ -56,9 +53,17 @@ struct Call {
 pub async fn admin(dir: &Path, command: Command) -> Result<Value> {
     let token = token(&setup::identity(dir)?);
     if !matches!(command, Command::Export) {
-        return match call(dir, token, command).await {
+        return match call(dir, token, command.clone()).await {
             Err(error) if error.is::<Unconfirmed>() => {
-                bail!("{error}. {}", outstanding(dir, token).await)
+                // Its disk may be full, or it may be of a release that saves nothing.
+                let how_long = match Saved::open(dir).has(&command) {
+                    true => "even after a restart, but its mirrors may not",
+                    false => "but its mirrors may not, and a restart may undo this command",
+                };
+                let rest = outstanding(dir, token).await;
+                bail!(
+                    "{error}. The worker already obeys a revocation or a pause, {how_long}. {rest}"
+                )
             }
             answer => answer,
         };

@@ -4,6 +4,7 @@
 use crate::Command;
 use anyhow::{Context, Result};
 use sealrun_storage::{create_private_dir, replace_file};
+use serde_json::json;
 use std::{
     fs::{self, File},
     io,
@@ -33,6 +34,12 @@ impl Saved {
             .filter(|path| path.extension() == Some("json".as_ref()))
             .map(read)
             .collect()
+    }
+
+    pub fn has(&self, command: &Command) -> bool {
+        let is_same = |it: &Command| json!(it) == json!(command);
+        let saved = self.list().unwrap_or_default();
+        saved.iter().any(|(_, it)| matches!(it, Command::Once(_, it) if is_same(it)))
     }
 
     /// These commands commute, so they need no order. A full disk must not keep one from being obeyed.
