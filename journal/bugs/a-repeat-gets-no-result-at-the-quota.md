@@ -7,8 +7,7 @@
 **Cause.** A request whose key is spent needs room to record its alias. Only [a
 cancel](cancel-by-key-is-ignored-at-the-quota.md) may use the room that is kept for ending jobs.
 
-**Open.** The worker could report the key's job without a record.
+**Fix.** While only the mirrors are short of space, up to 1,000 aliases in a row may use that room too. An alias without a
+record was not built: after `forget-keys`, a held copy of the request could then run.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
-
-- `core/repeat-gets-no-result-at-the-quota.py`
+**Test.** `testing/regressions/core/repeat-gets-no-result-at-the-quota.py`.

@@ -9,11 +9,13 @@ was rolled back beside an idle worker was tried too, and was mended within 20 s.
 **Cause.** A former member serves only its worker. A holder refuses a blob whose list of readers is older than its log.
 The policy has room for about 3,000 readers, and drops those whose addresses sort last.
 
-**Open. A lead.** A former member could check the policy with its successors, and serve. A trim now waits until the
-holders have the new lists, but for 60 s at most, so a longer stall still shows the bug. `worker allow` could refuse a user who does not fit, or the policy could span entries.
+**Fixed, for compaction.** A trim waits until the holders have the new lists. It gives up after 60 s only if the journal is
+short of space. So while no mirror answers about blobs, expired jobs stay past their retention. The test is
+`testing/regressions/results/result-waits-for-a-worker-that-stopped-as-it-compacted.py`.
+
+**Open. A lead.** A former member could check the policy with its successors, and serve. `worker allow` could refuse a user who does not fit, or the policy could span entries.
 
 **Tests,** in `testing/regressions/`, which are expected to fail:
 
 - `results/result-on-former-members-waits-for-its-worker.py`
-- `results/result-waits-for-a-worker-that-stopped-as-it-compacted.py`
 - `results/user-beyond-the-policys-room-waits-for-the-worker.py`

@@ -55,10 +55,9 @@ impl Replicator {
     /// Whether each member that is up has confirmed the readers of every blob that it may hold.
     pub fn are_readers_stored(&self) -> bool {
         self.members().filter(|mirror| mirror.health < Health::Failing).all(|mirror| {
-            !mirror
-                .questions
-                .iter()
-                .any(|blob| self.blobs.contains_key(blob) && mirror.may_hold(*blob))
+            // It may never answer for a blob that it has failed to store.
+            let mut open = mirror.questions.difference(&mirror.refused);
+            !open.any(|blob| self.blobs.contains_key(blob) && mirror.may_hold(*blob))
         })
     }
 

@@ -184,6 +184,7 @@ impl<D: Disk> Worker<D> {
                 let alias = matches!(verdict, Verdict::Alias(_));
                 let statement = self.draft(job, verdict);
                 if alias {
+                    self.space.note_alias(self.journal.has_room());
                     // A retry finds the alias, and would not release or cancel its job again.
                     self.reserve(4096)?;
                 }
@@ -334,6 +335,12 @@ impl<D: Disk> Worker<D> {
             // A cancel may use the room that is kept for ending jobs.
             (None, Some(verdict), _) if cancel || self.journal.has_room() => {
                 Decision::Settle(verdict)
+            }
+            // So may some repeats, or a result could not be had that must be fetched to make room.
+            (None, Some(alias @ Verdict::Alias(_)), _)
+                if self.journal.has_room_on_disk() && self.space.has_room_for_an_alias() =>
+            {
+                Decision::Settle(alias)
             }
             (None, Some(_), _) => Decision::NotNow(Wait::DiskFull),
             // This copy may be stale, and a newer one may know the grant.

@@ -34,7 +34,7 @@ const KEPT_BYTES: u64 = 256 << 10;
 const IDLE_ENTRIES: u64 = 24;
 /// Of one name, that have ended.
 const KEPT_GRANTS: u64 = 16;
-/// How long a trim waits for the mirrors' blob stores. The journal must stay bounded without them.
+/// How long a trim waits for the mirrors' blob stores once the journal is short of space.
 const READERS_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -44,7 +44,7 @@ pub struct Compaction {
     done_to: u64,
     /// Where the log begins once the last trim is committed.
     trimmed_to: u64,
-    /// Where the next trim lets the log begin, and when it is made at the latest.
+    /// Where the next trim lets the log begin, and when its patience ends. Zero once it need not wait.
     due_trim: Option<(u64, Duration)>,
     /// Deletions that are not committed yet.
     deleting: HashSet<JobId>,
@@ -87,7 +87,7 @@ impl Compaction {
 impl<D: Disk> Worker<D> {
     pub(super) fn compaction_can_go_on(&self) -> bool {
         if let Some((_, by)) = self.compaction.due_trim {
-            return by <= self.now.tick;
+            return by.is_zero() || by <= self.now.tick && self.journal.is_any_short();
         }
         if let Some(pause) = self.compaction.run.as_ref().and_then(|run| run.pause) {
             // A full disk takes the carries only together with their trim.
@@ -104,7 +104,9 @@ impl<D: Disk> Worker<D> {
         if !mem::replace(&mut self.compaction.has_begun, true) {
             self.finish_erasures()?;
         }
-        if let Some((upto, _)) = self.compaction.due_trim.take_if(|it| it.1 <= self.now.tick) {
+        if self.compaction_can_go_on()
+            && let Some((upto, _)) = self.compaction.due_trim.take()
+        {
             self.trim(upto)?;
         }
         if self.compaction.run.is_none()

@@ -21,6 +21,8 @@ use written::Written;
 
 /// Never promised, so that the journal and small results go on.
 const MARGIN: Share = Share { one_in: 32, most: 64 << 20 };
+/// They take a small part of the room that a mirror keeps for finishing jobs.
+const ALIASES_WHILE_SHORT: usize = 1000;
 
 #[derive(Default)]
 pub struct Space {
@@ -38,6 +40,8 @@ pub struct Space {
     pub input_bytes: HashMap<JobId, u64>,
     /// What the next job of each task lacks.
     shortages: BTreeMap<String, String>,
+    /// Recorded in a row while the journal was short of space.
+    aliases_while_short: usize,
     /// A result is waiting for room on the mirrors.
     mirrors_full: bool,
     /// The members of which the blob store last spoke, and how many blobs lacked a copy on them.
@@ -129,6 +133,14 @@ impl Space {
 
     pub fn promised(&self) -> Room {
         self.promised.room
+    }
+
+    pub fn note_alias(&mut self, had_room: bool) {
+        self.aliases_while_short = if had_room { 0 } else { self.aliases_while_short + 1 };
+    }
+
+    pub fn has_room_for_an_alias(&self) -> bool {
+        self.aliases_while_short < ALIASES_WHILE_SHORT
     }
 
     pub fn set_mirrors_full(&mut self, full: bool) {
