@@ -28,4 +28,14 @@ def case_a_large_result_and_a_look_at_jobs():
     fails_and_repeats(500_000, None if CONTROL else ["jobs"])
 
 
+def case_large_output_that_is_sent_to_a_file():
+    with Rig() as rig:
+        rig.add_worker("w", rig.add_user(), tasks=shell_task("loud", f"echo a >> {rig.counter}; seq 200000"))
+        disk = rig.small_disk(1)
+        for folder in disk, rig.dir:
+            to = f"--out {folder}/out >/dev/null" if CONTROL else f"> {folder}/out"
+            subprocess.run(f"{BINARY} run w loud {to}", shell=True, env=rig.env("alice"), capture_output=True)
+        need(rig.starts()["a"] == 1, f"it ran {rig.starts()['a']} times")
+
+
 main(globals())

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::output::{self, TaskOutput};
 use crate::stop::Stop;
-use crate::{failure, os, text};
+use crate::{failure, text};
 
 /// Past the end of `--wait`, a download goes on unless it stands still for this long.
 const STALL: Duration = Duration::from_secs(10);
@@ -121,13 +121,12 @@ pub async fn save(
 
 /// Prints the task's standard output and error, from `saved` if they are there.
 ///
-/// If that is the whole result, and the reader took all of it, it has been handed over.
+/// If that is the whole result, and the reader took all of it, it has been handed over. That collects
+/// only a small one: a repeat of the command would empty the file that a large one was sent to.
 pub async fn print(client: &Client, job: &Job, saved: Option<&Saved>, stop: &Stop) -> Result<()> {
     let last_progress = LastProgress::default();
     let (mut output, mut is_cut_short) = (TaskOutput::default(), false);
-    let mut used = HashSet::new();
     let mut sink = |stream, bytes: &[u8]| {
-        used.extend((!bytes.is_empty()).then_some(stream));
         let written = output.write(stream, bytes);
         last_progress.note(job.worker_address);
         match written {
@@ -156,7 +155,7 @@ pub async fn print(client: &Client, job: &Job, saved: Option<&Saved>, stop: &Sto
         }
     };
     if printed.is_ok() && !is_cut_short && job.is_only_output() && saved.is_none() {
-        hand_over(client, job, used);
+        client.collected(job.job);
     }
     let retry = || format!("`sealrun logs {:.12}` tries again", job.job);
     printed.map_err(|error| undelivered(job, error, "its output is not all printed", retry()))
@@ -175,24 +174,13 @@ fn undelivered(job: &Job, error: anyhow::Error, problem: &str, retry: String) ->
     ))
 }
 
-/// Prints a job as JSON. If that holds its whole result, it has been handed over.
+/// Prints a job as JSON. If that holds its whole result, it has been handed over. That collects
+/// only a small one: a repeat of the command would empty the file that a large one was sent to.
 pub fn print_json(client: &Client, job: &Job, line: &impl Serialize) -> Result<()> {
     if output::deliver(text::json(line)?)? && job.is_whole() {
-        hand_over(client, job, [Stream::Stdout]);
+        client.collected(job.job);
     }
     Ok(())
-}
-
-/// A job's whole result has been written to these streams. The home keeps a small one. A large one
-/// is collected only if they lead to files.
-fn hand_over(client: &Client, job: &Job, streams: impl IntoIterator<Item = Stream>) {
-    if !is_large(job) {
-        client.collected(job.job);
-    } else if let Some(files) = streams.into_iter().map(os::file_behind).collect::<Option<Vec<_>>>()
-        && let Err(error) = client.collected_in(job.job, &files)
-    {
-        output::note(format_args!("warning: the result may not be on the disk yet: {error}"));
-    }
 }
 
 /// Empty fields must not pass for an empty result.

@@ -341,8 +341,15 @@ async fn finish(
     format: Format,
 ) -> Result<Job> {
     let _head_start = to.out.as_ref().map(|dir| client.head_start(id, dir));
-    let end =
-        async { if to.out.is_some() { client.outcome(id).await } else { client.wait(id).await } };
+    let end = async {
+        match to.out {
+            Some(_) => client.outcome(id).await,
+            // If its output cannot be printed, a repeat is meant to try that again.
+            None => {
+                client.endings(&[id]).await?.unseen().next().await.expect("one job is followed")
+            }
+        }
+    };
     let mut job = follow(client, id, end, stop).await?;
     let mut saved = None;
     if let Some(dir) = to.out.as_ref().filter(|_| collect::has_result(&job)) {
@@ -357,6 +364,9 @@ async fn finish(
         }
         Format::Text if job.is_whole() => client.collected(job.job),
         Format::Text => {}
+    }
+    if job.state.is_over() {
+        client.seen(job.job);
     }
     output::note(describe::verdict(&job));
     if saved.is_none() && !job.files.is_empty() {

@@ -14,10 +14,10 @@ cfg_select! {
 cfg_select! {
     windows => {
         mod windows;
-        pub use windows::{file_behind, make_private_command, quote, stop_signal, survive_file_limit};
+        pub use windows::{make_private_command, quote, stop_signal, survive_file_limit};
     }
     _ => {
         mod unix;
-        pub use unix::{file_behind, make_private_command, quote, stop_signal, survive_file_limit};
+        pub use unix::{make_private_command, quote, stop_signal, survive_file_limit};
     }
 }

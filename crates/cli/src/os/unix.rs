@@ -1,13 +1,8 @@
 //! Signals and shells on Linux and macOS.
 
 use std::borrow::Cow;
-use std::fs::File;
 use std::io;
-use std::os::fd::AsFd;
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
 
-use sealrun_protocol::message::Stream;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Ends when the user or the system asks the process to stop. From now on, that no longer ends it.
@@ -36,20 +31,4 @@ pub fn quote(text: &str) -> String {
 /// Advice for a folder that other accounts can look into. Its name is quoted already.
 pub fn make_private_command(folder: &str) -> String {
     format!("chmod 700 {folder}")
-}
-
-/// The regular file that one of this process's streams leads to, if it has a name.
-pub fn file_behind(stream: Stream) -> Option<(File, PathBuf)> {
-    let (copy, _number) = match stream {
-        Stream::Stdout => (io::stdout().as_fd().try_clone_to_owned(), 1),
-        Stream::Stderr => (io::stderr().as_fd().try_clone_to_owned(), 2),
-    };
-    let file = File::from(copy.ok()?);
-    let path: PathBuf = cfg_select! {
-        target_os = "macos" => rustix::fs::getpath(&file).ok()?.into_string().ok()?.into(),
-        _ => PathBuf::from(format!("/proc/self/fd/{_number}")).read_link().ok()?,
-    };
-    let (open, named) = (file.metadata().ok()?, path.metadata().ok()?);
-    let is_named = (open.dev(), open.ino()) == (named.dev(), named.ino());
-    (open.is_file() && is_named).then_some((file, path))
 }

@@ -1,10 +1,7 @@
 //! Signals and shells on Windows. The Unix half documents each function.
 
-use std::fs::File;
 use std::io;
-use std::path::PathBuf;
 
-use sealrun_protocol::message::Stream;
 use tokio::signal::windows::{ctrl_break, ctrl_c};
 
 pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
@@ -28,11 +25,6 @@ pub fn quote(text: &str) -> String {
 
 pub fn make_private_command(folder: &str) -> String {
     format!(r#"icacls {folder} /inheritance:r /grant:r "${{env:USERNAME}}:(OI)(CI)F""#)
-}
-
-/// A redirected stream never counts as a file here: its folder is not known, and PowerShell's is a pipe.
-pub fn file_behind(_: Stream) -> Option<(File, PathBuf)> {
-    None
 }
 
 /// Windows has no such limit.

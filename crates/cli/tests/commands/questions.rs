@@ -367,8 +367,8 @@ fn a_result_is_collected_only_once_its_user_has_all_of_it() {
     for part in ["lab/file", "lab/file --json", "lab/large", "lab/long --json"] {
         lab.run(&format!("wait {part}")).exits(0);
     }
-    // A large result that goes anywhere but to a file with a name is not saved.
-    for sink in ["exec >/dev/null", "exec >gone && rm gone", "mkfifo p; (cat p >copy &); exec >p"] {
+    // A large result that is printed is not saved, even in a file, which a repeat would empty.
+    for sink in ["exec >/dev/null", "exec >kept", "mkfifo p; (cat p >copy &); exec >p"] {
         lab.spawn_after(sink, "wait lab/long").finish().exits(0);
     }
     lab.write("taken/file", "mine");
@@ -378,7 +378,7 @@ fn a_result_is_collected_only_once_its_user_has_all_of_it() {
     for whole in [
         "fetch lab/file --out a",
         "wait lab/large --out b",
-        "wait lab/long",
+        "wait lab/long --out d",
         "wait lab/short --json",
     ] {
         lab.run(whole).exits(0);

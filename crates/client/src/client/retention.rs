@@ -4,15 +4,13 @@ use super::{Client, State, store::listed};
 use crate::{
     Error, Job, Result,
     core::{Book, Entry, Handed},
-    error::At,
 };
 use futures_util::future::join_all;
 use sealrun_protocol::{
     Address, JobId, Now,
     message::{ClientMessage, WorkerMessage},
 };
-use sealrun_storage::os;
-use std::{fs::File, ops::RangeInclusive, path::PathBuf, time::Duration};
+use std::{ops::RangeInclusive, time::Duration};
 use tokio::time::timeout;
 
 /// A worker that spoke this recently has a session, so a report reaches it in one message.
@@ -31,16 +29,6 @@ impl Client {
     /// The worker is told in the background, or by [`Client::close`], or else by a later client.
     pub fn collected(&self, job: JobId) {
         self.hand_over(job, Handed::Shown);
-    }
-
-    /// Like [`Client::collected`], for a result of any size that the caller has written, whole, to
-    /// these regular files. This syncs them, and the folders above them.
-    pub fn collected_in(&self, job: JobId, files: &[(File, PathBuf)]) -> Result<()> {
-        for (file, path) in files {
-            os::sync_all(file).and_then(|()| self.0.synced_names.sync(path)).at(path)?;
-        }
-        self.saved(job);
-        Ok(())
     }
 
     pub(super) fn saved(&self, job: JobId) {

@@ -228,7 +228,10 @@ impl<D: Disk> Worker<D> {
             ClientMessage::Request(job) if self.state.jobs[&job].phase == Phase::Settled => {}
             ClientMessage::Request(job) => self.sessions.send_stored(session, job, Stored::Request),
             // Its log is in its outcome now, and an empty answer would pass for all of it.
-            ClientMessage::Log(job, ..) if self.state.jobs[&job].phase == Phase::Ended => {
+            ClientMessage::Log(job, stream, offset)
+                if self.state.jobs[&job].phase == Phase::Ended =>
+            {
+                self.read_uncommitted_log(session, (job, stream, offset))?;
                 self.watch(session, job, true);
             }
             ClientMessage::Log(job, stream, offset) => {

@@ -289,6 +289,9 @@ impl<D: Disk> Worker<D> {
         }
         // A job that is being stored heeds a cancel only if that is stuck, so it is repeated.
         let is_cancel = matches!(wish, Wish::Cancel(_) | Wish::CancelId(_));
+        if matches!(wish, Wish::Submit(_)) && self.owes_refusal(*job)? {
+            return Ok(false);
+        }
         let known = self.state.jobs.get(job);
         Ok(self.left.is_declared || known.is_some_and(|it| !is_cancel || it.phase.is_final()))
     }

@@ -296,6 +296,9 @@ impl<D: Disk> Worker<D> {
             self.mailbox.keyless.insert(job);
             return Ok(());
         };
+        if known.phase == Phase::Settled {
+            return self.deposit_refusal(job, mailbox);
+        }
         let Accepted { request, receipt, .. } = self.accepted(job, known)?;
         let key = codec::decode::<Request>(&request.body)?.key;
         let filing = self.filing_for(job, key.as_deref());
@@ -319,6 +322,32 @@ impl<D: Disk> Worker<D> {
             self.post(Letter { tags, job, key, request, ..Letter::default() }, &filing, None)?;
         }
         self.post(letter, &filing, attachment.map(|(_, start)| (known.last_seq, start)))?;
+        self.record(Record::Mailbox(Note::Filed(job, Some(filing))))
+    }
+
+    /// Deposits the answer to a left request that was turned away, without which its user could
+    /// leave it again in vain. Returns whether that is still to be done.
+    pub(super) fn owes_refusal(&mut self, job: JobId) -> Result<bool> {
+        let is_owed = |state: &State| {
+            state.jobs.get(&job).is_some_and(|known| known.phase == Phase::Settled)
+                && state.filings.of(&job).is_none()
+                && state.mailbox_key_for(&job).is_some()
+        };
+        if is_owed(&self.state) && self.may_deposit() {
+            self.deposit(job, &mut Default::default())?;
+        }
+        Ok(is_owed(&self.state))
+    }
+
+    /// Only its ID finds it, since it has spent no key.
+    fn deposit_refusal(&mut self, job: JobId, mailbox: MailboxKey) -> Result {
+        let filing = self.filing_for(job, None);
+        let Some(filing) = filing.filter(|it| Some(it) != self.state.filings.of(&job)) else {
+            return Ok(());
+        };
+        let statements = vec![self.last_statement(job, self.state.jobs[&job])?];
+        let [tags, _] = tags(&mailbox, job, &filing);
+        self.post(Letter { tags, job, statements, ..Letter::default() }, &filing, None)?;
         self.record(Record::Mailbox(Note::Filed(job, Some(filing))))
     }
 

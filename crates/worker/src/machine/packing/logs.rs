@@ -1,8 +1,17 @@
-//! Where the logs of a job that has no outcome yet can be read.
+//! Where the logs of a job that has no committed outcome can be read.
 
 use super::state::Packing;
-use crate::machine::{Effect, Worker};
-use sealrun_protocol::{JobId, SessionId, message::Stream};
+use crate::{
+    machine::{Effect, Result, Worker},
+    state::record::Claim,
+};
+use sealrun_archive::Inline;
+use sealrun_protocol::{
+    JobId, SessionId,
+    job::Payload,
+    limits::BATCH_BYTES,
+    message::{Stream, WorkerMessage},
+};
 use sealrun_storage::Disk;
 
 impl<D: Disk> Worker<D> {
@@ -19,5 +28,24 @@ impl<D: Disk> Worker<D> {
             _ => None,
         };
         self.effects.push_back(Effect::ReadLog { session, job, stream, offset, blob });
+    }
+
+    /// An outcome waits for the mirrors, but the logs in it could be read a moment ago.
+    pub(in crate::machine) fn read_uncommitted_log(
+        &mut self,
+        session: SessionId,
+        (job, stream, offset): (JobId, Stream, u64),
+    ) -> Result {
+        let known = self.state.jobs[&job];
+        if known.last_seq > self.journal.committed()
+            && known.claim != Claim::GivenUp
+            && let Some(Payload::Inline(archive)) = self.outcome(job, known)?.output
+            && let Ok(Inline { stdout, stderr, .. }) = Inline::read(&archive)
+        {
+            let log = if stream == Stream::Stdout { stdout } else { stderr };
+            let part = log.iter().skip(offset as usize).take(BATCH_BYTES).copied().collect();
+            self.sessions.send(session, WorkerMessage::Log(job, stream, offset, part));
+        }
+        Ok(())
     }
 }
