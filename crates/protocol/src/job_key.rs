@@ -21,7 +21,7 @@ const RESPELT_NUMBERS: usize = 3;
 const PADDING: usize = 8;
 /// Of those, at most this many follow one fraction.
 const FRACTION_PADDING: usize = 3;
-/// Their claims must fit in one query. Only a key with several fractions has more.
+/// Their claims must fit in one query. Only a key with several fractions, or a hundred numbers, has more.
 const MAX_LOOKALIKES: usize = 1024;
 
 /// Letter case is folded only for `require_key` tasks.
@@ -111,12 +111,14 @@ pub fn lookalikes(key: &str) -> Vec<String> {
     forms.filter(|other| seen.insert(other.clone())).take(MAX_LOOKALIKES).collect()
 }
 
-/// The key with other zeros around its last numbers, and how many were put in. `mark` begins a fraction.
+/// The key with other zeros around its numbers, and how many were put in. `mark` begins a fraction.
 fn paddings(key: &str, mark: char) -> Vec<(String, usize)> {
     let mut all = vec![(key.to_owned(), 0)];
     // From the back, so that the earlier numbers keep their places.
-    for at in numbers(key, mark).into_iter().rev().take(RESPELT_NUMBERS) {
-        let (typed, so_far) = (&key[at.clone()], all.len());
+    for (place, at) in numbers(key, mark).into_iter().rev().enumerate() {
+        // Each earlier number is changed alone.
+        let so_far = if place < RESPELT_NUMBERS { all.len() } else { 1 };
+        let typed = &key[at.clone()];
         let (whole, fraction) = typed.split_once(mark).unwrap_or((typed, ""));
         let (whole, fraction) = (whole.trim_start_matches('0'), fraction.trim_end_matches('0'));
         let bare = format!("{whole:0>1}{mark}{fraction}");
@@ -442,7 +444,8 @@ mod tests {
         let is_like = |a, b: &str| lookalikes(a).contains(&form(b, Case::Kept));
         let one = [("007123", "7123"), ("r7-01_L2", "r7-1_L2"), ("1.10", "1.1"), ("00", "0")];
         let several = [("01-02", "1-2"), ("01-2", "1-02"), ("000071-A01-1.10", "71-A1-1.1")];
-        let fractions = [("12.250", "12.25"), ("07.10", "7.1"), ("8,10", "8,1")];
+        let fractions =
+            [("12.250", "12.25"), ("07.10", "7.1"), ("8,10", "8,1"), ("07.0-1-2-3", "7-1-2-3")];
         for (a, b) in one.into_iter().chain(several).chain(fractions) {
             assert!(is_like(a, b) && is_like(b, a), "{a} and {b}");
         }

@@ -32,4 +32,9 @@ def case_the_decimal_mark_is_a_comma():
     runs_once("8,10", "8,1")
 
 
+def case_a_date_follows_the_number():
+    """As from --key '{Sample_ID}-2027-01-08'."""
+    runs_once("007-2027-01-08", "7-2027-01-08")
+
+
 main(globals())
