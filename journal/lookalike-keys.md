@@ -20,7 +20,7 @@ A cancel is never refused, so it spends a lookalike too. Its outcome then has th
 unless every spent lookalike has also ended without starting.
 
 ## What it does not cover
-- More than 8 zeros in all.
+- More than 8 zeros in all, or zeros of several numbers that are not all among the last three.
 - `40000`, after an earlier release spent `40.000`.
 
 ## Cost

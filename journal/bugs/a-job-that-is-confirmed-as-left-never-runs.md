@@ -9,9 +9,8 @@ nodes then lost their disks.
 **Cause.** The mirrors take a request without knowing its grant or an earlier refusal, and the worker later drops or
 refuses it. A worker that finds most mirrors gone begins a new epoch, in which no left request runs.
 
-**Open.** The first is [fixed](a-job-is-left-under-an-ended-grant.md). The second needs the mirrors to know of refusals.
+**Open.** The first is [fixed](a-job-is-left-under-an-ended-grant.md). So is [the second](a-refused-job-is-left-again.md).
 
 **Tests,** in `testing/regressions/`, which are expected to fail:
 
-- `connectors/leave-confirms-a-refused-job-while-its-worker-is-off-again.py`
 - `connectors/left-job-is-lost-with-two-disks.py`

@@ -8,7 +8,7 @@ came between. So did a repeat of a job that ended while Python's `as_completed` 
 **Cause.** Nearly every view of an end marked it as seen, whether or not it reached the user.
 
 **Fix.** A wait for a receipt marks nothing. Python marks each job as it yields it. A wait that leads to a save records
-`Fact::Unsaved`, after which `jobs` and `status` mark nothing.
+`Fact::Unsaved`, after which `jobs` and `status` mark nothing. A command that prints a result marks it afterwards.
 
 **Tests.** `testing/regressions/client/repeat-after-a-failed-save-runs-again.py` and
 `testing/regressions/connectors/python-marks-ends-that-nobody-was-given.py`.

@@ -7,8 +7,6 @@ and said that the worker did not answer.
 
 **Cause.** For an ended job the worker answers with its statements, and the outcome cannot leave before its commit.
 
-**Open. A lead.** Go on serving the job's logs until its outcome is committed, or answer with what it waits for.
+**Fix.** Until the outcome is committed, the worker answers from the logs in its small result, as it would have from the job's folder.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
-
-- `history/logs-of-a-job-that-just-ended-fail-without-a-quorum.py`
+**Test.** `testing/regressions/history/logs-of-a-job-that-just-ended-fail-without-a-quorum.py`.
