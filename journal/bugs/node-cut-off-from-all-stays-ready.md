@@ -6,6 +6,9 @@
 
 **Cause.** A minority stays ready on purpose, so that the last node alive still serves.
 
-**Open.** No fix has been tried. Balancers need a second path that does fail.
+**Open. Why no answer is right.** A node that hears nobody cannot tell a cut from the other nodes' deaths. With 503, a
+balancer would drop the last survivor, through which labs with their own mirrors still work. With 200, parties that land on
+a cut-off node are asked to move and dial again, which fails only behind a balancer that always picks the same node. So the
+smaller harm stays.
 
 **Test.** `testing/regressions/relay/node-cut-off-from-all-stays-ready.py`, which is expected to fail.
