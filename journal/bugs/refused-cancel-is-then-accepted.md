@@ -4,5 +4,5 @@
 - **How it showed.** After a grant was renewed, a cancel by key was both sent and left. The sent copy was refused and the
   left one accepted, and the home reported a `contradiction` for good.
 - **Cause.** Only a copy that had been fetched from the mirrors was judged under the user's present grant.
-- **Fix.** Open. Every cancel by key could be.
+- **Fix.** Every cancel by key is.
 - **Test.** `testing/regressions/core/refused-cancel-is-then-accepted.py`.

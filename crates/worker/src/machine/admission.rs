@@ -133,8 +133,9 @@ impl<D: Disk> Worker<D> {
         let cancel =
             cancel || request.action == Action::CancelKey || self.is_cancelled_by_fleet(job);
         let grant = self.state.grants.get(&request.grant).filter(|g| g.address == request.user);
-        let is_left_cancel = self.left.is_cancel_by_key(job, &request);
-        let grant = self.state.grant_of(request.user).filter(|_| is_left_cancel).or(grant).cloned();
+        // A copy of it may have been left, which counts under a later grant. Both must get one answer.
+        let is_by_key = request.action == Action::CancelKey;
+        let grant = self.state.grant_of(request.user).filter(|_| is_by_key).or(grant).cloned();
         let spent = match &grant {
             Some(grant) => self.spent_for(job, &request, grant)?,
             None => None,

@@ -18,7 +18,7 @@ use sealrun_protocol::{
     Address, BlobId, Hash, JobId, KeyProof,
     claims::Family,
     codec,
-    job::{Action, Payload, Request, Verdict, VerifiedRequest},
+    job::{Action, Payload, Request, Statement, Verdict, VerifiedRequest},
     left::{Item, Wish, tray},
     limits::MAX_LIFETIME_MS,
     mailbox::MailboxKey,
@@ -211,13 +211,18 @@ impl<D: Disk> Worker<D> {
     }
 
     /// A copy of a cancel by key may have come through the relay first, and been refused as expired.
+    /// The refusal left the key free, so a job that was accepted after it is spared.
     fn cancel_despite_refusal(&mut self, cancel: JobId, signed: &Signed) -> Result {
         let Request { action, key, user, .. } = codec::decode(&signed.body)?;
         if let Some(&known) = self.state.jobs.get(&cancel).filter(|it| it.phase.is_final())
             && let Some(key) = key.filter(|_| action == Action::CancelKey)
-            && let Verdict::Refused(..) = self.last_verdict(cancel, known)?.verdict
+            && let Statement { verdict: Verdict::Refused(..), time_ms: refused_ms, .. } =
+                self.last_verdict(cancel, known)?
             && let Some(grant) = self.state.grant_of(user).cloned()
             && let Some(Spent::Own(used)) = self.spent(&grant, &key, None, None)?
+            && let Some(&job) = self.state.jobs.get(&used.job).filter(|_| used.expired.is_none())
+            && let receipt = self.accepted(used.job, job)?.receipt
+            && codec::decode::<Statement>(&receipt.body)?.time_ms <= refused_ms
         {
             self.cancel(used.job, "cancelled by its user")?;
         }

@@ -119,7 +119,7 @@ impl<D: Disk> Worker<D> {
         let accepted = self.accepted(job, self.state.jobs[&job])?;
         let request: Request = codec::decode(&accepted.request.body)?;
         let is_shared = accepted.scope == Some(KeyScope::Worker)
-            || request.task().is_some_and(|task| self.requires_key(task));
+            || request.task().is_some_and(|task| self.has_shared_keys(task));
         Ok(request.key.filter(|_| is_shared).map(|key| Family::of(&key)))
     }
 
@@ -299,11 +299,18 @@ impl<D: Disk> Worker<D> {
         self.config.tasks.get(task).is_some_and(|task| task.require_key)
     }
 
+    /// Whether even the keys that a task used without `require_key` count for everyone. Renaming or
+    /// removing the task does not free them.
+    fn has_shared_keys(&self, task: &str) -> bool {
+        let present = self.config.tasks.get(task);
+        present.map_or_else(|| self.state.once_keyed.contains(task), |task| task.require_key)
+    }
+
     /// An older entry may not say what its key named, and then counts as shared.
     fn is_shared(&self, used: &KeyUse) -> bool {
         match (used.entry.scope, used.work.task()) {
             (Some(KeyScope::Worker), _) | (None, None) => true,
-            (_, task) => task.is_some_and(|task| self.requires_key(task)),
+            (_, task) => task.is_some_and(|task| self.has_shared_keys(task)),
         }
     }
 
