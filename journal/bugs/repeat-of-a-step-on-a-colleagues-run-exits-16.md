@@ -1,0 +1,10 @@
+# The late repeat of a step on a colleague's run exits with 16
+
+- **Found by.** A model that tested the core.
+- **How it showed.** A keyed step named a file of a colleague's run by key. Nine days later, the same command on
+  another machine gave `key_held` instead of the step's job. Nothing ran twice.
+- **Cause.** `source_for` in `client/sources.rs` allows for a dropped source only by a whole ID or `NO_SUCH_KEY`.
+  A colleague's dropped job answers `KeyHeld`, without its ID.
+- **Fix.** Open: there was no time to try one.
+  That answer could count as a dropped source too.
+- **Test.** `testing/regressions/core/repeat-of-a-step-on-a-colleagues-run-exits-16.py`, expected to fail.
