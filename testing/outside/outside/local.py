@@ -192,10 +192,10 @@ class World:
         sweep = partial(Stories(patient, patient, self.load.sheets, 0).sweep, rows=SWEEP_ROWS)
         with ThreadPoolExecutor() as pool, (self.folder / "starts").open() as starts:
             sweeps = [pool.submit(sweep, guarded, Kind.GUARDED, worker.folder.name, "needs-key")]
-            seen = ""
-            while seen.count(guarded) < SWEEP_ROWS // 8 and not sweeps[0].done():
+            seen = 0
+            while seen < SWEEP_ROWS // 8 and not sweeps[0].done():
                 time.sleep(0.002)
-                seen += starts.read()
+                seen += starts.read().count(guarded)
             self.load.record.add("fault", name="kill a worker and every relay node, under sweeps")
             for daemon in [worker, *self.relays]:
                 daemon.kill()

@@ -2,7 +2,6 @@
 
 import gzip
 import json
-import threading
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -80,17 +79,19 @@ class Intent:
 
 
 class Record:
-    """An append-only file of JSON lines, shared by threads. Each line is one write."""
+    """An append-only file of JSON lines, shared by threads.
+
+    Each line is one appending write, which the kernel keeps whole. A lock here would queue the load's
+    hundreds of threads, and the faults behind them.
+    """
 
     def __init__(self, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
-        self._file = (folder / f"{time.time_ns()}.jsonl").open("xb", buffering=0)
-        self._lock = threading.Lock()
+        self._file = (folder / f"{time.time_ns()}.jsonl").open("ab", buffering=0)
 
     def add(self, event: str, **fields: object) -> None:
         line = json.dumps({"event": event, "at": round(time.time(), 2), **fields}, separators=(",", ":"))
-        with self._lock:
-            self._file.write(line.encode() + b"\n")
+        self._file.write(line.encode() + b"\n")
 
     @contextmanager
     def span(self, event: str, **fields: object) -> Iterator[None]:
