@@ -200,9 +200,14 @@ fn a_folder_that_a_service_holds_is_never_handed_on() {
     let script = "echo $SEALRUN_OUT $HOME $TMPDIR $PWD; ls -A . ~ $TMPDIR | grep late";
     let mut held = Vec::new();
     for n in 0..20 {
-        let done = rig.run(n, script, "");
+        // A job that lasts a while has its logs in a folder, as any may on a busy machine.
+        let pause = if n % 5 == 0 { "; sleep 0.5" } else { "" };
+        let done = rig.run(n, &format!("{script}{pause}"), "");
         let said = rig::logs(&done.output).0;
-        assert!(!said.contains("late") && matches!(done.output, Output::Memory { .. }));
+        assert!(!said.contains("late"), "{said}");
+        if let Output::Folder(folder) = &done.output {
+            assert_eq!(fs::read_dir(folder.join("out")).unwrap().count(), 0);
+        }
         for folder in held.drain(..) {
             assert!(mkdirat(&folder, "late", Mode::RWXU).is_err(), "job {n} had a held folder");
         }
