@@ -54,7 +54,7 @@ impl Activity {
         let Some(thread) = live_thread(pid) else { return };
         // Nothing follows a `sleep` that no script waits for.
         let is_last_step = status.name == "sleep" && status.parent == u64::from(std::process::id());
-        self.is_pausing |= !is_last_step && is_pausing(&thread);
+        self.is_pausing |= !is_last_step && threads(pid).any(|it| is_pausing(&it));
         self.names.insert(status.name);
         for link in fs::read_dir(thread.join("fd")).into_iter().flatten().flatten() {
             // The link's own mode says how the file was opened.
@@ -125,18 +125,6 @@ pub(super) fn would_die_of_term(pid: Pid) -> bool {
     ["SigCgt", "SigIgn", "SigBlk", "ShdPnd"].into_iter().all(lacks) && is_alive(pid)
 }
 
-/// How often its threads have gone to sleep, if all sleep now and SIGTERM would have woken one.
-pub(super) fn sleep_number(pid: Pid) -> Option<u64> {
-    let lacks = |set| has_signal(pid, set, libc::SIGTERM) == Some(false);
-    let count = |thread: io::Result<fs::DirEntry>| {
-        let status = format!("task/{}/status", thread.ok()?.file_name().display());
-        field(pid, &status, "State").filter(|state| state.starts_with('S'))?;
-        field(pid, &status, "voluntary_ctxt_switches")?.parse::<u64>().ok()
-    };
-    let can_tell = lacks("SigIgn") && lacks("ShdPnd");
-    fs::read_dir(format!("/proc/{pid}/task")).ok().filter(|_| can_tell)?.map(count).sum()
-}
-
 /// Whether it is the first process of a PID namespace below that of `/proc`.
 pub(super) fn is_init(pid: Pid) -> bool {
     field(pid, "status", "NSpid").is_some_and(|numbers| numbers.ends_with("\t1"))
@@ -160,8 +148,11 @@ pub fn is_alive(pid: Pid) -> bool {
 
 /// The folder of one. A process's own describes its main thread, which may end before the others.
 fn live_thread(pid: Pid) -> Option<PathBuf> {
-    let threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
-    threads.map(|it| it.path()).find(|it| Status::at(it).is_some_and(|status| !status.is_zombie))
+    threads(pid).find(|it| Status::at(it).is_some_and(|status| !status.is_zombie))
+}
+
+fn threads(pid: Pid) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().map(|it| it.path())
 }
 
 /// Whether it and its parent run the same file, as a shim and its worker do.

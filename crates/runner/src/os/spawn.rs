@@ -181,11 +181,6 @@ impl Process {
         !self.reaped && procfs::would_die_of_term(self.pid)
     }
 
-    /// Changes whenever it wakes, as it would to handle SIGTERM. `None` unless it is asleep.
-    pub fn sleep_number(&self) -> Option<u64> {
-        (!self.reaped).then(|| procfs::sleep_number(self.pid)).flatten()
-    }
-
     /// Its number may have gone to another process since it was reaped.
     pub(super) fn is(&self, pid: Pid) -> bool {
         !self.reaped && pid == self.pid
@@ -256,8 +251,9 @@ fn exec(plan: &Plan) -> Result<usize, Errno> {
             result = syscall!(Sysno::faccessat, libc::AT_FDCWD, program, libc::X_OK);
             if result.is_ok() {
                 result = syscall!(Sysno::execve, program, args, env);
-                // That is the answer for a folder.
-                if result != Err(Errno::EACCES) {
+                // Only a folder is passed over. Another program of that name may do other work.
+                let flags = libc::O_PATH | libc::O_DIRECTORY | libc::O_CLOEXEC;
+                if syscall!(Sysno::openat, libc::AT_FDCWD, program, flags).is_err() {
                     break;
                 }
             }

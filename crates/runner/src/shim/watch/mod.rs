@@ -40,6 +40,8 @@ const LOG_SLACK_BYTES: u64 = 128 * 1024;
 const TRICKLE_EVERY: Duration = Duration::from_millis(250);
 /// A program that has not begun by then is stuck, as on a share that does not answer.
 const LONGEST_EXEC: Duration = Duration::from_secs(60);
+/// A write by a full path may have opened its file before a move, and end this long after it.
+const WRITE_LASTS_MS: u64 = 1000;
 
 /// Fails if the program did not run for a reason that may pass.
 pub fn watch(shim: &mut Shim, offer: &Offer, running: Running) -> io::Result<Finished> {
@@ -57,8 +59,7 @@ pub fn watch(shim: &mut Shim, offer: &Offer, running: Running) -> io::Result<Fin
         orphans: None,
         detached: HashSet::new(),
         shutdown: Shutdown::default(),
-        named_at_ms: started_ms,
-        has_lost_name: false,
+        name_lost_at_ms: None,
         cpu_time: Duration::ZERO,
         linger: None,
         term_at: offer.launch.timeout.and_then(|it| Some((began.checked_add(it)?, End::TimedOut))),
@@ -128,9 +129,8 @@ struct Watch<'a> {
     /// The processes whose SIGKILL is not taken for the task's own.
     detached: HashSet<os::Pid>,
     shutdown: Shutdown,
-    /// When the task's full paths were last seen to work, before they first did not.
-    named_at_ms: u64,
-    has_lost_name: bool,
+    /// When the task's full paths were first seen to fail.
+    name_lost_at_ms: Option<u64>,
     /// Of the processes that have ended.
     cpu_time: Duration,
     /// From the task's own exit until what it left running is stopped.
@@ -311,7 +311,7 @@ impl Watch<'_> {
         self.tripwire.advance();
         self.advance_stamps();
         self.mark_started();
-        if self.shutdown.check(&self.process, now - self.began) {
+        if self.shutdown.check(&self.process) {
             self.verdict.handle_spared();
         }
         self.note_detached();
@@ -339,11 +339,9 @@ impl Watch<'_> {
     }
 
     fn check_paths(&mut self) {
-        let now_ms = Now::system().wall_ms;
         match self.shim.folders.follow_name(self.shim.setup.slot) {
-            Leads::Here if !self.has_lost_name => self.named_at_ms = now_ms,
             Leads::Here => {}
-            Leads::Nowhere => self.has_lost_name = true,
+            Leads::Nowhere => _ = self.name_lost_at_ms.get_or_insert(Now::system().wall_ms),
             Leads::Elsewhere => self.verdict.handle_astray(),
         }
     }
@@ -352,10 +350,13 @@ impl Watch<'_> {
     /// needs, or has shown that it writes its result by relative paths.
     fn doubt_a_move(&mut self) {
         let is_success = self.verdict.end() == Some(&End::Exited(0));
-        if self.has_lost_name && is_success && self.offer.launch.outputs.is_empty() {
+        if let Some(lost_at_ms) = self.name_lost_at_ms
+            && is_success
+            && self.offer.launch.outputs.is_empty()
+        {
             let mut has_written = false;
             self.measure(|file| {
-                let is_later = file.modified_ns() / 1_000_000 >= self.named_at_ms;
+                let is_later = file.modified_ns() / 1_000_000 > lost_at_ms + WRITE_LASTS_MS;
                 has_written |= is_later && file.bytes() > 0 && !is_scratch(file);
             });
             if !has_written {
