@@ -10,11 +10,13 @@ use icu_properties::{
     CodePointMapData, CodePointSetData,
     props::{BidiControl, Dash, DefaultIgnorableCodePoint, GeneralCategory, Script},
 };
-use std::ops::Range;
+use std::{cell::LazyCell, collections::BTreeSet, ops::Range};
 use unicode_normalization::UnicodeNormalization;
 
 /// Unicode counts it as a symbol, but it prints as a space.
 const BRAILLE_BLANK: char = '\u{2800}';
+/// They group a number's digits, or begin its fraction.
+const MARKS: [char; 4] = ['.', ',', ' ', '\''];
 /// Each number more than doubles the guesses at a key.
 const RESPELT_NUMBERS: usize = 3;
 /// A lookalike has at most this many zeros around the numbers in which it differs, all together.
@@ -106,9 +108,33 @@ pub fn lookalikes(key: &str) -> Vec<String> {
         all.extend(paddings(&typed, ','));
     }
     all.sort_by_key(|(_, zeros)| *zeros);
-    let mut seen = std::collections::BTreeSet::from([own]);
-    let forms = all.iter().map(|(other, _)| plain(other));
+    let others = all.into_iter().map(|(other, _)| other);
+    if !has_marks(&typed) {
+        return others.skip(1).take(MAX_LOOKALIKES).collect();
+    }
+    let mut seen = BTreeSet::from([own]);
+    let forms = others.map(|other| plain(&other));
     forms.filter(|other| seen.insert(other.clone())).take(MAX_LOOKALIKES).collect()
+}
+
+/// What a key shares with all its [`lookalikes`], and with a few other keys. [`alike`] tells them apart.
+pub fn stem(key: &str) -> String {
+    fold(key, Case::Folded).replace(|c| c == '0' || MARKS.contains(&c), "")
+}
+
+/// Tells whether another key is this one or a lookalike of it, in any letter case.
+pub fn alike(key: &str) -> impl Fn(&str) -> bool {
+    let forms = LazyCell::new(move || {
+        let all = lookalikes(key).into_iter().chain([key.into()]);
+        BTreeSet::from_iter(all.map(|it| form(&it, Case::Folded)))
+    });
+    move |other| forms.contains(&form(other, Case::Folded))
+}
+
+/// Without one of these after a digit, each number is its digits alone.
+fn has_marks(key: &str) -> bool {
+    let is_mark = |pair: &[u8]| pair[0].is_ascii_digit() && MARKS.contains(&pair[1].into());
+    key.as_bytes().windows(2).any(is_mark)
 }
 
 /// The key with other zeros around its numbers, and how many were put in. `mark` begins a fraction.
@@ -209,6 +235,9 @@ pub fn numberings(key: &str) -> Vec<String> {
 
 /// With each whole number as its digits alone.
 fn plain(key: &str) -> String {
+    if !has_marks(key) {
+        return key.into();
+    }
     let is_mark = |at: usize, c| {
         let digits = || key[at + 1..].bytes().take_while(u8::is_ascii_digit).count();
         matches!(c, ',' | ' ' | '\'')
@@ -448,11 +477,13 @@ mod tests {
             [("12.250", "12.25"), ("07.10", "7.1"), ("8,10", "8,1"), ("07.0-1-2-3", "7-1-2-3")];
         for (a, b) in one.into_iter().chain(several).chain(fractions) {
             assert!(is_like(a, b) && is_like(b, a), "{a} and {b}");
+            assert!(alike(a)(&b.to_lowercase()) && alike(a)(a), "{a} and {b}");
+            assert!(lookalikes(a).iter().all(|other| stem(other) == stem(a)), "{a}");
         }
         assert!(is_like("007.0", "7"));
         assert!(lookalikes("01.10-01.10-01.10-01.10").len() < crate::claims::MAX_NAMES / 2);
         for (a, b) in [("1", "10"), ("1.1", "11"), ("1.01", "1.1"), ("7", "7"), ("FC", "FC0")] {
-            assert!(!is_like(a, b) && !is_like(b, a), "{a} and {b}");
+            assert!(!is_like(a, b) && !is_like(b, a) && alike(a)(b) == (a == b), "{a} and {b}");
         }
     }
 

@@ -1,13 +1,13 @@
 //! All that a client knows: a pure function of the records that it has applied.
 
 use super::{
-    Entry, Fact, Record, Said, key_tags,
-    record::{likeness_tag, lookalike_tags, work_tag},
+    Entry, Fact, Record, Said,
+    record::{filing_tags, likeness_tag, stem_tag, work_tag},
 };
 use sealrun_protocol::{
     Address, Hash, JobId, PublicKeys, codec,
     job::{KeyScope, Request, Statement, Verdict},
-    job_key::{Case, form},
+    job_key::{Case, alike, form},
     limits::RETENTION_MS,
     message::{Card, TaskInfo},
     signed::Signed,
@@ -168,7 +168,7 @@ impl Book {
     }
 
     /// A job at another worker that may have consumed what this key names. The jobs with the key's
-    /// [tags](Self::tags_elsewhere) must be in the book.
+    /// [`stem_tag`] must be in the book.
     pub fn consumer_elsewhere(&self, worker: Address, key: &str) -> Option<(JobId, &Entry)> {
         let consumes = |entry: &Entry| match (entry.key_scope(), entry.task()) {
             (Some(KeyScope::Worker), _) => true,
@@ -185,16 +185,18 @@ impl Book {
             }
             (scope, None) => scope.is_none(),
         };
-        let mut alike = self.tags_elsewhere(key).into_iter().flat_map(|tag| self.tagged(tag));
-        alike.find(|(job, it)| it.worker != worker && consumes(it) && self.may_have_run(*job))
+        self.alike_elsewhere(worker, key).find(|(job, it)| consumes(it) && self.may_have_run(*job))
     }
 
-    /// The tags under which another worker may have been given the reagent with this key.
-    pub fn tags_elsewhere(&self, key: &str) -> Vec<Hash> {
-        match self.workers().nth(1) {
-            Some(_) => lookalike_tags(key),
-            None => vec![likeness_tag(key)],
-        }
+    /// The jobs at other workers with this key or a lookalike.
+    pub(super) fn alike_elsewhere<'a>(
+        &'a self,
+        worker: Address,
+        key: &str,
+    ) -> impl Iterator<Item = (JobId, &'a Entry)> {
+        let is_alike = alike(key);
+        self.tagged(stem_tag(key))
+            .filter(move |(_, it)| it.worker != worker && it.key.as_deref().is_some_and(&is_alike))
     }
 
     /// Whether any worker has marked a task with this name `require_key`.
@@ -358,7 +360,7 @@ impl Book {
         self.jobs.entry(job).or_insert_with(|| {
             self.next_order += 1;
             let order = self.next_order;
-            let tags = key.iter().flat_map(|key| key_tags(worker, key));
+            let tags = key.iter().flat_map(|key| filing_tags(worker, key));
             self.tagged.extend(tags.map(|tag| (tag, order, job)));
             Box::new(Entry { worker, key, order, ..Entry::default() })
         })

@@ -43,7 +43,7 @@ pub use entry::{Entry, Hint, Said};
 pub use keys::{KeyJobs, KeyWord};
 pub use left::NotLeft;
 pub use plan::{Draft, Plan, PlanError};
-pub use record::{Fact, Record, key_tag, key_tags, work_tag};
+pub use record::{Fact, Record, key_tag, key_tags, stem_tag, work_tag};
 
 use backlog::Backlog;
 use peer::{Peer, Query};

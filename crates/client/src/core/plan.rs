@@ -2,11 +2,12 @@
 
 use super::{
     Core, Entry, Fact, Record, key_tags,
-    record::{likeness_tag, work_tag},
+    record::{stem_tag, work_tag},
 };
 use sealrun_protocol::{
     Address, Hash, JobId, Label, Now, Reader, codec,
     job::{Action, Params, Payload, Request, Verdict},
+    job_key,
     limits::{DEFAULT_LIFETIME_MS, MAX_LIFETIME_MS, MAX_NAME_BYTES, MAX_REQUEST_BYTES},
     message::Card,
     signed::Signed,
@@ -143,8 +144,8 @@ impl Draft {
 struct Consumers {
     /// Whether any worker has marked a task with this name `require_key`.
     tasks: BTreeMap<String, bool>,
-    /// The worker that is to get each such task and key. `None` stands for any task that it marks.
-    workers: BTreeMap<(Option<String>, Hash), Address>,
+    /// The worker that is to get each key, by task and stem. `None` stands for any task that it marks.
+    workers: BTreeMap<(Option<String>, Hash), BTreeMap<String, Address>>,
 }
 
 impl Core {
@@ -319,7 +320,7 @@ impl Core {
         if !*seen.tasks.entry(task.clone()).or_insert_with(|| book.is_marked(task)) {
             return Ok(());
         }
-        let (tag, consumes) = (likeness_tag(key), book.requires_key(request.worker, task));
+        let (tag, consumes) = (stem_tag(key), book.requires_key(request.worker, task));
         let is_rival =
             |other| other != request.worker && (consumes || book.requires_key(other, task));
         // Workers may give the task different names, and may differ on whether it needs a key.
@@ -327,15 +328,15 @@ impl Core {
         let namesake = |&(job, entry): &(JobId, &Entry)| {
             is_rival(entry.worker) && entry.task() == Some(task) && book.may_have_run(job)
         };
-        let tags = book.tags_elsewhere(key);
-        let mut alike = tags.iter().flat_map(|tag| book.tagged(*tag));
-        if let Some((job, entry)) = consumer.or_else(|| alike.find(namesake)) {
+        let earlier = consumer.or_else(|| book.alike_elsewhere(request.worker, key).find(namesake));
+        if let Some((job, entry)) = earlier {
             return Err(PlanError::Elsewhere { worker: book.name_of(entry.worker), job });
         }
+        let is_alike = job_key::alike(key);
         for name in [Some(task.clone())].into_iter().chain(consumes.then_some(None)) {
-            seen.workers.entry((name.clone(), tag)).or_insert(request.worker);
-            let given = tags.iter().filter_map(|tag| seen.workers.get(&(name.clone(), *tag)));
-            if let Some(other) = given.copied().find(|other| is_rival(*other)) {
+            let given = seen.workers.entry((name, tag)).or_default();
+            given.entry(key.clone()).or_insert(request.worker);
+            if let Some((_, &other)) = given.iter().find(|it| is_rival(*it.1) && is_alike(it.0)) {
                 return Err(PlanError::TwoWorkers(book.name_of(other)));
             }
         }

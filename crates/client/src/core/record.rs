@@ -4,7 +4,7 @@ use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, Hash, JobId, PublicKeys, codec,
     job::Request,
-    job_key::{Case, form},
+    job_key::{Case, form, stem},
     message::{Card, TaskInfo},
     signed::Signed,
 };
@@ -126,11 +126,11 @@ impl Record {
         match fact {
             Fact::Request { signed, intent, .. } => {
                 if let Ok(Request { worker, key: Some(key), .. }) = codec::decode(&signed.body) {
-                    tags.extend(key_tags(worker, &key));
+                    tags.extend(filing_tags(worker, &key));
                 }
                 tags.extend(intent);
             }
-            Fact::Found(worker, Some(key)) => tags.extend(key_tags(*worker, key)),
+            Fact::Found(worker, Some(key)) => tags.extend(filing_tags(*worker, key)),
             Fact::Unseen(work) => tags.push(*work),
             _ => {}
         }
@@ -148,10 +148,14 @@ pub(super) fn likeness_tag(key: &str) -> Hash {
     Hash::labelled("sealrun/1/client/likeness", &[form(key, Case::Folded).as_bytes()])
 }
 
-/// That tag, and those of the keys that differ from this one only in zeros.
-pub(super) fn lookalike_tags(key: &str) -> Vec<Hash> {
-    let others = sealrun_protocol::job_key::lookalikes(key);
-    [key].into_iter().chain(others.iter().map(String::as_str)).map(likeness_tag).collect()
+/// Shared by those jobs, by those whose keys differ from this one only in zeros, and by a few more.
+pub fn stem_tag(key: &str) -> Hash {
+    Hash::labelled("sealrun/1/client/stem", &[stem(key).as_bytes()])
+}
+
+/// What a job with this key is found by.
+pub(super) fn filing_tags(worker: Address, key: &str) -> impl Iterator<Item = Hash> + use<> {
+    key_tags(worker, key).into_iter().chain([stem_tag(key)])
 }
 
 /// Jobs with these tags must be in the book before anything is decided about the key.

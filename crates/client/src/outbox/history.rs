@@ -25,7 +25,7 @@ use std::{
     sync::Arc,
 };
 
-const INDEX_VERSION: u8 = 4;
+const INDEX_VERSION: u8 = 5;
 /// Merging this many rows costs about as much as one search of an index.
 const ROWS_PER_SEARCH: usize = 16;
 

@@ -97,6 +97,11 @@ impl Ledger {
         all
     }
 
+    /// Whether a key in its [`form`] may have [matches](Self::matches), at the cost of one hash.
+    pub fn may_match(&self, key: &str) -> bool {
+        self.needs_guesses || self.has_older_keys || !self.of_family(Family::of(key)).is_empty()
+    }
+
     /// Every entry. An older one whose key is still known comes under both of its hashes.
     pub fn families(&self) -> impl Iterator<Item = (Family, KeyHome, Option<KeyScope>)> {
         let refolded = self.refolded.iter().filter_map(|(id, old)| Some((id, self.keys.get(old)?)));

@@ -11,7 +11,7 @@ pub use rolling::ROLL_BYTES;
 
 use crate::{
     Error, Job, Result,
-    core::{Book, Draft, Entry, Record, key_tags},
+    core::{Book, Draft, Entry, Record, key_tags, stem_tag},
     outbox::{History, Locked, Parked},
 };
 use sealrun_protocol::{Address, Hash, JobId, Now};
@@ -143,8 +143,7 @@ impl<'a> Transaction<'a> {
 
     /// Brings back every job that may have consumed what this key names.
     pub fn recall_elsewhere(&mut self, key: &str) -> Result<()> {
-        let tags = self.state().core.book().tags_elsewhere(key);
-        tags.into_iter().try_for_each(|tag| self.recall_tagged(tag))
+        self.recall_tagged(stem_tag(key))
     }
 
     /// Withdraws "it never will" from a job whose key this home has also given to another worker.

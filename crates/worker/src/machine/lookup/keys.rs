@@ -193,8 +193,9 @@ impl<D: Disk> Worker<D> {
     }
 
     fn spent_lookalikes(&mut self, key: &str) -> Result<Vec<(String, KeyUse)>> {
-        let mut all = Vec::new();
-        for other in job_key::lookalikes(key) {
+        let (mut all, mut others) = (Vec::new(), job_key::lookalikes(key));
+        others.retain(|other| self.state.keys.may_match(other));
+        for other in others {
             all.extend(self.shared_uses(&other)?.into_iter().map(|used| (other.clone(), used)));
         }
         Ok(all)
