@@ -268,6 +268,13 @@ def orders_from_afar(rig: Rig) -> None:
     fleet.admin.call("fleet", "resume", "w0", first)
     _roll_relay_back(rig, restarting=[worker])  # The relay shows the first `resume` as its latest.
     until("the worker to serve", worker.is_mirrored)
+
+    def gaps() -> list[str]:
+        return [each["id"] for each in worker.status()["pauses"] if each.get("waiting_for")]
+
+    # The fleet's claims went back too. That pause must not be what holds the job below.
+    until("a pause for the lost claims", lambda: bool(gaps()))
+    sealrun("worker", "resume", "--dir", worker.folder, *gaps())
     fleet.confirm("cancel", "w0", unwanted["job"])
     job = user.wait("w0/unwanted")
     rig.expect_job(70, "`fleet cancel` cancels a user's job", job, state="cancelled", started=False)
