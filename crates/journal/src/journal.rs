@@ -360,7 +360,7 @@ impl<D: Disk> Journal<D> {
     }
 
     /// While a leader bids for a higher term, its entries keep the term that it has won.
-    fn writing_term(&self) -> Result<u64> {
+    pub fn writing_term(&self) -> Result<u64> {
         if self.phase() == Phase::Leading {
             Ok(self.log.last().term)
         } else {

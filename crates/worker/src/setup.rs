@@ -12,7 +12,7 @@ use std::{
 };
 
 pub const SETTINGS: &str = "worker.toml";
-/// Holds an [`Applied`], which tells an edit from a restored file.
+/// Holds an [`Applied`], which tells an edit from a restored file. It is empty until the first start.
 pub const APPLIED_SETTINGS: &str = "worker.toml.applied";
 pub const IDENTITY: &str = "identity";
 /// The first owner. Once the worker has run, its journal knows better.
@@ -57,6 +57,8 @@ pub fn init(dir: &Path, options: InitOptions) -> Result<Address> {
         ensure!(!dir.join(name).exists(), "{} already holds a worker's {name}", dir.display());
     }
     let identity = Identity::generate(&mut Rng::system());
+    // A backup without it, unpacked over the folder, would leave a later one to vouch for its files.
+    replace_file(&dir.join(APPLIED_SETTINGS), b"")?;
     replace_file(&dir.join(SETTINGS), text.as_bytes())?;
     save_identity(dir, &identity, (owner, owner_keys))?;
     Ok(identity.address())
@@ -65,7 +67,7 @@ pub fn init(dir: &Path, options: InitOptions) -> Result<Address> {
 /// Reads and checks `worker.toml`, and the files that it includes.
 pub fn check(dir: &Path) -> Result<Config> {
     // It is written last and read first, so that it never vouches for an older file.
-    let applied = fs::read_to_string(dir.join(APPLIED_SETTINGS)).ok();
+    let applied = fs::read_to_string(dir.join(APPLIED_SETTINGS)).ok().filter(|it| !it.is_empty());
     let mut config = check_alone(dir)?;
     if !config.include.is_empty() {
         let included = config.include.iter().map(|file| read_included(&dir.join(file)));

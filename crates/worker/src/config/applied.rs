@@ -9,8 +9,8 @@ const CONNECTION: [&str; 4] = ["relays", "token", "ca", "proxy"];
 /// The settings that a folder's files last gave to the journal, or took from it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Applied {
-    /// Releases up to 0.3.0 counted none, and saved no included file's text.
-    pub revision: Option<u64>,
+    /// Its term and number. Releases up to 0.3.0 counted none, and saved no included file's text.
+    pub revision: Option<(u64, u64)>,
     /// Of `worker.toml` alone while an included file has yet to be put back.
     pub text: String,
 }
@@ -24,20 +24,25 @@ pub struct Restored {
 
 impl Applied {
     pub fn from_text(saved: &str) -> Self {
+        let parse = |revision: &str| {
+            let (term, number) = revision.split_once('.').unwrap_or(("0", revision));
+            term.parse().ok().zip(number.parse().ok())
+        };
         match saved.split_once(SEPARATOR) {
-            Some((revision, text)) => Self { revision: revision.parse().ok(), text: text.into() },
+            Some((revision, text)) => Self { revision: parse(revision), text: text.into() },
             None => Self { revision: None, text: saved.into() },
         }
     }
 
     pub fn to_text(&self) -> String {
-        format!("{}{SEPARATOR}{}", self.revision.unwrap_or_default(), self.text)
+        let (term, number) = self.revision.unwrap_or_default();
+        format!("{term}.{number}{SEPARATOR}{}", self.text)
     }
 }
 
 impl Config {
     /// Whether `worker.toml` descends from the journal's text `saved`, and its included files may not.
-    pub(crate) fn has_seen_only_own(&self, saved: &str, latest: u64) -> bool {
+    pub(crate) fn has_seen_only_own(&self, saved: &str, latest: (u64, u64)) -> bool {
         let Some(Applied { revision: Some(seen), text }) = &self.applied else { return false };
         saved.contains(SEPARATOR)
             && !text.contains(SEPARATOR)

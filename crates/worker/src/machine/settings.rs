@@ -25,7 +25,7 @@ pub struct Standing {
     started_with: Config,
     needs_restart: bool,
     /// The revision that replaced the files.
-    restored: Option<u64>,
+    restored: Option<(u64, u64)>,
     /// What that left out.
     warning: Option<String>,
 }
@@ -82,6 +82,23 @@ impl<D: Disk> Worker<D> {
         self.save_settings(false)
     }
 
+    /// The end of an [`Effect::SaveSettings`]. Until `applied` is written, the journal stands in for it.
+    pub fn handle_saved_settings(&mut self, files: &SaveSettings, error: Option<String>) -> Result {
+        let revision = Revision { is_unnoted: error.is_some(), ..self.state.revision };
+        let is_news = revision.is_unnoted != self.state.revision.is_unnoted;
+        error.filter(|_| is_news).inspect(|error| tracing::error!("{error}"));
+        if is_news && files.restored.is_none() && files.applied == Some(self.applied(true)) {
+            self.record(Record::Settings(Settings { text: self.config.text.clone(), revision }))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn recheck_applied(&mut self) {
+        if self.state.revision.is_unnoted && self.journal.has_room_on_disk() {
+            self.effects.push_back(self.save_effect(None, true));
+        }
+    }
+
     /// Comes before anything else acts on the settings.
     pub(super) fn recover_settings(&mut self) -> Result {
         let has_jobs = self.state.jobs.values().any(|job| !job.phase.is_final());
@@ -89,7 +106,7 @@ impl<D: Disk> Worker<D> {
             Some(saved) if saved == self.config.text => {
                 self.save_settings(self.state.revision.is_unchecked)?
             }
-            Some(saved) if self.config.has_seen_only_own(&saved, self.state.revision.number) => {
+            Some(saved) if self.config.has_seen_only_own(&saved, self.state.revision.version()) => {
                 match self.config.restore_included(&saved) {
                     Ok(config) if config.text == self.config.text => {
                         self.save_settings(has_jobs)?
@@ -165,12 +182,20 @@ impl<D: Disk> Worker<D> {
     /// Whether the files descend from the journal's text. They are ahead of it if a crash has undone
     /// a reload.
     fn has_seen(&self, saved: &str) -> bool {
+        let is_current = !self.journal.was_behind();
+        if self.state.revision.is_unnoted && is_current {
+            return true;
+        }
         let Some(Applied { revision, text }) = &self.config.applied else { return false };
-        let latest = self.state.revision.number;
+        let latest = self.state.revision.version();
         match *revision {
             Some(seen) => seen > latest || seen == latest && text == saved,
-            None if latest > 0 => false,
-            None => text == saved || text == own_text(saved) && !self.journal.was_behind(),
+            None if latest > (0, 0) => false,
+            // 0.3.0 noted a reload only once it was committed, so its note may lag this disk's log.
+            None => {
+                let is_edited = text != own_text(&self.config.text);
+                text == saved || is_current && (is_edited || text == own_text(saved))
+            }
         }
     }
 
@@ -198,10 +223,12 @@ impl<D: Disk> Worker<D> {
             let applied = Some(self.applied(stale.is_empty()));
             return Err(Error::Restart(SaveSettings { restored: text, applied }));
         }
-        if self.state.settings != text {
+        // The files may stay as they are, and must not count once this disk's log has caught up.
+        let Revision { number, is_unnoted, .. } = self.state.revision;
+        if self.state.settings != text || is_unnoted || number == 0 {
             self.record_settings(is_unchecked || self.state.revision.is_unchecked)?;
         }
-        self.settings.restored = Some(self.state.revision.number);
+        self.settings.restored = Some(self.state.revision.version());
         self.effects.push_back(self.save_effect(text, stale.is_empty()));
         Ok(())
     }
@@ -220,7 +247,8 @@ impl<D: Disk> Worker<D> {
     }
 
     fn record_settings(&mut self, is_unchecked: bool) -> Result {
-        let revision = Revision { number: self.state.revision.number + 1, is_unchecked };
+        let (term, number) = (self.journal.writing_term()?, self.state.revision.number + 1);
+        let revision = Revision { term, number, is_unchecked, is_unnoted: false };
         self.record(Record::Settings(Settings { text: self.config.text.clone(), revision }))
     }
 
@@ -231,6 +259,6 @@ impl<D: Disk> Worker<D> {
     fn applied(&self, files_match: bool) -> Applied {
         let all = self.state.settings.as_deref().unwrap_or_default();
         let text = if files_match { all } else { own_text(all) }.into();
-        Applied { revision: Some(self.state.revision.number), text }
+        Applied { revision: Some(self.state.revision.version()), text }
     }
 }

@@ -151,6 +151,7 @@ impl<D: Disk> Worker<D> {
 
     /// Nothing announces that room has come back.
     pub(super) fn recheck_room(&mut self) {
+        self.recheck_applied();
         if self.space.is_short_on(DISK) {
             self.uploads.give_way(&mut self.effects);
         } else if self.uploads.has_parked() && self.is_disk_tight() {

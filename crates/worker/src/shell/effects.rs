@@ -11,8 +11,13 @@ impl Shell {
     pub(super) fn carry_out_effects(&mut self) -> Result<bool> {
         let mut answered = false;
         while let Some(effect) = self.worker.poll_effect() {
-            answered |=
-                matches!(effect, Effect::Recall | Effect::Salvage(_) | Effect::Sweep { .. });
+            answered |= matches!(
+                effect,
+                Effect::Recall
+                    | Effect::Salvage(_)
+                    | Effect::Sweep { .. }
+                    | Effect::SaveSettings(_)
+            );
             self.carry_out(effect)?;
         }
         Ok(answered)
@@ -58,9 +63,8 @@ impl Shell {
                 }
             }
             Effect::SaveSettings(files) => {
-                if let Err(error) = super::settings::save(&self.dir, &files) {
-                    tracing::error!("{error:#}");
-                }
+                let error = super::settings::save(&self.dir, &files).err();
+                worker.handle_saved_settings(&files, error.map(|it| format!("{it:#}")))?;
             }
             Effect::Answer(number, answer) => {
                 self.askers.remove(&number).map(|asker| asker.send(answer));

@@ -162,6 +162,19 @@ pub struct Revision {
     /// They were taken at a start, so nobody has agreed that queued jobs fail under them.
     #[n(1)]
     pub is_unchecked: bool,
+    /// Two copies of a worker may count to the same number, but never in one term.
+    #[cbor(n(2), default)]
+    pub term: u64,
+    /// They came from the folder's files, but the note of that could not be written beside them.
+    #[cbor(n(3), default)]
+    pub is_unnoted: bool,
+}
+
+impl Revision {
+    /// The later is the greater.
+    pub fn version(self) -> (u64, u64) {
+        (self.term, self.number)
+    }
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

@@ -57,6 +57,8 @@ pub struct Bench {
     pub attachments: std::collections::HashMap<attachment::Tag, Bytes>,
     pub settings: String,
     pub applied: Option<Applied>,
+    /// Whether those two can be written.
+    pub saves_settings: bool,
     /// What the worker is told at its next restart.
     pub supervisor: Option<SupervisorId>,
     /// What is found of a job that an earlier run left.
@@ -102,6 +104,7 @@ impl Bench {
             attachments: Default::default(),
             settings: SETTINGS.into(),
             applied: None,
+            saves_settings: true,
             supervisor: None,
             salvaged: || Output::Memory { stdout: b"so far".into(), stderr: Vec::new() },
             registers: None,
@@ -380,7 +383,13 @@ impl Bench {
                         .handle_salvaged(job, Ok((output, self.spawned.contains(&job))))
                         .unwrap();
                 }
-                Some(Effect::SaveSettings(files)) => self.save_settings(files),
+                Some(Effect::SaveSettings(files)) => {
+                    let error = (!self.saves_settings).then(|| "no space".into());
+                    self.worker.handle_saved_settings(&files, error).unwrap();
+                    if self.saves_settings {
+                        self.save_settings(files);
+                    }
+                }
                 Some(other) => self.effects.push(other),
             }
             any = true;

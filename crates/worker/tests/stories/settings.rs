@@ -191,3 +191,48 @@ fn a_saved_command_that_a_backup_brings_back_undoes_no_later_one() {
         assert_eq!(bench.card(1).grant.is_some(), is_allowed);
     }
 }
+
+#[test]
+fn an_edit_counts_after_a_reload_that_could_not_be_noted() {
+    for is_retried in [false, true] {
+        let mut bench = Bench::new();
+        bench.saves_settings = false;
+        bench.add_tasks(NEWER);
+        bench.saves_settings = true;
+        if is_retried {
+            bench.pass(Duration::from_secs(30));
+            assert_eq!(bench.applied.as_ref().unwrap().text, bench.settings);
+        }
+        bench.settings = SETTINGS.into();
+        bench.restart();
+        assert!(bench.settings == SETTINGS && !has_task(&mut bench, "newer"));
+    }
+}
+
+#[test]
+fn a_backup_does_not_undo_a_reload_that_could_not_be_noted() {
+    let mut bench = Bench::new();
+    let backup = back_up(&bench);
+    bench.saves_settings = false;
+    bench.add_tasks(NEWER);
+    restore(&mut bench, backup);
+    assert!(has_task(&mut bench, "newer"));
+    // The old files are still there.
+    bench.restart();
+    assert!(has_task(&mut bench, "newer"));
+}
+
+#[test]
+fn an_old_copy_with_more_reloads_does_not_undo_a_later_copys() {
+    let mut bench = Bench::new();
+    let common = back_up(&bench);
+    bench.relay_swallows = true;
+    bench.add_tasks("# one\n");
+    bench.add_tasks("# two\n");
+    let old = back_up(&bench);
+    bench.relay_swallows = false;
+    restore(&mut bench, common);
+    bench.add_tasks(NEWER);
+    restore(&mut bench, old);
+    assert!(has_task(&mut bench, "newer"));
+}

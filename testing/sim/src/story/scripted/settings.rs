@@ -6,6 +6,7 @@ use crate::{
     story::{Story, questions::require},
     world::Stop,
 };
+use std::time::Duration;
 
 impl Story {
     fn expect_max_keys(&mut self, max_keys: usize) -> Result<(), Violation> {
@@ -37,4 +38,24 @@ fn an_edit_after_a_reload_that_a_power_cut_undid_is_applied() -> Result<(), Viol
         story.expect_max_keys(700)?;
     }
     Ok(())
+}
+
+#[test]
+fn an_old_copy_that_counted_more_reloads_does_not_replace_newer_settings() -> Result<(), Violation>
+{
+    let mut story = Story::settled(0)?;
+    let site = |story: &Story| story.world.copies[0].as_ref().expect("the only one").site.copy();
+    let common = site(&story);
+    story.world.nodes.iter_mut().for_each(|node| node.deaf_until = Duration::MAX);
+    for line in ["max_keys = 600", "max_keys = 700"] {
+        story.world.add_setting(0, line);
+        story.world.run_for(Duration::from_secs(1))?;
+    }
+    let old = site(&story);
+    story.world.restore_in_place(0, common);
+    story.calm()?;
+    story.world.add_setting(0, "max_keys = 500");
+    story.expect_max_keys(500)?;
+    story.world.restore_in_place(0, old);
+    story.expect_max_keys(500)
 }
