@@ -5,7 +5,7 @@
   start was unpacked over the folder. Or an old copy, reloaded twice while cut off, was started after a recovered copy.
 - **Cause.** The first backup has no `worker.toml.applied`, so the current one stays and vouches for the old file. In the
   second case, `has_seen` (`worker/src/machine/settings.rs`) takes a higher revision for descent, although the histories forked.
-- **Fix.** Open: there was no time to try one. This is an untried lead:
-  Have `worker init` write that file, and save the term with the revision. See
-  [who owns the settings](../who-owns-the-settings.md).
-- **Test.** `testing/regressions/operator/old-settings-come-back.py`, expected to fail.
+- **Fix.** `worker init` writes an empty `worker.toml.applied`, so every backup replaces it. A revision has the term in
+  which it was made, which is compared first. A backup that an earlier release took before the first start still has no
+  such file, and counts as an edit if it is unpacked over the folder.
+- **Test.** `testing/regressions/operator/old-settings-come-back.py`, and the mutant `revisions-have-no-term`.

@@ -5,6 +5,6 @@
   0.4.0 overwrote the second edit, with only a warning. A reagent then ran and ended `failed`.
 - **Cause.** 0.3.0 writes `worker.toml.applied` only after a commit, so in an outage it is one reload behind the worker's log.
   With no revision, `has_seen` (`worker/src/machine/settings.rs`) needs the two to be equal.
-- **Fix.** Open: there was no time to try one. This is an untried lead:
-  With no revision, take the files if the saved settings come from this disk's uncommitted tail.
-- **Test.** `testing/regressions/operator/upgrade-drops-an-edit-of-the-tasks.py`, expected to fail. It needs `SEALRUN_OLD_BIN`.
+- **Fix.** With no revision, a file that differs from 0.3.0's note counts as an edit, as it did in 0.3.0, unless this
+  disk's log was behind its mirrors'.
+- **Test.** `testing/regressions/operator/upgrade-drops-an-edit-of-the-tasks.py`. It needs `SEALRUN_OLD_BIN`.
