@@ -7,8 +7,7 @@ as `interrupted`, if its result was over 96 KiB.
 
 **Cause.** A stopping worker waited until the blob was sealed, and left its copies to the next start.
 
-**Fix.** It also waits for the copies and the outcome, while a quorum answers and has room. Otherwise it still stops, since
-a shutdown must not wait for a relay that is away, and the result stays in the folder.
+**Fix.** It also waits for the copies and the outcome, for as long as [they get further](stop-wait-judged-by-a-glance.md).
 
 **Cost.** Such a stop lasts as long as the upload. A plain `worker stop` cuts it short.
 

@@ -37,7 +37,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{JobId, job::Span};
 
-pub use adoption::{kill_tasks_in, shims_in};
+pub use adoption::{kill_tasks_in, results_in, shims_in};
 pub use os::{Siblings, most_slots, remove_tree};
 pub use runner::{Config, Runner};
 pub use shim::helper_main;

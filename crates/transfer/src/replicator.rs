@@ -309,6 +309,11 @@ impl Replicator {
         strays
     }
 
+    /// Summed over the members.
+    pub fn copied_pieces(&self, blob: BlobId) -> usize {
+        self.members().map(|mirror| mirror.pieces_of(blob)).sum()
+    }
+
     pub fn status(&self, blob: BlobId) -> CopyStatus {
         let Some(Tracked { item, local, .. }) = self.blobs.get(&blob) else {
             return CopyStatus::default();

@@ -224,6 +224,19 @@ pub fn shims_in(dir: &Path) -> io::Result<usize> {
         + adopted(&folders)?.iter().filter(|(_, shim)| shim.is_some()).count())
 }
 
+/// The jobs whose output or end the runner in `dir` still holds. Both go once an outcome is committed.
+pub fn results_in(dir: &Path) -> io::Result<BTreeSet<JobId>> {
+    let folders = Folders::at(dir.into());
+    let mut jobs =
+        BTreeSet::from_iter(folders.jobs().into_iter().filter(|&job| folders.job(job).is_dir()));
+    for name in folders.handover_names()? {
+        let bytes = if_present(fs::read(folders.handover(&name)))?.unwrap_or_default();
+        let exits = Handover::from_bytes(&bytes).into_iter().flat_map(|it| it.exits);
+        jobs.extend(exits.filter(|it| it.finished.end.may_have_run()).map(|it| it.finished.job));
+    }
+    Ok(jobs)
+}
+
 /// Kills the shims and tasks of the runner in `dir`, as the end of the machine would, and waits
 /// until none is alive. Their jobs will be interrupted.
 pub fn kill_tasks_in(dir: &Path) -> io::Result<()> {

@@ -14,7 +14,7 @@ use sealrun_protocol::JobId;
 use crate::handover::{Exit, Handover};
 use crate::slot::JobFiles;
 use crate::{Adoptee, End, Finished, Output, ShimId, SupervisorId};
-pub use host::{RealHost, kill_tasks_in, salvage, shims_in};
+pub use host::{RealHost, kill_tasks_in, results_in, salvage, shims_in};
 
 /// This machine's processes, and the runner's folder. An error may pass.
 pub trait Host: JobFiles {

@@ -69,6 +69,8 @@ pub enum BlobEvent {
     /// How many blobs are not known to be both on this disk and on a quorum of these members. It is
     /// sent when that changes.
     Short(Vec<Address>, usize),
+    /// The mirrors have more of a new result than ever before. It is sent once a second at most.
+    Copying,
     /// The mirrors have no room for this upload after all.
     Refused(BlobId),
     /// Whether a new result is waiting for room on the mirrors. It is sent when that changes.

@@ -116,6 +116,10 @@ impl<D: Disk> Worker<D> {
                 self.uploads.note_refused(blob);
                 Ok(())
             }
+            BlobEvent::Copying => {
+                self.note_progress();
+                Ok(())
+            }
             BlobEvent::Full(full) => {
                 self.space.set_mirrors_full(*full);
                 Ok(())
@@ -171,6 +175,7 @@ impl<D: Disk> Worker<D> {
         let blob = outcome.output.as_ref().and_then(Payload::blob).map(|blob| blob.id);
         let statement = self.draft(job, Verdict::Ended(outcome));
         self.record(Record::Ended(job, statement, blob))?;
+        self.note_progress();
         let acknowledge = self.supervision.id().map(|_| Effect::Acknowledge(job));
         for effect in acknowledge.into_iter().chain(upload.map(Effect::Forget)) {
             self.after_commit(Step::Effect(effect));

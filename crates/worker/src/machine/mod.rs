@@ -53,6 +53,7 @@ mod sources;
 mod space;
 mod spill;
 mod starting;
+mod stopping;
 mod suspension;
 mod time;
 mod uploading;
@@ -66,6 +67,7 @@ pub use report::{Activity, Status};
 pub use scheduler::{StartPermit, Unspent};
 pub use settings::SaveSettings;
 pub use space::{Promise, Room};
+pub use stopping::STOP_PATIENCE;
 
 use crate::{Config, state::State, state::clock::READING_INTERVAL_MS};
 use sealrun_journal::{Journal, Phase, Settings};
@@ -129,6 +131,7 @@ pub struct Worker<D: Disk> {
     effects: VecDeque<Effect>,
     commands: VecDeque<LinkCommand>,
     recheck_at: Duration,
+    progress_at: Duration,
     rng: Rng,
     now: Now,
 }
@@ -217,6 +220,7 @@ impl<D: Disk> Worker<D> {
             effects: VecDeque::new(),
             commands: VecDeque::new(),
             recheck_at: now.tick,
+            progress_at: now.tick,
             rng,
             now,
         })
@@ -254,12 +258,6 @@ impl<D: Disk> Worker<D> {
         Ok(self.journal.handle_synced(now)?)
     }
 
-    /// Starts no more jobs.
-    pub fn handle_stop(&mut self) {
-        self.mode = Mode::Stopping;
-        self.scheduler.recall();
-    }
-
     /// Why clients' calls cannot come through the relay, or `None` once they can. Returns whether
     /// that is news.
     pub fn set_offline(&mut self, why: Option<String>) -> bool {
@@ -274,7 +272,10 @@ impl<D: Disk> Worker<D> {
         match self.journal.phase() {
             Phase::Fenced => return Err(Error::Fenced),
             Phase::Starting => return Ok(()),
-            Phase::Leading if !self.serving => self.recover()?,
+            Phase::Leading if !self.serving => {
+                self.note_progress();
+                self.recover()?;
+            }
             Phase::Leading => {}
         }
         self.pause_if_gap()?;
@@ -332,6 +333,7 @@ impl<D: Disk> Worker<D> {
             recheck,
             at_once,
             self.flush_at(),
+            self.stop_gives_up_at(),
             self.deposits_due_at(),
             self.fleet_timeout(),
             self.claims_timeout(),
@@ -345,11 +347,6 @@ impl<D: Disk> Worker<D> {
 
     pub fn is_serving(&self) -> bool {
         self.serving
-    }
-
-    /// No job is running, and no result is on its way to the mirrors. The next start may be on another disk.
-    pub fn is_idle(&self) -> bool {
-        self.scheduler.is_idle(self.now.tick) && !self.is_storing()
     }
 
     pub fn is_all_committed(&self) -> bool {

@@ -93,6 +93,7 @@ struct Shell {
     is_recovery: bool,
     alarm: Alarm,
     stopping: Option<Stopping>,
+    last_sweep_wait: Duration,
 }
 
 /// Runs the worker in `dir` until SIGTERM or SIGINT, which leave running jobs to its next start.
@@ -227,13 +228,14 @@ pub async fn serve<L: Launcher + 'static>(
         is_recovery,
         alarm: Alarm::default(),
         stopping,
+        last_sweep_wait: stopping::LAST_SWEEP_WAIT,
     };
     let result = poll_fn(|cx| shell.poll(cx)).await;
     if result.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::Fenced))) {
         shell.launcher.kill_all();
     }
     shell.link.close().await;
-    shell.outputs.finish().await;
+    shell.outputs.finish(shell.last_sweep_wait).await;
     if let Some(Error::Restart(files)) = result.as_ref().err().and_then(|it| it.downcast_ref()) {
         settings::save(&shell.dir, files)?;
         bail!(Restart);

@@ -32,7 +32,6 @@ use tokio::{
 /// Of each sort. Small results have their own limit, and never wait for large ones.
 const OPS_AT_ONCE: usize = 4;
 const SWEEP_AT_ONCE: usize = 64;
-const LAST_SWEEP_WAIT: Duration = Duration::from_secs(5);
 
 pub(super) struct Outputs {
     folders: Folders,
@@ -166,9 +165,9 @@ impl Outputs {
     }
 
     /// What is not gone in time, perhaps because no thread can start, goes at the next start.
-    pub async fn finish(self) {
+    pub async fn finish(self, patience: Duration) {
         drop(self.to_sweep);
-        let _ = timeout(LAST_SWEEP_WAIT, self.sweeper).await;
+        let _ = timeout(patience, self.sweeper).await;
     }
 }
 

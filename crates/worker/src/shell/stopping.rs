@@ -1,8 +1,8 @@
 //! The ways in which a worker stops, and what becomes of its tasks.
 
 use super::{JOBS, Shell, admin, control::OtherRelease};
-use crate::{Command, setup};
-use anyhow::{Context, Result};
+use crate::{Command, machine::STOP_PATIENCE, setup};
+use anyhow::{Context, Result, ensure};
 use sealrun_protocol::Now;
 use sealrun_storage::on_thread;
 use std::{fs::File, path::Path, time::Duration};
@@ -11,6 +11,7 @@ use std::{fs::File, path::Path, time::Duration};
 const SHORT_JOBS_WAIT: Duration = Duration::from_secs(1);
 /// How long a stopping worker waits for its mirrors. Its own disk has everything by then.
 const LAST_COMMIT_WAIT: Duration = Duration::from_secs(5);
+pub(super) const LAST_SWEEP_WAIT: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// What [`stop`] does with running tasks.
@@ -29,6 +30,7 @@ pub(super) enum Stopping {
 }
 
 /// Stops the worker in `dir`, if it is running, and returns once it and `tasks` are dealt with.
+/// A stop that awaits them fails if it leaves a result that may be on this disk alone.
 pub async fn stop(dir: &Path, tasks: RunningTasks) -> Result<()> {
     setup::address(dir)?;
     let folder = File::open(dir)?;
@@ -49,9 +51,20 @@ pub async fn stop(dir: &Path, tasks: RunningTasks) -> Result<()> {
         return killed.context("cannot kill the tasks");
     }
     drop(folder);
-    while tasks == RunningTasks::Await && sealrun_runner::shims_in(&jobs)? > 0 {
+    if tasks == RunningTasks::Leave {
+        return Ok(());
+    }
+    while sealrun_runner::shims_in(&jobs)? > 0 {
         tokio::time::sleep(LOOK_EVERY).await;
     }
+    let unstored = sealrun_runner::results_in(&jobs)?;
+    ensure!(
+        unstored.is_empty(),
+        "stopped, and no job is running, but the mirrors may lack the results of these jobs: {}. \
+         Keep {}, and start the worker from it to store them",
+        Vec::from_iter(unstored.iter().map(|job| format!("{job:.12}"))).join(", "),
+        dir.display()
+    );
     Ok(())
 }
 
@@ -73,14 +86,19 @@ impl Shell {
                 false => tracing::info!("stopping; running jobs carry on until the next start"),
             }
             self.stopping = Some(Stopping::Finishing((!wait).then(|| now.tick + SHORT_JOBS_WAIT)));
+            // A folder that stays would pass for a result that is not stored.
+            self.last_sweep_wait = if wait { STOP_PATIENCE } else { LAST_SWEEP_WAIT };
             self.worker.handle_stop();
         }
     }
 
     pub(super) fn is_done(&mut self, now: Now) -> bool {
-        let recovering = self.is_recovery && !self.worker.is_serving();
+        let has_finished = |at: Option<Duration>| match self.is_recovery {
+            true => self.worker.is_serving() && !self.worker.has_running_jobs(),
+            false => self.worker.is_idle() || at.is_some() && !self.worker.is_serving(),
+        };
         if let Some(Stopping::Finishing(at)) = self.stopping
-            && (!recovering && self.worker.is_idle() || at.is_some_and(|at| now.tick >= at))
+            && (has_finished(at) || at.is_some_and(|at| now.tick >= at))
         {
             self.stopping = Some(Stopping::Committing(now.tick + LAST_COMMIT_WAIT));
         }

@@ -311,7 +311,8 @@ fn start_store(
 ) -> (BlobStore, mpsc::UnboundedReceiver<BlobEvent>) {
     let (net, address, (sender, events)) =
         (net.clone(), worker.address(), mpsc::unbounded_channel());
-    let (connect, on_event) =
-        (move || net.connect(Some(address)), move |event| drop(sender.send(event)));
+    let connect = move || net.connect(Some(address));
+    // Whether it is sent depends on the machine's pace.
+    let on_event = move |event| _ = (event != BlobEvent::Copying).then(|| sender.send(event));
     (BlobStore::with_link(dir.join("store"), worker.clone(), connect, on_event).unwrap(), events)
 }

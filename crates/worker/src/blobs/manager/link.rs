@@ -1,6 +1,6 @@
 //! What arrives on the bulk lane: mirrors' reports, users' pulls and offers, and pulled pieces.
 
-use super::{BlobEvent, Manager, Output};
+use super::{BlobEvent, Entry, Manager, Output};
 use sealrun_protocol::{
     Address, BlobId, Envelope, codec,
     route::{Delivery, LinkEvent, Route},
@@ -75,9 +75,23 @@ impl Manager {
 
     fn handle_report(&mut self, mirror: Address, report: &Report) {
         let strays = self.replicator.handle_report(mirror, report, self.now);
-        report.holdings.iter().for_each(|holding| self.go_on(holding.blob));
+        for holding in &report.holdings {
+            self.note_copies(holding.blob);
+            self.go_on(holding.blob);
+        }
         if self.swept && !strays.is_empty() {
             self.emit(BlobEvent::Strays(strays));
+        }
+    }
+
+    fn note_copies(&mut self, id: BlobId) {
+        let is_new_result =
+            |it: &&mut Entry| !it.is_input && (it.blob.is_none() || !it.waiting.is_empty());
+        let Some(entry) = self.entries.get_mut(&id).filter(is_new_result) else { return };
+        let copied = self.replicator.copied_pieces(id);
+        if copied > entry.most_copied && self.now >= self.said_copying_at + Duration::from_secs(1) {
+            (entry.most_copied, self.said_copying_at) = (copied, self.now);
+            self.emit(BlobEvent::Copying);
         }
     }
 }

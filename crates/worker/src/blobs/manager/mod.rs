@@ -82,6 +82,7 @@ pub struct Manager {
     returning: BTreeMap<BlobId, u64>,
     said_returning: Option<u64>,
     said_full: bool,
+    said_copying_at: Duration,
     /// `None` until the present members have been counted.
     said_short: Option<usize>,
     outputs: VecDeque<Output>,
@@ -115,6 +116,8 @@ struct Entry {
     is_loading: bool,
     /// When the mirrors were last asked because this disk lacks it.
     missed_at: Option<Duration>,
+    /// The most pieces that the mirrors have had between them.
+    most_copied: usize,
 }
 
 impl Manager {
@@ -154,6 +157,7 @@ impl Manager {
             returning: BTreeMap::new(),
             said_returning: None,
             said_full: false,
+            said_copying_at: now,
             said_short: None,
             outputs: VecDeque::new(),
             rng,
@@ -352,6 +356,7 @@ impl Manager {
             has_unread: false,
             is_loading: false,
             missed_at: None,
+            most_copied: 0,
         };
         self.entries.insert(id, entry);
         self.upkeep.note_new_blob(self.now);

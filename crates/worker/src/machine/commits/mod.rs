@@ -96,6 +96,12 @@ impl Commits {
         !self.is_open() && self.pending.is_empty()
     }
 
+    /// Whether a job's outcome is not committed yet.
+    pub fn has_outcome(&self) -> bool {
+        let mut records = self.pending.iter().chain([&self.open]).flat_map(|it| &it.records);
+        records.any(|record| matches!(record, Record::Ended(..)))
+    }
+
     pub fn is_open(&self) -> bool {
         !self.open.records.is_empty()
     }

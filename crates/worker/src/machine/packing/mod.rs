@@ -78,6 +78,7 @@ impl<D: Disk> Worker<D> {
         if packer.failed.is_empty() && !matches!(done, Done::Surveyed(_)) {
             self.scheduler.job_mut(job).waiting = None;
         }
+        self.note_progress();
         match done {
             Done::Surveyed(None) => {
                 let outcome = interrupted(self.outcome_so_far(job).clone(), LOST);
@@ -184,14 +185,9 @@ impl<D: Disk> Worker<D> {
         }
     }
 
-    /// Whether a blob is being sealed or mirrored, and no fault holds it up.
+    /// Whether a result is being stored, and no fault of this disk holds it up.
     pub(super) fn is_storing(&self) -> bool {
-        let can_mirror = self.journal.can_commit(self.now) && !self.space.are_mirrors_full();
-        let goes_on = |packer: &Packer| match packer.state {
-            Packing::Opening | Packing::Sealing(_) => true,
-            _ => packer.is_mirroring() && can_mirror,
-        };
-        self.packers.iter().any(|(job, it)| goes_on(it) && self.scheduler[job].waiting.is_none())
+        self.packers.keys().any(|job| self.scheduler[job].waiting.is_none())
     }
 
     fn mirror(&mut self, job: JobId) {
