@@ -168,6 +168,8 @@ impl Story {
         (request.nonce, request.key, request.inputs) = (world.dice.rng().bytes(), None, None);
         request.deadline_ms = world.checker.worker_time_ms() + 3_600_000;
         let (kind, user) = (world.dice.below(4), world.clients[client].user.clone());
+        // A cancel by key counts under its user's live grant, whichever one it names.
+        let kind = if kind == 2 && request.action == Action::CancelKey { 3 } else { kind };
         match kind {
             0 => request.deadline_ms = world.checker.worker_time_ms(),
             1 => request.worker = Address([1; 32]),
