@@ -74,6 +74,14 @@ impl Inputs {
     /// Each parameter has a folder. With [`Keep::All`], those whose files came from one folder
     /// share the first one's, to which the others are links: tools look for an index beside its file.
     pub fn layout(&self, keep: Keep) -> Result<Layout<'_>, Error> {
+        match self.arrange(keep, keep == Keep::All) {
+            // The order in time takes room in the listing, and gives way to the names.
+            Err(_) if keep == Keep::All => self.arrange(keep, false),
+            layout => layout,
+        }
+    }
+
+    fn arrange(&self, keep: Keep, keeps_order: bool) -> Result<Layout<'_>, Error> {
         let (mut entries, mut firsts, mut homes) =
             (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for (param, path) in &self.given {
@@ -93,7 +101,7 @@ impl Inputs {
             let kind = if is_plain { Kind::File } else { member.kind };
             // Two parameters may be given the same file.
             if let btree_map::Entry::Vacant(place) = entries.entry(path.clone()) {
-                let modified = member.modified.filter(|_| keep == Keep::All);
+                let modified = member.modified.filter(|_| keeps_order);
                 let found = Found { modified, ..Entry { path, kind, len: member.len() }.into() };
                 place.insert((found, Some(member)));
             }

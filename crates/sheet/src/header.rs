@@ -78,18 +78,23 @@ impl Table {
     pub fn label(&self, text: &str, wanted: &Wanted) -> Option<[usize; 2]> {
         self.section.as_ref()?;
         let below = records(text, self.separator).skip_while(|it| it.number <= self.header.number);
-        let mut label = None;
+        let (mut label, mut is_plate) = (None, false);
         for record in below.filter(|it| it.first().is_some() && !it.is_comment()) {
             if let Some(name) = record.section() {
                 let kind = name.rsplit('_').next().unwrap_or(name);
                 let is_known = SECTION_KINDS.iter().any(|it| is_alike(it, kind));
                 let is_data = wanted.columns.section.is_none() && wanted.is_data(name);
                 label = (is_data || !is_known).then_some((record.number, is_data));
+                is_plate = false;
             } else if let Some((number, is_data)) = label {
+                let named = || self.header.headings().filter(|it| !it.is_empty());
                 // Another table of the same samples has a header of its own.
-                if is_data && self.header.headings().any(|it| !it.is_empty() && record.has(it)) {
-                    label = None;
-                } else if record.fills(self.header.filled()) {
+                if is_data && !is_plate && named().any(|it| record.has(it)) {
+                    let is_same = named().all(|it| record.has(it))
+                        && (self.header.filled() > 1 || record.filled() == 1);
+                    is_plate = is_same || self.header.has("key") && record.has("key");
+                    label = label.filter(|_| is_plate);
+                } else if is_plate || record.fills(self.header.filled()) {
                     return Some([number, record.number]);
                 }
             }

@@ -3,7 +3,7 @@
 //! One run of a sheet is a *series*. The home saves the last series of each path and of each set of
 //! rows, so neither editing a sheet nor moving it repeats a job. When the two disagree, or the sheet
 //! only resembles an earlier one, the user must choose. A row that is pasted from another sheet is
-//! *adopted*: it stays in the series in which it has run.
+//! *adopted*: it stays in the series in which it has run. Each replicate is adopted by itself.
 //!
 //! A series that `--again` began is marked until its end has been seen, or repeating that command
 //! after a crash would begin one more.
@@ -11,6 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, hash_map};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use sealrun_protocol::{Hash, Rng};
@@ -40,11 +41,15 @@ pub struct Series {
 /// A sheet that was run before, and has some of this one's rows without keys.
 struct Earlier {
     series: Hash,
-    shared: HashSet<Hash>,
-    /// How many rows those are, with their replicates.
+    saved_at: SystemTime,
+    /// Those rows, each with its number of replicates there.
+    shared: HashMap<Hash, usize>,
+    /// How many rows those are, with the replicates that both have.
     shared_rows: usize,
     /// Half of the shorter one's rows, with keys or without, are in the other.
     is_version: bool,
+    /// Controls alone do not make it one.
+    is_close_version: bool,
 }
 
 /// What a sheet continues.
@@ -52,9 +57,15 @@ struct Choice {
     series: Hash,
     /// How many rows keep their jobs only if the user says so.
     doubt: Option<usize>,
-    /// The rows that have run only in other series, each with one of those.
-    pasted: BTreeMap<Hash, Hash>,
+    /// The replicates that have run only in other series, each with one of those.
+    pasted: BTreeMap<Replicate, Hash>,
 }
+
+/// A row, and how many like it are above it.
+type Replicate = (Hash, usize);
+
+/// Each row without a key, with the numbers that its replicates have in the sheet.
+type Keyless = HashMap<Hash, Vec<usize>>;
 
 impl Choice {
     fn plain(series: Hash) -> Self {
@@ -76,16 +87,20 @@ impl Series {
         }
         let dir = home.child("sheets-1");
         let all = as_first_written(&*dir, rows)?;
-        let works =
-            Vec::from_iter(rows.iter().zip(&all).map(|(row, it)| row.key.is_none().then_some(*it)));
-        let keyless = works.iter().flatten().copied().collect();
-        let (series, is_known) = find(&*dir, all, keyless, path, rerun, rng)?;
+        let mut keyless = Keyless::new();
+        let replicates = Vec::from_iter(rows.iter().zip(&all).map(|(row, &work)| {
+            let above = row.key.is_none().then(|| keyless.entry(work).or_default())?;
+            above.push(row.row);
+            Some((work, above.len() - 1))
+        }));
+        let (series, is_known) = find(&*dir, all, &keyless, path, rerun, rng)?;
         let (mut seen, adopted) = (HashMap::new(), adopted(&*dir, series)?);
-        let series_of = |work: Hash| *adopted.get(&work).unwrap_or(&series);
-        let works = as_run(&*dir, rows, works, series_of)?;
+        let place = |it: Replicate| (*adopted.get(&name_of(it)).unwrap_or(&series), it.0);
+        let works = as_run(&*dir, rows, replicates.into_iter().map(|it| it.map(place)).collect())?;
         let mut tag = |(series, work): (Hash, Hash)| {
             // Identical rows are replicates, each with its own job.
-            let replicate: u64 = *seen.entry(work).and_modify(|count| *count += 1).or_default();
+            let replicate: u64 =
+                *seen.entry((series, work)).and_modify(|count| *count += 1).or_default();
             Hash::labelled(
                 "sealrun/1/sheet/intent",
                 &[&series.0, &work.0, &replicate.to_be_bytes()],
@@ -153,20 +168,18 @@ fn text_of(row: &Job) -> Hash {
 fn as_run(
     dir: &dyn Folder,
     rows: &[Job],
-    works: Vec<Option<Hash>>,
-    series_of: impl Fn(Hash) -> Hash,
+    works: Vec<Option<(Hash, Hash)>>,
 ) -> Result<Vec<Option<(Hash, Hash)>>> {
     // For a series and a work: each text, set of cells or meaning that it was given with, and its name then.
     let mut known = HashMap::<_, HashMap<Hash, Hash>>::new();
-    for series in BTreeSet::from_iter(works.iter().flatten().map(|work| series_of(*work))) {
+    for series in BTreeSet::from_iter(works.iter().flatten().map(|(series, _)| *series)) {
         for [work, given, name] in lists(dir, series, "run")? {
             known.entry((series, work)).or_default().insert(given, name);
         }
     }
     let (mut names, mut new) = (Vec::new(), BTreeMap::<_, Vec<u8>>::new());
     for (row, work) in rows.iter().zip(works) {
-        names.push(work.map(|work| {
-            let series = series_of(work);
+        names.push(work.map(|(series, work)| {
             let given = known.entry((series, work)).or_default();
             let ways = [text_of(row), row.cells, row.meaning];
             let found = ways.iter().find_map(|it| given.get(it)).copied();
@@ -190,7 +203,7 @@ fn as_run(
 fn find(
     dir: &dyn Folder,
     mut rows: Vec<Hash>,
-    keyless: HashSet<Hash>,
+    keyless: &Keyless,
     path: Option<&Path>,
     rerun: Rerun,
     rng: &mut Rng,
@@ -212,21 +225,39 @@ fn find(
     let Choice { series, doubt, pasted } = match last {
         _ if rerun == Rerun::Again => Choice::plain(begin_again(dir, last.or(of_path), rng)?),
         Some(series) => {
-            let doubt = of_path.is_some_and(|it| it != series).then_some(keyless.len());
-            Choice { doubt, ..Choice::plain(series) }
+            let own = of_path.filter(|it| *it != series);
+            let is_undone = own.is_some() && of_both == last;
+            let earlier = if is_undone { earlier(dir, &rows, keyless)? } else { Vec::new() };
+            // The path has run afresh since it last had these rows.
+            let choice =
+                match earlier.iter().find(|it| Some(it.series) == own && it.is_close_version) {
+                    Some(later) => continued(dir, &earlier, later.series, true, keyless)?,
+                    None => Choice::plain(series),
+                };
+            Choice { doubt: own.map(|_| keyless.len()), ..choice }
         }
-        None => continued(&earlier(dir, &rows, &keyless)?, of_path, keyless.len())
-            // Not random, so that two processes that start together agree.
-            .unwrap_or(Choice::plain(of_path.unwrap_or(by_rows))),
+        None => {
+            let earlier = earlier(dir, &rows, keyless)?;
+            match closest(&earlier, of_path, keyless.len()) {
+                Some(series) => continued(dir, &earlier, series, Some(series) == of_path, keyless)?,
+                // Not random, so that two processes that start together agree.
+                None => Choice::plain(of_path.unwrap_or(by_rows)),
+            }
+        }
     };
     if let Some(shared) = doubt {
+        let first = pasted.keys().map(|(row, above)| keyless[row][*above]).min();
+        let way_out = first.map_or(String::new(), |row| {
+            format!(". If one is new work, as row {row} may be, give it a key")
+        });
         ensure!(
             rerun == Rerun::Resume,
             "{shared} rows without keys were in a sheet that has been run before, and may have \
-             started. --resume keeps their jobs; --again runs them a second time"
+             started. --resume keeps their jobs; --again runs them a second time{way_out}"
         );
     }
-    adopt(dir, series, &pasted)?;
+    let pairs = pasted.iter().flat_map(|(replicate, from)| [name_of(*replicate).0, from.0]);
+    add_list(dir, series, "adopted", Vec::from_iter(pairs).as_flattened())?;
     for (file, _) in files.iter().zip(saved).filter(|(_, saved)| *saved != Some(series)) {
         file.iter().try_for_each(|file| save(dir, file, series.to_string().as_bytes()))?;
     }
@@ -254,7 +285,7 @@ fn mark(series: Hash) -> String {
 }
 
 /// The series that an edited sheet may continue. `None` if the sheet is new.
-fn continued(earlier: &[Earlier], of_path: Option<Hash>, keyless: usize) -> Option<Choice> {
+fn closest(earlier: &[Earlier], of_path: Option<Hash>, keyless: usize) -> Option<Hash> {
     let is_own = |it: &&Earlier| Some(it.series) == of_path;
     let is_related = |it: &&Earlier| {
         is_own(it)
@@ -263,30 +294,75 @@ fn continued(earlier: &[Earlier], of_path: Option<Hash>, keyless: usize) -> Opti
             || 2 * it.shared.len() >= keyless
     };
     // Of those that share most, the path's own.
-    let closest = earlier.iter().filter(is_related).max_by_key(|it| (it.shared.len(), is_own(it)));
-    let series = closest?.series;
-    let (same, others): (Vec<_>, Vec<_>) = earlier.iter().partition(|it| it.series == series);
-    let run = HashSet::<&Hash>::from_iter(same.iter().flat_map(|it| &it.shared));
-    let elsewhere = others.iter().flat_map(|it| it.shared.iter().map(|row| (*row, it.series)));
-    let pasted = BTreeMap::from_iter(elsewhere.filter(|(row, _)| !run.contains(row)));
-    // A new sheet may have been saved over last week's.
-    let is_edit = Some(series) == of_path && same.iter().any(|it| it.is_version);
-    let doubted = pasted.len() + if is_edit { 0 } else { run.len() };
-    Some(Choice { series, doubt: (doubted > 0).then_some(doubted), pasted })
+    let most = earlier.iter().filter(is_related).max_by_key(|it| (it.shared.len(), is_own(it)))?;
+    // The same samples have been run afresh since, in a sheet that is close to this one.
+    let replaces = |new: &Earlier, old: &Earlier| {
+        let common = old.shared.keys().filter(|it| new.shared.contains_key(it)).count();
+        new.is_close_version
+            && new.saved_at > old.saved_at
+            && common > CONTROL_ROWS
+            && 2 * common > old.shared.len()
+    };
+    let chosen = match earlier.iter().filter(is_own).rfind(|it| it.is_close_version) {
+        Some(own) => Some(own).filter(|own| !replaces(most, own)),
+        None => earlier.iter().filter(|it| replaces(it, most)).max_by_key(|it| it.saved_at),
+    };
+    Some(chosen.unwrap_or(most).series)
 }
 
-fn adopt(dir: &dyn Folder, series: Hash, pasted: &BTreeMap<Hash, Hash>) -> Result<()> {
-    let mut pairs = Vec::new();
-    for other in BTreeSet::from_iter(pasted.values()) {
-        let theirs = adopted(dir, *other)?;
-        for (row, _) in pasted.iter().filter(|(_, from)| *from == other) {
-            pairs.extend([row.0, theirs.get(row).unwrap_or(other).0].as_flattened());
+/// The sheet as the next version of `series`, with what it has gained from others.
+fn continued(
+    dir: &dyn Folder,
+    earlier: &[Earlier],
+    series: Hash,
+    is_own: bool,
+    keyless: &Keyless,
+) -> Result<Choice> {
+    let (same, others): (Vec<_>, Vec<_>) = earlier.iter().partition(|it| it.series == series);
+    let had =
+        |row: &Hash| same.iter().filter_map(|it| it.shared.get(row)).max().map_or(0, |it| *it);
+    // For each row, the series of each replicate that has a job.
+    let (ours, mut held) = (adopted(dir, series)?, HashMap::new());
+    for &row in keyless.keys() {
+        let of = |above| ours.get(&name_of((row, above))).copied();
+        let jobs = (0..).map_while(|above| of(above).or((above < had(&row)).then_some(series)));
+        held.insert(row, Vec::from_iter(jobs));
+    }
+    let mut pasted = BTreeMap::new();
+    for other in others.iter().rev() {
+        // An added replicate is new work, unless it came with another sheet's rows or is put back.
+        let is_joined = other.shared.keys().any(|row| had(row) == 0);
+        let lacking = Vec::from_iter(other.shared.iter().filter(|&(row, &copies)| {
+            held[row].len() < keyless[row].len()
+                && (is_joined || other.is_version && copies > had(row))
+        }));
+        let theirs = if lacking.is_empty() { continue } else { adopted(dir, other.series)? };
+        for (&row, &copies) in lacking {
+            let jobs = held.get_mut(&row).expect("it is a row of this sheet");
+            let mut unmatched = count(jobs);
+            for above in 0..copies {
+                let from = *theirs.get(&name_of((row, above))).unwrap_or(&other.series);
+                if let Some(left) = unmatched.get_mut(&from).filter(|left| **left > 0) {
+                    *left -= 1;
+                } else if jobs.len() < keyless[&row].len() {
+                    pasted.insert((row, jobs.len()), from);
+                    jobs.push(from);
+                }
+            }
         }
     }
-    add_list(dir, series, "adopted", &pairs)
+    // A new sheet may have been saved over last week's.
+    let is_edit = is_own && same.iter().any(|it| it.is_version);
+    let kept = keyless.keys().filter(|row| had(row) > 0).count();
+    let doubted = pasted.len() + if is_edit { 0 } else { kept };
+    Ok(Choice { series, doubt: (doubted > 0).then_some(doubted), pasted })
 }
 
-/// The rows that have their jobs in another series, each with that series.
+fn name_of((row, above): Replicate) -> Hash {
+    Hash::labelled("sealrun/1/sheet/replicate", &[&row.0, &(above as u64).to_be_bytes()])
+}
+
+/// The [names](name_of) of the replicates that have their jobs in another series, each with that series.
 fn adopted(dir: &dyn Folder, series: Hash) -> Result<BTreeMap<Hash, Hash>> {
     Ok(lists(dir, series, "adopted")?.into_iter().map(|[row, from]| (row, from)).collect())
 }
@@ -313,26 +389,31 @@ fn lists<const N: usize>(
 }
 
 /// Those that share most come last, and among them the latest.
-fn earlier(dir: &dyn Folder, rows: &[Hash], keyless: &HashSet<Hash>) -> Result<Vec<Earlier>> {
+fn earlier(dir: &dyn Folder, rows: &[Hash], keyless: &Keyless) -> Result<Vec<Earlier>> {
     let (copies, mut found) = (count(rows), Vec::new());
     for list in dir.names()? {
         let Some(sheet) = list.strip_suffix(".rows") else { continue };
         let theirs = count(&hashes(dir, &list)?);
-        let shared = HashSet::from_iter(theirs.keys().copied().filter(|it| keyless.contains(it)));
+        let mut shared = theirs.clone();
+        shared.retain(|row, _| keyless.contains_key(row));
         if !shared.is_empty()
             && let Some(series) = load(dir, sheet)?
         {
             let common = theirs.keys().filter(|it| copies.contains_key(it)).count();
-            let is_version = 2 * common >= theirs.len().min(copies.len());
-            let shared_rows = shared.iter().map(|it| theirs[it].min(copies[it])).sum();
-            found.push((
-                dir.replaced_at(&list)?,
-                Earlier { series, shared, shared_rows, is_version },
-            ));
+            let shorter = theirs.len().min(copies.len());
+            let is_version = 2 * common >= shorter;
+            found.push(Earlier {
+                series,
+                saved_at: dir.replaced_at(&list)?,
+                shared_rows: shared.iter().map(|(row, theirs)| copies[row].min(*theirs)).sum(),
+                shared,
+                is_version,
+                is_close_version: is_version && (common > CONTROL_ROWS || common == shorter),
+            });
         }
     }
-    found.sort_by_key(|(saved_at, it)| (it.shared.len(), *saved_at, it.series));
-    Ok(found.into_iter().map(|(_, it)| it).collect())
+    found.sort_by_key(|it| (it.shared.len(), it.saved_at, it.series));
+    Ok(found)
 }
 
 fn count(rows: &[Hash]) -> HashMap<Hash, usize> {

@@ -305,12 +305,20 @@ fn name_and_value(text: &str) -> Result<(String, String), String> {
     }
 }
 
-/// A silent worker is asked until `--wait` ends. With no such limit, a mistyped ID must not wait for good.
+/// A silent worker is asked until `--wait` ends. With no such limit, what may be mistyped must not wait for good.
 async fn find(client: &Client, Reference { job }: &Reference, stop: &Stop) -> Result<JobId> {
-    let found = match stop.deadline() {
-        Some(_) => stop.unless_interrupted(client.resolve_through_outage(job)).await,
-        None => stop.unless_interrupted(client.resolve_afresh(job)).await,
+    let search = async {
+        if stop.deadline().is_none() {
+            match client.resolve_afresh(job).await {
+                Err(error @ Error::Unreachable { .. }) if client.has_led_to_a_job(job).await => {
+                    output::note(format_args!("still asking: {error}"));
+                }
+                answer => return answer,
+            }
+        }
+        client.resolve_through_outage(job).await
     };
+    let found = stop.unless_interrupted(search).await;
     Ok(found.ok_or_else(|| failure::coded("stopped", anyhow!("stopped by a signal")))??)
 }
 

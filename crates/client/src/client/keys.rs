@@ -47,6 +47,14 @@ impl Client {
         }
     }
 
+    /// Whether this is `WORKER/KEY`, and the home has a job that spent that key. Asks nobody.
+    pub async fn has_led_to_a_job(&self, reference: &str) -> bool {
+        let Some((name, key)) = reference.split_once('/') else { return false };
+        let named = self.state().core.book().names().get(name).copied();
+        let Some(worker) = named.or(name.parse().ok()) else { return false };
+        self.with_key(worker, key, |jobs| jobs.was_spent()).await.unwrap_or(false)
+    }
+
     /// The user's job that has a key which is to be cancelled, if the worker names one.
     pub(super) async fn job_to_cancel(&self, worker: Address, key: &str) -> Result<Option<JobId>> {
         let (was_spent, has_requests) =

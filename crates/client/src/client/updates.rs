@@ -171,10 +171,10 @@ impl Updates {
     /// Dropping the call loses nothing.
     pub async fn next(&mut self) -> Option<Result<Job>> {
         let next = self.next_view().await?;
-        // Until a result is saved, a repeated command is most likely meant to resume that.
+        // Until a result is saved or passed on, a repeated command is most likely meant to resume that.
         let has_result = |job: &Job| job.result_bytes.is_some() && !job.expired;
         match (&next, self.goal) {
-            (Ok(job), Goal::Outcome) if has_result(job) => {
+            (Ok(job), goal) if has_result(job) && (goal == Goal::Outcome || !self.is_seen) => {
                 self.client.note(|core| core.note_unsaved(job.job));
             }
             (Ok(job), Goal::Observed | Goal::Outcome | Goal::Described) if self.is_seen => {

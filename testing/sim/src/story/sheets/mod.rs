@@ -313,6 +313,28 @@ fn a_row_that_is_pasted_into_another_sheet_keeps_its_job() -> Result<(), Violati
 }
 
 #[test]
+fn sheets_that_are_joined_keep_the_job_of_each_replicate() -> Result<(), Violation> {
+    let mut lab = Lab::new(Dice::new(1))?;
+    let all = Vec::from_iter((0..11).map(|n| Sample::new(n, false, &mut lab.story.world.dice)));
+    // The last number is how many jobs the control has by then.
+    let steps: [(&str, &[usize], usize); 4] = [
+        ("/a.csv", &[0, 0, 1, 2, 3, 4], 2),
+        ("/b.csv", &[0, 5, 6, 7, 8, 9, 10], 3),
+        ("/c.csv", &[0, 0, 1, 2, 3, 4, 0, 5, 6, 7, 8, 9, 10], 3),
+        ("/c.csv", &[0, 0, 1, 2, 3, 4, 0, 5, 6, 7, 8, 9, 10, 0], 4),
+    ];
+    for (path, rows, controls) in steps {
+        lab.samples.iter_mut().for_each(|it| it.is_commented_out = true);
+        lab.samples.extend(rows.iter().map(|&at| all[at].clone()));
+        lab.meant.extend(rows.iter().map(|&at| (all[at].args(), 1)));
+        lab.meant.insert(all[0].args(), controls);
+        lab.path = path.into();
+        lab.run_to_the_end(Rerun::Unspecified)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_new_sheet_does_not_get_last_weeks_control_unasked() -> Result<(), Violation> {
     for path in ["/a.csv", "/b.csv"] {
         let mut lab = Lab::new(Dice::new(1))?;

@@ -1,0 +1,13 @@
+# A second plate with its own header vanished
+
+**Found by** a model that reviewed the fixes to the client.
+
+**How it showed.** Below `[Data]`, the rows of a `[Plate2_Data]` that repeated the header never ran, and `batch` exited
+with 0.
+
+**Cause.** Any data section that shared a heading was taken for another table of the same samples, as Illumina's are.
+
+**Fix.** One that has all the headings, or a `key` column too, is another plate, and the sheet is refused. `--section`
+chooses one, and a `#` before the label joins them.
+
+**Test.** `testing/regressions/client/second-plate-with-its-own-header-vanishes.py`.
