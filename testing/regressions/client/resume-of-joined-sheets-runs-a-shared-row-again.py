@@ -31,7 +31,7 @@ def case_two_plates_are_joined():
 
 def case_a_sheet_with_replicates_gains_the_samples_of_a_larger_one():
     first = ["blank"] * 3 + [*"abcd"]
-    nothing_runs(first, [OTHER, *"efghij"], "a.csv", first + [*"efghij"])
+    nothing_runs(first, [OTHER, *"efghij"], "a.csv", [*first, *"efghij"])
 
 
 main(globals())
