@@ -14,7 +14,8 @@ const UNREADABLE: FactId = 1;
 /// Random, so that administrators need not agree on it.
 pub type FactId = u64;
 
-/// Stands for a grant and its renewals, to a mirror, which must not learn whose they are.
+/// Stands for one identity's share in a grant and its renewals, to a mirror, which must not learn
+/// whose they are.
 pub type GrantTag = u64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -255,16 +256,23 @@ impl Roster {
         self.0.values().filter_map(|fact| if let Fact::Grant(it) = fact { Some(it) } else { None })
     }
 
-    pub fn tag_of(&self, grant: &Grant) -> GrantTag {
-        let named = codec::encode(&(self.founder(), &grant.to, &grant.worker));
+    pub fn tag_of(&self, holder: Address, grant: &Grant) -> GrantTag {
+        let named = codec::encode(&(self.founder(), holder, &grant.to, &grant.worker));
         let hash = Hash::labelled("sealrun/1/fleet/grant", &[&named]);
         GrantTag::from_be_bytes(hash.0.as_chunks().0[0])
     }
 
-    /// The end of each grant that may be the renewal of another.
+    /// The end of each grant that may be the renewal of another, for those who hold it now.
     pub(super) fn ends(&self) -> BTreeMap<GrantTag, Option<u64>> {
-        let dated = self.grants().filter(|grant| grant.given_ms.is_some());
-        dated.map(|grant| (self.tag_of(grant), grant.expires_ms)).collect()
+        let dated = Vec::from_iter(self.grants().filter(|grant| grant.given_ms.is_some()));
+        let members = HashSet::<_>::from_iter(self.memberships());
+        let mut ends = BTreeMap::new();
+        for (Party { name, .. }, holder) in self.present(Kind::Person) {
+            let held =
+                dated.iter().filter(|it| it.to == *name || members.contains(&(&it.to, name)));
+            ends.extend(held.map(|grant| (self.tag_of(holder, grant), grant.expires_ms)));
+        }
+        ends
     }
 
     /// Each group, with one of its members.
