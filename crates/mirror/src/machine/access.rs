@@ -96,7 +96,7 @@ impl<D: Disk> Mirror<D> {
             let own = self.policy_to_serve_by(read.worker())?;
             if checked.as_ref().zip(own.as_ref()).is_some_and(|(it, own)| own.version >= it.version)
             {
-                self.audits.unproven.remove(&read.worker());
+                self.pass_audit(read.worker())?;
             }
             let rules = match (checked, own) {
                 (Some(checked), Some(own)) if own.version >= checked.version => Some(own.rules),

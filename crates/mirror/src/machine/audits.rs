@@ -5,7 +5,10 @@
 //! that has been off since.
 
 use super::{Mirror, access::Read, has_gone_back};
-use crate::Error;
+use crate::{
+    Error,
+    store::{Change, Record},
+};
 use sealrun_protocol::{Address, Now, backoff, route::LinkEvent};
 use sealrun_storage::Disk;
 use std::{collections::BTreeSet, time::Duration};
@@ -47,10 +50,20 @@ impl Audits {
 impl<D: Disk> Mirror<D> {
     pub(super) fn begin_audits(&mut self) {
         let logs = self.store.index.workers.iter();
-        let doubted =
-            logs.filter(|(_, log)| self.restore.is_some() && self.restore != log.level_since);
+        let doubted = logs
+            .filter(|(_, log)| ![None, log.level_since, log.audited_since].contains(&self.restore));
         let unproven = doubted.filter(|(_, log)| !has_gone_back(self.restore, log.level_since));
         self.audits.unproven = unproven.map(|(&worker, _)| worker).collect();
+    }
+
+    /// It is stored, since a mere restart casts no new doubt. A full disk costs another audit then.
+    pub(super) fn pass_audit(&mut self, worker: Address) -> Result<(), Error> {
+        let doubt = self.restore.filter(|_| self.audits.unproven.remove(&worker));
+        let has_room = !self.store.is_blocked() && !self.space.is_disk_short(&self.store);
+        if let Some(doubt) = doubt.filter(|_| has_room) {
+            self.store.add(&Record::Change(worker, Change::Audit(doubt)))?;
+        }
+        Ok(())
     }
 
     /// Maintenance wakes the mirror often enough for this.

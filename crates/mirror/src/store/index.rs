@@ -77,6 +77,9 @@ pub struct Worker {
     pub results: Option<Box<Results>>,
     #[n(15)]
     pub redirect: Option<Box<Redirect>>,
+    /// The last doubt of the store under which its policy was shown to be current.
+    #[n(16)]
+    pub audited_since: Option<u64>,
     /// What it used when it went past its room in order to free some.
     #[cbor(skip)]
     pub overdrawn_from: Option<u64>,
@@ -157,6 +160,11 @@ impl Index {
                 worker.recovery = Some(Recovery { owner: *owner, envelope: envelope.clone() });
             }
             Record::Change(_, Change::Level(restore)) => worker.level_since = Some(*restore),
+            // The worker has not been heard, and no reply need wait for this.
+            Record::Change(_, Change::Audit(doubt)) => {
+                worker.audited_since = Some(*doubt);
+                return Ok(());
+            }
             Record::Change(_, Change::Redirect(to)) => worker.redirect = Some(to.clone().into()),
             Record::Change(_, Change::Deny(_)) | Record::End => {}
         }

@@ -78,6 +78,9 @@ pub enum Change {
     /// From an earlier release, and ignored.
     #[n(6)]
     Deny(#[n(0)] Denylist),
+    /// Under this doubt of the store, the other members have shown the worker's policy to be current.
+    #[n(7)]
+    Audit(#[n(0)] u64),
     #[n(40)]
     Redirect(#[n(0)] Redirect),
 }

@@ -295,6 +295,14 @@ fn a_rebooted_member_has_no_vote_until_it_has_heard_every_other() {
         cluster.run(1);
         cluster.up = vec![1, 2];
         assert_eq!([cluster.serves(1), cluster.serves(2)], [has_heard; 2]);
+        // A restart keeps the doubt's number, and another reboot draws a new one.
+        for (doubt, serves) in [(9 << 32, has_heard), (10 << 32, false)] {
+            let rig = &mut cluster.rigs[1];
+            rig.mirror.flush(rig.now).unwrap();
+            rig.sync().and_then(|()| rig.reopen()).unwrap();
+            rig.mirror.set_restore(Some(doubt));
+            assert_eq!(cluster.serves(2), serves);
+        }
     }
 }
 
