@@ -1,35 +1,45 @@
-"""Bob's access is to end in 25 s. While the worker is off, he is taken out of the group (or revoked), and the group's grant is renewed for the others.
-After his end he must not read. CONTROL=1 leaves the renewal out."""
-from steps import *
+"""Four people's access ends while the worker is off. Bob is revoked, Cleo is taken out of the group, and Dan's identity is
+replaced. The grants are then renewed, which must let only Ada read again. CONTROL=1 leaves the renewals out."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from sites import *
+
 CONTROL = os.environ.get("CONTROL") == "1"
-def go(*removal):
+STUDENTS = ["ada", "bob", "cleo"]
+EVERYBODY = [*STUDENTS, "dan"]
+LIFE_S = 20
+
+
+def readers(rig):
+    with ThreadPoolExecutor() as pool:
+        have_read = pool.map(lambda user: reads(rig, user, f"seq/{user}", user), EVERYBODY)
+    return [user for user, has_read in zip(EVERYBODY, have_read, strict=True) if has_read]
+
+
+def case_a_renewal_is_only_for_those_who_still_hold_the_grant():
     with Rig(relays=3) as rig:
         fleet(rig)
         rig.cli("fleet", "allow", "students", "--for", "90d")
-        invite(rig, "bob", "--group", "students"), invite(rig, "ada", "--group", "students")
-        rig.cli("fleet", "allow", "students", "--for", "25s", "--wait", "20s")
-        end = time.monotonic() + 25
-        rig.cli("submit", "seq", "reagent", "tag=FC1", "bytes=300000", "--key", "FC1", user="bob")
-        until(lambda: rig.job("status", "seq/FC1", user="bob")["state"] == "succeeded", "the job")
+        for user in EVERYBODY:
+            invite(rig, user, *(("--group", "students") if user in STUDENTS else ("--for", "90d")))
+            rig.cli("submit", "seq", "reagent", f"tag={user}", "bytes=300000", "--key", user, user=user)
+            has_ended = lambda user=user: rig.job("status", f"seq/{user}", user=user)["state"] == "succeeded"
+            until(has_ended, "the job")
+        for name in ("students", "dan"):
+            rig.cli("fleet", "allow", name, "--for", f"{LIFE_S}s", "--wait", "20s")
+        end = time.monotonic() + LIFE_S
         time.sleep(4)
         rig.kill("seq")
-        need(time.monotonic() < end - 3, "set-up: too slow")
-        time.sleep(end + 2 - time.monotonic())
-        need(not reads(rig, "bob", "seq/FC1", "FC1"), "set-up: bob reads past his end before any edit")
-        need(rig.cli("fleet", *removal, ok=False).returncode in (0, 14), "set-up: the removal")
-        if not CONTROL:
-            need(rig.cli("fleet", "allow", "students", "--for", "90d", ok=False).returncode in (0, 14), "set-up: the renewal")
-        time.sleep(2)
-        need(not reads(rig, "bob", "seq/FC1", "FC1"), "bob's access had ended and he was removed, but he fetched the result")
-def case_revoked(): go("revoke", "bob")
-def case_taken_out_of_the_group(): go("group", "students", "--remove", "bob")
-def case_a_lost_laptop_is_replaced():
-    with Rig(relays=3) as rig:
-        fleet(rig), invite(rig, "bob", "--for", "15s")
-        end = time.monotonic() + 15
-        rig.cli("submit", "seq", "reagent", "tag=FC1", "bytes=300000", "--key", "FC1", user="bob")
-        time.sleep(5), rig.kill("seq")
         time.sleep(max(0, end + 1 - time.monotonic()))
-        CONTROL or rig.cli("fleet", "invite", "bob", "--replace", "--for", "9d", ok=False)
-        need(not reads(rig, "bob", "seq/FC1", "FC1"), "the identity had expired and was replaced, but it fetched the result")
+        need(not readers(rig), "set-up: somebody reads past the end before any edit")
+        stored(rig, "fleet", "revoke", "bob")
+        stored(rig, "fleet", "group", "students", "--remove", "cleo")
+        if not CONTROL:
+            stored(rig, "fleet", "invite", "dan", "--replace", "--for", "9d")
+            stored(rig, "fleet", "allow", "students", "--for", "90d")
+        have_read = readers(rig)
+        need(have_read == ([] if CONTROL else ["ada"]), f"these fetched their results: {have_read}")
+
+
 main(globals())
