@@ -32,6 +32,8 @@ use std::{sync::Arc, time::Duration};
 
 /// How long a start waits for what would be nice to have: a last mirror's answer, or its log.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// How long a start waits for a member whose silence would leave reagents to the owner.
+const WITNESS_PATIENCE: Duration = Duration::from_secs(10);
 const FIRST_BACKOFF: Duration = Duration::from_millis(200);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(10);
 const COPYING: &str = "a later journal that is being copied from a mirror";
@@ -162,6 +164,8 @@ impl Election {
             None
         } else if !patience_spent && !founding::all_were_tried(mirrors) {
             Some("the other mirrors, in case one has a later journal".into())
+        } else if let Some(late) = doubts::late_witnesses(manifest, mirrors) {
+            Some(late)
         } else if is_lone {
             founding::doubt(log, mirrors, &self.losses, patience_spent)
         } else {
@@ -393,7 +397,6 @@ fn become_leader<D: Disk>(
 ) -> Leader {
     let mut manifest = log.manifest().map(|last| Manifest::clone(last)).unwrap_or_default();
     manifest.change.take_if(|change| !change.joint);
-    manifest.awaited = None;
     for member in &mut manifest.members {
         if let Some(node) = mirrors.directory.node_of(member) {
             member.node = Some(node.name.clone());
@@ -404,7 +407,11 @@ fn become_leader<D: Disk>(
     let remembers = |m: &Member| {
         !mirrors.is_lost(m) && !mirrors.peers.state(m.address).is_some_and(has_gone_back)
     };
+    // They stand in for a restored member, which may be level by now.
+    let do_awaited_remember = manifest.active().filter(|m| manifest.awaits(m)).all(remembers);
+    manifest.awaited = None;
     let is_vouched = manifest.unheard.take().iter().flatten().all(is_cleared)
+        && do_awaited_remember
         && electorate.survivors.is_none()
         && manifest.quorums().all(|set| meets_every_majority(set, remembers));
     let gap = currency::gap(&log.memo, manifest.epoch, log.last(), is_vouched);

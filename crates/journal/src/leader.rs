@@ -42,6 +42,7 @@ pub(crate) struct Leader {
     membership: Membership,
     loss: Option<Loss>,
     has_noted_gap: bool,
+    is_gap_due: bool,
     pub has_warned_of_strangers: bool,
     doubts: BTreeMap<Address, Doubt>,
     /// The oldest entry that mirrors must keep, once that is committed, and an entry by which all
@@ -78,6 +79,7 @@ impl Leader {
             membership: Membership::new(now),
             loss: None,
             has_noted_gap: false,
+            is_gap_due: false,
             has_warned_of_strangers: false,
             doubts: BTreeMap::new(),
             head: None,
@@ -187,7 +189,7 @@ impl Leader {
         log: &mut Log<D>,
         mirrors: &mut Mirrors,
     ) -> Result<()> {
-        self.note_gap(log, mirrors);
+        self.note_gap(log);
         let manifest = log.manifest().cloned().unwrap_or_default();
         if !mirrors.awaits_left(&manifest) {
             self.advance_membership(&manifest, log, mirrors);

@@ -4,6 +4,7 @@ use crate::Gap;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, Epoch, PublicKeys,
+    claims::Restores,
     policy::{Policy, Rules, Seat, Version},
 };
 
@@ -39,6 +40,9 @@ pub(crate) struct Manifest {
     /// The relay's mirrors, when all last had the claims of the worker's fleet.
     #[n(11)]
     pub registers: Option<Vec<Seat>>,
+    /// The last restore of each of those by then.
+    #[n(12)]
+    pub restores: Option<Restores>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -12,7 +12,7 @@ mod reclaim;
 pub use reclaim::{Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
 
 pub use access::Download;
-pub(crate) use doubt::has_gone_back;
+pub(crate) use doubt::{has_gone_back, last_restore};
 
 use crate::{
     Error, Settings, Stats,

@@ -1,6 +1,6 @@
 //! A member that doubts its store may have forgotten an entry or a vote that only one other has.
 
-use super::SILENT_MIRROR_ADVICE;
+use super::{SILENT_MIRROR_ADVICE, WITNESS_PATIENCE};
 use crate::{
     manifest::{Manifest, Member},
     mirrors::Mirrors,
@@ -15,6 +15,18 @@ pub(super) fn witnesses(manifest: &Manifest, mirrors: &Mirrors) -> Vec<Member> {
         |m: &Member| mirrors.peers.state(m.address).is_some_and(|state| state.restored.is_some());
     let is_in_doubt = members().any(is_restored);
     members().filter(|member| is_in_doubt || manifest.awaits(member)).cloned().collect()
+}
+
+/// What a start still waits for, if it would have a gap for want of these members' word.
+pub(super) fn late_witnesses(manifest: &Manifest, mirrors: &Mirrors) -> Option<String> {
+    let is_late = |m: &&Member| {
+        manifest.unheard.iter().flatten().any(|&it| it == m.address)
+            && !mirrors.is_lost(m)
+            && !mirrors.peers.is_answering(m.address)
+    };
+    let late = Vec::from_iter(manifest.quorums().flatten().filter(is_late));
+    let up_since = *mirrors.peers.link.as_ref().ok().filter(|_| !late.is_empty())?;
+    (!mirrors.peers.clock.reached(up_since + WITNESS_PATIENCE)).then(|| every_mirror(late))
 }
 
 /// What a worker waits for while these are silent.

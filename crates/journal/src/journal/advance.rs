@@ -1,5 +1,7 @@
 //! The one pass that moves all the journal's parts along, and changes its role.
 
+mod registers;
+
 use super::{Journal, Role};
 use crate::{
     Gap, Result, currency,
@@ -8,7 +10,7 @@ use crate::{
     manifest::contains,
     mirrors::REPLICATION_FACTOR,
 };
-use sealrun_protocol::{Now, quorum, timers::RIVAL_PATIENCE};
+use sealrun_protocol::{Now, timers::RIVAL_PATIENCE};
 use sealrun_storage::Disk;
 use std::time::Duration;
 
@@ -33,40 +35,6 @@ impl<D: Disk> Journal<D> {
     /// For a caller that has found others' records to be lost.
     pub fn note_gap(&mut self) -> Result<()> {
         self.amend(|manifest| manifest.gap = manifest.gap.max(Some(Gap::Foreign)))
-    }
-
-    /// Notes a gap if most disks that had a fleet's claims are lost. Returns whether the relay has
-    /// other mirrors now, for [`Self::confirm_registers`].
-    pub fn review_registers(&mut self) -> Result<bool> {
-        let known = self.log.manifest().and_then(|manifest| manifest.registers.as_deref());
-        let directory = &self.mirrors.directory;
-        // Otherwise the members are those disks, and their loss is a gap already.
-        let is_apart = self.mirrors.has_own()
-            || directory.nodes().len().max(known.map_or(0, <[_]>::len)) > REPLICATION_FACTOR;
-        if !is_apart && known.is_none() {
-            return Ok(false);
-        }
-        let lost = known.into_iter().flatten().filter(|seat| directory.has_lost(seat)).count();
-        if known.is_some_and(|known| lost >= quorum::size(known.len())) {
-            self.note_gap()?;
-            return self.amend(|manifest| manifest.registers = None).map(|()| false);
-        }
-        let Some(seats) = directory.seats_after(known.unwrap_or_default()) else {
-            return Ok(false);
-        };
-        match known {
-            Some(known) if is_apart => Ok(seats != known),
-            _ => self.amend(|it| it.registers = is_apart.then_some(seats)).map(|()| false),
-        }
-    }
-
-    /// Call it once every listed mirror has answered about claims, and so has been filled with them.
-    pub fn confirm_registers(&mut self) -> Result<()> {
-        let known = self.log.manifest().and_then(|manifest| manifest.registers.as_deref());
-        match known.and_then(|known| self.mirrors.directory.seats_after(known)) {
-            Some(seats) => self.amend(|manifest| manifest.registers = Some(seats)),
-            None => Ok(()),
-        }
     }
 
     /// Call it once all that follows from [`Self::gap`] has been appended.

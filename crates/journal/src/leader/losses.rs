@@ -65,8 +65,7 @@ impl Leader {
     }
 
     /// Another copy may have run on members that have all forgotten it. Each loss is noted once.
-    pub(super) fn note_gap<D: Disk>(&mut self, log: &mut Log<D>, mirrors: &Mirrors) {
-        let Some(manifest) = log.manifest().cloned() else { return };
+    pub(super) fn review_memory(&mut self, manifest: &Manifest, mirrors: &Mirrors) {
         // An owner who tells this copy to go on without a mirror has answered for that one.
         let remembers = |m: &Member| {
             mirrors.dead.contains(&m.address)
@@ -74,7 +73,14 @@ impl Leader {
         };
         if manifest.quorums().all(|set| meets_every_majority(set, remembers)) {
             self.has_noted_gap &= self.loss.is_some();
-        } else if !mem::replace(&mut self.has_noted_gap, true) && manifest.gap.is_none() {
+        } else {
+            self.is_gap_due |= !mem::replace(&mut self.has_noted_gap, true);
+        }
+    }
+
+    pub(super) fn note_gap<D: Disk>(&mut self, log: &mut Log<D>) {
+        let Some(manifest) = log.manifest().cloned() else { return };
+        if mem::take(&mut self.is_gap_due) && manifest.gap.is_none() {
             let next = Manifest { gap: Some(Gap::Foreign), ..Manifest::clone(&manifest) };
             log.append_manifest(self.term(), next);
         }

@@ -50,7 +50,12 @@ impl Leader {
                     call.is_some() && (has_gone_back(state) || known.is_some_and(Doubt::bars));
                 Doubt { restore, end, call, is_restored }
             });
-            let Some(mut doubt) = new.or(known) else { continue };
+            self.doubts.extend(new.map(|doubt| (member.address, doubt)));
+        }
+        // Before any is settled, since the member that one has waited for may be restored too.
+        self.review_memory(manifest, mirrors);
+        for member in manifest.active() {
+            let Some(mut doubt) = self.doubts.get(&member.address).copied() else { continue };
             doubt.call.take_if(|call| self.unheard(member, *call, manifest, mirrors).is_empty());
             doubt.call.into_iter().for_each(|call| mirrors.peers.probe_if_stale(call));
             self.doubts.insert(member.address, doubt);
@@ -105,10 +110,10 @@ impl Leader {
         log.append_manifest(self.term(), next);
     }
 
-    /// Whether it had this log when it was restored, and has yet to be brought level.
+    /// Whether it had this log when it was restored, and has yet to be level and counted.
     pub(super) fn is_restored(&self, member: &Member, mirrors: &Mirrors) -> bool {
-        self.doubts.get(&member.address).is_some_and(|doubt| doubt.is_restored)
-            && mirrors.peers.state(member.address).is_some_and(has_gone_back)
+        let is_behind = mirrors.peers.state(member.address).is_some_and(has_gone_back);
+        self.doubts.get(&member.address).is_some_and(|it| it.bars() || it.is_restored && is_behind)
     }
 
     pub(super) fn is_doubted(&self, member: &Member, mirrors: &Mirrors) -> bool {

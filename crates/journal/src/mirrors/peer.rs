@@ -1,5 +1,6 @@
 //! One mirror's session, its latest word, and how long to wait for the next.
 
+use super::has_gone_back;
 use sealrun_link::timing::{Rtt, RttEstimator, backoff};
 use sealrun_protocol::{
     mirror::{MirrorReply, MirrorState, ToMirror},
@@ -100,7 +101,9 @@ impl Peer {
         }
         self.answered = self.answered.max(reply.call);
         if self.state_counter < Some(counter) {
-            (self.state_counter, self.state) = (Some(counter), Some(reply.state.clone()));
+            let mut state = reply.state.clone();
+            state.is_unproven.take_if(|_| self.has_forgotten(&reply.state));
+            (self.state_counter, self.state) = (Some(counter), Some(state));
         }
         (self.strikes, self.silent_since, self.heard_at, self.current) = (0, None, now, true);
         self.deadline =
@@ -111,6 +114,14 @@ impl Peer {
         request.answered_at = Some(now);
         request.answers += 1;
         true
+    }
+
+    /// Whether it has come back from its reboot with less than it had confirmed, as it cannot know.
+    fn has_forgotten(&self, new: &MirrorState) -> bool {
+        self.state.as_ref().is_some_and(|old| match old.restored == new.restored {
+            true => has_gone_back(old),
+            false => (new.last.term, new.last.seq) < (old.last.term, old.last.seq),
+        })
     }
 
     pub(super) fn strike(&mut self, now: Duration) {

@@ -69,6 +69,6 @@ pub fn has_gone_back(doubt: Option<u64>, settled: Option<u64>) -> bool {
 }
 
 /// Names the last time that the store was known to have gone back, as of this doubt.
-fn last_restore(doubt: Option<u64>) -> u32 {
+pub fn last_restore(doubt: Option<u64>) -> u32 {
     doubt.unwrap_or(0) as u32
 }

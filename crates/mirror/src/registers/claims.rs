@@ -70,11 +70,12 @@ impl Claims {
         self.batches.push((place, seq));
     }
 
-    pub fn look(&self, names: &[KeyName]) -> Answer {
-        let mut answer = Answer::new();
+    pub fn look(&self, names: &[KeyName], restore: u32) -> Answer {
+        let mut answer = Answer { restore, ..Answer::default() };
         for (index, &name) in names.iter().enumerate() {
             for (&(_, place), &claim) in self.latest.range((name, 0)..=(name, u32::MAX)) {
-                answer.entry(self.workers[place as usize].0).or_default().push((index, claim));
+                let worker = self.workers[place as usize].0;
+                answer.claims.entry(worker).or_default().push((index, claim));
             }
         }
         answer

@@ -24,6 +24,7 @@ pub use values::{has_removed, has_renewed, is_register};
 use crate::{
     Error,
     calls::is_new_redirect,
+    machine::last_restore,
     store::{Change, Record, Store},
 };
 use claims::Claims;
@@ -202,7 +203,7 @@ impl Keeper {
                 return Ok(Vec::new());
             }
         }
-        let data = codec::encode(&self.claims.look(&look));
+        let data = codec::encode(&self.claims.look(&look, last_restore(self.restore)));
         let check = wire::check(Hash::of(&delivery.data), self.peers.own(), &data);
         let parts = data.chunks(MAX_ENTRY_PAYLOAD_BYTES);
         let count = parts.len();

@@ -24,7 +24,7 @@ fn ask(net: &mut Net, at: usize, put: Option<Batch>, voters: &[Address]) -> Opti
     let (from, head) = (Route::Back { node: 0, connection: 0 }, Envelope::ClaimQuery(1).encode());
     let answer = net.deliver(at, Delivery { from, head, data }).pop()?;
     let answer: Answer = codec::decode(&answer.data).unwrap();
-    Some(answer.into_values().flatten().map(|(_, claim)| claim).collect())
+    Some(answer.claims.into_values().flatten().map(|(_, claim)| claim).collect())
 }
 
 #[test]

@@ -67,8 +67,18 @@ pub struct Query {
     pub voters: Vec<Address>,
 }
 
-/// Each worker's claims, under their places in [`Query::look`].
-pub type Answer = BTreeMap<Address, Vec<(usize, Claim)>>;
+#[derive(Default, Encode, Decode)]
+pub struct Answer {
+    /// Each worker's claims, under their places in [`Query::look`].
+    #[n(0)]
+    pub claims: BTreeMap<Address, Vec<(usize, Claim)>>,
+    /// It changes whenever the mirror's store is known to have gone back.
+    #[n(1)]
+    pub restore: u32,
+}
+
+/// Each mirror's [`Answer::restore`].
+pub type Restores = BTreeMap<Address, u32>;
 
 /// The ledger's hash of a key, which all its spellings share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]

@@ -1,6 +1,6 @@
 //! Sends queries about claims to all the relay's mirrors, until a majority has answered each.
 
-use super::{Answer, Batch, Claim, MAX_PARTS, Query, check};
+use super::{Answer, Batch, Claim, MAX_PARTS, Query, Restores, check};
 use crate::{
     Address, Envelope, Hash, KeyName, Rng, backoff, codec, quorum,
     route::{Datagram, Delivery, LinkCommand, LinkEvent, MirrorInfo, Route},
@@ -22,6 +22,8 @@ pub type Seen = Vec<BTreeMap<Address, Claim>>;
 pub struct Rounds<T> {
     /// Each mirror's address, if that is known.
     mirrors: Vec<Option<Address>>,
+    /// As last reported.
+    restores: Restores,
     /// Under random numbers that no stranger can guess.
     open: BTreeMap<u64, Round<T>>,
     done: VecDeque<(T, Seen)>,
@@ -45,8 +47,8 @@ struct Round<T> {
 
 impl<T> Rounds<T> {
     pub fn new(rng: Rng) -> Self {
-        let (mirrors, open, done, commands) = Default::default();
-        Self { mirrors, open, done, commands, rng }
+        let (mirrors, restores, open, done, commands) = Default::default();
+        Self { mirrors, restores, open, done, commands, rng }
     }
 
     pub fn count(&self) -> usize {
@@ -56,6 +58,16 @@ impl<T> Rounds<T> {
     /// Whether a round has been repeated several times in vain.
     pub fn is_stalled(&self) -> bool {
         self.open.values().any(|round| round.timeouts > 3 && !round.needs_all)
+    }
+
+    pub fn restores(&self) -> &Restores {
+        &self.restores
+    }
+
+    /// For when a mirror may have gone back since its last answer.
+    pub fn forget_answers(&mut self) {
+        self.restores.clear();
+        self.open.values_mut().for_each(|round| round.answered.clear());
     }
 
     pub fn begin(&mut self, about: T, put: Option<Batch>, look: Vec<KeyName>, now: Duration) {
@@ -157,7 +169,8 @@ impl<T> Rounds<T> {
             return;
         };
         let Ok(answer) = codec::decode::<Answer>(data) else { return };
-        for (worker, claims) in answer {
+        self.restores.insert(mirror, answer.restore);
+        for (worker, claims) in answer.claims {
             for (place, claim) in claims {
                 let Some(seen) = round.seen.get_mut(place) else { continue };
                 seen.entry(worker).and_modify(|it| *it = claim.max(*it)).or_insert(claim);

@@ -82,6 +82,8 @@ impl<D: Disk> Worker<D> {
         tracing::warn!("{which} wait for {}", reason(&pause));
         self.record(Record::Pauses(self.state.pauses.with(pause)))?;
         self.scheduler.recall();
+        // The fleet's claims may be gone too. Finding that later must not bring a second pause.
+        self.forget_upload()?;
         // In this order, every log has the gap or its pause.
         self.append_batch()?;
         Ok(self.journal.forget_gap()?)

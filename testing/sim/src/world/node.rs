@@ -49,7 +49,7 @@ pub struct Node {
     /// Blank after a power cut.
     pub memo: Memo,
     /// What the mirror last made of its store.
-    doubt: Option<u64>,
+    pub doubt: Option<u64>,
     membership: Membership,
     /// The host's rules, as they are saved.
     rules: Policy,

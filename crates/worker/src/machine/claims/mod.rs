@@ -80,10 +80,16 @@ impl<D: Disk> Worker<D> {
     pub(super) fn handle_claims_link(&mut self, event: &LinkEvent) {
         let Some(claims) = &mut self.claims else { return };
         claims.rounds.handle_link(event, self.now.tick);
-        claims.upload.is_checked &= *event != LinkEvent::Up;
+        let mut is_back = *event == LinkEvent::Up;
         if let LinkEvent::Mirrors(list) = event {
-            claims.away =
-                list.iter().filter(|it| !it.up).map(|it| format!("{:?}", it.node)).collect();
+            let away = list.iter().filter(|it| !it.up).map(|it| format!("{:?}", it.node));
+            let were_away = mem::replace(&mut claims.away, away.collect());
+            is_back = were_away.iter().any(|node| !claims.away.contains(node));
+        }
+        // A node may have gone back while it was out of reach.
+        if is_back {
+            claims.upload.is_checked = false;
+            claims.rounds.forget_answers();
         }
     }
 
@@ -106,12 +112,7 @@ impl<D: Disk> Worker<D> {
         if !self.can_claim() {
             return Ok(());
         }
-        if self.journal.review_registers()?
-            && !mem::replace(&mut self.claims().is_calling_roll, true)
-        {
-            let now = self.now.tick;
-            self.claims().rounds.call_roll(Errand::Roll, now);
-        }
+        self.review_registers()?;
         self.pause_if_gap()?;
         while let Some((errand, seen)) = self.claims().rounds.poll_done() {
             match errand {
@@ -121,11 +122,13 @@ impl<D: Disk> Worker<D> {
                 Errand::Check(_) => self.check_upload(&seen)?,
                 Errand::Recheck(job) => self.note_looked(job, seen),
                 Errand::Roll => {
-                    self.claims().is_calling_roll = false;
-                    self.journal.confirm_registers()?;
+                    let claims = self.claims.as_mut().expect("the worker is in a fleet");
+                    claims.is_calling_roll = false;
+                    self.journal.confirm_registers(claims.rounds.restores())?;
                 }
             }
         }
+        self.begin_check()?;
         self.advance_rechecks()?;
         while self.claims().has_room() && !self.claims().fresh.is_empty() {
             self.intend()?;
@@ -135,6 +138,16 @@ impl<D: Disk> Worker<D> {
         }
         self.advance_upload()?;
         self.send_errands();
+        Ok(())
+    }
+
+    fn review_registers(&mut self) -> Result {
+        let claims = self.claims.as_mut().expect("the worker is in a fleet");
+        if self.journal.review_registers(claims.rounds.restores())?
+            && !mem::replace(&mut claims.is_calling_roll, true)
+        {
+            claims.rounds.call_roll(Errand::Roll, self.now.tick);
+        }
         Ok(())
     }
 

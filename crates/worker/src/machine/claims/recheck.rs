@@ -88,6 +88,10 @@ impl<D: Disk> Worker<D> {
         claims
             .rechecks
             .retain(|_, it| it.is_fresh(now) || !matches!(it.stage, Stage::Ended { .. }));
+        // A look shows nothing until it is known that the mirrors have not forgotten.
+        if claims.upload.checks > 0 || self.journal.doubts_registers(claims.rounds.restores()) {
+            return Ok(());
+        }
         let (mut rivals, mut needs_roster) = (Vec::new(), false);
         for (&job, Recheck { names, began, stage }) in &mut claims.rechecks {
             let Stage::Seen(at, seen) = stage else { continue };

@@ -29,6 +29,8 @@ pub struct Upload {
     /// The rounds and the jobs that the next stage waits for.
     pub open: usize,
     pub is_checked: bool,
+    /// Those that are under way.
+    pub checks: usize,
 }
 
 enum Stage {
@@ -58,24 +60,41 @@ impl<D: Disk> Worker<D> {
                 Some(scope.0) != fleet.map(|it| it.fleet) || scope.1 != *tasks
             });
         }
-        match self.state.claims.uploaded.is_none() || self.has_uploaded_keys() {
+        if self.has_uploaded_keys() { Ok(()) } else { self.forget_upload() }
+    }
+
+    pub(in crate::machine) fn forget_upload(&mut self) -> Result {
+        match self.state.claims.uploaded.is_none() {
             true => Ok(()),
             false => self.record(Record::Claims(claims::Record::Uploaded(None))),
         }
     }
 
+    pub(super) fn begin_check(&mut self) -> Result {
+        if !mem::replace(&mut self.claims().upload.is_checked, true) && self.has_uploaded_keys() {
+            // Mirrors that all went back, or a sole one that did, lack the newest keys first.
+            let mut newest = Vec::new();
+            for key in self.ledger_in_order().into_iter().take(KEYS_PER_ROUND) {
+                newest.extend(self.holds(key)?.then_some(key));
+            }
+            self.claims().errands.push((Errand::Check(newest), Duration::ZERO));
+            self.claims().upload.checks += 1;
+        }
+        Ok(())
+    }
+
+    /// Mirrors that lack any of this worker's claims may have lost the other workers' too.
     pub(super) fn check_upload(&mut self, seen: &Seen) -> Result {
         let own = self.identity.address();
-        // Mirrors that lack even the mark have lost the other workers' claims too.
-        let is_wiped = seen.last().is_some_and(|marks| !marks.contains_key(&own));
-        if is_wiped && self.has_uploaded_keys() && self.state.pauses.after_gap().is_none() {
+        self.claims().upload.checks -= 1;
+        if seen.iter().all(|claims| claims.contains_key(&own)) || !self.has_uploaded_keys() {
+            return Ok(());
+        }
+        if self.state.pauses.after_gap().is_none() {
             self.journal.note_gap()?;
             self.pause_if_gap()?;
         }
-        match seen.iter().all(|claims| claims.contains_key(&own)) || !self.has_uploaded_keys() {
-            true => Ok(()),
-            false => self.record(Record::Claims(claims::Record::Uploaded(None))),
-        }
+        self.forget_upload()
     }
 
     pub(super) fn can_upload(&self) -> bool {
@@ -86,14 +105,6 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn advance_upload(&mut self) -> Result {
-        if !mem::replace(&mut self.claims().upload.is_checked, true) && self.has_uploaded_keys() {
-            // Mirrors that all went back, or a sole one that did, lack the newest keys first.
-            let mut newest = Vec::new();
-            for key in self.ledger_in_order().into_iter().take(KEYS_PER_ROUND) {
-                newest.extend(self.holds(key)?.then_some(key));
-            }
-            self.claims().errands.push((Errand::Check(newest), Duration::ZERO));
-        }
         if !self.can_upload() {
             return Ok(());
         }

@@ -36,6 +36,8 @@ struct Lab {
     keys: usize,
     /// When the open requests were last repeated.
     sent_at: Duration,
+    /// Each node's doubt of its store at the last calm.
+    doubts: Vec<Option<u64>>,
 }
 
 struct Order {
@@ -47,7 +49,7 @@ struct Order {
 
 pub fn tell(dice: Dice) -> Result<Report, Violation> {
     let fleet = FleetStory::begin(dice, "run: several workers claim keys")?;
-    let mut lab = Lab { fleet, orders: BTreeMap::new(), keys: 0, sent_at: Duration::ZERO };
+    let mut lab = Lab::new(fleet);
     lab.join_with_spent_keys()?;
     for may_lose_a_disk in [true, false] {
         lab.storm(may_lose_a_disk)?;
@@ -66,7 +68,7 @@ pub fn tell(dice: Dice) -> Result<Report, Violation> {
 #[test]
 fn a_key_outlasts_a_snapshot_of_one_node() -> Result<(), Violation> {
     for how in [Stop::Kill, Stop::PowerLoss] {
-        let mut lab = Lab::on_three_nodes()?;
+        let mut lab = Lab::on_nodes(3)?;
         let (key, world) = (lab.new_key(), &mut lab.fleet.story.world);
         let snapshot = world.nodes[0].disk.copy();
         world.nodes[2].deaf_until = Duration::MAX;
@@ -89,7 +91,7 @@ fn a_key_outlasts_a_snapshot_of_one_node() -> Result<(), Violation> {
 
 #[test]
 fn a_worker_claims_its_keys_again_once_every_node_has_gone_back() -> Result<(), Violation> {
-    let mut lab = Lab::on_three_nodes()?;
+    let mut lab = Lab::on_nodes(3)?;
     let snapshots = Vec::from_iter(lab.fleet.story.world.nodes.iter().map(|node| node.disk.copy()));
     let key = lab.new_key();
     lab.run(0, key);
@@ -101,13 +103,62 @@ fn a_worker_claims_its_keys_again_once_every_node_has_gone_back() -> Result<(), 
     lab.expect_start(key, "it did not run once")
 }
 
+#[test]
+fn a_worker_that_misses_its_own_claim_trusts_no_other() -> Result<(), Violation> {
+    let mut lab = Lab::on_nodes(3)?;
+    let snapshots = Vec::from_iter(lab.fleet.story.world.nodes.iter().map(|node| node.disk.copy()));
+    let keys = [0, 1].map(|at| (at, lab.new_key()));
+    keys.into_iter().for_each(|(at, key)| _ = lab.run(at, key));
+    lab.finish()?;
+    (0..WORKERS).for_each(|at| lab.fleet.turn_off(Who::Instrument(at)));
+    (0..3).for_each(|node| lab.fleet.story.world.swap_mirror_disk(node, &snapshots[node]));
+    lab.fleet.story.world.resume(Who::Instrument(1));
+    lab.fleet.story.world.boot_later(Who::Instrument(1), 100);
+    lab.expect_pause(keys[0].1)
+}
+
+#[test]
+fn a_worker_notices_restored_nodes_that_are_not_its_members() -> Result<(), Violation> {
+    let mut lab = Lab::on_nodes(5)?;
+    lab.pass(Duration::from_secs(10))?;
+    let world = &lab.fleet.story.world;
+    let snapshots = Vec::from_iter(world.nodes.iter().map(|node| node.disk.copy()));
+    let members = world.lab.instruments[1].status().expect("it runs").journal.mirrors;
+    let mut nodes = Vec::from_iter(0..world.nodes.len());
+    nodes.sort_by_key(|&at| members.iter().any(|it| it.address == world.nodes[at].address));
+    let key = lab.new_key();
+    lab.run(0, key);
+    lab.finish()?;
+    lab.fleet.turn_off(Who::Instrument(0));
+    // Only one is a member, which is too few for a gap in the journal.
+    nodes[..3].iter().for_each(|&at| lab.fleet.story.world.roll_back_volume(at, &snapshots[at]));
+    lab.expect_pause(key)
+}
+
 impl Lab {
+    fn new(fleet: FleetStory) -> Self {
+        let (orders, keys, sent_at, doubts) = Default::default();
+        Self { fleet, orders, keys, sent_at, doubts }
+    }
+
+    /// The first worker has run the key and is off, so the second must wait for its owner.
     #[cfg(test)]
-    fn on_three_nodes() -> Result<Self, Violation> {
+    fn expect_pause(&mut self, key: usize) -> Result<(), Violation> {
+        self.run(1, key);
+        (0..120).try_for_each(|_| self.pass(Duration::from_millis(500)))?;
+        let status = self.fleet.story.world.lab.instruments[1].status().expect("it runs");
+        assert_eq!(status.pauses.len(), 1);
+        self.calm()?;
+        self.expect_start(key, "it did not run once")
+    }
+
+    #[cfg(test)]
+    fn on_nodes(count: usize) -> Result<Self, Violation> {
         let mut fleets = (0..).map(|seed| FleetStory::begin(Dice::new(seed), "run: nodes go back"));
-        let fits = |it: &Result<FleetStory, _>| it.iter().all(|it| it.story.world.nodes.len() == 3);
-        let fleet = fleets.find(fits).expect("most have three")?;
-        let mut lab = Self { fleet, orders: BTreeMap::new(), keys: 0, sent_at: Duration::ZERO };
+        let fits =
+            |it: &Result<FleetStory, _>| it.iter().all(|it| it.story.world.nodes.len() == count);
+        let fleet = fleets.find(fits).expect("some have so many")?;
+        let mut lab = Self::new(fleet);
         lab.join_with_spent_keys()?;
         lab.calm().map(|()| lab)
     }
@@ -388,7 +439,8 @@ impl Lab {
         }
     }
 
-    /// The owner stops the copy, releases the original if it is fenced, and ends every pause.
+    /// The owner stops the copy, releases the original if it is fenced, and ends the pauses that
+    /// the owner or a fault has given cause for.
     fn calm(&mut self) -> Result<(), Violation> {
         self.fleet.story.end_faults();
         let world = &mut self.fleet.story.world;
@@ -413,9 +465,18 @@ impl Lab {
             };
             lab.fleet.story.world.lab.instruments[..WORKERS].iter().all(is_level)
         })?;
+        // One new disk, or a copy of a worker, leaves a majority of mirrors that remember.
+        let doubts = Vec::from_iter(self.fleet.story.world.nodes.iter().map(|node| node.doubt));
+        let has_rebooted = doubts.iter().any(|it| it.is_some() && !self.doubts.contains(it));
+        self.doubts = doubts;
         for at in 0..WORKERS {
+            self.command(at, Command::Resume { pause: None, task: None });
             let status = self.fleet.story.world.lab.instruments[at].status();
             for pause in status.into_iter().flat_map(|it| it.pauses) {
+                if !has_rebooted {
+                    let what = format!("no fault explains the pause of worker {at}: {pause:?}");
+                    return Err(Violation { promise: Promise::Progress, what });
+                }
                 self.command(at, Command::Resume { pause: Some(pause.id), task: None });
             }
         }

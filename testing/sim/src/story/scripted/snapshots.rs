@@ -148,6 +148,36 @@ fn a_reagent_waits_for_the_node_that_was_down_while_another_rebooted() -> Result
     Ok(())
 }
 
+#[test]
+fn a_start_waits_for_a_late_node_that_can_rule_out_a_copy() -> Result<(), Violation> {
+    let mut story = Story::untampered()?;
+    story.world.nodes[1].deaf_until = Duration::MAX;
+    story.world.stop(Who::Node(0), Stop::PowerLoss);
+    story.world.run_for(60 * SECOND)?;
+    story.world.stop(WORKER, Stop::Kill);
+    story.world.nodes[1].deaf_until = story.world.now + 6 * SECOND;
+    let job = story.submit("reagent", "FC2");
+    story.world.run_for(60 * SECOND)?;
+    assert!(story.state(job).is_some());
+    Ok(())
+}
+
+#[test]
+fn a_worker_sees_that_rebooted_mirrors_lack_what_they_confirmed() -> Result<(), Violation> {
+    // The second is away until the first has been brought level.
+    for gap in [Duration::ZERO, 60 * SECOND] {
+        let mut story = Story::untampered()?;
+        let disks = Vec::from_iter(story.world.nodes.iter().map(|node| node.disk.copy()));
+        story.run_a_new_job()?;
+        story.world.run_for(10 * SECOND)?;
+        (0..2).for_each(|node| story.roll_back(node, &disks[node], Stop::PowerLoss));
+        story.world.nodes[1].deaf_until = story.world.now + gap;
+        story.world.run_for(gap)?;
+        assert_eq!(story.awaits_its_owner()?, [true, false]);
+    }
+    Ok(())
+}
+
 impl Story {
     fn untampered() -> Result<Self, Violation> {
         let mut story = Self::settled(0)?;

@@ -66,7 +66,7 @@ mod tests {
     fn a_worker_that_is_not_told_starts_no_freed_key() -> Result<(), Violation> {
         for seed in 0..3 {
             let fleet = FleetStory::begin(Dice::new(seed), "run: a key is freed")?;
-            let mut lab = Lab { fleet, orders: BTreeMap::new(), keys: 0, sent_at: Duration::ZERO };
+            let mut lab = Lab::new(fleet);
             lab.join_with_spent_keys()?;
             let key = lab.new_key();
             let job = lab.hold_in_queue(0, key)?;

@@ -1,0 +1,27 @@
+# A fleet's key ran twice after most of the relay was restored
+
+**Found by** a model that reviewed the fixes to mirrors and fleets.
+
+**How it showed.** A key ran on one worker, which went off. The relay's only node, or every node, went back to a snapshot
+and rebooted. A second worker ran the key with no pause. So did one with its own mirror after a plain copy was restored.
+
+**Cause.** A rebooted mirror is only [unproven](../snapshots.md), and workers ignored their own evidence that it had gone
+back. And a mirror told only its members of a restore.
+
+**Fix.** Each of these now [pauses reagents](a-lost-or-hidden-claim-lets-a-key-run-twice.md) for the owner:
+- Most members come back from a reboot with less of the journal than they had confirmed. It counts even if the first has
+  been brought level before the second returns.
+- The mirrors lack one of the worker's newest claims. It looks whenever it connects or a node returns, and starts no
+  reagent until it knows.
+- Most of the relay's mirrors report a new restore in their answers about claims. Only a worker whose members are not
+  those mirrors keeps these numbers. After one has changed, its reagents wait until every mirror has answered.
+
+**Open for a snapshot with a reboot, where the second worker has recorded nothing since**, or has restarted and has claimed
+nothing since. With the first worker off, every party that is left is in the state that a power cut would leave, so the key
+starts in both cases or in neither. Neither would mean that a power cut, or any reboot of an only node, stops a fleet's
+reagents until every worker has run or each owner has spoken. That is the one fix left, and was not built.
+
+**Tests.** `a_worker_sees_that_rebooted_mirrors…`, `a_worker_that_misses_its_own_claim…` and
+`a_worker_notices_restored_nodes…` in the simulator, with their mutants. In `testing/regressions/fleet/`:
+`key-runs-twice-after-the-sole-nodes-snapshot-and-reboot.py` and `key-runs-twice-on-own-mirrors-after-the-relay-is-restored.py`.
+`idle-worker-runs-a-key-after-the-sole-nodes-snapshot.py` is expected to fail.
