@@ -12,6 +12,4 @@ The run then failed with "No space left on device".
 take at most a sixteenth of the free ones. Without that second rule, a large `reserve` on ext4, which has an inode for
 four blocks, would stop every job with inputs.
 
-**Not covered.** Files that a job takes from another job's result are counted only in bytes.
-
 **Test.** `testing/regressions/results/input-files-take-a-runs-inodes.py`.

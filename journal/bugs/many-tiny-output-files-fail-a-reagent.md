@@ -10,7 +10,7 @@ a full disk, and spent its key.
 
 **Fix.** The survey counts the blocks, as unpacking does, and a task's next job is promised as many.
 
-Where that is over twice the archive, it is also in the journal, since a restart recalls only the archives.
+Where that is more than the archive would be promised, it is also in the journal, since a restart recalls only the archives.
 
 **Tests,** in `testing/regressions/results/`: `many-tiny-output-files-fail-a-reagent.py` and
 `many-tiny-output-files-are-forgotten-at-a-restart.py`.

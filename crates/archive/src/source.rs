@@ -7,7 +7,8 @@ mod links;
 use super::{
     folder::Folder,
     manifest::{
-        Found, Header, Kind, MAX_LISTING_BYTES, MAX_PATH_BYTES, Manifest, Overlap, STREAM_NAMES,
+        Entry, Found, Header, Kind, MAX_LISTING_BYTES, MAX_PATH_BYTES, Manifest, Overlap,
+        STREAM_NAMES,
     },
 };
 use crate::{At, Error};
@@ -109,6 +110,13 @@ impl Source {
     /// The folder that once made an archive with this manifest.
     pub fn listed(root: &Path, manifest: Manifest) -> Self {
         Self { manifest, note: None, is_whole: true, root: root.into(), shared: OnceLock::new() }
+    }
+
+    /// The members that are only another name for an earlier one. It opens every file.
+    pub fn further_names(&self) -> Result<impl Iterator<Item = &Entry>, Error> {
+        let shared = Folder::open(&self.root).and_then(|folder| self.find_shared(&folder));
+        let further = shared.at(&self.root)?.into_values().flat_map(|it| it.into_iter().skip(1));
+        Ok(further.map(|member| &self.manifest.members()[member]))
     }
 
     /// Whether an error of this type's calls is about what the task left, and so will not pass.

@@ -2,7 +2,7 @@
 //!
 //! The worker's state machine decides which of these calls to make. All of them block.
 
-use super::{Shelf, unpack::bytes_as_files};
+use super::{Shelf, unpack::bytes_as_output};
 use crate::machine::OutputDisk;
 use sealrun_archive::{At, Error, Header, Manifest, Source, hash_chunk};
 use sealrun_protocol::{
@@ -216,7 +216,7 @@ impl OutputDisk for JobOutput {
         let inline = pack::inline(len, &|bytes: &mut [u8], at| source.read_at(bytes, at))?;
         let excerpt = inline.is_none().then(|| excerpt(&source)).transpose()?;
         let (note, is_whole) = (source.note.clone(), source.is_whole);
-        let bytes_as_files = bytes_as_files(&source.manifest);
+        let bytes_as_files = bytes_as_output(&source)?;
         let survey = Survey { len, bytes_as_files, inline, excerpt, note, is_whole };
         self.state().source = Some(source.into());
         Ok(Some(survey))

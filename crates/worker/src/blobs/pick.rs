@@ -95,7 +95,7 @@ impl Pick {
         staging.finish().map(|_| true)
     }
 
-    fn select(
+    pub(super) fn select(
         &self,
         payload: &Payload,
         stored: Option<&Stored>,

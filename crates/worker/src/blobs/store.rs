@@ -156,10 +156,8 @@ impl Shell {
         self.running.spawn(async move {
             let _permit = permits.acquire().await;
             let work = move || {
-                // The listing of a source was read before its room was promised.
-                let own =
-                    unpack.pick.is_none().then(|| listing(&unpack.payload, stored.as_deref()));
-                if let Some(why) = own.flatten().and_then(|it| obstacle(&unpack, &it, &shelf)) {
+                let listing = listing(&unpack, stored.as_deref());
+                if let Some(why) = listing.and_then(|it| obstacle(&unpack, &it, &shelf)) {
                     return shelf.tell(Event::Answer(why));
                 }
                 let result = unpack_inputs(&unpack, stored.as_deref());
@@ -173,7 +171,8 @@ impl Shell {
 /// Why inputs with this listing are not to be unpacked now.
 fn obstacle(unpack: &Unpack, listing: &Manifest, shelf: &Shelf) -> Option<BlobEvent> {
     let (bytes, files) = (bytes_as_files(listing), listing.files().len() as u64);
-    if bytes > unpack.room {
+    // The listing of a source was read before its room was promised.
+    if unpack.pick.is_none() && bytes > unpack.room {
         return Some(BlobEvent::Outgrown(unpack.job, bytes));
     }
     let free = sealrun_storage::os::free_inodes(shelf.folder.path())?;

@@ -1,13 +1,14 @@
 //! Turns a stored blob back into files.
 
 use super::Unpack;
-use sealrun_archive::{Entry, Error, Header, Inline, Kind, Manifest, Staging};
+use sealrun_archive::{Entry, Error, Header, Inline, Kind, Manifest, Source, Staging};
 use sealrun_protocol::{
     blob::{Shape, runs},
     job::Payload,
+    limits::MAX_INLINE_BYTES,
 };
 use sealrun_transfer::{seal::Opener, server::ReadPieces, stored::Stored};
-use std::{ops::Range, path::Path};
+use std::{ops::Range, path::Path, sync::Arc};
 
 /// Unpacks a result from a store's folder, which it only reads. Returns false if pieces are missing.
 pub fn save_stored(store_dir: &Path, payload: &Payload, dest: &Path) -> Result<bool, Error> {
@@ -17,16 +18,30 @@ pub fn save_stored(store_dir: &Path, payload: &Payload, dest: &Path) -> Result<b
 
 /// What a file system rounds each file and folder up to, as a rule.
 const BLOCK_BYTES: u64 = 4096;
-/// An empty file has no block, but its name takes room, and on some file systems its inode.
-const EMPTY_FILE_BYTES: u64 = 512;
+/// An empty file or a link has no block, but its name takes room, and on some file systems its inode.
+const NAME_BYTES: u64 = 512;
 
 /// What an archive's files take on a disk.
 pub(super) fn bytes_as_files(manifest: &Manifest) -> u64 {
-    let bytes = |entry: &Entry| match (entry.kind, entry.len) {
-        (Kind::File | Kind::Program, 0) => EMPTY_FILE_BYTES,
+    manifest.files().iter().map(bytes_as_file).fold(0, u64::saturating_add)
+}
+
+/// What a task's output takes, where several names may share one file's blocks.
+pub(super) fn bytes_as_output(source: &Source) -> Result<u64, Error> {
+    let bytes = bytes_as_files(&source.manifest);
+    // The archive needs about as much anyway.
+    if bytes / 2 <= source.manifest.len().max(MAX_INLINE_BYTES as u64) {
+        return Ok(bytes);
+    }
+    let saved = |entry| bytes_as_file(entry) - NAME_BYTES;
+    Ok(source.further_names()?.map(saved).fold(bytes, u64::saturating_sub))
+}
+
+fn bytes_as_file(entry: &Entry) -> u64 {
+    match (entry.kind, entry.len) {
+        (Kind::File | Kind::Program, 0) | (Kind::Link, _) => NAME_BYTES,
         (_, len) => len.div_ceil(BLOCK_BYTES).max(1).saturating_mul(BLOCK_BYTES),
-    };
-    manifest.files().iter().map(bytes).fold(0, u64::saturating_add)
+    }
 }
 
 /// Whether so many new files leave running jobs an inode for each block that they are `owed`. Few
@@ -35,8 +50,12 @@ pub(super) fn leaves_inodes(files: u64, free: u64, owed: u64) -> bool {
     owed == 0 || files <= free.saturating_sub(owed / BLOCK_BYTES).max(free / 16)
 }
 
-/// The listing of a job's own inputs, if it can be read.
-pub(super) fn listing(payload: &Payload, stored: Option<&Stored>) -> Option<Manifest> {
+/// The listing of what is to be unpacked, if it can be read.
+pub(super) fn listing(inputs: &Unpack, stored: Option<&Stored>) -> Option<Arc<Manifest>> {
+    let Unpack { payload, pick, .. } = inputs;
+    if let Some(pick) = pick {
+        return Some(pick.select(payload, stored).ok()??.manifest);
+    }
     let manifest = match payload {
         Payload::Inline(bytes) => Manifest::decode(bytes, payload.size()),
         Payload::Blob(blob) => {
@@ -54,7 +73,7 @@ pub(super) fn listing(payload: &Payload, stored: Option<&Stored>) -> Option<Mani
             Manifest::decode(&read(header.manifest_len())?, blob.len)
         }
     };
-    manifest.ok()
+    manifest.ok().map(Arc::new)
 }
 
 /// After an error, nothing of them is left.

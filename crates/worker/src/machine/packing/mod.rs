@@ -26,7 +26,7 @@ pub(super) use notes::{OVERSIZE, remark};
 pub use sealing::{SEALING_BYTES, Sealed};
 pub use state::Packer;
 
-use super::{Effect, Result, Worker, commits::Step, scheduler::Stage};
+use super::{Effect, Result, Worker, commits::Step, scheduler::Stage, space::sealed};
 use crate::{
     blobs::{Call, LARGE_BYTES, Purpose, Survey},
     state::record::Record,
@@ -296,7 +296,7 @@ impl<D: Disk> Worker<D> {
         let task = self.scheduler[&job].task().to_owned();
         let most = self.space.note_files(&task, survey.bytes_as_files);
         let mut tasks = self.state.as_files.clone();
-        match survey.bytes_as_files > 2 * survey.len || tasks.get(&task) == Some(&most) {
+        match most > sealed(survey.len) {
             true => tasks.insert(task, most),
             false => tasks.remove(&task),
         };
