@@ -46,6 +46,8 @@ pub struct Bench {
     pub syncs: bool,
     /// While true, nothing that the worker sends arrives.
     pub relay_swallows: bool,
+    /// While true, a worker that serves can neither sync nor send.
+    pub is_cut_off_once_serving: bool,
     /// Every launch that got a slot: the side-effect counter.
     pub spawned: Vec<JobId>,
     pub running: Vec<JobId>,
@@ -96,6 +98,7 @@ impl Bench {
             now,
             syncs: true,
             relay_swallows: false,
+            is_cut_off_once_serving: false,
             spawned: Vec::new(),
             running: Vec::new(),
             waiting: Vec::new(),
@@ -345,6 +348,9 @@ impl Bench {
                     return self.restart();
                 }
                 advanced => advanced.unwrap(),
+            }
+            if self.is_cut_off_once_serving && self.worker.is_serving() {
+                (self.syncs, self.relay_swallows) = (false, true);
             }
             let mut busy = self.run_effects() | self.run_mirror();
             if self.syncs && self.disk.finish_syncs() {

@@ -291,7 +291,7 @@ fn in_a_new_epoch_nothing_old_starts_and_outcomes_are_still_served() {
 }
 
 #[test]
-fn an_outcome_that_release_0_3_0_held_back_is_committed() {
+fn an_outcome_that_release_0_3_0_held_back_stays_until_it_is_committed() {
     use sealrun_protocol::{Rng, cipher::Cipher, codec, job::Outcome};
     use sealrun_storage::Disk;
     let mut bench = Bench::new();
@@ -303,6 +303,11 @@ fn an_outcome_that_release_0_3_0_held_back_is_committed() {
     cipher.seal(&[], &mut sealed, 0, &mut Rng::seeded(1));
     bench.disk.write_at("held-1", 0, &sealed).unwrap();
     bench.disk.sync_now().unwrap();
+    bench.is_cut_off_once_serving = true;
+    bench.restart();
+    bench.pass(Duration::from_secs(10));
+    assert!(!bench.worker.is_all_committed() && bench.disk.exists("held-1").unwrap());
+    (bench.is_cut_off_once_serving, bench.relay_swallows) = (false, false);
     bench.restart();
     let outcome = bench.outcome(OWNER, job);
     assert_eq!((outcome.state, outcome.output), (State::Succeeded, output));
