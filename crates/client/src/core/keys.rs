@@ -123,7 +123,8 @@ impl KeyJobs<'_> {
         let is_typed = |it: &&Known| it.1.key.as_deref() == Some(key);
         let is_any_typed = self.own.iter().any(|it| is_typed(&it));
         let meant = || self.own.iter().filter(|it| is_typed(it) || !is_any_typed);
-        let saved = meant().find(|(_, entry)| !entry.never_started()).map(|(job, _)| *job);
+        // The key of a job that has ended may have been forgotten, and used again from elsewhere.
+        let saved = meant().find(|(_, entry)| entry.is_open()).map(|(job, _)| *job);
         let mut jobs = ids(meant().chain(&self.requests));
         jobs.extend(spent_by.filter(|job| !jobs.contains(job)));
         (jobs, spent_by.or(saved))

@@ -20,6 +20,11 @@ impl<D: Disk> Journal<D> {
         self.log.manifest().is_some_and(|manifest| self.mirrors.has_read_left(manifest, entry))
     }
 
+    /// Whether [`Self::take_left`] has anything.
+    pub fn has_left_to_take(&self) -> bool {
+        !self.mirrors.left.inbox.is_empty()
+    }
+
     /// Whether the members stay as they are until [`Self::note_left_recorded`].
     pub fn is_left_unrecorded(&self) -> bool {
         self.mirrors.left.is_unrecorded

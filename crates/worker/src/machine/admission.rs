@@ -176,6 +176,10 @@ impl<D: Disk> Worker<D> {
             Ruling::Lost(name, worker) => Decision::Settle(Verdict::Claimed(name, worker)),
             Ruling::Unclaimed => return self.claim(caller, request, cancel),
         };
+        let is_beaten =
+            matches!(decision, Decision::Settle(Verdict::Held(_) | Verdict::Claimed(..)));
+        let is_deferred = is_beaten && self.defers_cancel(job, &request);
+        let decision = if is_deferred { Decision::NotNow(Wait::Busy) } else { decision };
         match (decision, blob) {
             (Decision::NotNow(why), _) => {
                 self.sessions.send(caller.session, WorkerMessage::NotNow(job, why))
@@ -285,23 +289,24 @@ impl<D: Disk> Worker<D> {
 
     /// The answer to a request that the journal may once have had, and can no longer record.
     fn too_late(&self, job: JobId, request: &Request, spent: Option<&Spent>) -> Option<Verdict> {
+        // Its user was told that the worker will read it, and a new epoch has yet to.
+        let outlasts_epoch =
+            || self.left.is_cancel_by_key(job, request) && !self.may_have_forgotten(request);
         let why = match spent {
             Some(Spent::Own(used)) if used.job == job => return used.expired.map(Verdict::Expired),
-            // Recording it again could only spend a key that is spent already.
-            _ if self.left.is_cancel_by_key(job, request) && !self.may_have_forgotten(request) => {
-                return None;
-            }
-            _ if request.epoch != self.journal.epoch() => {
+            _ if request.epoch != self.journal.epoch() && !outlasts_epoch() => {
                 "the worker has lost the journal that this request was made for"
             }
-            _ if request.deadline_ms <= self.state.floor_ms
-                || self.state.dropped.contains_key(&job) =>
-            {
+            _ if self.may_have_dropped(job, request.deadline_ms) => {
                 "the request is older than the worker's records"
             }
             _ => return None,
         };
         Some(Verdict::Unknown(why.into()))
+    }
+
+    pub(super) fn may_have_dropped(&self, job: JobId, deadline_ms: u64) -> bool {
+        deadline_ms <= self.state.floor_ms || self.state.dropped.contains_key(&job)
     }
 
     /// Whether the request may have spent its key, been dropped, and had that key forgotten.

@@ -282,8 +282,19 @@ impl<D: Disk> Worker<D> {
             let ([content, canonical], task) = (work.digests(), work.action().cloned());
             let (scope, canonical) = (accepted.scope, canonical.filter(|_| canonical != content));
             let (refolded, has_form) = (accepted.refolded(), Some(true));
-            let spent =
-                SpentKey { key, job, content, summary, scope, task, canonical, refolded, has_form };
+            let accepted_ms = self.time_if_once_keyed(&accepted, work.task())?;
+            let spent = SpentKey {
+                key,
+                job,
+                content,
+                summary,
+                scope,
+                task,
+                canonical,
+                refolded,
+                has_form,
+                accepted_ms,
+            };
             self.record(Record::SpentKey(spent))?;
         }
         self.state.jobs.remove(&job);

@@ -43,9 +43,11 @@ pub struct Left {
     unrecorded: Vec<Undecided>,
     /// How many keys were spent when those were last looked at.
     keys_spent: usize,
-    /// Cancels by key that have expired, and so cannot spend their keys. They are answered last, and
-    /// until then cancel each left request of their user for that key.
-    expired: Vec<((Address, Family), Undecided)>,
+    /// Cancels by key that have expired, or whose keys somebody else has, cannot spend them. They are
+    /// answered last, and until then cancel each left request of their user for that key.
+    deferred: Vec<((Address, Family), Undecided)>,
+    /// Those that have found their keys taken, and have yet to join them.
+    beaten: BTreeSet<JobId>,
     due: VecDeque<Undecided>,
     /// Until the next recheck.
     waiting: Vec<Undecided>,
@@ -108,10 +110,12 @@ impl<D: Disk> Worker<D> {
         if !self.is_roster_stale() {
             mem::take(&mut self.left.lapsed).into_iter().for_each(|it| self.left.push(it));
         }
-        let Left { cancels, unrecorded, keys_spent, .. } = &mut self.left;
+        let Left { cancels, unrecorded, keys_spent, beaten, .. } = &mut self.left;
         // A job that was just accepted may have the key of one, and must not start ahead of it.
         let has_new_key = mem::replace(keys_spent, self.state.keys.len()) != *keys_spent;
-        let is_due = |it: &mut Undecided| has_new_key || self.state.jobs.contains_key(&it.job);
+        let is_due = |it: &mut Undecided| {
+            has_new_key || beaten.contains(&it.job) || self.state.jobs.contains_key(&it.job)
+        };
         cancels.extend(unrecorded.extract_if(.., is_due));
         for _ in 0..WISHES_PER_STEP {
             let next = match self.left_can_go_on() {
@@ -124,19 +128,15 @@ impl<D: Disk> Worker<D> {
                 self.left.lapsed.push(undecided);
                 continue;
             }
-            match self.is_too_late_to_spend(&undecided)? {
-                Some(key) => self.left.expired.push((key, undecided)),
+            match self.unspendable_key(&undecided)? {
+                Some(key) => self.left.deferred.push((key, undecided)),
                 None => self.try_wish(undecided)?,
             }
         }
-        let Left { due, waiting, .. } = &self.left;
-        if due.is_empty()
-            && waiting.is_empty()
-            && self.has_obeyed_left_cancels(0)
-            && self.can_record()
+        if self.has_decided_left_requests() && self.has_obeyed_left_cancels(0) && self.can_record()
         {
-            let mut expired = mem::take(&mut self.left.expired).into_iter();
-            expired.try_for_each(|(_, undecided)| self.try_wish(undecided))?;
+            let mut deferred = mem::take(&mut self.left.deferred).into_iter();
+            deferred.try_for_each(|(_, undecided)| self.try_wish(undecided))?;
         }
         // A change of members may be what gives the journal room again.
         let is_done = self.left.has_recorded_cancels() || !self.can_record();
@@ -159,6 +159,25 @@ impl<D: Disk> Worker<D> {
     pub(super) fn has_obeyed_left_cancels(&self, entry: u64) -> bool {
         let Left { cancels, lapsed, .. } = &self.left;
         cancels.is_empty() && lapsed.is_empty() && self.journal.has_read_left(entry)
+    }
+
+    fn has_decided_left_requests(&self) -> bool {
+        self.left.due.is_empty() && self.left.waiting.is_empty() && self.journal.has_read_left(0)
+    }
+
+    /// Whether a request whose key somebody else has must wait, as a left cancel by that key does.
+    /// Its user may have left other work under it.
+    pub(super) fn defers_cancel(&mut self, job: JobId, request: &Request) -> bool {
+        if !self.left.is_cancel_by_key(job, request) {
+            // Its copy on the mirrors may have yet to be read.
+            let is_unread = self.journal.has_left_to_take() || !self.journal.has_read_left(0);
+            return request.action == Action::CancelKey && is_unread;
+        }
+        let defers = !self.has_decided_left_requests();
+        if defers && !self.left.deferred.iter().any(|(_, it)| it.job == job) {
+            self.left.beaten.insert(job);
+        }
+        defers
     }
 
     fn open_left(&mut self, item: &Item) {
@@ -200,42 +219,55 @@ impl<D: Disk> Worker<D> {
             .insert(id, Open { user, mailbox: letter.mailbox, undecided, cancels, until });
     }
 
-    /// The user and the key of an expired cancel by key that has no job to cancel yet.
-    fn is_too_late_to_spend(&mut self, it: &Undecided) -> Result<Option<(Address, Family)>> {
+    /// The user and the key of a cancel by key that cannot spend it, and has no job to cancel yet.
+    fn unspendable_key(&mut self, it: &Undecided) -> Result<Option<(Address, Family)>> {
         let Wish::Cancel(signed) = &it.wish else { return Ok(None) };
         let Request { action, key, user, deadline_ms, .. } = codec::decode(&signed.body)?;
         let is_expired = action == Action::CancelKey && self.state.has_passed(deadline_ms);
-        let grant = self.state.grant_of(user).filter(|_| is_expired).cloned();
+        let is_beaten = self.left.beaten.remove(&it.job);
+        // A mirror that was away may bring back one that has had its answer.
+        let is_new =
+            !self.state.jobs.contains_key(&it.job) && !self.may_have_dropped(it.job, deadline_ms);
+        let grant =
+            self.state.grant_of(user).filter(|_| is_new && (is_expired || is_beaten)).cloned();
         let Some((grant, key)) = grant.zip(key) else { return Ok(None) };
-        Ok(self.spent(&grant, &key, None, None)?.is_none().then(|| (user, Family::of(&key))))
+        let has_job = matches!(self.spent(&grant, &key, None, None)?, Some(Spent::Own(_)));
+        Ok((!has_job).then(|| (user, Family::of(&key))))
     }
 
     /// A copy of a cancel by key may have come through the relay first, and been refused as expired.
-    /// The refusal left the key free, so a job that was accepted after it is spared.
+    /// The refusal left the key free, so a job that was accepted after it is spared. Once the answer
+    /// may have been dropped, so is any job from after the cancel was made.
     fn cancel_despite_refusal(&mut self, cancel: JobId, signed: &Signed) -> Result {
-        let Request { action, key, user, .. } = codec::decode(&signed.body)?;
-        if let Some(&known) = self.state.jobs.get(&cancel).filter(|it| it.phase.is_final())
-            && let Some(key) = key.filter(|_| action == Action::CancelKey)
-            && let Statement { verdict: Verdict::Refused(..), time_ms: refused_ms, .. } =
-                self.last_verdict(cancel, known)?
+        let Request { action, key, user, deadline_ms, .. } = codec::decode(&signed.body)?;
+        let Some(key) = key.filter(|_| action == Action::CancelKey) else { return Ok(()) };
+        let refused_ms = match self.state.jobs.get(&cancel).filter(|it| it.phase.is_final()) {
+            Some(&known) => {
+                let Statement { verdict, time_ms, .. } = self.last_verdict(cancel, known)?;
+                matches!(verdict, Verdict::Refused(..)).then_some(time_ms)
+            }
+            None => deadline_ms
+                .checked_sub(MAX_LIFETIME_MS)
+                .filter(|_| self.may_have_dropped(cancel, deadline_ms)),
+        };
+        if let Some(refused_ms) = refused_ms
             && let Some(grant) = self.state.grant_of(user).cloned()
             && let Some(Spent::Own(used)) = self.spent(&grant, &key, None, None)?
             && let Some(&job) = self.state.jobs.get(&used.job).filter(|_| used.expired.is_none())
-            && let receipt = self.accepted(used.job, job)?.receipt
-            && codec::decode::<Statement>(&receipt.body)?.time_ms <= refused_ms
+            && self.accepted(used.job, job)?.time_ms()? <= refused_ms
         {
             self.cancel(used.job, "cancelled by its user")?;
         }
         Ok(())
     }
 
-    fn has_expired_cancel(&self, signed: &Signed) -> Result<bool> {
-        if self.left.expired.is_empty() {
+    fn has_deferred_cancel(&self, signed: &Signed) -> Result<bool> {
+        if self.left.deferred.is_empty() {
             return Ok(false);
         }
         let Request { key, user, .. } = codec::decode(&signed.body)?;
         let key = key.map(|key| (user, Family::of(&key)));
-        Ok(self.left.expired.iter().any(|(of, _)| Some(*of) == key))
+        Ok(self.left.deferred.iter().any(|(of, _)| Some(*of) == key))
     }
 
     fn try_wish(&mut self, undecided: Undecided) -> Result {
@@ -279,7 +311,7 @@ impl<D: Disk> Worker<D> {
             Wish::Announce(..) => {}
             Wish::Submit(_) if self.state.jobs.contains_key(job) => {}
             Wish::Submit(signed) => {
-                self.submit(caller, signed.clone(), self.has_expired_cancel(signed)?)?;
+                self.submit(caller, signed.clone(), self.has_deferred_cancel(signed)?)?;
                 if let Some(blob) = inputs.filter(|_| self.uploads.get(*job).is_some()) {
                     let tray = tray(self.identity.address(), caller.user);
                     self.effects.push_back(Effect::Blobs(Call::Left(blob, tray)));

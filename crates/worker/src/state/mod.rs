@@ -37,6 +37,7 @@ pub struct State {
     pub forgot_ms: Option<u64>,
     /// Every task that has ever had `require_key`.
     pub once_keyed: BTreeSet<String>,
+    pub keyed_until_ms: BTreeMap<String, u64>,
     /// See [`Record::AsFiles`].
     pub as_files: BTreeMap<String, u64>,
     /// The IDs of the latest saved commands that were obeyed, by their numbers.
@@ -148,7 +149,9 @@ impl State {
             Record::Cancelled(job, why) => drop(self.cancels.insert(*job, why.clone())),
             Record::Leads(leads) => self.leads.clone_from(leads),
             Record::Skip(skip) => self.skip = *skip,
-            Record::OnceKeyed(tasks) => self.once_keyed.clone_from(tasks),
+            Record::OnceKeyed(tasks, until_ms) => {
+                (self.once_keyed, self.keyed_until_ms) = (tasks.clone(), until_ms.clone())
+            }
             Record::AsFiles(tasks) => self.as_files.clone_from(tasks),
             Record::Obeyed(number, id) => {
                 self.obeyed.insert(*number, *id);
@@ -247,7 +250,9 @@ impl State {
             Subject::Cancel(job) => Some(Record::Cancelled(job, self.cancels.get(&job)?.clone())),
             Subject::Leads => Some(Record::Leads(self.leads.clone())),
             Subject::Skip => Some(Record::Skip(self.skip)),
-            Subject::OnceKeyed => Some(Record::OnceKeyed(self.once_keyed.clone())),
+            Subject::OnceKeyed => {
+                Some(Record::OnceKeyed(self.once_keyed.clone(), self.keyed_until_ms.clone()))
+            }
             Subject::AsFiles => Some(Record::AsFiles(self.as_files.clone())),
             Subject::Obeyed(number) => Some(Record::Obeyed(number, *self.obeyed.get(&number)?)),
             Subject::Dropped(job) => Some(Record::Dropped(job, *self.dropped.get(&job)?)),
@@ -454,7 +459,7 @@ impl Subject {
             Record::Cancelled(job, _) => Some(Self::Cancel(*job)),
             Record::Leads(_) => Some(Self::Leads),
             Record::Skip(_) => Some(Self::Skip),
-            Record::OnceKeyed(_) => Some(Self::OnceKeyed),
+            Record::OnceKeyed(..) => Some(Self::OnceKeyed),
             Record::AsFiles(_) => Some(Self::AsFiles),
             Record::Obeyed(number, _) => Some(Self::Obeyed(*number)),
             Record::Dropped(job, _) => Some(Self::Dropped(*job)),

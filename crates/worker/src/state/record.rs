@@ -95,9 +95,9 @@ pub enum Record {
     /// The last span that a wrong clock made worker time pass over.
     #[n(58)]
     Skip(#[n(0)] super::clock::Skip),
-    /// Every task that has ever had `require_key`.
+    /// Every task that has ever had `require_key`, and when each that has none now last lost it.
     #[n(37)]
-    OnceKeyed(#[n(0)] BTreeSet<String>),
+    OnceKeyed(#[n(0)] BTreeSet<String>, #[cbor(n(1), default)] BTreeMap<String, u64>),
     /// What some tasks' recent results took as files, where that was far more than their archives.
     #[n(62)]
     AsFiles(#[n(0)] BTreeMap<String, u64>),
@@ -323,6 +323,9 @@ pub struct SpentKey {
     /// Says that every numbering of the key finds it. No release before 0.3.0 wrote this.
     #[n(8)]
     pub has_form: Option<bool>,
+    /// When the job was accepted, if its task had once had `require_key`.
+    #[n(9)]
+    pub accepted_ms: Option<u64>,
 }
 
 /// What keeps an ended job's result.
@@ -376,6 +379,10 @@ impl Record {
 }
 
 impl Accepted {
+    pub fn time_ms(&self) -> Result<u64, codec::DecodeError> {
+        Ok(codec::decode::<Statement>(&self.receipt.body)?.time_ms)
+    }
+
     /// The [`KeyId::folded`] of an older record, whose own ID is of the key as typed.
     pub fn refolded(&self) -> Option<KeyId> {
         let own = self.key?;

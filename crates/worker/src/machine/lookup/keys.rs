@@ -9,7 +9,7 @@ use crate::{
     state::{
         Phase,
         ledger::{KeyHome, KeyId, Match, NameId},
-        record::{Grant, Record},
+        record::{Accepted, Grant, Record},
     },
 };
 use sealrun_protocol::{
@@ -35,6 +35,7 @@ pub struct KeyUse {
     pub work: Work,
     pub expired: Option<Summary>,
     entry: Match,
+    accepted_ms: Option<u64>,
 }
 
 impl<D: Disk> Worker<D> {
@@ -118,8 +119,9 @@ impl<D: Disk> Worker<D> {
     pub(in crate::machine) fn shared_family(&mut self, job: JobId) -> Result<Option<Family>> {
         let accepted = self.accepted(job, self.state.jobs[&job])?;
         let request: Request = codec::decode(&accepted.request.body)?;
+        let accepted_ms = self.time_if_once_keyed(&accepted, request.task())?;
         let is_shared = accepted.scope == Some(KeyScope::Worker)
-            || request.task().is_some_and(|task| self.has_shared_keys(task));
+            || request.task().is_some_and(|task| self.shares_key(task, accepted_ms));
         Ok(request.key.filter(|_| is_shared).map(|key| Family::of(&key)))
     }
 
@@ -145,11 +147,12 @@ impl<D: Disk> Worker<D> {
         let consumes = task.is_some_and(|task| self.requires_key(task));
         let in_any_case = task.is_none() || consumes;
         let sees_all = self.scope_for(grant, task) == KeyScope::Worker;
+        let was_keyed = task.is_some_and(|task| self.state.once_keyed.contains(task));
         let mut best: Option<(u8, KeyUse)> = None;
         let case = if in_any_case { Case::Folded } else { Case::Kept };
         for entry in self.state.keys.matches(key, case) {
             let is_own = entry.id.name() == name;
-            if !(is_own || sees_all || entry.scope == Some(KeyScope::Worker)) {
+            if !(is_own || sees_all || was_keyed || entry.scope == Some(KeyScope::Worker)) {
                 continue;
             }
             let used = self.key_use(entry)?;
@@ -290,28 +293,44 @@ impl<D: Disk> Worker<D> {
     /// A cancel by key names no task, and must bind each of these for good.
     pub(in crate::machine) fn note_keyed_tasks(&mut self) -> Result {
         let (now, once) = (&self.config.keyed_tasks, &self.state.once_keyed);
-        match now.iter().all(|task| once.contains(task)) {
-            true => Ok(()),
-            false => self.record(Record::OnceKeyed(once.iter().chain(now).cloned().collect())),
+        let until_ms = &self.state.keyed_until_ms;
+        let is_noted = |task| once.contains(task) && !until_ms.contains_key(task);
+        if now.iter().all(is_noted) && now.len() + until_ms.len() == once.len() {
+            return Ok(());
         }
+        let lost_ms = |task| until_ms.get(task).copied().unwrap_or(self.state.clock.time_ms());
+        let lost = once.iter().filter(|it| !now.contains(it)).map(|it| (it.clone(), lost_ms(it)));
+        self.record(Record::OnceKeyed(once.iter().chain(now).cloned().collect(), lost.collect()))
     }
 
     pub(in crate::machine) fn requires_key(&self, task: &str) -> bool {
         self.config.tasks.get(task).is_some_and(|task| task.require_key)
     }
 
-    /// Whether even the keys that a task used without `require_key` count for everyone. Renaming or
-    /// removing the task does not free them.
-    fn has_shared_keys(&self, task: &str) -> bool {
-        let present = self.config.tasks.get(task);
-        present.map_or_else(|| self.state.once_keyed.contains(task), |task| task.require_key)
+    /// Whether a key that a task used without `require_key` counts for everyone. It does for good
+    /// once the task has had that since, even if the task loses it, is renamed or is removed.
+    fn shares_key(&self, task: &str, accepted_ms: Option<u64>) -> bool {
+        let is_earlier = |&until_ms: &u64| accepted_ms <= Some(until_ms);
+        self.requires_key(task)
+            || self.state.once_keyed.contains(task)
+                && self.state.keyed_until_ms.get(task).is_none_or(is_earlier)
+    }
+
+    /// `None` stands for any time before the task gains `require_key`.
+    pub(in crate::machine) fn time_if_once_keyed(
+        &self,
+        accepted: &Accepted,
+        task: Option<&str>,
+    ) -> Result<Option<u64>> {
+        let was_keyed = task.is_some_and(|task| self.state.once_keyed.contains(task));
+        Ok(was_keyed.then(|| accepted.time_ms()).transpose()?)
     }
 
     /// An older entry may not say what its key named, and then counts as shared.
     fn is_shared(&self, used: &KeyUse) -> bool {
         match (used.entry.scope, used.work.task()) {
             (Some(KeyScope::Worker), _) | (None, None) => true,
-            (_, task) => task.is_some_and(|task| self.has_shared_keys(task)),
+            (_, task) => task.is_some_and(|task| self.shares_key(task, used.accepted_ms)),
         }
     }
 
@@ -351,7 +370,8 @@ impl<D: Disk> Worker<D> {
             KeyHome::Job(job) => {
                 let accepted = self.accepted(job, self.state.jobs[&job])?;
                 let work = Work::of(&accepted, &self.config.tasks)?;
-                Ok(KeyUse { job, work, expired: None, entry })
+                let accepted_ms = self.time_if_once_keyed(&accepted, work.task())?;
+                Ok(KeyUse { job, work, expired: None, entry, accepted_ms })
             }
             KeyHome::Spent(seq) => self.find(seq, |record| match record {
                 Record::SpentKey(spent) if spent.key == entry.id => Some(KeyUse {
@@ -359,6 +379,7 @@ impl<D: Disk> Worker<D> {
                     work: Work::Digests(spent.clone().into()),
                     expired: Some(spent.summary),
                     entry,
+                    accepted_ms: spent.accepted_ms,
                 }),
                 _ => None,
             }),

@@ -77,7 +77,7 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::Cancelled(..)
         | Record::Leads(_)
         | Record::Skip(_)
-        | Record::OnceKeyed(_)
+        | Record::OnceKeyed(..)
         | Record::AsFiles(_)
         | Record::Obeyed(..)
         | Record::Dropped(..)
