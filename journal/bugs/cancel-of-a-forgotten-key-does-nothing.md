@@ -5,6 +5,6 @@
   the job had ended and left nothing, and the reagent ran. Such a cancel does not free a fleet's claim either.
 - **Cause.** `to_cancel` in `core/keys.rs` takes any own job that may have started, even one that is over, so no
   `CancelKey` is made.
-- **Fix.** Open: there was no time to try one.
-  Only an open job, or one that the worker has just named, could stand for the key.
-- **Test.** `testing/regressions/core/cancel-of-a-forgotten-key-does-nothing.py`, expected to fail.
+- **Fix.** Only an open job, or one that the worker has just named, stands for the key. So while the worker is off, the
+  cancel of an ended job's key is `pending`.
+- **Test.** `testing/regressions/core/cancel-of-a-forgotten-key-does-nothing.py`.

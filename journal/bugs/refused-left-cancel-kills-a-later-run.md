@@ -5,5 +5,4 @@
   the cancel, and the running job was killed.
 - **Cause.** `cancel_despite_refusal` cancelled whichever job had the key, each time that the item was read.
 - **Fix.** It spares a job whose receipt is later than the refusal.
-- **Gap, read in the code.** A copy that turns up after the refusal's record has been dropped is judged anew, and cancels.
 - **Test.** `testing/regressions/core/refused-left-cancel-kills-a-later-run.py`.
