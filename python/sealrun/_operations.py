@@ -185,9 +185,7 @@ def as_completed(
         data = json.loads(item)
         if rest := data.get("remaining"):
             raise NotYetKnown(f"{len(rest)} jobs are not known to be over", rest)
-        job = _handed_over(self, parse_job(data))
-        self._native.seen(job.job)
-        return job
+        return _handed_over(self, parse_job(data))
 
     return Many(self._native.endings([_reference(j) for j in jobs], _duration(timeout)), read)
 
@@ -313,7 +311,10 @@ def _handed_over(client: BaseClient, job: Job) -> Job:
     """If the job's fields hold a small result whole, the home keeps that, and it is collected."""
     if job.key and job.listed and not job.files and None not in (job.stdout, job.stderr):
         client._native.collected(job.job)
-    return _described(job)
+    job = _described(job)
+    if job.over:
+        client._native.seen(job.job)
+    return job
 
 
 def _described(job: Job) -> Job:

@@ -88,7 +88,7 @@ impl Client {
                     (false, false) => return client.accepted(id).await,
                     (false, true) => {}
                 }
-                client.wait(id).await
+                client.wait_unseen(id).await
             };
             reach(&client, id, goal).await
         })
@@ -133,7 +133,7 @@ impl Client {
     fn wait(&self, job: String, limit: Option<Duration>) -> PyResult<Call> {
         self.call_for(limit, |client| async move {
             let Some(id) = find(&client, &job).await? else { return Ok(None) };
-            reach(&client, id, client.wait(id)).await.map(Some)
+            reach(&client, id, client.wait_unseen(id)).await.map(Some)
         })
     }
 

@@ -232,6 +232,10 @@ impl Job {
         self.key.is_some() && self.never_will()
     }
 
+    pub(crate) fn has_result(&self) -> bool {
+        self.result_bytes.is_some() && !self.expired
+    }
+
     /// Whether the job has a result that holds no files.
     pub fn is_only_output(&self) -> bool {
         self.listed && self.files.is_empty()

@@ -1,5 +1,7 @@
 //! Finds the table in a text: its separator, its header, and its section if the text has sections.
 
+use std::cell::LazyCell;
+
 use super::{Columns, Problem, columns::is_alike, is_comment};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
@@ -79,6 +81,18 @@ impl Table {
         self.section.as_ref()?;
         let below = records(text, self.separator).skip_while(|it| it.number <= self.header.number);
         let (mut label, mut is_plate) = (None, false);
+        // The columns that every job fills.
+        let filled = LazyCell::new(|| {
+            let mut columns = Vec::from_iter(0..self.header.cells.len());
+            for row in self.rows(text).filter(|it| !it.is_comment()) {
+                columns.retain(|&at| row.has_cell(at));
+            }
+            columns
+        });
+        let is_like_a_job = |record: &Record| {
+            record.fills(self.header.filled())
+                || !filled.is_empty() && filled.iter().all(|&at| record.has_cell(at))
+        };
         for record in below.filter(|it| it.first().is_some() && !it.is_comment()) {
             if let Some(name) = record.section() {
                 let kind = name.rsplit('_').next().unwrap_or(name);
@@ -94,7 +108,7 @@ impl Table {
                         && (self.header.filled() > 1 || record.filled() == 1);
                     is_plate = is_same || self.header.has("key") && record.has("key");
                     label = label.filter(|_| is_plate);
-                } else if is_plate || record.fills(self.header.filled()) {
+                } else if is_plate || is_like_a_job(&record) {
                     return Some([number, record.number]);
                 }
             }
@@ -138,6 +152,10 @@ impl Record {
     /// value, which a spreadsheet pads with empty cells.
     pub fn fills(&self, width: usize) -> bool {
         self.cells.len() >= width && self.filled() >= width.clamp(2, 3)
+    }
+
+    fn has_cell(&self, column: usize) -> bool {
+        self.cells.get(column).is_some_and(|cell| !cell.is_empty())
     }
 
     pub fn has(&self, heading: &str) -> bool {

@@ -5,6 +5,9 @@
 //! only resembles an earlier one, the user must choose. A row that is pasted from another sheet is
 //! *adopted*: it stays in the series in which it has run. Each replicate is adopted by itself.
 //!
+//! Sheets from one template differ only in their input files, which are not read here. So a series
+//! that takes in a moved or doubtful sheet notes its *kin*: the others in which that may have run.
+//!
 //! A series that `--again` began is marked until its end has been seen, or repeating that command
 //! after a crash would begin one more.
 
@@ -33,6 +36,9 @@ pub enum Rerun {
 pub struct Series {
     /// For each row without a key, the tag under which the client keeps its job.
     pub intents: Vec<Option<[u8; 32]>>,
+    /// For each such row, its series' name for it, and how many replicates are above it.
+    replicates: Vec<Option<(Hash, u64)>>,
+    kin: Vec<Hash>,
     /// It was found by its path or its rows.
     pub is_known: bool,
     mark: Option<(Arc<dyn Folder>, String)>,
@@ -41,6 +47,8 @@ pub struct Series {
 /// A sheet that was run before, and has some of this one's rows without keys.
 struct Earlier {
     series: Hash,
+    /// Every series that has had just its rows.
+    all_series: Vec<Hash>,
     saved_at: SystemTime,
     /// Those rows, each with its number of replicates there.
     shared: HashMap<Hash, usize>,
@@ -83,7 +91,8 @@ impl Series {
         rng: &mut Rng,
     ) -> Result<Self> {
         if rows.iter().all(|row| row.key.is_some()) {
-            return Ok(Self { intents: vec![None; rows.len()], is_known: false, mark: None });
+            let (replicates, kin, is_known, mark) = Default::default();
+            return Ok(Self { intents: vec![None; rows.len()], replicates, kin, is_known, mark });
         }
         let dir = home.child("sheets-1");
         let all = as_first_written(&*dir, rows)?;
@@ -97,18 +106,23 @@ impl Series {
         let (mut seen, adopted) = (HashMap::new(), adopted(&*dir, series)?);
         let place = |it: Replicate| (*adopted.get(&name_of(it)).unwrap_or(&series), it.0);
         let works = as_run(&*dir, rows, replicates.into_iter().map(|it| it.map(place)).collect())?;
-        let mut tag = |(series, work): (Hash, Hash)| {
+        let (mut intents, mut replicates) = (Vec::new(), Vec::new());
+        for place in works {
             // Identical rows are replicates, each with its own job.
-            let replicate: u64 =
-                *seen.entry((series, work)).and_modify(|count| *count += 1).or_default();
-            Hash::labelled(
-                "sealrun/1/sheet/intent",
-                &[&series.0, &work.0, &replicate.to_be_bytes()],
-            )
-            .0
-        };
-        let intents = works.into_iter().map(|work| work.map(&mut tag)).collect();
-        Ok(Self { intents, is_known, mark: Some((dir, mark(series))) })
+            let above =
+                place.map(|it| *seen.entry(it).and_modify(|count| *count += 1).or_default());
+            let replicate = place.map(|(_, work)| work).zip(above);
+            intents.push(place.zip(replicate).map(|((series, _), it)| intent(series, it)));
+            replicates.push(replicate);
+        }
+        let kin = Vec::from_iter(lists(&*dir, series, "kin")?.into_iter().map(|[it]| it));
+        Ok(Self { intents, replicates, kin, is_known, mark: Some((dir, mark(series))) })
+    }
+
+    /// The row's tags in the other series in which it may have run with its present input files.
+    pub fn other_intents(&self, index: usize) -> Vec<[u8; 32]> {
+        let Some(&Some(replicate)) = self.replicates.get(index) else { return Vec::new() };
+        self.kin.iter().map(|series| intent(*series, replicate)).collect()
     }
 
     /// Lets `--again` begin another.
@@ -118,6 +132,10 @@ impl Series {
             let _ = dir.remove(mark);
         }
     }
+}
+
+fn intent(series: Hash, (work, above): (Hash, u64)) -> [u8; 32] {
+    Hash::labelled("sealrun/1/sheet/intent", &[&series.0, &work.0, &above.to_be_bytes()]).0
 }
 
 /// A row is known by the hash of its text, unless an earlier sheet meant the same in other words.
@@ -141,11 +159,12 @@ fn as_first_written(dir: &dyn Folder, rows: &[Job]) -> Result<Vec<Hash>> {
             }
         }
     }
-    let mut new = Vec::new();
+    let (mut new, mut above) = (Vec::new(), HashMap::new());
     for (row, meanings) in all.iter_mut().zip(meanings) {
         let found = meanings.iter().find_map(|it| firsts[it]);
         let known = if unseen.contains(row) { found } else { Some(*row) };
-        *row = known.unwrap_or(*row);
+        // New rows that mean the same are replicates, however each is spelt.
+        *row = known.unwrap_or_else(|| *above.entry(meanings[0]).or_insert(*row));
         // A known row may have run under other defaults, so only its cells are sure to be the same.
         let sure = &meanings[usize::from(known.is_some())..];
         for meaning in sure.iter().filter(|it| firsts[it].is_none()) {
@@ -222,22 +241,27 @@ fn find(
         [saved(&files[0])?, saved(&files[1])?, saved(&files[2])?];
     // The last series that has run just these rows.
     let last = of_both.filter(|_| of_both == of_path).or(of_rows);
+    let is_plain = rerun == Rerun::Again || last.is_some() && last == of_path;
+    let earlier = if is_plain { Vec::new() } else { earlier(dir, &rows, keyless, of_path)? };
     let Choice { series, doubt, pasted } = match last {
         _ if rerun == Rerun::Again => Choice::plain(begin_again(dir, last.or(of_path), rng)?),
         Some(series) => {
             let own = of_path.filter(|it| *it != series);
-            let is_undone = own.is_some() && of_both == last;
-            let earlier = if is_undone { earlier(dir, &rows, keyless)? } else { Vec::new() };
-            // The path has run afresh since it last had these rows.
-            let choice =
-                match earlier.iter().find(|it| Some(it.series) == own && it.is_close_version) {
-                    Some(later) => continued(dir, &earlier, later.series, true, keyless)?,
-                    None => Choice::plain(series),
-                };
+            // The path has run afresh since these rows last ran, here or anywhere.
+            let ran_at =
+                earlier.iter().filter(|it| it.series == series).map(|it| it.saved_at).max();
+            let is_later = |it: &&Earlier| {
+                Some(it.series) == own
+                    && it.is_close_version
+                    && (of_both == last || Some(it.saved_at) > ran_at)
+            };
+            let choice = match earlier.iter().find(is_later) {
+                Some(later) => continued(dir, &earlier, later.series, true, keyless)?,
+                None => Choice::plain(series),
+            };
             Choice { doubt: own.map(|_| keyless.len()), ..choice }
         }
         None => {
-            let earlier = earlier(dir, &rows, keyless)?;
             match closest(&earlier, of_path, keyless.len()) {
                 Some(series) => continued(dir, &earlier, series, Some(series) == of_path, keyless)?,
                 // Not random, so that two processes that start together agree.
@@ -258,6 +282,15 @@ fn find(
     }
     let pairs = pasted.iter().flat_map(|(replicate, from)| [name_of(*replicate).0, from.0]);
     add_list(dir, series, "adopted", Vec::from_iter(pairs).as_flattened())?;
+    if doubt.is_some() || of_path != Some(series) {
+        let close = earlier.iter().filter(|it| it.is_close_version);
+        let kin = close.flat_map(|it| &it.all_series);
+        let kin = BTreeSet::from_iter(kin.filter(|it| **it != series).map(|it| it.0));
+        add_list(dir, series, "kin", Vec::from_iter(kin).as_flattened())?;
+    }
+    if let Some(former) = of_rows.filter(|it| *it != series) {
+        add_list(dir, by_rows, "former", &former.0)?;
+    }
     for (file, _) in files.iter().zip(saved).filter(|(_, saved)| *saved != Some(series)) {
         file.iter().try_for_each(|file| save(dir, file, series.to_string().as_bytes()))?;
     }
@@ -389,11 +422,21 @@ fn lists<const N: usize>(
 }
 
 /// Those that share most come last, and among them the latest.
-fn earlier(dir: &dyn Folder, rows: &[Hash], keyless: &Keyless) -> Result<Vec<Earlier>> {
+fn earlier(
+    dir: &dyn Folder,
+    rows: &[Hash],
+    keyless: &Keyless,
+    of_path: Option<Hash>,
+) -> Result<Vec<Earlier>> {
     let (copies, mut found) = (count(rows), Vec::new());
-    for list in dir.names()? {
+    let names = dir.names()?;
+    let mut formers = HashMap::<_, Vec<_>>::new();
+    for name in names.iter().filter(|it| it.ends_with(".former")) {
+        formers.entry(name.split('.').next()).or_default().extend(hashes(dir, name)?);
+    }
+    for list in &names {
         let Some(sheet) = list.strip_suffix(".rows") else { continue };
-        let theirs = count(&hashes(dir, &list)?);
+        let theirs = count(&hashes(dir, list)?);
         let mut shared = theirs.clone();
         shared.retain(|row, _| keyless.contains_key(row));
         if !shared.is_empty()
@@ -402,9 +445,14 @@ fn earlier(dir: &dyn Folder, rows: &[Hash], keyless: &Keyless) -> Result<Vec<Ear
             let common = theirs.keys().filter(|it| copies.contains_key(it)).count();
             let shorter = theirs.len().min(copies.len());
             let is_version = 2 * common >= shorter;
+            let mut all_series = formers.remove(&Some(sheet)).unwrap_or_default();
+            // A sheet with the same text may have been run afresh under another path.
+            let own = of_path.filter(|it| all_series.contains(it));
+            all_series.push(series);
             found.push(Earlier {
-                series,
-                saved_at: dir.replaced_at(&list)?,
+                series: own.unwrap_or(series),
+                all_series,
+                saved_at: dir.replaced_at(list)?,
                 shared_rows: shared.iter().map(|(row, theirs)| copies[row].min(*theirs)).sum(),
                 shared,
                 is_version,

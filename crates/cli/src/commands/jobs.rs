@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
@@ -18,6 +18,7 @@ use crate::output::{self, Format, TaskOutput};
 use crate::stop::Stop;
 use crate::{failure, text};
 
+const MOMENT: Duration = Duration::from_secs(3);
 const SUSPENDED: &str = "suspended: `sealrun release JOB` lets it start";
 
 #[derive(Args)]
@@ -72,10 +73,20 @@ pub struct Delivery {
 impl TimeLimit {
     /// Time that was spent waiting for a locked home has been used up already.
     pub fn start(&self, client: &Client) -> std::io::Result<Stop> {
-        let stop =
-            Stop::after(self.wait.map(|wait| wait.saturating_sub(client.time_locked_out())))?;
-        stop.watch_output();
-        Ok(stop)
+        self.start_later(client)()
+    }
+
+    /// The time counts from now, but signals end the process until the closure is called. What has
+    /// been saved meanwhile still gets a moment to be sent.
+    pub fn start_later(&self, client: &Client) -> impl FnOnce() -> std::io::Result<Stop> + use<> {
+        let wait = self.wait.map(|wait| wait.saturating_sub(client.time_locked_out()));
+        let began = Instant::now();
+        move || {
+            let left = |wait: Duration| wait.saturating_sub(began.elapsed()).max(wait.min(MOMENT));
+            let stop = Stop::after(wait.map(left))?;
+            stop.watch_output();
+            Ok(stop)
+        }
     }
 }
 
@@ -149,8 +160,9 @@ pub async fn cancel(
     (limit, leave): (TimeLimit, bool),
     format: Format,
 ) -> Result<ExitCode> {
+    let start = limit.start_later(client);
     let id = client.cancel(&job.job).await?;
-    let job = follow(client, id, client.cancelled(id, leave), &limit.start(client)?).await?;
+    let job = follow(client, id, client.cancelled(id, leave), &start()?).await?;
     if job.outcome_digest.is_some() && job.state != JobState::Cancelled {
         output::note("the job had ended before the cancel reached it");
     }
@@ -353,9 +365,7 @@ async fn finish(
         match to.out {
             Some(_) => client.outcome(id).await,
             // If its output cannot be printed, a repeat is meant to try that again.
-            None => {
-                client.endings(&[id]).await?.unseen().next().await.expect("one job is followed")
-            }
+            None => client.wait_unseen(id).await,
         }
     };
     let mut job = follow(client, id, end, stop).await?;

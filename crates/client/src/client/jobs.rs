@@ -95,10 +95,10 @@ impl Client {
         }
     }
 
-    /// As [`Self::note_seen`], unless a call has failed to save the result. A repeat is then most
+    /// As [`Self::note_seen`], unless a call has yet to save the result. A repeat is then most
     /// likely meant to try that again.
     fn note_glance(&self, job: &Job) {
-        if job.expired || self.state().core.book().job(job.job).is_none_or(|it| !it.unsaved) {
+        if !job.has_result() || self.state().core.book().job(job.job).is_none_or(|it| !it.unsaved) {
             self.note_seen(job);
         }
     }

@@ -53,6 +53,8 @@ pub struct Spec {
     /// A name that only this home knows, for resuming a batch without keys. Submitting it again
     /// leads to the same job, unless that was refused.
     pub intent: Option<[u8; 32]>,
+    /// If that has no job with these input files, the first of these that has one is used.
+    pub other_intents: Vec<[u8; 32]>,
 }
 
 /// What [`Client::rehearse`] finds of one job.
@@ -257,7 +259,8 @@ impl Client {
         join_all(prepared).await.into_iter().collect()
     }
 
-    async fn draft(&self, worker: Address, spec: Spec) -> Result<(Draft, Option<Spool>)> {
+    async fn draft(&self, worker: Address, mut spec: Spec) -> Result<(Draft, Option<Spool>)> {
+        let others = std::mem::take(&mut spec.other_intents);
         let is_listed = self.state().core.lists(worker, &spec.task);
         if let Some(key) = spec.key.as_ref().filter(|_| !is_listed) {
             // It can only be a repeat or be refused, and the worker will say which.
@@ -289,7 +292,8 @@ impl Client {
             (draft.inputs, draft.plain_inputs, spool) = (Some(payload), plain, sealed);
         }
         if let Some(name) = draft.intent {
-            let intent = self.intent(name, contents).await?;
+            let others = others.into_iter().map(Hash).filter(|_| draft.inputs.is_some());
+            let intent = self.intent([name].into_iter().chain(others), contents).await?;
             draft.intent = Some(self.intent_for_sources(intent, &draft).await?);
         }
         Ok((draft, spool))
@@ -357,16 +361,23 @@ impl Client {
 
     /// The caller knows only the paths of the inputs, and other contents are other work. A home may
     /// hold the intent under the content with execute bits, and must then find it there.
-    async fn intent(&self, name: Hash, contents: [Hash; 2]) -> Result<Hash> {
-        let [plain, with_bits] =
-            contents.map(|it| Hash::labelled("sealrun/1/client/intent", &[&name.0, &it.0]));
-        if plain == with_bits {
-            return Ok(plain);
+    async fn intent(&self, names: impl Iterator<Item = Hash>, contents: [Hash; 2]) -> Result<Hash> {
+        let tags = |name: Hash| {
+            contents.map(|it| Hash::labelled("sealrun/1/client/intent", &[&name.0, &it.0]))
+        };
+        let pairs = Vec::from_iter(names.map(tags));
+        let new = pairs[0][0];
+        if pairs == [[new; 2]] {
+            return Ok(new);
         }
         self.transact(move |transaction| {
-            transaction.recall_tagged(with_bits)?;
-            let is_known = transaction.state().core.book().tagged(with_bits).next().is_some();
-            Ok(if is_known { with_bits } else { plain })
+            for tag in pairs.into_iter().flat_map(|[plain, with_bits]| [with_bits, plain]) {
+                transaction.recall_tagged(tag)?;
+                if transaction.state().core.book().tagged(tag).next().is_some() {
+                    return Ok(tag);
+                }
+            }
+            Ok(new)
         })
         .await
     }

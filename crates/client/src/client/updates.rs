@@ -97,6 +97,11 @@ impl Client {
         self.reach(id, Goal::Described).await
     }
 
+    /// Like [`Client::wait`], but see [`Updates::unseen`].
+    pub async fn wait_unseen(&self, id: JobId) -> Result<Job> {
+        self.endings(&[id]).await?.unseen().next().await.expect("one job is followed")
+    }
+
     /// Gives each job once, as it ends.
     pub async fn endings(&self, ids: &[JobId]) -> Result<Updates> {
         self.follow(ids, Goal::Described).await
@@ -157,6 +162,10 @@ impl Client {
         if self.with_jobs(ids.to_vec(), subscribe).await? {
             self.send();
         }
+        // The call may be cut short before the end.
+        if goal == Goal::Outcome {
+            self.note(|core| ids.iter().filter(|id| core.note_unsaved(**id)).count() > 0);
+        }
         Ok(updates)
     }
 }
@@ -172,12 +181,11 @@ impl Updates {
     pub async fn next(&mut self) -> Option<Result<Job>> {
         let next = self.next_view().await?;
         // Until a result is saved or passed on, a repeated command is most likely meant to resume that.
-        let has_result = |job: &Job| job.result_bytes.is_some() && !job.expired;
         match (&next, self.goal) {
-            (Ok(job), goal) if has_result(job) && (goal == Goal::Outcome || !self.is_seen) => {
+            (Ok(job), goal) if job.has_result() && (goal == Goal::Outcome || !self.is_seen) => {
                 self.client.note(|core| core.note_unsaved(job.job));
             }
-            (Ok(job), Goal::Observed | Goal::Outcome | Goal::Described) if self.is_seen => {
+            (Ok(job), Goal::Outcome | Goal::Described) if self.is_seen => {
                 self.client.note_seen(job);
             }
             _ => {}

@@ -18,7 +18,8 @@ impl Core {
 
     /// Its user has asked for the result in a folder. Returns whether that is news.
     pub fn note_unsaved(&mut self, job: JobId) -> bool {
-        let is_news = self.book.job(job).is_some_and(|it| it.is_unseen() && !it.unsaved);
+        let will_stop = |it: &Entry| it.is_unseen() || it.is_nameless() && it.is_open();
+        let is_news = self.book.job(job).is_some_and(|it| will_stop(it) && !it.unsaved);
         if is_news {
             self.save(Record::Job(job, Fact::Unsaved));
         }
@@ -38,10 +39,14 @@ impl Book {
 impl Entry {
     /// What to save ahead of a statement with this verdict.
     pub(super) fn fact_before(&self, verdict: &Verdict) -> Option<Fact> {
-        let is_nameless = self.made_ms.is_some() && self.key.is_none() && self.intent.is_none();
         let may_have_run = matches!(verdict, Verdict::Ended(_) | Verdict::Unknown(_));
         let (request, _) = self.request.as_ref()?;
-        (is_nameless && may_have_run && self.is_open()).then(|| Fact::Unseen(work_tag(request)))
+        (self.is_nameless() && may_have_run && self.is_open())
+            .then(|| Fact::Unseen(work_tag(request)))
+    }
+
+    fn is_nameless(&self) -> bool {
+        self.made_ms.is_some() && self.key.is_none() && self.intent.is_none()
     }
 
     fn is_unseen(&self) -> bool {

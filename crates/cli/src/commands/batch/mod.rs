@@ -65,6 +65,7 @@ pub struct Batch {
 }
 
 pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
+    let start = args.limit.start_later(client);
     let Checked { jobs, repeats, has_files, .. } = checked_sheet(client, &args).await?;
     // Rows with large inputs are sent later, so all that can stop one must be found now. So must all
     // that can stop a new series, which hides the jobs of the last.
@@ -92,7 +93,8 @@ pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
     let series = args.series(client, &jobs)?;
     let (mut at_once, mut specs, mut later) = (Vec::new(), Vec::new(), Vec::new());
     for (index, needs) in found.into_iter().enumerate() {
-        let spec = args.spec(&jobs[index], series.intents[index]);
+        let other_intents = if has_files { series.other_intents(index) } else { Vec::new() };
+        let spec = Spec { other_intents, ..args.spec(&jobs[index], series.intents[index]) };
         if needs.sources.is_empty() && needs.upload_bytes == 0 {
             at_once.push(index);
             specs.push(spec);
@@ -107,7 +109,7 @@ pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
         }
         args.blame(error, |index| &jobs[at_once[index]])
     })?;
-    let stop = args.limit.start(client)?;
+    let stop = start()?;
     let mut report = Report::new(&jobs, args.out.as_deref(), args.leave);
     let sent = Vec::from_iter(at_once.into_iter().zip(ids));
     let later = send::in_turn(client, &sent, later);
@@ -222,6 +224,7 @@ impl Batch {
             // Only its series can say whether a row without a key is a second run.
             again: self.again || job.key.is_none(),
             intent,
+            other_intents: Vec::new(),
         }
     }
 
