@@ -12,9 +12,10 @@ the error names the job's ID, which still works offline. `status`, `logs` and `p
 
 **Cost.** Collecting by key needs a relay. Two tests that did so offline now use the ID.
 
-**Open.** The plain repeat is [kept on purpose](a-freed-key-still-gives-the-old-job.md), and says how to run the job. Running it
+**Not changed.** The plain repeat is [kept on purpose](a-freed-key-still-gives-the-old-job.md), and says how to run the job. Running it
 unasked would rerun every resumed sheet after a lab has forgotten keys for room, and drop the last guard once a ledger is lost.
-`operator/forgotten-key-still-gives-the-old-job.py` demands that nothing runs, so no program can pass both scripts.
+`operator/forgotten-key-still-gives-the-old-job.py` demands that nothing runs. A script that demanded the opposite was
+retired, after a model that did not write the code had compared the two, and the reference now says which repeats run.
 
 **Tests,** in `testing/regressions/`: `client/freed-key-gives-the-old-job-offline.py`, and
-`operator/plain-repeat-of-a-forgotten-key-gives-the-old-job.py`, which is expected to fail.
+`operator/forgotten-key-still-gives-the-old-job.py`.
