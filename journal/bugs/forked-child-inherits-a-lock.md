@@ -10,8 +10,10 @@ static.
 
 **Fix.** The folder is unlocked explicitly, and the cache is one for each process.
 
-**Open.** A forked child can still hang, more rarely: at the 23rd try of its script, where it took one or two. The lock
-that it inherits now has not been traced, and that script is expected to fail.
+That left two locks, which gdb showed in hung children. PyO3 sets up its conversion of a `timedelta` at the first use, and
+lets other threads run meanwhile, so the module now does that on import. And the cell that holds each process's values was
+itself made under a lock, so it and the clock's origin now use none. Before, a child hung at the second try. With only the
+first change, 3 runs of 4 hung within 149 tries. With both, none did in 4,172 tries of 12 children each.
 
 **Tests.** `testing/regressions/connectors/fetch-hangs-after-a-fork.py`, and
 `testing/regressions/connectors/child-forked-during-a-tls-dial-hangs.py`.

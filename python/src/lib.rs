@@ -12,4 +12,13 @@ mod _native {
     use crate::call::{Call, Completions, Failure, Feed};
     #[pymodule_export]
     use crate::client::{Client, verify};
+    use pyo3::prelude::*;
+    use std::time::Duration;
+
+    /// PyO3 sets up this conversion at its first use, under a lock, and lets other threads run
+    /// meanwhile. A child that one of them forked then would wait for that lock for ever.
+    #[pymodule_init]
+    fn init(module: &Bound<'_, PyModule>) -> PyResult<()> {
+        Duration::ZERO.into_pyobject(module.py())?.extract::<Duration>().map(drop)
+    }
 }

@@ -1,9 +1,11 @@
-use std::{
-    sync::LazyLock,
-    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
-};
+use once_cell::race::OnceBox;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+/// It takes no lock, which a forked child might find held.
+fn origin() -> Instant {
+    static ORIGIN: OnceBox<Instant> = OnceBox::new();
+    *ORIGIN.get_or_init(|| Instant::now().into())
+}
 
 /// The time, as a shell or a simulator hands it to a state machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -17,12 +19,12 @@ pub struct Now {
 impl Now {
     pub fn system() -> Self {
         let wall = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        Self { tick: ORIGIN.elapsed(), wall_ms: wall.as_millis() as u64 }
+        Self { tick: origin().elapsed(), wall_ms: wall.as_millis() as u64 }
     }
 
     /// The instant at which [`Now::system`] reaches `tick`.
     pub fn instant(tick: Duration) -> Instant {
-        *ORIGIN + tick
+        origin() + tick
     }
 }
 

@@ -1,23 +1,25 @@
 //! A static that a forked child does not share with its parent.
 
-use std::{process, sync::OnceLock};
+use once_cell::race::OnceBox;
+use std::process;
 
 /// A forked child, as in Python's process pools, has none of its parent's threads. A lock or a
 /// permit that one of them held is never given back there, so the child makes a value of its own.
+/// Making one takes no lock either, since a fork may come in the middle.
 pub struct PerProcess<T> {
-    first: OnceLock<Box<Generation<T>>>,
+    first: OnceBox<Generation<T>>,
     make: fn() -> T,
 }
 
 struct Generation<T> {
     value: T,
     process: u32,
-    child: OnceLock<Box<Self>>,
+    child: OnceBox<Self>,
 }
 
 impl<T> PerProcess<T> {
     pub const fn new(make: fn() -> T) -> Self {
-        Self { first: OnceLock::new(), make }
+        Self { first: OnceBox::new(), make }
     }
 
     pub fn get(&self) -> &T {
@@ -25,8 +27,7 @@ impl<T> PerProcess<T> {
     }
 
     fn get_in(&self, process: u32) -> &T {
-        let make =
-            || Box::new(Generation { value: (self.make)(), process, child: OnceLock::new() });
+        let make = || Box::new(Generation { value: (self.make)(), process, child: OnceBox::new() });
         let mut generation = self.first.get_or_init(make);
         // A descendant may be given the ID of an ancestor that has ended.
         while generation.process != process || generation.child.get().is_some() {
