@@ -57,6 +57,10 @@ impl Host for Elsewhere {
         Ok(true)
     }
 
+    fn is_only_saving(&self, _: ShimId) -> bool {
+        false
+    }
+
     fn stop(&mut self, _: &[ShimId]) -> io::Result<()> {
         panic!("its job is still running")
     }

@@ -13,6 +13,10 @@ def case_unsaved_logs_outlast_a_restart_of_the_worker():
         rig.add_worker(
             "w", rig.add_user(), under=disk, tasks=shell_task("seq", script, more="require_key = true")
         )
+        stop(rig)
+        settings = rig.folders["w"] / "worker.toml"
+        settings.write_text("slots = 1\n" + settings.read_text())
+        start(rig)
         rig.cli("submit", "w", "seq", "--key", "FC1")
         until((rig.lab / "began").exists, "the start")
         over = threading.Event()
@@ -44,6 +48,8 @@ def case_unsaved_logs_outlast_a_restart_of_the_worker():
         logs = [*(rig.dir / "got").rglob("stdout"), *rig.folders["w"].rglob("stdout")]
         lines = max([log.read_text().count("\n") for log in logs], default=0)
         need(lines == LINES, f"it is {job['state']}, and only {lines} of its {LINES} lines are anywhere")
+        after = rig.job("run", "w", "seq", "--key", "FC2", "--out", "after", "--wait", "60s")
+        need(after["state"] == "succeeded", f"the only slot is not free again: {after['state']}")
 
 
 main(globals())

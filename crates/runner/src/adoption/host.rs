@@ -154,6 +154,11 @@ impl Host for RealHost {
         Ok(self.holder(shim)?.inspect(SlotHolder::resume).is_some())
     }
 
+    fn is_only_saving(&self, shim: ShimId) -> bool {
+        self.here.contains(&shim)
+            && self.holder(shim).is_ok_and(|it| it.is_some_and(|it| it.is_only_saving))
+    }
+
     fn stop(&mut self, shims: &[ShimId]) -> io::Result<()> {
         for &shim in shims {
             self.holder(shim)?.inspect(SlotHolder::kill);

@@ -28,6 +28,8 @@ pub trait Host: JobFiles {
     /// Whether that supervisor is known to have run in this very folder, since this machine started.
     fn is_own(&self, supervisor: SupervisorId) -> bool;
     fn is_alive(&mut self, shim: ShimId) -> io::Result<bool>;
+    /// Whether it has no task, and waits for room in this folder for output that only it holds.
+    fn is_only_saving(&self, shim: ShimId) -> bool;
     /// Leaves no process in these slots, and saves what was in them.
     fn stop(&mut self, shims: &[ShimId]) -> io::Result<()>;
     fn ask_to_cancel(&mut self, job: JobId) -> io::Result<()>;
@@ -167,6 +169,7 @@ impl Adoption {
             .retain(|&job| open.iter().any(|it| it.job == job) && host.ask_to_cancel(job).is_err());
         self.awaited = Some(open);
         self.delete_spent_files(host);
+        needed.extend(self.shims.iter().filter(|&&shim| host.is_only_saving(shim)));
         self.evict(host, self.shims.difference(&needed).copied().collect())
     }
 

@@ -29,6 +29,9 @@ impl Shim<'_> {
 
     /// `last` is the end of the job that it had when it was detached.
     pub(super) fn leave(mut self, last: Option<Finished>) {
+        if self.has_unsaved_output() {
+            self.lock.mark_only_saving();
+        }
         self.detach(None);
         if let Some(last) = last {
             self.tripwire.take().into_iter().for_each(os::Tripwire::disarm);
@@ -41,11 +44,13 @@ impl Shim<'_> {
             );
         }
         let _ = mem::take(&mut self.handing_over).into_inner().flatten().map(JoinHandle::join);
-        while self.keepers.borrow().iter().any(|it| !it.is_finished())
-            && self.look_for_end(true).is_none()
-        {
+        while self.has_unsaved_output() && self.look_for_end(true).is_none() {
             thread::sleep(RETRY_AFTER);
         }
+    }
+
+    fn has_unsaved_output(&self) -> bool {
+        self.keepers.borrow().iter().any(|it| !it.is_finished())
     }
 
     pub(super) fn look_for_order(&self, job: JobId, is_stuck: bool) -> Option<Order> {

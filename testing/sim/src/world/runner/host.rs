@@ -78,6 +78,10 @@ impl machine::Host for Host<'_> {
         Ok(self.world.shims.is_alive(shim))
     }
 
+    fn is_only_saving(&self, _: ShimId) -> bool {
+        false
+    }
+
     fn stop(&mut self, shims: &[ShimId]) -> io::Result<()> {
         shims.iter().for_each(|&shim| self.world.kill_shim(shim));
         Ok(())
