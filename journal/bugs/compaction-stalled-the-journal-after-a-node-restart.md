@@ -15,7 +15,7 @@ becomes the witness, if the other two can commit.
 within an entry. A time limit on the pause ran out when the clock jumped. So only a disk that is short of space ends it
 early, since such a disk takes the carries only with their trim.
 
-**Cost.** Compaction takes a round trip for each 256 KiB of results. With a node down they are still sent, between other
+**Cost,** before [deposits were paced too](deposits-stalled-the-journal-after-a-compaction.md). Compaction takes a round trip for each 256 KiB of results. With a node down they are still sent, between other
 commits. While any member is short of space, they are not paced.
 
 **Tests.** `a_commit_waits_for_few_of_the_results_that_a_compaction_carries` in the simulator;

@@ -14,6 +14,7 @@ use crate::{
 };
 use sealrun_protocol::{
     Address, Epoch, Identity, Now, PublicKeys, Rng,
+    mirror::MirrorState,
     policy::Rules,
     quorum,
     route::{LinkCommand, LinkEvent},
@@ -221,8 +222,17 @@ impl<D: Disk> Journal<D> {
 
     /// Whether new work should be accepted. Entries are taken either way.
     pub fn has_room(&self) -> bool {
+        self.has_room_unless(|state| state.short_of_space)
+    }
+
+    /// Whether what could also wait may use the room that mirrors keep for finishing jobs.
+    pub fn has_spare_room(&self) -> bool {
+        self.has_room_unless(|state| state.is_nearly_full.is_some())
+    }
+
+    fn has_room_unless(&self, lacks: fn(&MirrorState) -> bool) -> bool {
         let state = |address| self.mirrors.peers.state(address);
-        let roomy = |set| has_majority(set, |m| state(m.address).is_none_or(|s| !s.short_of_space));
+        let roomy = |set| has_majority(set, |m| !state(m.address).is_some_and(lacks));
         self.log.manifest().is_none_or(|manifest| manifest.quorums().all(roomy))
             && self.has_room_on_disk()
     }

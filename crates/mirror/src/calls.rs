@@ -106,6 +106,7 @@ impl<D: Disk> Call<'_, D> {
             last: worker.last,
             successors: worker.successors.clone(),
             short_of_space,
+            is_nearly_full: None,
             blob_room,
             retired_in: worker.retired_in,
             retired_at: worker.retired_in.and(worker.retired_at),

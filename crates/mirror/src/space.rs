@@ -55,9 +55,19 @@ impl Space {
         if store.is_blocked() || is_crowded && store.worker(address).is_none() {
             return None;
         }
+        Some(self.limit(address).saturating_sub(bytes_of(store, address)).min(on_disk))
+    }
+
+    fn limit(&self, address: &Address) -> u64 {
         let outside = self.over_quota.get(address).copied().unwrap_or(u64::MAX);
-        let limit = self.settings.quota_bytes.saturating_mul(2).min(outside);
-        Some(limit.saturating_sub(bytes_of(store, address)).min(on_disk))
+        self.settings.quota_bytes.saturating_mul(2).min(outside)
+    }
+
+    /// Whether half of the room that is kept for finishing jobs is gone.
+    pub fn is_nearly_full<D: Disk>(&self, store: &Store<D>, address: &Address) -> bool {
+        store.is_starved()
+            || self.free_bytes(store) / 3 < self.settings.min_free_bytes / 2
+            || bytes_of(store, address) / 3 >= self.limit(address) / 4
     }
 
     /// Whether a worker should accept no new work.

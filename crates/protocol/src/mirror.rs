@@ -147,6 +147,9 @@ pub struct MirrorState {
     /// The worker is near its quota, or the disk nearly full, so it should accept no new work.
     #[n(5)]
     pub short_of_space: bool,
+    /// Set beside that once half of the room for finishing jobs is gone.
+    #[n(18)]
+    pub is_nearly_full: Option<bool>,
     /// The term in which `successors` was set. A log of a later term knows better than they do.
     #[n(6)]
     pub retired_in: Option<u64>,

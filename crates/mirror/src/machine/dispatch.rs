@@ -110,7 +110,9 @@ impl<D: Disk> Mirror<D> {
         }
         let blob_room = self.blobs.as_ref().map(|blobs| blobs.room(caller, now.tick));
         let state = context.state(short_of_space || is_full, blob_room);
-        let state = MirrorState { wall_ms, left: self.left.mark(caller), ..state };
+        let is_nearly_full =
+            (is_full || self.space.is_nearly_full(&self.store, &caller)).then_some(true);
+        let state = MirrorState { is_nearly_full, wall_ms, left: self.left.mark(caller), ..state };
         let reply = MirrorReply { call: number, state, answer };
         self.stats.calls += 1;
         self.stats.full_replies += u64::from(is_full);

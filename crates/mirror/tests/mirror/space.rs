@@ -19,12 +19,13 @@ fn a_quota_refuses_only_its_own_worker_until_it_trims() {
     let taken = fill(&mut rig, &chain);
     assert_eq!(taken, 19, "records of 1,008 bytes, up to twice the quota");
     assert!(rig.state(0).short_of_space && !rig.state(1).short_of_space);
+    assert_eq!([0, 1].map(|it| rig.state(it).is_nearly_full), [Some(true), None]);
     assert_eq!(rig.call(1, append(1, false), &chain.data(1, 5)), Answer::Appended(chain.at(5)));
     rig.call(0, ToMirror::Trim(ballot(1), chain.at(taken)), &[]);
     assert_eq!(rig.call(0, append(1, false), &chain.data(20, 22)), Answer::Appended(chain.at(22)));
     assert!(!rig.state(0).short_of_space);
     rig.mirror.set_over_quota([rig.address(0)]);
-    assert!(rig.state(0).short_of_space);
+    assert!(rig.state(0).short_of_space && rig.state(0).is_nearly_full.is_none());
 }
 
 #[test]

@@ -28,6 +28,9 @@ use sealrun_protocol::{
 };
 use sealrun_storage::Disk;
 
+/// How much of the mirrors' spare room is taken before they are heard again.
+const SPARE_STEP_BYTES: usize = 256 << 10;
+
 /// What is known of a request's input blob.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Inputs {
@@ -343,9 +346,7 @@ impl<D: Disk> Worker<D> {
                 Decision::Settle(verdict)
             }
             // So may some repeats, or a result could not be had that must be fetched to make room.
-            (None, Some(alias @ Verdict::Alias(_)), _)
-                if self.journal.has_room_on_disk() && self.space.has_room_for_an_alias() =>
-            {
+            (None, Some(alias @ Verdict::Alias(_)), _) if self.has_room_for_an_alias() => {
                 Decision::Settle(alias)
             }
             (None, Some(_), _) => Decision::NotNow(Wait::DiskFull),
@@ -362,6 +363,12 @@ impl<D: Disk> Worker<D> {
                 },
             },
         }
+    }
+
+    /// The mirrors' word on their room lags by what is uncommitted.
+    fn has_room_for_an_alias(&self) -> bool {
+        self.journal.has_room_on_disk() && self.space.has_room_for_an_alias()
+            || self.journal.has_spare_room() && self.commits.uncommitted_bytes() < SPARE_STEP_BYTES
     }
 
     pub(super) fn can_record(&self) -> bool {

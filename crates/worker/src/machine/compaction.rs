@@ -29,7 +29,7 @@ const ENTRIES_PER_STEP: u64 = 16;
 const CARRY_BYTES: u64 = 64 << 10;
 /// Once carried jobs point at this much of results, their commit is awaited. A mirror that lacks
 /// the results is sent them first, and every later commit waits for that.
-const KEPT_BYTES: u64 = 256 << 10;
+const KEPT_BYTES: u64 = 128 << 10;
 /// An idle worker writes so many in a day. A trim's own entry is larger, so it waits for them all.
 const IDLE_ENTRIES: u64 = 24;
 /// Of one name, that have ended.

@@ -9,7 +9,7 @@ use super::{Mode, Result, Worker, commits::entry, sessions::Caller};
 use crate::state::{
     Phase, State,
     filings::{Filing, Note},
-    record::{Accepted, Claim, Record},
+    record::{Accepted, Claim, Record, Stored},
 };
 use sealrun_protocol::{
     Address, JobId, codec,
@@ -32,6 +32,9 @@ const EXTRA_COMMITS: u32 = 4;
 const LONGEST_EXTRA: Duration = Duration::from_secs(10);
 /// Deposits wait while this much is uncommitted, so that a backlog of them never holds up new work.
 const MAX_UNCOMMITTED_BYTES: usize = 256 << 10;
+/// Likewise while those that are made again point at this much of results. A mirror that lacks the
+/// results is sent them first, and every later commit waits for that.
+const MAX_SERVED_BYTES: u64 = 128 << 10;
 /// Each takes the reading of an entry or two, while the sockets wait.
 const DEPOSITS_PER_STEP: usize = 64;
 /// A larger request gets a deposit of its own, since it may not fit in one entry with its outcome.
@@ -46,7 +49,8 @@ pub struct Mailbox {
     /// The other outcomes, likewise. One that is not in `awaited` has reached its user.
     waiting: VecDeque<Waiting>,
     awaited: HashSet<JobId>,
-    /// Deposits to make at once: those that an earlier run owed, and those that have changed.
+    /// Deposits to make at once: those that an earlier run owed, and those that have changed. They
+    /// may be all of a user's, so they wait while the mirrors are nearly full.
     overdue: VecDeque<JobId>,
     /// Deposits that wait until they have a reader, and that reader has given a key.
     keyless: BTreeSet<JobId>,
@@ -95,10 +99,9 @@ impl Mailbox {
     }
 
     /// The next job to deposit. One without a key must have waited since `before`.
-    fn pop(&mut self, before: Option<Duration>) -> Option<JobId> {
-        if let Some(job) =
-            self.keyed.pop_front().map(|it| it.job).or_else(|| self.overdue.pop_front())
-        {
+    fn pop(&mut self, before: Option<Duration>, has_spare_room: bool) -> Option<JobId> {
+        let overdue = || self.overdue.pop_front_if(|_| has_spare_room);
+        if let Some(job) = self.keyed.pop_front().map(|it| it.job).or_else(overdue) {
             return Some(job);
         }
         let job = self.waiting.pop_front_if(|waiting| Some(waiting.due) <= before)?.job;
@@ -192,7 +195,7 @@ impl<D: Disk> Worker<D> {
             mailbox.waiting.front().map(|first| first.due + self.stretched(DEPOSIT_GRACE));
         let due_at =
             match keyed.into_iter().chain(unheard.map(|at| at.max(mailbox.rest_until))).min() {
-                _ if !mailbox.overdue.is_empty() => self.now.tick,
+                _ if !mailbox.overdue.is_empty() && self.journal.has_spare_room() => self.now.tick,
                 Some(_) if self.mode == Mode::Stopping => self.now.tick,
                 due_at => due_at?,
             };
@@ -215,13 +218,24 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
+    /// Call it before compaction, whose carries would keep deposits waiting until it is over.
+    pub(super) fn deposit_ahead_of_carries(&mut self) -> Result {
+        if self.compaction_can_go_on() {
+            self.withdraw_wrong_deposits()?;
+            self.make_deposits()?;
+        }
+        Ok(())
+    }
+
     fn stretched(&self, wait: Duration) -> Duration {
         wait + (self.commits.times().last * EXTRA_COMMITS).min(LONGEST_EXTRA)
     }
 
     /// A deposit is part of finishing a job, for which a mirror that is short of space keeps room.
     fn may_deposit(&self) -> bool {
-        self.commits.uncommitted_bytes() < MAX_UNCOMMITTED_BYTES && self.journal.has_room_on_disk()
+        self.commits.uncommitted_bytes() < MAX_UNCOMMITTED_BYTES
+            && self.commits.served_bytes() < MAX_SERVED_BYTES
+            && self.journal.has_room_on_disk()
     }
 
     fn make_deposits(&mut self) -> Result {
@@ -235,8 +249,8 @@ impl<D: Disk> Worker<D> {
                 break;
             }
             let mailbox = &mut self.mailbox;
-            let Some(job) = mailbox.pop(before) else {
-                mailbox.is_catching_up = false;
+            let Some(job) = mailbox.pop(before, self.journal.has_spare_room()) else {
+                mailbox.is_catching_up &= !mailbox.overdue.is_empty();
                 return Ok(());
             };
             mailbox.rest_until = self.now.tick + DEPOSIT_GRACE / 4;
@@ -322,7 +336,22 @@ impl<D: Disk> Worker<D> {
             self.post(Letter { tags, job, key, request, ..Letter::default() }, &filing, None)?;
         }
         self.post(letter, &filing, attachment.map(|(_, start)| (known.last_seq, start)))?;
-        self.record(Record::Mailbox(Note::Filed(job, Some(filing))))
+        let is_again = self.state.filings.jobs.contains_key(&job);
+        self.record(Record::Mailbox(Note::Filed(job, Some(filing))))?;
+        if is_again {
+            let bytes = self.result_bytes(job, known.last_seq)?;
+            self.commits.note_served(bytes as u64);
+        }
+        Ok(())
+    }
+
+    /// The size of the small result that follows this entry.
+    fn result_bytes(&mut self, job: JobId, seq: u64) -> Result<usize> {
+        let Record::Stored(Stored { index: Some(index), .. }) = self.stored_record(job, seq)?
+        else {
+            return Ok(0);
+        };
+        Ok(self.journal.result(seq, index)?.map_or(0, |result| result.len()))
     }
 
     /// Deposits the answer to a left request that was turned away, without which its user could

@@ -301,6 +301,7 @@ impl<D: Disk> Worker<D> {
         self.remove_spilled()?;
         self.schedule_uploads();
         self.obey_policy();
+        self.deposit_ahead_of_carries()?;
         self.compact()?;
         self.tend_mailbox()?;
         self.write_policy()?;

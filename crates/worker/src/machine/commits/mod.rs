@@ -57,6 +57,7 @@ pub struct Batch {
     pub steps: Vec<Step>,
     slips: Vec<Slip>,
     bytes: usize,
+    served_bytes: u64,
     appended_at: Duration,
     /// What was uncommitted then, itself included.
     in_flight_bytes: usize,
@@ -152,6 +153,16 @@ impl Commits {
     pub fn push_slip(&mut self, slip: Slip, bytes: usize) {
         self.open.bytes += bytes;
         self.open.slips.push(slip);
+    }
+
+    /// A deposit in the open batch serves an old result of this size.
+    pub fn note_served(&mut self, bytes: u64) {
+        self.open.served_bytes += bytes;
+    }
+
+    /// Of the uncommitted batches.
+    pub fn served_bytes(&self) -> u64 {
+        self.pending.iter().chain([&self.open]).map(|batch| batch.served_bytes).sum()
     }
 
     pub fn declare(&mut self, session: SessionId, statement: &Statement) {

@@ -121,16 +121,34 @@ fn a_witness_that_stands_in_during_a_compaction_has_the_results() -> Result<(), 
 
 #[test]
 fn a_commit_waits_for_few_of_the_results_that_a_compaction_carries() -> Result<(), Violation> {
+    assert!(lose_a_holder_in_a_compaction(0)? > 1_500_000, "the witness was given the results");
+    Ok(())
+}
+
+#[test]
+fn nor_does_it_for_the_deposits_that_follow_the_carries() -> Result<(), Violation> {
+    for entries in [8, 12, 16] {
+        lose_a_holder_in_a_compaction(entries)?;
+    }
+    Ok(())
+}
+
+/// It falls silent after so many entries. Returns how many bytes the witness is then sent.
+fn lose_a_holder_in_a_compaction(entries: u64) -> Result<u64, Violation> {
     let (mut story, [witness, away, _]) = Story::with_a_witness(0)?;
     story.leave_small_results(20)?;
     story.wait_for(Story::lagging_mirrors)?;
-    story.world.nodes[away].deaf_until = Duration::MAX;
+    let last_seq = |story: &Story| story.world.status(0).expect("it runs").journal.last_seq;
+    let silent_from = last_seq(&story) + entries;
     let held = |story: &Story| story.world.nodes[witness].usage()[0];
     let at_first = held(&story);
     let (mut awaited, mut before) = (0, at_first);
     for time in [2 * HOUR, 8 * DAY, 2 * HOUR] {
         story.world.leap(time);
         for _ in 0..6000 {
+            if last_seq(&story) >= silent_from {
+                story.world.nodes[away].deaf_until = Duration::MAX;
+            }
             story.world.run_for(SECOND / 1000)?;
             let sent = held(&story).saturating_sub(before);
             assert!(sent < 600_000, "entry {awaited} waits behind {sent} bytes");
@@ -140,8 +158,7 @@ fn a_commit_waits_for_few_of_the_results_that_a_compaction_carries() -> Result<(
             }
         }
     }
-    assert!(held(&story) > at_first + 1_500_000, "the witness was given the results");
-    Ok(())
+    Ok(held(&story).saturating_sub(at_first))
 }
 
 #[test]
