@@ -11,7 +11,7 @@ paused at random for up to 0.4 s, the same script took over 3 s in 5 of 30 runs,
 If a holder was late just then, the witness stood in, and was sent all those results ahead of every later commit.
 
 **Fix.** Deposits go ahead of each round of carries. Those that are made again wait for a commit after 128 KiB of results,
-and so do carries, so that the two together keep the former bound.
+and so do carries, so that the two together keep the former bound. The worst of 30 such runs then took 1.4 s.
 
 **Cost.** Compaction takes twice as many round trips for results. A new key's deposits take one for each 128 KiB.
 
