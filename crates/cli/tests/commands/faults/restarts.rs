@@ -87,9 +87,11 @@ fn stop_can_wait_for_jobs_or_kill_them() {
     lab.worker.finish().exits(0);
     assert!(!stop.has_ended());
     lab.release("a");
-    stop.finish().exits(0);
+    stop.finish().exits(1).says("start the worker from it");
     lab.start_worker();
     lab.has_succeeded_once("a");
+    lab.run("worker stop --dir lab --wait").exits(0);
+    lab.start_worker();
 
     lab.hold("b");
     lab.run("worker stop --dir lab --kill").exits(0);
