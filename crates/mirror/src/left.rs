@@ -52,7 +52,11 @@ struct Kept {
     /// In [`crate::store::Store`]'s uptime.
     expires_ms: u64,
     blobs: Vec<(BlobId, u32)>,
+    members: Members,
 }
+
+/// Each set of a worker's members when an item was left. No later member is given a copy.
+pub type Members = Vec<Vec<Address>>;
 
 /// An entry of a worker's log of items.
 #[derive(Encode, Decode)]
@@ -60,7 +64,7 @@ struct Kept {
 enum Note {
     /// With when it expires.
     #[n(0)]
-    Kept(#[n(0)] Box<Item>, #[n(1)] u64),
+    Kept(#[n(0)] Box<Item>, #[n(1)] u64, #[n(2)] Option<Members>),
     #[n(1)]
     Gone(#[n(0)] Vec<Hash>),
 }
@@ -85,9 +89,9 @@ impl Left {
             let mut owner = None;
             for seq in seqs {
                 match (read(store, log, seq)?, owner) {
-                    (Some(Note::Kept(item, expires_ms)), _) => {
+                    (Some(Note::Kept(item, expires_ms, members)), _) => {
                         owner = Some(item.cover.worker);
-                        left.insert(seq, &item, expires_ms);
+                        left.insert(seq, &item, expires_ms, members.unwrap_or_default());
                     }
                     (Some(Note::Gone(ids)), Some(worker)) => left.forget(worker, &ids),
                     _ => {}
@@ -121,6 +125,11 @@ impl Left {
 
     pub fn workers(&self) -> Vec<Address> {
         self.items.keys().copied().collect()
+    }
+
+    /// Each set on whose majority an item was left.
+    pub fn holders(&self) -> impl Iterator<Item = &Vec<Address>> {
+        self.items.values().flat_map(BTreeMap::values).flat_map(|kept| &kept.members)
     }
 
     pub fn all_bytes(&self) -> u64 {
@@ -166,11 +175,16 @@ impl Left {
     }
 
     /// Nothing may report it until it is synced.
-    pub fn keep<D: Disk>(&mut self, store: &mut Store<D>, item: Item) -> Result<(), Error> {
+    pub fn keep<D: Disk>(
+        &mut self,
+        store: &mut Store<D>,
+        item: Item,
+        members: Members,
+    ) -> Result<(), Error> {
         let lifetime_ms = item.cover.lifetime_ms.min(MAX_LIFETIME_MS) + GRACE_MS;
         let (worker, expires_ms) = (item.cover.worker, store.index.uptime_ms + lifetime_ms);
-        self.insert(next_seq(store, worker), &item, expires_ms);
-        write(store, worker, &Note::Kept(item.into(), expires_ms))
+        self.insert(next_seq(store, worker), &item, expires_ms, members.clone());
+        write(store, worker, &Note::Kept(item.into(), expires_ms, Some(members)))
     }
 
     /// The items after `from`, as far as one datagram holds them, and how far that is.
@@ -189,7 +203,7 @@ impl Left {
                 break;
             }
             mark.seq = at;
-            if let Some(Note::Kept(item, _)) = read(store, Self::log_of(worker), at)? {
+            if let Some(Note::Kept(item, ..)) = read(store, Self::log_of(worker), at)? {
                 items.push(*item);
             }
         }
@@ -241,14 +255,14 @@ impl Left {
         self.items.get(&worker).into_iter().flat_map(BTreeMap::values)
     }
 
-    fn insert(&mut self, seq: u64, item: &Item, expires_ms: u64) {
+    fn insert(&mut self, seq: u64, item: &Item, expires_ms: u64, members: Members) {
         let (worker, user, blobs) =
             (item.cover.worker, item.user.address(), item.cover.blobs.clone());
         self.changed.extend((!blobs.is_empty()).then_some((worker, user)));
         let bytes = codec::encoded_len(item) as u64;
         let is_lasting = item.cover.cancels && blobs.is_empty();
         let expires_ms = if is_lasting { u64::MAX } else { expires_ms };
-        let kept = Kept { id: item.id(), user, bytes, expires_ms, blobs };
+        let kept = Kept { id: item.id(), user, bytes, expires_ms, blobs, members };
         self.items.entry(worker).or_default().insert(seq, kept);
     }
 

@@ -4,7 +4,11 @@
 //! knows of each confirmed revocation and change of members.
 
 use super::{MAX_PENDING_BYTES, Mirror};
-use crate::{Error, left::Left, registers::Reliance};
+use crate::{
+    Error,
+    left::{Left, Members},
+    registers::Reliance,
+};
 use sealrun_protocol::{
     Address, Envelope, Hash, Now, codec,
     left::{Answer, Item, Limit, MAX_BLOBS, Mark, Word},
@@ -37,8 +41,7 @@ impl<D: Disk> Mirror<D> {
         let policy = self.held_policy(worker)?.filter(|_| successors.is_none());
         let (answer, version, members) = match policy {
             Some((policy, _)) => {
-                let sets = policy.members.iter().map(|set| set.iter().map(|it| it.0).collect());
-                (self.take(item, &policy, now)?, policy.version, sets.collect())
+                (self.take(item, &policy, now)?, policy.version, members_in(&policy))
             }
             None => (Answer::Elsewhere, Default::default(), Vec::from_iter(successors)),
         };
@@ -73,8 +76,9 @@ impl<D: Disk> Mirror<D> {
         }
         self.left.review_at = now.tick + REVIEW_EVERY;
         self.registers.reliance = Reliance::default();
+        self.left.holders().for_each(|set| self.registers.reliance.add(set));
         for worker in self.left.workers() {
-            // A worker reads a mirror's items before it retires that mirror.
+            // The worker needs most of its present members too, to keep its epoch.
             if self.store.worker(&worker).is_some_and(|log| log.successors.is_none())
                 && let Some((policy, _)) = self.held_policy(worker)?
             {
@@ -85,9 +89,7 @@ impl<D: Disk> Mirror<D> {
     }
 
     fn rely_on(&mut self, policy: &Policy) {
-        for set in &policy.members {
-            self.registers.reliance.add(&Vec::from_iter(set.iter().map(|it| it.0)));
-        }
+        members_in(policy).iter().for_each(|set| self.registers.reliance.add(set));
     }
 
     pub(super) fn name_left_inputs(&mut self) {
@@ -125,9 +127,13 @@ impl<D: Disk> Mirror<D> {
         if let Some(limit) = self.left.obstacle(&item, quota, spare_bytes, room).or(short) {
             return Ok(Answer::Full(limit));
         }
-        self.left.keep(&mut self.store, item)?;
+        self.left.keep(&mut self.store, item, members_in(policy))?;
         self.rely_on(policy);
         self.name_left_inputs();
         Ok(Answer::Kept)
     }
+}
+
+fn members_in(policy: &Policy) -> Members {
+    policy.members.iter().map(|set| set.iter().map(|it| it.0).collect()).collect()
 }

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 /// Of the items that one mirror keeps.
 #[derive(Clone, Default, Encode, Decode)]
 pub struct Reliance {
-    /// The members of their workers.
+    /// The members of their workers, now and when they were left.
     #[n(0)]
     members: BTreeSet<Address>,
     /// One of those workers needs all its members.

@@ -3,6 +3,7 @@
 use super::*;
 use crate::world::Weather;
 use sealrun_journal::MirrorRole;
+use sealrun_worker::Command;
 
 const MOMENT: Duration = Duration::from_millis(1);
 
@@ -72,6 +73,27 @@ fn a_left_job_outlasts_a_power_cut_before_its_commit() -> Told {
         story.ensure_accepted(job)?;
     }
     Ok(())
+}
+
+#[test]
+fn a_left_job_keeps_its_disks_while_its_worker_moves_on() -> Told {
+    let (mut story, _) = begin(1, 3)?;
+    let job = story.leave_one(0)?;
+    story.world.switch_off(Who::Client(0));
+    story.world.switch_on(WORKER);
+    story.go_on_until(|story| story.world.status(0).is_some())?;
+    story.world.command(0, Command::Drain);
+    for node in 0..3 {
+        story.world.run_for(Duration::from_secs(30))?;
+        if story.world.nodes.iter().any(|it| it.may_lose_a_disk()) {
+            story.world.swap_mirror_disk(node, &FakeDisk::new());
+        }
+    }
+    assert_eq!(story.world.status(0).map(|it| it.keys), Some(0));
+    story.world.switch_off(WORKER);
+    story.world.switch_on(WORKER);
+    story.world.run_for(Duration::from_secs(30))?;
+    story.ensure_accepted(job)
 }
 
 #[test]
