@@ -14,15 +14,20 @@ mirrors lost or restored [pauses its reagents](a-cut-off-original-runs-its-copys
 others started. A worker whose members are not the relay's nodes pauses if its own mark is gone, or most of the disks that it
 last saw filled.
 
-**Open for a worker that joins after the loss**, which knows of none (`new-worker-runs-a-key-whose-claim-was-lost.py`, expected to
-fail). It could wait for the mark of every worker in the roster, but one that has never run has none. That was not tried.
+**Fixed for a worker that joins after every disk was lost**, which knows of no loss. Its first upload ends only once every other
+worker of the roster has a mark. `worker init` leaves one for a worker that has yet to run, so that it holds up nobody. The cost:
+a new worker's reagents wait while an older one that has never uploaded is off.
+
+**Read in the code, and not mended.** A new worker cannot see the loss if one old disk has the marks but missed the claim, or if
+no roster ever named the first worker's address. One that has uploaded to another fleet does not count as new.
 
 **Open for a relay that lies, and no fix is possible** while workers may be off: see
 [the argument](../snapshots.md#a-relay-that-lies-about-a-claim). A tester proposed asking the fleet's other workers. But the
 relay carries that question too, and would drop it. B then sees a silent A both when A is off and when A has run the key.
 To wait in both would stop every reagent whenever one instrument is off.
 
-**Tests,** in `testing/regressions/fleet/`: `key-runs-twice-after-most-nodes-are-lost.py`, the two `key-runs-twice-on-own-mirrors-…`,
+**Tests,** in `testing/regressions/fleet/`: `new-worker-runs-a-key-whose-claim-was-lost.py`, `key-runs-twice-after-most-nodes-are-lost.py`,
+ the two `key-runs-twice-on-own-mirrors-…`,
 `key-runs-twice-after-its-claim-is-lost-while-its-worker-is-off.py` and `rolled-back-sole-node-lets-a-key-run-twice.py`.
 `relay-that-hides-a-claim-lets-a-key-run-twice.py` is expected to fail. Its host now forges the memo too, since the node
 would otherwise own up.

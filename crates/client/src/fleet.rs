@@ -2,6 +2,8 @@
 
 mod claims;
 
+pub use claims::declare_unused;
+
 use crate::{Client, Error, Home, Options, Result, Worker, error::At, setup};
 use minicbor::{Decode, Encode};
 use sealrun_link::{Lane, Link, LinkCommand, LinkConfig, LinkEvent};

@@ -203,6 +203,9 @@ pub struct Card {
     /// What the worker's jobs are waiting for, if that is anything but a slot.
     #[n(5)]
     pub waiting: Option<String>,
+    /// In which the worker claims its reagents' keys.
+    #[n(6)]
+    pub fleet: Option<Address>,
 }
 
 /// Why a worker says "not now".

@@ -36,6 +36,7 @@ impl Offline {
             mirrors,
             wants_keys,
             waiting: None,
+            fleet: None,
         };
         let (address, this) = (keys.address(), Self { dir, _unused_port: socket });
         let name = Record::Name("lab".into(), Some(address));

@@ -156,12 +156,15 @@ impl Book {
     }
 
     /// Whether the task may have started. For a request that lost its key, it is the job that has
-    /// the key that counts.
-    pub fn may_have_run(&self, job: JobId) -> bool {
-        let holder = match self.job(job).and_then(|entry| entry.verdict()) {
-            Some(Verdict::Conflict(first, _)) => *first,
-            // The fleet answers for that key, and may have freed it since.
-            Some(Verdict::Claimed(..)) => return false,
+    /// the key that counts. `next` is the worker that would now get the key.
+    pub fn may_have_run(&self, job: JobId, next: Address) -> bool {
+        let fleet_of = |worker| self.worker(worker)?.card.as_ref()?.fleet;
+        let holder = match self.job(job).and_then(|it| Some((it.verdict()?, it.worker))) {
+            Some((Verdict::Conflict(first, _), _)) => *first,
+            // The fleet may have freed that key since, but answers for it only to its own workers.
+            Some((Verdict::Claimed(..), asked)) => {
+                return fleet_of(next).is_none_or(|it| fleet_of(asked) != Some(it));
+            }
             _ => self.job(job).and_then(Entry::alias).unwrap_or(job),
         };
         self.job(holder).is_none_or(|entry| !entry.never_started())
@@ -185,7 +188,8 @@ impl Book {
             }
             (scope, None) => scope.is_none(),
         };
-        self.alike_elsewhere(worker, key).find(|(job, it)| consumes(it) && self.may_have_run(*job))
+        self.alike_elsewhere(worker, key)
+            .find(|(job, it)| consumes(it) && self.may_have_run(*job, worker))
     }
 
     /// The jobs at other workers with this key or a lookalike.

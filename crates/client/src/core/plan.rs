@@ -326,7 +326,9 @@ impl Core {
         // Workers may give the task different names, and may differ on whether it needs a key.
         let consumer = consumes.then(|| book.consumer_elsewhere(request.worker, key)).flatten();
         let namesake = |&(job, entry): &(JobId, &Entry)| {
-            is_rival(entry.worker) && entry.task() == Some(task) && book.may_have_run(job)
+            is_rival(entry.worker)
+                && entry.task() == Some(task)
+                && book.may_have_run(job, request.worker)
         };
         let earlier = consumer.or_else(|| book.alike_elsewhere(request.worker, key).find(namesake));
         if let Some((job, entry)) = earlier {

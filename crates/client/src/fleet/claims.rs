@@ -1,13 +1,14 @@
 //! What the relay's mirrors hold of the workers' claims.
 
-use super::{BRIEF_PATIENCE, Errand, Fleet, FleetError, settle};
+use super::{BRIEF_PATIENCE, Errand, Fleet, FleetError, settle, writers_link};
 use crate::Result;
-use sealrun_link::{Lane, Link, LinkCommand, LinkEvent};
+use sealrun_link::{Lane, Link, LinkCommand, LinkConfig, LinkEvent};
 use sealrun_protocol::{
-    Address, KeyName, Now, Rng,
-    claims::{MAX_NAMES, Namer, Rounds, Seen, Step},
+    Address, Identity, KeyName, Now, Rng,
+    claims::{Batch, Claim, MAX_NAMES, Namer, Rounds, Seen, Step},
+    fleet::Replica,
 };
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 impl Fleet {
     /// For each key, the workers whose claim to it counts, with the name that each has taken.
@@ -28,7 +29,8 @@ impl Fleet {
     /// The workers that have uploaded the keys which they spent without a claim.
     pub async fn uploaders(&mut self) -> Result<Vec<Address>> {
         let seen = self.look(&[self.namer()?.uploaded()]).await?;
-        Ok(seen.into_iter().flatten().map(|(worker, _)| worker).collect())
+        let marks = seen.into_iter().flatten().filter(|(_, claim)| claim.step == Step::Take);
+        Ok(marks.map(|(worker, _)| worker).collect())
     }
 
     fn namer(&self) -> Result<Namer, FleetError> {
@@ -48,6 +50,19 @@ impl Fleet {
         }
         Ok(seen)
     }
+}
+
+/// Says that a worker which has never run has no keys, so that other new workers need not wait for it.
+pub async fn declare_unused(
+    relays: &LinkConfig,
+    replica: &Replica,
+    worker: Arc<Identity>,
+) -> Result<(), String> {
+    let namer = Namer::of(replica.membership().fleet, replica.roster()).ok_or("no roster")?;
+    let mark = Batch::new(Claim { stamp: 0, step: Step::Intend }, vec![namer.uploaded()], &worker);
+    let mut rounds = Rounds::new(Rng::system());
+    rounds.begin((), Some(mark), Vec::new(), Now::system().tick);
+    settle(&writers_link(relays, worker), &mut rounds, BRIEF_PATIENCE).await
 }
 
 impl Errand for Rounds<()> {

@@ -223,8 +223,15 @@ impl Pair {
                 let (time_ms, grant) =
                     (self.now.wall_ms + self.clock_ahead_ms, Some(GrantId([1; 16])));
                 let (epoch, mirrors) = (self.epoch, Vec::new());
-                let card =
-                    Card { epoch, time_ms, grant, mirrors, wants_keys: false, waiting: None };
+                let card = Card {
+                    epoch,
+                    time_ms,
+                    grant,
+                    mirrors,
+                    wants_keys: false,
+                    waiting: None,
+                    fleet: None,
+                };
                 return vec![WorkerMessage::Card(*number, card)];
             }
             ClientMessage::Tasks => {

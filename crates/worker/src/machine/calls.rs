@@ -143,6 +143,7 @@ impl<D: Disk> Worker<D> {
             mirrors: self.readers.mirrors().to_vec(),
             wants_keys: self.policy.keys_wanted().any(|holder| holder == caller.user),
             waiting: grant.and_then(|_| self.waiting()),
+            fleet: grant.and(self.config.fleet.as_ref()).map(|it| it.fleet),
         }
     }
 

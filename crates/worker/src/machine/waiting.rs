@@ -61,7 +61,7 @@ impl<D: Disk> Worker<D> {
         let name = self.scheduler[&job].task();
         let consumes = self.requires_key(name);
         if self.awaits_upload(name) {
-            return Err("the relay's mirrors to take the worker's spent keys for its fleet".into());
+            return Err(self.awaited_upload());
         }
         // Until that result's size is known, so is not what the next one needs.
         if (consumes || !self.space.knows(name)) && self.scheduler.is_packing(name) {

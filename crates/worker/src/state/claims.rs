@@ -26,6 +26,7 @@ pub type Scope = (Address, Vec<String>);
 pub struct Saved {
     pub doubts: BTreeSet<Family>,
     pub uploaded: Option<Scope>,
+    pub has_ever_uploaded: bool,
     pub rivals: BTreeMap<JobId, Address>,
 }
 
@@ -34,7 +35,9 @@ impl Saved {
         match record {
             Record::Doubt(key) => drop(self.doubts.insert(*key)),
             Record::Settled(key) => drop(self.doubts.remove(key)),
-            Record::Uploaded(scope) => self.uploaded.clone_from(scope),
+            Record::Uploaded(scope) => {
+                (self.uploaded, self.has_ever_uploaded) = (scope.clone(), true)
+            }
             Record::Rival(job, worker) => drop(self.rivals.insert(*job, *worker)),
         }
     }

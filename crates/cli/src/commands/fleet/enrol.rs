@@ -1,6 +1,7 @@
 //! `worker init --fleet`: the workstation's side of `fleet enrol`.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use sealrun_protocol::Address;
@@ -34,9 +35,13 @@ pub async fn enrol(
     // A first try may have lacked it. It is saved only once it has worked.
     let new_ca = ca.filter(|ca| link.ca.as_ref() != Some(ca));
     link.ca = new_ca.clone().or(link.ca);
-    let address = worker.address();
-    let used = sealrun_client::use_ticket(&link, &ticket, worker.into()).await;
-    used.with_context(|| format!("{} has not joined; run this again with it", dir.display()))?;
+    let (address, worker) = (worker.address(), Arc::new(worker));
+    let used = sealrun_client::use_ticket(&link, &ticket, worker.clone()).await;
+    let replica =
+        used.with_context(|| format!("{} has not joined; run this again with it", dir.display()))?;
+    if is_new && let Err(why) = sealrun_client::declare_unused(&link, &replica, worker).await {
+        output::note(format_args!("new workers' reagents wait until it has run, since {why}"));
+    }
     if let Some(ca) = new_ca {
         admin::set(dir, "ca", ca.display().to_string().into())?;
     }

@@ -71,6 +71,8 @@ enum Errand {
     Upload(Claim, Vec<KeyName>),
     /// Whether the mirrors still have the upload, and these keys.
     Check(Vec<Family>),
+    /// Whose uploads they have.
+    Marks,
     Recheck(JobId),
     /// Whether each of the relay's disks has been filled.
     Roll,
@@ -120,6 +122,7 @@ impl<D: Disk> Worker<D> {
                 Errand::Settle(claim, keys) => self.note_settled(claim, keys)?,
                 Errand::Upload(..) => self.claims().upload.open -= 1,
                 Errand::Check(_) => self.check_upload(&seen)?,
+                Errand::Marks => self.note_marks(&seen),
                 Errand::Recheck(job) => self.note_looked(job, seen),
                 Errand::Roll => {
                     let claims = self.claims.as_mut().expect("the worker is in a fleet");
@@ -366,6 +369,7 @@ impl<D: Disk> Worker<D> {
                 Errand::Settle(_, keys) => (named(keys), Vec::new()),
                 Errand::Upload(_, names) => (names.clone(), Vec::new()),
                 Errand::Check(keys) => (Vec::new(), [named(keys), vec![namer.uploaded()]].concat()),
+                Errand::Marks => (Vec::new(), vec![namer.uploaded()]),
                 Errand::Recheck(job) => (Vec::new(), claims.rechecks[job].names.clone()),
                 Errand::Roll => Default::default(),
             };
@@ -426,7 +430,7 @@ impl Errand {
         match self {
             Self::Contest(group, _) => group.claim,
             Self::Settle(claim, _) | Self::Upload(claim, _) => Some(*claim),
-            Self::Check(_) | Self::Recheck(_) | Self::Roll => None,
+            Self::Check(_) | Self::Marks | Self::Recheck(_) | Self::Roll => None,
         }
     }
 }

@@ -14,6 +14,7 @@ use sealrun_protocol::{
     KeyName,
     claims::{Claim, Family, Seen, Step},
     codec,
+    fleet::Kind,
     job::{KeyScope, Request},
 };
 use sealrun_storage::Disk;
@@ -22,6 +23,7 @@ use std::{cmp::Reverse, mem, time::Duration};
 /// Looked up in the journal between two looks at the sockets.
 const KEYS_PER_STEP: usize = 1024;
 const MAX_OPEN: usize = 8;
+const MARKS_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Upload {
@@ -31,6 +33,8 @@ pub struct Upload {
     pub is_checked: bool,
     /// Those that are under way.
     pub checks: usize,
+    /// The workers whose marks were last missing.
+    unmarked: Vec<String>,
 }
 
 enum Stage {
@@ -38,13 +42,27 @@ enum Stage {
     Ledger(Vec<Family>),
     /// Looks for rivals of the jobs that have yet to start.
     Queue,
-    /// Tells `fleet status`.
+    /// Tells `fleet status`, and new workers.
     Mark,
+    /// A new worker knows of no loss of claims, so it needs the mark of every other.
+    Others,
 }
 
 impl<D: Disk> Worker<D> {
     pub(in crate::machine) fn awaits_upload(&self, task: &str) -> bool {
         !self.has_uploaded_keys() && self.requires_key(task)
+    }
+
+    pub(in crate::machine) fn awaited_upload(&self) -> String {
+        match self.claims.as_ref().map(|it| it.upload.unmarked.join(", ")).unwrap_or_default() {
+            names if names.is_empty() => {
+                "the relay's mirrors to take the worker's spent keys for its fleet".into()
+            }
+            names => format!(
+                "the fleet's workers {names}, whose spent keys the relay lacks. Start them once. \
+                 Only if one is gone for good, take it out of the fleet"
+            ),
+        }
     }
 
     fn has_uploaded_keys(&self) -> bool {
@@ -128,13 +146,35 @@ impl<D: Disk> Worker<D> {
                 self.take(names).map(|()| Stage::Ledger(keys))?
             }
             Stage::Queue => self.take(vec![namer.uploaded()]).map(|()| Stage::Mark)?,
-            Stage::Mark => {
+            Stage::Mark if !self.state.claims.has_ever_uploaded => {
+                self.look_for_marks(Duration::ZERO);
+                Stage::Others
+            }
+            Stage::Others if !self.claims().upload.unmarked.is_empty() => {
+                self.look_for_marks(self.now.tick + MARKS_PAUSE);
+                Stage::Others
+            }
+            Stage::Mark | Stage::Others => {
                 tracing::info!("the fleet has this worker's spent keys");
                 return self.record(Record::Claims(claims::Record::Uploaded(Some(scope))));
             }
         };
         self.claims().upload.run = Some((scope, stage));
         Ok(())
+    }
+
+    fn look_for_marks(&mut self, at: Duration) {
+        self.claims().errands.push((Errand::Marks, at));
+        self.claims().upload.open += 1;
+    }
+
+    /// Any claim will do: `worker init` leaves an intent for a worker that has no keys yet.
+    pub(super) fn note_marks(&mut self, seen: &Seen) {
+        let claims = self.claims.as_mut().expect("the worker is in a fleet");
+        let roster = self.state.fleet.roster(claims.fleet).expect("it has a namer");
+        let unmarked = roster.present(Kind::Worker).filter(|(_, it)| !seen[0].contains_key(it));
+        claims.upload.unmarked = unmarked.map(|(worker, _)| worker.name.clone()).collect();
+        claims.upload.open -= 1;
     }
 
     /// By the entry that says what became of each, so that every entry is read about once.

@@ -135,6 +135,24 @@ fn a_worker_notices_restored_nodes_that_are_not_its_members() -> Result<(), Viol
     lab.expect_pause(key)
 }
 
+#[test]
+fn a_new_worker_waits_for_the_keys_that_the_relay_lacks() -> Result<(), Violation> {
+    let mut lab = Lab::new(FleetStory::begin(Dice::new(0), "run: a worker joins late")?);
+    lab.install()?;
+    let key = lab.new_key();
+    lab.run(0, key);
+    lab.finish()?;
+    lab.fleet.turn_off(Who::Instrument(0));
+    (0..2).try_for_each(|at| lab.enrol(at))?;
+    let job = lab.run(1, key).expect("it has shown a card");
+    (0..120).try_for_each(|_| lab.pass(Duration::from_millis(500)))?;
+    assert!(!lab.is_over(job));
+    lab.fleet.story.world.resume(Who::Instrument(0));
+    lab.fleet.story.world.boot_later(Who::Instrument(0), 100);
+    lab.finish()?;
+    lab.expect_start(key, "it did not run once")
+}
+
 impl Lab {
     fn new(fleet: FleetStory) -> Self {
         let (orders, keys, sent_at, doubts) = Default::default();
@@ -163,15 +181,19 @@ impl Lab {
         lab.calm().map(|()| lab)
     }
 
-    /// The first worker has run two keys by then, and the second has one of them in its queue.
-    fn join_with_spent_keys(&mut self) -> Result<(), Violation> {
+    fn install(&mut self) -> Result<(), Violation> {
         for at in 0..WORKERS {
             let world = &mut self.fleet.story.world;
             let identity = Arc::new(Identity::generate(&mut world.dice.rng()));
             world.lab.instruments.push(Instrument::new(identity, FakeDisk::new(), SETTINGS.into()));
             world.boot_later(Who::Instrument(at), 50);
         }
-        self.calm()?;
+        self.calm()
+    }
+
+    /// The first worker has run two keys by then, and the second has one of them in its queue.
+    fn join_with_spent_keys(&mut self) -> Result<(), Violation> {
+        self.install()?;
         let [ran, queued] = [(); 2].map(|()| self.new_key());
         [ran, queued].into_iter().for_each(|key| _ = self.run(0, key));
         self.finish()?;
