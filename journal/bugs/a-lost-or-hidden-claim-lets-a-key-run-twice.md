@@ -18,8 +18,10 @@ last saw filled.
 worker of the roster has a mark. `worker init` leaves one for a worker that has yet to run, so that it holds up nobody. The cost:
 a new worker's reagents wait while an older one that has never uploaded is off.
 
-**Read in the code, and not mended.** A new worker cannot see the loss if one old disk has the marks but missed the claim, or if
-no roster ever named the first worker's address. One that has uploaded to another fleet does not count as new.
+**Open if one old disk has the marks, but missed the claim** (`new-worker-runs-a-key-that-the-last-old-disk-missed.py`, expected to
+fail). The mirrors would have to record that most of them were replaced at once, and marks would have to be later than that. It
+was not built. Only read in the code: a new worker does not wait for one whose address no roster has named, and one that has
+uploaded to another fleet does not count as new.
 
 **Open for a relay that lies, and no fix is possible** while workers may be off: see
 [the argument](../snapshots.md#a-relay-that-lies-about-a-claim). A tester proposed asking the fleet's other workers. But the
