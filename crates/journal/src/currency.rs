@@ -25,14 +25,25 @@ pub(crate) fn note_commit(memo: &Memo, epoch: Epoch, term: u64, seq: u64) {
 }
 
 /// The log ends at `last`, in this epoch. `is_vouched` says that enough mirrors have voted for it.
-pub(crate) fn gap(memo: &Memo, epoch: Epoch, last: Position, is_vouched: bool) -> Option<Gap> {
+pub(crate) fn gap(
+    memo: &Memo,
+    epoch: Epoch,
+    last: Position,
+    is_vouched: bool,
+    is_new: bool,
+) -> Option<Gap> {
     match memo.read() {
         Some([_, term, seq]) if (term, seq) > (last.term, last.seq) => Some(Gap::Own),
         // A worker that is new has nothing to forget.
-        _ if is_vouched || last.seq == 0 => None,
+        _ if is_vouched || is_new => None,
         Some([noted, ..]) if noted == short(epoch) => Some(Gap::Foreign),
         _ => Some(Gap::Own),
     }
+}
+
+/// Whether this machine has seen a commit that the log lacks, whoever vouches for it.
+pub(crate) fn is_behind(memo: &Memo, last: Position) -> bool {
+    gap(memo, Epoch::default(), last, true, false).is_some()
 }
 
 fn short(epoch: Epoch) -> u64 {

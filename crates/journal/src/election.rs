@@ -383,8 +383,9 @@ fn own_mirrors_agree<D: Disk>(log: &Log<D>, mirrors: &Mirrors) -> bool {
     let own = mirrors.own().count();
     // The list may be as old as the disk. A later log's members have voted, and are the lab's too.
     let are_own = |manifest: &Arc<Manifest>| manifest.active().all(|it| it.node.is_none());
-    let is_outdated =
-        mirrors.own_may_be_old && log.was_behind() && log.manifest().is_some_and(are_own);
+    // Or the log has left the very mirrors that the disk names, which only the lab can order.
+    let has_moved_on = mirrors.own_were_members || log.manifest().is_some_and(are_own);
+    let is_outdated = mirrors.own_may_be_old && log.was_behind() && has_moved_on;
     own == 0 || is_outdated || mirrors.own().filter(agrees).count() > own / 2
 }
 
@@ -414,14 +415,17 @@ fn become_leader<D: Disk>(
         && do_awaited_remember
         && electorate.survivors.is_none()
         && manifest.quorums().all(|set| meets_every_majority(set, remembers));
-    let gap = currency::gap(&log.memo, manifest.epoch, log.last(), is_vouched);
+    let gap = currency::gap(&log.memo, manifest.epoch, log.last(), is_vouched, log.is_new());
     manifest.gap = manifest.gap.max(gap);
     let mut founders = Vec::new();
-    if let Some(survivors) = &electorate.survivors {
-        if log.last().seq > 0 {
+    // What such a log calls queued may have run.
+    if electorate.survivors.is_some() || currency::is_behind(&log.memo, log.last()) {
+        if !log.is_new() {
             tracing::warn!("no majority of mirrors can vouch for the journal; a new epoch begins");
         }
         manifest.epoch = Epoch(mirrors.peers.rng.bytes());
+    }
+    if let Some(survivors) = &electorate.survivors {
         manifest.first_seq = manifest.first_seq.max(1);
         let former = manifest.former.clone();
         let holds_data = |old: &Member| contains(survivors, old.address) || former.contains(old);

@@ -37,6 +37,8 @@ pub struct Settings {
     pub own_may_be_old: bool,
     /// The worker is being rebuilt, so an empty disk must wait until its log is found.
     pub recovering: bool,
+    /// Something outside the log shows that the worker has run, so an empty log has been lost.
+    pub has_served: bool,
     /// Disk space set aside for the outcomes of jobs that are already accepted.
     pub reserve_bytes: u64,
     /// A segment file ends with the entry that takes it past this size.
@@ -53,6 +55,7 @@ impl Default for Settings {
             own_mirrors: Vec::new(),
             own_may_be_old: false,
             recovering: false,
+            has_served: false,
             reserve_bytes: 1 << 20,
             segment_bytes: 8 << 20,
             heartbeat: Duration::from_secs(10),

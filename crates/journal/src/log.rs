@@ -63,6 +63,7 @@ pub(crate) struct Log<D> {
     /// The last entry whose results, or those that it points at, are worth withholding from a witness.
     pub last_bulky: u64,
     pub memo: Memo,
+    has_served: bool,
 }
 
 impl<D: Disk> Log<D> {
@@ -110,6 +111,7 @@ impl<D: Disk> Log<D> {
             last_release: 0,
             last_bulky: 0,
             memo: settings.memo.clone(),
+            has_served: settings.has_served,
         };
         if matches!(repair, Some(Repair::Damage { .. })) {
             // The evidence is about to be removed.
@@ -162,6 +164,11 @@ impl<D: Disk> Log<D> {
     /// The highest term that this disk has bid for or seen in an entry.
     pub fn term(&self) -> u64 {
         self.marks.term.max(self.last().term)
+    }
+
+    /// Whether it is empty because the worker has never run.
+    pub fn is_new(&self) -> bool {
+        self.last().seq == 0 && !self.has_served
     }
 
     pub fn is_fenced(&self) -> bool {

@@ -34,6 +34,8 @@ pub(crate) struct Mirrors {
     pub filled: Vec<Address>,
     /// See [`crate::Settings::own_may_be_old`].
     pub own_may_be_old: bool,
+    /// The log that the disk held at the start had no other members than those.
+    pub own_were_members: bool,
     own: Vec<Address>,
 }
 
@@ -55,6 +57,7 @@ impl Mirrors {
             dead,
             filled: Vec::new(),
             own_may_be_old: false,
+            own_were_members: false,
             own: Vec::new(),
         };
         mirrors.set_own(own);

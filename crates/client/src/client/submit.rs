@@ -155,7 +155,11 @@ impl Client {
             drafts.push(draft);
             spools.extend(spool);
         }
-        self.save_drafts(drafts, spools).await
+        let keyed = Vec::from_iter(drafts.iter().map(|draft| draft.key.is_some()));
+        let jobs = self.save_drafts(drafts, spools).await?;
+        self.release_repeats(jobs.iter().zip(keyed).filter_map(|(job, is)| is.then_some(*job)))
+            .await;
+        Ok(jobs)
     }
 
     /// If the saved tasks suggest a large upload, dials for it while the fresh card is on its way.

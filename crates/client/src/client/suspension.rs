@@ -2,6 +2,7 @@
 
 use super::Client;
 use crate::{Error, Job, Result};
+use futures_util::future::join_all;
 use sealrun_protocol::{
     Address, JobId, codec,
     job::Request,
@@ -20,6 +21,25 @@ impl Client {
             WorkerMessage::Released(_, Some(why)) => Err(Error::Denied(job.worker, why)),
             _ => self.catch_up(id).await,
         }
+    }
+
+    /// A repeat releases its job by a new request. It makes none if this identity sent the job itself,
+    /// under an earlier grant, as when it was replaced and has got its name back.
+    pub(super) async fn release_repeats(&self, jobs: impl Iterator<Item = JobId>) {
+        let releases: Vec<_> = {
+            let state = self.state();
+            let book = state.core.book();
+            let release = |id| {
+                let (request, _) = book.job(id)?.request.as_ref()?;
+                let grant = book.worker(request.worker)?.card.as_ref()?.grant?;
+                let (job, entry) = book.answering(id)?;
+                let is_due = grant != request.grant && entry.is_open() && !entry.cancel;
+                is_due.then_some((request.worker, ClientMessage::Release(job, grant, None)))
+            };
+            jobs.filter_map(release).collect()
+        };
+        let ask = |(worker, release)| self.briefly(worker, self.query(worker, release));
+        join_all(releases.into_iter().map(ask)).await;
     }
 
     async fn permits_for(&self, worker: Address, job: JobId) -> Result<Vec<Permit>> {

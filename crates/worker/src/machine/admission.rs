@@ -31,6 +31,8 @@ use sealrun_storage::Disk;
 /// How much of the mirrors' spare room is taken before they are heard again.
 const SPARE_STEP_BYTES: usize = 256 << 10;
 
+const OUTLIVED: &str = "this cancel had expired before that job was accepted, and does not stop it";
+
 /// What is known of a request's input blob.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Inputs {
@@ -160,6 +162,22 @@ impl<D: Disk> Worker<D> {
             Decision::Accept { .. } if !cancel && let Some(why) = self.key_doubt(&request)? => {
                 Decision::Settle(Verdict::Refused(Reason::BadKey, clip(why)))
             }
+            Decision::Settle(Verdict::Alias(first))
+                if cancel && self.is_later(first, &request)? =>
+            {
+                Decision::Settle(Verdict::Conflict(first, Some(OUTLIVED.into())))
+            }
+            Decision::Declare(Verdict::Alias(first))
+                if cancel && self.is_later(first, &request)? =>
+            {
+                Decision::Declare(Verdict::Conflict(first, Some(OUTLIVED.into())))
+            }
+            // Another copy may turn up once its user has a grant again.
+            Decision::Declare(refusal @ Verdict::Refused(..))
+                if self.left.is_cancel_by_key(job, &request) =>
+            {
+                Decision::Settle(refusal)
+            }
             decision => decision,
         };
         // A record stays until its request's deadline. Only a cancel can end one that a wrong clock dated.
@@ -181,7 +199,8 @@ impl<D: Disk> Worker<D> {
         };
         let is_beaten =
             matches!(decision, Decision::Settle(Verdict::Held(_) | Verdict::Claimed(..)));
-        let is_deferred = is_beaten && self.defers_cancel(job, &request);
+        let is_unrecorded = matches!(decision, Decision::Declare(Verdict::Refused(..)));
+        let is_deferred = (is_beaten || is_unrecorded) && self.defers_cancel(job, &request);
         let decision = if is_deferred { Decision::NotNow(Wait::Busy) } else { decision };
         match (decision, blob) {
             (Decision::NotNow(why), _) => {
@@ -276,6 +295,15 @@ impl<D: Disk> Worker<D> {
     fn spent_for(&mut self, job: JobId, request: &Request, grant: &Grant) -> Result<Option<Spent>> {
         let Some(key) = &request.key else { return Ok(None) };
         self.spent(grant, key, request.task(), Some(job))
+    }
+
+    /// Whether this job is unfinished, and was accepted only once that request had expired.
+    fn is_later(&mut self, job: JobId, request: &Request) -> Result<bool> {
+        let known = self.state.jobs.get(&job).filter(|it| !it.phase.is_final());
+        let Some(&known) = known.filter(|_| self.state.has_passed(request.deadline_ms)) else {
+            return Ok(false);
+        };
+        Ok(self.accepted(job, known)?.time_ms()? >= request.deadline_ms)
     }
 
     /// Whether a reagent's key, such as `40.000`, leads to the job of `40` but may stand for `40000`.

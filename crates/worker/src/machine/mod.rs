@@ -181,7 +181,9 @@ impl<D: Disk> Worker<D> {
         now: Now,
     ) -> Result<Self> {
         let (own_mirrors, recovering) = (config.mirrors.clone(), config.text.is_empty());
-        let settings = Settings { own_mirrors, own_may_be_old: true, recovering, ..settings };
+        let has_served = config.applied.is_some();
+        let settings =
+            Settings { own_mirrors, own_may_be_old: true, recovering, has_served, ..settings };
         let space =
             space::Space::new(disk.capacity().unwrap_or_default().size, settings.reserve_bytes);
         Ok(Self {

@@ -8,6 +8,7 @@ use super::{
 use crate::state::{Phase, UNWRITTEN, record::Claim};
 use sealrun_protocol::{
     JobId, SessionId,
+    job::{Reason, Verdict},
     message::{Wait, WorkerMessage},
     route::Datagram,
 };
@@ -40,7 +41,12 @@ impl<D: Disk> Worker<D> {
         let is_over = known.phase == Phase::Ended
             && self.state.user_of(&job).is_none()
             && !self.is_withheld(&job);
-        if !is_over || self.outcome(job, known)?.started != Some(false) {
+        let is_refused = known.phase == Phase::Settled
+            && matches!(
+                self.last_verdict(job, known)?.verdict,
+                Verdict::Refused(Reason::NotAllowed, _)
+            );
+        if !is_refused && (!is_over || self.outcome(job, known)?.started != Some(false)) {
             self.sessions.send(session, WorkerMessage::NotNow(job, Wait::NoGrant));
             return Ok(());
         }
@@ -49,7 +55,8 @@ impl<D: Disk> Worker<D> {
             self.append_batch()?;
         }
         let known = self.state.jobs[&job];
-        for statement in [self.accepted(job, known)?.receipt, self.last_statement(job, known)?] {
+        let receipt = is_over.then(|| self.accepted(job, known)).transpose()?.map(|it| it.receipt);
+        for statement in receipt.into_iter().chain([self.last_statement(job, known)?]) {
             self.after_commit(Step::Reply(session, WorkerMessage::Statement(statement)));
         }
         Ok(())

@@ -106,7 +106,7 @@ pub struct World {
     /// Who may log in at a node, from its next start.
     pub relay_access: Access,
     /// The text of `worker.toml`, but for those mirrors.
-    settings: String,
+    pub settings: String,
     finder: Option<sealrun_journal::Finder>,
     epoch: Option<Epoch>,
     output_sizes: Sizes,

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::world::Role;
-use sealrun_protocol::job::Action;
+use sealrun_protocol::job::{Action, Verdict};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -165,5 +165,135 @@ fn a_request_for_an_earlier_epoch_is_not_called_left() -> Told {
     story.world.run_for(30 * SECOND)?;
     let said = story.entry_at(0, job).map(|it| (it.left, it.not_left));
     assert_eq!(said, Some((false, Some(NotLeft::OtherEpoch))));
+    Ok(())
+}
+
+fn keyed(story: &mut Story, task: &str) -> Draft {
+    Draft { key: Some("FC1".into()), ..story.draft(task) }
+}
+
+fn cancel_by_key(story: &mut Story) -> Draft {
+    Draft { action: Action::CancelKey, ..keyed(story, "") }
+}
+
+fn let_the_guest_in(story: &mut Story) -> Told {
+    story.world.change_grant(0, Some(Vec::new()));
+    story.world.query(GUEST, ClientMessage::Tasks);
+    story.world.run_for(5 * SECOND)
+}
+
+fn keys_and_queue(story: &Story) -> Option<(usize, usize)> {
+    story.world.status(0).map(|status| (status.keys, status.queued))
+}
+
+/// The worker would otherwise refuse the copy that is sent, and obey the one that is left.
+#[test]
+fn a_sent_cancel_by_key_counts_under_its_users_later_grant() -> Told {
+    let (mut story, _) = queue_one(0)?;
+    let_the_guest_in(&mut story)?;
+    story.world.stop(Who::Client(GUEST), crate::world::Stop::Kill);
+    story.world.switch_off(Who::Client(GUEST));
+    for tasks in [None, Some(Vec::new())] {
+        story.world.change_grant(0, tasks);
+        story.world.run_for(SECOND)?;
+    }
+    story.world.switch_off(WORKER);
+    story.world.switch_on(Who::Client(GUEST));
+    story.world.run_for(SECOND)?;
+    let cancel = cancel_by_key(&mut story);
+    story.world.submit(GUEST, vec![cancel]);
+    story.world.switch_on(WORKER);
+    story.world.run_for(60 * SECOND)?;
+    assert_eq!(keys_and_queue(&story), Some((1, 1)));
+    Ok(())
+}
+
+/// The worker refuses a left cancel by key as expired, while the third node is cut off with its copy.
+fn refuse_a_left_cancel() -> Told<Story> {
+    let (mut story, _) = queue_one(0)?;
+    story.world.query(1, ClientMessage::Tasks);
+    story.world.run_for(SECOND)?;
+    story.world.switch_off(WORKER);
+    let cancel = Draft { lifetime_ms: Some(20_000), leave: true, ..cancel_by_key(&mut story) };
+    story.world.submit(1, vec![cancel]);
+    story.world.run_for(10 * SECOND)?;
+    story.world.switch_off(Who::Client(1));
+    story.world.nodes[2].deaf_until = Duration::MAX;
+    story.world.run_for(60 * SECOND)?;
+    story.world.switch_on(WORKER);
+    story.world.run_for(60 * SECOND)?;
+    assert_eq!(keys_and_queue(&story), Some((0, 1)));
+    Ok(story)
+}
+
+#[test]
+fn a_refused_cancel_that_comes_back_spares_a_later_job() -> Told {
+    let mut story = refuse_a_left_cancel()?;
+    let run = keyed(&mut story, "quick");
+    story.world.submit(0, vec![run]);
+    story.world.run_for(10 * SECOND)?;
+    story.world.nodes[2].deaf_until = Duration::ZERO;
+    story.world.run_for(120 * SECOND)?;
+    assert_eq!(keys_and_queue(&story), Some((1, 2)));
+    Ok(())
+}
+
+#[test]
+fn a_refused_cancel_that_comes_back_spares_a_job_that_is_left_later() -> Told {
+    let mut story = refuse_a_left_cancel()?;
+    story.world.switch_off(WORKER);
+    story.world.nodes[2].deaf_until = Duration::ZERO;
+    story.world.run_for(60 * SECOND)?;
+    let run = Draft { leave: true, ..keyed(&mut story, "quick") };
+    story.world.submit(0, vec![run]);
+    story.world.run_for(30 * SECOND)?;
+    story.world.switch_off(Who::Client(0));
+    story.world.nodes[0].deaf_until = Duration::MAX;
+    story.world.switch_on(WORKER);
+    story.world.run_for(120 * SECOND)?;
+    assert_eq!(keys_and_queue(&story), Some((1, 2)));
+    Ok(())
+}
+
+#[test]
+fn a_left_cancel_by_a_colleagues_key_stops_its_users_own_job() -> Told {
+    let (mut story, _) = queue_one(0)?;
+    let_the_guest_in(&mut story)?;
+    let reagent = keyed(&mut story, "reagent");
+    story.world.submit(GUEST, vec![reagent]);
+    story.world.run_for(5 * SECOND)?;
+    let drafts = vec![keyed(&mut story, "quick"), cancel_by_key(&mut story)];
+    let jobs = leave_for_a_minute(&mut story, drafts, 0)?;
+    assert_eq!(story.world.status(0).map(|status| status.keys), Some(2));
+    assert!(!story.world.checker.has_run(jobs[0]));
+    Ok(())
+}
+
+#[test]
+fn a_key_from_before_require_key_outlasts_that_setting() -> Told {
+    let marked = format!("slots = 4\n{TASKS}");
+    let unmarked = marked.replace("require_key = true", "require_key = false");
+    let renamed = marked.replace("tasks.reagent", "tasks.renamed");
+    let reload = |story: &mut Story, text: &String| {
+        story.world.settings.clone_from(text);
+        story.world.add_setting(0, "");
+        story.world.run_for(5 * SECOND)
+    };
+    for last in [&unmarked, &renamed] {
+        let mut story = Story::new(World::new(Dice::new(0), 3, unmarked.clone()), false);
+        story.calm()?;
+        let_the_guest_in(&mut story)?;
+        let first = keyed(&mut story, "reagent");
+        story.world.submit(0, vec![first]);
+        story.world.run_for(30 * SECOND)?;
+        [&marked, last].into_iter().try_for_each(|text| reload(&mut story, text))?;
+        // The checker knows a reagent by its task's name, and a cancel names none.
+        let second =
+            if last == &renamed { cancel_by_key(&mut story) } else { keyed(&mut story, "reagent") };
+        let job = story.world.submit(GUEST, vec![second])[0];
+        story.world.run_for(10 * SECOND)?;
+        let verdict = story.entry_at(GUEST, job).and_then(|it| it.verdict());
+        assert!(matches!(verdict, Some(Verdict::Held(_))), "{verdict:?}");
+    }
     Ok(())
 }

@@ -93,9 +93,46 @@ fn a_worker_that_went_back_with_all_its_mirrors_waits_for_its_owner() -> Result<
     // It leaves entries, and nothing that a client could hold the worker to.
     story.world.command(0, Command::Pause { task: Some("slow".into()) });
     story.world.run_for(SECOND)?;
+    story.world.epoch_may_change = true;
     story.world.restore_in_place(0, site);
     (0..3).for_each(|node| story.roll_back(node, &disks[node], Stop::PowerLoss));
     assert_eq!(story.awaits_its_owner()?, [true; 2]);
+    Ok(())
+}
+
+#[test]
+fn a_queue_that_went_back_with_all_its_mirrors_does_not_start() -> Result<(), Violation> {
+    let mut story = Story::untampered()?;
+    story.world.command(0, Command::Pause { task: None });
+    let keyless = Draft { key: None, ..story.draft("quick") };
+    let job = story.world.submit(0, vec![keyless])[0];
+    story.world.run_for(10 * SECOND)?;
+    let disks = Vec::from_iter(story.world.nodes.iter().map(|node| node.disk.copy()));
+    let site = story.site();
+    // For all that the restored worker can tell, the job has run.
+    story.world.command(0, Command::Pause { task: Some("slow".into()) });
+    story.world.run_for(SECOND)?;
+    story.world.epoch_may_change = true;
+    story.world.restore_in_place(0, site);
+    (0..3).for_each(|node| story.roll_back(node, &disks[node], Stop::PowerLoss));
+    story.world.run_for(30 * SECOND)?;
+    story.world.command(0, Command::Resume { pause: None, task: None });
+    story.step_until(|story| story.state(job).is_some())?;
+    assert!(!story.world.checker.has_run(job));
+    Ok(())
+}
+
+#[test]
+fn a_worker_that_has_lost_its_whole_journal_does_not_pass_for_new() -> Result<(), Violation> {
+    let mut story = Story::untampered()?;
+    story.world.epoch_may_change = true;
+    let mut site = story.site();
+    site.disk = FakeDisk::new();
+    story.world.install(0, site);
+    (0..3).for_each(|node| story.world.swap_mirror_disk(node, &FakeDisk::new()));
+    story.world.run_for(60 * SECOND)?;
+    let pauses = story.world.status(0).expect("it runs").pauses;
+    assert!(pauses.iter().any(|pause| pause.waiting_for.is_some()));
     Ok(())
 }
 
