@@ -11,9 +11,8 @@ signed no other.
 
 **Fix.** Once a home knows that its repeat came too late, the next repeat signs a new request.
 
-**Open.** The old identity's repeat still releases nothing. Signing a new request under any new grant was tried, and passed
+The old identity's repeat sends a release if its open job names an earlier grant. Signing a new request under any new grant was tried, and passed
 the script. It was taken out: the grant may be under another name, where the key is unspent and the work would run again.
-A repeat that hears `suspended` should send a release.
 
 **Tests,** in `testing/regressions/core/`: `repeat-never-releases-a-suspended-job.py`, and
-`found-laptops-repeat-leaves-its-job-suspended.py`, which is expected to fail.
+`found-laptops-repeat-leaves-its-job-suspended.py`.

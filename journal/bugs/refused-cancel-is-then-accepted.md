@@ -5,4 +5,5 @@
   left one accepted, and the home reported a `contradiction` for good.
 - **Cause.** Only a copy that had been fetched from the mirrors was judged under the user's present grant.
 - **Fix.** Every cancel by key is.
-- **Test.** `testing/regressions/core/refused-cancel-is-then-accepted.py`.
+- **Test.** `testing/regressions/core/refused-cancel-is-then-accepted.py`, and the mutant
+  `only-a-left-cancel-takes-a-later-grant`.

@@ -5,4 +5,5 @@
   the cancel, and the running job was killed.
 - **Cause.** `cancel_despite_refusal` cancelled whichever job had the key, each time that the item was read.
 - **Fix.** It spares a job whose receipt is later than the refusal.
-- **Test.** `testing/regressions/core/refused-left-cancel-kills-a-later-run.py`.
+- **Test.** `testing/regressions/core/refused-left-cancel-kills-a-later-run.py`, and the mutant
+  `refused-cancel-stops-a-later-job`.

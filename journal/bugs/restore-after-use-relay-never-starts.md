@@ -5,6 +5,8 @@
   backup. The worker waited for the former mirrors, although all its members answered.
 - **Cause.** `own_mirrors_agree` (`journal/src/election.rs`) drops the backup's list only if the later log's members are all
   the lab's own.
-- **Fix.** Open: there was no time to try one. This is an untried lead:
-  Also count a later log that the worker itself sealed, with the relay's mirrors as members.
-- **Test.** `testing/regressions/operator/restore-after-use-relay-never-starts.py`, expected to fail.
+- **Fix.** It is also dropped if the listed mirrors were the members of the backup's own log, since a later log has then
+  left them on the lab's order.
+- **Cost.** Such a backup takes the relay's word on which log is the latest, as one from after the move does. A worker
+  that is killed between copying the log and its first commit still waits, and its status names the way out.
+- **Test.** `testing/regressions/operator/restore-after-use-relay-never-starts.py`.

@@ -5,6 +5,6 @@
   but started another queued job that had run since the backup, and signed a second outcome.
   The pause now holds every task, so the job starts again only when the owner ends the pause without cancelling it.
 - **Cause.** When the log is behind the memo, the epoch stays, so `recover_job` queues an accepted job again.
-- **Fix.** Open: there was no time to try one. This is an untried lead:
-  Begin a new epoch whenever the log is behind the memo.
-- **Test.** `testing/regressions/operator/worker-that-knows-it-went-back-reruns-its-queue.py`, expected to fail.
+- **Fix.** A start that ends up behind the memo begins a new epoch, so the backup's queue ends `interrupted`.
+- **Test.** `testing/regressions/operator/worker-that-knows-it-went-back-reruns-its-queue.py`, and the mutant
+  `worker-that-went-back-keeps-its-epoch`.

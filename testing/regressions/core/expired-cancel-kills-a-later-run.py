@@ -37,7 +37,7 @@ def case_an_expired_cancel_by_key():
 
 def case_the_cancel_of_an_expired_request():
     def cancel(rig):
-        words = "submit w reagent tag=FC1 seconds=12 --key FC1 --wait 2s".split()
+        words = ["submit", "w", "reagent", "tag=FC1", "seconds=12", "--key", "FC1", "--wait", "2s"]
         return rig.job("cancel", rig.job(*words, user="laptop")["job"], "--wait", "2s", user="laptop")
 
     later_run_survives(cancel, "+2h")
