@@ -296,7 +296,7 @@ pub fn dated(audience: Address, seq: u64) -> Address {
 }
 
 /// Before every entry, for the lists that 0.2.0 stored.
-fn date_of(head: &Address) -> u64 {
+pub fn date_of(head: &Address) -> u64 {
     let seq = u64::from_be_bytes(*prefix(&head.0[24..]));
     if dated(*head, seq) == *head { seq } else { 0 }
 }

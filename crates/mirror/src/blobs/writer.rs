@@ -7,6 +7,7 @@ use sealrun_protocol::{
     Address, BlobId, Envelope, Rng, SessionId,
     blob::MAX_PIECES,
     left::{is_tray, tray},
+    policy::date_of,
     route::{Datagram, Route},
     session::{DataDigest, Opening, Responder, Sealed, SessionError},
     timers::UNPLACED_FOR,
@@ -113,7 +114,8 @@ impl Writer {
             for change in drops.into_iter().chain(rest) {
                 let key = (*worker, change.item.blob);
                 // Left out of the report, it is asked about again by a worker that still means it.
-                if is_drop(&change) && !self.is_current(key, change.knows_of) {
+                let takes_away = is_drop(&change) || self.is_backdated(key, &change);
+                if takes_away && !self.is_current(key, change.knows_of) {
                     continue;
                 }
                 let failed = (!is_drop(&change)).then_some(Begun::Failed(key.1));
@@ -177,6 +179,13 @@ impl Writer {
         let kept_at = self.kept_at.get(&key).copied().unwrap_or(0);
         let is_held = || self.blobs.catalog().get(key.0, key.1).is_some();
         knows_of.is_some_and(|it| it.run == self.moment.run && it.keeps >= kept_at) || !is_held()
+    }
+
+    /// An older list of readers may no longer let anybody read.
+    fn is_backdated(&self, (worker, blob): (Address, BlobId), change: &Change) -> bool {
+        let date = |readers: &Readers| date_of(&readers.list()[0]);
+        let held = || self.blobs.catalog().get(worker, blob)?.readers;
+        change.readers.as_ref().is_some_and(|new| held().is_some_and(|old| date(new) < date(&old)))
     }
 
     fn note_order(&mut self, key: (Address, BlobId)) {
