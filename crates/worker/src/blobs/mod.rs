@@ -52,7 +52,7 @@ pub enum BlobEvent {
     /// How many bytes of the blobs that this disk keeps are still to come back from the mirrors. It
     /// follows the sweep, and each change.
     Returning(u64),
-    /// These pieces of a copy, which the job asked for, are on the disk.
+    /// These pieces of a copy, which the job asked for, are on the disk. If it asked for none, these are all.
     Borrowed(JobId, BlobId, Pieces),
     /// What a job takes of its source with this index. `None` if the listing cannot be read just now.
     Listed(JobId, usize, Result<Option<Extent>, String>),

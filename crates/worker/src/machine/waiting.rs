@@ -23,9 +23,14 @@ const ROUNDING_BYTES: u64 = 32 << 10;
 impl<D: Disk> Worker<D> {
     /// What may still be promised. A disk that cannot be measured has nothing.
     pub(super) fn room_left(&mut self) -> Room {
+        self.room_left_with(Room::default())
+    }
+
+    /// Likewise, if `lent` were not promised.
+    fn room_left_with(&mut self, lent: Room) -> Room {
         let disk = self.journal.capacity().unwrap_or_default();
         let mirrors = if self.space.are_mirrors_full() { 0 } else { self.journal.blob_room() };
-        self.space.left_for_starts(disk.size, Room { disk: disk.free, mirrors })
+        self.space.left_for_starts(disk.size, Room { disk: disk.free, mirrors } + lent)
     }
 
     /// What a job is owed in a stage.
@@ -88,12 +93,16 @@ impl<D: Disk> Worker<D> {
             self.fits_beside_promises(needed).map_err(|why| self.with_returning(why))?;
             *left = left.map(|left| left - needed);
         } else {
-            let left = left.get_or_insert_with(|| self.room_left());
-            if !(*left + self.space.promised()).holds(ample.room + inputs) {
+            // The task's queued jobs cannot start before this one, so it may use their room.
+            let is_queued = |it: &Active| matches!(it.stage(), Stage::Queued) && it.task() == name;
+            let lent = self.space.promised_to(|job| self.scheduler.get(job).is_some_and(is_queued));
+            let measured = left.take().filter(|_| lent == Room::default());
+            let mut room = measured.unwrap_or_else(|| self.room_left_with(lent));
+            if !(room + (self.space.promised() - lent)).holds(ample.room + inputs) {
                 promise = least;
             }
-            let needed = promise.room + inputs - self.space.promise_to(&job).room;
-            left.take(needed).map_err(|why| self.with_returning(why))?;
+            room.take(promise.room + inputs).map_err(|why| self.with_returning(why))?;
+            *left = Some(room).filter(|_| lent == Room::default());
         }
         self.scheduler.job_mut(job).promise = promise;
         Ok(())

@@ -29,6 +29,7 @@ pub struct Borrow {
     pub copy: BlobId,
     pub blob: Blob,
     pub lender: Lender,
+    /// None, to learn which ones the disk has.
     pub pieces: Pieces,
 }
 
@@ -105,6 +106,7 @@ impl Manager {
         let Some(Loan { held: Some(held), wants, .. }) = self.loans.get_mut(&copy) else { return };
         for (&job, want) in wants {
             if let Some(all) = want.take_if(|it| it.iter().all(|it| covers(held, it.clone()))) {
+                let all = if all.is_empty() { held.clone() } else { all };
                 self.outputs.push_back(Output::Worker(BlobEvent::Borrowed(job, copy, all)));
             }
         }

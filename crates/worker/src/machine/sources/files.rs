@@ -11,12 +11,12 @@ use crate::{
 };
 use sealrun_protocol::{BlobId, JobId};
 use sealrun_storage::Disk;
-use sealrun_transfer::pieces::Pieces;
+use sealrun_transfer::pieces::{Pieces, covers};
 
 type Listed = std::result::Result<Option<Extent>, String>;
 
 impl<D: Disk> Worker<D> {
-    /// The pieces that the job last asked for are on the disk.
+    /// These pieces are on the disk, in answer to the job's last question.
     pub(in crate::machine) fn handle_borrowed(
         &mut self,
         job: JobId,
@@ -28,7 +28,13 @@ impl<D: Disk> Worker<D> {
             let Some(held) = self.sources.held((job, index)) else { continue };
             match &held.step {
                 Step::FetchingListing => self.read_listing((job, index)),
-                Step::Fetching(extent) if extent.pieces == *pieces => {
+                Step::Listed(_) if held.on_disk != *pieces => {
+                    held.on_disk.clone_from(pieces);
+                    self.sources.due.insert(job);
+                }
+                Step::Fetching(extent)
+                    if extent.pieces.iter().all(|it| covers(pieces, it.clone())) =>
+                {
                     held.step = Step::Ready(extent.clone());
                     self.sources.asker.stop((job, index));
                     self.sources.due.insert(job);
@@ -114,6 +120,10 @@ impl<D: Disk> Worker<D> {
         let Err(why) = found else { return true };
         self.sources.jobs.entry(job).and_modify(|it| it.room = None);
         self.sources.stuck.insert(job, why);
+        // Some of that room may be taken by these very pieces.
+        for index in 0..self.sources.wanted(&job).count() {
+            self.borrow_pieces((job, index), Pieces::new());
+        }
         false
     }
 
@@ -130,12 +140,17 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn borrow(&mut self, slot: Slot) -> Option<()> {
-        let Held { payload, pick, lender, step, .. } = self.sources.held(slot)?;
+        let Held { payload, pick, step, .. } = self.sources.held(slot)?;
         let pieces = match step {
             Step::FetchingListing => pick.listing_pieces(payload)?,
             Step::Fetching(extent) => extent.pieces.clone(),
             _ => return None,
         };
+        self.borrow_pieces(slot, pieces)
+    }
+
+    fn borrow_pieces(&mut self, slot: Slot, pieces: Pieces) -> Option<()> {
+        let Held { payload, pick, lender, .. } = self.sources.held(slot)?;
         let (copy, blob, lender) = (pick.copy?, payload.blob()?.clone(), lender.clone()?);
         let borrow = Borrow { job: slot.0, copy, blob, lender, pieces };
         self.effects.push_back(Effect::Blobs(Call::Borrow(borrow.into())));

@@ -173,7 +173,8 @@ impl<D: Disk> Worker<D> {
                 let (files, listing) =
                     (wanted.source.files.clone(), outcome.excerpt.map(|it| it.listing));
                 let (pick, step) = (Pick { index: slot.1, files, listing, copy }, Step::Unlisted);
-                *stage = Reach::Held(Held { digest, payload, pick, lender, step }.into());
+                let on_disk = Default::default();
+                *stage = Reach::Held(Held { digest, payload, pick, lender, step, on_disk }.into());
             }
         }
         Ok(())

@@ -6,7 +6,10 @@ use sealrun_protocol::{
     job::{Outcome, Payload, State, Verdict},
     source::Source,
 };
-use sealrun_transfer::piece_file::SLOT_BYTES;
+use sealrun_transfer::{
+    piece_file::SLOT_BYTES,
+    pieces::{Pieces, subtract},
+};
 
 pub struct Wanted {
     pub source: Source,
@@ -29,6 +32,8 @@ pub struct Held {
     /// For a blob of another worker.
     pub lender: Option<Lender>,
     pub step: Step,
+    /// What an earlier run, or another job, has fetched of it. It is asked only if room is short.
+    pub on_disk: Pieces,
 }
 
 #[derive(PartialEq, Eq)]
@@ -62,10 +67,11 @@ impl Wanted {
 
     /// What its pieces will take of the disk, until they are there.
     pub fn bytes_to_fetch(&self) -> u64 {
-        let is_fetched = self.held().is_some_and(|it| it.lender.is_some()) && !self.is_ready();
-        let pieces =
-            self.extent().filter(|_| is_fetched).into_iter().flat_map(|it| it.pieces.iter());
-        pieces.map(|range| (range.len() * SLOT_BYTES) as u64).sum()
+        let held = self.held().filter(|it| it.lender.is_some() && !self.is_ready());
+        let Some((held, extent)) = held.zip(self.extent()) else { return 0 };
+        let mut lacking = extent.pieces.clone();
+        subtract(&mut lacking, &held.on_disk);
+        lacking.iter().map(|range| (range.len() * SLOT_BYTES) as u64).sum()
     }
 
     pub fn has_succeeded(&self) -> bool {

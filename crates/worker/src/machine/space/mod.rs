@@ -81,6 +81,12 @@ impl Space {
         self.promises.get(job).copied().unwrap_or_default()
     }
 
+    /// The sum of what these jobs are owed.
+    pub fn promised_to(&self, is_chosen: impl Fn(&JobId) -> bool) -> Room {
+        let chosen = self.promises.iter().filter(|(job, _)| is_chosen(job));
+        chosen.fold(Room::default(), |sum, (_, promise)| sum + promise.room)
+    }
+
     /// Replaces what the job was owed.
     pub fn set_promise(&mut self, job: JobId, new: Promise) {
         self.written.forget(&job);
