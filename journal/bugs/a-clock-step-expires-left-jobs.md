@@ -10,12 +10,15 @@
 request whose deadline lies before the end of that span does not count it. Its receipt is dated likewise, so it still
 precedes the deadline. The floor, which keeps a request from running twice, is untouched.
 
+A model that reviewed this fix found that a worker which *boots* a year ahead still refused what was left for it. So a request
+now waits while only such a jump has passed its deadline, and most mirrors' clocks have not. It is refused once they have.
+
 **Options that lost.** Holding a jump back for some minutes stalls each worker whose clock is put right, and mends only
 short faults. The mirrors' word alone would let a host revive expired requests.
 
-**Limits.** Only the last such jump is kept, and only if the clock came back before the worker's next restart. A request
-that arrives meanwhile is refused, with its key unspent. If a host hides time that has passed, and the worker's clock
+**Limits.** Only the last such jump is kept, and only if the clock came back before the worker's next restart. If a host hides time that has passed, and the worker's clock
 then goes back by as much, requests are accepted that much too late.
 
-**Tests.** `a_jump_of_the_clock_expires_a_request_unless_no_mirror_saw_it_and_it_is_taken_back`, and
-`testing/regressions/core/after-a-clock-step-left-jobs-and-cancels-expire.py`.
+**Tests.** `a_jump_of_the_clock_expires_a_request_unless_no_mirror_saw_it_and_it_is_taken_back`, `a_request_waits_while…`, and
+in `testing/regressions/core/`, `after-a-clock-step-left-jobs-and-cancels-expire.py` and
+`left-job-expires-while-a-workers-clock-is-ahead.py`.

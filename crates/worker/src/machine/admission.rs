@@ -383,6 +383,10 @@ impl<D: Disk> Worker<D> {
             (.., Some(grant)) if !grant.live => Decision::Declare(ungranted(spent)),
             _ if !self.journal.has_room() && !cancel => Decision::NotNow(Wait::DiskFull),
             _ if self.commits.is_backed_up() => Decision::NotNow(Wait::Busy),
+            // Whoever left it is not there to send it again once the clock has been put right.
+            _ if !cancel && self.may_be_early_for(request.deadline_ms) => {
+                Decision::NotNow(Wait::Clocks)
+            }
             (.., Some(grant)) => match self.check(job, request, grant, cancel) {
                 Err((reason, why)) => Decision::Settle(Verdict::Refused(reason, why)),
                 Ok(task) => match self.obstacle(request, grant).filter(|_| !cancel) {

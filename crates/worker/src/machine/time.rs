@@ -63,6 +63,17 @@ impl<D: Disk> Worker<D> {
         median(&mut Vec::from_iter(self.journal.mirror_clocks(self.now).map(|(_, ms)| ms)))
     }
 
+    /// Whether only a jump that no mirror has seen, and that may yet be taken back, has passed it.
+    pub(super) fn may_be_early_for(&self, deadline_ms: u64) -> bool {
+        let jumps = self.state.clock.last_jump().zip(self.time.jump.as_ref());
+        jumps.is_some_and(|(Skip { to_ms, len_ms }, Jump { denied_ms, .. })| {
+            let time_ms = self.state.clock.time_ms().saturating_sub(len_ms.min(*denied_ms));
+            (time_ms + 1..to_ms).contains(&deadline_ms)
+                && self.state.has_passed(deadline_ms)
+                && self.mirrors_clock().is_some_and(|it| it < deadline_ms)
+        })
+    }
+
     /// Journals what the next start needs to know of the time.
     pub(super) fn keep_time(&mut self) -> Result {
         let skip = self.wrong_skip();

@@ -58,6 +58,10 @@ impl Clock {
         Some(Skip { len_ms: jump.len_ms.min(back_ms), ..jump })
     }
 
+    pub fn last_jump(&self) -> Option<Skip> {
+        Some(self.jump?.0)
+    }
+
     pub fn time_ms(&self) -> u64 {
         self.current.time_ms
     }

@@ -226,6 +226,27 @@ fn a_deadline_that_is_years_away_keeps_no_refusal_and_only_the_id_of_a_cancel() 
 }
 
 #[test]
+fn a_request_waits_while_only_the_workers_clock_has_passed_its_deadline() {
+    let year_ms = 365 * 24 * 3_600_000;
+    for is_taken_back in [true, false] {
+        let mut bench = Bench::new();
+        let request = bench.request(OWNER, "echo", |_| ());
+        (bench.now.wall_ms, bench.mirror_ahead_ms) =
+            (bench.now.wall_ms + year_ms, -(year_ms as i64));
+        bench.pass(HOUR / 12);
+        let job = bench.submit(OWNER, &request);
+        assert_eq!(bench.verdict(job), None);
+        if is_taken_back {
+            (bench.now.wall_ms, bench.mirror_ahead_ms) = (bench.now.wall_ms - year_ms, 0);
+        }
+        bench.pass(if is_taken_back { HOUR / 12 } else { HOUR });
+        bench.submit(OWNER, &request);
+        let is_refused = matches!(bench.verdict(job), Some(Verdict::Refused(Reason::Expired, _)));
+        assert_eq!((bench.runs(job) == 1, is_refused), (is_taken_back, !is_taken_back));
+    }
+}
+
+#[test]
 fn a_jump_of_the_clock_expires_a_request_unless_no_mirror_saw_it_and_it_is_taken_back() {
     let year_ms = 365 * 24 * 3_600_000;
     for (is_seen, is_taken_back) in [(false, true), (true, true), (false, false)] {
