@@ -14,6 +14,9 @@ use sealrun_protocol::{
 };
 use std::collections::{BTreeMap, BTreeSet};
 
+/// With those of the card, they must fit among a download's sources.
+const MAX_LISTED: usize = 8;
+
 #[derive(Default)]
 pub struct Book {
     workers: BTreeMap<Address, Pinned>,
@@ -75,9 +78,12 @@ impl Book {
                 }
             }
             Record::Checked(..) | Record::Doubted(_) => {}
+            // Several processes may find members at once, so each record adds to the others.
             Record::Listed(address, mirrors) => {
                 if let Some(pinned) = self.workers.get_mut(&address) {
-                    pinned.listed = mirrors;
+                    pinned.listed.retain(|earlier| !mirrors.contains(earlier));
+                    pinned.listed.splice(..0, mirrors);
+                    pinned.listed.truncate(MAX_LISTED);
                 }
             }
             Record::Job(job, fact) => self.learn(job, fact),

@@ -14,8 +14,6 @@ use std::{collections::BTreeSet, time::Duration};
 /// Members seldom change, and a sheet may search many times.
 const REST: Duration = Duration::from_secs(10);
 const MAX_ASKED: usize = 128;
-/// With those of the card, they must fit among a download's sources.
-const MAX_SAVED: usize = 8;
 
 /// The latest attempt, whose answers count even if they come after its end.
 #[derive(Default)]
@@ -89,11 +87,9 @@ impl Core {
             locator.has_left |= has_left;
             locator.rest_until = now.tick + REST;
             if !self.book.mirrors_of(worker).contains(&mirror) {
-                let earlier = self.book.worker(worker)?.listed.iter().copied();
-                let listed = [mirror].into_iter().chain(earlier).take(MAX_SAVED).collect();
-                self.save(Record::Listed(worker, listed));
-                self.search_also(worker, mirror, now);
+                self.save(Record::Listed(worker, vec![mirror]));
             }
+            self.search_also(worker, mirror, now);
         }
         self.ask_for_members(worker, members, now);
         Some(())

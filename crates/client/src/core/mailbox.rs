@@ -48,6 +48,8 @@ pub(super) struct Mailbox {
 struct Round {
     /// Those still to be asked, the present one last.
     mirrors: Vec<Address>,
+    /// Those, and the ones that have been asked. Another process may have saved more since.
+    known: Vec<Address>,
     /// In the order of their jobs, which is roughly the order of a mirror's log.
     tags: Vec<ByteTag>,
     /// The places in `tags` of those that the present mirror was last asked for.
@@ -157,9 +159,11 @@ impl Core {
         }
     }
 
-    /// A member has been found that the present round does not know of.
+    /// A member has been found, which the present round may not know of.
     pub(super) fn search_also(&mut self, worker: Address, mirror: Address, now: Now) -> Option<()> {
-        let mirrors = &mut self.peers.get_mut(&worker)?.mailbox.round.as_mut()?.mirrors;
+        let round = self.peers.get_mut(&worker)?.mailbox.round.as_mut();
+        let Round { mirrors, known, .. } = round.filter(|it| !it.known.contains(&mirror))?;
+        known.push(mirror);
         mirrors.insert(0, mirror);
         (mirrors.len() == 1).then(|| self.ask_mirror(worker, Some(0), now))
     }
@@ -206,6 +210,7 @@ impl Core {
         // Members come first, and are the likeliest to be up to date.
         mirrors.reverse();
         mailbox.round = Some(Round {
+            known: mirrors.clone(),
             mirrors,
             tags,
             asked: Vec::new(),
