@@ -28,7 +28,7 @@ def case_most_mirrors_are_enough():
                 said = rig.job("fetch", job, "--out", f"{home}-{number}", "--wait", WAIT, user=home)
                 return time.monotonic() - began, said.get("error", {}).get("code")
 
-            took, errors = zip(*ThreadPoolExecutor(AT_ONCE).map(fetch, range(8)))
+            took, errors = zip(*ThreadPoolExecutor(AT_ONCE).map(fetch, range(8)), strict=True)
             need(not any(errors), f"in {home}: {errors}")
             slowest = max(slowest, *took)
         return f"the slowest took {slowest:.1f} s"
