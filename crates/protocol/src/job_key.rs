@@ -86,6 +86,11 @@ pub fn check_numbers(key: &str) -> Result<(), BadKey> {
     }
 }
 
+/// Whether `key` leads to the job of `first` only if a number is read one way, as `40.000` does to `40`.
+pub fn may_differ(key: &str, first: &str) -> bool {
+    check_numbers(key).is_err() && fold(first, Case::Folded) != fold(key, Case::Folded)
+}
+
 /// Such as `1.23457E+12`, `1e+05` or `1.23457E12`. `1E5` is more likely a well or a clone.
 pub fn is_rounded(key: &str) -> bool {
     let number = key.replace(',', ".");

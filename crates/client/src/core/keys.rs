@@ -4,7 +4,7 @@
 //! have the same one. What the home has saved decides only what the worker leaves open.
 
 use super::{Book, Core, Entry};
-use sealrun_protocol::{Address, JobId, job::Verdict};
+use sealrun_protocol::{Address, JobId, job::Verdict, job_key};
 
 /// What a worker, or a deposit on its mirrors, has just said of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +27,8 @@ pub struct KeyJobs<'a> {
     /// Requests from here that have neither spent it nor been turned away.
     requests: Vec<Known<'a>>,
     turned_away: Vec<Known<'a>>,
+    /// Reagents that the key may not mean, although it leads to them.
+    doubted: Vec<JobId>,
 }
 
 type Known<'a> = (JobId, &'a Entry);
@@ -41,9 +43,15 @@ impl Core {
         let mut all = Vec::from_iter(book.keyed(worker, key).filter_map(|it| book.answering(it.0)));
         all.sort_by_key(|&(job, entry)| std::cmp::Reverse((book.age_rank(entry), job)));
         all.dedup_by_key(|(job, _)| *job);
-        let (own, shared, requests, turned_away) = Default::default();
-        let mut jobs = KeyJobs { book, own, shared, requests, turned_away };
+        let (own, shared, requests, turned_away, doubted) = Default::default();
+        let mut jobs = KeyJobs { book, own, shared, requests, turned_away, doubted };
         for (job, entry) in all {
+            if entry.task().is_some_and(|task| book.requires_key(worker, task))
+                && entry.key.as_deref().is_some_and(|first| job_key::may_differ(key, first))
+            {
+                jobs.doubted.push(job);
+                continue;
+            }
             let is_others = entry.made_ms.is_none()
                 && book.aliases_of(job).next().is_none()
                 && entry.request.as_ref().is_some_and(|(request, _)| !self.is_own(request));
@@ -88,6 +96,9 @@ impl KeyJobs<'_> {
         };
         // In the order of preference.
         let choices = match word {
+            KeyWord::Spent(job) | KeyWord::Shared(job) if self.doubted.contains(&job) => {
+                return Err(vec![job]);
+            }
             KeyWord::Spent(job) => vec![vec![job]],
             KeyWord::Shared(job) => vec![requests, vec![job]],
             // An earlier refusal must not answer for a key that someone has spent since.
@@ -119,6 +130,7 @@ impl KeyJobs<'_> {
     /// The jobs that a cancel of the key must stop, and the one that answers for it. With none to
     /// answer, it takes a request for the key itself.
     pub fn to_cancel(&self, key: &str, spent_by: Option<JobId>) -> (Vec<JobId>, Option<JobId>) {
+        let spent_by = spent_by.filter(|job| !self.doubted.contains(job));
         // A job that was accepted beside the holder, under another spelling, has a key of its own.
         let is_typed = |it: &&Known| it.1.key.as_deref() == Some(key);
         let is_any_typed = self.own.iter().any(|it| is_typed(&it));

@@ -31,7 +31,7 @@ use sealrun_storage::Disk;
 /// How much of the mirrors' spare room is taken before they are heard again.
 const SPARE_STEP_BYTES: usize = 256 << 10;
 
-const OUTLIVED: &str = "this cancel had expired before that job was accepted, and does not stop it";
+const UNGRANTED: &str = "the grant that this request names was revoked or replaced";
 
 /// What is known of a request's input blob.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,7 +67,11 @@ impl<D: Disk> Worker<D> {
                 Some((request, grant)) => {
                     let spent = self.spent_for(job, &request, &grant)?;
                     let verdict = self.too_late(job, &request, spent.as_ref());
-                    self.declare(caller.session, job, verdict.unwrap_or(ungranted(spent.as_ref())));
+                    self.declare(
+                        caller.session,
+                        job,
+                        verdict.unwrap_or(ungranted(&request, spent.as_ref())),
+                    );
                 }
                 None => self
                     .sessions
@@ -163,20 +167,14 @@ impl<D: Disk> Worker<D> {
                 Decision::Settle(Verdict::Refused(Reason::BadKey, clip(why)))
             }
             Decision::Settle(Verdict::Alias(first))
-                if cancel && self.is_later(first, &request)? =>
+                if cancel && let Some(why) = self.reason_to_spare(first, &request)? =>
             {
-                Decision::Settle(Verdict::Conflict(first, Some(OUTLIVED.into())))
+                Decision::Settle(Verdict::Conflict(first, Some(why.into())))
             }
             Decision::Declare(Verdict::Alias(first))
-                if cancel && self.is_later(first, &request)? =>
+                if cancel && let Some(why) = self.reason_to_spare(first, &request)? =>
             {
-                Decision::Declare(Verdict::Conflict(first, Some(OUTLIVED.into())))
-            }
-            // Another copy may turn up once its user has a grant again.
-            Decision::Declare(refusal @ Verdict::Refused(..))
-                if self.left.is_cancel_by_key(job, &request) =>
-            {
-                Decision::Settle(refusal)
+                Decision::Declare(Verdict::Conflict(first, Some(why.into())))
             }
             decision => decision,
         };
@@ -199,7 +197,8 @@ impl<D: Disk> Worker<D> {
         };
         let is_beaten =
             matches!(decision, Decision::Settle(Verdict::Held(_) | Verdict::Claimed(..)));
-        let is_unrecorded = matches!(decision, Decision::Declare(Verdict::Refused(..)));
+        let is_unrecorded = matches!(decision, Decision::Declare(Verdict::Unknown(_)))
+            && !self.left.is_cancel_by_key(job, &request);
         let is_deferred = (is_beaten || is_unrecorded) && self.defers_cancel(job, &request);
         let decision = if is_deferred { Decision::NotNow(Wait::Busy) } else { decision };
         match (decision, blob) {
@@ -297,6 +296,17 @@ impl<D: Disk> Worker<D> {
         self.spent(grant, key, request.task(), Some(job))
     }
 
+    /// Why a cancel does not stop the job that its key leads to.
+    fn reason_to_spare(&mut self, job: JobId, cancel: &Request) -> Result<Option<&'static str>> {
+        Ok(if self.may_mean_another(cancel, job)? {
+            Some("its key may stand for another number than that job's, so it does not stop it")
+        } else {
+            self.is_later(job, cancel)?.then_some(
+                "this cancel had expired before that job was accepted, and does not stop it",
+            )
+        })
+    }
+
     /// Whether this job is unfinished, and was accepted only once that request had expired.
     fn is_later(&mut self, job: JobId, request: &Request) -> Result<bool> {
         let known = self.state.jobs.get(&job).filter(|it| !it.phase.is_final());
@@ -307,15 +317,14 @@ impl<D: Disk> Worker<D> {
     }
 
     /// Whether a reagent's key, such as `40.000`, leads to the job of `40` but may stand for `40000`.
-    fn may_mean_another(&mut self, request: &Request, first: JobId) -> Result<bool> {
-        use sealrun_protocol::job_key::{Case, check_numbers, fold};
-        let consumes = request.task().is_some_and(|task| self.requires_key(task));
-        let key = request.key.as_ref().filter(|key| consumes && check_numbers(key).is_err());
+    pub(super) fn may_mean_another(&mut self, request: &Request, first: JobId) -> Result<bool> {
+        let key = request.key.as_ref().filter(|key| job_key::check_numbers(key).is_err());
         let known = self.state.jobs.get(&first).filter(|it| it.key_scope.is_some()).copied();
         let Some((key, known)) = key.zip(known) else { return Ok(false) };
         let first: Request =
             sealrun_protocol::codec::decode(&self.accepted(first, known)?.request.body)?;
-        Ok(first.key.is_some_and(|own| fold(&own, Case::Folded) != fold(key, Case::Folded)))
+        let consumes = request.task().or(first.task()).is_some_and(|task| self.requires_key(task));
+        Ok(consumes && first.key.is_some_and(|own| job_key::may_differ(key, &own)))
     }
 
     /// The answer to a request that the journal may once have had, and can no longer record.
@@ -380,7 +389,11 @@ impl<D: Disk> Worker<D> {
             (None, Some(_), _) => Decision::NotNow(Wait::DiskFull),
             // This copy may be stale, and a newer one may know the grant.
             (.., None) => Decision::NotNow(Wait::NoGrant),
-            (.., Some(grant)) if !grant.live => Decision::Declare(ungranted(spent)),
+            // A mirror may bring it again once its user has a grant.
+            (.., Some(grant)) if !grant.live && self.left.is_cancel_by_key(job, request) => {
+                Decision::Settle(Verdict::Refused(Reason::NotAllowed, UNGRANTED.into()))
+            }
+            (.., Some(grant)) if !grant.live => Decision::Declare(ungranted(request, spent)),
             _ if !self.journal.has_room() && !cancel => Decision::NotNow(Wait::DiskFull),
             _ if self.commits.is_backed_up() => Decision::NotNow(Wait::Busy),
             // Whoever left it is not there to send it again once the clock has been put right.
@@ -483,14 +496,13 @@ impl<D: Disk> Worker<D> {
 }
 
 /// The answer to a request whose grant has ended.
-fn ungranted(spent: Option<&Spent>) -> Verdict {
+fn ungranted(request: &Request, spent: Option<&Spent>) -> Verdict {
     match spent {
         // "Refused" would wrongly say that the work was never done.
         Some(_) => Verdict::Unknown("the key is spent, and the grant has ended".into()),
-        None => {
-            let why = "the grant that this request names was revoked or replaced";
-            Verdict::Refused(Reason::NotAllowed, why.into())
-        }
+        // It would count under a later grant, so only a record could make a refusal final.
+        None if request.action == Action::CancelKey => Verdict::Unknown(UNGRANTED.into()),
+        None => Verdict::Refused(Reason::NotAllowed, UNGRANTED.into()),
     }
 }
 

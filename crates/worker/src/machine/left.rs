@@ -255,6 +255,7 @@ impl<D: Disk> Worker<D> {
             && let Some(Spent::Own(used)) = self.spent(&grant, &key, None, None)?
             && let Some(&job) = self.state.jobs.get(&used.job).filter(|_| used.expired.is_none())
             && self.accepted(used.job, job)?.time_ms()? <= refused_ms
+            && !self.may_mean_another(&codec::decode(&signed.body)?, used.job)?
         {
             self.cancel(used.job, "cancelled by its user")?;
         }

@@ -297,3 +297,20 @@ fn a_key_from_before_require_key_outlasts_that_setting() -> Told {
     }
     Ok(())
 }
+
+#[test]
+fn a_cancel_by_key_without_a_grant_is_not_refused_and_then_obeyed() -> Told {
+    let (mut story, _) = queue_one(0)?;
+    let_the_guest_in(&mut story)?;
+    story.world.change_grant(0, None);
+    let cancel = cancel_by_key(&mut story);
+    story.world.submit(GUEST, vec![cancel]);
+    story.world.run_for(10 * SECOND)?;
+    let_the_guest_in(&mut story)?;
+    for request in story.world.clients[GUEST].requests.clone() {
+        story.world.query(GUEST, ClientMessage::Submit(request));
+    }
+    story.world.run_for(10 * SECOND)?;
+    assert_eq!(keys_and_queue(&story), Some((1, 1)));
+    Ok(())
+}
