@@ -5,6 +5,5 @@
   after 10 s, and nothing was cancelled. `WORKER/KEY` works.
 - **Cause.** The worker's `machine/calls.rs` does not answer `Request(job)` for a settled job, and `find_id` waits
   for an answer.
-- **Fix.** Open: there was no time to try one.
-  The worker could answer with how it settled the request.
-- **Test.** `testing/regressions/core/repeats-id-makes-a-healthy-worker-unreachable.py`, expected to fail.
+- **Fix.** The worker answers with the job that the request repeats, if any, and the ID leads to that.
+- **Test.** `testing/regressions/core/repeats-id-makes-a-healthy-worker-unreachable.py`.

@@ -168,6 +168,10 @@ impl Staging {
         let parents = BTreeSet::from_iter(saved.map(|at| split(self.placement.path(at)).0));
         self.root.sync_folders(members.len(), parents.iter().copied()).at(&self.dir)?;
         self.clear()?;
+        if !self.root.is_at(&self.dir).at(&self.dir)? {
+            return Err(io::Error::other("the folder was replaced during the download"))
+                .at(&self.dir);
+        }
         Ok(Saved::at(&self.dir, &self.placement))
     }
 

@@ -198,6 +198,11 @@ impl Error {
         move |error| Self::Spec { index, source: Box::new(error) }
     }
 
+    /// Whether a key was stopped on its way to a second worker.
+    pub fn is_for_other_worker(&self) -> bool {
+        matches!(self, Self::Plan(PlanError::Elsewhere { .. } | PlanError::TwoWorkers(_)))
+    }
+
     pub(crate) fn without_index(self) -> Self {
         match self {
             Self::Spec { source, .. } => *source,
@@ -213,6 +218,7 @@ impl Error {
                 PlanError::AlreadyOpen(job)
                 | PlanError::KeyTaken(job)
                 | PlanError::Elsewhere { job, .. }
+                | PlanError::Misdirected { job, .. }
                 | PlanError::Readers { job, .. },
             )
             | Self::NotOver(job)

@@ -144,7 +144,7 @@ async fn ensure_answered(old: &Client, workers: &[Address]) -> Result<()> {
         if !workers.contains(&job.worker_address) || !(may_start(&job) || job.cancel_requested) {
             continue;
         }
-        let job = old.status(job.request).await?;
+        let job = old.catch_up(job.request).await?;
         // Where the grant has moved already, only the new identity can deliver a cancel.
         let has_grant = old.grant(job.worker_address).is_some();
         if job.cancel_requested && !job.state.is_over() && has_grant {

@@ -182,6 +182,9 @@ pub enum WorkerMessage {
     /// The relay is busy. See [`crate::timers::RUSH_DELAY`].
     #[n(28)]
     Rush,
+    /// Answers [`ClientMessage::Request`] for one that never became a job, with the job that it repeats, if any.
+    #[n(31)]
+    Settled(#[n(0)] JobId, #[n(1)] Option<JobId>),
 }
 
 /// What a client needs before it signs a request.

@@ -28,6 +28,12 @@ impl Folder {
         Ok(Self(fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into()))
     }
 
+    /// Whether the path still leads to this folder.
+    pub fn is_at(&self, path: &Path) -> io::Result<bool> {
+        let (own, there) = (self.0.metadata()?, path.metadata()?);
+        Ok((own.dev(), own.ino()) == (there.dev(), there.ino()))
+    }
+
     pub fn folder(&self, path: &[u8]) -> io::Result<Self> {
         let step = |from: &Self, name: &[u8]| -> io::Result<Self> {
             Ok(Self(fs::openat(&from.0, name, CAREFUL | OFlags::DIRECTORY, Mode::empty())?.into()))

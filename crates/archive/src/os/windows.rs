@@ -35,6 +35,11 @@ impl Folder {
         Self::checked(path::absolute(path)?, &path.metadata()?)
     }
 
+    /// It is known only by its path.
+    pub fn is_at(&self, _: &Path) -> io::Result<bool> {
+        Ok(true)
+    }
+
     pub fn folder(&self, path: &[u8]) -> io::Result<Self> {
         let path = self.resolve(path)?;
         let found = path.symlink_metadata()?;

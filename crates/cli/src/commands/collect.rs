@@ -83,7 +83,7 @@ pub async fn save(
 ) -> Result<Saved> {
     let worker = job.worker_address;
     let (mut has_begun, is_on_disk) = (false, &AtomicBool::new(false));
-    let download = client.fetch(job.request, dir, move |now: Progress| {
+    let download = client.fetch_unseen(job.request, dir, move |now: Progress| {
         // The first report only gives the size.
         if std::mem::replace(&mut has_begun, true) {
             last_progress.note(worker);

@@ -194,6 +194,7 @@ pub async fn fetch(
         save(client, &mut job, &out, &stop).await?;
         output::note(format_args!("verified and saved in {}", out.display()));
         format.confirm(&job, describe::headline(&job))?;
+        client.seen(job.job);
     } else {
         format.confirm(&job, describe::verdict(&job))?;
     }

@@ -3,7 +3,7 @@
 use super::{Client, updates::Goal};
 use crate::{
     Error, Job, JobState, Proof, Result,
-    core::{Core, Fact, Record},
+    core::{Core, Entry, Fact, Hint, Record},
 };
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use sealrun_protocol::{
@@ -210,11 +210,19 @@ impl Client {
     }
 
     /// Asks for what is not saved yet, and goes without it if the worker does not answer soon.
-    pub(super) async fn catch_up(&self, id: JobId) -> Result<Job> {
+    pub(crate) async fn catch_up(&self, id: JobId) -> Result<Job> {
         let mut job = self.job(id).await?;
         if !job.state.is_over() {
             self.briefly(job.worker_address, self.reach(id, Goal::Reply)).await.transpose()?;
             job = self.job(id).await?;
+        }
+        let is_missing = |it: &Entry| it.receipt.is_some() && it.hint == Some(Hint::Missing);
+        if !job.state.is_over() && self.state().core.book().job(job.job).is_some_and(is_missing) {
+            job = self
+                .briefly(job.worker_address, self.ask_if_kept(&job))
+                .await
+                .transpose()?
+                .unwrap_or(job);
         }
         if job.user.is_none() && job.outcome_digest.is_some() {
             self.learn_request(id).await?;
@@ -250,20 +258,24 @@ impl Client {
                 true => self.briefly(worker, answer).await.ok_or_else(|| self.unreachable(worker)),
                 false => self.patiently(worker, answer).await,
             };
-            let WorkerMessage::Request(signed) = answer.flatten()? else { return Ok(None) };
-            let is_its = codec::decode::<Request>(&signed.body).is_ok_and(|it| it.worker == worker);
-            Ok(is_its.then_some(signed))
+            answer.flatten().map(|answer| (worker, answer))
         };
         let workers = worker.map_or_else(|| self.named_workers(), |worker| [worker].into());
         let mut answers = FuturesUnordered::from_iter(workers.into_iter().map(ask));
         let mut failure = Error::NoSuchJob(job.to_string());
         while let Some(answer) = answers.next().await {
             match answer {
-                Ok(Some(signed)) => {
+                Ok((worker, WorkerMessage::Settled(_, Some(first)))) => {
+                    return Box::pin(self.find_id(first, Some(worker))).await;
+                }
+                Ok((worker, WorkerMessage::Request(signed)))
+                    if codec::decode::<Request>(&signed.body)
+                        .is_ok_and(|it| it.worker == worker) =>
+                {
                     let found = vec![Record::Job(job, Fact::Body(signed))];
                     return self.transact(|it| it.commit(found)).await.map(|()| job);
                 }
-                Ok(None) => {}
+                Ok(_) => {}
                 Err(silence) => failure = silence,
             }
         }

@@ -2,13 +2,16 @@
 
 use super::{Client, sharing::Owner};
 use crate::{
-    Error, Result,
+    Error, Result, Spec,
     core::{KeyJobs, KeyWord},
 };
+use futures_util::future::join_all;
 use sealrun_protocol::{
     Address, JobId, Now,
     message::{ClientMessage, WorkerMessage},
 };
+
+const KEYS_AT_ONCE: usize = 256;
 
 impl Client {
     pub(super) async fn find_key(&self, worker: Address, key: &str) -> Result<Option<JobId>> {
@@ -45,6 +48,36 @@ impl Client {
             }
             (Ok(job), _) => Ok(job),
         }
+    }
+
+    /// A key that its own worker has spent starts nothing, whoever else was given it. So if `attempt`
+    /// is stopped for such a key, it is repeated with all of those let through.
+    pub(super) async fn allowing_spent_keys<T, F: Future<Output = Result<T>>>(
+        &self,
+        mut specs: Vec<Spec>,
+        attempt: impl Fn(Vec<Spec>) -> F,
+    ) -> Result<T> {
+        let has_rivals = self.state().core.book().workers().nth(1).is_some();
+        if !has_rivals || specs.iter().all(|it| it.key.is_none() || it.again) {
+            return attempt(specs).await;
+        }
+        match attempt(specs.clone()).await {
+            Err(Error::Spec { index, source })
+                if source.is_for_other_worker() && self.is_spent(&specs[index]).await => {}
+            done => return done,
+        }
+        for some in specs.chunks_mut(KEYS_AT_ONCE) {
+            let answers = join_all(some.iter().map(|spec| self.is_spent(spec))).await;
+            some.iter_mut().zip(answers).for_each(|(spec, is_spent)| spec.again |= is_spent);
+        }
+        attempt(specs).await
+    }
+
+    async fn is_spent(&self, Spec { worker, key, .. }: &Spec) -> bool {
+        let Some(key) = key else { return false };
+        let Ok(worker) = self.find_worker(worker).await else { return false };
+        let answer = self.ask_briefly_for_key(worker, key).await;
+        matches!(answer, Some(WorkerMessage::Found(_, Some(_))))
     }
 
     /// Whether this is `WORKER/KEY`, and the home has a job that spent that key. Asks nobody.

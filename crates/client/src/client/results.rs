@@ -26,6 +26,16 @@ impl Client {
         &self,
         id: JobId,
         dir: &Path,
+        progress: impl FnMut(Progress) + Send,
+    ) -> Result<Saved> {
+        self.fetch_unseen(id, dir, progress).await.inspect(|_| self.seen(id))
+    }
+
+    /// Like [`Client::fetch`], for a caller who has more to do before it calls [`Client::seen`].
+    pub async fn fetch_unseen(
+        &self,
+        id: JobId,
+        dir: &Path,
         mut progress: impl FnMut(Progress) + Send,
     ) -> Result<Saved> {
         let job = self.over(id).await?;
@@ -40,7 +50,6 @@ impl Client {
             on_thread(move || names.sync(&dir).at(&dir)).await?;
         }
         self.saved(job.job);
-        self.note_seen(&job);
         Ok(saved)
     }
 

@@ -111,12 +111,16 @@ impl Client {
     /// If some take files from others, all are checked first, and then each waits for those receipts.
     /// A failure after the first of them have been saved is [`Error::PartlySent`].
     pub async fn submit_many(&self, specs: Vec<Spec>) -> Result<Vec<JobId>> {
+        self.allowing_spent_keys(specs, |specs| self.submit_in_waves(specs)).await
+    }
+
+    async fn submit_in_waves(&self, specs: Vec<Spec>) -> Result<Vec<JobId>> {
         let workers = self.prepare_workers(&specs).await?;
         let sources = self.inner_sources(&specs, &workers).await?;
         if sources.iter().all(Vec::is_empty) {
             return self.submit_together(specs, &workers).await;
         }
-        self.rehearse(specs.clone()).await?;
+        self.rehearse_as_given(specs.clone()).await?;
         let mut jobs = vec![JobId::default(); specs.len()];
         let mut sent = BTreeSet::new();
         for wave in waves(sources.iter())? {
@@ -201,6 +205,10 @@ impl Client {
 
     /// Finds what [`Client::submit_many`] would object to, but reads no file and saves nothing.
     pub async fn rehearse(&self, specs: Vec<Spec>) -> Result<Vec<Rehearsal>> {
+        self.allowing_spent_keys(specs, |specs| self.rehearse_as_given(specs)).await
+    }
+
+    async fn rehearse_as_given(&self, specs: Vec<Spec>) -> Result<Vec<Rehearsal>> {
         let workers = self.prepare_workers(&specs).await?;
         let sources = self.inner_sources(&specs, &workers).await?;
         waves(sources.iter())?;
@@ -231,7 +239,7 @@ impl Client {
             let job = self.resolve(reference).await?;
             self.refuse_colleagues(job).await?;
             self.link();
-            return self.transact(move |transaction| transaction.cancel(job).map(|()| job)).await;
+            return self.transact(move |transaction| transaction.cancel(job)).await;
         };
         let (worker, key) = (self.find_worker(worker).await?, key.to_string());
         self.freshen(worker, &[]).await?;

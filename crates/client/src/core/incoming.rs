@@ -317,6 +317,7 @@ fn answers(reply: &WorkerMessage, question: &ClientMessage) -> bool {
         (ClientMessage::Fleet(number, _), WorkerMessage::Fleet(of, _)) => number == of,
         (ClientMessage::History(query), WorkerMessage::History(of, _)) => query == of,
         (ClientMessage::SharedBy(job), WorkerMessage::SharedBy(of, _))
+        | (ClientMessage::Request(job), WorkerMessage::Settled(of, _))
         | (ClientMessage::Release(job, ..), WorkerMessage::Released(of, _)) => job == of,
         (ClientMessage::Introduce(_), WorkerMessage::Card(_, card)) => !card.wants_keys,
         (ClientMessage::Rotate(_, keys, ..), WorkerMessage::Rotated(address)) => {

@@ -70,6 +70,11 @@ pub enum PlanError {
          (--again) if a run on both workers is meant"
     )]
     TwoWorkers(String),
+    #[error(
+        "its job {job:.12} is still pending for worker {worker}, which is no longer the one that it \
+         names. To run it on the new one, `sealrun cancel {job:.12}`, and give the row a key"
+    )]
+    Misdirected { worker: String, job: JobId },
     #[error("this repeats job {job:.12}, which may have started; {why}")]
     Readers { job: JobId, why: String },
     #[error("the worker would refuse it, as it last described the task: {0}")]
@@ -102,7 +107,9 @@ impl PlanError {
             Self::AlreadyOpen(_) => "already_open",
             Self::Repeated => "repeated_job",
             Self::KeyTaken(_) => "key_taken",
-            Self::Elsewhere { .. } | Self::TwoWorkers(_) => "other_worker",
+            Self::Elsewhere { .. } | Self::TwoWorkers(_) | Self::Misdirected { .. } => {
+                "other_worker"
+            }
             Self::Readers { .. } => "readers_fixed",
             Self::Misfit(_) => "bad_input",
             Self::Lifetime | Self::ShortLived(_) => "bad_ttl",
@@ -179,6 +186,17 @@ impl Core {
                 planned.get(&name).copied().or_else(|| known().filter(serves))
             }) {
                 self.check_readers(&request, job).map_err(fail)?;
+                // An intent outlasts the meaning of a worker's name.
+                if let Some(entry) = self.book.job(job)
+                    && entry.worker != request.worker
+                    && entry.is_open()
+                    && entry.receipt.is_none()
+                    && !entry.cancel
+                    && !entry.left
+                {
+                    let worker = self.book.name_of(entry.worker);
+                    return Err(fail(PlanError::Misdirected { worker, job }));
+                }
                 if is_unwatched && leave_ms.is_some_and(|ms| self.was_made_for_less(job, ms)) {
                     return Err(fail(PlanError::ShortLived(job)));
                 }

@@ -20,15 +20,19 @@ impl Book {
         request.content_with(&params, request.input_contents()[0])
     }
 
-    /// An open job, with the open requests that this home has made for the same key and work.
+    /// The open requests that this home has made for a job's key and work, and last the job, if that
+    /// is open. One that has run has no twins: theirs is a second run.
     pub fn with_twins(&self, job: JobId) -> Vec<JobId> {
-        let Some(entry) = self.job(job).filter(|_| self.is_open(job)) else { return Vec::new() };
+        let is_open = self.is_open(job);
+        let Some(entry) = self.job(job).filter(|it| is_open || it.is_turned_away()) else {
+            return Vec::new();
+        };
         let content = |entry: &Entry| Some(self.meaning(&entry.request.as_ref()?.0));
         let keyed = entry.key.iter().flat_map(|key| self.keyed(entry.worker, key));
         let twins = keyed.filter(|&(other, it)| {
             other != job && it.made_ms.is_some() && it.is_open() && content(it) == content(entry)
         });
-        twins.map(|(twin, _)| twin).chain([job]).collect()
+        twins.map(|(twin, _)| twin).chain(is_open.then_some(job)).collect()
     }
 
     /// The key of a pending request, unless it is known to belong to other work.

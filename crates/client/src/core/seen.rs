@@ -31,8 +31,16 @@ impl Book {
     /// The job of which a request for this work, with no key, would be a repeat.
     pub(super) fn repeated_by(&self, work: Hash) -> Option<JobId> {
         let open = self.tagged(work).find(|(_, entry)| entry.is_open());
-        let last = || self.tagged(work).max_by_key(|(_, entry)| self.age_rank(entry));
-        open.or_else(|| last().filter(|(_, entry)| entry.is_unseen())).map(|(job, _)| job)
+        let (last, newest) = self.tagged(work).max_by_key(|(_, entry)| self.age_rank(entry))?;
+        // The home's clock may have been set back, so one that the worker got after that ended counts too.
+        let ended_ms = newest.last_word.as_ref().map(|it| it.statement.time_ms);
+        let is_later = |entry: &Entry| {
+            let first = entry.receipt.as_ref().or(entry.last_word.as_ref());
+            first.zip(ended_ms).is_some_and(|(first, ms)| first.statement.time_ms > ms)
+        };
+        let unseen =
+            || self.tagged(work).find(|(job, it)| it.is_unseen() && (*job == last || is_later(it)));
+        open.or_else(unseen).map(|(job, _)| job)
     }
 }
 

@@ -226,7 +226,10 @@ impl<D: Disk> Worker<D> {
             ClientMessage::History(query) => self.list_jobs(caller, query)?,
             ClientMessage::Watch(job, has_receipt) => self.watch(session, job, !has_receipt),
             ClientMessage::CancelId(job) => self.cancel_known(caller, job)?,
-            ClientMessage::Request(job) if self.state.jobs[&job].phase == Phase::Settled => {}
+            ClientMessage::Request(job) if self.state.jobs[&job].phase == Phase::Settled => {
+                let first = Some(self.original(job)?).filter(|first| *first != job);
+                self.after_commit(Step::Reply(session, WorkerMessage::Settled(job, first)));
+            }
             ClientMessage::Request(job) => self.sessions.send_stored(session, job, Stored::Request),
             // Its log is in its outcome now, and an empty answer would pass for all of it.
             ClientMessage::Log(job, stream, offset)

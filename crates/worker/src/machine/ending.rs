@@ -22,6 +22,8 @@ use std::mem;
 
 pub const REVOKED: &str = "its user's grant was revoked before it started";
 
+const MISSPELT: &str = "another job may have this key with other zeros, and that one is left alone";
+
 impl<D: Disk> Worker<D> {
     pub fn handle_finished(&mut self, finished: Finished, now: Now) -> Result {
         self.set_time(now);
@@ -164,6 +166,13 @@ impl<D: Disk> Worker<D> {
     ) -> Result {
         let mut outcome = Outcome { key_scope: self.key_scope(job)?, ..outcome };
         if outcome.started == Some(false) {
+            if outcome.key_scope == Some(KeyScope::User)
+                && self.consumes(job)
+                && self.may_be_misspelt(job)?
+            {
+                outcome.note += if outcome.note.is_empty() { "" } else { "; " };
+                outcome.note += MISSPELT;
+            }
             // It must not send anybody elsewhere with a key that another worker may have used,
             // or that stays claimed.
             if self.veto(job)?.is_some() || self.is_claimed_in_former_fleet(job)? {

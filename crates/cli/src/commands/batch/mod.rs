@@ -56,7 +56,7 @@ pub struct Batch {
     /// Check the sheet and print its jobs, but send nothing
     #[arg(long)]
     check: bool,
-    /// Make new jobs for the rows that have no key, although this sheet has been run before, and allow a key that another worker has
+    /// Make new jobs for the rows that have no key, although this sheet has been run before. If every row has a key, allow one that another worker has
     #[arg(long)]
     again: bool,
     /// Keep the jobs of the rows that this sheet shares with an earlier one, of which it is an edited copy
@@ -70,6 +70,9 @@ pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
     // Rows with large inputs are sent later, so all that can stop one must be found now. So must all
     // that can stop a new series, which hides the jobs of the last.
     let mut found = vec![Rehearsal::default(); jobs.len()];
+    if args.again && jobs.iter().any(|job| job.key.is_none()) {
+        keep_keys_from_other_workers(client, &args, &jobs).await?;
+    }
     if has_files || args.check || args.again {
         let rehearsed =
             client.rehearse(jobs.iter().map(|job| args.spec(job, None)).collect()).await;
@@ -125,6 +128,23 @@ pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
         series.finish();
     }
     Ok(report.exit_code())
+}
+
+/// `--again` may have been said for the rows without keys, and must not spend a reagent unasked.
+async fn keep_keys_from_other_workers(client: &Client, args: &Batch, jobs: &[Job]) -> Result<()> {
+    let keyed = Vec::from_iter(jobs.iter().filter(|job| job.key.is_some()));
+    let specs = keyed.iter().map(|job| Spec { again: false, leave: false, ..args.spec(job, None) });
+    match client.rehearse(specs.collect()).await {
+        Err(Error::Spec { index, source }) if source.is_for_other_worker() => {
+            output::note(
+                "in this sheet --again is for the rows without keys; to send a key to a second \
+                 worker, first run its row alone with --again",
+            );
+            Err(args.blame(Error::Spec { index, source }, |index| keyed[index]))
+        }
+        // The rehearsal of the whole sheet finds anything else.
+        _ => Ok(()),
+    }
 }
 
 async fn checked_sheet(client: &Client, args: &Batch) -> Result<Checked> {

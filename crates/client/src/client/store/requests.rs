@@ -35,13 +35,15 @@ impl Transaction<'_> {
     }
 
     /// Also cancels this home's other requests for the same key and work, which are the same job.
-    pub fn cancel(&mut self, job: JobId) -> Result<()> {
+    /// Returns the one whose answer counts: a twin, if this one was turned away.
+    pub fn cancel(&mut self, job: JobId) -> Result<JobId> {
         self.recall(job)?;
         let keyed =
             self.state().core.book().job(job).and_then(|it| Some((it.worker, it.key.clone()?)));
         keyed.into_iter().try_for_each(|(worker, key)| self.recall_key(worker, &key))?;
         let jobs = self.state().core.book().with_twins(job);
-        self.cancel_all(jobs)
+        let answering = jobs.last().copied().unwrap_or(job);
+        self.cancel_all(jobs).map(|()| answering)
     }
 
     fn cancel_all(&mut self, mut jobs: Vec<JobId>) -> Result<()> {

@@ -59,7 +59,7 @@ impl<D: Disk> Worker<D> {
 
     /// Whether the job's key may stand for another that has been consumed, or may yet be. A cancel
     /// spends even such a key.
-    fn may_be_misspelt(&mut self, job: JobId) -> Result<bool> {
+    pub(in crate::machine) fn may_be_misspelt(&mut self, job: JobId) -> Result<bool> {
         let Some(key) = self.key_of(job)? else { return Ok(false) };
         for (_, used) in self.spent_lookalikes(&key)? {
             let is_queued =
