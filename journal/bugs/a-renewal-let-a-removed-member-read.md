@@ -7,8 +7,11 @@ replaced, and the grant was renewed for the others. The mirrors then served them
 
 **Cause.** [The tag of a renewal](a-renewed-user-cannot-collect-while-the-worker-is-off.md) named a grant, and not who held it.
 
-**Fix.** The tag covers the holder's address, and a roster lists it only for the present key of a present holder.
+**Fix.** A reader's end has a second tag, of their address and the grant's person or group. A roster lists that only for the
+present key of a present holder, and the mirrors need both.
 
-**Cost.** About 18 bytes of the roster for each holder of each dated grant. Where that does not fit, renewals wait for the worker.
+**Tried.** One tag for each holder of each grant. Another model showed that 140 people on 70 workers left no room for any.
 
-**Test.** `testing/regressions/fleet/renewal-of-a-group-lets-a-removed-member-read.py`.
+**Cost.** About 10 bytes of the roster for each holder. Where that does not fit, renewals wait for the worker.
+
+**Tests,** in `testing/regressions/fleet/`: `renewal-of-a-group-lets-a-removed-member-read.py` and `renewal-is-ignored-in-a-large-fleet.py`.

@@ -78,9 +78,9 @@ pub struct Ends {
 pub struct End {
     #[n(0)]
     pub time_ms: u64,
-    /// The grant that lasts until then.
+    /// The grant that lasts until then, and the reader's hold on it.
     #[n(1)]
-    pub grant: GrantTag,
+    pub tags: [GrantTag; 2],
 }
 
 /// The present grants of the readers who may have had another.

@@ -154,7 +154,7 @@ impl<D: Disk> Mirror<D> {
         let Some(rules) = rules else { return Ok(None) };
         if let Some(ends) = &rules.ends
             && let Some(end) = ends.of(reader).filter(|end| end.time_ms <= now.wall_ms)
-            && !registers::has_renewed(&mut self.store, ends, end.grant, now.wall_ms)?
+            && !registers::has_renewed(&mut self.store, ends, end.tags, now.wall_ms)?
         {
             return Ok(None);
         }

@@ -49,11 +49,11 @@ pub fn has_removed<D: Disk>(
 pub fn has_renewed<D: Disk>(
     store: &mut Store<D>,
     ends: &Ends,
-    grant: GrantTag,
+    tags: [GrantTag; 2],
     time_ms: u64,
 ) -> Result<bool, Error> {
     let held = rosters(store, ends.fleet)?;
-    Ok(!held.is_empty() && held.iter().all(|(_, it)| it.renews(ends.version, grant, time_ms)))
+    Ok(!held.is_empty() && held.iter().all(|(_, it)| it.renews(ends.version, tags, time_ms)))
 }
 
 /// With their slots. The first is the one that the mirror votes for.

@@ -14,7 +14,7 @@ const UNREADABLE: FactId = 1;
 /// Random, so that administrators need not agree on it.
 pub type FactId = u64;
 
-/// Stands for one identity's share in a grant and its renewals, to a mirror, which must not learn
+/// Stands for a grant and its renewals, or for one who holds them, to a mirror, which must not learn
 /// whose they are.
 pub type GrantTag = u64;
 
@@ -256,23 +256,35 @@ impl Roster {
         self.0.values().filter_map(|fact| if let Fact::Grant(it) = fact { Some(it) } else { None })
     }
 
-    pub fn tag_of(&self, holder: Address, grant: &Grant) -> GrantTag {
-        let named = codec::encode(&(self.founder(), holder, &grant.to, &grant.worker));
-        let hash = Hash::labelled("sealrun/1/fleet/grant", &[&named]);
-        GrantTag::from_be_bytes(hash.0.as_chunks().0[0])
+    /// Those of the grant, and of this identity's being its person or in its group.
+    pub fn tags_of(&self, holder: Address, grant: &Grant) -> [GrantTag; 2] {
+        [self.grant_tag(grant), self.holder_tag(holder, &grant.to)]
     }
 
-    /// The end of each grant that may be the renewal of another, for those who hold it now.
+    /// The end of each grant that may be the renewal of another, and no end for each present holder.
     pub(super) fn ends(&self) -> BTreeMap<GrantTag, Option<u64>> {
-        let dated = Vec::from_iter(self.grants().filter(|grant| grant.given_ms.is_some()));
-        let members = HashSet::<_>::from_iter(self.memberships());
-        let mut ends = BTreeMap::new();
+        let dated = || self.grants().filter(|grant| grant.given_ms.is_some());
+        let mut ends = BTreeMap::from_iter(dated().map(|it| (self.grant_tag(it), it.expires_ms)));
+        let granted = HashSet::<_>::from_iter(dated().map(|grant| &*grant.to));
         for (Party { name, .. }, holder) in self.present(Kind::Person) {
-            let held =
-                dated.iter().filter(|it| it.to == *name || members.contains(&(&it.to, name)));
-            ends.extend(held.map(|grant| (self.tag_of(holder, grant), grant.expires_ms)));
+            let names = self.groups_of(name).into_iter().chain([name.as_str()]);
+            let held = names.filter(|to| granted.contains(to));
+            ends.extend(held.map(|to| (self.holder_tag(holder, to), None)));
         }
         ends
+    }
+
+    fn grant_tag(&self, grant: &Grant) -> GrantTag {
+        self.tag("sealrun/1/fleet/grant", (&grant.to, &grant.worker))
+    }
+
+    fn holder_tag(&self, holder: Address, to: &str) -> GrantTag {
+        self.tag("sealrun/1/fleet/holder", (holder, to))
+    }
+
+    fn tag(&self, label: &'static str, named: impl Encode<()>) -> GrantTag {
+        let hash = Hash::labelled(label, &[&codec::encode(&(self.founder(), named))]);
+        GrantTag::from_be_bytes(hash.0.as_chunks().0[0])
     }
 
     /// Each group, with one of its members.

@@ -164,11 +164,11 @@ impl SealedRoster {
         self.claims().is_some_and(|it| it.admins.iter().any(|it| it.address == admin && it.removed))
     }
 
-    /// Whether it is later than that version, and has the grant last beyond that time.
-    pub fn renews(&self, version: u64, grant: GrantTag, time_ms: u64) -> bool {
+    /// Whether it is later than that version, and has each tag last beyond that time.
+    pub fn renews(&self, version: u64, tags: [GrantTag; 2], time_ms: u64) -> bool {
         let ends = self.claims().filter(|it| it.version > version).and_then(|it| it.ends);
-        let end = ends.and_then(|mut ends| ends.remove(&grant));
-        end.is_some_and(|end| end.is_none_or(|end_ms| time_ms < end_ms))
+        let lasts = |end: &Option<u64>| end.is_none_or(|end_ms| time_ms < end_ms);
+        ends.is_some_and(|ends| tags.iter().all(|tag| ends.get(tag).is_some_and(lasts)))
     }
 
     /// Whether its signer is in office, as far as a mirror that holds these for the fleet can tell.

@@ -245,7 +245,7 @@ impl Planner<'_> {
         let useful =
             grants.filter(|it| within(Some(it.tasks.clone()), account.limit.as_deref()).is_some());
         let last = useful.max_by_key(|grant| grant.expires_ms.unwrap_or(u64::MAX))?;
-        Some(End { time_ms: last.expires_ms?, grant: self.roster.tag_of(person.address()?, last) })
+        Some(End { time_ms: last.expires_ms?, tags: self.roster.tags_of(person.address()?, last) })
     }
 
     /// Of all the person's entries. The first is nobody's. 0.2.0 gave it their name between two identities.

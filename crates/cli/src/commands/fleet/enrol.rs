@@ -39,7 +39,9 @@ pub async fn enrol(
     let used = sealrun_client::use_ticket(&link, &ticket, worker.clone()).await;
     let replica =
         used.with_context(|| format!("{} has not joined; run this again with it", dir.display()))?;
-    if is_new && let Err(why) = sealrun_client::declare_unused(&link, &replica, worker).await {
+    if !sealrun_worker::has_run(dir)
+        && let Err(why) = sealrun_client::declare_unused(&link, &replica, worker).await
+    {
         output::note(format_args!("new workers' reagents wait until it has run, since {why}"));
     }
     if let Some(ca) = new_ca {

@@ -89,7 +89,7 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn begin_check(&mut self) -> Result {
-        if !mem::replace(&mut self.claims().upload.is_checked, true) && self.has_uploaded_keys() {
+        if self.has_uploaded_keys() && !mem::replace(&mut self.claims().upload.is_checked, true) {
             // Mirrors that all went back, or a sole one that did, lack the newest keys first.
             let mut newest = Vec::new();
             for key in self.ledger_in_order().into_iter().take(KEYS_PER_ROUND) {
@@ -175,6 +175,8 @@ impl<D: Disk> Worker<D> {
         let unmarked = roster.present(Kind::Worker).filter(|(_, it)| !seen[0].contains_key(it));
         claims.upload.unmarked = unmarked.map(|(worker, _)| worker.name.clone()).collect();
         claims.upload.open -= 1;
+        // The mirrors have lost this upload while it waited.
+        claims.upload.run.take_if(|_| !seen[0].contains_key(&self.identity.address()));
     }
 
     /// By the entry that says what became of each, so that every entry is read about once.
