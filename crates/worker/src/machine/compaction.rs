@@ -32,6 +32,8 @@ const CARRY_BYTES: u64 = 64 << 10;
 const KEPT_BYTES: u64 = 128 << 10;
 /// An idle worker writes so many in a day. A trim's own entry is larger, so it waits for them all.
 const IDLE_ENTRIES: u64 = 24;
+/// More than a trim's own entry. What has been carried is in the log twice until the trim.
+const TRIM_BYTES: u64 = 8 << 10;
 /// Of one name, that have ended.
 const KEPT_GRANTS: u64 = 16;
 /// How long a trim waits for the mirrors' blob stores once the journal is short of space.
@@ -130,7 +132,9 @@ impl<D: Disk> Worker<D> {
             self.record(Record::Floor(run.floor_ms))?;
         }
         self.compaction.done_to = run.next;
-        let is_worthwhile = run.has_met_jobs || run.next >= self.journal.first_seq() + IDLE_ENTRIES;
+        let is_worthwhile = run.has_met_jobs
+            || run.carried_bytes >= TRIM_BYTES
+            || run.next >= self.journal.first_seq() + IDLE_ENTRIES;
         let has_carried_enough = run.carried_bytes >= CARRY_BYTES && run.pause.is_none();
         if run.next == run.upto && is_worthwhile || has_carried_enough {
             self.trim_soon(run.next)?;

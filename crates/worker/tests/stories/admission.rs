@@ -226,6 +226,22 @@ fn a_deadline_that_is_years_away_keeps_no_refusal_and_only_the_id_of_a_cancel() 
 }
 
 #[test]
+fn what_is_carried_of_dropped_jobs_is_not_kept_twice() {
+    let mut bench = Bench::new();
+    let far = |request: &mut Request| request.deadline_ms += 100 * 365 * 24 * 3600 * 1000;
+    let cancels = (0..500).map(|_| ClientMessage::Cancel(bench.request(OWNER, "echo", far)));
+    let cancels = Vec::from_iter(cancels);
+    bench.ask_all(OWNER, cancels);
+    bench.pass(crate::bench::DAY * 9);
+    for hour in 0..24 * 16 {
+        let before = bench.worker.status().journal.bytes;
+        bench.pass(HOUR);
+        let grown = bench.worker.status().journal.bytes.saturating_sub(before);
+        assert!(grown < 16_000, "it grew by {grown} bytes in hour {hour}");
+    }
+}
+
+#[test]
 fn a_request_waits_while_only_the_workers_clock_has_passed_its_deadline() {
     let year_ms = 365 * 24 * 3_600_000;
     for is_taken_back in [true, false] {
