@@ -16,7 +16,7 @@ has been reported cannot be doubted later. `linger` says that idle processes can
 
 | Accident | What is noticed now | Cost | What is left |
 |---|---|---|---|
-| A file is put back | When a backup reads the tripwire, the shim watches the job's 128 newest files. One that is then written or replaced, yet dated before the backup, was put back. The change time alone would not do: `chmod -R` moves it. | A task that undoes a change to its own file, with the old time, after a backup, is `interrupted`. | A plain `cp`, a snapshot, or a write by the task before the shim's next look. These are calls that a task makes too. |
+| A file is put back | When a backup reads the tripwire, the shim watches the job's 128 newest files. One that is then written or replaced, yet dated before the backup, was put back. The change time alone would not do: `chmod -R` moves it. | A task that puts back its own file with its time, after a backup, [is `interrupted`](a-backup-interrupts-a-run.md). | A plain `cp`, a snapshot, or a write by the task before the shim's next look. These are calls that a task makes too. |
 | The folder is renamed | The job is `interrupted`, unless its task lists `outputs` or has since written a result, which shows that it uses relative paths. | A task that had written all its files before the rename, or writes none, is `interrupted`. | A task that uses both kinds of path and ignores errors. A failed lookup leaves no trace. |
 | A detached process is killed | SIGKILL is not excused for a process that the shim has seen alive without its parent, unless the task sets `linger` and the process had no result open. A killed group, as with `timeout -s KILL`, is never seen so. | A task that ends its own daemon by SIGKILL needs `linger`. | SIGTERM, by which tasks stop their loggers, and a kill within a second of detaching. |
 | `linger` stops a writer | A process in a timed sleep has more to do, so stopping it fails the job. A bare `sleep` is excepted. | A polling loop that is left running fails its job, even with `linger`. | A writer that waits for input. So does every daemon. |

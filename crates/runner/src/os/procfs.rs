@@ -54,7 +54,10 @@ impl Activity {
         let Some(thread) = live_thread(pid) else { return };
         // Nothing follows a `sleep` that no script waits for.
         let is_last_step = status.name == "sleep" && status.parent == u64::from(std::process::id());
-        self.is_pausing |= !is_last_step && threads(pid).any(|it| is_pausing(&it));
+        // A server that waits for input may have a thread that sleeps between chores for ever.
+        let awaits_threads = system_call(&thread).0 == Some(libc::SYS_futex);
+        self.is_pausing |= !is_last_step && is_pausing(&thread)
+            || awaits_threads && threads(pid).any(|it| is_pausing(&it));
         self.names.insert(status.name);
         for link in fs::read_dir(thread.join("fd")).into_iter().flatten().flatten() {
             // The link's own mode says how the file was opened.
@@ -74,14 +77,19 @@ impl Activity {
 }
 
 fn is_pausing(thread: &Path) -> bool {
-    let call = fs::read_to_string(thread.join("syscall")).unwrap_or_default();
-    let call = Vec::from_iter(call.split(' '));
-    match call[0].parse() {
-        Ok(libc::SYS_nanosleep | libc::SYS_clock_nanosleep) => true,
+    match system_call(thread) {
+        (Some(libc::SYS_nanosleep | libc::SYS_clock_nanosleep), _) => true,
         // A wait for no descriptor, as in the `sleep` of Python before 3.11.
-        Ok(libc::SYS_pselect6) => call.get(1) == Some(&"0x0"),
+        (Some(libc::SYS_pselect6), descriptors) => descriptors == "0x0",
         _ => false,
     }
+}
+
+/// The one that it is blocked in, and the first argument.
+fn system_call(thread: &Path) -> (Option<libc::c_long>, String) {
+    let call = fs::read_to_string(thread.join("syscall")).unwrap_or_default();
+    let mut words = call.split(' ');
+    (words.next().and_then(|it| it.parse().ok()), words.next().unwrap_or_default().into())
 }
 
 pub(super) fn open_folders(pid: Pid) -> impl Iterator<Item = FileId> {

@@ -138,8 +138,8 @@ fn a_file_that_is_put_back_from_a_backup_is_noticed() {
         ("cp -p $COPY $FILE", true),
         ("cp -p $COPY $FILE.new; mv $FILE.new $FILE", true),
         // Its length stays as it is.
-        ("cp -p same $COPY; echo 2 >same; sleep 5; cp -p $COPY same", true),
-        ("cp -p same $COPY; cp -p $COPY same; gzip same; gunzip same", false),
+        ("cp -p same $COPY; echo 2 >same; cp -p $COPY same", true),
+        ("cp -p same $COPY; rm same; cp -p $COPY same", true),
         ("chmod -R a+r .; ln same other; rm other; : >>same; mv same x; mv x same", false),
     ];
     for (restore, is_noticed) in restores {
