@@ -109,7 +109,7 @@ pub fn lookalikes(key: &str) -> Vec<String> {
     if typed != own {
         all.extend(paddings(&typed, '.'));
     }
-    if typed.contains(',') {
+    if typed.contains(',') && has_marks(&typed) {
         all.extend(paddings(&typed, ','));
     }
     all.sort_by_key(|(_, zeros)| *zeros);
@@ -485,7 +485,7 @@ mod tests {
             assert!(alike(a)(&b.to_lowercase()) && alike(a)(a), "{a} and {b}");
             assert!(lookalikes(a).iter().all(|other| stem(other) == stem(a)), "{a}");
         }
-        assert!(is_like("007.0", "7"));
+        assert!(is_like("007.0", "7") && !is_like("A,1", "A,1") && is_like("A,1", "A,01"));
         assert!(lookalikes("01.10-01.10-01.10-01.10").len() < crate::claims::MAX_NAMES / 2);
         for (a, b) in [("1", "10"), ("1.1", "11"), ("1.01", "1.1"), ("7", "7"), ("FC", "FC0")] {
             assert!(!is_like(a, b) && !is_like(b, a) && alike(a)(b) == (a == b), "{a} and {b}");

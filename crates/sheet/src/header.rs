@@ -1,6 +1,6 @@
 //! Finds the table in a text: its separator, its header, and its section if the text has sections.
 
-use std::cell::LazyCell;
+use std::{cell::LazyCell, collections::HashSet};
 
 use super::{Columns, Problem, columns::is_alike, is_comment};
 
@@ -11,6 +11,8 @@ const MAX_TITLE_ROWS: usize = 1000;
 const MAIN_SECTIONS: [&str; 2] = ["Data", "BCLConvert_Data"];
 /// The last words of the names of Illumina's sections.
 const SECTION_KINDS: [&str; 5] = ["Data", "Settings", "Header", "Reads", "Manifests"];
+/// Sections whose short lines are no samples.
+const NOTES: [&str; 4] = ["note", "notes", "comment", "comments"];
 
 #[derive(Clone)]
 pub struct Record {
@@ -26,6 +28,13 @@ pub struct Table {
     section: Option<String>,
     /// The row that names its section, or 0.
     start: usize,
+}
+
+/// A later data section, which may hold more samples or more about the same ones.
+struct Plate {
+    /// Those whose headings the table has too, and what the table's rows have under them.
+    columns: Vec<usize>,
+    known: HashSet<Vec<String>>,
 }
 
 /// What tells a header from other rows.
@@ -80,7 +89,7 @@ impl Table {
     pub fn label(&self, text: &str, wanted: &Wanted) -> Option<[usize; 2]> {
         self.section.as_ref()?;
         let below = records(text, self.separator).skip_while(|it| it.number <= self.header.number);
-        let (mut label, mut is_plate) = (None, false);
+        let (mut label, mut plate, mut is_notes) = (None, None::<Plate>, false);
         // The columns that every job fills.
         let filled = LazyCell::new(|| {
             let mut columns = Vec::from_iter(0..self.header.cells.len());
@@ -89,9 +98,9 @@ impl Table {
             }
             columns
         });
-        let is_like_a_job = |record: &Record| {
+        let is_like_a_job = |record: &Record, is_notes: bool| {
             record.fills(self.header.filled())
-                || !filled.is_empty() && filled.iter().all(|&at| record.has_cell(at))
+                || !is_notes && !filled.is_empty() && filled.iter().all(|&at| record.has_cell(at))
         };
         for record in below.filter(|it| it.first().is_some() && !it.is_comment()) {
             if let Some(name) = record.section() {
@@ -99,21 +108,38 @@ impl Table {
                 let is_known = SECTION_KINDS.iter().any(|it| is_alike(it, kind));
                 let is_data = wanted.columns.section.is_none() && wanted.is_data(name);
                 label = (is_data || !is_known).then_some((record.number, is_data));
-                is_plate = false;
+                (plate, is_notes) = (None, NOTES.iter().any(|it| is_alike(it, kind)));
             } else if let Some((number, is_data)) = label {
                 let named = || self.header.headings().filter(|it| !it.is_empty());
                 // Another table of the same samples has a header of its own.
-                if is_data && !is_plate && named().any(|it| record.has(it)) {
-                    let is_same = named().all(|it| record.has(it))
-                        && (self.header.filled() > 1 || record.filled() == 1);
-                    is_plate = is_same || self.header.has("key") && record.has("key");
-                    label = label.filter(|_| is_plate);
-                } else if is_plate || is_like_a_job(&record) {
+                if is_data && plate.is_none() && named().any(|it| record.has(it)) {
+                    let has_keys = self.header.has("key") && record.has("key");
+                    let may_be_plate = has_keys
+                        || named().all(|it| record.has(it))
+                            && (self.header.filled() > 1 || record.filled() == 1);
+                    plate = may_be_plate.then(|| self.plate(text, &record));
+                    label = label.filter(|_| may_be_plate);
+                } else if plate
+                    .as_ref()
+                    .map_or_else(|| is_like_a_job(&record, is_notes), |it| it.is_new(&record))
+                {
                     return Some([number, record.number]);
                 }
             }
         }
         None
+    }
+
+    /// Under the very same header, every row is another job.
+    fn plate(&self, text: &str, header: &Record) -> Plate {
+        let shared = self.header.headings().enumerate().filter_map(|(own, name)| {
+            let theirs = header.headings().position(|it| !it.is_empty() && is_alike(it, name));
+            Some((own, theirs?))
+        });
+        let (own, columns): (Vec<_>, Vec<_>) = shared.unzip();
+        let differs = columns.len() < header.filled().max(self.header.filled());
+        let known = self.rows(text).filter(|_| differs).map(|row| row.cells_in(&own)).collect();
+        Plate { columns, known }
     }
 
     /// A row that looks like a job, under a header of its own before the first section.
@@ -127,7 +153,17 @@ impl Table {
     }
 }
 
+impl Plate {
+    fn is_new(&self, record: &Record) -> bool {
+        !self.known.contains(&record.cells_in(&self.columns))
+    }
+}
+
 impl Record {
+    fn cells_in(&self, columns: &[usize]) -> Vec<String> {
+        columns.iter().map(|&at| self.cells.get(at).cloned().unwrap_or_default()).collect()
+    }
+
     pub fn is_comment(&self) -> bool {
         self.first().is_some_and(is_comment)
     }

@@ -36,8 +36,10 @@ pub enum Rerun {
 pub struct Series {
     /// For each row without a key, the tag under which the client keeps its job.
     pub intents: Vec<Option<[u8; 32]>>,
-    /// For each such row, its series' name for it, and how many replicates are above it.
-    replicates: Vec<Option<(Hash, u64)>>,
+    /// For each such row, its name and how many replicates are above it.
+    replicates: Vec<Option<Replicate>>,
+    /// For each name, the series of each replicate.
+    homes: HashMap<Hash, Vec<Hash>>,
     kin: Vec<Hash>,
     /// It was found by its path or its rows.
     pub is_known: bool,
@@ -91,8 +93,15 @@ impl Series {
         rng: &mut Rng,
     ) -> Result<Self> {
         if rows.iter().all(|row| row.key.is_some()) {
-            let (replicates, kin, is_known, mark) = Default::default();
-            return Ok(Self { intents: vec![None; rows.len()], replicates, kin, is_known, mark });
+            let (replicates, homes, kin, is_known, mark) = Default::default();
+            return Ok(Self {
+                intents: vec![None; rows.len()],
+                replicates,
+                homes,
+                kin,
+                is_known,
+                mark,
+            });
         }
         let dir = home.child("sheets-1");
         let all = as_first_written(&*dir, rows)?;
@@ -107,22 +116,39 @@ impl Series {
         let place = |it: Replicate| (*adopted.get(&name_of(it)).unwrap_or(&series), it.0);
         let works = as_run(&*dir, rows, replicates.into_iter().map(|it| it.map(place)).collect())?;
         let (mut intents, mut replicates) = (Vec::new(), Vec::new());
+        let mut homes = HashMap::<_, Vec<_>>::new();
         for place in works {
-            // Identical rows are replicates, each with its own job.
-            let above =
-                place.map(|it| *seen.entry(it).and_modify(|count| *count += 1).or_default());
-            let replicate = place.map(|(_, work)| work).zip(above);
-            intents.push(place.zip(replicate).map(|((series, _), it)| intent(series, it)));
-            replicates.push(replicate);
+            intents.push(place.map(|(series, work)| {
+                // Identical rows are replicates, each with its own job.
+                let above =
+                    *seen.entry((series, work)).and_modify(|count| *count += 1).or_default();
+                intent(series, (work, above))
+            }));
+            replicates.push(place.map(|(series, work)| {
+                let homes = homes.entry(work).or_default();
+                homes.push(series);
+                (work, homes.len() - 1)
+            }));
         }
-        let kin = Vec::from_iter(lists(&*dir, series, "kin")?.into_iter().map(|[it]| it));
-        Ok(Self { intents, replicates, kin, is_known, mark: Some((dir, mark(series))) })
+        let mut kin = lists(&*dir, series, "kin")?;
+        // Rows that `--again` has yet to send must not get the jobs that it replaces.
+        if !kin.is_empty() && dir.open(&mark(series)).is_ok() {
+            kin = &kin - &lists(&*dir, series, "replaced")?;
+        }
+        let kin = Vec::from_iter(kin.into_iter().map(|[it]| it));
+        Ok(Self { intents, replicates, homes, kin, is_known, mark: Some((dir, mark(series))) })
     }
 
     /// The row's tags in the other series in which it may have run with its present input files.
     pub fn other_intents(&self, index: usize) -> Vec<[u8; 32]> {
-        let Some(&Some(replicate)) = self.replicates.get(index) else { return Vec::new() };
-        self.kin.iter().map(|series| intent(*series, replicate)).collect()
+        let Some(&Some((work, above))) = self.replicates.get(index) else { return Vec::new() };
+        let homes = &self.homes[&work];
+        // The replicates that were adopted from a series have its first jobs.
+        let tag = |kin: &Hash| {
+            let adopted_below = homes[above..].iter().filter(|it| *it == kin).count();
+            intent(*kin, (work, above + adopted_below))
+        };
+        self.kin.iter().filter(|kin| **kin != homes[above]).map(tag).collect()
     }
 
     /// Lets `--again` begin another.
@@ -134,8 +160,8 @@ impl Series {
     }
 }
 
-fn intent(series: Hash, (work, above): (Hash, u64)) -> [u8; 32] {
-    Hash::labelled("sealrun/1/sheet/intent", &[&series.0, &work.0, &above.to_be_bytes()]).0
+fn intent(series: Hash, (work, above): Replicate) -> [u8; 32] {
+    Hash::labelled("sealrun/1/sheet/intent", &[&series.0, &work.0, &(above as u64).to_be_bytes()]).0
 }
 
 /// A row is known by the hash of its text, unless an earlier sheet meant the same in other words.
@@ -282,6 +308,10 @@ fn find(
     }
     let pairs = pasted.iter().flat_map(|(replicate, from)| [name_of(*replicate).0, from.0]);
     add_list(dir, series, "adopted", Vec::from_iter(pairs).as_flattened())?;
+    if let Some(replaced) = of_path.filter(|_| rerun == Rerun::Again) {
+        let all = lists(dir, replaced, "replaced")?.into_iter().chain([[replaced]]);
+        add_list(dir, series, "replaced", Vec::from_iter(all.map(|[it]| it.0)).as_flattened())?;
+    }
     if doubt.is_some() || of_path != Some(series) {
         let close = earlier.iter().filter(|it| it.is_close_version);
         let kin = close.flat_map(|it| &it.all_series);

@@ -53,7 +53,7 @@ pub struct Spec {
     /// A name that only this home knows, for resuming a batch without keys. Submitting it again
     /// leads to the same job, unless that was refused.
     pub intent: Option<[u8; 32]>,
-    /// If that has no job with these input files, the first of these that has one is used.
+    /// If that has no job with these input files, the one of these with the newest such job is used.
     pub other_intents: Vec<[u8; 32]>,
 }
 
@@ -383,13 +383,14 @@ impl Client {
             return Ok(new);
         }
         self.transact(move |transaction| {
-            for tag in pairs.into_iter().flat_map(|[plain, with_bits]| [with_bits, plain]) {
-                transaction.recall_tagged(tag)?;
-                if transaction.state().core.book().tagged(tag).next().is_some() {
-                    return Ok(tag);
-                }
-            }
-            Ok(new)
+            pairs.iter().flatten().try_for_each(|tag| transaction.recall_tagged(*tag))?;
+            let state = transaction.state();
+            let jobs = |tag: Hash| state.core.book().tagged(tag).map(move |(_, it)| (tag, it));
+            let own = pairs[0].into_iter().rev().flat_map(jobs).next();
+            let others = pairs[1..].iter().flatten().flat_map(|tag| jobs(*tag));
+            let newest =
+                || others.filter(|(_, it)| !it.is_turned_away()).max_by_key(|(_, it)| it.made_ms);
+            Ok(own.or_else(newest).map_or(new, |(tag, _)| tag))
         })
         .await
     }
