@@ -301,19 +301,22 @@ impl<D: Disk> Worker<D> {
         Ok(if self.may_mean_another(cancel, job)? {
             Some("its key may stand for another number than that job's, so it does not stop it")
         } else {
-            self.is_later(job, cancel)?.then_some(
-                "this cancel had expired before that job was accepted, and does not stop it",
-            )
+            self.is_later(job, cancel)?
+                .then_some("this cancel is too old for that job, and does not stop it")
         })
     }
 
-    /// Whether this job is unfinished, and was accepted only once that request had expired.
+    /// Whether this job is unfinished, and was accepted only once that cancel had expired, or may have
+    /// a key that was freed after it was made.
     fn is_later(&mut self, job: JobId, request: &Request) -> Result<bool> {
         let known = self.state.jobs.get(&job).filter(|it| !it.phase.is_final());
-        let Some(&known) = known.filter(|_| self.state.has_passed(request.deadline_ms)) else {
+        let expired_ms = Some(request.deadline_ms).filter(|&ms| self.state.has_passed(ms));
+        let Some((&known, from_ms)) =
+            known.zip(self.made_before_forgetting(request).or(expired_ms))
+        else {
             return Ok(false);
         };
-        Ok(self.accepted(job, known)?.time_ms()? >= request.deadline_ms)
+        Ok(self.accepted(job, known)?.time_ms()? >= from_ms)
     }
 
     /// Whether a reagent's key, such as `40.000`, leads to the job of `40` but may stand for `40000`.
@@ -337,12 +340,22 @@ impl<D: Disk> Worker<D> {
             _ if request.epoch != self.journal.epoch() && !outlasts_epoch() => {
                 "the worker has lost the journal that this request was made for"
             }
+            None if self.made_before_forgetting(request).is_some() => {
+                "keys have been forgotten since this cancel was made, so it spends none; repeat it if it is still meant"
+            }
             _ if self.may_have_dropped(job, request.deadline_ms) => {
                 "the request is older than the worker's records"
             }
             _ => return None,
         };
         Some(Verdict::Unknown(why.into()))
+    }
+
+    /// When a cancel by key was made, if keys have been forgotten since. It may be meant for a job of theirs.
+    fn made_before_forgetting(&self, request: &Request) -> Option<u64> {
+        let made_ms = request.deadline_ms.saturating_sub(MAX_LIFETIME_MS);
+        (request.action == Action::CancelKey && self.state.forgot_ms > Some(made_ms))
+            .then_some(made_ms)
     }
 
     pub(super) fn may_have_dropped(&self, job: JobId, deadline_ms: u64) -> bool {

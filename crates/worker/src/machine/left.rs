@@ -44,8 +44,8 @@ pub struct Left {
     /// How many keys were spent when those were last looked at.
     keys_spent: usize,
     /// Cancels by key that have expired, or whose keys somebody else has, cannot spend them. They are
-    /// answered last, and until then cancel each left request of their user for that key.
-    deferred: Vec<((Address, Family), Undecided)>,
+    /// answered after their user's left requests for that key, and cancel those.
+    deferred: Vec<Undecided>,
     /// Those that have found their keys taken, and have yet to join them.
     beaten: BTreeSet<JobId>,
     due: VecDeque<Undecided>,
@@ -71,6 +71,8 @@ struct Undecided {
     job: JobId,
     wish: Wish,
     inputs: Option<BlobId>,
+    /// The user and the key of a request.
+    key: Option<(Address, Family)>,
 }
 
 impl Left {
@@ -93,6 +95,12 @@ impl Left {
             Wish::Cancel(_) | Wish::CancelId(_) => self.cancels.push_back(undecided),
             Wish::Announce(..) | Wish::Submit(_) => self.due.push_back(undecided),
         }
+    }
+
+    /// The users and keys of the requests to run that are undecided.
+    fn keys_asked(&self) -> impl Iterator<Item = (Address, Family)> {
+        let all = self.due.iter().chain(&self.waiting);
+        all.filter(|it| matches!(it.wish, Wish::Submit(_))).filter_map(|it| it.key)
     }
 
     fn has_recorded_cancels(&self) -> bool {
@@ -128,15 +136,16 @@ impl<D: Disk> Worker<D> {
                 self.left.lapsed.push(undecided);
                 continue;
             }
-            match self.unspendable_key(&undecided)? {
-                Some(key) => self.left.deferred.push((key, undecided)),
-                None => self.try_wish(undecided)?,
+            match self.cannot_spend(&undecided)? {
+                true => self.left.deferred.push(undecided),
+                false => self.try_wish(undecided)?,
             }
         }
-        if self.has_decided_left_requests() && self.has_obeyed_left_cancels(0) && self.can_record()
-        {
-            let mut deferred = mem::take(&mut self.left.deferred).into_iter();
-            deferred.try_for_each(|(_, undecided)| self.try_wish(undecided))?;
+        if !self.left.deferred.is_empty() && self.has_obeyed_left_cancels(0) && self.can_record() {
+            let asked = BTreeSet::from_iter(self.left.keys_asked());
+            let is_due = |it: &mut Undecided| it.key.is_none_or(|key| !asked.contains(&key));
+            let due = Vec::from_iter(self.left.deferred.extract_if(.., is_due));
+            due.into_iter().try_for_each(|undecided| self.try_wish(undecided))?;
         }
         // A change of members may be what gives the journal room again.
         let is_done = self.left.has_recorded_cancels() || !self.can_record();
@@ -161,10 +170,6 @@ impl<D: Disk> Worker<D> {
         cancels.is_empty() && lapsed.is_empty() && self.journal.has_read_left(entry)
     }
 
-    fn has_decided_left_requests(&self) -> bool {
-        self.left.due.is_empty() && self.left.waiting.is_empty() && self.journal.has_read_left(0)
-    }
-
     /// Whether a request whose key somebody else has must wait, as a left cancel by that key does.
     /// Its user may have left other work under it.
     pub(super) fn defers_cancel(&mut self, job: JobId, request: &Request) -> bool {
@@ -173,8 +178,10 @@ impl<D: Disk> Worker<D> {
             let is_unread = self.journal.has_left_to_take() || !self.journal.has_read_left(0);
             return request.action == Action::CancelKey && is_unread;
         }
-        let defers = !self.has_decided_left_requests();
-        if defers && !self.left.deferred.iter().any(|(_, it)| it.job == job) {
+        let key = request.key.as_ref().map(|key| (request.user, Family::of(key)));
+        let is_asked = self.left.keys_asked().any(|it| Some(it) == key);
+        let defers = is_asked || !self.journal.has_read_left(0);
+        if defers && !self.left.deferred.iter().any(|it| it.job == job) {
             self.left.beaten.insert(job);
         }
         defers
@@ -189,8 +196,8 @@ impl<D: Disk> Worker<D> {
         let Some(letter) = letter.flatten() else { return self.journal.drop_left(id) };
         let (mut verifier, mut undecided, mut cancels) = (Verifier::new(user), 0, BTreeSet::new());
         for wish in letter.wishes {
-            let (job, inputs) = match &wish {
-                Wish::Announce(job, _) | Wish::CancelId(job) => (*job, None),
+            let (job, inputs, key) = match &wish {
+                Wish::Announce(job, _) | Wish::CancelId(job) => (*job, None, None),
                 Wish::Submit(signed) | Wish::Cancel(signed) => {
                     let request = Request::verify(signed, &mut verifier, self.identity.address());
                     // Only a fenced copy can lack a genuine grant, and no mirror obeys that one.
@@ -203,11 +210,12 @@ impl<D: Disk> Worker<D> {
                     };
                     let Some(request) = request.ok().filter(is_granted) else { continue };
                     let inputs = request.inputs.as_ref().and_then(Payload::blob);
-                    (request.job(), inputs.map(|blob| blob.id))
+                    let key = request.key.as_ref().map(|key| (request.user, Family::of(key)));
+                    (request.job(), inputs.map(|blob| blob.id), key)
                 }
             };
             cancels.extend(matches!(wish, Wish::Cancel(_)).then_some(job));
-            self.left.push(Undecided { item: id, job, wish, inputs });
+            self.left.push(Undecided { item: id, job, wish, inputs, key });
             undecided += 1;
         }
         if undecided == 0 {
@@ -219,9 +227,9 @@ impl<D: Disk> Worker<D> {
             .insert(id, Open { user, mailbox: letter.mailbox, undecided, cancels, until });
     }
 
-    /// The user and the key of a cancel by key that cannot spend it, and has no job to cancel yet.
-    fn unspendable_key(&mut self, it: &Undecided) -> Result<Option<(Address, Family)>> {
-        let Wish::Cancel(signed) = &it.wish else { return Ok(None) };
+    /// Whether it is a cancel by key that cannot spend its key, and has no job to cancel yet.
+    fn cannot_spend(&mut self, it: &Undecided) -> Result<bool> {
+        let Wish::Cancel(signed) = &it.wish else { return Ok(false) };
         let Request { action, key, user, deadline_ms, .. } = codec::decode(&signed.body)?;
         let is_expired = action == Action::CancelKey && self.state.has_passed(deadline_ms);
         let is_beaten = self.left.beaten.remove(&it.job);
@@ -230,9 +238,8 @@ impl<D: Disk> Worker<D> {
             !self.state.jobs.contains_key(&it.job) && !self.may_have_dropped(it.job, deadline_ms);
         let grant =
             self.state.grant_of(user).filter(|_| is_new && (is_expired || is_beaten)).cloned();
-        let Some((grant, key)) = grant.zip(key) else { return Ok(None) };
-        let has_job = matches!(self.spent(&grant, &key, None, None)?, Some(Spent::Own(_)));
-        Ok((!has_job).then(|| (user, Family::of(&key))))
+        let Some((grant, key)) = grant.zip(key) else { return Ok(false) };
+        Ok(!matches!(self.spent(&grant, &key, None, None)?, Some(Spent::Own(_))))
     }
 
     /// A copy of a cancel by key may have come through the relay first, and been refused as expired.
@@ -262,15 +269,6 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    fn has_deferred_cancel(&self, signed: &Signed) -> Result<bool> {
-        if self.left.deferred.is_empty() {
-            return Ok(false);
-        }
-        let Request { key, user, .. } = codec::decode(&signed.body)?;
-        let key = key.map(|key| (user, Family::of(&key)));
-        Ok(self.left.deferred.iter().any(|(of, _)| Some(*of) == key))
-    }
-
     fn try_wish(&mut self, undecided: Undecided) -> Result {
         let id = undecided.item;
         if !self.is_decided(&undecided)? && self.now.tick < self.left.items[&id].until {
@@ -292,7 +290,10 @@ impl<D: Disk> Worker<D> {
     }
 
     /// Does what the user's own message would.
-    fn is_decided(&mut self, Undecided { item, job, wish, inputs }: &Undecided) -> Result<bool> {
+    fn is_decided(
+        &mut self,
+        Undecided { item, job, wish, inputs, key: of_key }: &Undecided,
+    ) -> Result<bool> {
         let Open { user: key, mailbox, .. } = self.left.items[item];
         let caller = Caller { session: NO_SESSION, user: key.address() };
         let is_own = |worker: &Self| worker.state.job_of(caller.user, job).is_some();
@@ -312,7 +313,8 @@ impl<D: Disk> Worker<D> {
             Wish::Announce(..) => {}
             Wish::Submit(_) if self.state.jobs.contains_key(job) => {}
             Wish::Submit(signed) => {
-                self.submit(caller, signed.clone(), self.has_deferred_cancel(signed)?)?;
+                let cancel = self.left.deferred.iter().any(|it| it.key == *of_key);
+                self.submit(caller, signed.clone(), cancel)?;
                 if let Some(blob) = inputs.filter(|_| self.uploads.get(*job).is_some()) {
                     let tray = tray(self.identity.address(), caller.user);
                     self.effects.push_back(Effect::Blobs(Call::Left(blob, tray)));
