@@ -17,6 +17,8 @@ use std::{collections::BTreeMap, mem, time::Duration};
 const NOISE_MS: u64 = 2000;
 /// After a jump of this machine's clock, the mirrors' are read again well within this.
 const SETTLING: Duration = Duration::from_secs(3);
+/// A clock that was wrong at boot is usually put right within this.
+const CORRECTION: Duration = Duration::from_secs(30);
 /// The longest step on one mirror's word alone.
 const DRIFT_MS: u64 = 15 * 60 * 1000;
 /// Keeps a lie from making worker time overflow.
@@ -33,6 +35,7 @@ pub struct Time {
 /// The last jump ahead of this machine's clock.
 struct Jump {
     to_ms: u64,
+    seen_at: Duration,
     /// From before it.
     leads: BTreeMap<Address, i64>,
     /// How much of it most mirrors' clocks have never shown.
@@ -63,12 +66,13 @@ impl<D: Disk> Worker<D> {
         median(&mut Vec::from_iter(self.journal.mirror_clocks(self.now).map(|(_, ms)| ms)))
     }
 
-    /// Whether only a jump that no mirror has seen, and that may yet be taken back, has passed it.
+    /// Whether only a recent jump that no mirror has seen, and that may yet be taken back, has passed it.
     pub(super) fn may_be_early_for(&self, deadline_ms: u64) -> bool {
         let jumps = self.state.clock.last_jump().zip(self.time.jump.as_ref());
-        jumps.is_some_and(|(Skip { to_ms, len_ms }, Jump { denied_ms, .. })| {
+        jumps.is_some_and(|(Skip { to_ms, len_ms }, Jump { denied_ms, seen_at, .. })| {
             let time_ms = self.state.clock.time_ms().saturating_sub(len_ms.min(*denied_ms));
-            (time_ms + 1..to_ms).contains(&deadline_ms)
+            self.now.tick < *seen_at + CORRECTION
+                && (time_ms + 1..to_ms).contains(&deadline_ms)
                 && self.state.has_passed(deadline_ms)
                 && self.mirrors_clock().is_some_and(|it| it < deadline_ms)
         })
@@ -107,7 +111,12 @@ impl<D: Disk> Worker<D> {
     /// Unless the journal has it already.
     fn wrong_skip(&mut self) -> Option<Skip> {
         let Skip { to_ms, len_ms } = self.state.clock.retracted()?;
-        let new = || Jump { to_ms, leads: self.state.leads.clone(), denied_ms: u64::MAX };
+        let new = || Jump {
+            to_ms,
+            seen_at: self.now.tick,
+            leads: self.state.leads.clone(),
+            denied_ms: u64::MAX,
+        };
         let mut jump = self.time.jump.take().filter(|it| it.to_ms == to_ms).unwrap_or_else(new);
         if jump.denied_ms > NOISE_MS {
             let gain = |(mirror, lead): (_, i64)| lead.checked_sub(*jump.leads.get(&mirror)?);

@@ -249,13 +249,13 @@ fn a_request_waits_while_only_the_workers_clock_has_passed_its_deadline() {
         let request = bench.request(OWNER, "echo", |_| ());
         (bench.now.wall_ms, bench.mirror_ahead_ms) =
             (bench.now.wall_ms + year_ms, -(year_ms as i64));
-        bench.pass(HOUR / 12);
+        bench.pass(HOUR / 360);
         let job = bench.submit(OWNER, &request);
         assert_eq!(bench.verdict(job), None);
         if is_taken_back {
             (bench.now.wall_ms, bench.mirror_ahead_ms) = (bench.now.wall_ms - year_ms, 0);
         }
-        bench.pass(if is_taken_back { HOUR / 12 } else { HOUR });
+        bench.pass(HOUR / 12);
         bench.submit(OWNER, &request);
         let is_refused = matches!(bench.verdict(job), Some(Verdict::Refused(Reason::Expired, _)));
         assert_eq!((bench.runs(job) == 1, is_refused), (is_taken_back, !is_taken_back));
