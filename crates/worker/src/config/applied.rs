@@ -1,6 +1,7 @@
 //! What tells an edit of the journal's settings from a file that a backup has brought back.
 
 use super::{Config, ConfigError, SEPARATOR, own_text};
+use sealrun_protocol::Address;
 use toml_edit::DocumentMut;
 
 /// A worker needs these to reach its journal at all, so the file always has a say in them.
@@ -13,6 +14,8 @@ pub struct Applied {
     pub revision: Option<(u64, u64)>,
     /// Of `worker.toml` alone while an included file has yet to be put back.
     pub text: String,
+    /// It may have been copied from another worker's folder. Those releases did not say.
+    pub worker: Option<Address>,
 }
 
 /// The journal's settings, as they replace those of files that are out of date.
@@ -29,21 +32,25 @@ impl Applied {
             term.parse().ok().zip(number.parse().ok())
         };
         match saved.split_once(SEPARATOR) {
-            Some((revision, text)) => Self { revision: parse(revision), text: text.into() },
-            None => Self { revision: None, text: saved.into() },
+            Some((head, text)) => {
+                let (revision, worker) = head.split_once(' ').unwrap_or((head, ""));
+                Self { revision: parse(revision), text: text.into(), worker: worker.parse().ok() }
+            }
+            None => Self { text: saved.into(), ..Self::default() },
         }
     }
 
     pub fn to_text(&self) -> String {
         let (term, number) = self.revision.unwrap_or_default();
-        format!("{term}.{number}{SEPARATOR}{}", self.text)
+        let worker = self.worker.map(|it| it.to_string()).unwrap_or_default();
+        format!("{term}.{number} {worker}{SEPARATOR}{}", self.text)
     }
 }
 
 impl Config {
     /// Whether `worker.toml` descends from the journal's text `saved`, and its included files may not.
     pub(crate) fn has_seen_only_own(&self, saved: &str, latest: (u64, u64)) -> bool {
-        let Some(Applied { revision: Some(seen), text }) = &self.applied else { return false };
+        let Some(Applied { revision: Some(seen), text, .. }) = &self.applied else { return false };
         saved.contains(SEPARATOR)
             && !text.contains(SEPARATOR)
             && (*seen > latest || *seen == latest && text == own_text(saved))

@@ -181,7 +181,8 @@ impl<D: Disk> Worker<D> {
         now: Now,
     ) -> Result<Self> {
         let (own_mirrors, recovering) = (config.mirrors.clone(), config.text.is_empty());
-        let has_served = config.applied.is_some();
+        let is_own = |it: &crate::Applied| it.worker.is_none_or(|of| of == identity.address());
+        let has_served = config.applied.as_ref().is_some_and(is_own);
         let settings =
             Settings { own_mirrors, own_may_be_old: true, recovering, has_served, ..settings };
         let space =

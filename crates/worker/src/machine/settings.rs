@@ -186,7 +186,7 @@ impl<D: Disk> Worker<D> {
         if self.state.revision.is_unnoted && is_current {
             return true;
         }
-        let Some(Applied { revision, text }) = &self.config.applied else { return false };
+        let Some(Applied { revision, text, .. }) = &self.config.applied else { return false };
         let latest = self.state.revision.version();
         match *revision {
             Some(seen) => seen > latest || seen == latest && text == saved,
@@ -259,6 +259,7 @@ impl<D: Disk> Worker<D> {
     fn applied(&self, files_match: bool) -> Applied {
         let all = self.state.settings.as_deref().unwrap_or_default();
         let text = if files_match { all } else { own_text(all) }.into();
-        Applied { revision: Some(self.state.revision.version()), text }
+        let worker = Some(self.identity.address());
+        Applied { revision: Some(self.state.revision.version()), text, worker }
     }
 }
