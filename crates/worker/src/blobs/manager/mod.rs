@@ -116,7 +116,7 @@ struct Entry {
     is_loading: bool,
     /// When the mirrors were last asked because this disk lacks it.
     missed_at: Option<Duration>,
-    /// The most pieces that the mirrors have had between them.
+    /// The most pieces that the present members have had between them.
     most_copied: usize,
 }
 
@@ -301,6 +301,7 @@ impl Manager {
             |keys: &[PublicKeys]| keys.iter().map(PublicKeys::address).collect::<Vec<_>>();
         (self.members, self.said_short) = (addresses(&members), None);
         self.replicator.set_mirrors(&self.members, &addresses(&former), self.now);
+        self.entries.values_mut().for_each(|entry| entry.most_copied = 0);
         let in_use: Vec<_> = self.replicator.mirrors().collect();
         self.sessions.set_mirrors([members, former].concat(), &in_use);
         Vec::from_iter(self.repairs()).into_iter().for_each(|id| self.stop_filling(id));
