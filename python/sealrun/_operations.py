@@ -312,7 +312,7 @@ def _handed_over(client: BaseClient, job: Job) -> Job:
     if job.key and job.listed and not job.files and None not in (job.stdout, job.stderr):
         client._native.collected(job.job)
     job = _described(job)
-    if job.over:
+    if job.over and job.key is None:
         client._native.seen(job.job)
     return job
 

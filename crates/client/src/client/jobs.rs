@@ -106,7 +106,14 @@ impl Client {
     /// The user has been given this job's end, so the same work may be submitted anew. Only
     /// [`Updates::unseen`](super::Updates::unseen) leaves it to the caller to say this.
     pub fn seen(&self, job: JobId) {
-        self.note(|core| core.note_seen(job));
+        let mut is_in_book = true;
+        self.note(|core| {
+            is_in_book = core.book().job(job).is_some();
+            core.note_seen(job)
+        });
+        if !is_in_book {
+            self.seen_in_history(job);
+        }
     }
 
     /// `change` returns whether it has left something to save.

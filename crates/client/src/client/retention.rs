@@ -52,6 +52,17 @@ impl Client {
         }
     }
 
+    /// The outbox has rolled since the job ended, and nothing was following it.
+    pub(super) fn seen_in_history(&self, job: JobId) {
+        let mut state = self.state();
+        state.has_collected = true;
+        state.seen.push(job);
+        if state.seen.len() == 1 {
+            let client = self.within(None);
+            self.0.runtime.spawn(async move { client.collect_handed().await });
+        }
+    }
+
     /// After a failure, the worker only keeps the results for longer.
     async fn collect_handed(&self) {
         match self.transact(|transaction| transaction.collect()).await {

@@ -24,6 +24,8 @@ pub struct State {
     pub lost_news: BTreeSet<JobId>,
     /// Results that the user has been given, and that wait for a turn at the outbox.
     pub handed: Vec<(JobId, Handed)>,
+    /// Jobs whose ends the user has been given, after they had left the book. They wait likewise.
+    pub seen: Vec<JobId>,
     pub has_collected: bool,
     /// Each belongs to a caller who is waiting for the outbox.
     pub(super) submissions: VecDeque<Submission>,
@@ -60,6 +62,7 @@ impl State {
             unsaved: Vec::new(),
             lost_news: BTreeSet::new(),
             handed: Vec::new(),
+            seen: Vec::new(),
             has_collected: false,
             submissions: VecDeque::new(),
             watchers: HashMap::new(),

@@ -57,7 +57,7 @@ impl Entry {
         self.made_ms.is_some() && self.key.is_none() && self.intent.is_none()
     }
 
-    fn is_unseen(&self) -> bool {
+    pub(crate) fn is_unseen(&self) -> bool {
         self.unseen.is_some() && !self.seen
     }
 }

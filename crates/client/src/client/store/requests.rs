@@ -3,13 +3,14 @@
 use super::Transaction;
 use crate::{
     Error, Result,
-    core::{Draft, Fact, Plan, Record},
+    core::{Draft, Entry, Fact, Plan, Record},
 };
 use sealrun_protocol::{Address, JobId, job::Action};
 use std::mem;
 
 impl Transaction<'_> {
     pub fn plan(&mut self, drafts: Vec<Draft>) -> Result<Plan> {
+        self.save_seen()?;
         drafts.iter().flat_map(Draft::tags).try_for_each(|tag| self.recall_tagged(tag))?;
         for Draft { action, key, again, .. } in &drafts {
             let is_marked = |task| self.state().core.book().is_marked(task);
@@ -84,8 +85,23 @@ impl Transaction<'_> {
         self.save(vec![draft]).map(|jobs| jobs[0]).map_err(Error::without_index)
     }
 
+    /// Commits [`super::State::seen`].
+    fn save_seen(&mut self) -> Result<()> {
+        let mut jobs = mem::take(&mut self.state().seen);
+        // One that cannot be read stays unseen, which only stops a repeat.
+        jobs.retain(|job| {
+            self.recall(*job).is_ok()
+                && self.state().core.book().job(*job).is_some_and(Entry::is_unseen)
+        });
+        if jobs.is_empty() {
+            return Ok(());
+        }
+        self.commit(jobs.into_iter().map(|job| Record::Job(job, Fact::Seen)).collect())
+    }
+
     /// Commits [`super::State::handed`]. Returns whether any worker has yet to hear of a result.
     pub fn collect(&mut self) -> Result<bool> {
+        self.save_seen()?;
         let (handed, mut records) = (mem::take(&mut self.state().handed), Vec::new());
         for &(job, how) in &handed {
             self.recall(job)?;
