@@ -20,8 +20,11 @@ a new worker's reagents wait while an older one that has never uploaded is off.
 
 **Open if one old disk has the marks, but missed the claim** (`new-worker-runs-a-key-that-the-last-old-disk-missed.py`, expected to
 fail). The mirrors would have to record that most of them were replaced at once, and marks would have to be later than that. It
-was not built. Only read in the code: a new worker does not wait for one whose address no roster has named, and one that has
-uploaded to another fleet does not count as new.
+was not built. Only read in the code: a worker that has uploaded to another fleet does not count as new.
+
+**Open if the first worker's joining was lost too** (`new-worker-runs-the-key-of-one-whose-joining-was-lost.py`, expected to fail), as a
+model that reviewed this fix found. The roster that an administrator puts back shows its ticket as unused, and to wait for every unused
+ticket would stall ordinary fleets. Left to try: a home that finds its roster lost marks the open tickets as in doubt.
 
 **Open for a relay that lies, and no fix is possible** while workers may be off: see
 [the argument](../snapshots.md#a-relay-that-lies-about-a-claim). A tester proposed asking the fleet's other workers. But the
