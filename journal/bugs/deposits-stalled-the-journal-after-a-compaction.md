@@ -10,9 +10,9 @@ paused at random for up to 0.4 s, the same script took over 3 s in 5 of 30 runs,
 256 KiB is uncommitted, and the carried results counted towards that. So they piled up, and left 64 to a step at the first gap.
 If a holder was late just then, the witness stood in, and was sent all those results ahead of every later commit.
 
-**Fix.** Deposits go ahead of each round of carries. Those that are made again wait for a commit after 128 KiB of results,
+**Fix.** Deposits go ahead of each round of carries. Those of carried jobs wait for a commit after 128 KiB of results,
 and so do carries, so that the two together keep the former bound. The worst of 30 such runs then took 1.4 s.
 
-**Cost.** Compaction takes twice as many round trips for results. A new key's deposits take one for each 128 KiB.
+**Cost.** Compaction takes twice as many round trips for results.
 
 **Test.** `nor_does_it_for_the_deposits_that_follow_the_carries` in the simulator, where a holder falls silent part-way.

@@ -32,7 +32,7 @@ const EXTRA_COMMITS: u32 = 4;
 const LONGEST_EXTRA: Duration = Duration::from_secs(10);
 /// Deposits wait while this much is uncommitted, so that a backlog of them never holds up new work.
 const MAX_UNCOMMITTED_BYTES: usize = 256 << 10;
-/// Likewise while those that are made again point at this much of results. A mirror that lacks the
+/// Likewise while those of carried jobs point at this much of results. A mirror that lacks the
 /// results is sent them first, and every later commit waits for that.
 const MAX_SERVED_BYTES: u64 = 128 << 10;
 /// Each takes the reading of an entry or two, while the sockets wait.
@@ -98,15 +98,17 @@ impl Mailbox {
         }
     }
 
-    /// The next job to deposit. One without a key must have waited since `before`.
-    fn pop(&mut self, before: Option<Duration>, has_spare_room: bool) -> Option<JobId> {
-        let overdue = || self.overdue.pop_front_if(|_| has_spare_room);
-        if let Some(job) = self.keyed.pop_front().map(|it| it.job).or_else(overdue) {
-            return Some(job);
+    /// The next job to deposit, and whether a commit has brought it up. One without a key must have
+    /// waited since `before`.
+    fn pop(&mut self, before: Option<Duration>, has_spare_room: bool) -> Option<(JobId, bool)> {
+        if let Some(Waiting { job, .. }) = self.keyed.pop_front() {
+            return Some((job, true));
+        } else if let Some(job) = self.overdue.pop_front_if(|_| has_spare_room) {
+            return Some((job, false));
         }
         let job = self.waiting.pop_front_if(|waiting| Some(waiting.due) <= before)?.job;
         self.forget(&job);
-        Some(job)
+        Some((job, true))
     }
 
     fn oldest(&self) -> impl Iterator<Item = &Waiting> {
@@ -249,12 +251,14 @@ impl<D: Disk> Worker<D> {
                 break;
             }
             let mailbox = &mut self.mailbox;
-            let Some(job) = mailbox.pop(before, self.journal.has_spare_room()) else {
+            let Some((job, is_by_commit)) = mailbox.pop(before, self.journal.has_spare_room())
+            else {
                 mailbox.is_catching_up &= !mailbox.overdue.is_empty();
                 return Ok(());
             };
             mailbox.rest_until = self.now.tick + DEPOSIT_GRACE / 4;
-            self.deposit(job, &mut last_read)?;
+            let is_carried = is_by_commit && self.state.filings.jobs.contains_key(&job);
+            self.deposit(job, is_carried, &mut last_read)?;
         }
         self.mailbox.rest_until = self.now.tick;
         Ok(())
@@ -299,7 +303,7 @@ impl<D: Disk> Worker<D> {
     }
 
     /// `last_read` is an entry's number and bytes, kept between calls.
-    fn deposit(&mut self, job: JobId, last_read: &mut (u64, Vec<u8>)) -> Result {
+    fn deposit(&mut self, job: JobId, is_carried: bool, last_read: &mut (u64, Vec<u8>)) -> Result {
         // One that compaction is carrying forward comes up again at that commit.
         let known = self.state.jobs.get(&job).copied();
         let is_committed = |seq| seq <= self.journal.committed();
@@ -336,9 +340,8 @@ impl<D: Disk> Worker<D> {
             self.post(Letter { tags, job, key, request, ..Letter::default() }, &filing, None)?;
         }
         self.post(letter, &filing, attachment.map(|(_, start)| (known.last_seq, start)))?;
-        let is_again = self.state.filings.jobs.contains_key(&job);
         self.record(Record::Mailbox(Note::Filed(job, Some(filing))))?;
-        if is_again {
+        if is_carried {
             let bytes = self.result_bytes(job, known.last_seq)?;
             self.commits.note_served(bytes as u64);
         }
@@ -363,7 +366,7 @@ impl<D: Disk> Worker<D> {
                 && state.mailbox_key_for(&job).is_some()
         };
         if is_owed(&self.state) && self.may_deposit() {
-            self.deposit(job, &mut Default::default())?;
+            self.deposit(job, false, &mut Default::default())?;
         }
         Ok(is_owed(&self.state))
     }
