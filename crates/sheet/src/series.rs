@@ -317,6 +317,11 @@ fn find(
         let kin = close.flat_map(|it| &it.all_series);
         let kin = BTreeSet::from_iter(kin.filter(|it| **it != series).map(|it| it.0));
         add_list(dir, series, "kin", Vec::from_iter(kin).as_flattened())?;
+    } else if dir.open(&mark(series)).is_err() {
+        // Another plate with these rows may have been moved to this path.
+        let kin = &lists(dir, by_rows, "former")? - &lists(dir, series, "replaced")?;
+        let kin = kin.into_iter().map(|[it]| it).chain(of_rows).filter(|it| *it != series);
+        add_list(dir, series, "kin", Vec::from_iter(kin.map(|it| it.0)).as_flattened())?;
     }
     if let Some(former) = of_rows.filter(|it| *it != series) {
         add_list(dir, by_rows, "former", &former.0)?;

@@ -62,17 +62,18 @@ pub struct Batch {
     /// Keep the jobs of the rows that this sheet shares with an earlier one, of which it is an edited copy
     #[arg(long, conflicts_with = "again")]
     resume: bool,
+    /// `--again` may then have been said for those rows, and must not spend a reagent unasked.
+    #[arg(skip)]
+    has_keyless_rows: bool,
 }
 
-pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
+pub async fn run(client: &Client, mut args: Batch) -> Result<ExitCode> {
     let start = args.limit.start_later(client);
     let Checked { jobs, repeats, has_files, .. } = checked_sheet(client, &args).await?;
+    args.has_keyless_rows = jobs.iter().any(|job| job.key.is_none());
     // Rows with large inputs are sent later, so all that can stop one must be found now. So must all
     // that can stop a new series, which hides the jobs of the last.
     let mut found = vec![Rehearsal::default(); jobs.len()];
-    if args.again && jobs.iter().any(|job| job.key.is_none()) {
-        keep_keys_from_other_workers(client, &args, &jobs).await?;
-    }
     if has_files || args.check || args.again {
         let rehearsed =
             client.rehearse(jobs.iter().map(|job| args.spec(job, None)).collect()).await;
@@ -105,7 +106,7 @@ pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
             later.push(Row { index, spec, needs });
         }
     }
-    let is_new_series = args.again && jobs.iter().any(|job| job.key.is_none());
+    let is_new_series = args.again && args.has_keyless_rows;
     let ids = client.submit_many(specs).await.map_err(|error| {
         if is_new_series {
             output::note("a new run of this sheet has begun; the same command without --again sends its jobs");
@@ -128,23 +129,6 @@ pub async fn run(client: &Client, args: Batch) -> Result<ExitCode> {
         series.finish();
     }
     Ok(report.exit_code())
-}
-
-/// `--again` may have been said for the rows without keys, and must not spend a reagent unasked.
-async fn keep_keys_from_other_workers(client: &Client, args: &Batch, jobs: &[Job]) -> Result<()> {
-    let keyed = Vec::from_iter(jobs.iter().filter(|job| job.key.is_some()));
-    let specs = keyed.iter().map(|job| Spec { again: false, leave: false, ..args.spec(job, None) });
-    match client.rehearse(specs.collect()).await {
-        Err(Error::Spec { index, source }) if source.is_for_other_worker() => {
-            output::note(
-                "in this sheet --again is for the rows without keys; to send a key to a second \
-                 worker, first run its row alone with --again",
-            );
-            Err(args.blame(Error::Spec { index, source }, |index| keyed[index]))
-        }
-        // The rehearsal of the whole sheet finds anything else.
-        _ => Ok(()),
-    }
 }
 
 async fn checked_sheet(client: &Client, args: &Batch) -> Result<Checked> {
@@ -242,7 +226,7 @@ impl Batch {
             ttl: self.ttl,
             leave: self.leave,
             // Only its series can say whether a row without a key is a second run.
-            again: self.again || job.key.is_none(),
+            again: self.again && !self.has_keyless_rows || job.key.is_none(),
             intent,
             other_intents: Vec::new(),
         }
@@ -252,6 +236,12 @@ impl Batch {
     fn blame<'a>(&self, error: Error, job: impl Fn(usize) -> &'a Job) -> anyhow::Error {
         match error {
             Error::Spec { index, source } => {
+                if self.has_keyless_rows && source.is_for_other_worker() {
+                    output::note(
+                        "in this sheet --again is for the rows without keys; to send a key to a \
+                         second worker, first run its row alone with --again",
+                    );
+                }
                 let problem = Problem::in_row(job(index).row, source.to_string());
                 failure::coded(source.code(), self.reject(&[problem]))
             }
