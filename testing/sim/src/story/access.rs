@@ -227,8 +227,9 @@ impl Story {
     fn turn_the_worker_off(&mut self, away: usize) -> Result<(Plot, Vec<usize>), Violation> {
         let (copy, mut holders) = (Who::Copy(self.only_copy()), self.members());
         holders.retain(|&node| node != away);
+        let mirrors = self.world.status(self.only_copy()).map(|it| it.journal.mirrors);
         let world = &mut self.world;
-        let (holder, never) = (world.dice.pick(&holders), world.now + HOUR);
+        let (mut holder, never) = (world.dice.pick(&holders), world.now + HOUR);
         world.stop(copy, Stop::PowerLoss);
         world[copy].paused_until = never;
         world.run_for(A_WHILE)?;
@@ -239,6 +240,15 @@ impl Story {
             Plot::OneDown => world[Who::Node(holder)].paused_until = never,
             Plot::TwoWiped => {
                 world.report.count("access: the last member is left");
+                // If the worker has left `away`, two of three confirmed the change. One must survive.
+                let lag = |node: usize| {
+                    let mut all = mirrors.iter().flatten();
+                    all.find(|it| it.address == world.nodes[node].address).map(|it| it.lag)
+                };
+                let ahead = Vec::from_iter(holders.iter().filter(|&&it| lag(it) < lag(holder)));
+                if let [&first, _] = ahead[..] {
+                    holder = first;
+                }
                 let others = holders.iter().chain([&away]).filter(|&&node| node != holder);
                 others.for_each(|&node| world.swap_mirror_disk(node, &FakeDisk::new()));
             }
