@@ -241,7 +241,9 @@ pub enum Wait {
     #[error("the worker is asking the relay's mirrors whether another of its fleet has this key")]
     Claim,
     #[n(8)]
-    #[error("the worker's clock and its mirrors' disagree on whether your grant has expired")]
+    #[error(
+        "the worker's clock and its mirrors' disagree on whether your grant or request has expired"
+    )]
     Clocks,
 }
 
