@@ -232,7 +232,9 @@ impl<D: Disk> Worker<D> {
         let Wish::Cancel(signed) = &it.wish else { return Ok(false) };
         let Request { action, key, user, deadline_ms, .. } = codec::decode(&signed.body)?;
         let is_expired = action == Action::CancelKey && self.state.has_passed(deadline_ms);
-        let is_beaten = self.left.beaten.remove(&it.job);
+        // Every copy joins the first, since no request is tried while one is still unrecorded.
+        let is_beaten = self.left.beaten.remove(&it.job)
+            || self.left.deferred.iter().any(|first| first.job == it.job);
         // A mirror that was away may bring back one that has had its answer.
         let is_new =
             !self.state.jobs.contains_key(&it.job) && !self.may_have_dropped(it.job, deadline_ms);
