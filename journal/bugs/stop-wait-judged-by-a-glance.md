@@ -1,6 +1,7 @@
 # `worker stop --wait` hung, or gave up too soon and did not say so
 
-**Found by** a model that reviewed the fixes to room and storing. No release had the hang.
+**Found by** a model that reviewed the fixes to room and storing. One that tested the operator's tools found the case of a
+worker that is off too. No release had the hang.
 
 **How it showed.** With the relay down and a result of 20 MB, or with one node down and another full, the stop never ended,
 and so neither did a shutdown. In three other cases it exited with 0 and left a result on the worker's disk alone: if the only node
