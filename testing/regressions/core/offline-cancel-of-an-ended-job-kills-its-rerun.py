@@ -26,19 +26,6 @@ def case_the_answer_is_the_known_outcome():
         )
 
 
-def case_the_rerun_after_forget_keys_runs():
-    with Rig() as rig:
-        cancel_an_ended_job(rig)
-        rig.cli("worker", "forget-keys", "--dir", rig.folders["w"], "owner", "FC1")
-        job = rig.job(
-            "run", "w", "reagent", "tag=second", "seconds=3", "--key", "FC1", "--again", "--wait", "30s"
-        )
-        need(
-            job["state"] == "succeeded",
-            f"the rerun is {job['state']}, started {job['started']}: {job['note']}",
-        )
-
-
 def case_a_rerun_from_another_machine_is_not_killed():
     with Rig() as rig:
         cancel_an_ended_job(rig)

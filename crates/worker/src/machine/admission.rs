@@ -306,17 +306,20 @@ impl<D: Disk> Worker<D> {
         })
     }
 
-    /// Whether this job is unfinished, and was accepted only once that cancel had expired, or may have
-    /// a key that was freed after it was made.
+    /// Whether this job is unfinished, and was accepted only once that cancel had expired. Or it has
+    /// started, and may have a key that was freed after the cancel was made. The worker cannot tell
+    /// which keys were freed, so a job that has yet to start is stopped.
     fn is_later(&mut self, job: JobId, request: &Request) -> Result<bool> {
-        let known = self.state.jobs.get(&job).filter(|it| !it.phase.is_final());
-        let expired_ms = Some(request.deadline_ms).filter(|&ms| self.state.has_passed(ms));
-        let Some((&known, from_ms)) =
-            known.zip(self.made_before_forgetting(request).or(expired_ms))
-        else {
+        let Some(&known) = self.state.jobs.get(&job).filter(|it| !it.phase.is_final()) else {
             return Ok(false);
         };
-        Ok(self.accepted(job, known)?.time_ms()? >= from_ms)
+        let made_ms = request.deadline_ms.saturating_sub(MAX_LIFETIME_MS);
+        let may_be_rerun = request.action == Action::CancelKey
+            && self.state.forgot_ms > Some(made_ms)
+            && known.phase != Phase::Accepted;
+        let from_ms = if may_be_rerun { made_ms } else { request.deadline_ms };
+        Ok((may_be_rerun || self.state.has_passed(from_ms))
+            && self.accepted(job, known)?.time_ms()? >= from_ms)
     }
 
     /// Whether a reagent's key, such as `40.000`, leads to the job of `40` but may stand for `40000`.
@@ -340,22 +343,12 @@ impl<D: Disk> Worker<D> {
             _ if request.epoch != self.journal.epoch() && !outlasts_epoch() => {
                 "the worker has lost the journal that this request was made for"
             }
-            None if self.made_before_forgetting(request).is_some() => {
-                "keys have been forgotten since this cancel was made, so it spends none; repeat it if it is still meant"
-            }
             _ if self.may_have_dropped(job, request.deadline_ms) => {
                 "the request is older than the worker's records"
             }
             _ => return None,
         };
         Some(Verdict::Unknown(why.into()))
-    }
-
-    /// When a cancel by key was made, if keys have been forgotten since. It may be meant for a job of theirs.
-    fn made_before_forgetting(&self, request: &Request) -> Option<u64> {
-        let made_ms = request.deadline_ms.saturating_sub(MAX_LIFETIME_MS);
-        (request.action == Action::CancelKey && self.state.forgot_ms > Some(made_ms))
-            .then_some(made_ms)
     }
 
     pub(super) fn may_have_dropped(&self, job: JobId, deadline_ms: u64) -> bool {
