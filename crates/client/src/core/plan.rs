@@ -6,7 +6,7 @@ use super::{
 };
 use sealrun_protocol::{
     Address, Hash, JobId, Label, Now, Reader, codec,
-    job::{Action, Params, Payload, Request, Verdict},
+    job::{Action, KeyScope, Params, Payload, Request, Verdict},
     job_key,
     limits::{DEFAULT_LIFETIME_MS, MAX_LIFETIME_MS, MAX_NAME_BYTES, MAX_REQUEST_BYTES},
     message::Card,
@@ -335,22 +335,23 @@ impl Core {
     ) -> Result<(), PlanError> {
         let book = &self.book;
         let (Some(key), Action::Run(task)) = (&request.key, &request.action) else { return Ok(()) };
-        if !*seen.tasks.entry(task.clone()).or_insert_with(|| book.is_marked(task)) {
-            return Ok(());
-        }
         let (tag, consumes) = (stem_tag(key), book.requires_key(request.worker, task));
         let is_rival =
             |other| other != request.worker && (consumes || book.requires_key(other, task));
         // Workers may give the task different names, and may differ on whether it needs a key.
         let consumer = consumes.then(|| book.consumer_elsewhere(request.worker, key)).flatten();
         let namesake = |&(job, entry): &(JobId, &Entry)| {
-            is_rival(entry.worker)
+            // Its outcome still says so once that worker no longer lists the task.
+            (is_rival(entry.worker) || entry.key_scope() == Some(KeyScope::Worker))
                 && entry.task() == Some(task)
                 && book.may_have_run(job, request.worker)
         };
         let earlier = consumer.or_else(|| book.alike_elsewhere(request.worker, key).find(namesake));
         if let Some((job, entry)) = earlier {
             return Err(PlanError::Elsewhere { worker: book.name_of(entry.worker), job });
+        }
+        if !*seen.tasks.entry(task.clone()).or_insert_with(|| book.is_marked(task)) {
+            return Ok(());
         }
         let is_alike = job_key::alike(key);
         for name in [Some(task.clone())].into_iter().chain(consumes.then_some(None)) {

@@ -13,10 +13,7 @@ impl Transaction<'_> {
         self.save_seen()?;
         drafts.iter().flat_map(Draft::tags).try_for_each(|tag| self.recall_tagged(tag))?;
         for Draft { action, key, again, .. } in &drafts {
-            let is_marked = |task| self.state().core.book().is_marked(task);
-            if let Some(key) =
-                key.as_ref().filter(|_| !again && action.task().is_some_and(is_marked))
-            {
+            if let Some(key) = key.as_ref().filter(|_| !again && action.task().is_some()) {
                 self.recall_elsewhere(key)?;
             }
         }
