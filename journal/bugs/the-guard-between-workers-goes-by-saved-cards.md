@@ -11,8 +11,11 @@
 **Cause.** `check_other_workers` and `consumer_elsewhere` ask the latest saved cards which tasks need a key. Nothing saves
 that with a request, and an outcome's `key_scope` is read only if the second task is marked.
 
-**Fix.** Open, and none was tried. The first case needs any keyed request to respect a namesake's `key_scope`, the second
-the mark to be saved with the request, and the third the request to say that its key was given elsewhere.
+**Fix** of the first case. Any keyed request now respects the `key_scope` in a namesake's outcome. That costs a lookup in the
+home for each keyed request.
 
-**Tests,** expected to fail, in `testing/regressions/client/`: `spent-key-goes-to-a-second-worker-by-a-stale-mark.py` and
-`spent-key-goes-to-an-unmarked-namesake-once-the-first-is-unlisted.py`.
+**Open,** and not tried. The second case needs the mark to be saved with the request, and the third needs the request to say
+that its key was given elsewhere.
+
+**Tests,** in `testing/regressions/client/`: `spent-key-goes-to-an-unmarked-namesake-once-the-first-is-unlisted.py`, and
+`spent-key-goes-to-a-second-worker-by-a-stale-mark.py`, which is expected to fail.
