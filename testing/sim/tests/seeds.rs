@@ -1,21 +1,21 @@
 use sealrun_sim::{Report, run};
-use std::{ops::Range, thread};
+use std::thread;
 
-fn run_all(seeds: Range<u64>) -> Report {
-    let mut total = Report::default();
-    for seed in seeds {
-        total.add(&run(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
-    }
-    total
+/// Seeds that run side by side.
+const BATCH: u64 = 20;
+
+fn add_batch(total: &mut Report, first: u64) {
+    let one = |seed| run(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    let runs = Vec::from_iter((first..first + BATCH).map(|seed| thread::spawn(move || one(seed))));
+    runs.into_iter().for_each(|run| total.add(&run.join().unwrap()));
 }
 
 #[test]
 fn fixed_seeds_keep_every_promise_and_reach_the_rare_states() {
-    let other_half = thread::spawn(|| run_all(30..60));
-    let mut total = run_all(0..30);
-    total.add(&other_half.join().unwrap());
+    let mut total = Report::default();
+    (0..60).step_by(BATCH as usize).for_each(|first| add_batch(&mut total, first));
     // One run in a hundred reaches the rarest, so more seeds follow for as long as one is missing.
-    let mut more = 60..1000;
+    let mut more = (60..1000).step_by(BATCH as usize);
     for name in [
         "heard: an outcome from a mirror",
         "heard: interrupted",
@@ -43,8 +43,8 @@ fn fixed_seeds_keep_every_promise_and_reach_the_rare_states() {
         "state: a worker repaired damage",
     ] {
         while !total.counts.contains_key(name) {
-            let seed = more.next().unwrap_or_else(|| panic!("no run reached {name:?}"));
-            total.add(&run_all(seed..seed + 1));
+            let first = more.next().unwrap_or_else(|| panic!("no run reached {name:?}"));
+            add_batch(&mut total, first);
         }
     }
 }
