@@ -1,6 +1,6 @@
 # What the fixes cost
 
-This compares b0777545 (0.3.0) with 79325f16, which has most of the bug fixes that followed it. Later commits were not timed.
+This compares b0777545 (0.3.0) with 79325f16, which has most of the bug fixes that followed it. [f9465389](#at-f9465389) was timed later.
 
 - **`flood --crash-hot` failed all three runs**, with journal stalls of 1.5 to 2.0 s against a limit of 1 s. 0.3.0 failed one of three.
 - **A flood of trivial jobs has 0.43 of the throughput**, and takes 1.8 times the CPU, by the medians.
@@ -75,6 +75,25 @@ drained, so a slower run gets more of both.
 | The longest | 18.2, 21.3, 24.3 | 24.8, 23.2, 26.9 |
 | With a key: median of 51 | 20.8, 20.6, 20.7 | 22.9, 21.7, 22.4 |
 | The longest | 23.0, 24.1, 23.2 | 26.6, 26.2, 31.3 |
+
+## At f9465389
+
+The method was the same, on another such guest. The host withheld 39, 33 and 10 vCPU-seconds from 0.3.0, and 62, 67 and 61 from
+f9465389. Its stalls are longer than those of 79325f16, but the two were not run in turn.
+
+| | 0.3.0 | f9465389 |
+|---|---|---|
+| The flood with crashes | pass, pass, pass | **fail, fail, fail**, by the stall alone |
+| A journal's longest stall, ms | 966, 476, 420 | **6,979, 2,784, 2,193** |
+| A newcomer's receipt: p99, s | 1.4, 1.4, 1.5 | 6.0, 9.5, 4.3 |
+| A flooding job's end: p99, s | 35.8, 24.2, 25.8 | 59.8, 56.6, 54.8 |
+| Peak RSS of a node, MiB | 109, 98, 86 | 142, 120, 131 |
+| Without faults: jobs a second | 10,310, 10,047, 11,488 | 4,964, 4,158, 4,770 |
+| Result: p99, s | 9.5, 9.8, 8.5 | 19.6, 23.6, 20.5 |
+| Receipt: p99, s | 4.7, 3.5, 3.6 | 11.3, 11.2, 11.0 |
+| CPU a job, ms | 2.35, 2.42, 2.15 | 4.03, 4.51, 4.07 |
+| A single job: median of 51, ms | 19.4, 18.6, 19.7 | 19.7, 21.0, 21.4 |
+| With a key | 20.2, 21.1, 23.4 | 22.7, 22.2, 23.6 |
 
 ## What is not known
 

@@ -2,8 +2,8 @@
 
 **Found by** the developers. A model that timed the fixes of 0.4.0 found it worse.
 
-**How it shows.** `sealrun-lab flood --crash-hot --history 30000` failed one run of three in 0.3.0, and all three since,
-with stalls of 1.5 to 2.0 s. [The figures](../what-the-fixes-cost.md) have the rest.
+**How it shows.** `sealrun-lab flood --crash-hot --history 30000` failed one run of three in 0.3.0, and all six since,
+with stalls of 1.5 to 7.0 s. [The figures](../what-the-fixes-cost.md) have the rest.
 
 **Cause,** from `perf` over 20 s of the drain at 00919b02, on ext4 without a journal and mounted with `discard`. Shims took
 54% of the machine, at the workers' own priority, and 36% was their `mkdir` of the
