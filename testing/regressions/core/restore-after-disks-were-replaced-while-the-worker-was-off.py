@@ -1,40 +1,13 @@
 """A lab moves to its own mirrors. While the worker is off, the host replaces the relay's disks by the guide.
 The worker's folder is then restored from before the move."""
 
-from rig import *
-from steps import *
-
-
-def own_mirror(rig, name):
-    rig.spawn(name, "mirror", "--dir", rig.dir / name, *rig.relay_flags(None))
-    until((rig.dir / name / "address").exists, "a mirror's address")
-    return (rig.dir / name / "address").read_text().strip()
-
-
-def status(rig):
-    return json.loads(rig.cli("worker", "status", "--dir", rig.folders["w"], "--json").stdout)
+from moves import *
 
 
 def may_lose_a_disk(rig, index):
     return json.loads(rig.cli("relay", "status", "--dir", rig.dir / f"relay{index}", "--json").stdout)[
         "may_lose_a_disk"
     ]
-
-
-def move_to(rig, names):
-    addresses = [own_mirror(rig, name) for name in names]
-    rig.cli(
-        "worker",
-        "mirrors",
-        "--dir",
-        rig.folders["w"],
-        *(word for address in addresses for word in ("--use", address)),
-    )
-    until(
-        lambda: sorted(it["address"] for it in status(rig)["journal"]["mirrors"]) == sorted(addresses),
-        "the move",
-        60,
-    )
 
 
 def case_a_restored_worker_runs_no_key_again_after_every_disk_was_replaced_in_its_absence():

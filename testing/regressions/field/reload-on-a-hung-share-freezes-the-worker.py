@@ -3,19 +3,7 @@
 Needs root and /dev/fuse. The share is a FUSE mount whose server never answers, which is how a hard NFS mount behaves.
 """
 
-import ctypes
-
-from rig import *
-
-
-def silent_share(path):
-    """Calls on it wait until the descriptor is closed."""
-    server = os.open("/dev/fuse", os.O_RDWR)
-    options = f"fd={server},rootmode=40000,user_id=0,group_id=0".encode()
-    need(
-        ctypes.CDLL(None).mount(b"share", bytes(path), b"fuse", 0, options) == 0, "cannot mount a FUSE share"
-    )
-    return server
+from volumes import *
 
 
 def case_a_reload_that_cannot_read_a_file_leaves_the_worker_serving():
