@@ -51,6 +51,21 @@ pub struct Request {
     /// The jobs whose files it takes as inputs, if any.
     #[n(13)]
     pub sources: Option<Vec<Source>>,
+    #[n(14)]
+    pub key_status: Option<KeyStatus>,
+}
+
+/// What the client knew of a request's key. A task's `require_key` may change after it was signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum KeyStatus {
+    /// The task needed a key.
+    #[n(0)]
+    Needed,
+    /// It needed none, and another worker may have consumed what the key names. The request is
+    /// refused if the task does need one.
+    #[n(1)]
+    SpentElsewhere,
 }
 
 /// A request whose signature, signer, addressee and size have been checked.
@@ -272,7 +287,7 @@ pub enum Reason {
     KeyRequired,
     #[n(5)]
     LedgerFull,
-    /// A person could mistake the key for another.
+    /// A person could mistake the key for another, or see [`KeyStatus::SpentElsewhere`].
     #[n(6)]
     BadKey,
 }

@@ -88,6 +88,7 @@ fn make() -> Value {
         key: Some("FC8812".into()),
         inputs: None,
         plain_inputs: None,
+        key_status: None,
         readers: None,
         files: None,
         sources: None,

@@ -56,6 +56,7 @@ fn segment() -> Vec<u8> {
         key: Some("FC8812".into()),
         inputs: None,
         plain_inputs: None,
+        key_status: None,
         readers: None,
         files: None,
         sources: None,

@@ -1,22 +1,16 @@
-"""A home sees a job while it runs, and next asks after the worker has dropped it, 9 days later."""
+"""Homes see jobs while they run, and next ask after the worker has dropped them, 9 days later."""
 
 from steps import *
 
 CONTROL = bool(os.environ.get("CONTROL"))
 
 
-@contextlib.contextmanager
-def seen_running(watcher, *request):
-    with Rig() as rig:
-        rig.add_worker("w", rig.add_user(), env=fake_clock(rig))
-        second_machine(rig)
-        rig.add_colleague("bob")
-        job = rig.job("submit", "w", *request, "tag=S1", "seconds=3")["job"]
-        until(lambda: rig.job("status", job, user=watcher)["state"] == "running", "the start")
-        rig.cli("fetch", job, "--out", "out", user="laptop" if watcher == "alice" else "alice")
-        time.sleep(1)
-        pass_days(rig, 2 if CONTROL else 9)
-        yield rig, job
+def seen_running(rig, watchers, tag, *request):
+    job = rig.job("submit", "w", *request, f"tag={tag}", "seconds=6")["job"]
+    for home in watchers:
+        until(lambda: rig.job("status", job, user=home)["state"] == "running", "the start")
+    rig.cli("fetch", job, "--out", tag, user="desk")
+    return job
 
 
 def is_over(said):
@@ -25,15 +19,25 @@ def is_over(said):
     )
 
 
-def case_a_colleagues_wait_ends():
-    with seen_running("bob", "reagent", "--key", "K", "--reader", "bob") as (rig, _):
+def case_each_home_learns_that_it_is_over():
+    with Rig() as rig:
+        rig.add_worker("w", rig.add_user(), env=fake_clock(rig))
+        for name in ["desk", "laptop", "tablet"]:
+            second_machine(rig, name)
+        rig.add_colleague("bob")
+        second_machine(rig, "bobs-laptop", of="bob")
+        homes = ["alice", "bob", "bobs-laptop"]
+        keyed = seen_running(rig, homes, "S1", "reagent", "--key", "K", "--reader", "bob")
+        keyless = seen_running(rig, ["laptop", "tablet"], "S2", "spend")
+        time.sleep(1)
+        pass_days(rig, 2 if CONTROL else 9)
+        is_over(rig.job("status", keyed))
         is_over(rig.job("wait", "w/K", "--wait", "10s", user="bob"))
-
-
-def case_a_second_machine_can_cancel_it_and_rotate_its_key():
-    with seen_running("laptop", "spend") as (rig, job):
-        rig.cli("cancel", job, "--wait", "10s", user="laptop", ok=False)
+        is_over(rig.job("status", keyed, user="bobs-laptop"))
+        is_over(rig.job("status", keyless, user="tablet"))
+        rig.cli("cancel", keyless, "--wait", "10s", user="laptop", ok=False)
         rig.cli("rotate-key", user="laptop")
+        need(rig.starts() == {"S1": 1, "S2": 1}, f"the starts are {dict(rig.starts())}")
 
 
 main(globals())

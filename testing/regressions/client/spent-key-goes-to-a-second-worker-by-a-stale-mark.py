@@ -44,9 +44,10 @@ def case_it_is_left_for_a_worker_that_was_last_seen_before_its_mark():
             rig.cli("workers")
         rig.kill("v")
         rig.cli("run", "w", "reagent", "tag=S1", "--key", "FC1")
-        rig.cli("submit", "v", "seq", "tag=S1", "--key", "FC1", "--leave", ok=False)
+        left = rig.job("submit", "v", "seq", "tag=S1", "--key", "FC1", "--leave")
         rig.start_worker("v")
-        time.sleep(6)
+        if not CONTROL:
+            need(rig.job("wait", left["job"], "--wait", "30s")["state"] == "refused", "it was not refused")
 
 
 main(globals())

@@ -231,11 +231,21 @@ impl Client {
                 .transpose()?
                 .unwrap_or(job);
         }
+        if let Some(request) = self.lapsed_request(job.job) {
+            let answer = self.query(job.worker_address, ClientMessage::Submit(request));
+            self.briefly(job.worker_address, answer).await;
+            job = self.job(id).await?;
+        }
         if job.user.is_none() && job.outcome_digest.is_some() {
             self.learn_request(id).await?;
             job = self.job(id).await?;
         }
         if job.contradiction { Err(Error::Contradiction(job.job)) } else { Ok(job) }
+    }
+
+    fn lapsed_request(&self, job: JobId) -> Option<Signed> {
+        let state = self.state();
+        state.core.book().lapsed_request(state.core.book().job(job)?).cloned()
     }
 
     /// A job that was found by its key comes without its request.

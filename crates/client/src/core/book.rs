@@ -1,12 +1,12 @@
 //! All that a client knows: a pure function of the records that it has applied.
 
 use super::{
-    Entry, Fact, Record, Said,
+    Entry, Fact, Hint, Record, Said,
     record::{filing_tags, likeness_tag, stem_tag, work_tag},
 };
 use sealrun_protocol::{
     Address, Hash, JobId, PublicKeys, codec,
-    job::{KeyScope, Request, Statement, Verdict},
+    job::{Request, Statement, Verdict},
     job_key::{Case, alike, form},
     limits::RETENTION_MS,
     message::{Card, TaskInfo},
@@ -180,7 +180,7 @@ impl Book {
     /// [`stem_tag`] must be in the book.
     pub fn consumer_elsewhere(&self, worker: Address, key: &str) -> Option<(JobId, &Entry)> {
         let consumes = |entry: &Entry| match (entry.key_scope(), entry.task()) {
-            (Some(KeyScope::Worker), _) => true,
+            _ if entry.needed_key() => true,
             // It may have needed its key, before the task was renamed or the grant ended.
             (None, Some(task))
                 if self.worker(entry.worker).is_none_or(|it| it.task(task).is_none()) =>
@@ -212,6 +212,15 @@ impl Book {
     /// Whether any worker has marked a task with this name `require_key`.
     pub fn is_marked(&self, task: &str) -> bool {
         self.workers().any(|(_, pinned)| pinned.requires_key(task))
+    }
+
+    /// The request of an open job from elsewhere that the worker calls missing, if it can no longer
+    /// be accepted. Sending it starts nothing, and brings a statement if the job was dropped.
+    pub fn lapsed_request<'a>(&self, entry: &'a Entry) -> Option<&'a Signed> {
+        let (request, signed) = entry.request.as_ref().filter(|_| entry.is_from_elsewhere())?;
+        let card = self.worker(entry.worker)?.card.as_ref()?;
+        let has_lapsed = card.time_ms >= request.deadline_ms || card.epoch != request.epoch;
+        (has_lapsed && entry.is_open() && entry.hint == Some(Hint::Missing)).then_some(signed)
     }
 
     /// Records that rebuild one job.

@@ -3,7 +3,7 @@
 use super::{Fact, NotLeft, left::Standing};
 use sealrun_protocol::{
     Address, Hash, JobId, codec,
-    job::{Blob, KeyScope, Payload, Request, Statement, Summary, Verdict},
+    job::{Blob, KeyScope, KeyStatus, Payload, Request, Statement, Summary, Verdict},
     message::Wait,
     signed::Signed,
 };
@@ -125,6 +125,11 @@ impl Entry {
         matches!(self.hint, Some(Hint::NotNow(_) | Hint::Invalid(_) | Hint::Missing))
     }
 
+    /// Whether another machine or user made it, and the worker has accepted it.
+    pub(super) fn is_from_elsewhere(&self) -> bool {
+        self.made_ms.is_none() && self.receipt.is_some()
+    }
+
     /// The task that was asked for. A cancel by key has none.
     pub fn task(&self) -> Option<&str> {
         self.request.as_ref()?.0.task()
@@ -148,6 +153,13 @@ impl Entry {
             Verdict::Expired(summary) => summary.key_scope,
             _ => None,
         }
+    }
+
+    /// Whether its task needed a key, by its outcome or else by its request. The worker's tasks may
+    /// have changed since.
+    pub(super) fn needed_key(&self) -> bool {
+        let key_status = self.request.as_ref().and_then(|(request, _)| request.key_status);
+        self.key_scope().map_or(key_status == Some(KeyStatus::Needed), |it| it == KeyScope::Worker)
     }
 
     /// Whether the request was turned away without taking its key.

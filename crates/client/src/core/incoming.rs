@@ -244,7 +244,7 @@ impl Core {
     fn postpone(&mut self, worker: Address, job: JobId, hint: Hint, now: Now) {
         // A "not now" that was overtaken by the receipt is no longer true.
         let accepted = |e: &Entry| e.receipt.is_some() && e.hint != Some(Hint::Missing);
-        if self.book.job(job).is_some_and(accepted) {
+        if self.book.job(job).is_some_and(|it| accepted(it) || it.is_from_elsewhere()) {
             return;
         }
         let why = if let Hint::NotNow(why) = hint { Some(why) } else { None };

@@ -466,9 +466,10 @@ impl Peer {
             // A request that has been accepted can only bring a statement of what became of it.
             let may_send = tracked.may_send || (entry.receipt.is_some() && !entry.cancel);
             let signed = own.map(|(_, signed)| signed).filter(|_| unrecorded && may_send);
+            let lapsed = book.lapsed_request(entry);
             let must_wait = self.blocked || self.unanswered.len() >= self.window;
             if (last && signed.is_some() && (must_wait || !may_submit()))
-                || !flight.make_room(signed)
+                || !flight.make_room(signed.or(lapsed))
             {
                 return;
             }
@@ -496,6 +497,7 @@ impl Peer {
                         .clone()
                         .filter(|_| is_unsent || entry.hint == Some(Hint::Missing));
                     to.messages.extend(key.map(ClientMessage::Find));
+                    to.messages.extend(lapsed.cloned().map(ClientMessage::Submit));
                 }
             }
             to.requests.extend(signed.map(|_| (job, entry.cancel)));

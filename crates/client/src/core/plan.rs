@@ -6,7 +6,7 @@ use super::{
 };
 use sealrun_protocol::{
     Address, Hash, JobId, Label, Now, Reader, codec,
-    job::{Action, KeyScope, Params, Payload, Request, Verdict},
+    job::{Action, KeyStatus, Params, Payload, Request, Verdict},
     job_key,
     limits::{DEFAULT_LIFETIME_MS, MAX_LIFETIME_MS, MAX_NAME_BYTES, MAX_REQUEST_BYTES},
     message::Card,
@@ -155,11 +155,15 @@ struct Consumers {
     workers: BTreeMap<(Option<String>, Hash), BTreeMap<String, Address>>,
 }
 
+/// The keys that a plan gives to `require_key` tasks, with their workers, by stem.
+type Reagents = BTreeMap<Hash, Vec<(String, Address)>>;
+
 impl Core {
     /// Changes nothing. On an error, which comes with the draft's index, there is no plan at all.
     pub fn plan(&mut self, drafts: Vec<Draft>, now: Now) -> Result<Plan, (usize, PlanError)> {
         let (mut jobs, mut bodies, mut fresh) = (Vec::new(), Vec::new(), Vec::new());
         let (mut planned, mut consumers) = (BTreeMap::new(), Consumers::default());
+        let reagents = self.reagents(&drafts);
         for (index, draft) in drafts.into_iter().enumerate() {
             let fail = |error| (index, error);
             let (again, intent, leave) = (draft.again, draft.intent, draft.leave);
@@ -213,6 +217,7 @@ impl Core {
             if !again {
                 self.check_other_workers(&request, &mut consumers).map_err(fail)?;
             }
+            request.key_status = self.key_status(&request, again, &reagents);
             if let Some(why) = leave.then(|| self.misfit(&request)).flatten() {
                 return Err(fail(PlanError::Misfit(why)));
             }
@@ -341,8 +346,7 @@ impl Core {
         // Workers may give the task different names, and may differ on whether it needs a key.
         let consumer = consumes.then(|| book.consumer_elsewhere(request.worker, key)).flatten();
         let namesake = |&(job, entry): &(JobId, &Entry)| {
-            // Its outcome still says so once that worker no longer lists the task.
-            (is_rival(entry.worker) || entry.key_scope() == Some(KeyScope::Worker))
+            (is_rival(entry.worker) || entry.needed_key())
                 && entry.task() == Some(task)
                 && book.may_have_run(job, request.worker)
         };
@@ -362,6 +366,29 @@ impl Core {
             }
         }
         Ok(())
+    }
+
+    fn reagents(&self, drafts: &[Draft]) -> Reagents {
+        let mut reagents = Reagents::new();
+        for Draft { worker, action, key, .. } in drafts {
+            let consumes = action.task().is_some_and(|it| self.book.requires_key(*worker, it));
+            if let Some(key) = key.as_ref().filter(|_| consumes) {
+                reagents.entry(stem_tag(key)).or_default().push((key.clone(), *worker));
+            }
+        }
+        reagents
+    }
+
+    /// The saved tasks may be old, so the worker is told what would have stopped the request.
+    fn key_status(&self, request: &Request, again: bool, reagents: &Reagents) -> Option<KeyStatus> {
+        let (worker, key) = (request.worker, request.key.as_ref()?);
+        if self.book.requires_key(worker, request.task()?) {
+            return Some(KeyStatus::Needed);
+        }
+        let mut planned = reagents.get(&stem_tag(key)).into_iter().flatten();
+        let is_spent = planned.any(|(other, at)| *at != worker && job_key::alike(key)(other))
+            || self.book.consumer_elsewhere(worker, key).is_some();
+        (is_spent && !again).then_some(KeyStatus::SpentElsewhere)
     }
 
     fn undated(&mut self, draft: Draft) -> Result<Request, PlanError> {
@@ -387,6 +414,7 @@ impl Core {
             plain_inputs,
             readers,
             sources: draft.sources,
+            key_status: None,
         })
     }
 

@@ -20,7 +20,10 @@ use crate::state::{
 };
 use sealrun_protocol::{
     BlobId, Hash, JobId, codec,
-    job::{Action, KeyScope, Payload, Reason, Request, State, Statement, Verdict, VerifiedRequest},
+    job::{
+        Action, KeyScope, KeyStatus, Payload, Reason, Request, State, Statement, Verdict,
+        VerifiedRequest,
+    },
     job_key,
     limits::{CHUNK_BYTES, MAX_LIFETIME_MS, MAX_PAYLOAD_BYTES},
     message::{Wait, WorkerMessage},
@@ -73,6 +76,9 @@ impl<D: Disk> Worker<D> {
                         verdict.unwrap_or(ungranted(&request, spent.as_ref())),
                     );
                 }
+                None if let Some(verdict) = self.colleagues_fate(caller, job, &signed) => {
+                    self.declare(caller.session, job, verdict)
+                }
                 None => self
                     .sessions
                     .send(caller.session, WorkerMessage::Invalid(job, error.to_string())),
@@ -109,6 +115,15 @@ impl<D: Disk> Worker<D> {
             (self.state.grants.get(&request.grant)?, self.state.grant_of(caller.user)?);
         let fits = old.address == request.user && request.worker == self.identity.address();
         (fits && !old.live && old.name == new.name).then(|| (request, old.clone()))
+    }
+
+    /// A reader who saw a colleague's job run has only its request with which to learn that it was
+    /// dropped. The job's ID binds the fields that show it, so the signature does not matter.
+    fn colleagues_fate(&self, caller: Caller, job: JobId, signed: &Signed) -> Option<Verdict> {
+        let request: Request = codec::decode(&signed.body).ok()?;
+        let fits = request.user != caller.user && request.worker == self.identity.address();
+        let may_ask = self.state.has_had_grant(caller.user) && !self.state.jobs.contains_key(&job);
+        (fits && may_ask).then(|| self.too_late(job, &request, None))?
     }
 
     /// Cancels a job that has a record, or the job that it is an alias of.
@@ -461,6 +476,11 @@ impl<D: Disk> Worker<D> {
         let task = self.config.tasks.get(name).ok_or_else(unknown)?;
         if task.require_key && request.key.is_none() {
             return Err((Reason::KeyRequired, format!("the task {name:?} needs a key")));
+        }
+        if task.require_key && request.key_status == Some(KeyStatus::SpentElsewhere) {
+            let why =
+                format!("the task {name:?} now needs a key, and another worker was given this one");
+            return Err((Reason::BadKey, why));
         }
         task.check_kinds(&request.params, request.files.as_deref())
             .and_then(|()| task.check(&request.params))

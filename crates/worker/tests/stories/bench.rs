@@ -189,6 +189,7 @@ impl Bench {
             key: None,
             inputs: None,
             plain_inputs: None,
+            key_status: None,
             readers: None,
             files: None,
         };

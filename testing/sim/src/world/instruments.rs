@@ -84,6 +84,7 @@ impl World {
             key: Some(key.into()),
             inputs: None,
             plain_inputs: None,
+            key_status: None,
             readers: None,
             files: None,
         };

@@ -2,8 +2,8 @@
 
 use crate::bench::*;
 use sealrun_protocol::{
-    Hash, JobId,
-    job::{KeyScope, Payload, Reason, Request, State, Verdict},
+    Hash, JobId, codec,
+    job::{KeyScope, KeyStatus, Payload, Reason, Request, State, Statement, Verdict},
     message::{ClientMessage, WorkerMessage},
 };
 use sealrun_worker::{Command, Config};
@@ -239,6 +239,37 @@ fn a_task_that_loses_require_key_does_not_repeat_what_it_consumed() {
     send(&mut bench, BOB, "sequence", "FC1");
     edit(&mut bench, "require_key = true", "");
     assert_eq!(send(&mut bench, OWNER, "sequence", "fc1").1, held_by("bob"));
+}
+
+#[test]
+fn a_key_that_was_spent_elsewhere_runs_only_a_task_that_needs_none() {
+    let mut bench = lab();
+    let mut send = |task, key: &str| {
+        let (key, key_status) = (Some(key.into()), Some(KeyStatus::SpentElsewhere));
+        send_with(&mut bench, BOB, task, |it| (it.key, it.key_status) = (key, key_status)).1
+    };
+    assert!(matches!(send("sequence", "FC1"), Verdict::Refused(Reason::BadKey, _)));
+    assert_eq!(send("single", "FC1"), Verdict::Accepted);
+}
+
+#[test]
+fn a_colleagues_request_brings_a_statement_only_once_its_job_is_dropped() {
+    let mut bench = lab();
+    let request = bench.request(BOB, "single", |_| {});
+    let is_invalid = |bench: &mut Bench| {
+        let answer = bench.ask(OWNER, ClientMessage::Submit(request.clone()));
+        matches!(answer[..], [WorkerMessage::Invalid(..)])
+    };
+    assert!(is_invalid(&mut bench));
+    let job = bench.submit(BOB, &request);
+    bench.pass(16 * DAY);
+    assert!(is_invalid(&mut bench));
+    expire(&mut bench, BOB, job);
+    let answer = bench.ask(OWNER, ClientMessage::Submit(request));
+    let [WorkerMessage::Statement(said)] = &answer[..] else { panic!("{answer:?}") };
+    let said: Statement = codec::decode(&said.body).unwrap();
+    assert!(said.job == job && matches!(said.verdict, Verdict::Unknown(_)));
+    assert_eq!(bench.spawned, [job]);
 }
 
 #[test]
