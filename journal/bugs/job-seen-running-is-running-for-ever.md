@@ -8,8 +8,10 @@
 **Cause.** The worker's "missing" is a hint. Only the home that made the request, or its user with a key, can get a
 signed answer.
 
-**Fix.** Open. The hint cannot end the job, since a worker also gives it to a reader who has lost access, and after a
-restore. The worker would have to sign a statement about a receipt that is shown to it, which is a new exchange. It is
-expected to fail.
+**Fix.** The hint cannot end the job, since a worker also gives it to a reader who has lost access, and after a restore.
+So the home submits the job's request, as the home that made it would, and the worker signs `unknown` for one that is
+older than its records, whoever shows it. The home waits until the request's deadline has passed or the epoch has changed,
+so that a look from a second machine cannot start the job on a worker that went back.
 
-**Test.** `testing/regressions/client/job-seen-running-is-running-for-ever.py`.
+**Tests.** `testing/regressions/client/job-seen-running-is-running-for-ever.py`, and the worker's story
+`a_colleagues_request_brings_a_statement_only_once_its_job_is_dropped`.

@@ -8,4 +8,4 @@
 
 **Fix.** It goes on to ask by the key, which gives the signed summary.
 
-**Test.** `testing/regressions/client/status-of-a-dropped-job-says-running.py`.
+**Test.** `testing/regressions/client/job-seen-running-is-running-for-ever.py`.

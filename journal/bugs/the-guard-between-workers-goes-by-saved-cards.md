@@ -14,8 +14,13 @@ that with a request, and an outcome's `key_scope` is read only if the second tas
 **Fix** of the first case. Any keyed request now respects the `key_scope` in a namesake's outcome. That costs a lookup in the
 home for each keyed request.
 
-**Open,** and not tried. The second case needs the mark to be saved with the request, and the third needs the request to say
-that its key was given elsewhere.
+**Fix** of the other two. A request has a `key_status`. `Needed` stands in for the outcome's `key_scope` until that is
+here. `SpentElsewhere` says that the home would have stopped the request had its task been marked, and a worker whose task
+is marked refuses it. That costs one field, which a worker of 0.3.0 ignores.
 
-**Tests,** in `testing/regressions/client/`: `spent-key-goes-to-an-unmarked-namesake-once-the-first-is-unlisted.py`, and
-`spent-key-goes-to-a-second-worker-by-a-stale-mark.py`, which is expected to fail.
+**Limit,** read in the code. A key that first went to a task that the home took for unmarked is no needed key to it, until
+it has that job's outcome or the worker's new tasks. Stopping every key without an outcome would refuse ordinary pipelines.
+
+**Tests,** in `testing/regressions/client/`: `spent-key-goes-to-an-unmarked-namesake-once-the-first-is-unlisted.py` and
+`spent-key-goes-to-a-second-worker-by-a-stale-mark.py`. The worker's half has the story
+`a_key_that_was_spent_elsewhere_runs_only_a_task_that_needs_none`.
