@@ -270,3 +270,7 @@ They logged no warning of that, which is not mended. The lab now keeps each port
 4e2f7a0 turned tampering with output off in the stories that stop a worker at each event or write, after they had failed. One asserts that no job is interrupted while the shims survive,
 and a tampered output rightly interrupts one. A model that did not write that change read it: the assertions are the same, and the seeds still tamper with 4% of outputs. What is lost is
 tampering together with a stop at every single point.
+
+Two more stories now stop a worker at every event and write while half of its outputs are tampered with. They passed as they were written, but for a wrong first guess that
+tampering interrupts a job in any story: one whose tasks leave no files has nothing to tamper with. The same commit had let a worker stop with `Error::Spill` in any run.
+That is a failure again, since a worker no longer holds results back. The eased check of copies while nodes drain (29acc291) stands.

@@ -13,7 +13,7 @@ use super::{DAY, HOUR, Story, TASKS};
 use crate::{
     Violation,
     dice::Dice,
-    world::{Stop, Who, World},
+    world::{Sizes, Stop, Who, World},
 };
 use sealrun_client::core::{Draft, Entry};
 use sealrun_protocol::{
@@ -119,20 +119,7 @@ fn a_folder_that_is_copied_after_any_event_loses_track_of_no_job() -> Result<(),
 #[test]
 fn a_worker_stopped_after_any_event_repeats_and_loses_nothing() -> Result<(), Violation> {
     for (how, survive) in [(Stop::Kill, 0), (Stop::Kill, 100), (Stop::PowerLoss, 0)] {
-        let mut states = Vec::new();
-        for events in 0.. {
-            let (mut story, jobs) = Story::with_work_sent()?;
-            story.world.supervisors_survive_percent = survive;
-            for _ in 0..events {
-                story.world.run_through_event_at(WORKER)?;
-            }
-            if story.open_work().is_none() {
-                break;
-            }
-            story.world.stop(WORKER, how);
-            states.extend(story.finish(&jobs)?);
-        }
-        assert!(states.contains(&State::Succeeded));
+        let states = stop_after_each_event(how, survive, 0)?;
         assert_eq!(states.contains(&State::Interrupted), survive == 0);
     }
     Ok(())
@@ -141,24 +128,61 @@ fn a_worker_stopped_after_any_event_repeats_and_loses_nothing() -> Result<(), Vi
 #[test]
 fn a_worker_stopped_at_any_write_repeats_and_loses_nothing() -> Result<(), Violation> {
     for survive in [0, 100] {
-        let mut states = Vec::new();
-        for writes in 0.. {
-            let (mut story, jobs) = Story::with_work_sent()?;
-            story.world.supervisors_survive_percent = survive;
-            let process = story.world[WORKER].process;
-            story.world.disk(WORKER).unwrap().fail_after(writes);
-            while story.world[WORKER].process == process && story.open_work().is_some() {
-                story.world.run_through_event_at(WORKER)?;
-            }
-            if story.world[WORKER].process == process {
-                break;
-            }
-            states.extend(story.finish(&jobs)?);
-        }
-        assert!(states.contains(&State::Succeeded));
-        assert_eq!(states.contains(&State::Interrupted), survive == 0);
+        assert_eq!(stop_at_each_write(survive, 0)?.contains(&State::Interrupted), survive == 0);
     }
     Ok(())
+}
+
+/// Every shim survives, so only the tampering can interrupt a job.
+#[test]
+fn a_worker_stopped_after_any_event_signs_no_tampered_output() -> Result<(), Violation> {
+    assert!(stop_after_each_event(Stop::Kill, 100, 50)?.contains(&State::Interrupted));
+    Ok(())
+}
+
+#[test]
+fn a_worker_stopped_at_any_write_signs_no_tampered_output() -> Result<(), Violation> {
+    assert!(stop_at_each_write(100, 50)?.contains(&State::Interrupted));
+    Ok(())
+}
+
+fn stop_after_each_event(
+    how: Stop,
+    survive: usize,
+    tampering: usize,
+) -> Result<Vec<State>, Violation> {
+    let mut states = Vec::new();
+    for events in 0.. {
+        let (mut story, jobs) = Story::with_work_sent(survive, tampering)?;
+        for _ in 0..events {
+            story.world.run_through_event_at(WORKER)?;
+        }
+        if story.open_work().is_none() {
+            break;
+        }
+        story.world.stop(WORKER, how);
+        states.extend(story.finish(&jobs)?);
+    }
+    assert!(states.contains(&State::Succeeded));
+    Ok(states)
+}
+
+fn stop_at_each_write(survive: usize, tampering: usize) -> Result<Vec<State>, Violation> {
+    let mut states = Vec::new();
+    for writes in 0.. {
+        let (mut story, jobs) = Story::with_work_sent(survive, tampering)?;
+        let process = story.world[WORKER].process;
+        story.world.disk(WORKER).unwrap().fail_after(writes);
+        while story.world[WORKER].process == process && story.open_work().is_some() {
+            story.world.run_through_event_at(WORKER)?;
+        }
+        if story.world[WORKER].process == process {
+            break;
+        }
+        states.extend(story.finish(&jobs)?);
+    }
+    assert!(states.contains(&State::Succeeded));
+    Ok(states)
 }
 
 /// Once, such a worker dated its cards under its own floor, and so answered `unknown` for ever.
@@ -209,11 +233,15 @@ impl Story {
         story.calm().map(|()| story)
     }
 
-    /// The same story each time, so that each caller can cut it off at another point.
-    fn with_work_sent() -> Result<(Self, Vec<JobId>), Violation> {
+    /// The same story each time, so that each caller can cut it off at another point. `survive`
+    /// and `tampering` are percentages, of shims and of outputs.
+    fn with_work_sent(survive: usize, tampering: usize) -> Result<(Self, Vec<JobId>), Violation> {
         let mut story = Self::settled(1)?;
-        // That would interrupt a job too.
-        story.world.tampering_percent = 0;
+        story.world.supervisors_survive_percent = survive;
+        story.world.tampering_percent = tampering;
+        if tampering > 0 {
+            story.world.set_output_sizes(Sizes { percent: 100, pieces: vec![1] });
+        }
         let mut drafts = ["reagent", "quick", "quick"].map(|task| story.draft(task));
         drafts[0].key = Some("FC8812".into());
         let jobs = story.world.submit(0, drafts.into());

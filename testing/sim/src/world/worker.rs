@@ -462,7 +462,7 @@ impl World {
                 self.kill_all_tasks(copy);
                 self.copy(copy).fenced = true;
             }
-            Error::Journal(Disk(_) | Damaged(_)) | Error::Spill(_) => {}
+            Error::Journal(Disk(_) | Damaged(_)) => {}
             error => self.checker.fail(Promise::Progress, format!("a worker stopped: {error}")),
         }
         self.stop(Who::Copy(copy), Stop::Kill);
