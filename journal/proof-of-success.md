@@ -28,10 +28,10 @@ But `pkill sealrun` reaches shims and no task, and should not spoil a run of two
 If the task dies and is reported before the shim's own signal comes, the job is `failed` or, after an exit with 0, `succeeded`. A kill of a whole control
 group usually takes the shim first, as the older process, and systemd's last step stops all processes before it signals any.
 
-An outside SIGTERM of an orphan while the task still runs is excused, since the task may have sent it, and Linux does not name the sender.
+An outside SIGTERM of an orphan while the task still runs is excused unless it has a result open, since the task may have sent it, and Linux does not name the sender.
 
 ## A renamed folder
 
-Interrupting every job under a rename was the first plan. But the outside check rightly demands that a task which works by relative paths succeeds.
-So only an old name that leads to another folder counts, which is the case in which the task is told of no error.
-[Later fixes](bugs/a-job-can-succeed-with-its-output-cut-short.md) narrowed this, and what `linger` excuses.
+Every job under a rename is interrupted. At first a task that worked by relative paths succeeded, as the outside check demanded. But
+nothing shows that a task used no full path as well, so that [let cut runs succeed](bugs/a-job-can-succeed-with-its-output-cut-short.md).
+The check now demands that such a job runs to its end and that all its output comes back, and allows `interrupted`, as its promise does.

@@ -8,5 +8,8 @@
 - **Fix.** A file that has grown in place and kept its very time is not put back. That mends the disk with coarse times.
 - **Open.** The repeated `cp -a`, and the unzipped file. The job's output and exit code are delivered. Asking for proof of
   a loss mended both, but [let restores succeed](a-restore-of-a-deleted-or-fresh-file-succeeds.md), and was undone.
+- **Why no fix is safe.** The task's `cp -a RUN/. .` makes the calls of a restore's `cp -a BACKUP/. .`, and leaves the same
+  bytes and times. They differ only in whether the file changed in between, which may take less time than the shim
+  needs to look. Scratch files cannot be left out, since results are made from them.
 - **Tests,** in `testing/regressions/runner/`: `backup-and-chmod-interrupt-a-run-on-a-disk-with-coarse-times.py`, and
   `a-backup-interrupts-a-task-that-copies-twice.py`, which is expected to fail.

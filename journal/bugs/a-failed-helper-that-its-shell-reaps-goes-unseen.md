@@ -26,7 +26,10 @@
 
 - **Why neither was built.** Tracing [can stall an instrument](a-job-can-succeed-with-its-output-cut-short.md). The
   `BASH_ENV` file gives every script an exit trap, and so a handler for SIGTERM, which blunts the test for a shutdown. It
-  fails `helper & kill $!`, and does nothing for `sh` or for a script with its own trap. From Linux 6.15 a pidfd tells
-  how another's child ended, which would catch a helper that lives long enough to be seen. That is untried.
+  fails `helper & kill $!`, and does nothing for `sh` or for a script with its own trap.
+- **Tried, and failed.** From Linux 6.15 a pidfd tells how another's child ended. A prototype outside sealrun took one
+  for each child of a shell. Looking once a second, as the shim does, it saw the reported crash in 0 of 5 runs, and that
+  of a helper which lived 1.5 s in 5 of 5. Looking every 10 ms, it saw both. But it also flagged
+  `wait $! || cp raw reads` in 5 of 5, which is the remedy that the manual gives. So it stays open.
 - **Tests.** `testing/regressions/runner/failed-helper-that-the-shell-reaps-succeeds.py` shows it, and is expected to
   fail.

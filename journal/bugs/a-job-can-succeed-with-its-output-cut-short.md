@@ -17,27 +17,37 @@ has been reported cannot be doubted later. `linger` says that idle processes can
 | Accident | What is noticed now | Cost | What is left |
 |---|---|---|---|
 | A file is put back | When a backup reads the tripwire, the shim watches the job's 128 newest files. One that is then written or replaced, yet dated before the backup, was put back. The change time alone would not do: `chmod -R` moves it. | A task that puts back its own file with its time, after a backup, [is `interrupted`](a-backup-interrupts-a-run.md). | A plain `cp`, a snapshot, or a write by the task before the shim's next look. These are calls that a task makes too. |
-| The folder is renamed | The job is `interrupted`, unless its task lists `outputs` or has since written a result, which shows that it uses relative paths. | A task that had written all its files before the rename, or writes none, is `interrupted`. | A task that uses both kinds of path and ignores errors. A failed lookup leaves no trace. |
-| A detached process is killed | SIGKILL is not excused for a process that the shim has seen alive without its parent, unless the task sets `linger` and the process had no result open. A killed group, as with `timeout -s KILL`, is never seen so. | A task that ends its own daemon by SIGKILL needs `linger`. | SIGTERM, by which tasks stop their loggers, and a kill within a second of detaching. |
-| `linger` stops a writer | A process in a timed sleep has more to do, so stopping it fails the job. A bare `sleep` is excepted. | A polling loop that is left running fails its job, even with `linger`. | A writer that waits for input. So does every daemon. |
+| The folder is renamed | The job is `interrupted`. Trusting a task that listed `outputs`, or had since written by a relative path, let one succeed that used both kinds of path. | A whole run is `interrupted` too. Its output and exit code are delivered. | Nothing that we know of. |
+| A detached process is killed | SIGKILL is not excused for a process that the shim has seen alive without its parent, unless the task sets `linger`. If it had a result open, no signal but SIGPIPE is. A killed group, as with `timeout`, is not seen so, and one with a handler has `stop_grace`. | A task that ends its own daemon by SIGKILL needs `linger`. One fails if its signal kills a detached logger that has a result open. | SIGTERM for a writer that has no result open, and a kill within a second of detaching. |
+| `linger` stops a writer | A process in a timed sleep has more to do, so stopping it fails the job. [Any other](linger-misses-a-pause.md) is excused only if the task lists `outputs`, or if it is a bare `sleep` or an agent of SSH or GnuPG. | A polling loop that is left running fails its job. A task that leaves another daemon needs `outputs`. | A waiting writer that would add to a listed output. |
 
-**Open.** The last column, and the shutdown that reaches the task first. A task that handles a signal and exits with 0
-leaves its parent no trace of that signal, and holding each result for some seconds only moves the limit. A tracer would
-see it, but by ptrace(2) a traced task stops at every signal until its tracer answers. A shim that waits for its disk
-would then stall an instrument, and no debugger or leak checker could attach. That was not built.
+**Open.** The last column, and the shutdown that reaches the task first. Each has a twin that must succeed, and in which
+the shim sees the same.
 
-**Tests.** `only_linger_excuses…`, `a_file_that_is_put_back…` and `linger_excuses_no_process…` in
-`crates/runner/tests/processes`. In `testing/regressions/`:
+| Case | Its twin | Why it stays |
+|---|---|---|
+| A plain `cp` puts a file back | The task, or a service that saves for it, runs that `cp` on its own checkpoint. | No fix: the calls, bytes and times are equal. Only root's fanotify names the writer, and an outside writer may be that service. |
+| `linger` stops a writer that would add to an output | The same program, whose input never comes. | No fix while `linger` allows any daemon: the two differ only in the future. |
+| SIGTERM ends a detached writer between its writes | The task stops its own daemon. | Only the sender differs, which a parent is not told. Failing both would refuse every `(server &); ...; pkill server`, so it was not built. |
+| A shutdown reaches the task first, which exits with 0 | The task finishes. | A parent gets the same status. The outcome may be signed before the shim's own signal, and holding it back only moves the limit. |
+
+A tracer would see the last two. That was tried with `strace`, outside sealrun. It did name the sender. But the script
+made no step in the 2 s that its tracer was paused, and a second tracer was refused. So a shim that waits for its disk
+would stall an instrument, and no debugger or leak checker could attach. It was not built in.
+
+**Tests.** `only_linger_excuses…`, `no_signal_is_excused…`, `a_file_that_is_put_back…`, `linger_excuses_no_process…` and
+`a_job_whose_folder_was_moved…` in `crates/runner/tests/processes`. In `testing/regressions/`:
 
 - `promises/restore-of-one-file-succeeds-with-older-bytes.py`
 - `runner/task-that-ignores-a-moved-folder-succeeds-with-nothing.py`
+- `runner/task-that-mixes-paths-succeeds-in-a-moved-folder.py`
 - `runner/orphan-that-is-killed-from-outside-succeeds.py`
+- `runner/orphan-that-is-terminated-from-outside-succeeds.py`
 - `runner/linger-stops-a-waiting-writer-and-the-job-succeeds.py`
 
 These are expected to fail:
 
 - `promises/restore-of-one-file-without-its-time-succeeds.py`
-- `runner/task-that-mixes-paths-succeeds-in-a-moved-folder.py`
-- `runner/orphan-that-is-terminated-from-outside-succeeds.py`
-- `runner/linger-stops-a-writer-that-waits-for-input.py`
+- `runner/orphan-that-appends-and-is-terminated-succeeds.py`
+- `runner/linger-stops-a-writer-that-would-add-to-an-output.py`
 - `runner/shutdown-that-reaches-the-task-first-succeeds.py`

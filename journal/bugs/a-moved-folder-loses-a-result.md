@@ -5,9 +5,7 @@
   there.
 - **Cause.** The shim's working folder follows a rename, and the task's full paths do not. Nothing compared them.
 - **Fix.** The shim compares them at each look and at the end. If the old name leads to any other folder, the job is
-  `interrupted`, and its note says where its files may be. While the name leads nowhere, the task gets an error from
-  each use, and one that works by relative paths succeeds as before.
-- **Cost.** Two `stat` calls for each job and each look. A task that ignores those errors and exits with 0 still
-  succeeds, unless it lists its `outputs`.
+  `interrupted`, and its note says where its files may be. So is [one whose name leads nowhere](a-job-can-succeed-with-its-output-cut-short.md).
+- **Cost.** Two `stat` calls for each job and each look.
 - **Tests.** `a_job_whose_folder_was_moved_is_not_vouched_for` in `crates/runner/tests/processes`,
   `testing/regressions/runner/renamed-worker-folder-loses-a-running-jobs-result.py`.

@@ -9,6 +9,10 @@
   its own signal comes.
 - **Open.** A task with a handler, such as that script, is still interrupted, with its output and exit code. Taking an
   unbroken sleep for proof that it was spared [let cut runs succeed](a-parking-task-is-taken-for-spared.md), and was undone.
+- **Why no fix is safe.** Take a task whose handler only notes the signal, and which leaves out its last cycles. It is
+  alive and exits with 0, whether or not it was signalled, and the shim's own signal is the same. Only
+  [a tracer](a-job-can-succeed-with-its-output-cut-short.md) could tell. Undoing the rule would let that run succeed.
+  Another name would keep shims from `pkill sealrun`, but the changelog tells monitors to look for `sealrun-shim`.
 - **Tests,** in `testing/regressions/runner/`: `a-sigterm-to-shims-alone-interrupts-whole-jobs.py`. These are expected to
   fail: `a-sigterm-to-shims-alone-interrupts-a-script-with-a-trap.py` and
   `a-sigterm-to-shims-alone-interrupts-a-busy-script.py`.

@@ -5,6 +5,6 @@
   worker's folder it succeeded without its later cycles.
 - **Cause.** A write after the move shows that a task uses relative paths. The move was dated by the last look before
   it, so a write just before the move counted.
-- **Fix.** A write counts from a second after the first look that found the name gone.
-- **Cost.** A task whose last write comes within about two seconds after a rename is `interrupted`, unless it lists `outputs`.
+- **Fix.** At first a write counted only from a second after the move. Now
+  [every rename interrupts the job](a-job-can-succeed-with-its-output-cut-short.md), and that rule is deleted.
 - **Test.** `testing/regressions/runner/steady-writer-by-full-paths-succeeds-in-a-moved-folder.py`.

@@ -12,7 +12,8 @@ the change and does not prevent it: without a mount namespace, Linux cannot refu
 
 **Open.** The arguments. An ordinary account may mount a `/proc` only for a PID namespace of its own, and that
 [let two jobs take one instrument's lock](../vouching-for-output.md#other-jobs-arguments). Covering `/proc` would break
-`/proc/self`, and so most runtimes.
+`/proc/self`, and so most runtimes. A Landlock rule names a folder that exists already, so it could open the task's own
+entry but not its children's. The namespace was tried and failed, and the other two were only argued.
 
 **Tests,** in `testing/regressions/runner/`: `task-changes-the-modes-of-the-workers-files.py`, and
 `task-sees-another-jobs-arguments.py`, which is expected to fail.

@@ -6,7 +6,11 @@
 - **Cause.** Only a process's first thread was asked whether it sleeps, and an event loop sleeps in `epoll_wait`.
 - **Fix.** The other threads are asked too, if the first waits on a lock, as it does to join them.
 - **Cost.** Such a daemon, with a thread that polls by `sleep`, fails its job even with `linger`, as a polling loop does.
-- **Open.** A wait on descriptors or a lock with a time limit. A daemon with a timer makes the same call, as `ssh-agent -t`
-  does, so counting it would fail the tasks that `linger` is for. Listing `outputs` catches the missing file.
-- **Tests,** in `testing/regressions/runner/`: `linger-misses-a-pause-in-a-thread.py`, and
-  `linger-misses-a-pause-in-an-event-loop.py`, which is expected to fail.
+- **Second fix.** An event loop and a wait for input make the calls that a daemon makes, so the shim no longer guesses.
+  Stopping an idle process fails the job unless the task lists `outputs`, which shows a missing file. A bare `sleep` and
+  the agents of SSH and GnuPG write no result, and are excused by name.
+- **Its cost.** A task that leaves any other daemon must list `outputs`, or stop that daemon itself.
+- **Open.** A waiting writer that would [add to a listed output](a-job-can-succeed-with-its-output-cut-short.md).
+- **Tests.** `only_outputs_excuse_the_stop_of_an_unknown_daemon` in `crates/runner/tests/processes`. In
+  `testing/regressions/runner/`: `linger-misses-a-pause-in-a-thread.py`, `linger-misses-a-pause-in-an-event-loop.py`,
+  `linger-stops-a-writer-that-waits-for-input.py` and `linger-excuses-agents-without-outputs.py`.

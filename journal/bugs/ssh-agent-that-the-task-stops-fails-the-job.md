@@ -1,4 +1,4 @@
-# A task that stops its own ssh-agent fails (open)
+# A task that stops its own ssh-agent fails
 
 **Found by** a model that tested the runner.
 
@@ -6,7 +6,8 @@
 
 **Cause.** The agent exits with 2 on SIGTERM, as a helper that crashed might. The manual lists the excused exits.
 
-**Open.** The shim sees neither the signal nor its sender, only a detached process that exits with 2. Excusing those
-would let crashed work succeed.
+**Fix.** That one exit of that one program is excused. An agent writes no result, and `ssh` fails without it. Excusing
+every exit with 2 would let crashed work succeed, so another daemon that answers SIGTERM with an error still fails its
+job, as the manual says.
 
-**Test.** `testing/regressions/runner/ssh-agent-that-the-task-stops-fails-the-job.py`, which is expected to fail.
+**Test.** `testing/regressions/runner/ssh-agent-that-the-task-stops-fails-the-job.py`.

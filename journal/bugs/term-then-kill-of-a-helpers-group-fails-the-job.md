@@ -7,5 +7,5 @@
 - **Why no fix is safe.** The task's shell reaps the wrapper, so the shim does not see that a signal ended it. It sees a
   live orphan in a group without a leader, and then a SIGKILL from nobody. A detached writer that the system kills looks
   the same, even one that has yet to open its result. Undoing the rule would let that job succeed, which is worse.
-  A task that sets `linger` is excused.
+  A task that sets `linger` is excused, unless the child has a result open.
 - **Test.** `testing/regressions/runner/term-then-kill-of-a-helpers-group-fails-the-job.py`, which is expected to fail.

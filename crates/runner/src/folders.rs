@@ -47,12 +47,6 @@ pub const INPUTS: &str = "in";
 pub const HOME: &str = "home";
 pub const TMP: &str = "tmp";
 
-pub enum Leads {
-    Here,
-    Nowhere,
-    Elsewhere,
-}
-
 #[derive(Clone)]
 pub struct Folders {
     /// How this process reaches the folder. A shim's sandbox hides the full name from it.
@@ -127,14 +121,14 @@ impl Folders {
         self.root.join(format!("{SLOTS}/{slot}/{}", short_name(job)))
     }
 
-    /// Where a slot's full name, which its task uses, leads. A move can change that.
-    pub fn follow_name(&self, slot: u16) -> Leads {
+    /// Whether a slot's full name, which its task uses, leads to another folder or to none.
+    pub fn is_moved(&self, slot: u16) -> bool {
         let id = |path: &Path| fs::metadata(path).map(|meta| (meta.dev(), meta.ino()));
         let slot = self.slot(slot);
         match [id(&self.full_name(&slot)), id(&slot)] {
-            [Ok(named), Ok(own)] if named != own => Leads::Elsewhere,
-            [Err(error), Ok(_)] if is_lasting(&error) => Leads::Nowhere,
-            _ => Leads::Here,
+            [Ok(named), Ok(own)] => named != own,
+            [Err(error), Ok(_)] => is_lasting(&error),
+            _ => false,
         }
     }
 

@@ -31,6 +31,8 @@ pub enum Sent {
     Any,
     /// Whatever left it is there or only just gone, and is not known to have sent it SIGKILL.
     Polite,
+    /// It was writing a result on its own, so only its reader may have left.
+    OnlyPipe,
     None,
 }
 
@@ -98,6 +100,7 @@ impl Verdict {
     pub fn handle_helper_exit(&mut self, name: &str, status: Status, sent: Sent) {
         let is_stop = |signal| match signal {
             SIGKILL => sent == Sent::Any,
+            _ if sent == Sent::OnlyPipe => signal == SIGPIPE,
             _ => STOP_SIGNALS.contains(&signal) && sent != Sent::None,
         };
         let how = match status {

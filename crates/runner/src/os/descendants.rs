@@ -88,7 +88,7 @@ impl Children {
             };
             if task.is(pid) {
                 reaped.push(Reaped::Task(task.ended(status)));
-            } else if status != Status::Code(0) && !is_told_already(pid, status) {
+            } else if status != Status::Code(0) && !is_harmless(pid, status) {
                 reaped.push(Reaped::Failed(pid, procfs::name(pid), status));
             }
             // SAFETY: all zeros is a valid `rusage`, and the call only fills it in.
@@ -146,10 +146,15 @@ impl AsFd for Children {
     }
 }
 
-/// Bubblewrap exits with its command's code, and never waits for the first process of its PID
-/// namespace, which exits with the same.
-fn is_told_already(pid: Pid, status: Status) -> bool {
-    matches!(status, Status::Code(_)) && procfs::name(pid) == "bwrap" && procfs::is_init(pid)
+fn is_harmless(pid: Pid, status: Status) -> bool {
+    match (procfs::name(pid).as_str(), status) {
+        // Bubblewrap exits with its command's code, and never waits for the first process of its
+        // PID namespace, which exits with the same.
+        ("bwrap", Status::Code(_)) => procfs::is_init(pid),
+        // Its answer to SIGTERM, as from `ssh-agent -k`.
+        ("ssh-agent", Status::Code(2)) => true,
+        _ => false,
+    }
 }
 
 fn next_ended() -> io::Result<Option<(Pid, Status)>> {

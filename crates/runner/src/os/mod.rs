@@ -40,7 +40,7 @@ pub use mounts::Probes;
 pub use namespace::account_name;
 pub use numbers::Number;
 pub use place::place_of;
-pub use procfs::{Activity, check_numbers, is_alive, working_folder};
+pub use procfs::{Activity, check_numbers, is_alive, may_be_terminating, working_folder};
 pub use program::check_program;
 pub use sandbox::Sandbox;
 pub use shared::SharedWords;

@@ -14,6 +14,8 @@ use super::tree::FileId;
 
 /// In a process's flags, from its fork until its exec.
 const PF_FORKNOEXEC: u64 = 0x40;
+/// The daemons of SSH and GnuPG, which only answer other programs and write no result.
+const AGENTS: [&str; 5] = ["ssh-agent", "gpg-agent", "dirmngr", "keyboxd", "scdaemon"];
 
 #[derive(Default)]
 pub struct Activity {
@@ -27,6 +29,8 @@ pub struct Activity {
     pub has_unread_input: bool,
     /// Whether one has paused for a time, and will then go on by itself.
     pub is_pausing: bool,
+    /// Whether one is not known to write no result.
+    pub may_save: bool,
 }
 
 /// `/proc/PID/stat`.
@@ -58,6 +62,7 @@ impl Activity {
         let awaits_threads = system_call(&thread).0 == Some(libc::SYS_futex);
         self.is_pausing |= !is_last_step && is_pausing(&thread)
             || awaits_threads && threads(pid).any(|it| is_pausing(&it));
+        self.may_save |= !is_last_step && !AGENTS.contains(&status.name.as_str());
         self.names.insert(status.name);
         for link in fs::read_dir(thread.join("fd")).into_iter().flatten().flatten() {
             // The link's own mode says how the file was opened.
@@ -131,6 +136,11 @@ pub(super) fn is_killed(pid: Pid) -> bool {
 pub(super) fn would_die_of_term(pid: Pid) -> bool {
     let lacks = |set| has_signal(pid, set, libc::SIGTERM) == Some(false);
     ["SigCgt", "SigIgn", "SigBlk", "ShdPnd"].into_iter().all(lacks) && is_alive(pid)
+}
+
+/// Whether it may have been sent SIGTERM, and not have ended yet.
+pub fn may_be_terminating(pid: Pid) -> bool {
+    ["SigCgt", "ShdPnd"].into_iter().any(|set| has_signal(pid, set, libc::SIGTERM) != Some(false))
 }
 
 /// Whether it is the first process of a PID namespace below that of `/proc`.

@@ -16,6 +16,8 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_leftover_that_is_stopped_from_outside_fails_the_job,
         a_leftover_may_stop_its_own_helper,
         only_linger_excuses_the_sigkill_of_a_detached_process,
+        no_signal_is_excused_for_a_detached_writer,
+        only_outputs_excuse_the_stop_of_an_unknown_daemon,
         a_task_that_was_woken_to_park_is_not_taken_for_spared,
         a_file_that_is_put_back_from_a_backup_is_noticed,
         a_cancel_kill_or_timeout_of_leftovers_is_no_success,
@@ -119,6 +121,36 @@ fn only_linger_excuses_the_sigkill_of_a_detached_process() {
         let (_, case) = (0..).zip(cases).find(|(n, _)| job(*n) == done.job).unwrap();
         assert_eq!(done.remarks.incomplete, case.2, "{case:?}");
     }
+}
+
+fn no_signal_is_excused_for_a_detached_writer() {
+    let rig = Rig::new(5);
+    let stop = "sleep 4; kill $(cat pid)";
+    let cases = [
+        (format!("(sleep 600 >reads & echo $! >pid); {stop}"), true),
+        (format!("(sleep 600 >$TMPDIR/log & echo $! >pid); {stop}"), false),
+        (format!("sleep 600 >reads & echo $! >pid; {stop}"), false),
+        ("(sleep 600 2>log & echo $! >pid); sleep 4; kill -PIPE $(cat pid)".into(), false),
+        // It is stopped together with its parent, and takes a while.
+        (
+            r#"timeout 2 sh -c "(trap 'sleep 3; exit 143' TERM; sleep 600) >reads; :"; sleep 5"#
+                .into(),
+            false,
+        ),
+    ];
+    (0..).zip(&cases).for_each(|(n, (script, _))| rig.script(n, script, "stop_grace = '1m'"));
+    for done in cases.iter().map(|_| rig.next()) {
+        let (_, case) = (0..).zip(&cases).find(|(n, _)| job(*n) == done.job).unwrap();
+        assert_eq!((done.end, done.remarks.incomplete), (End::Exited(0), case.1), "{case:?}");
+    }
+}
+
+fn only_outputs_excuse_the_stop_of_an_unknown_daemon() {
+    let rig = Rig::new(1);
+    let script = "mkfifo $TMPDIR/in; cat <>$TMPDIR/in & sleep 1; echo 1 >reads";
+    let remarks = rig.run(1, script, "linger = '1s'").remarks;
+    assert!(remarks.incomplete && remarks.notes[0].contains("`outputs`"), "{remarks:?}");
+    assert!(!rig.run(2, script, "linger = '1s'\noutputs = ['reads']").remarks.incomplete);
 }
 
 fn a_task_that_was_woken_to_park_is_not_taken_for_spared() {

@@ -406,6 +406,7 @@ fn a_restore_that_leaves_the_tripwire_out_is_noticed() {
 fn a_job_whose_folder_was_moved_is_not_vouched_for() {
     // The task's own `mkdir -p` would bring the old name back.
     let moves = [
+        "mv worker $NEW",
         "mv worker $NEW; mkdir -p worker/run/work/0",
         "cp -a worker $NEW; mv worker old; ln -s $NEW/worker worker",
     ];

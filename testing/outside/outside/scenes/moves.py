@@ -48,7 +48,7 @@ class Run:
         self._let_go(self.tag)
         until(f"{self.tag} to exit", self._is_instrument_free)
 
-    def finish(self, must_succeed: bool) -> None:
+    def finish(self, must_succeed: bool, must_be_whole: bool = False) -> None:
         rig = self.rig
         until("the worker to serve", rig.workers["w0"].is_mirrored)
         self._user.wait(f"w0/{self.tag}", seconds=5)  # For a start that should not come.
@@ -63,6 +63,9 @@ class Run:
             else:
                 rig.expect_job(77, f"{tag} is otherwise interrupted", said, state="interrupted")
                 rig.expect(77, f"{tag} is not said to be unstarted", said.get("started") is not False, said)
+                if must_be_whole:
+                    is_whole = (said.get("exit_code"), said.get("stdout"), data) == (0, "".join(lines), due)
+                    rig.expect(77, f"{tag} runs to its end, and all that it wrote comes back", is_whole, said)
         rig.expect(77, f"{self.tag} has its instrument to itself", not (self._steps / "clash").exists())
         rig.expect(77, f"no process of {self.tag} outlives its outcome", self._is_instrument_free())
 
@@ -103,7 +106,8 @@ def moved_folders(rig: Rig) -> None:
         if how == "copied-and-removed":
             old.wipe()
         rig.workers["w0"] = rig.serve(place, "worker", "run")
-        run.finish(must_succeed=how != "copied-and-removed")
+        # After a rename, nothing shows whether a write by a full path has failed.
+        run.finish(must_succeed=how == "copied", must_be_whole=how == "renamed")
 
 
 def restored_folders(rig: Rig) -> None:

@@ -1,7 +1,7 @@
 //! The processes that a task leaves when it exits.
 
 use std::collections::{BTreeSet, HashMap};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::Watch;
 use crate::folders::{HOME, TMP};
@@ -27,35 +27,55 @@ impl Watch<'_> {
         self.note_orphans();
     }
 
-    /// SIGKILL for a process that has detached itself may be the system's, for lack of memory. Only
-    /// `linger` can say that such a process is a daemon, and not if it has a result open.
+    /// A signal for a process that has detached itself may come from outside, as for lack of
+    /// memory. That must not pass for the task's doing if the process has a result open. Nor must
+    /// SIGKILL for any other, unless `linger` says that it is a daemon.
     pub(super) fn note_detached(&mut self) {
         if self.verdict.end().is_some() {
             return;
         }
         let mut new = self.shim.children.detached(&self.process);
-        new.retain(|pid| !self.detached.contains(pid));
-        if self.offer.launch.linger.is_some() && !new.is_empty() {
-            let mut results = BTreeSet::new();
-            self.measure(|file| results.extend((!is_scratch(file)).then(|| file.id())));
-            new.retain(|&pid| !os::Activity::of(pid).files_being_written.is_disjoint(&results));
+        self.writers.retain(|pid, _| new.contains(pid));
+        new.retain(|pid| !self.writers.contains_key(pid));
+        let launch = &self.offer.launch;
+        for pid in self.with_a_result_open(&new) {
+            // It may still be acting on the signal that ended its parent.
+            let grace =
+                if os::may_be_terminating(pid) { launch.stop_grace } else { Duration::ZERO };
+            self.writers.insert(pid, Instant::now() + grace);
+            self.detached.insert(pid);
         }
-        self.detached.extend(new);
+        if launch.linger.is_none() {
+            self.detached.extend(new);
+        }
+    }
+
+    fn with_a_result_open(&self, pids: &[os::Pid]) -> Vec<os::Pid> {
+        let open = pids.iter().map(|&pid| (pid, os::Activity::of(pid).files_being_written));
+        let open = Vec::from_iter(open.filter(|(_, files)| !files.is_empty()));
+        let mut results = BTreeSet::new();
+        if !open.is_empty() {
+            self.measure(|file| results.extend((!is_scratch(file)).then(|| file.id())));
+        }
+        open.into_iter().filter(|(_, files)| !files.is_disjoint(&results)).map(|it| it.0).collect()
     }
 
     /// A script stops its helpers before it exits, and they then have the usual time to end.
     pub(super) fn sent_to(&self, pid: os::Pid) -> Sent {
+        let is_writer = self.writers.get(&pid).is_some_and(|from| *from <= Instant::now());
+        let polite = if is_writer { Sent::OnlyPipe } else { Sent::Polite };
         let Some(orphans) = self.orphans.as_ref().filter(|it| !it.doomed.contains(&pid)) else {
-            return if self.detached.contains(&pid) { Sent::Polite } else { Sent::Any };
+            return if self.detached.contains(&pid) { polite } else { Sent::Any };
         };
         match orphans.since.get(&pid) {
             Some(since) if since.elapsed() > self.offer.launch.stop_grace => Sent::None,
-            _ => Sent::Polite,
+            _ => polite,
         }
     }
 
     /// Names the processes that are about to be stopped, if the task had exited and left them.
-    /// Only `linger` can say that they are of no use, and only once it `is_over`.
+    /// Only `linger` can say that they are of no use, and only once it `is_over`. An idle process
+    /// may be waiting to save, which only `outputs` would show.
     pub(super) fn give_up_lingering(&mut self, is_over: bool) {
         if self.linger.is_none() {
             return;
@@ -66,6 +86,10 @@ impl Watch<'_> {
         if is_writing || !is_over {
             self.verdict.remarks().fail(format!(
                 "{note}; they may have been still writing its result, so make the task wait for them, or set its `linger`"
+            ));
+        } else if self.offer.launch.outputs.is_empty() && self.shim.children.activity().may_save {
+            self.verdict.remarks().fail(format!(
+                "{note}; they may have been waiting to write its result, so make the task wait for them or stop them, or list its `outputs`"
             ));
         } else {
             self.verdict.remarks().note(note);
@@ -121,6 +145,6 @@ impl Watch<'_> {
     }
 }
 
-pub(super) fn is_scratch(file: &os::Entry) -> bool {
+fn is_scratch(file: &os::Entry) -> bool {
     [HOME, TMP].iter().any(|scratch| file.path.starts_with(scratch))
 }

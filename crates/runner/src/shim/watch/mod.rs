@@ -4,7 +4,7 @@ mod leftovers;
 mod shutdown;
 mod store;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -15,12 +15,12 @@ use sealrun_protocol::{Now, job::Span};
 use super::linger::Linger;
 use super::logs::{Logs, MEMORY_BYTES};
 use super::{Order, Running, Shim};
-use crate::folders::{self, Leads, OUT};
+use crate::folders::{self, OUT};
 use crate::os::{self, Reaped};
 use crate::verdict::{Status, Verdict};
 use crate::wire::Offer;
 use crate::{End, Finished, Output};
-use leftovers::{Orphans, is_scratch};
+use leftovers::Orphans;
 use shutdown::Shutdown;
 
 /// For this long only a task's end wakes the shim, and its logs wait in the pipes.
@@ -40,8 +40,6 @@ const LOG_SLACK_BYTES: u64 = 128 * 1024;
 const TRICKLE_EVERY: Duration = Duration::from_millis(250);
 /// A program that has not begun by then is stuck, as on a share that does not answer.
 const LONGEST_EXEC: Duration = Duration::from_secs(60);
-/// A write by a full path may have opened its file before a move, and end this long after it.
-const WRITE_LASTS_MS: u64 = 1000;
 
 /// Fails if the program did not run for a reason that may pass.
 pub fn watch(shim: &mut Shim, offer: &Offer, running: Running) -> io::Result<Finished> {
@@ -58,8 +56,8 @@ pub fn watch(shim: &mut Shim, offer: &Offer, running: Running) -> io::Result<Fin
         verdict: Verdict::default(),
         orphans: None,
         detached: HashSet::new(),
+        writers: HashMap::new(),
         shutdown: Shutdown::default(),
-        name_lost_at_ms: None,
         cpu_time: Duration::ZERO,
         linger: None,
         term_at: offer.launch.timeout.and_then(|it| Some((began.checked_add(it)?, End::TimedOut))),
@@ -85,7 +83,6 @@ pub fn watch(shim: &mut Shim, offer: &Offer, running: Running) -> io::Result<Fin
     watch.handle_tripwire();
     watch.tripwire.forget_files();
     watch.check_paths();
-    watch.doubt_a_move();
     let is_restored = watch.stamps.have_gone_back();
     let is_bare = watch.remove_if_bare();
     let is_given_up = !is_bare && !watch.store_output();
@@ -128,9 +125,9 @@ struct Watch<'a> {
     orphans: Option<Orphans>,
     /// The processes whose SIGKILL is not taken for the task's own.
     detached: HashSet<os::Pid>,
+    /// Those that have had a result open, and from when no other stop is taken for that either.
+    writers: HashMap<os::Pid, Instant>,
     shutdown: Shutdown,
-    /// When the task's full paths were first seen to fail.
-    name_lost_at_ms: Option<u64>,
     /// Of the processes that have ended.
     cpu_time: Duration,
     /// From the task's own exit until what it left running is stopped.
@@ -338,30 +335,10 @@ impl Watch<'_> {
         (self.term_at, self.kill_at) = (None, Some(now + self.offer.launch.stop_grace));
     }
 
+    /// A task may ignore that its full paths fail, and that leaves no trace.
     fn check_paths(&mut self) {
-        match self.shim.folders.follow_name(self.shim.setup.slot) {
-            Leads::Here => {}
-            Leads::Nowhere => _ = self.name_lost_at_ms.get_or_insert(Now::system().wall_ms),
-            Leads::Elsewhere => self.verdict.handle_astray(),
-        }
-    }
-
-    /// A task may ignore that its full paths fail. It is trusted if it says which `outputs` it
-    /// needs, or has shown that it writes its result by relative paths.
-    fn doubt_a_move(&mut self) {
-        let is_success = self.verdict.end() == Some(&End::Exited(0));
-        if let Some(lost_at_ms) = self.name_lost_at_ms
-            && is_success
-            && self.offer.launch.outputs.is_empty()
-        {
-            let mut has_written = false;
-            self.measure(|file| {
-                let is_later = file.modified_ns() / 1_000_000 > lost_at_ms + WRITE_LASTS_MS;
-                has_written |= is_later && file.bytes() > 0 && !is_scratch(file);
-            });
-            if !has_written {
-                self.verdict.handle_astray();
-            }
+        if self.shim.folders.is_moved(self.shim.setup.slot) {
+            self.verdict.handle_astray();
         }
     }
 
