@@ -10,4 +10,7 @@ with 0.
 **Fix.** One that has all the headings, or a `key` column too, is another plate, and the sheet is refused. `--section`
 chooses one, and a `#` before the label joins them.
 
-**Test.** `testing/regressions/client/second-plate-with-its-own-header-vanishes.py`.
+A model that tested the clients then found that a plate still vanished if its header lacked a column that no job used. Now a
+header that fits also counts if it shares two headings or has none of its own, and the sheet is refused if a new sample is below it.
+
+**Tests.** `testing/regressions/client/second-plate-with-its-own-header-vanishes.py` and `second-plate-with-fewer-columns-vanishes.py`.

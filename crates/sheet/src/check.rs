@@ -65,6 +65,15 @@ pub fn check(
         match find_task(&row.worker, &catalogue[&row.worker], &row.task) {
             Ok((worker, task)) => {
                 checker.problems.extend(check_key(&row, task));
+                if row.is_key_missing {
+                    let why = "it comes from a cell such as NA, which programs write for an empty \
+                               one; fill or empty that cell, unless this row has run before";
+                    let index = checker.checked.jobs.len();
+                    checker
+                        .checked
+                        .unless_spent
+                        .push((index, Problem::in_cell(row.number, "key", why)));
+                }
                 let params = checker.fit_params(&row, task);
                 let cells = Vec::from_iter(row.cells.iter().map(|it| (&it.heading, &it.value)));
                 let cells = digest("sealrun/1/sheet/cells", worker, task, cells);
@@ -87,7 +96,7 @@ pub fn check(
     problems.extend(pointed.into_iter().filter(|_| has_decimal_commas));
     if problems.is_empty() {
         (problems, checked.repeats) = repeated_keys(&checked.jobs, &places);
-        checked.unless_spent = refused_keys(&checked.jobs, &places);
+        checked.unless_spent.extend(refused_keys(&checked.jobs, &places));
     }
     if problems.is_empty() { Ok(checked) } else { Err(problems) }
 }

@@ -7,6 +7,9 @@ use sealrun_protocol::job_key::{BadKey, is_rounded};
 
 use super::{Problem, Row, is_comment};
 
+/// What R, pandas and databases write for an empty cell.
+const MISSING: [&str; 7] = ["NA", "N/A", "<NA>", "NaN", "nan", "NULL", "None"];
+
 #[derive(Args, Default)]
 pub struct Columns {
     /// The worker for every row, in place of a column
@@ -85,6 +88,11 @@ impl Columns {
     pub fn row(&self, mut line: Line) -> Result<Row, Problem> {
         let number = line.number;
         let key = self.key.as_ref().map(|pattern| pattern.fill(&line, "key")).transpose()?;
+        let mapped = self.sources.iter().filter_map(|(name, source)| match source {
+            Source::Pattern(pattern) if is_alike(name, "key") => Some(pattern),
+            _ => None,
+        });
+        let is_made_of_gaps = self.key.iter().chain(mapped).any(|it| it.has_only_gaps(&line));
         let mut params = Vec::new();
         for (param, source) in &self.sources {
             let value = match source {
@@ -128,7 +136,10 @@ impl Columns {
         params.append(&mut line.others);
         let (worker, task) =
             (worker.ok_or_else(|| empty("worker"))?, task.ok_or_else(|| empty("task"))?);
-        Ok(Row { number, worker, task, key, cells: params, has_semicolons: line.has_semicolons })
+        let is_key_missing =
+            is_made_of_gaps || key.as_deref().is_some_and(|it| MISSING.contains(&it));
+        let has_semicolons = line.has_semicolons;
+        Ok(Row { number, worker, task, key, is_key_missing, cells: params, has_semicolons })
     }
 
     pub fn named(&self) -> impl Iterator<Item = &str> {
@@ -143,6 +154,12 @@ impl Columns {
 impl Pattern {
     fn headings(&self) -> impl Iterator<Item = &str> {
         self.0.iter().filter_map(|(_, heading)| heading.as_deref())
+    }
+
+    /// One such cell among others is more likely a value, as influenza's segment NA is.
+    fn has_only_gaps(&self, line: &Line) -> bool {
+        let mut values = self.headings().map(|heading| line.cell(heading)?.value.as_deref().ok());
+        values.all(|value| value.is_some_and(|it| MISSING.contains(&it)))
     }
 
     /// `name` is that of the parameter or field that it makes.

@@ -114,7 +114,11 @@ impl Table {
                 // Another table of the same samples has a header of its own.
                 if is_data && plate.is_none() && named().any(|it| record.has(it)) {
                     let has_keys = self.header.has("key") && record.has("key");
+                    let shared = named().filter(|it| record.has(it)).count();
+                    // Illumina's other tables share one column, and add their own.
+                    let is_like = shared > 1 || shared == record.filled();
                     let may_be_plate = has_keys
+                        || is_like && wanted.fit(&record).is_some()
                         || named().all(|it| record.has(it))
                             && (self.header.filled() > 1 || record.filled() == 1);
                     plate = may_be_plate.then(|| self.plate(text, &record));

@@ -49,6 +49,8 @@ pub struct Row {
     pub worker: String,
     pub task: String,
     pub key: Option<String>,
+    /// All the cells that make the key are some program's word for an empty one.
+    is_key_missing: bool,
     /// Those that may be parameters.
     cells: Vec<Cell>,
     /// Spreadsheets separate cells with these where the comma is the decimal mark.
