@@ -46,20 +46,21 @@ impl Fleet {
         for names in names.chunks(MAX_NAMES) {
             rounds.begin((), None, names.into(), Now::system().tick);
             settle(link, &mut rounds, BRIEF_PATIENCE).await.map_err(FleetError::Unread)?;
-            seen.extend(rounds.poll_done().into_iter().flat_map(|(_, seen)| seen));
+            seen.extend(rounds.poll_done().into_iter().flat_map(|(_, seen, _)| seen));
         }
         Ok(seen)
     }
 }
 
-/// Says that a worker which has never run has no keys, so that other new workers need not wait for it.
+/// Says that a worker which has never run has no keys, so that the other workers need not wait for it.
 pub async fn declare_unused(
     relays: &LinkConfig,
     replica: &Replica,
     worker: Arc<Identity>,
 ) -> Result<(), String> {
     let namer = Namer::of(replica.membership().fleet, replica.roster()).ok_or("no roster")?;
-    let mark = Batch::new(Claim { stamp: 0, step: Step::Intend }, vec![namer.uploaded()], &worker);
+    let name = namer.uploaded_in(replica.generation().ok_or("no answer")?);
+    let mark = Batch::new(Claim { stamp: 0, step: Step::Intend }, vec![name], &worker);
     let mut rounds = Rounds::new(Rng::system());
     rounds.begin((), Some(mark), Vec::new(), Now::system().tick);
     settle(&writers_link(relays, worker), &mut rounds, BRIEF_PATIENCE).await

@@ -7,7 +7,7 @@ use super::values;
 use crate::{Error, store::Store};
 use sealrun_protocol::{
     Address, Hash, KeyName,
-    claims::{Answer, Batch, Claim, Step},
+    claims::{Answer, Batch, Claim, Generation, Step},
     fleet::Value,
 };
 use sealrun_storage::Disk;
@@ -70,8 +70,8 @@ impl Claims {
         self.batches.push((place, seq));
     }
 
-    pub fn look(&self, names: &[KeyName], restore: u32) -> Answer {
-        let mut answer = Answer { restore, ..Answer::default() };
+    pub fn look(&self, names: &[KeyName], restore: u32, generation: Generation) -> Answer {
+        let mut answer = Answer { restore, generation, ..Answer::default() };
         for (index, &name) in names.iter().enumerate() {
             for (&(_, place), &claim) in self.latest.range((name, 0)..=(name, u32::MAX)) {
                 let worker = self.workers[place as usize].0;

@@ -10,6 +10,9 @@
 //! - A succession is shown only once the mirror has stored that a majority voted for it. So where two
 //!   raced, a new disk learns from the others which one won.
 //!
+//! If most disks are new, restored or rebooted at once, nothing shows that no value was lost. The
+//! mirrors then begin a new [`Generation`], which every answer names.
+//!
 //! Workers' redirects are copied along with them, so that they too outlast every disk.
 
 mod claims;
@@ -31,7 +34,7 @@ use claims::Claims;
 use peers::Peers;
 use sealrun_protocol::{
     Address, Envelope, Hash, Now, Rng,
-    claims::{self as wire, Batch, MAX_NAMES},
+    claims::{self as wire, Batch, Generation, MAX_NAMES},
     codec,
     fleet::{
         Cursor, Exchange, MAX_ROSTER_BYTES, MAX_SUCCESSIONS, Put, Query, Registers, SealedRoster,
@@ -55,7 +58,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// Bounds the time that checking one page's signatures takes.
 const VALUES_PER_PAGE: usize = 128;
 
-type Page = (Vec<Value>, Vec<Redirect>, Reliance);
+type Page = (Vec<Value>, Vec<Redirect>, Reliance, Option<Generation>);
 
 pub struct Keeper {
     /// Of this mirror's own left items.
@@ -203,7 +206,8 @@ impl Keeper {
                 return Ok(Vec::new());
             }
         }
-        let data = codec::encode(&self.claims.look(&look, last_restore(self.restore)));
+        let answer = self.claims.look(&look, last_restore(self.restore), self.generation());
+        let data = codec::encode(&answer);
         let check = wire::check(Hash::of(&delivery.data), self.peers.own(), &data);
         let parts = data.chunks(MAX_ENTRY_PAYLOAD_BYTES);
         let count = parts.len();
@@ -235,7 +239,10 @@ impl Keeper {
             Exchange::Page { nonce, has_vote, .. } => (nonce, has_vote),
         };
         let Some(peer) = self.peers.awaited(nonce) else { return Ok(None) };
-        let Ok((page, redirects, reliance)) = codec::decode::<Page>(data) else { return Ok(None) };
+        let Ok((page, redirects, reliance, generation)) = codec::decode::<Page>(data) else {
+            return Ok(None);
+        };
+        self.standing.generation = self.standing.generation.max(generation);
         for to in redirects.into_iter().take(VALUES_PER_PAGE) {
             if is_new_redirect(store, &to) {
                 if !has_room || store.is_blocked() {
@@ -284,6 +291,11 @@ impl Keeper {
         let is_synced = newest.is_none_or(|log| log.changed_at < store.log.durable());
         if !self.has_merged() && is_synced && self.peers.are_all_read() && !self.peers.is_alone() {
             (self.standing.has_merged, self.standing.restore) = (true, self.restore);
+            if !self.peers.vouch_for_every_majority() {
+                // Counted, so that it is the greatest. Drawn, since the count may have gone back.
+                let count = (self.standing.generation.unwrap_or(0) >> 32).saturating_add(1);
+                self.standing.generation = Some(count << 32 | self.own_generation() >> 32);
+            }
             // Its peers did not count what they have read of it so far.
             self.changes.run = self.changes.run.wrapping_add(1);
             tracing::info!("the mirror has merged the other nodes' registers, and has a vote");
@@ -324,7 +336,7 @@ impl Keeper {
                 self.write(writes, store)?;
             }
         }
-        let mut bare = Registers::default();
+        let mut bare = Registers { generation: Some(self.generation()), ..Registers::default() };
         for &key in &query.successors_of {
             if bare.successions.len() < MAX_SUCCESSIONS {
                 bare.successions.extend(self.chosen(store, key)?);
@@ -373,6 +385,17 @@ impl Keeper {
         }
         self.votes.remove(&key);
         Ok(Some((time_ms.min(times[last]), own)))
+    }
+
+    fn generation(&self) -> Generation {
+        let merged = self.standing.generation.unwrap_or(0);
+        if self.has_merged() { merged } else { self.own_generation() }
+    }
+
+    /// That of a node with no peers. It changes with the disk, and with each doubt of it.
+    fn own_generation(&self) -> Generation {
+        let hash = Hash::of(&codec::encode(&(self.peers.own(), self.restore)));
+        Generation::from_be_bytes(hash.0.as_chunks().0[0])
     }
 
     fn counts_a_lost_disk(&self, voters: &[Address]) -> bool {
@@ -435,7 +458,7 @@ impl Keeper {
         let mut cursor =
             if cursor.run == run { cursor } else { Cursor { run, ..Cursor::default() } };
         let (mut page, mut bytes, mut count) = (Page::default(), 0, 0);
-        page.2 = self.reliance.clone();
+        (page.2, page.3) = (self.reliance.clone(), self.standing.generation);
         while count < VALUES_PER_PAGE
             && let Some(((slot, seq), after)) = self.next_value(cursor)
         {

@@ -169,6 +169,11 @@ impl Peers {
         self.peers.as_ref().is_some_and(|peers| others + 1 >= quorum::size(peers.len() + 1))
     }
 
+    /// Whether every majority includes a peer that has a vote, and so has forgotten nothing.
+    pub fn vouch_for_every_majority(&self) -> bool {
+        !self.is_majority(self.iter().filter(|peer| !peer.has_vote).count())
+    }
+
     /// Whether each answers, and has a vote.
     pub fn are_all_voting(&self) -> bool {
         self.are_all_read() && self.iter().all(|peer| peer.has_vote && peer.polls < SILENT_POLLS)

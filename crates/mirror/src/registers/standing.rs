@@ -2,7 +2,7 @@
 
 use crate::Error;
 use minicbor::{Decode, Encode};
-use sealrun_protocol::{Address, codec};
+use sealrun_protocol::{Address, claims::Generation, codec};
 use sealrun_storage::{
     Disk,
     checksum::{self, crc32_be},
@@ -28,6 +28,9 @@ pub struct Standing {
     /// Mirrors whose successors have read this one, oldest first.
     #[n(3)]
     pub replaced: Vec<Address>,
+    /// The greatest that it has drawn, or read from a peer.
+    #[n(4)]
+    pub generation: Option<Generation>,
 }
 
 impl Standing {

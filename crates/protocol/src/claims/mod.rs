@@ -75,7 +75,13 @@ pub struct Answer {
     /// It changes whenever the mirror's store is known to have gone back.
     #[n(1)]
     pub restore: u32,
+    #[n(2)]
+    pub generation: Generation,
 }
+
+/// Names a stretch of time in which the relay's mirrors can have forgotten nothing. They draw another
+/// whenever most of them were new, restored or rebooted at once. A quorum's is the greatest it shows.
+pub type Generation = u64;
 
 /// Each mirror's [`Answer::restore`].
 pub type Restores = BTreeMap<Address, u32>;
@@ -152,7 +158,12 @@ impl Namer {
 
     /// What a worker takes once it has uploaded its ledger.
     pub fn uploaded(self) -> KeyName {
-        self.name(Family([0; 16]))
+        self.uploaded_in(0)
+    }
+
+    /// What it takes beside that, to show that no older store has come back since.
+    pub fn uploaded_in(self, generation: Generation) -> KeyName {
+        self.name(Family(u128::from(generation).to_be_bytes()))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Sends queries about claims to all the relay's mirrors, until a majority has answered each.
 
-use super::{Answer, Batch, Claim, MAX_PARTS, Query, Restores, check};
+use super::{Answer, Batch, Claim, Generation, MAX_PARTS, Query, Restores, check};
 use crate::{
     Address, Envelope, Hash, KeyName, Rng, backoff, codec, quorum,
     route::{Datagram, Delivery, LinkCommand, LinkEvent, MirrorInfo, Route},
@@ -26,7 +26,7 @@ pub struct Rounds<T> {
     restores: Restores,
     /// Under random numbers that no stranger can guess.
     open: BTreeMap<u64, Round<T>>,
-    done: VecDeque<(T, Seen)>,
+    done: VecDeque<(T, Seen, Generation)>,
     commands: VecDeque<LinkCommand>,
     rng: Rng,
 }
@@ -38,6 +38,7 @@ struct Round<T> {
     digest: Hash,
     answered: Vec<Address>,
     seen: Seen,
+    generation: Generation,
     due_at: Duration,
     timeouts: u32,
     needs_all: bool,
@@ -98,6 +99,7 @@ impl<T> Rounds<T> {
             digest,
             answered,
             seen,
+            generation: 0,
             due_at: now,
             timeouts: 0,
             parts: BTreeMap::new(),
@@ -137,7 +139,7 @@ impl<T> Rounds<T> {
         self.commands.extend(asks_for_list.then_some(LinkCommand::ListMirrors));
     }
 
-    pub fn poll_done(&mut self) -> Option<(T, Seen)> {
+    pub fn poll_done(&mut self) -> Option<(T, Seen, Generation)> {
         self.done.pop_front()
     }
 
@@ -176,11 +178,15 @@ impl<T> Rounds<T> {
                 seen.entry(worker).and_modify(|it| *it = claim.max(*it)).or_insert(claim);
             }
         }
+        // An answer that was dropped may have come from a store that has gone back since.
+        let earlier = if round.answered.is_empty() { 0 } else { round.generation };
+        round.generation = answer.generation.max(earlier);
         round.answered.push(mirror);
         let needed =
             if round.needs_all { self.mirrors.len() } else { quorum::size(self.mirrors.len()) };
         if round.answered.len() >= needed {
-            self.done.extend(self.open.remove(&number).map(|round| (round.about, round.seen)));
+            self.done
+                .extend(self.open.remove(&number).map(|it| (it.about, it.seen, it.generation)));
         }
     }
 }

@@ -4,7 +4,7 @@ use super::{
     Action, Admin, Fact, FactId, Grant, Kind, Membership, Order, Party, Roster, Ticket,
     sealed::{MAX_ADMINS, reader_key},
 };
-use crate::{Address, Identity, KeyName, Rng, Secret, codec};
+use crate::{Address, Identity, KeyName, Rng, Secret, claims::Generation, codec};
 use std::sync::Arc;
 
 /// How long an order, or the news of its own removal, waits for a worker that is off.
@@ -32,6 +32,7 @@ pub struct Edit {
     /// The signer's key before any change of it.
     pub(super) author: Address,
     pub(super) time_ms: u64,
+    pub(super) generation: Option<Generation>,
     pub(super) rng: Rng,
 }
 
@@ -291,6 +292,7 @@ impl Edit {
             replaces,
             issuer,
             revocations: None,
+            generation: self.generation.filter(|_| kind == Kind::Worker),
         };
         let party = self.add(Fact::Party(party))?;
         let admins = self

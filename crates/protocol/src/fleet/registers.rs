@@ -5,7 +5,7 @@
 //! compare and swap. Any other holds that key's succession, and is written once.
 
 use super::SealedRoster;
-use crate::{Address, Hash, Identity, KeyProof, Label, Signature};
+use crate::{Address, Hash, Identity, KeyProof, Label, Signature, claims::Generation};
 use minicbor::{Decode, Encode};
 
 /// Of a sealed roster.
@@ -58,6 +58,8 @@ pub struct Registers {
     /// If the query put a succession: the successor of that key which the mirror votes for.
     #[n(4)]
     pub vote: Option<Address>,
+    #[n(5)]
+    pub generation: Option<Generation>,
 }
 
 /// How one mirror reads another's registers.

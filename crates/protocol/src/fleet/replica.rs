@@ -6,7 +6,9 @@ use super::{
     ticket::admins_only,
 };
 use crate::{
-    Address, Envelope, Hash, Identity, Now, Rng, Secret, backoff, codec, quorum,
+    Address, Envelope, Hash, Identity, Now, Rng, Secret, backoff,
+    claims::Generation,
+    codec, quorum,
     route::{Datagram, LinkCommand, LinkEvent, MirrorInfo, Route},
 };
 use std::{
@@ -42,6 +44,8 @@ pub struct Replica {
     forebears: Vec<Hash>,
     /// The roster that was read last had every fact and succession that is known.
     is_complete: bool,
+    /// As of the last round.
+    generation: Option<Generation>,
     /// Each mirror's address if that is known, and whether it is up.
     mirrors: Vec<(Option<Address>, bool)>,
     write: Option<Write>,
@@ -97,6 +101,7 @@ impl Replica {
             known: Vec::new(),
             forebears: Vec::new(),
             is_complete: false,
+            generation: None,
             mirrors: Vec::new(),
             write: None,
             is_published: false,
@@ -131,6 +136,10 @@ impl Replica {
 
     pub fn roster(&self) -> &Roster {
         &self.roster
+    }
+
+    pub fn generation(&self) -> Option<Generation> {
+        self.generation
     }
 
     /// The seed of the fleet's own key, under which the relay accounts for the roster.
@@ -173,6 +182,7 @@ impl Replica {
             author: signer.address(),
             signer,
             time_ms: now.wall_ms,
+            generation: self.generation,
             rng: self.rng.fork(),
         })
     }
@@ -327,6 +337,7 @@ impl Replica {
     fn finish(&mut self, round: Round, now: Now) {
         let Round { query: Some(query), answers, rosters, collisions, .. } = round else { return };
         self.copies = answers.iter().map(|answer| answer.digest).collect();
+        self.generation = answers.iter().filter_map(|answer| answer.generation).max();
         self.others = answers.iter().flat_map(|answer| answer.others.clone()).collect();
         let own = if let Some(Put::Roster(sealed)) = &query.put { Some(sealed) } else { None };
         self.merge_copies(rosters.values().flat_map(BTreeMap::values).collect(), own);

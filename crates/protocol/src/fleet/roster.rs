@@ -1,7 +1,7 @@
 //! What a fleet's administrators have decided. Rosters merge in any order, and never go back.
 
 use super::Admin;
-use crate::{Address, Hash, JobId, KeyName, codec};
+use crate::{Address, Hash, JobId, KeyName, claims::Generation, codec};
 use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -77,6 +77,9 @@ pub struct Party {
     /// How often it has been revoked. Each time ends the local grants that were made since.
     #[n(7)]
     pub revocations: Option<u32>,
+    /// In which a worker's ticket was made. In any other, the mirrors may have lost its use.
+    #[n(8)]
+    pub generation: Option<Generation>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -454,6 +457,7 @@ impl Party {
             replaces,
             issuer,
             revocations,
+            generation: None,
         }
     }
 

@@ -39,7 +39,7 @@ impl<D: Disk> Worker<D> {
 
     /// Returns whether a pause had this ID.
     pub(super) fn resume(&mut self, id: &str) -> Result<bool> {
-        self.end_where(|pause| pause.id == id)
+        Ok(self.end_wait_for_marks(id)? || self.end_where(|pause| pause.id == id)?)
     }
 
     /// Returns whether any has ended. Somebody who ends their own pause may not know of a gap.
@@ -98,7 +98,7 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn pauses(&self) -> Vec<PauseStatus> {
-        self.state.pauses.iter().map(status).collect()
+        self.state.pauses.iter().map(status).chain(self.wait_for_marks()).collect()
     }
 
     /// Call it before the job leaves its slot, so that no other job gets to the instrument first.

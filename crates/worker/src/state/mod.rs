@@ -242,9 +242,10 @@ impl State {
                 self.jobs.get(&job).filter(|known| !known.phase.is_final())?;
                 Some(Record::Claims(claims::Record::Rival(job, *self.claims.rivals.get(&job)?)))
             }
-            Subject::Uploaded => {
-                Some(Record::Claims(claims::Record::Uploaded(self.claims.uploaded.clone())))
-            }
+            Subject::Uploaded => Some(Record::Claims(claims::Record::Uploaded(
+                self.claims.uploaded.clone(),
+                self.claims.basis,
+            ))),
             Subject::Permits(job) => Some(Record::Permits(job, self.permits.get(&job)?.clone())),
             Subject::Release(job) => Some(Record::Released(job, *self.releases.get(&job)?)),
             Subject::Cancel(job) => Some(Record::Cancelled(job, self.cancels.get(&job)?.clone())),
@@ -452,7 +453,7 @@ impl Subject {
             Record::Mailbox(Note::Key(reader, _)) => Some(Self::MailboxKey(*reader)),
             Record::Fleet(record) => Some(Self::Fleet(record.subject())),
             Record::Claims(claims::Record::Doubt(key)) => Some(Self::Doubt(*key)),
-            Record::Claims(claims::Record::Uploaded(_)) => Some(Self::Uploaded),
+            Record::Claims(claims::Record::Uploaded(..)) => Some(Self::Uploaded),
             Record::Claims(claims::Record::Rival(job, _)) => Some(Self::Rival(*job)),
             Record::Permits(job, _) => Some(Self::Permits(*job)),
             Record::Released(job, _) => Some(Self::Release(*job)),

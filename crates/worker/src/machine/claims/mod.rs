@@ -116,7 +116,7 @@ impl<D: Disk> Worker<D> {
         }
         self.review_registers()?;
         self.pause_if_gap()?;
-        while let Some((errand, seen)) = self.claims().rounds.poll_done() {
+        while let Some((errand, seen, generation)) = self.claims().rounds.poll_done() {
             match errand {
                 Errand::Contest(group, pauses) => self.judge(group, pauses, seen)?,
                 Errand::Settle(claim, keys) => self.note_settled(claim, keys)?,
@@ -130,6 +130,7 @@ impl<D: Disk> Worker<D> {
                     self.journal.confirm_registers(claims.rounds.restores())?;
                 }
             }
+            self.note_generation(generation)?;
         }
         self.begin_check()?;
         self.advance_rechecks()?;
@@ -217,6 +218,7 @@ impl<D: Disk> Worker<D> {
             let old = mem::replace(&mut self.claims, new.map(Box::new));
             old.into_iter().flat_map(|it| it.withheld_jobs).for_each(|it| self.publish_outcome(it));
             if let Some(claims) = &mut self.claims {
+                claims.upload.generation = self.state.claims.basis.map_or(0, |it| it.1);
                 claims.unsettled.clone_from(&self.state.claims.doubts);
                 for &key in &self.state.claims.doubts {
                     self.state.keys.jobs_of(key).for_each(|job| claims.withhold(key, job));
@@ -369,7 +371,7 @@ impl<D: Disk> Worker<D> {
                 Errand::Settle(_, keys) => (named(keys), Vec::new()),
                 Errand::Upload(_, names) => (names.clone(), Vec::new()),
                 Errand::Check(keys) => (Vec::new(), [named(keys), vec![namer.uploaded()]].concat()),
-                Errand::Marks => (Vec::new(), vec![namer.uploaded()]),
+                Errand::Marks => (Vec::new(), vec![namer.uploaded_in(claims.upload.generation)]),
                 Errand::Recheck(job) => (Vec::new(), claims.rechecks[job].names.clone()),
                 Errand::Roll => Default::default(),
             };

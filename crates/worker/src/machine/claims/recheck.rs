@@ -46,8 +46,13 @@ impl<D: Disk> Worker<D> {
     pub(in crate::machine) fn is_rechecked(&mut self, job: JobId, since: Duration) -> Result<bool> {
         let namer = self.claims.as_ref().and_then(|claims| claims.namer);
         let Some(namer) = namer.filter(|_| self.consumes(job)) else { return Ok(true) };
-        let now = self.now.tick;
-        match self.claims().rechecks.get(&job).map(|it| (&it.stage, it.is_fresh(now))) {
+        if self.awaits_upload(self.scheduler[&job].task()) {
+            return Ok(false);
+        }
+        // A look from before the end of the upload may have missed another worker's.
+        let (now, uploaded_at) = (self.now.tick, self.claims().upload.ended_at);
+        let is_good = |it: &Recheck| it.is_fresh(now) && it.began >= uploaded_at;
+        match self.claims().rechecks.get(&job).map(|it| (&it.stage, is_good(it))) {
             Some((Stage::Ended { at, .. }, true)) if *at >= since => return Ok(true),
             Some((Stage::Looking | Stage::Seen(..), _)) => return Ok(false),
             _ => {}

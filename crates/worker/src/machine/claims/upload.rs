@@ -1,9 +1,12 @@
 //! Takes the keys that were spent with no claim: before the worker joined its fleet or was upgraded,
 //! or before their task had `require_key`. No such task starts meanwhile.
+//!
+//! In a new generation the relay may lack any worker's claims. So each uploads again and leaves a
+//! mark, and waits for the marks of all the others, or for its owner.
 
 use super::{Errand, Group, KEYS_PER_ROUND, contest::Attempt};
 use crate::{
-    machine::{Result, Worker},
+    machine::{Result, Worker, pauses::PauseStatus, report::timestamp},
     state::{
         claims::{self, Scope},
         ledger::KeyHome,
@@ -11,10 +14,10 @@ use crate::{
     },
 };
 use sealrun_protocol::{
-    KeyName,
-    claims::{Claim, Family, Seen, Step},
+    KeyName, backoff,
+    claims::{Claim, Family, Generation, Seen, Step},
     codec,
-    fleet::Kind,
+    fleet::{Kind, Party},
     job::{KeyScope, Request},
 };
 use sealrun_storage::Disk;
@@ -23,7 +26,8 @@ use std::{cmp::Reverse, mem, time::Duration};
 /// Looked up in the journal between two looks at the sockets.
 const KEYS_PER_STEP: usize = 1024;
 const MAX_OPEN: usize = 8;
-const MARKS_PAUSE: Duration = Duration::from_secs(1);
+const FIRST_MARKS_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_MARKS_PAUSE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Upload {
@@ -33,8 +37,9 @@ pub struct Upload {
     pub is_checked: bool,
     /// Those that are under way.
     pub checks: usize,
-    /// The workers whose marks were last missing.
-    unmarked: Vec<String>,
+    /// As the last round showed. A run lies within one.
+    pub generation: Generation,
+    pub ended_at: Duration,
 }
 
 enum Stage {
@@ -42,10 +47,17 @@ enum Stage {
     Ledger(Vec<Family>),
     /// Looks for rivals of the jobs that have yet to start.
     Queue,
-    /// Tells `fleet status`, and new workers.
+    /// Tells `fleet status`, and the other workers.
     Mark,
-    /// A new worker knows of no loss of claims, so it needs the mark of every other.
-    Others,
+    /// Waits for their marks.
+    Others(Wait),
+}
+
+struct Wait {
+    /// The workers whose marks were last missing.
+    unmarked: Vec<String>,
+    looks: u32,
+    since_ms: u64,
 }
 
 impl<D: Disk> Worker<D> {
@@ -54,15 +66,50 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(in crate::machine) fn awaited_upload(&self) -> String {
-        match self.claims.as_ref().map(|it| it.upload.unmarked.join(", ")).unwrap_or_default() {
-            names if names.is_empty() => {
-                "the relay's mirrors to take the worker's spent keys for its fleet".into()
-            }
-            names => format!(
-                "the fleet's workers {names}, whose spent keys the relay lacks. Start them once. \
-                 Only if one is gone for good, take it out of the fleet"
-            ),
+        let upload = || "the relay's mirrors to take the worker's spent keys for its fleet".into();
+        self.wait_for_marks().and_then(|it| it.waiting_for).unwrap_or_else(upload)
+    }
+
+    /// It is shown as a pause, so that an owner or an administrator can end it like one.
+    pub(in crate::machine) fn wait_for_marks(&self) -> Option<PauseStatus> {
+        let upload = &self.claims.as_ref()?.upload;
+        let Some(((_, tasks), Stage::Others(wait))) = &upload.run else { return None };
+        if wait.unmarked.is_empty() || tasks.is_empty() {
+            return None;
         }
+        let (id, names) = (format!("{:016x}", upload.generation), wait.unmarked.join(", "));
+        let waiting_for = Some(format!(
+            "the fleet's workers {names}, whose spent keys the relay may lack, as after a reboot or \
+             loss of most nodes. Start them once, or `sealrun fleet remove` any that will never run. \
+             If no node was restored or emptied, you can instead run `sealrun worker resume {id}`"
+        ));
+        let since = timestamp(wait.since_ms);
+        Some(PauseStatus { id, task: None, interrupted_job: None, since, waiting_for })
+    }
+
+    /// Returns whether it had this ID.
+    pub(in crate::machine) fn end_wait_for_marks(&mut self, id: &str) -> Result<bool> {
+        let is_meant = self.wait_for_marks().is_some_and(|it| it.id == id);
+        match self.claims.as_mut().and_then(|it| it.upload.run.take_if(|_| is_meant)) {
+            Some((scope, _)) => self.end_upload(scope).map(|()| true),
+            None => Ok(false),
+        }
+    }
+
+    pub(super) fn note_generation(&mut self, generation: Generation) -> Result {
+        let claims = self.claims.as_mut().expect("the worker is in a fleet");
+        if mem::replace(&mut claims.upload.generation, generation) != generation {
+            claims.upload.run = None;
+        }
+        if self.has_uploaded_keys() && !self.has_heard_others() {
+            self.scheduler.recall();
+            self.forget_upload()?;
+        }
+        Ok(())
+    }
+
+    fn has_heard_others(&self) -> bool {
+        self.state.claims.basis == self.claims.as_ref().map(|it| (it.fleet, it.upload.generation))
     }
 
     fn has_uploaded_keys(&self) -> bool {
@@ -84,7 +131,9 @@ impl<D: Disk> Worker<D> {
     pub(in crate::machine) fn forget_upload(&mut self) -> Result {
         match self.state.claims.uploaded.is_none() {
             true => Ok(()),
-            false => self.record(Record::Claims(claims::Record::Uploaded(None))),
+            false => {
+                self.record(Record::Claims(claims::Record::Uploaded(None, self.state.claims.basis)))
+            }
         }
     }
 
@@ -145,22 +194,35 @@ impl<D: Disk> Worker<D> {
                 }
                 self.take(names).map(|()| Stage::Ledger(keys))?
             }
-            Stage::Queue => self.take(vec![namer.uploaded()]).map(|()| Stage::Mark)?,
-            Stage::Mark if !self.state.claims.has_ever_uploaded => {
+            Stage::Queue => {
+                let mark = namer.uploaded_in(self.claims().upload.generation);
+                self.take(vec![namer.uploaded(), mark]).map(|()| Stage::Mark)?
+            }
+            // Whoever ends that pause answers for the other workers too.
+            Stage::Mark | Stage::Others(_) if self.state.pauses.after_gap().is_some() => {
+                return self.end_upload(scope);
+            }
+            Stage::Mark if !self.has_heard_others() => {
                 self.look_for_marks(Duration::ZERO);
-                Stage::Others
+                let since_ms = self.state.clock.time_ms();
+                Stage::Others(Wait { unmarked: Vec::new(), looks: 0, since_ms })
             }
-            Stage::Others if !self.claims().upload.unmarked.is_empty() => {
-                self.look_for_marks(self.now.tick + MARKS_PAUSE);
-                Stage::Others
+            Stage::Others(wait) if !wait.unmarked.is_empty() => {
+                let pause = backoff(FIRST_MARKS_PAUSE, wait.looks, LONGEST_MARKS_PAUSE);
+                self.look_for_marks(self.now.tick + pause);
+                Stage::Others(Wait { looks: wait.looks.saturating_add(1), ..wait })
             }
-            Stage::Mark | Stage::Others => {
-                tracing::info!("the fleet has this worker's spent keys");
-                return self.record(Record::Claims(claims::Record::Uploaded(Some(scope))));
-            }
+            Stage::Mark | Stage::Others(_) => return self.end_upload(scope),
         };
         self.claims().upload.run = Some((scope, stage));
         Ok(())
+    }
+
+    fn end_upload(&mut self, scope: Scope) -> Result {
+        tracing::info!("the fleet has this worker's spent keys");
+        self.claims().upload.ended_at = self.now.tick;
+        let basis = (scope.0, self.claims().upload.generation);
+        self.record(Record::Claims(claims::Record::Uploaded(Some(scope), Some(basis))))
     }
 
     fn look_for_marks(&mut self, at: Duration) {
@@ -172,8 +234,15 @@ impl<D: Disk> Worker<D> {
     pub(super) fn note_marks(&mut self, seen: &Seen) {
         let claims = self.claims.as_mut().expect("the worker is in a fleet");
         let roster = self.state.fleet.roster(claims.fleet).expect("it has a namer");
-        let unmarked = roster.present(Kind::Worker).filter(|(_, it)| !seen[0].contains_key(it));
-        claims.upload.unmarked = unmarked.map(|(worker, _)| worker.name.clone()).collect();
+        let is_unmarked = |worker: &&Party| match worker.address() {
+            Some(address) => !seen[0].contains_key(&address),
+            None => worker.generation.is_some_and(|it| it != claims.upload.generation),
+        };
+        let live = roster.parties(Kind::Worker).map(|(_, it)| it).filter(|it| it.is_live());
+        let unmarked = live.filter(is_unmarked).map(|worker| worker.name.clone()).collect();
+        if let Some((_, Stage::Others(wait))) = &mut claims.upload.run {
+            wait.unmarked = unmarked;
+        }
         claims.upload.open -= 1;
         // The mirrors have lost this upload while it waited.
         claims.upload.run.take_if(|_| !seen[0].contains_key(&self.identity.address()));
