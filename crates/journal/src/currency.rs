@@ -33,7 +33,7 @@ pub(crate) fn gap(
     is_new: bool,
 ) -> Option<Gap> {
     match memo.read() {
-        Some([_, term, seq]) if (term, seq) > (last.term, last.seq) => Some(Gap::Own),
+        _ if is_behind(memo, last) => Some(Gap::Own),
         // A worker that is new has nothing to forget.
         _ if is_vouched || is_new => None,
         Some([noted, ..]) if noted == short(epoch) => Some(Gap::Foreign),
@@ -43,7 +43,7 @@ pub(crate) fn gap(
 
 /// Whether this machine has seen a commit that the log lacks, whoever vouches for it.
 pub(crate) fn is_behind(memo: &Memo, last: Position) -> bool {
-    gap(memo, Epoch::default(), last, true, false).is_some()
+    memo.read().is_some_and(|[_, term, seq]| (term, seq) > (last.term, last.seq))
 }
 
 fn short(epoch: Epoch) -> u64 {

@@ -11,6 +11,7 @@ def case_a_fleets_key_outlasts_a_relay_that_hides_its_claim():
         two_instruments(rig)
         with hidden_afterwards(rig, volume, TRIGGER):
             rig.cli("run", "seq", *FC1, user="ada")
+            rig.kill("seq")  # It would claim the key again.
         rig.cli("run", "seq2", *FC1, user="bob", ok=False)
         started_once(rig)
 

@@ -153,6 +153,57 @@ fn a_new_worker_waits_for_the_keys_that_the_relay_lacks() -> Result<(), Violatio
     lab.expect_start(key, "it did not run once")
 }
 
+#[test]
+fn an_idle_worker_waits_for_the_others_once_most_nodes_have_rebooted() -> Result<(), Violation> {
+    let mut lab = Lab::on_nodes(3)?;
+    lab.fleet.turn_off(Who::Instrument(1));
+    let snapshots = Vec::from_iter(lab.fleet.story.world.nodes.iter().map(|node| node.disk.copy()));
+    let key = lab.new_key();
+    lab.fleet.story.world.nodes[2].deaf_until = Duration::MAX;
+    lab.run(0, key);
+    lab.finish()?;
+    lab.fleet.turn_off(Who::Instrument(0));
+    let world = &mut lab.fleet.story.world;
+    (0..2).for_each(|node| world.swap_mirror_disk(node, &snapshots[node]));
+    world.nodes[2].deaf_until = Duration::ZERO;
+    world.resume(Who::Instrument(1));
+    world.boot_later(Who::Instrument(1), 100);
+    lab.expect_pause(key)
+}
+
+#[test]
+fn only_a_reboot_of_most_nodes_waits_for_a_worker_that_is_off() -> Result<(), Violation> {
+    let mut lab = Lab::on_nodes(3)?;
+    lab.fleet.turn_off(Who::Instrument(0));
+    for nodes in [0..1, 1..2, 2..3, 0..3] {
+        let is_most = nodes.len() > 1;
+        nodes.for_each(|node| lab.fleet.story.world.stop(Who::Node(node), Stop::PowerLoss));
+        lab.pass(Duration::from_secs(60))?;
+        let key = lab.new_key();
+        lab.run(1, key);
+        let pauses = lab.fleet.story.world.lab.instruments[1].status().expect("it runs").pauses;
+        assert_eq!(pauses.len(), usize::from(is_most));
+        for pause in pauses {
+            lab.command(1, Command::Resume { pause: Some(pause.id), task: None });
+        }
+        lab.finish()?;
+        lab.expect_start(key, "it did not run")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_ticket_from_before_a_reboot_of_most_nodes_may_have_been_used() -> Result<(), Violation> {
+    let mut lab = Lab::on_nodes(3)?;
+    let ttl_ms = FOR_GOOD.as_millis() as u64;
+    lab.fleet.edit(ADA, move |edit| edit.enrol("spare", ttl_ms).map(|_| Confirmed::default()))?;
+    (0..3).for_each(|node| lab.fleet.story.world.stop(Who::Node(node), Stop::PowerLoss));
+    lab.pass(Duration::from_secs(60))?;
+    let pauses = lab.fleet.story.world.lab.instruments[1].status().expect("it runs").pauses;
+    assert!(pauses[0].waiting_for.as_ref().is_some_and(|why| why.contains("workers spare,")));
+    Ok(())
+}
+
 impl Lab {
     fn new(fleet: FleetStory) -> Self {
         let (orders, keys, sent_at, doubts) = Default::default();
