@@ -114,7 +114,7 @@ fn a_worker_that_misses_its_own_claim_trusts_no_other() -> Result<(), Violation>
     (0..3).for_each(|node| lab.fleet.story.world.swap_mirror_disk(node, &snapshots[node]));
     lab.fleet.story.world.resume(Who::Instrument(1));
     lab.fleet.story.world.boot_later(Who::Instrument(1), 100);
-    lab.expect_pause(keys[0].1)
+    lab.expect_pause(keys[0].1, "may have lost spent keys")
 }
 
 #[test]
@@ -132,7 +132,7 @@ fn a_worker_notices_restored_nodes_that_are_not_its_members() -> Result<(), Viol
     lab.fleet.turn_off(Who::Instrument(0));
     // Only one is a member, which is too few for a gap in the journal.
     nodes[..3].iter().for_each(|&at| lab.fleet.story.world.roll_back_volume(at, &snapshots[at]));
-    lab.expect_pause(key)
+    lab.expect_pause(key, "may have lost spent keys")
 }
 
 #[test]
@@ -168,7 +168,7 @@ fn an_idle_worker_waits_for_the_others_once_most_nodes_have_rebooted() -> Result
     world.nodes[2].deaf_until = Duration::ZERO;
     world.resume(Who::Instrument(1));
     world.boot_later(Who::Instrument(1), 100);
-    lab.expect_pause(key)
+    lab.expect_pause(key, "the fleet's workers seq0")
 }
 
 #[test]
@@ -212,11 +212,12 @@ impl Lab {
 
     /// The first worker has run the key and is off, so the second must wait for its owner.
     #[cfg(test)]
-    fn expect_pause(&mut self, key: usize) -> Result<(), Violation> {
+    fn expect_pause(&mut self, key: usize, why: &str) -> Result<(), Violation> {
         self.run(1, key);
         (0..120).try_for_each(|_| self.pass(Duration::from_millis(500)))?;
         let status = self.fleet.story.world.lab.instruments[1].status().expect("it runs");
         assert_eq!(status.pauses.len(), 1);
+        assert!(status.pauses[0].waiting_for.as_ref().is_some_and(|it| it.contains(why)));
         self.calm()?;
         self.expect_start(key, "it did not run once")
     }
