@@ -16,6 +16,7 @@ keeper is a shim.
 | [Terms and members](terms-and-members.md) | How a restored or cloned disk is caught, while mirrors come, go and lie. |
 | [A restored mirror](restored-mirrors.md) | How a mirror tells that its folder was copied, and what a start does then. |
 | [Disks that go back unseen](snapshots.md) | How a snapshot is noticed, what the doubt stops, and what no fix can notice. |
+| [Generations](generations.md) | Why the reagents of a fleet wait for all its workers after most nodes reboot. |
 | [Pointers and copies](pointers-and-copies.md) | When a mirror counts as holding a small result, and when `lost` may be signed. |
 | [Who owns a worker's settings](who-owns-the-settings.md) | When a file may replace what the journal says. |
 | [A rebuilt relay](rebuilt-relay.md) | When a running worker goes on after most of its mirrors are lost. |

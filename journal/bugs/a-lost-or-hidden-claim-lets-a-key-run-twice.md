@@ -18,13 +18,12 @@ last saw filled.
 worker of the roster has a mark. `worker init` leaves one for a worker that has yet to run, so that it holds up nobody. The cost:
 a new worker's reagents wait while an older one that has never uploaded is off.
 
-**Open if one old disk has the marks, but missed the claim** (`new-worker-runs-a-key-that-the-last-old-disk-missed.py`, expected to
-fail). The mirrors would have to record that most of them were replaced at once, and marks would have to be later than that. It
-was not built. Only read in the code: a worker that has uploaded to another fleet does not count as new.
+**Fixed if one old disk has the marks, but missed the claim** (`new-worker-runs-a-key-that-the-last-old-disk-missed.py`). Marks now
+belong to a [generation](../generations.md), and the loss of most disks begins another. A worker that comes from another fleet waits too.
 
-**Open if the first worker's joining was lost too** (`new-worker-runs-the-key-of-one-whose-joining-was-lost.py`, expected to fail), as a
-model that reviewed this fix found. The roster that an administrator puts back shows its ticket as unused, and to wait for every unused
-ticket would stall ordinary fleets. Left to try: a home that finds its roster lost marks the open tickets as in doubt.
+**Fixed if the first worker's joining was lost too** (`new-worker-runs-the-key-of-one-whose-joining-was-lost.py`), as a model that
+reviewed this fix found. The roster that an administrator puts back shows its ticket as unused. A ticket now names its generation,
+and is waited for in any other. Tickets of earlier releases name none, and hold up nobody.
 
 **Open for a relay that lies, and no fix is possible** while workers may be off: see
 [the argument](../snapshots.md#a-relay-that-lies-about-a-claim). A tester proposed asking the fleet's other workers. But the
@@ -35,4 +34,4 @@ To wait in both would stop every reagent whenever one instrument is off.
  the two `key-runs-twice-on-own-mirrors-…`,
 `key-runs-twice-after-its-claim-is-lost-while-its-worker-is-off.py` and `rolled-back-sole-node-lets-a-key-run-twice.py`.
 `relay-that-hides-a-claim-lets-a-key-run-twice.py` is expected to fail. Its host now forges the memo too, since the node
-would otherwise own up.
+would otherwise own up, and the first worker is off, since it would otherwise race to claim the key again.

@@ -16,12 +16,16 @@ back. And a mirror told only its members of a restore.
 - Most of the relay's mirrors report a new restore in their answers about claims. Only a worker whose members are not
   those mirrors keeps these numbers. After one has changed, its reagents wait until every mirror has answered.
 
-**Open for a snapshot with a reboot, where the second worker has recorded nothing since**, or has restarted and has claimed
-nothing since. With the first worker off, every party that is left is in the state that a power cut would leave, so the key
-starts in both cases or in neither. Neither would mean that a power cut, or any reboot of an only node, stops a fleet's
-reagents until every worker has run or each owner has spoken. That is the one fix left, and was not built.
+**Fixed for a second worker that had recorded nothing since the snapshot.** It cannot tell that from a power cut, so after
+either it [waits for the other workers](../generations.md), or for its owner.
+
+**Open if the snapshot is older than the first worker's ticket,** and the second has not read the roster since. The developer
+of that fix found this. It has no fix but a person's word after every reboot: each party that is left sees the reboot of a fleet
+in which that worker never existed. The administrator's home knows better, but may be off.
 
 **Tests.** `a_worker_sees_that_rebooted_mirrors…`, `a_worker_that_misses_its_own_claim…` and
 `a_worker_notices_restored_nodes…` in the simulator, with their mutants. In `testing/regressions/fleet/`:
 `key-runs-twice-after-the-sole-nodes-snapshot-and-reboot.py` and `key-runs-twice-on-own-mirrors-after-the-relay-is-restored.py`.
-`idle-worker-runs-a-key-after-the-sole-nodes-snapshot.py` is expected to fail.
+For the idle worker, `an_idle_worker_waits…` and `only_a_reboot_of_most_nodes…` with their mutants,
+`idle-worker-runs-a-key-after-the-sole-nodes-snapshot.py` and `reboot-of-the-only-node-needs-an-owner-only-for-an-absent-worker.py`.
+`snapshot-from-before-an-enrolment-lets-a-key-run-twice.py` is expected to fail.
