@@ -9,7 +9,8 @@ serve `succeeded`.
 **Why the mirrors cannot mend it.** A and B have heard nothing since they stopped. To them this is the same as a restart
 while C and the worker are merely off, in which they must serve. No rule of theirs tells the two apart.
 
-**What is left to try.** The recovered worker could sign no outcome at all for a job that may have ended. Such a job
-would then never end for its user, and `interrupted` in a new epoch is what the manual promises. That was not changed.
+**So no fix keeps both promises.** A home that has seen nothing cannot tell either. Only the recovered worker could avoid
+it, by signing no outcome for a job that may have ended. But if A and B are really gone, as their host declared, that job
+would never end, and every accepted job must.
 
 **Test.** `testing/regressions/promises/forgotten-mirrors-serve-a-replaced-outcome.py` shows it.

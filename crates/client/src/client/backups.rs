@@ -10,7 +10,7 @@ use sealrun_journal::Finder;
 use sealrun_link::{Lane, Link, LinkEvent};
 use sealrun_protocol::{Address, Identity, Now, PublicKeys, Rng, keys::KeyError};
 use sealrun_storage::{create_private_dir, replace_file};
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 use tokio::time::timeout_at;
 
 const PURPOSE: &str = "sealrun/1/recovery";
@@ -60,7 +60,17 @@ impl Client {
         {
             return Ok(keys);
         }
-        Ok(self.ask_for_keys(worker, mirrors, PATIENCE, Finder::is_exhausted).await?.0)
+        // Until a fleet's worker has run, the mirrors know its owner by an earlier key.
+        for owner in self.identities() {
+            match self
+                .ask_for_keys(owner, worker, mirrors.clone(), PATIENCE, Finder::is_exhausted)
+                .await
+            {
+                Err(NoKeys::Absent) => {}
+                found => return Ok(found?.0),
+            }
+        }
+        Err(NoKeys::Absent)
     }
 
     /// Saves the sealed keys of every worker that this user administers. Call it before a rotation.
@@ -68,7 +78,8 @@ impl Client {
         let keep = async |(name, worker): (String, Address)| {
             self.locate_mirrors(worker).await;
             let mirrors = self.state().core.book().mirrors_of(worker);
-            match self.ask_for_keys(worker, mirrors, PATIENCE, Finder::has_heard_most).await {
+            let own = self.home().identity();
+            match self.ask_for_keys(own, worker, mirrors, PATIENCE, Finder::has_heard_most).await {
                 Ok((_, envelope)) => {
                     let (dir, path) = (self.backups_dir(), self.backup_path(worker));
                     create_private_dir(&dir).at(&dir)?;
@@ -89,7 +100,8 @@ impl Client {
         let workers = files.filter_map(|file| file.file_name().to_str()?.parse().ok());
         let is_left = async |worker: Address| {
             let mirrors = self.state().core.book().mirrors_of(worker);
-            self.ask_for_keys(worker, mirrors, TIDYING_PATIENCE, Finder::has_heard_most)
+            let own = self.home().identity();
+            self.ask_for_keys(own, worker, mirrors, TIDYING_PATIENCE, Finder::has_heard_most)
                 .await
                 .is_err()
                 || fs::remove_file(self.backup_path(worker)).is_err()
@@ -110,24 +122,30 @@ impl Client {
         Ok(workers)
     }
 
-    /// A copy is sealed to the key of its time. The home keeps each earlier one as `identity.ADDRESS`.
+    /// A copy is sealed to the key of its time.
     fn kept_keys(&self, worker: Address) -> Option<Identity> {
         let envelope = fs::read(self.backup_path(worker)).ok()?;
-        let files = fs::read_dir(self.home().dir()).ok()?.flatten();
-        let keys = files.filter(|it| it.file_name().to_string_lossy().starts_with("identity"));
-        keys.filter_map(|file| Identity::from_text(&fs::read_to_string(file.path()).ok()?).ok())
-            .find_map(|owner| unseal_recovery(&owner, worker, &envelope))
+        self.identities().iter().find_map(|owner| unseal_recovery(owner, worker, &envelope))
+    }
+
+    /// The present one first. The home keeps each earlier one as `identity.ADDRESS`.
+    fn identities(&self) -> Vec<Arc<Identity>> {
+        let files = fs::read_dir(self.home().dir()).into_iter().flatten().flatten();
+        let files = files.filter(|it| it.file_name().to_string_lossy().starts_with("identity."));
+        let earlier =
+            files.filter_map(|it| Identity::from_text(&fs::read_to_string(it.path()).ok()?).ok());
+        [self.home().identity()].into_iter().chain(earlier.map(Arc::new)).collect()
     }
 
     /// Returns the keys, and the envelope that held them.
     async fn ask_for_keys(
         &self,
+        owner: Arc<Identity>,
         worker: Address,
         mirrors: Vec<Address>,
         patience: Duration,
         is_enough: fn(&Finder) -> bool,
     ) -> Result<(Identity, Vec<u8>), NoKeys> {
-        let owner = self.home().identity();
         let link = Link::connect(self.home().relays().clone(), owner.clone(), None, Lane::Control);
         let mut finder = Finder::new(owner.clone(), worker, mirrors, Rng::system());
         let (give_up_at, mut offline) = (Now::system().tick + patience, None);
