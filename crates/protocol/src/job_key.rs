@@ -49,7 +49,10 @@ pub enum BadKey {
     Imitation { letter: char, latin: String },
     #[error("{0} is a long number that a spreadsheet has rounded; format it as text")]
     Rounded(String),
-    #[error("{0} may be a whole number or that many thousands; write its digits alone")]
+    #[error(
+        "{0} may be a whole number or that many thousands; unless somebody has run it under this \
+         spelling on any worker, write its digits alone"
+    )]
     Ambiguous(String),
 }
 

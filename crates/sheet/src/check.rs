@@ -316,6 +316,11 @@ fn refused_keys(jobs: &[Job], places: &[(Address, &TaskInfo)]) -> Vec<(usize, Pr
         let numbers = |()| if task.require_key { job_key::check_numbers(key) } else { Ok(()) };
         if let Err(why) = job_key::check(key).and_then(numbers) {
             faults.push((index, why.to_string()));
+        } else if key.contains("=\"") {
+            faults.push((
+                index,
+                format!("a spreadsheet would save {key} as its bare value; write that"),
+            ));
         } else if task.require_key {
             reagents.entry((worker, form(key, Case::Folded))).or_insert(index);
             let like = |key: &String| reagents.get(&(worker, form(key, Case::Folded))).copied();

@@ -1,0 +1,14 @@
+# A key that an earlier release spent runs again in a fleet if it is retyped (open)
+
+**Found by** a model that tested upgrades.
+
+**How it shows.** 0.3.0 spent `40.000` on one worker. After the upgrade, another worker of the fleet refuses that key as ambiguous, where
+0.3.0 gave `conflict`. Its user retypes it as `40000`, and the reagent runs again. `4.0117E+04` and `40117` do the same.
+
+**Cause.** The refusal comes at admission, before any look at the fleet's claims. The spent key's claim is that of `40`.
+
+**Open, and only narrowed.** The refusal's advice for `40.000` now warns of this, and the changelog's steps say so for both forms.
+Making `40` a lookalike of `40000` would refuse ordinary serial numbers for good. Asking the claims before a refusal was not reached.
+
+**Test.** `testing/regressions/operator/refusal-of-an-earlier-releases-key-leads-to-a-second-run.py`, which is expected to fail.
+It needs 0.3.0's program, so CI counts it as skipped.
