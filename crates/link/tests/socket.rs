@@ -103,6 +103,22 @@ async fn a_lowered_limit_skips_large_messages_and_keeps_the_connection() {
     assert_eq!(recv(&mut ours).await.unwrap().len(), 200);
 }
 
+#[test]
+fn a_message_that_is_skipped_at_any_point_frees_its_memory_and_spares_the_next() {
+    let whole = [0x82, 3, 1, 2, 3].as_slice();
+    let in_fragments = [0x02, 2, 1, 2, 0x89, 2, 0, 0, 0x00, 2, 3, 4, 0x80, 2, 5, 6].as_slice();
+    for message in [whole, in_fragments] {
+        for (first, rest) in (2..message.len()).map(|at| message.split_at(at)) {
+            let rest = io::Cursor::new([rest, &[0x82, 2, b'o', b'k']].concat());
+            let mut socket = Socket::new(Box::new(rest), first, Role::Client);
+            assert!(socket.unfinished().held_bytes > 0);
+            socket.skip_unfinished();
+            assert_eq!(socket.unfinished().held_bytes, 0);
+            assert_eq!(recv(&mut socket).now_or_never().unwrap().unwrap(), "ok", "{first:?}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_lowered_limit_also_bounds_the_answers_to_pings() {
     let (mut ours, mut theirs) = pair(Role::Server, 1 << 20).await;

@@ -29,4 +29,15 @@ def case_half_sent_messages_stay_within_the_nodes_memory():
         )
 
 
+def case_a_slow_line_gets_its_messages_past_half_sent_ones():
+    with Rig(relay_flags=["--memory", "8MiB"]) as rig, contextlib.ExitStack() as stack:
+        rig.add_worker("w", rig.add_user(), urls=Line(rig, bytes_per_s=30_000).urls)
+        for _ in range(64 * TRIGGER):
+            stream = stack.enter_context(socket.create_connection(("127.0.0.1", rig.ports[0])))
+            link.Link(link.WebSocket(stream, parse_uri(rig.urls[0])), Identity(os.urandom(32)))
+            stream.sendall(b"\x82\xff" + (256 << 10).to_bytes(8, "big") + bytes(250_000))
+        rig.cli("run", "w", "spend", "tag=slow", "bytes=200000", "--out", "out", "--wait", "35s")
+        need(rig.intact("slow", "out"), "the result is damaged")
+
+
 main(globals())

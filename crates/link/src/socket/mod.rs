@@ -7,6 +7,7 @@ mod reader;
 pub mod tcp;
 
 use bytes::Bytes;
+pub use reader::Unfinished;
 use reader::{Reader, Received};
 use sealrun_protocol::{Rng, limits::MAX_MESSAGE_BYTES};
 use std::{
@@ -112,6 +113,15 @@ impl Socket {
     /// take longer than a peer is allowed to be silent.
     pub fn take_activity(&mut self) -> bool {
         std::mem::take(&mut self.reader.active)
+    }
+
+    pub fn unfinished(&self) -> Unfinished {
+        self.reader.unfinished()
+    }
+
+    /// Frees what has arrived of the next message, which will never be received.
+    pub fn skip_unfinished(&mut self) {
+        self.reader.skip_unfinished();
     }
 
     /// From now on, messages over `bytes` are skipped, and so are pings once that much waits to be

@@ -32,12 +32,23 @@ pub enum Received {
     Close,
 }
 
+/// A message of which only a part has arrived. Between messages, both sizes are 0.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Unfinished {
+    /// How many came before it.
+    pub number: u64,
+    pub read_bytes: usize,
+    /// The memory that is set aside for it.
+    pub held_bytes: usize,
+}
+
 pub struct Reader {
     /// Bytes have arrived since this was last cleared.
     pub active: bool,
     /// Messages over this size are skipped.
     pub keep_bytes: usize,
     skipping: usize,
+    messages: u64,
     /// What has yet to be seen of the end of an HTTP response that comes first.
     response_end: &'static [u8],
     /// What follows a stranger's message, which may be a login that lifts the limit.
@@ -65,6 +76,7 @@ impl Reader {
             active: false,
             keep_bytes: MAX_MESSAGE_BYTES,
             skipping: 0,
+            messages: 0,
             response_end: &[],
             unparsed: Vec::new(),
             role,
@@ -114,6 +126,25 @@ impl Reader {
             }
             self.active = true;
         }
+    }
+
+    pub fn unfinished(&self) -> Unfinished {
+        let frame = self.frame.iter().filter(|it| it.is_data()).map(|it| &it.payload);
+        let parts = frame.chain(self.fragments.iter().map(|(_, begun)| begun));
+        Unfinished {
+            number: self.messages,
+            read_bytes: parts.clone().map(Vec::len).sum(),
+            held_bytes: parts.map(Vec::capacity).sum(),
+        }
+    }
+
+    pub fn skip_unfinished(&mut self) {
+        let mut has_more = self.fragments.is_some();
+        if let Some(frame) = self.frame.take_if(|it| it.is_data()) {
+            (self.skipping, has_more) = (frame.missing(), !frame.header.is_final);
+        }
+        // Later fragments count as text, which is ignored.
+        self.fragments = has_more.then(|| (Data::Text, Vec::new()));
     }
 
     pub fn skip_response(&mut self) {
@@ -196,6 +227,7 @@ impl Reader {
             OpCode::Control(Control::Close) => self.ready.push_back(Received::Close),
             OpCode::Control(_) => {}
             OpCode::Data(kind) => {
+                self.messages += u64::from(header.is_final);
                 match &mut self.fragments {
                     Some((_, begun)) => begun.extend_from_slice(&payload),
                     None => self.fragments = Some((kind, payload)),
@@ -209,6 +241,10 @@ impl Reader {
 }
 
 impl Frame {
+    fn is_data(&self) -> bool {
+        matches!(self.header.opcode, OpCode::Data(_))
+    }
+
     fn missing(&self) -> usize {
         self.length - self.payload.len()
     }

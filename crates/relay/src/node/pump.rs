@@ -5,7 +5,11 @@ use crate::{
     message::Message,
     router::{DropReason, State},
 };
-use sealrun_link::{Alarm, FarEnd, Lane, frame::Frame, socket::Socket};
+use sealrun_link::{
+    Alarm, FarEnd, Lane,
+    frame::Frame,
+    socket::{Socket, Unfinished},
+};
 use std::{
     future::poll_fn,
     io,
@@ -24,6 +28,8 @@ pub trait Port {
     /// `None` is a message that could not be decoded.
     fn poll_message(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Option<Message>>>;
     fn take_activity(&mut self) -> bool;
+    fn unfinished(&self) -> Unfinished;
+    fn skip_unfinished(&mut self);
     fn write(&mut self, message: Message);
     /// Ready once all that was written has left, so that the backlog stays in the router.
     fn poll_drained(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>>;
@@ -98,11 +104,11 @@ fn turn(
         }
     }
     let more_to_read = before != State::Open || incoming.is_full() || malformed == BATCH_MESSAGES;
-    let active = port.take_activity();
+    let (active, unfinished) = (port.take_activity(), port.unfinished());
     let drained = ended.and_then(|()| Ok(port.poll_drained(cx)?.is_ready()));
 
     let id = attached.id;
-    let (after, linger) = attached.with(|router, now| {
+    let (after, linger, must_skip) = attached.with(|router, now| {
         incoming.messages.into_iter().for_each(|message| router.handle_message(id, message, now));
         (0..malformed).for_each(|_| router.count_drop(DropReason::Malformed));
         if active {
@@ -116,9 +122,12 @@ fn turn(
         {
             outgoing.push(message);
         }
-        (router.state(id), linger)
+        (router.state(id), linger, router.handle_unfinished(id, unfinished, now))
     });
     drained?;
+    if must_skip {
+        port.skip_unfinished();
+    }
     linger.into_iter().for_each(|until| alarm.set(cx, until));
 
     let mut again = more_to_read && after == State::Open;
@@ -158,6 +167,14 @@ impl Port for Socket {
         Socket::take_activity(self)
     }
 
+    fn unfinished(&self) -> Unfinished {
+        Socket::unfinished(self)
+    }
+
+    fn skip_unfinished(&mut self) {
+        Socket::skip_unfinished(self);
+    }
+
     fn write(&mut self, message: Message) {
         self.queue(message.size_hint(), |out| message.encode_into(out));
     }
@@ -176,6 +193,12 @@ impl Port for FarEnd {
     fn take_activity(&mut self) -> bool {
         false
     }
+
+    fn unfinished(&self) -> Unfinished {
+        Unfinished::default()
+    }
+
+    fn skip_unfinished(&mut self) {}
 
     fn write(&mut self, message: Message) {
         if let Message::Party(frame) = message {

@@ -10,6 +10,7 @@
 //! | Part          | Decides                                                      |
 //! |---------------|--------------------------------------------------------------|
 //! | `admission`   | who may log in, and how fast an institute may send           |
+//! | `arrivals`    | which half-sent messages are dropped for want of memory      |
 //! | `connections` | what each connection sends next, and who is paused           |
 //! | `forward`     | where a datagram goes                                        |
 //! | `cluster`     | which nodes to dial, and which are frozen, slow or cut off   |
@@ -17,6 +18,7 @@
 //! | `pacing`      | which party may send its backlog after an outage             |
 
 mod admission;
+mod arrivals;
 mod cluster;
 mod connections;
 mod directory;
@@ -34,12 +36,13 @@ use crate::{
     policy::Entry,
 };
 use admission::{Admission, Login};
+use arrivals::Arrivals;
 use cluster::Cluster;
 use connections::{Connection, Connections, Kind, PartyState, Sender};
 use directory::Directory;
 use forward::{Forwarder, RoutingTable};
 use pacing::Pacer;
-use sealrun_link::frame::Frame;
+use sealrun_link::{frame::Frame, socket::Unfinished};
 use sealrun_protocol::{Now, PublicKeys, Rng, route::Lane};
 use std::time::Duration;
 
@@ -57,7 +60,7 @@ pub struct Settings {
     /// URLs of other nodes. This node's own may be among them.
     pub peers: Vec<String>,
     pub access: Access,
-    /// The bound on all queued and held datagrams together.
+    /// The bound on all queued and held datagrams together. Half-sent messages get as much again.
     pub memory_bytes: usize,
 }
 
@@ -79,6 +82,7 @@ pub enum State {
 pub struct Router {
     connections: Connections,
     admission: Admission,
+    arrivals: Arrivals,
     cluster: Cluster,
     table: RoutingTable,
     directory: Directory,
@@ -103,6 +107,7 @@ impl Router {
         Self {
             connections,
             admission: Admission::new(settings.access),
+            arrivals: Arrivals::new(settings.memory_bytes),
             cluster,
             table: RoutingTable::default(),
             directory: Directory::default(),
@@ -194,10 +199,24 @@ impl Router {
         }
     }
 
+    /// Call it after each read, and when woken. Returns whether the message must be skipped.
+    pub fn handle_unfinished(&mut self, id: ConnectionId, message: Unfinished, now: Now) -> bool {
+        if self.connections.get(id).and_then(Connection::party).is_none() {
+            return false;
+        }
+        self.arrivals.update(id, message, now);
+        while let Some(loser) = self.arrivals.shed(now) {
+            self.count_drop(DropReason::Memory);
+            self.connections.push_output(Output::Wake(loser));
+        }
+        self.arrivals.take_dropped(id)
+    }
+
     pub fn handle_closed(&mut self, id: ConnectionId, now: Now) {
         let Some((kind, lane, queued)) = self.connections.remove(id) else { return };
         match kind {
             Kind::Party(party) => {
+                self.arrivals.remove(id);
                 self.pacer.remove(id);
                 self.cluster.unsubscribe(id);
                 self.forwarder(now).remove_party(id, party.login());

@@ -1,6 +1,7 @@
 //! Routers on a fake network, in virtual time.
 
 mod admission;
+mod arrivals;
 mod backlogs;
 mod cluster;
 mod cuts;
