@@ -6,7 +6,7 @@
 //! acceptor -> dialler    Challenge
 //! dialler  -> acceptor   Join
 //! acceptor -> dialler    Joined or Refused
-//! dialler  -> acceptor   Gossip, Forward, Pause, Lookup, Keys, Beat
+//! dialler  -> acceptor   Gossip, Forward, Pause, Absent, Lookup, Keys, Beat
 //! acceptor -> dialler    Echo
 //! ```
 
@@ -70,6 +70,9 @@ pub enum PeerFrame {
         connection: u64,
         #[cbor(n(1), with = "recipients")]
         to: Vec<(Route, Bytes)>,
+        /// The node where it began, if it goes around a cut. If that is the sender, it is passed on.
+        #[n(2)]
+        origin: Option<u64>,
         #[cbor(skip)]
         data: Bytes,
     },
@@ -88,6 +91,14 @@ pub enum PeerFrame {
     /// Of each part of the sender's directory of keys.
     #[n(41)]
     Digests(#[n(0)] Vec<u64>),
+    /// A datagram from that connection could not be passed on.
+    #[n(42)]
+    Absent {
+        #[n(0)]
+        connection: u64,
+        #[n(1)]
+        address: Address,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

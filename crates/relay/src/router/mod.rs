@@ -405,8 +405,19 @@ impl Router {
                     self.handle_news(&speaker, news, now);
                 }
             }
-            PeerFrame::Forward { connection, to, data } => {
-                self.forwarder(now).handle_datagram(Sender { node, connection }, lane, to, data);
+            PeerFrame::Forward { connection, to, origin, data }
+                if origin != Some(cluster.node()) =>
+            {
+                let from = Sender { node: origin.unwrap_or(node), connection };
+                let mut forwarder = self.forwarder(now);
+                if origin == Some(node) {
+                    forwarder.pass_on(from, lane, to, data);
+                } else {
+                    forwarder.handle_datagram(from, lane, to, data);
+                }
+            }
+            PeerFrame::Absent { connection, address } => {
+                self.forwarder(now).report_absent(connection, address);
             }
             PeerFrame::Pause { connection, paused } => {
                 connections.set_blocked(connection, paused, now)

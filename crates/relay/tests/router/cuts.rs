@@ -1,6 +1,6 @@
 use crate::net::*;
 use sealrun_link::frame::Frame;
-use sealrun_protocol::route::{Lane, Route};
+use sealrun_protocol::route::{Lane, LinkEvent, Route};
 use sealrun_relay::{message::Message, router::*};
 
 fn leaving(net: &Net) -> Vec<usize> {
@@ -99,4 +99,41 @@ fn a_crowded_node_waits_longer_before_it_moves_its_parties() {
     assert_eq!(leaving(&net), [1]);
     net.run(2 * SECOND);
     assert_eq!(leaving(&net), [0, 1]);
+}
+
+#[test]
+fn parties_that_stay_on_two_sides_of_a_cut_meet_through_the_third_node() {
+    for severed in [vec![[0, 1], [1, 0]], vec![[0, 1]], vec![[1, 0]]] {
+        let mut net = Net::new(3);
+        let (client, worker) = (net.client(0), net.serve(1, 1, Lane::Control));
+        net.severed = severed;
+        net.run(12 * SECOND);
+        net.events(client);
+        net.send(client, Route::control(address(1)), "request");
+        let [request] = net.deliveries(worker).try_into().unwrap();
+        assert_eq!(net.events(client), []);
+        net.send(worker, request.from, "reply");
+        assert_eq!(net.heads(client), ["reply"]);
+        net.send(client, Route::control(address(2)), "to nobody");
+        assert_eq!(net.events(client), [LinkEvent::Absent(address(2))]);
+
+        net.severed.clear();
+        net.run(5 * SECOND);
+        let passed_on = net.router(2).counters().received_datagrams;
+        net.send(client, Route::control(address(1)), "direct");
+        assert_eq!(net.heads(worker), ["direct"]);
+        assert_eq!(net.router(2).counters().received_datagrams, passed_on);
+    }
+}
+
+#[test]
+fn a_frozen_node_causes_no_detour() {
+    let mut net = Net::new(3);
+    let client = net.client(0);
+    net.nodes[1].frozen = true;
+    for _ in 0..200 {
+        net.run(TICK);
+        net.send(client, Route::control(address(1)), "held");
+    }
+    assert_eq!(net.router(2).counters().received_datagrams, 0);
 }

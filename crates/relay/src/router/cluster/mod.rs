@@ -50,6 +50,8 @@ pub struct Cluster {
     slow: bool,
     load: Load,
     connectivity: Connectivity,
+    /// The node that passes on what this one has no way for, during a cut.
+    detour: Option<u64>,
     peers: Peers,
     /// The mirror of each node that started before this one, by that node's own word.
     elders: BTreeMap<String, Address>,
@@ -80,6 +82,7 @@ impl Cluster {
             slow: false,
             load: Load::default(),
             connectivity: Connectivity::default(),
+            detour: None,
             peers: Peers::new(settings, membership),
             elders: BTreeMap::new(),
             subscribers: BTreeSet::new(),
@@ -186,6 +189,10 @@ impl Cluster {
     /// Each other node's ID, if it is known.
     pub fn peer_nodes(&self) -> impl Iterator<Item = Option<u64>> {
         self.peers.iter().map(|peer| peer.node)
+    }
+
+    pub fn detour(&self, lane: Lane) -> Option<ConnectionId> {
+        self.peer(self.detour?)?.outbound(lane)
     }
 
     pub fn control_links(&self) -> Vec<ConnectionId> {
@@ -484,10 +491,12 @@ impl Cluster {
     pub fn review_reach(&mut self, connections: &mut Connections, now: Now) {
         let known = self.peers.iter().filter(|peer| peer.mirror.is_some()).count();
         let reached = self.up(connections, now).filter(|peer| peer.has_every_link());
-        let reached: Vec<_> = reached.map(|peer| peer.reaches).collect();
+        let (reached, nodes): (Vec<_>, Vec<_>) = reached.map(|it| (it.reaches, it.node)).unzip();
         if self.connectivity.handle_tick(known, &reached, connections.len(), now) {
             connections.pong_parties();
         }
+        let best = reached.into_iter().zip(nodes).max().and_then(|(_, node)| node);
+        self.detour = best.filter(|_| self.connectivity.needs_detour(connections.len(), now));
     }
 
     pub fn review_stragglers(&mut self, connections: &mut Connections, now: Now) {

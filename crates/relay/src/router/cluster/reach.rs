@@ -1,8 +1,7 @@
 //! Whether parties would reach more of the cluster from another node.
 //!
-//! A datagram crosses one peer link at most, so it is the parties that go around a cut. Each beat
-//! says how many nodes its sender reaches, and a node that is worse off than another asks its
-//! parties to move.
+//! Each beat says how many nodes its sender reaches, and a node that is worse off than another asks
+//! its parties to move. If that lasts, the datagrams of those that cannot move take a detour.
 
 use crate::router::connections::peer_silence;
 use sealrun_protocol::Now;
@@ -27,6 +26,7 @@ pub struct Connectivity {
     nodes: u32,
     reach: Reach,
     worse_since: Option<Duration>,
+    outreached_since: Option<Duration>,
 }
 
 impl Connectivity {
@@ -37,6 +37,11 @@ impl Connectivity {
 
     pub fn reach(&self) -> Reach {
         self.reach
+    }
+
+    /// Whether it has been outreached for longer than a restart or a busy link explains.
+    pub fn needs_detour(&self, crowd: usize, now: Now) -> bool {
+        self.outreached_since.is_some_and(|since| now.tick >= since + peer_silence(crowd))
     }
 
     /// Of the `known` other nodes, some are `reached`, and each of those says how many it reaches.
@@ -53,6 +58,8 @@ impl Connectivity {
         let grace = peer_silence(crowd) / GRACE_DIVISOR;
         let had_peers = std::mem::replace(&mut self.nodes, nodes) > 1;
         self.worse_since = (seen != Reach::Best).then(|| self.worse_since.unwrap_or(now.tick));
+        self.outreached_since =
+            (seen == Reach::Outreached).then(|| self.outreached_since.unwrap_or(now.tick));
         let is_sure = self.worse_since.is_none_or(|since| now.tick >= since + grace);
         let has_changed = is_sure && std::mem::replace(&mut self.reach, seen) != seen;
         has_changed || had_peers != (nodes > 1)

@@ -195,8 +195,9 @@ impl Connections {
             if let Some(bulk) = link.note_sent(&packet, lane, is_congested) {
                 self.wake(bulk);
             }
-            let Packet { to, data, .. } = packet;
-            PeerFrame::Forward { connection: from.connection, to, data }.into()
+            let Packet { to, data, is_detour, .. } = packet;
+            let origin = is_detour.then_some(from.node);
+            PeerFrame::Forward { connection: from.connection, to, origin, data }.into()
         } else {
             let (_, head) = packet.to.pop().expect("a packet for a party has one recipient");
             self.counters.delivered_datagrams += 1;

@@ -48,6 +48,8 @@ pub struct Packet {
     pub data: Bytes,
     /// Of the whole datagram, since any part of it keeps all of it in memory.
     pub bytes: usize,
+    /// It goes around a cut, over two peer links.
+    pub is_detour: bool,
 }
 
 pub enum Item {

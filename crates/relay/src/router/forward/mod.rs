@@ -1,4 +1,4 @@
-//! The path of a datagram: to a connection here, over one peer link, or into the hold.
+//! The path of a datagram: to a connection here, over a peer link, or into the hold.
 
 mod services;
 
@@ -80,8 +80,45 @@ impl<'a> Forwarder<'a> {
         to: Vec<(Route, Bytes)>,
         data: Bytes,
     ) {
+        if let Some(packet) = self.receive(from, lane, to, data) {
+            self.route(packet);
+        }
+    }
+
+    /// Takes a datagram around a cut for another node. It is neither held nor given a third hop.
+    pub fn pass_on(&mut self, from: Sender, lane: Lane, to: Vec<(Route, Bytes)>, data: Bytes) {
+        let Some(mut packet) = self.receive(from, lane, to, data) else { return };
+        let Some((route, head)) = packet.to.pop() else { return };
+        let Some(packet) = packet.only_for(route, head) else { return };
+        match (self.next_hop(route, self.me(), lane), route) {
+            (Hop::Here(id) | Hop::Peer(id), _) => {
+                self.enqueue(id, Packet { is_detour: true, ..packet })
+            }
+            (_, Route::Service { address, .. }) => {
+                let absent = PeerFrame::Absent { connection: from.connection, address };
+                self.cluster.send_to(from.node, absent, self.connections, self.now);
+            }
+            _ => self.connections.count_drop(DropReason::Gone),
+        }
+    }
+
+    pub fn report_absent(&mut self, id: ConnectionId, address: Address) {
+        let sender = self.connections.get_mut(id).and_then(Connection::party_mut);
+        if sender.is_some_and(|sender| sender.note_absent(address, self.now)) {
+            self.connections.hint(id, Frame::Absent(address), self.now);
+        }
+    }
+
+    fn receive(
+        &mut self,
+        from: Sender,
+        lane: Lane,
+        to: Vec<(Route, Bytes)>,
+        data: Bytes,
+    ) -> Option<Packet> {
         let Some(bytes) = datagram_bytes(&to, &data) else {
-            return self.connections.count_drop(DropReason::Malformed);
+            self.connections.count_drop(DropReason::Malformed);
+            return None;
         };
         self.connections.count().received_datagrams += 1;
         self.connections.count().received_bytes += bytes as u64;
@@ -92,7 +129,7 @@ impl<'a> Forwarder<'a> {
             Some((Route::Back { node, connection }, _)) if is_mirror => node ^ connection,
             _ => 0,
         };
-        self.route(Packet { from, stream, lane, to, data, bytes });
+        Some(Packet { from, stream, lane, to, data, bytes, is_detour: false })
     }
 
     /// The next message in the connection's queue.
@@ -173,6 +210,7 @@ impl<'a> Forwarder<'a> {
 
     /// Recipients behind the same peer link share one copy of the data.
     fn route(&mut self, mut packet: Packet) {
+        packet.is_detour = false;
         // The usual case needs no new lists.
         if let [(route @ (Route::Service { .. } | Route::Back { .. }), _)] = packet.to[..]
             && let Hop::Here(id) | Hop::Peer(id) = self.next_hop(route, packet.from, packet.lane)
@@ -195,7 +233,11 @@ impl<'a> Forwarder<'a> {
                 self.connections.count_drop(DropReason::Malformed);
                 continue;
             };
+            let detour = self.detour(&own);
             match hop {
+                Hop::Away | Hop::Gone if let Some(id) = detour => {
+                    self.enqueue(id, Packet { is_detour: true, ..own })
+                }
                 Hop::Peer(id) if own.to[0].0 == route => links.push((id, own)),
                 Hop::Here(id) | Hop::Peer(id) => self.enqueue(id, own),
                 Hop::Away => self.hold(own.to[0].0, own),
@@ -207,7 +249,17 @@ impl<'a> Forwarder<'a> {
         }
     }
 
-    /// What came over a peer link never takes another.
+    /// The link for a packet from here whose recipient may be behind a cut.
+    fn detour(&self, packet: &Packet) -> Option<ConnectionId> {
+        let lane = match packet.to[0].0 {
+            Route::Service { lane, .. } => lane,
+            Route::Back { node, .. } if node != self.cluster.node() => packet.lane,
+            _ => return None,
+        };
+        self.cluster.detour(lane).filter(|_| self.is_here(packet.from))
+    }
+
+    /// What came over a peer link takes another only by [`Self::pass_on`].
     fn next_hop(&self, route: Route, from: Sender, lane: Lane) -> Hop {
         let first_hop = self.is_here(from);
         let to_peer = |node, lane| match self.cluster.peer(node) {
@@ -269,7 +321,7 @@ impl<'a> Forwarder<'a> {
     /// to its old place.
     fn change_claims(&mut self, service: Service, node: u64, change: impl FnOnce(&mut Services)) {
         let route = Route::Service { address: service.0, lane: service.1 };
-        let me = Sender { node: self.cluster.node(), connection: 0 };
+        let me = self.me();
         let way = |forwarder: &Self| match forwarder.next_hop(route, me, service.1) {
             Hop::Here(id) | Hop::Peer(id) => Some(id),
             Hop::Away | Hop::Gone => None,
@@ -304,15 +356,12 @@ impl<'a> Forwarder<'a> {
     }
 
     fn hold(&mut self, route: Route, packet: Packet) {
-        let (id, now) = (packet.from.connection, self.now);
         if let Route::Service { address, .. } = route
             && self.is_here(packet.from)
-            && let Some(sender) = self.connections.get_mut(id).and_then(Connection::party_mut)
-            && sender.note_absent(address, now)
         {
-            self.connections.hint(id, Frame::Absent(address), now);
+            self.report_absent(packet.from.connection, address);
         }
-        if !self.connections.holds().put(route, packet, now) {
+        if !self.connections.holds().put(route, packet, self.now) {
             self.connections.count_drop(DropReason::HoldFull);
         }
     }
@@ -327,6 +376,10 @@ impl<'a> Forwarder<'a> {
                 _ => self.route(packet),
             }
         }
+    }
+
+    fn me(&self) -> Sender {
+        Sender { node: self.cluster.node(), connection: 0 }
     }
 
     fn is_here(&self, sender: Sender) -> bool {
