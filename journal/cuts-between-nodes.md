@@ -3,7 +3,8 @@
 **Problem.** With the network cut between two of three nodes, a client on one could not reach a worker on the other, nor
 that worker one of its mirrors. Each node still answered pings, so nobody moved to the third.
 
-**Options.** Only the last was built, so there are no figures to compare.
+**Options.** The last was built, so there are no figures to compare. The first was
+[added later](bugs/parties-on-two-sides-of-a-cut-stay-apart.md), for parties that cannot move.
 
 | Option | For | Against |
 |---|---|---|

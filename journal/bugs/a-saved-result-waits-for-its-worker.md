@@ -13,7 +13,8 @@ The policy has room for about 3,000 readers, and drops those whose addresses sor
 short of space. So while no mirror answers about blobs, expired jobs stay past their retention. The test is
 `testing/regressions/results/result-waits-for-a-worker-that-stopped-as-it-compacted.py`.
 
-**Open. A lead.** A former member could check the policy with its successors, and serve. `worker allow` could refuse a user who does not fit, or the policy could span entries.
+**Open. A lead.** A former member could check the policy with its successors, and serve. That has not been tried: it needs
+a new exchange between mirrors, without which a former member would serve users who were revoked after the move. `worker allow` could refuse a user who does not fit, or the policy could span entries.
 
 **Tests,** in `testing/regressions/`, which are expected to fail:
 

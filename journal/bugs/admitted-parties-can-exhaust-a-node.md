@@ -9,9 +9,12 @@ counted against `--workers`, so its successor never started.
 **Cause.** Read buffers are outside the bound. A mirror promises a blob all its room at the first piece. It never frees
 a place, since it must not forget a ballot.
 
-**Open. A lead.** Charge read buffers to the bound. [The room](a-stopped-upload-keeps-its-room.md) and
+**Fix.** The router counts each party's unfinished message, against a bound of its own that is as large as `--memory`.
+Sharing the queues' bound would have added drops to a flood. Over it, a message is skipped and its connection kept: first
+those that have fallen 2 s behind 32 kbit/s, and then the newest. Making readers wait was rejected, since those who hold
+the room need never finish. [Unread messages](unread-messages-escape-the-memory-bound.md) are still outside any bound.
+[The room](a-stopped-upload-keeps-its-room.md) and
 [the place](a-reclaimed-worker-keeps-its-place.md) are fixed.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
-
-- `relay/half-sent-messages-escape-the-memory-bound.py`
+**Tests.** `testing/regressions/relay/half-sent-messages-escape-the-memory-bound.py`, which also sends a result up a slow
+line while the room is taken, and `crates/relay/tests/router/arrivals.rs`.

@@ -6,6 +6,8 @@
 
 **Cause.** A link judges a node only by how many nodes it reaches.
 
-**Open.** No fix has been tried. The lead is that of [an even split](even-split-keeps-parties-apart.md).
+**Open.** No fix for this case was built. Neither the tie-break that was tried for [an even split](even-split-keeps-parties-apart.md)
+nor the detour helps: the script failed with both. The worker's link to its mirrors would have to stay on their side, and
+its link to clients go to the other, while its one bulk link needs both.
 
 **Test.** `testing/regressions/relay/worker-is-sent-away-from-its-quorum.py`, which is expected to fail.
