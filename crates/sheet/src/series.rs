@@ -5,8 +5,10 @@
 //! only resembles an earlier one, the user must choose. A row that is pasted from another sheet is
 //! *adopted*: it stays in the series in which it has run. Each replicate is adopted by itself.
 //!
-//! Sheets from one template differ only in their input files, which are not read here. So a series
-//! that takes in a moved or doubtful sheet notes its *kin*: the others in which that may have run.
+//! Sheets from one template differ only in their input files. One that is known by its
+//! files' fingerprints brings its series to any path. Fingerprints can change while the contents
+//! do not, so a series that takes in any other moved or doubtful sheet notes its *kin*: the others in
+//! which that may have run.
 //!
 //! A series that `--again` began is marked until its end has been seen, or repeating that command
 //! after a crash would begin one more.
@@ -41,6 +43,8 @@ pub struct Series {
     /// For each name, the series of each replicate.
     homes: HashMap<Hash, Vec<Hash>>,
     kin: Vec<Hash>,
+    /// The rows for whose present input files `--again` was said, so that no kin answers for them.
+    fresh: HashSet<usize>,
     /// It was found by its path or its rows.
     pub is_known: bool,
     mark: Option<(Arc<dyn Folder>, String)>,
@@ -84,21 +88,23 @@ impl Choice {
 }
 
 impl Series {
-    /// `path` is canonical.
+    /// `path` is canonical. `inputs` has the fingerprint of each row that has input files and no key.
     pub fn join(
         home: &dyn Folder,
         rows: &[Job],
+        inputs: &[Option<Hash>],
         path: Option<&Path>,
         rerun: Rerun,
         rng: &mut Rng,
     ) -> Result<Self> {
         if rows.iter().all(|row| row.key.is_some()) {
-            let (replicates, homes, kin, is_known, mark) = Default::default();
+            let (replicates, homes, kin, fresh, is_known, mark) = Default::default();
             return Ok(Self {
                 intents: vec![None; rows.len()],
                 replicates,
                 homes,
                 kin,
+                fresh,
                 is_known,
                 mark,
             });
@@ -111,7 +117,15 @@ impl Series {
             above.push(row.row);
             Some((work, above.len() - 1))
         }));
-        let (series, is_known) = find(&*dir, all, &keyless, path, rerun, rng)?;
+        let with_inputs = |(inputs, work): (&Option<Hash>, &Hash)| {
+            inputs.map(|it| Hash::labelled("sealrun/1/sheet/row/inputs", &[&work.0, &it.0]))
+        };
+        let inputs = Vec::from_iter(inputs.iter().zip(&all).map(with_inputs));
+        let sheet = (all, BTreeSet::from_iter(inputs.iter().flatten().copied()));
+        let (series, is_known) = find(&*dir, sheet, &keyless, path, rerun, rng)?;
+        let fresh = lists(&*dir, series, "fresh")?;
+        let is_fresh = |index: &usize| inputs[*index].is_some_and(|it| fresh.contains(&[it]));
+        let fresh = HashSet::from_iter((0..rows.len()).filter(is_fresh));
         let (mut seen, adopted) = (HashMap::new(), adopted(&*dir, series)?);
         let place = |it: Replicate| (*adopted.get(&name_of(it)).unwrap_or(&series), it.0);
         let works = as_run(&*dir, rows, replicates.into_iter().map(|it| it.map(place)).collect())?;
@@ -135,13 +149,23 @@ impl Series {
         if !kin.is_empty() && dir.open(&mark(series)).is_ok() {
             kin = &kin - &lists(&*dir, series, "replaced")?;
         }
-        let kin = Vec::from_iter(kin.into_iter().map(|[it]| it));
-        Ok(Self { intents, replicates, homes, kin, is_known, mark: Some((dir, mark(series))) })
+        // An adopted row may have been another plate's, and have its job here.
+        let kin = Vec::from_iter(kin.into_iter().map(|[it]| it).chain([series]));
+        Ok(Self {
+            intents,
+            replicates,
+            homes,
+            kin,
+            fresh,
+            is_known,
+            mark: Some((dir, mark(series))),
+        })
     }
 
     /// The row's tags in the other series in which it may have run with its present input files.
     pub fn other_intents(&self, index: usize) -> Vec<[u8; 32]> {
-        let Some(&Some((work, above))) = self.replicates.get(index) else { return Vec::new() };
+        let replicate = self.replicates.get(index).filter(|_| !self.fresh.contains(&index));
+        let Some(&Some((work, above))) = replicate else { return Vec::new() };
         let homes = &self.homes[&work];
         // The replicates that were adopted from a series have its first jobs.
         let tag = |kin: &Hash| {
@@ -244,10 +268,11 @@ fn as_run(
     Ok(names)
 }
 
-/// The series is on disk before any of its jobs can be.
+/// The series is on disk before any of its jobs can be. `inputs` has a hash of each row that has a
+/// fingerprint, together with that.
 fn find(
     dir: &dyn Folder,
-    mut rows: Vec<Hash>,
+    (mut rows, inputs): (Vec<Hash>, BTreeSet<Hash>),
     keyless: &Keyless,
     path: Option<&Path>,
     rerun: Rerun,
@@ -256,17 +281,36 @@ fn find(
     rows.sort();
     let parts: Vec<_> = rows.iter().map(|row| &row.0[..]).collect();
     let by_rows = Hash::labelled("sealrun/1/sheet/rows", &parts);
-    let path = path.map(|path| path.as_os_str().as_encoded_bytes());
-    let by_path = path.map(|path| Hash::labelled("sealrun/1/sheet/path", &[path]));
-    let by_both = path.map(|path| Hash::labelled("sealrun/1/sheet/both", &[&by_rows.0, path]));
+    let (by_path, bytes) =
+        (path.map(name_of_path), path.map(|it| it.as_os_str().as_encoded_bytes()));
+    let by_both = bytes.map(|path| Hash::labelled("sealrun/1/sheet/both", &[&by_rows.0, path]));
+    let listed = Vec::from_iter(inputs.iter().flat_map(|it| it.0));
+    let by_inputs = (!inputs.is_empty())
+        .then(|| Hash::labelled("sealrun/1/sheet/inputs", &[&by_rows.0, &listed]));
 
     // In this order, a crash between two of them leaves no disagreement.
-    let files = [by_both, by_path, Some(by_rows)].map(|it| it.as_ref().map(Hash::to_string));
+    let files =
+        [by_inputs, by_both, by_path, Some(by_rows)].map(|it| it.as_ref().map(Hash::to_string));
     let saved = |file: &Option<String>| file.as_ref().map_or(Ok(None), |file| load(dir, file));
-    let saved @ [of_both, of_path, of_rows] =
-        [saved(&files[0])?, saved(&files[1])?, saved(&files[2])?];
+    let saved @ [of_inputs, of_both, of_path, of_rows] =
+        [saved(&files[0])?, saved(&files[1])?, saved(&files[2])?, saved(&files[3])?];
+    let placed = by_path.filter(|_| !inputs.is_empty()).map(|path| placed(dir, path));
+    let is_in_place = placed.transpose()?.flatten().map(|it| mostly_shared(&it, &inputs).is_some());
+    let brought = match of_inputs {
+        _ if is_in_place.unwrap_or(of_path.is_some()) => None,
+        None if rerun != Rerun::Again => with_like_inputs(dir, &inputs)?,
+        series => series,
+    };
+    let is_doubted = brought.is_some_and(|it| of_inputs.is_none() || of_path.unwrap_or(it) != it);
+    let of_path = brought.or(of_path);
     // The last series that has run just these rows.
-    let last = of_both.filter(|_| of_both == of_path).or(of_rows);
+    let last = match brought {
+        Some(_) => of_inputs,
+        // Another plate may have had these rows, where this one has only now gained them.
+        None => {
+            of_both.filter(|_| of_both == of_path).or(of_rows.filter(|_| is_in_place != Some(true)))
+        }
+    };
     let is_plain = rerun == Rerun::Again || last.is_some() && last == of_path;
     let earlier = if is_plain { Vec::new() } else { earlier(dir, &rows, keyless, of_path)? };
     let Choice { series, doubt, pasted } = match last {
@@ -288,13 +332,17 @@ fn find(
             Choice { doubt: own.map(|_| keyless.len()), ..choice }
         }
         None => {
-            match closest(&earlier, of_path, keyless.len()) {
+            // The text of a sheet says less than the files of all its rows do.
+            let is_known = brought.is_some() || is_in_place == Some(true);
+            let own = of_path.filter(|_| is_known && inputs.len() == keyless.len());
+            match own.or_else(|| closest(&earlier, of_path, keyless.len())) {
                 Some(series) => continued(dir, &earlier, series, Some(series) == of_path, keyless)?,
                 // Not random, so that two processes that start together agree.
                 None => Choice::plain(of_path.unwrap_or(by_rows)),
             }
         }
     };
+    let doubt = doubt.or((is_doubted && rerun != Rerun::Again).then_some(inputs.len()));
     if let Some(shared) = doubt {
         let first = pasted.keys().map(|(row, above)| keyless[row][*above]).min();
         let way_out = first.map_or(String::new(), |row| {
@@ -308,20 +356,22 @@ fn find(
     }
     let pairs = pasted.iter().flat_map(|(replicate, from)| [name_of(*replicate).0, from.0]);
     add_list(dir, series, "adopted", Vec::from_iter(pairs).as_flattened())?;
-    if let Some(replaced) = of_path.filter(|_| rerun == Rerun::Again) {
+    if rerun == Rerun::Again {
+        add_list(dir, series, "fresh", &listed)?;
+    }
+    let replaced = if path.is_some() { of_path } else { last };
+    if let Some(replaced) = replaced.filter(|_| rerun == Rerun::Again) {
         let all = lists(dir, replaced, "replaced")?.into_iter().chain([[replaced]]);
         add_list(dir, series, "replaced", Vec::from_iter(all.map(|[it]| it.0)).as_flattened())?;
     }
-    if doubt.is_some() || of_path != Some(series) {
+    // Even where rows and path agree, another plate may have been moved to this path.
+    if doubt.is_some() || of_path != Some(series) || dir.open(&mark(series)).is_err() {
         let close = earlier.iter().filter(|it| it.is_close_version);
-        let kin = close.flat_map(|it| &it.all_series);
-        let kin = BTreeSet::from_iter(kin.filter(|it| **it != series).map(|it| it.0));
+        let formers = lists(dir, by_rows, "former")?.into_iter().map(|[it]| it).chain(of_rows);
+        let formers = formers.filter(|_| rerun != Rerun::Again);
+        let kin = close.flat_map(|it| it.all_series.iter().copied()).chain(formers);
+        let kin = BTreeSet::from_iter(kin.filter(|it| *it != series).map(|it| it.0));
         add_list(dir, series, "kin", Vec::from_iter(kin).as_flattened())?;
-    } else if dir.open(&mark(series)).is_err() {
-        // Another plate with these rows may have been moved to this path.
-        let kin = &lists(dir, by_rows, "former")? - &lists(dir, series, "replaced")?;
-        let kin = kin.into_iter().map(|[it]| it).chain(of_rows).filter(|it| *it != series);
-        add_list(dir, series, "kin", Vec::from_iter(kin.map(|it| it.0)).as_flattened())?;
     }
     if let Some(former) = of_rows.filter(|it| *it != series) {
         add_list(dir, by_rows, "former", &former.0)?;
@@ -329,8 +379,51 @@ fn find(
     for (file, _) in files.iter().zip(saved).filter(|(_, saved)| *saved != Some(series)) {
         file.iter().try_for_each(|file| save(dir, file, series.to_string().as_bytes()))?;
     }
+    if let Some(sheet) = by_inputs {
+        save(dir, &format!("{sheet}.inputs"), &listed)?;
+        path.iter().try_for_each(|path| place(dir, sheet, path, &listed))?;
+    }
     save(dir, &format!("{by_rows}.rows"), &parts.concat())?;
     Ok((series, saved.contains(&Some(series))))
+}
+
+/// The rows and files that were last run at this path, if that is known.
+fn placed(dir: &dyn Folder, path: Hash) -> Result<Option<Vec<Hash>>> {
+    let name = format!("{path}.placed");
+    dir.open(&name).is_ok().then(|| hashes(dir, &name)).transpose()
+}
+
+/// A plate that has left a path brings its latest series when it returns. A copy leaves it alone.
+fn place(dir: &dyn Folder, sheet: Hash, path: &Path, listed: &[u8]) -> Result<()> {
+    let name = format!("{sheet}.path");
+    let former = unless_missing(dir.read(&name))?.and_then(|it| String::from_utf8(it).ok());
+    if let Some(former) = former.filter(|it| Path::new(it).try_exists().is_ok_and(|is| !is)) {
+        save(dir, &format!("{}.placed", name_of_path(former.as_ref())), b"")?;
+    }
+    save(dir, &name, path.as_os_str().as_encoded_bytes())?;
+    save(dir, &format!("{}.placed", name_of_path(path)), listed)
+}
+
+fn name_of_path(path: &Path) -> Hash {
+    Hash::labelled("sealrun/1/sheet/path", &[path.as_os_str().as_encoded_bytes()])
+}
+
+/// The series of the latest sheet that had most of these rows with these files.
+fn with_like_inputs(dir: &dyn Folder, inputs: &BTreeSet<Hash>) -> Result<Option<Hash>> {
+    let mut found = Vec::new();
+    for list in dir.names()?.iter().filter(|_| inputs.len() > CONTROL_ROWS) {
+        let Some(sheet) = list.strip_suffix(".inputs") else { continue };
+        if mostly_shared(&hashes(dir, list)?, inputs) > Some(CONTROL_ROWS) {
+            found.push((dir.replaced_at(list)?, load(dir, sheet)?));
+        }
+    }
+    Ok(found.into_iter().max().and_then(|(_, series)| series))
+}
+
+/// How many are in both, if that is most of the shorter.
+fn mostly_shared(earlier: &[Hash], inputs: &BTreeSet<Hash>) -> Option<usize> {
+    let shared = earlier.iter().filter(|it| inputs.contains(it)).count();
+    (2 * shared > earlier.len().min(inputs.len())).then_some(shared)
 }
 
 fn begin_again(dir: &dyn Folder, last: Option<Hash>, rng: &mut Rng) -> Result<Hash> {

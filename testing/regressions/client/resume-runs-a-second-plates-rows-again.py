@@ -1,22 +1,8 @@
 """Two plates use the same file names. The second gains a row that the first had, and is run with `--resume`."""
 
-from steps import *
+from plates import *
 
 CONTROL = bool(os.environ.get("CONTROL"))
-
-
-def lab(rig):
-    """The task counts the contents of its input."""
-    task = shell_task("use", f'cat "$1" >> {rig.counter}', "reads")
-    rig.add_worker("w", rig.add_user(), tasks=task)
-
-
-def plate(rig, folder, rows):
-    """Each folder has files of the same names, with contents of its own."""
-    (rig.dir / folder).mkdir(exist_ok=True)
-    for name in rows:
-        (rig.dir / folder / f"{name}.fq").write_text(f"{folder}-{name}\n")
-    return rig.sheet(["worker,task,reads"] + [f"w,use,{name}.fq" for name in rows], f"{folder}/plate.csv")
 
 
 def case_resume_keeps_each_rows_job():

@@ -64,6 +64,8 @@ pub struct Rehearsal {
     pub upload_bytes: u64,
     /// The parameters that name another of the jobs, with its index. See [`Spec::name_source`].
     pub sources: Vec<(String, usize)>,
+    /// The [fingerprint](Inputs::fingerprint) of its input files, if it has some and no key.
+    pub inputs: Option<Hash>,
 }
 
 pub(super) struct Outline {
@@ -203,7 +205,7 @@ impl Client {
         .expect("every submission gets a reply")
     }
 
-    /// Finds what [`Client::submit_many`] would object to, but reads no file and saves nothing.
+    /// Finds what [`Client::submit_many`] would object to, but reads little of the files and saves nothing.
     pub async fn rehearse(&self, specs: Vec<Spec>) -> Result<Vec<Rehearsal>> {
         self.allowing_spent_keys(specs, |specs| self.rehearse_as_given(specs)).await
     }
@@ -216,12 +218,17 @@ impl Client {
         for (index, (spec, sources)) in specs.into_iter().zip(sources).enumerate() {
             let Outline { draft, files, urls } =
                 self.outline(workers[&spec.worker], spec).map_err(Error::at_index(index))?;
-            let bytes = match files.is_empty() {
-                true => 0,
-                false => scan(files).await.map_err(Error::at_index(index))?.1,
-            };
+            let (mut bytes, mut inputs) = (0, None);
+            if !files.is_empty() {
+                let scanned;
+                (scanned, bytes) = scan(files).await.map_err(Error::at_index(index))?;
+                if draft.key.is_none() {
+                    // A file that cannot be read is reported when it is sent.
+                    inputs = on_thread(move || scanned.fingerprint().ok()).await;
+                }
+            }
             let upload_bytes = if bytes > MAX_INLINE_BYTES as u64 { bytes } else { 0 };
-            found.push(Rehearsal { upload_bytes, sources });
+            found.push(Rehearsal { upload_bytes, sources, inputs });
             // Without their inputs, jobs that differ may look the same, and a left one like other work.
             let lacks_inputs = bytes > 0 || !urls.is_empty();
             let again = draft.again || lacks_inputs && draft.key.is_none();

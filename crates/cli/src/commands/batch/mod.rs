@@ -94,7 +94,7 @@ pub async fn run(client: &Client, mut args: Batch) -> Result<ExitCode> {
     if args.out.is_some() {
         client.expect_transfer();
     }
-    let series = args.series(client, &jobs)?;
+    let series = args.series(client, &jobs, &found)?;
     let (mut at_once, mut specs, mut later) = (Vec::new(), Vec::new(), Vec::new());
     for (index, needs) in found.into_iter().enumerate() {
         let other_intents = if has_files { series.other_intents(index) } else { Vec::new() };
@@ -249,11 +249,13 @@ impl Batch {
         }
     }
 
-    fn series(&self, client: &Client, jobs: &[Job]) -> Result<Series> {
+    fn series(&self, client: &Client, jobs: &[Job], found: &[Rehearsal]) -> Result<Series> {
         // A pipe has no lasting path, and is known by its rows alone.
         let path = self.path().filter(|it| it.is_file()).and_then(|it| it.canonicalize().ok());
         let home = RealFolder::at(client.home().dir());
-        let series = Series::join(&*home, jobs, path.as_deref(), self.rerun(), &mut Rng::system());
+        let inputs = Vec::from_iter(found.iter().map(|it| it.inputs));
+        let series =
+            Series::join(&*home, jobs, &inputs, path.as_deref(), self.rerun(), &mut Rng::system());
         let series = series.context("no job was sent")?;
         if series.is_known {
             output::note("this sheet has been run before, so it resumes (--again makes new jobs)");

@@ -382,11 +382,12 @@ impl std::fmt::Display for NotLeft {
                 ),
                 Self::OtherEpoch => return f.write_str(
                     "the worker's journal has changed epoch since this machine last reached it, so \
-                     it would not run this. Repeat it with --again once the worker is on",
+                     it would not run this. Once the worker is on, repeat this job with --again. If it is \
+                     a row of a sheet, give it a key if it has none, and run it in a sheet by itself",
                 ),
                 Self::OtherGrant => return f.write_str(
                     "your access was given anew since this machine last reached the worker, so it \
-                     would not run this. Repeat it with --again once the worker is on",
+                     would refuse this. Once the worker is on, wait for that refusal, and repeat the command",
                 ),
                 Self::Expired => return f.write_str("its --ttl is over"),
                 Self::Full(Limit::Room) => return f.write_str("they have too little room"),

@@ -168,7 +168,8 @@ impl Lab {
     fn submit(&mut self, rows: &[Job], rerun: Rerun) -> Result<Series, String> {
         let world = &mut self.story.world;
         let (home, path) = (world.clients[0].disk.folder("home"), Some(Path::new(&self.path)));
-        let series = Series::join(&*home, rows, path, rerun, &mut world.dice.rng());
+        let series =
+            Series::join(&*home, rows, &vec![None; rows.len()], path, rerun, &mut world.dice.rng());
         let series = series.map_err(|error| error.to_string())?;
         let draft = |(row, intent): (&Job, &Option<[u8; 32]>)| Draft {
             params: row.params.clone(),
