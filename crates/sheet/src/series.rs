@@ -47,7 +47,7 @@ pub struct Series {
     fresh: HashSet<usize>,
     /// It was found by its path or its rows.
     pub is_known: bool,
-    mark: Option<(Arc<dyn Folder>, String)>,
+    marks: Option<(Arc<dyn Folder>, Vec<String>)>,
 }
 
 /// A sheet that was run before, and has some of this one's rows without keys.
@@ -98,7 +98,7 @@ impl Series {
         rng: &mut Rng,
     ) -> Result<Self> {
         if rows.iter().all(|row| row.key.is_some()) {
-            let (replicates, homes, kin, fresh, is_known, mark) = Default::default();
+            let (replicates, homes, kin, fresh, is_known, marks) = Default::default();
             return Ok(Self {
                 intents: vec![None; rows.len()],
                 replicates,
@@ -106,7 +106,7 @@ impl Series {
                 kin,
                 fresh,
                 is_known,
-                mark,
+                marks,
             });
         }
         let dir = home.child("sheets-1");
@@ -122,7 +122,7 @@ impl Series {
         };
         let inputs = Vec::from_iter(inputs.iter().zip(&all).map(with_inputs));
         let sheet = (all, BTreeSet::from_iter(inputs.iter().flatten().copied()));
-        let (series, is_known) = find(&*dir, sheet, &keyless, path, rerun, rng)?;
+        let (series, by_inputs, is_known) = find(&*dir, sheet, &keyless, path, rerun, rng)?;
         let fresh = lists(&*dir, series, "fresh")?;
         let is_fresh = |index: &usize| inputs[*index].is_some_and(|it| fresh.contains(&[it]));
         let fresh = HashSet::from_iter((0..rows.len()).filter(is_fresh));
@@ -151,15 +151,8 @@ impl Series {
         }
         // An adopted row may have been another plate's, and have its job here.
         let kin = Vec::from_iter(kin.into_iter().map(|[it]| it).chain([series]));
-        Ok(Self {
-            intents,
-            replicates,
-            homes,
-            kin,
-            fresh,
-            is_known,
-            mark: Some((dir, mark(series))),
-        })
+        let marks = Some((dir, by_inputs.into_iter().chain([series]).map(mark).collect()));
+        Ok(Self { intents, replicates, homes, kin, fresh, is_known, marks })
     }
 
     /// The row's tags in the other series in which it may have run with its present input files.
@@ -177,9 +170,9 @@ impl Series {
 
     /// Lets `--again` begin another.
     pub fn finish(&self) {
-        if let Some((dir, mark)) = &self.mark {
+        if let Some((dir, marks)) = &self.marks {
             // If it stays, `--again` only asks for one more resume.
-            let _ = dir.remove(mark);
+            marks.iter().for_each(|mark| _ = dir.remove(mark));
         }
     }
 }
@@ -269,7 +262,7 @@ fn as_run(
 }
 
 /// The series is on disk before any of its jobs can be. `inputs` has a hash of each row that has a
-/// fingerprint, together with that.
+/// fingerprint, together with that. Also returns the sheet's name by those, and whether it was known.
 fn find(
     dir: &dyn Folder,
     (mut rows, inputs): (Vec<Hash>, BTreeSet<Hash>),
@@ -277,7 +270,7 @@ fn find(
     path: Option<&Path>,
     rerun: Rerun,
     rng: &mut Rng,
-) -> Result<(Hash, bool)> {
+) -> Result<(Hash, Option<Hash>, bool)> {
     rows.sort();
     let parts: Vec<_> = rows.iter().map(|row| &row.0[..]).collect();
     let by_rows = Hash::labelled("sealrun/1/sheet/rows", &parts);
@@ -314,7 +307,9 @@ fn find(
     let is_plain = rerun == Rerun::Again || last.is_some() && last == of_path;
     let earlier = if is_plain { Vec::new() } else { earlier(dir, &rows, keyless, of_path)? };
     let Choice { series, doubt, pasted } = match last {
-        _ if rerun == Rerun::Again => Choice::plain(begin_again(dir, last.or(of_path), rng)?),
+        _ if rerun == Rerun::Again => {
+            Choice::plain(begin_again(dir, [last.or(of_path), by_inputs], rng)?)
+        }
         Some(series) => {
             let own = of_path.filter(|it| *it != series);
             // The path has run afresh since these rows last ran, here or anywhere.
@@ -368,7 +363,7 @@ fn find(
     if doubt.is_some() || of_path != Some(series) || dir.open(&mark(series)).is_err() {
         let close = earlier.iter().filter(|it| it.is_close_version);
         let formers = lists(dir, by_rows, "former")?.into_iter().map(|[it]| it).chain(of_rows);
-        let formers = formers.filter(|_| rerun != Rerun::Again);
+        let formers = formers.chain(of_path).filter(|_| rerun != Rerun::Again);
         let kin = close.flat_map(|it| it.all_series.iter().copied()).chain(formers);
         let kin = BTreeSet::from_iter(kin.filter(|it| *it != series).map(|it| it.0));
         add_list(dir, series, "kin", Vec::from_iter(kin).as_flattened())?;
@@ -382,9 +377,13 @@ fn find(
     if let Some(sheet) = by_inputs {
         save(dir, &format!("{sheet}.inputs"), &listed)?;
         path.iter().try_for_each(|path| place(dir, sheet, path, &listed))?;
+        if rerun == Rerun::Again {
+            // Another plate may join the series, and end it.
+            save(dir, &mark(sheet), b"")?;
+        }
     }
     save(dir, &format!("{by_rows}.rows"), &parts.concat())?;
-    Ok((series, saved.contains(&Some(series))))
+    Ok((series, by_inputs, saved.contains(&Some(series))))
 }
 
 /// The rows and files that were last run at this path, if that is known.
@@ -426,8 +425,8 @@ fn mostly_shared(earlier: &[Hash], inputs: &BTreeSet<Hash>) -> Option<usize> {
     (2 * shared > earlier.len().min(inputs.len())).then_some(shared)
 }
 
-fn begin_again(dir: &dyn Folder, last: Option<Hash>, rng: &mut Rng) -> Result<Hash> {
-    let is_open = last.is_some_and(|last| dir.open(&mark(last)).is_ok());
+fn begin_again(dir: &dyn Folder, last: [Option<Hash>; 2], rng: &mut Rng) -> Result<Hash> {
+    let is_open = last.into_iter().flatten().any(|last| dir.open(&mark(last)).is_ok());
     if is_open {
         // Its writer may have died before the sync, and a resume must not find the series before it.
         dir.sync_names()?;

@@ -43,4 +43,20 @@ def case_it_gains_the_row_that_another_plate_has_gained():
         need(jobs(rig.cli("batch", plate(rig, "p2", "abcde"), "--resume"))[:4] == latest, "it got older jobs")
 
 
+def case_it_does_not_run_again_after_a_refused_first_run():
+    with Rig() as rig:
+        lab(rig)
+        rig.kill("relay0")
+        rig.cli("batch", plate(rig, "p1"), "--ttl", "1ms", "--wait", "1s", ok=False)
+        rig.start_relay(0)
+        need(rig.cli("batch", "p1/plate.csv", ok=False).returncode == 13, "it did not expire")
+        rig.cli("batch", plate(rig, "p2"))
+        rig.cli("batch", "p1/plate.csv", "--again")
+        if not CONTROL:
+            rig.cli("batch", "p2/plate.csv", "--out", "p2/results")
+        (rig.dir / "p1").rename(rig.dir / "archived")
+        done = rig.cli("batch", "archived/plate.csv", "--out", "archived/results")
+        need(rig.starts()["p1-a"] == 1, f"it ran a second time, and said {done.stderr.strip()!r}")
+
+
 main(globals())
