@@ -1,0 +1,31 @@
+# Plates of one template were told apart by their text
+
+**Found by** a model that tested the clients, partly with random histories of plates against a model of its own.
+
+**How it showed.** Keyless sheets with one text and different input files ran again, or gave the jobs from before
+`--again`. The tests are in `testing/regressions/client/`.
+
+| Test | What happened |
+|---|---|
+| `plate-moved-back-to-the-working-folder-runs-again.py`, `edited-plate-in-another-plates-folder-runs-again.py` | A plate took the series of another's path, and ran again. |
+| `moved-plate-gets-old-jobs-once-another-plate-is-collected.py` | A plate took the series of another with the same rows, where it had older or refused jobs. |
+| `resume-reruns-a-row-that-another-plate-dropped.py` | An adopted row was not sought in the sheet's own series. |
+| `resume-after-an-upgrade-runs-a-plate-again.py` | The series that a path left did not become kin. |
+| `resumed-again-of-a-piped-sheet-gives-the-old-jobs.py` | A pipe noted no series as replaced, so kin answered for its unsent rows. |
+| `another-plate-lifts-the-guard-of-an-unfinished-again.py` | A second plate joined the open series, and removed its mark. |
+
+**Cause.** A job is found by its series and its inputs' contents, but the series was chosen before any input was read.
+[Kin](resume-runs-a-second-plates-rows-again.md) made up for that case by case.
+
+**Fix.** The rehearsal takes a fingerprint of each keyless row's inputs: their contents up to 1 MiB, or else their sizes,
+times and first bytes. A sheet with known fingerprints brings its series to any path. `--again` notes the fingerprints
+that it was said for, which no kin answers, and marks them too. Any other sheet is chosen as before, with wider kin.
+Hashing large inputs whole would hold up the first row until all were read. Sampling them without their times could take
+two plates for one.
+
+**Result.** The random histories found a fault in about one in ten before, and none in 450 after the main fix.
+
+**Cost.** Up to 1 MiB more is read for each such row, and a run saves up to four more small files.
+
+**Limits.** Large inputs that were copied without their times are not recognised. A sheet that is moved, run with
+`--again` and moved back gets its path's earlier jobs, as a copy would, unless it has input files and was not edited.
