@@ -294,12 +294,25 @@ impl<D: Disk> Journal<D> {
     }
 
     /// How many more bytes of results and inputs a majority of the mirrors last said it can take.
+    ///
+    /// A new member shows room that its copies of older results will take. So until those are made,
+    /// and each member has answered since, no more is counted than the fullest one has.
     pub fn blob_room(&self) -> u64 {
-        let state = |member: &Member| self.mirrors.peers.state(member.address);
+        let Mirrors { peers, filled, filled_after, .. } = &self.mirrors;
+        let state = |member: &Member| peers.state(member.address);
         let room = |member| state(member).map_or(0, |state| state.blob_room.unwrap_or(u64::MAX));
         let set = self.log.manifest().and_then(|manifest| manifest.quorums().last());
-        let rooms: Vec<_> = set.unwrap_or_default().iter().map(room).collect();
-        quorum::reached(rooms).unwrap_or(0)
+        let set = set.unwrap_or_default();
+        let of_majority = quorum::reached(Vec::from_iter(set.iter().map(room))).unwrap_or(0);
+        let answering = || set.iter().filter(|member| peers.is_answering(member.address));
+        let is_filled = |member: &Member| {
+            filled.contains(&member.address)
+                && peers.get(member.address).is_some_and(|peer| peer.answered > *filled_after)
+        };
+        match answering().all(is_filled) {
+            true => of_majority,
+            false => answering().map(room).fold(of_majority, u64::min),
+        }
     }
 
     /// Asks the mirrors for their state now, and not at the next heartbeat.
@@ -346,7 +359,8 @@ impl<D: Disk> Journal<D> {
     /// the former ones are retired.
     pub fn blobs_mirrored(&mut self, mirrors: &[Address]) {
         self.mirrors.filled = mirrors.to_vec();
-        self.wake();
+        self.mirrors.filled_after = self.mirrors.peers.last_call();
+        self.refresh_mirrors();
     }
 
     /// The owner's word that this mirror will never answer again. It is saved by the next

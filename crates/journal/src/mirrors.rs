@@ -32,6 +32,8 @@ pub(crate) struct Mirrors {
     pub dead_on_disk: BTreeSet<Address>,
     /// A set of which a quorum holds each result, as last reported.
     pub filled: Vec<Address>,
+    /// The last call that was made before that was known.
+    pub filled_after: u64,
     /// See [`crate::Settings::own_may_be_old`].
     pub own_may_be_old: bool,
     /// The log that the disk held at the start had no other members than those.
@@ -56,6 +58,7 @@ impl Mirrors {
             dead_on_disk: dead.clone(),
             dead,
             filled: Vec::new(),
+            filled_after: 0,
             own_may_be_old: false,
             own_were_members: false,
             own: Vec::new(),

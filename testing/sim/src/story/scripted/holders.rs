@@ -67,6 +67,32 @@ fn a_result_whose_holders_were_both_replaced_is_copied_again_at_once() -> Result
     Ok(())
 }
 
+#[test]
+fn a_new_disk_has_no_room_for_a_job_until_it_is_refilled() -> Result<(), Violation> {
+    for seed in 0..5 {
+        let large =
+            r#"tasks.large = { command = ["/l", "{n}"], params.n.type = "int", reserve = "4KiB" }"#;
+        let world = World::new(Dice::new(seed), 3, format!("slots = 1\n{TASKS}{large}"));
+        let mut story = Story::new(world, false);
+        story.calm()?;
+        let owed = story.store_a_large_result()?;
+        let holds =
+            |node: &usize| !story.world.durable_on_mirror(*node, owed.blob.id).held().is_empty();
+        let holders = Vec::from_iter((0..3).filter(holds));
+        holders.iter().for_each(|&node| story.world.refuse_blobs(node, true));
+        story.world.run_for(Duration::from_secs(30))?;
+        let draft = story.draft("large");
+        story.world.submit(0, vec![draft]);
+        story.world.run_for(Duration::from_secs(5))?;
+        assert_eq!(story.world.status(0).map(|it| it.queued), Some(1));
+        story.world.swap_mirror_disk(holders[0], &FakeDisk::new());
+        story.step_until(|story| story.world.status(0).is_some_and(|it| it.queued == 0))?;
+        let mirrors = story.mirrors_of_all_nodes();
+        require(story.copies(&owed, &mirrors) >= 3, Promise::Custody, "it took a copy's room")?;
+    }
+    Ok(())
+}
+
 /// Once, the journal mended such a mirror at once, and its blobs waited minutes for the next ping.
 #[test]
 fn a_holder_that_was_rolled_back_is_mended_with_its_journal() -> Result<(), Violation> {
@@ -307,11 +333,15 @@ impl Story {
 
     pub(super) fn with_a_large_result(seed: u64) -> Result<(Self, Owed), Violation> {
         let mut story = Self::settled(seed)?;
+        story.store_a_large_result().map(|owed| (story, owed))
+    }
+
+    fn store_a_large_result(&mut self) -> Result<Owed, Violation> {
         loop {
-            story.send_job_of(3);
-            story.wait_for(Self::open_work)?;
-            if let Some(owed) = story.world.checker.owed_blobs(story.world.now).pop() {
-                return story.wait_for(Self::lagging_mirrors).map(|()| (story, owed));
+            self.send_job_of(3);
+            self.wait_for(Self::open_work)?;
+            if let Some(owed) = self.world.checker.owed_blobs(self.world.now).pop() {
+                return self.wait_for(Self::lagging_mirrors).map(|()| owed);
             }
         }
     }
