@@ -110,8 +110,8 @@ impl<D: Disk> Worker<D> {
                 Ok(())
             }
             BlobEvent::Strays(strays) => self.drop_strays(strays),
-            BlobEvent::Short(members, count) => {
-                self.space.short_of_copies = Some((members.clone(), *count));
+            BlobEvent::Short(members, count, needs_disk) => {
+                self.space.short_of_copies = Some((members.clone(), *count, *needs_disk));
                 Ok(())
             }
             &BlobEvent::Refused(blob) => {

@@ -23,7 +23,8 @@ impl<D: Disk> Worker<D> {
     /// No job is running, and no result is on its way to the mirrors. The next start may be on
     /// another disk.
     pub fn is_idle(&self) -> bool {
-        let may_store = || !self.serving || self.is_storing() || self.commits.has_outcome();
+        let is_storing = || self.is_storing() || self.commits.has_outcome();
+        let may_store = || !self.serving || is_storing() || self.has_unmirrored_blobs();
         !self.has_running_jobs() && (self.stop_gives_up_at().is_none() || !may_store())
     }
 

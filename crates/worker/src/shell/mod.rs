@@ -289,7 +289,7 @@ impl Shell {
         }
         let backlog = self.send(cx)?.then_some(now.tick + TURN);
         if self.is_done(now) {
-            return Poll::Ready(Ok(()));
+            return Poll::Ready(self.note_unmirrored());
         }
         if let Some(at) =
             [self.worker.poll_timeout(), backlog, self.stopping.and_then(Stopping::deadline)]

@@ -5,7 +5,11 @@ use crate::{Command, machine::STOP_PATIENCE, setup};
 use anyhow::{Context, Result, ensure};
 use sealrun_protocol::Now;
 use sealrun_storage::on_thread;
-use std::{fs::File, path::Path, time::Duration};
+use std::{
+    fs::{self, File},
+    path::Path,
+    time::Duration,
+};
 
 /// How long short jobs get to end, so that their results need not wait for the next start.
 const SHORT_JOBS_WAIT: Duration = Duration::from_secs(1);
@@ -13,6 +17,8 @@ const SHORT_JOBS_WAIT: Duration = Duration::from_secs(1);
 const LAST_COMMIT_WAIT: Duration = Duration::from_secs(5);
 pub(super) const LAST_SWEEP_WAIT: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// In the worker's folder, if it last stopped while its mirrors may have lacked earlier results.
+const UNMIRRORED: &str = "unmirrored";
 
 /// What [`stop`] does with running tasks.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,6 +71,12 @@ pub async fn stop(dir: &Path, tasks: RunningTasks) -> Result<()> {
         Vec::from_iter(unstored.iter().map(|job| format!("{job:.12}"))).join(", "),
         dir.display()
     );
+    ensure!(
+        !dir.join(UNMIRRORED).try_exists()?,
+        "stopped, and no job is running, but the mirrors may lack earlier results or inputs. \
+         Keep {}, and run the worker from it until `worker status` shows none short of copies",
+        dir.display()
+    );
     Ok(())
 }
 
@@ -104,5 +116,17 @@ impl Shell {
         }
         let Some(Stopping::Committing(give_up_at)) = self.stopping else { return false };
         self.worker.is_all_committed() || now.tick >= give_up_at
+    }
+
+    /// Tells [`stop`] what only the worker's process knows.
+    pub(super) fn note_unmirrored(&self) -> Result<()> {
+        let path = self.dir.join(UNMIRRORED);
+        let knows = self.worker.is_serving() && !self.is_recovery;
+        match knows.then(|| self.worker.has_unmirrored_blobs()) {
+            Some(true) => File::create(&path).map(drop),
+            Some(false) if path.exists() => fs::remove_file(&path),
+            _ => Ok(()),
+        }
+        .with_context(|| format!("cannot write {}", path.display()))
     }
 }

@@ -84,7 +84,7 @@ pub struct Manager {
     said_full: bool,
     said_copying_at: Duration,
     /// `None` until the present members have been counted.
-    said_short: Option<usize>,
+    said_short: Option<(usize, bool)>,
     outputs: VecDeque<Output>,
     rng: Rng,
     now: Duration,

@@ -235,8 +235,13 @@ impl Manager {
         let on_mirrors = self.replicator.short();
         let only_here = self.returning.keys().filter(|id| !on_mirrors.contains(id));
         let short = on_mirrors.len() + only_here.count();
-        if self.swept && self.said_short.replace(short) != Some(short) {
-            self.emit(BlobEvent::Short(self.members.clone(), short));
+        let needs_disk = on_mirrors
+            .iter()
+            .filter_map(|id| self.entries.get(id))
+            .any(|it| !it.upload && !it.parked && (it.local.is_none() || it.is_whole()));
+        let news = (short, needs_disk);
+        if self.swept && self.said_short.replace(news) != Some(news) {
+            self.emit(BlobEvent::Short(self.members.clone(), short, needs_disk));
         }
         let returning = self.returning.values().sum();
         if self.swept && self.said_returning.replace(returning) != Some(returning) {

@@ -44,8 +44,8 @@ pub struct Space {
     aliases_while_short: usize,
     /// A result is waiting for room on the mirrors.
     mirrors_full: bool,
-    /// The members of which the blob store last spoke, and how many blobs lacked a copy on them.
-    pub short_of_copies: Option<(Vec<Address>, usize)>,
+    /// The blob store's last [`BlobEvent::Short`](crate::blobs::BlobEvent::Short).
+    pub short_of_copies: Option<(Vec<Address>, usize, bool)>,
 }
 
 impl Space {
