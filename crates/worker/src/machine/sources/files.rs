@@ -107,6 +107,9 @@ impl<D: Disk> Worker<D> {
         {
             return false;
         }
+        if self.sit_out(job, self.inputs_room(job).disk + bytes) {
+            return false;
+        }
         let result = self.space.need(self.scheduler[&job].task(), &self.config.tasks).least;
         let room = self.inputs_room(job) + Room::on_disk(result.room.disk);
         self.sources.jobs.entry(job).and_modify(|it| it.room = Some(room));

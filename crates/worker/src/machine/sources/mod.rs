@@ -55,6 +55,8 @@ struct Borrower {
     line: Option<Line>,
     /// Promised for the files and the result, while pieces are fetched and kept for it.
     room: Option<Room>,
+    /// What its pieces and files need, if that was more than the whole disk.
+    oversize: Option<u64>,
     /// How many sources have been unpacked for this start.
     unpacked: usize,
 }
@@ -62,7 +64,13 @@ struct Borrower {
 impl Sources {
     pub fn add(&mut self, job: JobId, sources: Vec<Source>) {
         let wanted = sources.into_iter().map(|source| Wanted { source, stage: Reach::Unasked });
-        let borrower = Borrower { wanted: wanted.collect(), line: None, room: None, unpacked: 0 };
+        let borrower = Borrower {
+            wanted: wanted.collect(),
+            line: None,
+            room: None,
+            oversize: None,
+            unpacked: 0,
+        };
         self.jobs.insert(job, borrower);
     }
 

@@ -6,10 +6,12 @@ use super::{
 };
 use crate::{
     blobs::Call,
-    machine::{Effect, Result, Worker, scheduler::Stage},
+    machine::{Effect, Result, Worker, scheduler::Stage, space::DISK},
 };
+use bytesize::ByteSize;
 use sealrun_protocol::JobId;
 use sealrun_storage::Disk;
+use std::mem;
 
 impl<D: Disk> Worker<D> {
     /// Call it when a job has changed stage.
@@ -70,6 +72,9 @@ impl<D: Disk> Worker<D> {
             self.sources.stuck.insert(job, "its user's grant".into());
             return Ok(());
         }
+        if self.sources.jobs[&job].oversize.is_some_and(|bytes| self.sit_out(job, bytes)) {
+            return Ok(());
+        }
         let slots = (0..self.sources.jobs[&job].wanted.len()).map(|index| (job, index));
         for slot in slots.clone() {
             if matches!(self.sources.at(slot).stage, Reach::Unasked) && !self.ask(slot)? {
@@ -101,6 +106,23 @@ impl<D: Disk> Worker<D> {
             self.sources.due.remove(&job);
         }
         Ok(())
+    }
+
+    /// A job that needs more than the whole disk gives up its turn and all that it holds, until the
+    /// owner enlarges that. Returns whether it does.
+    pub(super) fn sit_out(&mut self, job: JobId, bytes: u64) -> bool {
+        let size = self.journal.capacity().unwrap_or_default().size;
+        let oversize = Some(bytes).filter(|_| (1..bytes).contains(&size));
+        let borrower = self.sources.jobs.get_mut(&job).expect("it has sources");
+        let before = mem::replace(&mut borrower.oversize, oversize);
+        if oversize.is_some() {
+            if before.is_none() {
+                self.release_sources(job);
+            }
+            let why = format!("room on {DISK}: it needs {}, more than all of it", ByteSize(bytes));
+            self.sources.stuck.insert(job, why);
+        }
+        oversize.is_some()
     }
 
     fn has_turn(&mut self, job: JobId) -> bool {
