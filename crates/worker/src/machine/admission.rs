@@ -10,7 +10,7 @@ use super::{
     ending::unstarted,
     lookup::Spent,
     scheduler::{Active, Stage},
-    sessions::Caller,
+    sessions::{Caller, NO_SESSION},
     space::Upload,
 };
 use crate::state::{
@@ -173,26 +173,29 @@ impl<D: Disk> Worker<D> {
         let head = Head { job, grant: id, deadline_ms: request.deadline_ms };
         let blob = request.inputs.as_ref().and_then(Payload::blob).cloned();
 
-        let decision = match self.decide(job, &request, grant.as_ref(), spent.as_ref(), cancel) {
-            Decision::Accept { .. } if inputs == Inputs::Bad => {
-                let why = "the uploaded inputs do not match the hashes in the request";
-                Decision::Settle(Verdict::Refused(Reason::BadParameters, why.into()))
-            }
-            Decision::Accept { .. } if !cancel && let Some(why) = self.key_doubt(&request)? => {
-                Decision::Settle(Verdict::Refused(Reason::BadKey, clip(why)))
-            }
-            Decision::Settle(Verdict::Alias(first))
-                if cancel && let Some(why) = self.reason_to_spare(first, &request)? =>
-            {
-                Decision::Settle(Verdict::Conflict(first, Some(why.into())))
-            }
-            Decision::Declare(Verdict::Alias(first))
-                if cancel && let Some(why) = self.reason_to_spare(first, &request)? =>
-            {
-                Decision::Declare(Verdict::Conflict(first, Some(why.into())))
-            }
-            decision => decision,
-        };
+        let decision =
+            match self.decide(caller, job, &request, grant.as_ref(), spent.as_ref(), cancel) {
+                Decision::Accept { .. } if inputs == Inputs::Bad => {
+                    let why = "the uploaded inputs do not match the hashes in the request";
+                    Decision::Settle(Verdict::Refused(Reason::BadParameters, why.into()))
+                }
+                Decision::Accept { .. }
+                    if !cancel && let Some(why) = self.key_doubt(&request)? =>
+                {
+                    Decision::Settle(Verdict::Refused(Reason::BadKey, clip(why)))
+                }
+                Decision::Settle(Verdict::Alias(first))
+                    if cancel && let Some(why) = self.reason_to_spare(first, &request)? =>
+                {
+                    Decision::Settle(Verdict::Conflict(first, Some(why.into())))
+                }
+                Decision::Declare(Verdict::Alias(first))
+                    if cancel && let Some(why) = self.reason_to_spare(first, &request)? =>
+                {
+                    Decision::Declare(Verdict::Conflict(first, Some(why.into())))
+                }
+                decision => decision,
+            };
         // A record stays until its request's deadline. Only a cancel can end one that a wrong clock dated.
         let is_recorded = matches!(decision, Decision::Settle(_) | Decision::Accept { .. });
         let decision = match is_recorded && !cancel && self.is_too_far_ahead(request.deadline_ms) {
@@ -377,6 +380,7 @@ impl<D: Disk> Worker<D> {
 
     fn decide(
         &self,
+        caller: Caller,
         job: JobId,
         request: &Request,
         grant: Option<&Grant>,
@@ -418,7 +422,9 @@ impl<D: Disk> Worker<D> {
             _ if !self.journal.has_room() && !cancel => Decision::NotNow(Wait::DiskFull),
             _ if self.commits.is_backed_up() => Decision::NotNow(Wait::Busy),
             // Whoever left it is not there to send it again once the clock has been put right.
-            _ if !cancel && self.may_be_early_for(request.deadline_ms) => {
+            _ if !cancel
+                && self.may_be_early_for(request.deadline_ms, caller.session == NO_SESSION) =>
+            {
                 Decision::NotNow(Wait::Clocks)
             }
             (.., Some(grant)) => match self.check(job, request, grant, cancel) {

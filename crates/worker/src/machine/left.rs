@@ -310,7 +310,7 @@ impl<D: Disk> Worker<D> {
         }
         match wish {
             Wish::Announce(_, deadline_ms) if self.state.has_passed(*deadline_ms) => {
-                return Ok(!self.may_be_early_for(*deadline_ms));
+                return Ok(!self.may_be_early_for(*deadline_ms, true));
             }
             Wish::Announce(..) => {}
             Wish::Submit(_) if self.state.jobs.contains_key(job) => {}

@@ -66,12 +66,13 @@ impl<D: Disk> Worker<D> {
         median(&mut Vec::from_iter(self.journal.mirror_clocks(self.now).map(|(_, ms)| ms)))
     }
 
-    /// Whether only a recent jump that no mirror has seen, and that may yet be taken back, has passed it.
-    pub(super) fn may_be_early_for(&self, deadline_ms: u64) -> bool {
+    /// Whether only a jump that no mirror has seen, and that may yet be taken back, has passed it.
+    /// A client that is there can send a new request, so only a left one waits for long.
+    pub(super) fn may_be_early_for(&self, deadline_ms: u64, is_left: bool) -> bool {
         let jumps = self.state.clock.last_jump().zip(self.time.jump.as_ref());
         jumps.is_some_and(|(Skip { to_ms, len_ms }, Jump { denied_ms, seen_at, .. })| {
             let time_ms = self.state.clock.time_ms().saturating_sub(len_ms.min(*denied_ms));
-            self.now.tick < *seen_at + CORRECTION
+            (is_left || self.now.tick < *seen_at + CORRECTION)
                 && (time_ms + 1..to_ms).contains(&deadline_ms)
                 && self.state.has_passed(deadline_ms)
                 && self.mirrors_clock().is_some_and(|it| it < deadline_ms)
