@@ -54,6 +54,8 @@ pub struct Mailbox {
     overdue: VecDeque<JobId>,
     /// Deposits that wait until they have a reader, and that reader has given a key.
     keyless: BTreeSet<JobId>,
+    /// Deposits of outcomes that wait until their keys' claims are free.
+    withheld: VecDeque<JobId>,
     /// While any of an earlier run's are left, [`Note::Through`] must not pass them.
     is_catching_up: bool,
     /// Jobs whose deposits may have become wrong.
@@ -207,6 +209,9 @@ impl<D: Disk> Worker<D> {
     /// Call it before each flush, so that a withdrawal commits together with its cause.
     pub(super) fn tend_mailbox(&mut self) -> Result {
         self.withdraw_wrong_deposits()?;
+        while self.mailbox.withheld.front().is_some_and(|job| !self.is_withheld(job)) {
+            self.mailbox.overdue.extend(self.mailbox.withheld.pop_front());
+        }
         let is_due = self.deposits_due_at().is_some_and(|at| at <= self.now.tick);
         // A commit that is made anyway takes along what has waited long enough.
         if is_due || self.is_flush_due() {
@@ -310,6 +315,10 @@ impl<D: Disk> Worker<D> {
         let Some(known) = known.filter(|it| is_committed(it.first_seq.max(it.last_seq))) else {
             return Ok(());
         };
+        if self.is_withheld(&job) {
+            self.mailbox.withheld.push_back(job);
+            return Ok(());
+        }
         let Some(mailbox) = self.state.mailbox_key_for(&job) else {
             self.mailbox.keyless.insert(job);
             return Ok(());
