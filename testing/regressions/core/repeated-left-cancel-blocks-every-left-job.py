@@ -6,7 +6,7 @@ from steps import *
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
-def case_copies_of_a_left_cancel_hold_up_no_left_job():
+def attempt(is_by_id):
     with Rig() as rig:
         rig.add_worker("w", rig.add_user())
         rig.add_colleague("ada")
@@ -18,9 +18,11 @@ def case_copies_of_a_left_cancel_hold_up_no_left_job():
         rig.cli("submit", "w", "spend", "tag=analysis", "--key", "FC1", "--leave", user="ada")
         rig.cli("submit", "w", "spend", "tag=other", "--key", "other", "--leave", user="ada")
         rig.kill("relay0")
-        cancels = []
+        cancels, name = [], "w/FC1"
+        if is_by_id:
+            name = rig.job("cancel", name, "--wait", "1s", user="laptop")["job"]
         for turn in range(1 if CONTROL else 3):
-            cancels.append(rig.spawn(f"cancel{turn}", "cancel", "w/FC1", "--leave", user="laptop"))
+            cancels.append(rig.spawn(f"cancel{turn}", "cancel", name, "--leave", user="laptop"))
             time.sleep(1)
         # Each command then leaves a copy of its own.
         for cancel in cancels:
@@ -32,6 +34,14 @@ def case_copies_of_a_left_cancel_hold_up_no_left_job():
         start(rig)
         until(lambda: rig.starts()["other"], "the other left job", 30)
         need(not rig.starts()["analysis"], "the cancelled job ran")
+
+
+def case_copies_of_a_left_cancel_hold_up_no_left_job():
+    attempt(True)
+
+
+def case_several_left_cancels_hold_up_no_left_job():
+    attempt(False)
 
 
 main(globals())

@@ -185,7 +185,9 @@ impl Core {
                     let is_followed =
                         (ends_early || self.is_stuck(*job) || self.is_late_repeat(*job))
                             && self.may_follow(*job);
-                    !(is_followed || again && self.is_outdated(*job))
+                    // The worker judges a cancel by its date, so each command makes its own.
+                    let is_outdated = request.action == Action::CancelKey || self.is_outdated(*job);
+                    !(is_followed || again && is_outdated)
                 };
                 planned.get(&name).copied().or_else(|| known().filter(serves))
             }) {

@@ -224,6 +224,8 @@ impl<D: Disk> Worker<D> {
                 if keys.is_empty() {
                     let (low, high) = KeyId::bounds(&name);
                     self.record(Record::ForgetKeys(low, high))?;
+                    // A batch is applied again as it is appended, and must then find no later key.
+                    self.append_batch()?;
                 }
                 for key in keys {
                     for id in self.entries_of(&name, &key)? {

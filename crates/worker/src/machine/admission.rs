@@ -12,6 +12,7 @@ use super::{
     scheduler::{Active, Stage},
     sessions::{Caller, NO_SESSION},
     space::Upload,
+    time::NOISE_MS,
 };
 use crate::state::{
     Phase,
@@ -173,29 +174,24 @@ impl<D: Disk> Worker<D> {
         let head = Head { job, grant: id, deadline_ms: request.deadline_ms };
         let blob = request.inputs.as_ref().and_then(Payload::blob).cloned();
 
-        let decision =
-            match self.decide(caller, job, &request, grant.as_ref(), spent.as_ref(), cancel) {
-                Decision::Accept { .. } if inputs == Inputs::Bad => {
-                    let why = "the uploaded inputs do not match the hashes in the request";
-                    Decision::Settle(Verdict::Refused(Reason::BadParameters, why.into()))
-                }
-                Decision::Accept { .. }
-                    if !cancel && let Some(why) = self.key_doubt(&request)? =>
-                {
-                    Decision::Settle(Verdict::Refused(Reason::BadKey, clip(why)))
-                }
-                Decision::Settle(Verdict::Alias(first))
-                    if cancel && let Some(why) = self.reason_to_spare(first, &request)? =>
-                {
-                    Decision::Settle(Verdict::Conflict(first, Some(why.into())))
-                }
-                Decision::Declare(Verdict::Alias(first))
-                    if cancel && let Some(why) = self.reason_to_spare(first, &request)? =>
-                {
-                    Decision::Declare(Verdict::Conflict(first, Some(why.into())))
-                }
-                decision => decision,
-            };
+        let decision = self.decide(caller, job, &request, grant.as_ref(), spent.as_ref(), cancel);
+        let mut decision = match decision {
+            Decision::Accept { .. } if inputs == Inputs::Bad => {
+                let why = "the uploaded inputs do not match the hashes in the request";
+                Decision::Settle(Verdict::Refused(Reason::BadParameters, why.into()))
+            }
+            Decision::Accept { .. } if !cancel && let Some(why) = self.key_doubt(&request)? => {
+                Decision::Settle(Verdict::Refused(Reason::BadKey, clip(why)))
+            }
+            decision => decision,
+        };
+        if let Decision::Settle(verdict) | Decision::Declare(verdict) = &mut decision
+            && let Verdict::Alias(first) = *verdict
+            && cancel
+            && let Some(why) = self.reason_to_spare(first, &request)?
+        {
+            *verdict = Verdict::Conflict(first, Some(why.into()));
+        }
         // A record stays until its request's deadline. Only a cancel can end one that a wrong clock dated.
         let is_recorded = matches!(decision, Decision::Settle(_) | Decision::Accept { .. });
         let decision = match is_recorded && !cancel && self.is_too_far_ahead(request.deadline_ms) {
@@ -325,17 +321,16 @@ impl<D: Disk> Worker<D> {
     }
 
     /// Whether this job is unfinished, and was accepted only once that cancel had expired. Or it has
-    /// started, and may have a key that was freed after the cancel was made. The worker cannot tell
-    /// which keys were freed, so a job that has yet to start is stopped.
+    /// started, and may have a key that was freed after the cancel was made. To stop one that has yet
+    /// to start wastes nothing.
     fn is_later(&mut self, job: JobId, request: &Request) -> Result<bool> {
         let Some(&known) = self.state.jobs.get(&job).filter(|it| !it.phase.is_final()) else {
             return Ok(false);
         };
-        let made_ms = request.deadline_ms.saturating_sub(MAX_LIFETIME_MS);
         let may_be_rerun = request.action == Action::CancelKey
-            && self.state.forgot_ms > Some(made_ms)
+            && self.may_have_forgotten(request)
             && known.phase != Phase::Accepted;
-        let from_ms = if may_be_rerun { made_ms } else { request.deadline_ms };
+        let from_ms = if may_be_rerun { made_ms(request.deadline_ms) } else { request.deadline_ms };
         Ok((may_be_rerun || self.state.has_passed(from_ms))
             && self.accepted(job, known)?.time_ms()? >= from_ms)
     }
@@ -364,6 +359,10 @@ impl<D: Disk> Worker<D> {
             _ if self.may_have_dropped(job, request.deadline_ms) => {
                 "the request is older than the worker's records"
             }
+            // It gets no record, so that a copy which was left is still obeyed.
+            _ if self.is_stale_cancel(job, request) => {
+                "its key was freed after this cancel was made, so it stops nothing; cancel again if need be"
+            }
             _ => return None,
         };
         Some(Verdict::Unknown(why.into()))
@@ -375,7 +374,19 @@ impl<D: Disk> Worker<D> {
 
     /// Whether the request may have spent its key, been dropped, and had that key forgotten.
     fn may_have_forgotten(&self, request: &Request) -> bool {
-        self.state.forgot_ms >= Some(request.deadline_ms.saturating_sub(MAX_LIFETIME_MS))
+        self.state.forgot_ms >= Some(made_ms(request.deadline_ms))
+    }
+
+    /// Whether it is a cancel by key that was made for a use of the key which has since been forgotten.
+    /// One that was left still counts, as it may be meant for a rerun that was left before it.
+    fn is_stale_cancel(&self, job: JobId, request: &Request) -> bool {
+        let forgotten_ms = || {
+            let name = &self.state.grant_of(request.user)?.name;
+            self.state.keys.forgotten_ms(&KeyId::new(name, request.key.as_ref()?))
+        };
+        request.action == Action::CancelKey
+            && forgotten_ms() > Some(made_ms(request.deadline_ms).saturating_add(NOISE_MS))
+            && !self.left.is_cancel_by_key(job, request)
     }
 
     fn decide(
@@ -525,6 +536,11 @@ impl<D: Disk> Worker<D> {
             self.scheduler.is_full_for(&grant.name, request.sources.is_some()).then_some(Wait::Busy)
         }
     }
+}
+
+/// The earliest that a request can have been made. A cancel by key has the longest lifetime, so was made then.
+pub fn made_ms(deadline_ms: u64) -> u64 {
+    deadline_ms.saturating_sub(MAX_LIFETIME_MS)
 }
 
 /// The answer to a request whose grant has ended.

@@ -18,7 +18,7 @@ use crate::state::{
     record::{Accepted, Claim, Grant, Head, Record, SpentKey, Stored},
 };
 use sealrun_journal::Attachments;
-use sealrun_protocol::{GrantId, JobId, job::KeyScope};
+use sealrun_protocol::{GrantId, JobId, job::KeyScope, limits::MAX_LIFETIME_MS};
 use sealrun_storage::Disk;
 use std::{collections::HashSet, mem, time::Duration};
 
@@ -114,6 +114,9 @@ impl<D: Disk> Worker<D> {
         if self.compaction.run.is_none()
             && let Some(expired) = self.state.clock.take_expired(self.config.retention_ms)
         {
+            // A cancel that is older has expired.
+            let oldest_ms = self.state.clock.time_ms().saturating_sub(MAX_LIFETIME_MS);
+            self.state.keys.drop_times_before(oldest_ms);
             let next = self.journal.first_seq().max(self.compaction.done_to);
             self.compaction.run = Some(Run { next, upto: expired + 1, ..Run::default() });
         }

@@ -6,6 +6,7 @@
 
 use super::{
     Effect, Result, Worker,
+    admission::made_ms,
     commits::Step,
     lookup::Spent,
     sessions::{Caller, NO_SESSION},
@@ -255,9 +256,7 @@ impl<D: Disk> Worker<D> {
                 let Statement { verdict, time_ms, .. } = self.last_verdict(cancel, known)?;
                 matches!(verdict, Verdict::Refused(..)).then_some(time_ms)
             }
-            None => deadline_ms
-                .checked_sub(MAX_LIFETIME_MS)
-                .filter(|_| self.may_have_dropped(cancel, deadline_ms)),
+            None => self.may_have_dropped(cancel, deadline_ms).then(|| made_ms(deadline_ms)),
         };
         if let Some(refused_ms) = refused_ms
             && let Some(grant) = self.state.grant_of(user).cloned()

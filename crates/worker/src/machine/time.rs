@@ -14,7 +14,7 @@ use sealrun_storage::Disk;
 use std::{collections::BTreeMap, mem, time::Duration};
 
 /// Clocks that are compared over a network seem to differ by so much.
-const NOISE_MS: u64 = 2000;
+pub const NOISE_MS: u64 = 2000;
 /// After a jump of this machine's clock, the mirrors' are read again well within this.
 const SETTLING: Duration = Duration::from_secs(3);
 /// A clock that was wrong at boot is usually put right within this.

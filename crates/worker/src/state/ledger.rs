@@ -33,6 +33,8 @@ pub struct Ledger {
     keys: BTreeMap<KeyId, (KeyHome, Option<KeyScope>)>,
     /// For each older entry whose key is still known: its [`KeyId::folded`], and its ID.
     refolded: BTreeSet<(KeyId, KeyId)>,
+    /// When each key was last forgotten. A restart learns only what the log still shows.
+    forgotten_ms: BTreeMap<KeyId, u64>,
     has_older_keys: bool,
     /// Whether a release has left an entry that only a guess at its numbering finds.
     pub needs_guesses: bool,
@@ -74,12 +76,22 @@ impl Ledger {
     }
 
     /// The bounds are in the order of the bytes.
-    pub fn forget(&mut self, low: KeyId, high: KeyId) {
+    pub fn forget(&mut self, low: KeyId, high: KeyId, time_ms: u64) {
         if low == high {
             self.keys.remove(&low);
+            self.forgotten_ms.insert(low, time_ms);
         } else {
-            self.keys.retain(|id, _| !(low.0..=high.0).contains(&id.0));
+            let gone = self.keys.extract_if(.., |id, _| (low.0..=high.0).contains(&id.0));
+            self.forgotten_ms.extend(gone.map(|(id, _)| (id, time_ms)));
         }
+    }
+
+    pub fn forgotten_ms(&self, id: &KeyId) -> Option<u64> {
+        self.forgotten_ms.get(id).copied()
+    }
+
+    pub fn drop_times_before(&mut self, time_ms: u64) {
+        self.forgotten_ms.retain(|_, it| *it >= time_ms);
     }
 
     /// Every user's entries for a key, in any case and numbering. One that was typed just so is
@@ -251,7 +263,7 @@ mod tests {
             let found = ledger.matches(key, Case::Folded).into_iter();
             assert_eq!(Vec::from_iter(found.map(|it| (it.id, it.same_case))), [(id, same_case)]);
         }
-        ledger.forget(id, id);
+        ledger.forget(id, id, 0);
         assert!(ledger.matches("FLOW3X", Case::Folded).is_empty());
     }
 
@@ -283,7 +295,9 @@ mod tests {
         assert_eq!(found(&ledger, "FC1", Case::Folded), [0, 1, 2]);
         assert_eq!(found(&ledger, "FC2", Case::Folded), [0; 0]);
         let (low, high) = KeyId::bounds("ada");
-        ledger.forget(low, high);
+        ledger.forget(low, high, 7);
+        let time = |name, key| ledger.forgotten_ms(&KeyId::as_typed(name, key));
+        assert_eq!((time("ada", "FC1"), time("ada", "FC2")), (Some(7), None));
         assert_eq!(found(&ledger, "Fc1", Case::Folded), [2]);
     }
 }

@@ -216,7 +216,7 @@ impl State {
                 self.keys.needs_guesses |= spent.has_form.is_none();
             }
             Record::ForgetKeys(low, high) => {
-                self.keys.forget(*low, *high);
+                self.keys.forget(*low, *high, self.clock.time_ms());
                 self.forgot_ms = Some(self.clock.time_ms());
             }
         }

@@ -255,6 +255,43 @@ fn a_refused_cancel_that_comes_back_spares_a_job_that_is_left_later() -> Told {
     Ok(())
 }
 
+/// The owner frees the key `used` after a cancel of FC1 was saved. Returns whether that cancel spends FC1.
+fn saved_cancel_spends_its_key(used: &str, is_left: bool) -> Told<bool> {
+    let (mut story, _) = queue_one(0)?;
+    story.world.command(0, Command::Resume { pause: None, task: None });
+    let first = Draft { key: Some(used.into()), ..story.draft("quick") };
+    story.world.submit(0, vec![first]);
+    story.world.query(1, ClientMessage::Tasks);
+    story.world.run_for(30 * SECOND)?;
+    story.world.switch_off(WORKER);
+    let lifetime_ms = Some(sealrun_protocol::limits::MAX_LIFETIME_MS);
+    let cancel = Draft { lifetime_ms, ..cancel_by_key(&mut story) };
+    let cancel = story.world.submit(1, vec![cancel]);
+    story.world.switch_off(Who::Client(1));
+    story.world.run_for(120 * SECOND)?;
+    story.world.switch_on(WORKER);
+    story.world.run_for(30 * SECOND)?;
+    story.world.command(0, Command::ForgetKeys { name: "owner".into(), keys: vec![used.into()] });
+    story.world.run_for(10 * SECOND)?;
+    assert_eq!(keys_and_queue(&story), Some((0, 0)));
+    story.world.switch_off(WORKER);
+    story.world.switch_on(Who::Client(1));
+    story.world.run_for(10 * SECOND)?;
+    story.world.leave(1, if is_left { &cancel } else { &[] });
+    story.world.run_for(30 * SECOND)?;
+    story.world.switch_on(WORKER);
+    story.world.run_for(120 * SECOND)?;
+    Ok(keys_and_queue(&story) == Some((1, 0)))
+}
+
+#[test]
+fn a_saved_cancel_is_void_only_if_its_own_key_was_freed_and_it_was_not_left() -> Told {
+    assert!(!saved_cancel_spends_its_key("FC1", false)?, "it spent a key that was freed");
+    assert!(saved_cancel_spends_its_key("FC2", false)?, "another key voided it");
+    assert!(saved_cancel_spends_its_key("FC1", true)?, "it was left, and not obeyed");
+    Ok(())
+}
+
 #[test]
 fn a_left_cancel_by_a_colleagues_key_stops_its_users_own_job() -> Told {
     let (mut story, _) = queue_one(0)?;
