@@ -274,13 +274,17 @@ fn saved_cancel_spends_its_key(used: &str, is_left: bool) -> Told<bool> {
     story.world.command(0, Command::ForgetKeys { name: "owner".into(), keys: vec![used.into()] });
     story.world.run_for(10 * SECOND)?;
     assert_eq!(keys_and_queue(&story), Some((0, 0)));
-    story.world.switch_off(WORKER);
+    if is_left {
+        story.world.switch_off(WORKER);
+    }
     story.world.switch_on(Who::Client(1));
-    story.world.run_for(10 * SECOND)?;
-    story.world.leave(1, if is_left { &cancel } else { &[] });
-    story.world.run_for(30 * SECOND)?;
-    story.world.switch_on(WORKER);
-    story.world.run_for(120 * SECOND)?;
+    story.world.run_for(60 * SECOND)?;
+    let entry = story.entry_at(1, cancel[0]).expect("it was saved");
+    assert_eq!((entry.cancel_left, entry.is_open()), (is_left, is_left));
+    if is_left {
+        story.world.switch_on(WORKER);
+        story.world.run_for(60 * SECOND)?;
+    }
     Ok(keys_and_queue(&story) == Some((1, 0)))
 }
 
