@@ -7,8 +7,10 @@ worker waits on an idle worker. Nothing is lost, and cancelling one of them lets
 
 **Cause.** Only the first 64 of a line have a turn. [Those that lack room](steps-that-cannot-fit-hold-up-a-small-one.md) keep theirs.
 
-**Open.** The turns bound the outcomes in memory, the listings on disk, and the work of each recheck. If steps that lack room did
-not count, a whole sheet would get turns on a full disk, and each recheck would take quadratic time. They would have to give
-back what they hold, and wake by their size. That was not built.
+**Fix.** A step that needs more than the whole disk gives up its turn, its outcomes and its listings. Each recheck only compares its
+size with the disk's, and it joins the line again if the owner enlarges that.
 
-**Test.** `testing/regressions/core/64-steps-that-cannot-fit-hold-up-a-small-one.py`, which is expected to fail.
+**Limit.** Steps that fit the disk, but not what is free, keep their turns. Otherwise a whole sheet would get turns on a full disk,
+and start out of order.
+
+**Test.** `testing/regressions/core/64-steps-that-cannot-fit-hold-up-a-small-one.py`.

@@ -13,9 +13,9 @@ precedes the deadline. The floor, which keeps a request from running twice, is u
 A model that reviewed this fix found that a worker which *boots* a year ahead still refused what was left for it. So a request
 now waits while only such a jump has passed its deadline, and most mirrors' clocks have not, for up to 30 s.
 
-**Open for a clock that is put right later** (`left-job-expires-under-a-clock-that-stays-ahead.py`, expected to fail). The refusal
-is signed, and leaves the key unspent. To wait until the mirrors' clocks reach the deadline was tried: a clock that stays wrong then
-leaves requests unanswered for their whole lifetime, and 10 of 735 seeds stalled. Only left requests could wait that long.
+A left request waits until the mirrors' clocks reach its deadline, so the clock may be put right later
+(`left-job-expires-under-a-clock-that-stays-ahead.py`). Letting every request wait so long was tried: a clock that stays wrong then
+leaves them unanswered for their whole lifetime, and 10 of 735 seeds stalled.
 
 **Options that lost.** Holding a jump back for some minutes stalls each worker whose clock is put right, and mends only
 short faults. The mirrors' word alone would let a host revive expired requests.

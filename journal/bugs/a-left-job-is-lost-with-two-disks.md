@@ -1,6 +1,6 @@
 # A left job does not run after two of three disks are lost
 
-**Open, and no safe fix is known.** **Found by** the models that fixed left jobs.
+**Open, and shown to have no safe fix.** **Found by** the models that fixed left jobs.
 
 **How it shows.** A job is left for a worker that is off. Two nodes lose their disks, and the third still has the request. The
 worker begins a new epoch, in which the request gets `unknown` and never runs.

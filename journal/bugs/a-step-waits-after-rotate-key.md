@@ -7,7 +7,7 @@ worker never served its permit.
 
 **Cause.** An old key's permit counts only for borrowers that the new key has named.
 
-**Fix.** None for this case. The source's worker sees an old key's permit from a worker that it has never heard of,
+**Shown to have no safe fix.** The source's worker sees an old key's permit from a worker that it has never heard of,
 which is just what a thief of that key would send. A receipt from before the rotation proves nothing, since the thief's
 own worker would sign it. Nothing is spent meanwhile. Once the new key has the grant on the step's worker, `sealrun
 release` or a repeat renews the permit.

@@ -8,8 +8,6 @@
 - **Undone.** At first such a cancel also spent no key and stopped no queued job. The worker knows only when it last forgot
   any key, so an unrelated `forget-keys` then let a cancelled reagent run. The same reviewer found that, and
   `testing/regressions/core/unrelated-forget-keys-voids-a-cancel-by-key.py` shows it.
-- **Open.** So the saved cancel can still spend the freed key, or stop its rerun before the start. No reagent is used.
-  `testing/regressions/core/offline-cancel-spends-a-freed-key.py` and `offline-cancel-stops-a-queued-rerun.py` beside it are
-  expected to fail. A fix needs each forgotten key's time.
+- **Later.** The worker now knows [when each key was forgotten](offline-cancel-spends-a-freed-key.md).
 - **Test.** `testing/regressions/core/offline-cancel-of-an-ended-job-kills-its-rerun.py`. The reviewer's version also wanted
   the saved outcome at once, which is the other bug. This one wants it once the relay is back.
