@@ -60,6 +60,10 @@ impl Claims {
         ticket
     }
 
+    pub(crate) fn is_open(&self, ticket: Ticket) -> bool {
+        self.state(ticket).load(SeqCst) == ticket
+    }
+
     /// Of this and [`Self::withdraw`], at most one call succeeds for a ticket. The winner may spawn
     /// only if it then finds the table unsealed.
     pub(crate) fn claim(&self, ticket: Ticket, slot: u16) -> bool {

@@ -85,6 +85,7 @@ pub struct Finished {
     pub job: JobId,
     #[n(1)]
     pub end: End,
+    /// With its wait for a turn, so that a crowded machine commits few starts ahead.
     #[n(2)]
     pub ran_for: Duration,
     #[n(3)]

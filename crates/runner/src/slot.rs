@@ -43,6 +43,11 @@ impl Slot {
         self.id
     }
 
+    /// Whether the offer could be claimed just now.
+    pub fn is_open(&self, ticket: Ticket) -> bool {
+        self.claims.is_open(ticket)
+    }
+
     /// False if the offer has been withdrawn.
     pub fn claim(&self, ticket: Ticket) -> bool {
         self.claims.claim(ticket, self.id.slot)

@@ -22,6 +22,7 @@ mod spawn;
 mod stamps;
 mod tree;
 mod tripwire;
+mod turns;
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
@@ -50,6 +51,7 @@ pub use spawn::{Command, Process, leave_log, search_path, spawn_self, take_chann
 pub use stamps::Stamps;
 pub use tree::{Entry, copy_tree, fingerprint, remove_tree, sync_tree, unlock, walk};
 pub use tripwire::Tripwire;
+pub use turns::{Turn, Turns};
 
 /// The most that a task can make a pipe hold, unless the system's own limit was raised.
 pub const MAX_PIPE_BYTES: u64 = 1 << 20;

@@ -8,13 +8,13 @@ use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use rustix::process::{self, Pid, Signal};
 
 use super::{Mark, check, procfs};
-use crate::{ShimId, SupervisorId};
+use crate::{ShimId, SupervisorId, folders};
 
 /// The shim's side. Closing any handle of the file in its process gives the slot up.
 pub struct SlotLock {
@@ -34,13 +34,7 @@ pub struct SlotHolder {
 impl SlotLock {
     /// Waits for the slot.
     pub fn acquire(path: PathBuf, supervisor: SupervisorId) -> io::Result<Self> {
-        let file = File::options()
-            .read(true)
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .mode(0o600)
-            .open(&path)?;
+        let file = folders::open_private(&path)?;
         lock(&file, libc::F_SETLKW, libc::F_WRLCK, supervisor.0 as i64)?;
         Ok(Self { path, supervisor, file: file.into() })
     }

@@ -25,7 +25,7 @@ use crate::claims::Claims;
 use crate::folders::{self, Folders, INPUTS, OUT};
 use crate::os::{
     self, Channel, Children, Command, Number, Process, Sandbox, SharedWords, SlotLock, Stamps,
-    Tripwire,
+    Tripwire, Turn, Turns,
 };
 use crate::slot::Slot;
 use crate::wire::{self, MAX_MESSAGE_BYTES, Offer, Report, Setup, Stop};
@@ -74,6 +74,7 @@ struct Shim<'a> {
     /// The last job's workspace, if it has been collected and is still to be deleted.
     collected: Option<PathBuf>,
     sandbox: Option<Sandbox>,
+    turns: Option<Turns>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -112,6 +113,7 @@ impl<'a> Shim<'a> {
         folders::make_dir(&slot)?;
         os::unlock(&slot);
         let slot = folders.full_name(&slot);
+        let turns = Turns::open().ok();
         let enter = |private| Sandbox::prepare(private, &slot, setup.siblings.clone());
         let sandbox = setup.private.as_deref().map(enter).transpose()?;
         // The sandbox may have mounted its own.
@@ -131,22 +133,32 @@ impl<'a> Shim<'a> {
             talkative: false,
             collected: None,
             sandbox,
+            turns,
         })
     }
 
     fn serve(mut self, offers: &Channel) -> io::Result<()> {
         let mut buffer = vec![0; MAX_MESSAGE_BYTES];
         self.send(&wire::encode(&Report::Ready)?)?;
-        // Offers outlive the worker in their socket, and must not start once it is dead.
         while let Some(offer) =
             offers.receive(&mut buffer).map(wire::decode::<Offer>).transpose()?
-            && os::is_parent(self.setup.worker_pid)
         {
+            // Before the claim, so that a job that waits can still be recalled or cancelled.
+            let offered = Instant::now();
+            let turn = self.turns.filter(|_| self.slot.is_open(offer.ticket)).and_then(Turns::take);
+            let waited = offered.elapsed();
+            // Offers outlive the worker in their socket, and must not start once it is dead.
+            if !os::is_parent(self.setup.worker_pid) {
+                break;
+            }
             if !self.slot.claim(offer.ticket) {
+                // A send may block.
+                drop(turn);
                 self.send(&wire::encode(&Report::Skipped)?)?;
                 continue;
             }
-            let finished = self.run(&offer);
+            let mut finished = self.run(&offer, turn);
+            finished.ran_for += waited;
             if self.is_detached() {
                 self.remove_scratch();
                 self.leave(Some(finished));
@@ -178,11 +190,12 @@ impl<'a> Shim<'a> {
         }
     }
 
-    fn run(&mut self, offer: &Offer) -> Finished {
+    fn run(&mut self, offer: &Offer, turn: Option<Turn>) -> Finished {
         let launch = &offer.launch;
-        let unstarted = match self.slot.check_spawn(launch.job).map(|()| self.spawn(launch)) {
+        let allowed = self.slot.check_spawn(launch.job);
+        let unstarted = match allowed.map(|()| self.spawn(launch).map(|it| (it, turn))) {
             Err(finished) => *finished,
-            Ok(Ok(running)) => match watch::watch(self, offer, running) {
+            Ok(Ok((running, turn))) => match watch::watch(self, offer, running, turn) {
                 Ok(finished) => return finished,
                 Err(error) => self.delay(launch.job, &error),
             },

@@ -16,7 +16,7 @@ use super::linger::Linger;
 use super::logs::{Logs, MEMORY_BYTES};
 use super::{Order, Running, Shim};
 use crate::folders::{self, OUT};
-use crate::os::{self, Reaped};
+use crate::os::{self, Reaped, Turn};
 use crate::verdict::{Status, Verdict};
 use crate::wire::Offer;
 use crate::{End, Finished, Output};
@@ -25,6 +25,8 @@ use shutdown::Shutdown;
 
 /// For this long only a task's end wakes the shim, and its logs wait in the pipes.
 const QUIET: Duration = Duration::from_millis(10);
+/// A task that runs for longer gives up its turn, so that turns do not limit how many run.
+const TURN_LASTS: Duration = Duration::from_millis(10);
 /// A job that is still running this long after its first output has its logs saved as they
 /// come. Counted from the spawn, a busy machine would give short jobs folders, and get busier.
 const SAVE_AFTER: Duration = Duration::from_millis(200);
@@ -42,7 +44,12 @@ const TRICKLE_EVERY: Duration = Duration::from_millis(250);
 const LONGEST_EXEC: Duration = Duration::from_secs(60);
 
 /// Fails if the program did not run for a reason that may pass.
-pub fn watch(shim: &mut Shim, offer: &Offer, running: Running) -> io::Result<Finished> {
+pub fn watch(
+    shim: &mut Shim,
+    offer: &Offer,
+    running: Running,
+    turn: Option<Turn>,
+) -> io::Result<Finished> {
     let Running { process, logs, workspace, began, started_ms, number, tripwire, stamps } = running;
     let mut watch = Watch {
         shim,
@@ -53,6 +60,7 @@ pub fn watch(shim: &mut Shim, offer: &Offer, running: Running) -> io::Result<Fin
         tripwire,
         stamps,
         began,
+        turn: turn.map(|turn| (Instant::now() + TURN_LASTS, turn)),
         verdict: Verdict::default(),
         orphans: None,
         detached: HashSet::new(),
@@ -85,6 +93,8 @@ pub fn watch(shim: &mut Shim, offer: &Offer, running: Running) -> io::Result<Fin
     watch.check_paths();
     let is_restored = watch.stamps.have_gone_back();
     let is_bare = watch.remove_if_bare();
+    // Removing folders costs as much as making them, but storing may wait for a full disk.
+    watch.turn = None;
     let is_given_up = !is_bare && !watch.store_output();
     if is_restored || watch.is_overwritten() {
         watch.verdict.handle_overwritten();
@@ -120,6 +130,8 @@ struct Watch<'a> {
     tripwire: os::Tripwire,
     stamps: os::Stamps,
     began: Instant,
+    /// With the time to give it up.
+    turn: Option<(Instant, Turn)>,
     verdict: Verdict,
     /// Set once the task has exited.
     orphans: Option<Orphans>,
@@ -155,6 +167,7 @@ impl Watch<'_> {
             let term_at = self.term_at.as_ref().map(|(at, _)| *at);
             let timers = [
                 term_at,
+                self.turn.as_ref().map(|(at, _)| *at),
                 self.kill_at,
                 self.listen_at,
                 self.save_at,
@@ -264,6 +277,7 @@ impl Watch<'_> {
     }
 
     fn handle_timers(&mut self, now: Instant) {
+        self.turn.take_if(|(at, _)| *at <= now);
         if self.look_at.is_some_and(|at| at <= now) {
             self.look_at = Some(now + LOOK_EVERY);
             self.shim.lock.renew();
