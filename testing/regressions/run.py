@@ -20,7 +20,7 @@ ROOT = HERE.parents[1]
 LIMIT_S = 600
 SKIPPED = 77
 # The shell stays as the namespace's first process, to reap orphans. Whatever a script leaves ends with it.
-ISOLATED = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
+ISOLATED = ["unshare", "--net", "--ipc", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
 ISOLATED += ["sh", "-c", 'ip link set lo up; mount -t tmpfs tmpfs /dev/shm; "$@"; exit', "sh"]
 
 
