@@ -11,7 +11,7 @@ use crate::{
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, BlobId, Hash, codec,
-    left::{Item, Limit, MAX_ITEMS, Mark, is_tray, tray},
+    left::{Item, Limit, MAX_ITEMS, MAX_NAMED, Mark, is_tray, tray},
     limits::{MAX_ENTRY_PAYLOAD_BYTES, MAX_LIFETIME_MS},
     mirror::Entry,
 };
@@ -114,8 +114,12 @@ impl Left {
         self.of(worker).any(|kept| kept.id == id)
     }
 
-    pub fn has_any(&self, worker: Address, user: Address) -> bool {
-        self.of(worker).any(|kept| kept.user == user)
+    pub fn ids(&self, worker: Address, user: Address) -> Vec<Hash> {
+        self.of(worker)
+            .filter(|kept| kept.user == user)
+            .map(|kept| kept.id)
+            .take(MAX_NAMED)
+            .collect()
     }
 
     /// Of the worker's items, without their large inputs.

@@ -20,6 +20,8 @@ use minicbor::{Decode, Encode};
 pub const MAX_ITEMS: usize = 256;
 /// That one [`Cover`] may name.
 pub const MAX_BLOBS: usize = 256;
+/// That a mirror names to a client. So many may stand for more.
+pub const MAX_NAMED: usize = 256;
 const PURPOSE: &str = "sealrun/1/letter";
 const TRAY_PREFIX: [u8; 8] = [0; 8];
 

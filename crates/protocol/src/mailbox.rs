@@ -105,14 +105,14 @@ pub enum Message {
     #[n(3)]
     Locate(#[n(0)] Address, #[n(1)] u64, #[n(2)] Option<Address>),
     /// Repeats the question, and adds the mirror that answers and the members as it last knew them.
-    /// The last field says whether it keeps an item of that user.
+    /// The last field names the items that it keeps of that user, up to [`crate::left::MAX_NAMED`].
     #[n(4)]
     Located(
         #[n(0)] Address,
         #[n(1)] u64,
         #[n(2)] Address,
         #[n(3)] Vec<Address>,
-        #[n(4)] Option<bool>,
+        #[n(4)] Option<Vec<Hash>>,
     ),
 }
 

@@ -8,7 +8,8 @@ use crate::{
 use futures_util::future::join_all;
 use sealrun_link::LinkCommand;
 use sealrun_protocol::{
-    Address, GrantId, Now,
+    Address, GrantId, Hash, Now,
+    left::MAX_NAMED,
     message::{ClientMessage, TaskInfo, WorkerMessage},
 };
 use serde::Serialize;
@@ -259,11 +260,17 @@ impl Client {
         self.briefly_unless(locate, |_| false).await;
     }
 
-    /// Whether the worker is silent, and its mirrors keep a request or a cancel that any of this
-    /// user's machines has left.
+    /// Whether the worker is silent, and its mirrors keep a request or a cancel that another of this
+    /// user's machines may have left. This home can tell from its jobs whether its own still matter.
     pub(crate) async fn has_left(&self, worker: Address) -> bool {
         self.locate_mirrors(worker).await;
-        let has_left = self.state().core.has_left(worker);
+        let items = self.state().core.left_items(worker);
+        let are_own = self.look(move |transaction| {
+            items.iter().try_for_each(|id| transaction.recall_tagged(*id))?;
+            let is_own = |id: &Hash| transaction.state().core.book().tagged(*id).next().is_some();
+            Ok(items.len() < MAX_NAMED && items.iter().all(is_own))
+        });
+        let has_left = !are_own.await.unwrap_or(false);
         has_left && self.briefly(worker, self.query(worker, ClientMessage::Tasks)).await.is_none()
     }
 

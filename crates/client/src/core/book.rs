@@ -354,6 +354,10 @@ impl Book {
                 self.note_alias(job);
             }
             Fact::Unseen(work) => self.set(job, |entry| entry.unseen = Some(work)),
+            Fact::Item(id) => {
+                self.set(job, |entry| _ = entry.items.insert(id));
+                self.tagged.extend(self.job(job).map(|entry| (id, entry.order, job)));
+            }
             Fact::Unsaved => self.set(job, |entry| entry.unsaved = true),
             Fact::Seen => self.set(job, |entry| entry.seen = true),
             Fact::Replaced => self.set(job, |entry| entry.replaced = true),

@@ -7,7 +7,7 @@ use sealrun_protocol::{
     message::Wait,
     signed::Signed,
 };
-use std::sync::OnceLock;
+use std::{collections::BTreeSet, sync::OnceLock};
 
 #[derive(Debug, Default)]
 pub struct Entry {
@@ -32,6 +32,8 @@ pub struct Entry {
     pub replaced: bool,
     pub left: bool,
     pub cancel_left: bool,
+    /// See [`Fact::Item`].
+    pub(super) items: BTreeSet<Hash>,
     pub(super) unseen: Option<Hash>,
     pub(super) seen: bool,
     /// See [`Fact::Unsaved`].
@@ -227,6 +229,7 @@ impl Entry {
             (self.unsaved, Fact::Unsaved),
         ];
         facts.extend(flags.into_iter().filter_map(|(set, fact)| set.then_some(fact)));
+        facts.extend(self.items.iter().copied().map(Fact::Item));
         facts.extend(self.repeats.map(Fact::Repeats));
         facts.extend(self.unseen.filter(|_| !self.seen).map(Fact::Unseen));
         facts.extend(self.statements().cloned().map(Fact::Statement));

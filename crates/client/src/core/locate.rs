@@ -5,7 +5,7 @@
 
 use super::{Core, Record, peer::Peer};
 use sealrun_protocol::{
-    Address, Envelope, Now,
+    Address, Envelope, Hash, Now,
     mailbox::Message,
     route::{Datagram, LinkCommand, MirrorInfo, Route},
 };
@@ -22,8 +22,8 @@ pub(super) struct Locator {
     asked: BTreeSet<Address>,
     awaited: BTreeSet<Address>,
     awaits_list: bool,
-    /// A member keeps something that this user has left.
-    has_left: bool,
+    /// What the members keep that this user has left.
+    items: BTreeSet<Hash>,
     /// `None` once the attempt has ended.
     pub give_up_at: Option<Duration>,
     rest_until: Duration,
@@ -47,9 +47,9 @@ impl Core {
         self.peers.get(&worker).is_some_and(|peer| peer.locator.give_up_at.is_some())
     }
 
-    /// Whether a member has said, when last located, that it keeps a request or a cancel of this user.
-    pub fn has_left(&self, worker: Address) -> bool {
-        self.peers.get(&worker).is_some_and(|peer| peer.locator.has_left)
+    /// The items of this user that any member kept, when last located.
+    pub fn left_items(&self, worker: Address) -> Vec<Hash> {
+        self.peers.get(&worker).into_iter().flat_map(|it| &it.locator.items).copied().collect()
     }
 
     /// Whether somebody who was asked for the members has neither answered nor is known to be away.
@@ -77,14 +77,14 @@ impl Core {
     pub(super) fn handle_located(
         &mut self,
         (worker, nonce): (Address, u64),
-        (mirror, has_left): (Address, bool),
+        (mirror, items): (Address, Vec<Hash>),
         members: Vec<Address>,
         now: Now,
     ) -> Option<()> {
         let Peer { locator, .. } = self.peers.get_mut(&worker)?;
         (locator.nonce == nonce && locator.awaited.remove(&mirror)).then_some(())?;
         if members.contains(&mirror) {
-            locator.has_left |= has_left;
+            locator.items.extend(items);
             locator.rest_until = now.tick + REST;
             if !self.book.mirrors_of(worker).contains(&mirror) {
                 self.save(Record::Listed(worker, vec![mirror]));

@@ -152,9 +152,12 @@ impl Core {
                 self.ask_mirror(worker, rest, now);
                 Some(())
             }
-            Message::Located(worker, nonce, mirror, members, has_left) => {
-                self.handle_located((worker, nonce), (mirror, has_left == Some(true)), members, now)
-            }
+            Message::Located(worker, nonce, mirror, members, items) => self.handle_located(
+                (worker, nonce),
+                (mirror, items.unwrap_or_default()),
+                members,
+                now,
+            ),
             Message::Search(_) | Message::Locate(..) => None,
         }
     }

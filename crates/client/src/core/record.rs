@@ -103,6 +103,9 @@ pub enum Fact {
     /// A call was about to save its result, so a mere look at its end does not make it seen.
     #[n(45)]
     Unsaved,
+    /// This home has made the left item with this ID, for this job and perhaps others.
+    #[n(46)]
+    Item(#[n(0)] Hash),
 }
 
 impl Record {
@@ -131,7 +134,7 @@ impl Record {
                 tags.extend(intent);
             }
             Fact::Found(worker, Some(key)) => tags.extend(filing_tags(*worker, key)),
-            Fact::Unseen(work) => tags.push(*work),
+            Fact::Unseen(tag) | Fact::Item(tag) => tags.push(*tag),
             _ => {}
         }
         tags

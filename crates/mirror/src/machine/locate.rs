@@ -25,8 +25,8 @@ impl<D: Disk> Mirror<D> {
                 policy.flat_map(|(it, _)| it.members).flatten().map(|member| member.0).collect()
             }
         };
-        let has_left = user.map(|user| self.left.has_any(worker, user));
-        let answer = Message::Located(worker, nonce, self.identity.address(), members, has_left);
+        let items = user.map(|user| self.left.ids(worker, user));
+        let answer = Message::Located(worker, nonce, self.identity.address(), members, items);
         let datagram = Datagram::new(from, Envelope::Mailbox(answer).encode());
         self.commands.push_back(LinkCommand::Send(datagram));
         Ok(())

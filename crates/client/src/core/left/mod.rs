@@ -316,6 +316,7 @@ impl Core {
         }
         let keys = &self.book.worker(worker).filter(|_| !wishes.is_empty())?.keys;
         let item = Item::new(&self.identity, keys, cover, wishes, &mut self.rng).ok()?;
+        self.save(Record::Job(sealed[0], Fact::Item(item.id())));
         self.peers.get_mut(&worker)?.leaving.items.add(&item, step, sealed);
         Some(())
     }
