@@ -23,7 +23,7 @@ that it was said for, which no kin answers, and marks them too. Any other sheet 
 Hashing large inputs whole would hold up the first row until all were read. Sampling them without their times could take
 two plates for one.
 
-**Result.** The random histories found a fault in about one in ten before, and none in 450 after the main fix.
+**Result.** The random histories found a fault in 6 of 77 before, and in none of 450 after the main fix.
 
 **Cost.** Up to 1 MiB more is read for each such row, and a run saves up to four more small files.
 

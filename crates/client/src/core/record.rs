@@ -134,7 +134,8 @@ impl Record {
                 tags.extend(intent);
             }
             Fact::Found(worker, Some(key)) => tags.extend(filing_tags(*worker, key)),
-            Fact::Unseen(tag) | Fact::Item(tag) => tags.push(*tag),
+            Fact::Unseen(work) => tags.push(*work),
+            Fact::Item(id) => tags.push(*id),
             _ => {}
         }
         tags
