@@ -3,7 +3,7 @@
 **Found by** a model that tested upgrades.
 
 **How it shows.** 0.3.0 spent `40.000` on one worker. After the upgrade, another worker of the fleet refuses that key as ambiguous, where
-0.3.0 gave `conflict`. Its user retypes it as `40000`, and the reagent runs again. `4.0117E+04` and `40117` do the same.
+0.3.0 gave `conflict`. Its user retypes it as `40000`, and the reagent runs again. `4.0117E+04` and `40117` do the same. By the code, so does a sheet's `NA` or `="007"`.
 
 **Cause.** The refusal comes at admission, before any look at the fleet's claims. The spent key's claim is that of `40`.
 

@@ -10,7 +10,10 @@ with 0.
 **Fix.** One that has all the headings, or a `key` column too, is another plate, and the sheet is refused. `--section`
 chooses one, and a `#` before the label joins them.
 
-A model that tested the clients then found that a plate still vanished if its header lacked a column that no job used. Now a
-header that fits also counts if it shares two headings or has none of its own, and the sheet is refused if a new sample is below it.
+A model that tested the clients then found that a plate still vanished if its header lacked a column that no job used. A first mend
+counted shared headings. A model that reviewed it found two more shapes that vanished, and a table of the same samples with another
+`Description` that was refused. Now any later data section is compared in the shared columns that the jobs use, and a new row
+there refuses the sheet. Below `[BCLConvert_Data]`, Illumina's other sections are still passed over.
 
-**Tests.** `testing/regressions/client/second-plate-with-its-own-header-vanishes.py` and `second-plate-with-fewer-columns-vanishes.py`.
+**Tests,** in `testing/regressions/client/`: `second-plate-with-its-own-header-vanishes.py`, `second-plate-with-fewer-columns-vanishes.py`
+and `second-plate-is-told-by-the-columns-in-use.py`.

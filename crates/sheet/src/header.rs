@@ -114,15 +114,14 @@ impl Table {
                 // Another table of the same samples has a header of its own.
                 if is_data && plate.is_none() && named().any(|it| record.has(it)) {
                     let has_keys = self.header.has("key") && record.has("key");
-                    let shared = named().filter(|it| record.has(it)).count();
-                    // Illumina's other tables share one column, and add their own.
-                    let is_like = shared > 1 || shared == record.filled();
-                    let may_be_plate = has_keys
-                        || is_like && wanted.fit(&record).is_some()
+                    let is_whole = has_keys
                         || named().all(|it| record.has(it))
                             && (self.header.filled() > 1 || record.filled() == 1);
-                    plate = may_be_plate.then(|| self.plate(text, &record));
-                    label = label.filter(|_| may_be_plate);
+                    // Beside that section, the others list its samples for one program each.
+                    let is_illumina = self.section.iter().any(|it| is_alike(it, "BCLConvert_Data"));
+                    let counts = |name: &str| is_whole || !is_illumina && wanted.uses(name);
+                    plate = self.plate(text, &record, counts);
+                    label = label.filter(|_| plate.is_some());
                 } else if plate
                     .as_ref()
                     .map_or_else(|| is_like_a_job(&record, is_notes), |it| it.is_new(&record))
@@ -134,16 +133,18 @@ impl Table {
         None
     }
 
-    /// Under the very same header, every row is another job.
-    fn plate(&self, text: &str, header: &Record) -> Plate {
-        let shared = self.header.headings().enumerate().filter_map(|(own, name)| {
+    /// Rows are compared in the shared columns that count. Under the very same header, every row is
+    /// another job.
+    fn plate(&self, text: &str, header: &Record, counts: impl Fn(&str) -> bool) -> Option<Plate> {
+        let headings = self.header.headings().enumerate().filter(|(_, name)| counts(name));
+        let shared = headings.filter_map(|(own, name)| {
             let theirs = header.headings().position(|it| !it.is_empty() && is_alike(it, name));
             Some((own, theirs?))
         });
         let (own, columns): (Vec<_>, Vec<_>) = shared.unzip();
         let differs = columns.len() < header.filled().max(self.header.filled());
         let known = self.rows(text).filter(|_| differs).map(|row| row.cells_in(&own)).collect();
-        Plate { columns, known }
+        (!columns.is_empty()).then_some(Plate { columns, known })
     }
 
     /// A row that looks like a job, under a header of its own before the first section.
@@ -221,6 +222,11 @@ impl Wanted<'_> {
         };
         (count > 0 && needed.iter().all(|name| record.has(name)))
             .then(|| (!record.is_comment(), count))
+    }
+
+    fn uses(&self, heading: &str) -> bool {
+        let params = self.params.iter().map(String::as_str);
+        params.chain(self.columns.needed()).any(|name| is_alike(name, heading))
     }
 
     fn is_data(&self, section: &str) -> bool {

@@ -166,13 +166,15 @@ async fn checked_sheet(client: &Client, args: &Batch) -> Result<Checked> {
             Ok(job) if job.state != JobState::Refused && job.key.as_ref().is_none_or(is_same) => {
                 return None;
             }
+            // The row then gets its conflict.
+            Err(Error::KeyHeld { .. }) => return None,
+            Ok(_) | Err(Error::NoSuchKey(_)) => return Some(problem.clone()),
             // The advice to change the key would spend a reagent again.
-            Err(error @ (Error::Unreachable { .. } | Error::AmbiguousKey(..))) => {
+            Err(error) => {
                 format!(
                     "this key is taken only if it has run before, so do not change it yet: {error}"
                 )
             }
-            _ => return Some(problem.clone()),
         };
         Some(Problem { message, ..problem.clone() })
     };
