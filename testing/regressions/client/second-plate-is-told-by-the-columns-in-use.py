@@ -16,7 +16,7 @@ def batch(second, key="r7-{Sample_ID}"):
 
 def case_another_table_of_the_same_samples_is_no_plate():
     heading = "Comment" if CONTROL else "Description"
-    code, ran, said = batch(["[Cloud_Data]", f"Sample_ID,{heading},ProjectName", "S1,,P1", "S2,,P1"])
+    _, ran, said = batch(["[Cloud_Data]", f"Sample_ID,{heading},ProjectName", "S1,,P1", "S2,,P1"])
     need(ran == ["S1", "S2"], f"{ran} ran: {said!r}")
 
 
