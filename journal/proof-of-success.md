@@ -28,7 +28,8 @@ But `pkill sealrun` reaches shims and no task, and should not spoil a run of two
 If the task dies and is reported before the shim's own signal comes, the job is `failed` or, after an exit with 0, `succeeded`. A kill of a whole control
 group usually takes the shim first, as the older process, and systemd's last step stops all processes before it signals any.
 
-An outside SIGTERM of an orphan while the task still runs is excused unless it has a result open, since the task may have sent it, and Linux does not name the sender.
+An outside SIGTERM of an orphan while the task still runs is excused unless it has a result open, since the task may have sent it, and the shim is not told the sender.
+[Seccomp could tell it](bugs/a-job-can-succeed-with-its-output-cut-short.md), but that was not built.
 
 ## A renamed folder
 

@@ -31,5 +31,6 @@
   for each child of a shell. Looking once a second, as the shim does, it saw the reported crash in 0 of 5 runs, and that
   of a helper which lived 1.5 s in 5 of 5. Looking every 10 ms, it saw both. But it also flagged
   `wait $! || cp raw reads` in 5 of 5, which is the remedy that the manual gives. So it stays open.
+- **Checked.** A model that reviewed the fixes to the runner found that the argument now stands.
 - **Tests.** `testing/regressions/runner/failed-helper-that-the-shell-reaps-succeeds.py` shows it, and is expected to
   fail.

@@ -10,7 +10,8 @@
   Stopping an idle process fails the job unless the task lists `outputs`, which shows a missing file. A bare `sleep` and
   the agents of SSH and GnuPG write no result, and are excused by name.
 - **Its cost.** A task that leaves any other daemon must list `outputs`, or stop that daemon itself.
-- **Open.** A waiting writer that would [add to a listed output](a-job-can-succeed-with-its-output-cut-short.md).
+- **Open.** A waiting writer that would [add to a listed output](a-job-can-succeed-with-its-output-cut-short.md). A fix is known
+  and was not built: a task could name its daemons, which would also serve one whose only result is its `stdout`.
 - **Tests.** `only_outputs_excuse_the_stop_of_an_unknown_daemon` in `crates/runner/tests/processes`. In
   `testing/regressions/runner/`: `linger-misses-a-pause-in-a-thread.py`, `linger-misses-a-pause-in-an-event-loop.py`,
   `linger-stops-a-writer-that-waits-for-input.py` and `linger-excuses-agents-without-outputs.py`.

@@ -219,7 +219,9 @@ pub enum Wait {
     #[error("the worker's queue is full")]
     Busy,
     #[n(1)]
-    #[error("the worker's disk, or its space on the mirrors, is full")]
+    #[error(
+        "the worker's disk, or its space on the mirrors, is full, or its folder is out of reach"
+    )]
     DiskFull,
     #[n(2)]
     #[error("the deadline is over 7 days ahead of the worker's clock")]

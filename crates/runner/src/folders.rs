@@ -24,9 +24,11 @@
 use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use sealrun_protocol::{Hash, JobId, message::Stream};
 
@@ -53,6 +55,8 @@ pub struct Folders {
     root: PathBuf,
     /// Its full name, as tasks and the worker know it.
     pub name: PathBuf,
+    /// It and the folders above it, which a shim opens before its sandbox covers any.
+    ancestors: Arc<[File]>,
 }
 
 impl Folders {
@@ -67,13 +71,19 @@ impl Folders {
     }
 
     pub fn at(name: PathBuf) -> Self {
-        Self { root: name.clone(), name }
+        Self { root: name.clone(), name, ancestors: Arc::default() }
     }
 
     /// Makes it this process's working folder, and reaches it that way.
     pub fn enter(name: PathBuf) -> io::Result<Self> {
         std::env::set_current_dir(&name)?;
-        Ok(Self { root: PathBuf::new(), name })
+        let ancestors = name.ancestors().flat_map(File::open).collect();
+        Ok(Self { root: PathBuf::new(), name, ancestors })
+    }
+
+    /// Paths to a shim's folder and to those above it that it may read.
+    pub fn ancestors(&self) -> impl Iterator<Item = String> {
+        self.ancestors.iter().map(|folder| format!("/proc/self/fd/{}", folder.as_raw_fd()))
     }
 
     /// Adds this folder's name to its list of the latest ones, and returns the others.

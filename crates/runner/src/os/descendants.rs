@@ -118,6 +118,25 @@ impl Children {
         self.orphans().into_iter().filter(|&pid| !task.is(pid) && !procfs::is_killed(pid)).collect()
     }
 
+    /// That process, and all below it.
+    pub fn family(&self, pid: Pid) -> Vec<Pid> {
+        let mut family = vec![pid];
+        each_below(pid, |pid| family.push(pid));
+        family
+    }
+
+    /// Those whose parent is not the shim.
+    pub fn with_parents(&self) -> Vec<Pid> {
+        let mut found = Vec::new();
+        self.orphans().into_iter().for_each(|child| each_below(child, |pid| found.push(pid)));
+        found
+    }
+
+    /// Whether it is in a process group that another of the task's processes made, as `timeout` does.
+    pub fn is_in_subgroup(&self, pid: Pid, task: &Process) -> bool {
+        process::getpgid(Some(pid)).is_ok_and(|group| group != pid && !task.is(group))
+    }
+
     pub fn open_folders(&self) -> BTreeSet<FileId> {
         let mut open = BTreeSet::new();
         each_descendant(|pid| open.extend(procfs::open_folders(pid)));
@@ -182,9 +201,13 @@ fn signal_descendants(signals: &[Signal]) {
     });
 }
 
+fn each_descendant(visit: impl FnMut(Pid)) {
+    each_below(process::getpid(), visit);
+}
+
 /// One pass, parents first. It may miss a process that forks or is orphaned meanwhile.
-fn each_descendant(mut visit: impl FnMut(Pid)) {
-    let mut pending = children_of(process::getpid());
+fn each_below(parent: Pid, mut visit: impl FnMut(Pid)) {
+    let mut pending = children_of(parent);
     while let Some(pid) = pending.pop() {
         pending.extend(children_of(pid));
         visit(pid);

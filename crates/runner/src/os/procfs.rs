@@ -62,7 +62,7 @@ impl Activity {
         let awaits_threads = system_call(&thread).0 == Some(libc::SYS_futex);
         self.is_pausing |= !is_last_step && is_pausing(&thread)
             || awaits_threads && threads(pid).any(|it| is_pausing(&it));
-        self.may_save |= !is_last_step && !AGENTS.contains(&status.name.as_str());
+        self.may_save |= !is_last_step && !is_agent(&status.name, &thread);
         self.names.insert(status.name);
         for link in fs::read_dir(thread.join("fd")).into_iter().flatten().flatten() {
             // The link's own mode says how the file was opened.
@@ -79,6 +79,15 @@ impl Activity {
             self.has_unread_input |= pipe.and_then(rustix::io::ioctl_fionread).is_ok_and(|n| n > 0);
         }
     }
+}
+
+/// The `ssh` that keeps a shared connection open differs from a client only by its title.
+fn is_agent(name: &str, thread: &Path) -> bool {
+    let is_master = |title: String| {
+        title.starts_with("ssh: ") && title.split('\0').any(|it| it.trim_end().ends_with(" [mux]"))
+    };
+    AGENTS.contains(&name)
+        || name == "ssh" && fs::read_to_string(thread.join("cmdline")).is_ok_and(is_master)
 }
 
 fn is_pausing(thread: &Path) -> bool {
@@ -138,9 +147,12 @@ pub(super) fn would_die_of_term(pid: Pid) -> bool {
     ["SigCgt", "SigIgn", "SigBlk", "ShdPnd"].into_iter().all(lacks) && is_alive(pid)
 }
 
-/// Whether it may have been sent SIGTERM, and not have ended yet.
+/// Whether it may have been sent SIGTERM or SIGINT, and not have ended yet. A handler often begins
+/// by ignoring its signal, but a shell's `&` ignores SIGINT too.
 pub fn may_be_terminating(pid: Pid) -> bool {
-    ["SigCgt", "ShdPnd"].into_iter().any(|set| has_signal(pid, set, libc::SIGTERM) != Some(false))
+    let has = |set, signal| has_signal(pid, set, signal) != Some(false);
+    has("SigCgt", libc::SIGINT)
+        || ["SigCgt", "SigIgn", "ShdPnd"].into_iter().any(|set| has(set, libc::SIGTERM))
 }
 
 /// Whether it is the first process of a PID namespace below that of `/proc`.

@@ -38,6 +38,7 @@ pub struct Tripwire {
     /// Any event that is queued came after this.
     drained_at: SystemTime,
     is_tripped: bool,
+    was_renamed: bool,
 }
 
 impl Tripwire {
@@ -48,6 +49,7 @@ impl Tripwire {
         if last.drain().is_some() {
             last.advance();
         }
+        last.was_renamed = false;
         if last.is_tripped() || last.len > MAX_BYTES {
             Self::create(folders, shim)
         } else {
@@ -69,9 +71,12 @@ impl Tripwire {
         // A backup that leaves the file out still lists the slot, which must wake the shim.
         let listed = WatchFlags::CLOSE_NOWRITE;
         events.iter().for_each(|it| _ = inotify::add_watch(it, folders.slot(slot), listed));
+        for folder in folders.ancestors() {
+            events.iter().for_each(|it| _ = inotify::add_watch(it, &folder, WatchFlags::MOVE_SELF));
+        }
         let (len, drained_at) = (name.len() as u64, SystemTime::now());
-        let rewinds = Rewinds::default();
-        Ok(Self { path, file, len, events, watch, rewinds, drained_at, is_tripped: false })
+        let (rewinds, is_tripped, was_renamed) = (Rewinds::default(), false, false);
+        Ok(Self { path, file, len, events, watch, rewinds, drained_at, is_tripped, was_renamed })
     }
 
     /// A restore that came since the job's end must still show.
@@ -133,6 +138,11 @@ impl Tripwire {
         self.is_tripped || is_replaced || own.len() != self.len
     }
 
+    /// Whether a folder above the job was renamed while it ran, even if it has its name back.
+    pub fn was_renamed(&self) -> bool {
+        self.was_renamed
+    }
+
     /// If the file has been read since the last call, returns the earliest time that may have been.
     fn drain(&mut self) -> Option<SystemTime> {
         let since = std::mem::replace(&mut self.drained_at, SystemTime::now()) - TICK;
@@ -143,6 +153,7 @@ impl Tripwire {
             if event.events() == ReadFlags::MODIFY {
                 self.rewinds.handle_write(event.wd());
             }
+            self.was_renamed |= event.events().contains(ReadFlags::MOVE_SELF);
             if Some(event.wd()) != self.watch && event.events() != ReadFlags::QUEUE_OVERFLOW {
                 continue;
             }

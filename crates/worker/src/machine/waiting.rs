@@ -271,9 +271,12 @@ impl<D: Disk> Worker<D> {
             Some("the fleet's roster, from most of the relay's mirrors".into())
         } else if self.is_disk_full() {
             Some("room on the worker's disk".into())
+        } else if self.journal.has_room() {
+            None
+        } else if self.journal.capacity().is_err() {
+            Some("the worker's folder, which was renamed or is out of reach".into())
         } else {
-            (!self.journal.has_room())
-                .then(|| "room for the worker's journal, on its disk or its mirrors".into())
+            Some("room for the worker's journal, on its disk or its mirrors".into())
         }
     }
 }

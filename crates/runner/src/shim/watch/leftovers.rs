@@ -1,6 +1,6 @@
 //! The processes that a task leaves when it exits.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use super::Watch;
@@ -19,6 +19,18 @@ pub struct Orphans {
     since: HashMap<os::Pid, Instant>,
 }
 
+/// The processes that run without their parents before the task has exited.
+#[derive(Default)]
+pub struct Detached {
+    /// Those whose SIGKILL is not taken for the task's own.
+    pub unkilled: HashSet<os::Pid>,
+    /// Those that have had a result open. After their grace, no other stop is taken for that either.
+    writers: HashSet<os::Pid>,
+    grace_ends: HashMap<os::Pid, Instant>,
+    /// The task's other processes, at the last look.
+    had_parents: HashSet<os::Pid>,
+}
+
 impl Watch<'_> {
     pub(super) fn begin_to_linger(&mut self) {
         self.orphans = Some(Orphans { doomed: self.shim.children.doomed(), since: HashMap::new() });
@@ -34,24 +46,43 @@ impl Watch<'_> {
         if self.verdict.end().is_some() {
             return;
         }
-        let mut new = self.shim.children.detached(&self.process);
-        self.writers.retain(|pid, _| new.contains(pid));
-        new.retain(|pid| !self.writers.contains_key(pid));
-        let launch = &self.offer.launch;
-        for pid in self.with_a_result_open(&new) {
-            // It may still be acting on the signal that ended its parent.
-            let grace =
-                if os::may_be_terminating(pid) { launch.stop_grace } else { Duration::ZERO };
-            self.writers.insert(pid, Instant::now() + grace);
-            self.detached.insert(pid);
-        }
-        if launch.linger.is_none() {
-            self.detached.extend(new);
-        }
+        let (children, launch) = (&self.shim.children, &self.offer.launch);
+        // Listed first, so that one which loses its parent meanwhile is in both lists.
+        let with_parents = children.with_parents();
+        let mut pids = children.detached(&self.process);
+        let dated = pids.iter().map(|&pid| (pid, self.end_of_grace(pid)));
+        self.detached.grace_ends = dated.collect();
+        self.detached.writers.retain(|pid| pids.contains(pid));
+        pids.retain(|pid| !self.detached.writers.contains(pid));
+        let writers = self.with_a_result_open(&pids);
+        self.detached.writers.extend(&writers);
+        self.detached.unkilled.extend(if launch.linger.is_none() { pids } else { writers });
+        self.detached.had_parents = with_parents.into_iter().collect();
     }
 
+    /// It may still be acting on the signal that ended its parent. Many a process that has
+    /// detached itself shows one sign of that, so it takes two.
+    fn end_of_grace(&self, pid: os::Pid) -> Instant {
+        self.detached.grace_ends.get(&pid).copied().unwrap_or_else(|| {
+            let signs = [
+                self.detached.had_parents.contains(&pid),
+                self.shim.children.is_in_subgroup(pid, &self.process),
+                os::may_be_terminating(pid),
+            ];
+            let is_stopping = signs.into_iter().filter(|sign| *sign).count() >= 2;
+            Instant::now() + if is_stopping { self.offer.launch.stop_grace } else { Duration::ZERO }
+        })
+    }
+
+    /// A script ends as its command does, so that command's files count. Those of a brief one do
+    /// not, or chance would decide for a polling loop.
     fn with_a_result_open(&self, pids: &[os::Pid]) -> Vec<os::Pid> {
-        let open = pids.iter().map(|&pid| (pid, os::Activity::of(pid).files_being_written));
+        let files = |pid| -> BTreeSet<_> {
+            let family = self.shim.children.family(pid).into_iter();
+            let lasting = family.filter(|it| *it == pid || self.detached.had_parents.contains(it));
+            lasting.flat_map(|it| os::Activity::of(it).files_being_written).collect()
+        };
+        let open = pids.iter().map(|&pid| (pid, files(pid)));
         let open = Vec::from_iter(open.filter(|(_, files)| !files.is_empty()));
         let mut results = BTreeSet::new();
         if !open.is_empty() {
@@ -62,10 +93,12 @@ impl Watch<'_> {
 
     /// A script stops its helpers before it exits, and they then have the usual time to end.
     pub(super) fn sent_to(&self, pid: os::Pid) -> Sent {
-        let is_writer = self.writers.get(&pid).is_some_and(|from| *from <= Instant::now());
+        let Detached { unkilled, writers, grace_ends, .. } = &self.detached;
+        let is_past_grace = grace_ends.get(&pid).is_some_and(|end| *end <= Instant::now());
+        let is_writer = is_past_grace && writers.contains(&pid);
         let polite = if is_writer { Sent::OnlyPipe } else { Sent::Polite };
         let Some(orphans) = self.orphans.as_ref().filter(|it| !it.doomed.contains(&pid)) else {
-            return if self.detached.contains(&pid) { polite } else { Sent::Any };
+            return if unkilled.contains(&pid) { polite } else { Sent::Any };
         };
         match orphans.since.get(&pid) {
             Some(since) if since.elapsed() > self.offer.launch.stop_grace => Sent::None,

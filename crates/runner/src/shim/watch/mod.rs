@@ -4,7 +4,6 @@ mod leftovers;
 mod shutdown;
 mod store;
 
-use std::collections::{HashMap, HashSet};
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -20,7 +19,7 @@ use crate::os::{self, Reaped, Turn};
 use crate::verdict::{Status, Verdict};
 use crate::wire::Offer;
 use crate::{End, Finished, Output};
-use leftovers::Orphans;
+use leftovers::{Detached, Orphans};
 use shutdown::Shutdown;
 
 /// For this long only a task's end wakes the shim, and its logs wait in the pipes.
@@ -63,8 +62,7 @@ pub fn watch(
         turn: turn.map(|turn| (Instant::now() + TURN_LASTS, turn)),
         verdict: Verdict::default(),
         orphans: None,
-        detached: HashSet::new(),
-        writers: HashMap::new(),
+        detached: Detached::default(),
         shutdown: Shutdown::default(),
         cpu_time: Duration::ZERO,
         linger: None,
@@ -135,10 +133,7 @@ struct Watch<'a> {
     verdict: Verdict,
     /// Set once the task has exited.
     orphans: Option<Orphans>,
-    /// The processes whose SIGKILL is not taken for the task's own.
-    detached: HashSet<os::Pid>,
-    /// Those that have had a result open, and from when no other stop is taken for that either.
-    writers: HashMap<os::Pid, Instant>,
+    detached: Detached,
     shutdown: Shutdown,
     /// Of the processes that have ended.
     cpu_time: Duration,
@@ -201,7 +196,7 @@ impl Watch<'_> {
                 }
                 Reaped::Failed(pid, name, status) => {
                     self.verdict.handle_helper_exit(&name, status, self.sent_to(pid));
-                    self.detached.remove(&pid);
+                    self.detached.unkilled.remove(&pid);
                 }
             }
         }
@@ -351,7 +346,7 @@ impl Watch<'_> {
 
     /// A task may ignore that its full paths fail, and that leaves no trace.
     fn check_paths(&mut self) {
-        if self.shim.folders.is_moved(self.shim.setup.slot) {
+        if self.tripwire.was_renamed() || self.shim.folders.is_moved(self.shim.setup.slot) {
             self.verdict.handle_astray();
         }
     }
