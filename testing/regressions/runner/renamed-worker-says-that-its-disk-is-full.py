@@ -12,9 +12,11 @@ def case_the_reason_names_the_folder():
         if not CONTROL:
             rig.folders["w"].rename(rig.dir / "moved")
             time.sleep(2)  # The worker goes by its last measure of the disk for a while.
-            for command in (["run", "w", "seq", "--key", "a", "--wait", "5s"], ["status", "w/a"]):
-                job = rig.job(*command)
-                need("folder" in (job["waiting"] or ""), f"{command[0]}: {job['state']}: {job['waiting']}")
+            for command in (["run", "w", "seq", "--key", "a", "--wait", "3s"], ["status", "w/a"]):
+                until(
+                    lambda it=command: "folder" in (rig.job(*it)["waiting"] or ""),
+                    f"`{command[0]}` to name the folder",
+                )
             (rig.dir / "moved").rename(rig.folders["w"])
         need(
             rig.job("run", "w", "seq", "--key", "a", "--wait", "40s")["state"] == "succeeded",
