@@ -158,8 +158,9 @@ pub enum WorkerMessage {
     #[n(13)]
     Deleted(#[n(0)] JobId),
     /// Answers [`ClientMessage::Find`]: the user with this name has spent the key for the whole worker.
+    /// The job is named once it is dropped, since its readers can then find its ID in no other way.
     #[n(14)]
-    KeyHeld(#[n(0)] String, #[n(1)] String),
+    KeyHeld(#[n(0)] String, #[n(1)] String, #[n(2)] Option<JobId>),
     /// What holds the job up, for people. It follows the job's progress or its "not now".
     #[n(15)]
     Waiting(#[n(0)] JobId, #[n(1)] String),

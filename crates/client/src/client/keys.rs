@@ -39,7 +39,7 @@ impl Client {
         let name = self.state().core.book().name_of(worker);
         match (chosen, answer) {
             (Err(jobs), _) => Err(Error::AmbiguousKey(format!("{name}/{key}"), jobs)),
-            (Ok(None), Some(WorkerMessage::KeyHeld(key, name))) => {
+            (Ok(None), Some(WorkerMessage::KeyHeld(key, name, _))) => {
                 Err(Error::KeyHeld { key, name })
             }
             (Ok(None), _) if word == KeyWord::Unanswered => {

@@ -148,9 +148,8 @@ impl Client {
         url: &FileUrl,
     ) -> Result<(Address, JobId)> {
         let source = self.source_job(url).await;
-        if let (Err(Error::BadSource { why, .. }), Some(key), Ok(id)) =
-            (&source, key, url.job.parse())
-            && why == NO_SUCH_KEY
+        if let (Err(error), Some(key)) = (&source, key)
+            && let Some(id) = self.dropped_source(url, error).await?
             && let WorkerMessage::Found(_, Some(job)) =
                 self.ask(worker, ClientMessage::Find(key.into())).await?
         {
@@ -161,6 +160,21 @@ impl Client {
             }
         }
         source
+    }
+
+    /// The ID of a source that was not found, if that may be because it is dropped.
+    async fn dropped_source(&self, url: &FileUrl, error: &Error) -> Result<Option<JobId>> {
+        Ok(match error {
+            Error::BadSource { why, .. } if why == NO_SUCH_KEY => url.job.parse().ok(),
+            Error::KeyHeld { key, .. } => {
+                let worker = self.find_worker(&url.worker).await?;
+                match self.ask(worker, ClientMessage::Find(key.clone())).await? {
+                    WorkerMessage::KeyHeld(.., job) => job,
+                    _ => None,
+                }
+            }
+            _ => None,
+        })
     }
 
     /// Its worker and ID. It waits for the receipt only if this client is sending the request.

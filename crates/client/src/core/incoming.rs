@@ -76,7 +76,7 @@ impl Core {
                 self.save(Record::Job(job, Fact::Deleted));
                 self.events.push_back(Event::Changed(job));
             }
-            WorkerMessage::KeyHeld(key, name) => {
+            WorkerMessage::KeyHeld(key, name, _) => {
                 self.explain_key(worker, &key, None, &format!("{name} has spent its key here"));
             }
             WorkerMessage::Found(key, Some(job)) => {
@@ -325,7 +325,7 @@ fn answers(reply: &WorkerMessage, question: &ClientMessage) -> bool {
         }
         (
             ClientMessage::Find(key),
-            WorkerMessage::Found(found, _) | WorkerMessage::KeyHeld(found, _),
+            WorkerMessage::Found(found, _) | WorkerMessage::KeyHeld(found, ..),
         ) => key == found,
         (ClientMessage::Request(job), WorkerMessage::Request(signed)) => {
             *job == Request::id(signed)

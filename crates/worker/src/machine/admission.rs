@@ -403,7 +403,7 @@ impl<D: Disk> Worker<D> {
                 None => Verdict::Alias(used.job),
                 difference => Verdict::Conflict(used.job, difference),
             },
-            Spent::Held(name) => Verdict::Held(name.clone()),
+            Spent::Held(name, _) => Verdict::Held(name.clone()),
         });
         match (self.too_late(job, request, spent), by_key, grant) {
             // The user's own job says more than "unknown" does, unless this one ran before it.

@@ -427,7 +427,7 @@ fn message_bytes(message: &WorkerMessage) -> usize {
         WorkerMessage::Found(text, _)
         | WorkerMessage::Denied(text)
         | WorkerMessage::Invalid(_, text) => 64 + text.len(),
-        WorkerMessage::KeyHeld(key, name) => 64 + key.len() + name.len(),
+        WorkerMessage::KeyHeld(key, name, _) => 96 + key.len() + name.len(),
         WorkerMessage::Waiting(_, text) => 64 + text.len(),
         _ => size_of::<Item>(),
     }

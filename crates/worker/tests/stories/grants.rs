@@ -56,7 +56,7 @@ fn a_revocation_stops_a_job_whose_program_a_fault_keeps_back() {
 fn users_see_only_their_own_jobs_and_keys() {
     let (unknown, held) = (
         WorkerMessage::Found("K".into(), None),
-        WorkerMessage::KeyHeld("K".into(), "owner".into()),
+        WorkerMessage::KeyHeld("K".into(), "owner".into(), None),
     );
     for (task, of_key) in [("echo", unknown), ("sequence", held)] {
         let mut bench = Bench::new();

@@ -25,8 +25,8 @@ use sealrun_storage::Disk;
 /// What stands in the way of spending a key.
 pub enum Spent {
     Own(Box<KeyUse>),
-    /// By the user with this name.
-    Held(String),
+    /// By the user with this name, with the job if it is dropped.
+    Held(String, Option<JobId>),
 }
 
 /// A job that spent a key.
@@ -176,7 +176,7 @@ impl<D: Disk> Worker<D> {
         }
         Ok(best.map(|(_, used)| match used.entry.id.name() {
             holder if holder == name => Spent::Own(used.into()),
-            holder => Spent::Held(self.state.name(holder).into()),
+            holder => Spent::Held(self.state.name(holder).into(), used.expired.map(|_| used.job)),
         }))
     }
 
@@ -219,7 +219,7 @@ impl<D: Disk> Worker<D> {
             return Ok(());
         }
         let (message, found) = match spent {
-            Some(Spent::Held(name)) => (WorkerMessage::KeyHeld(key, name), None),
+            Some(Spent::Held(name, job)) => (WorkerMessage::KeyHeld(key, name, job), None),
             Some(Spent::Own(used)) => (WorkerMessage::Found(key, Some(used.job)), Some(used.job)),
             None => (WorkerMessage::Found(key, None), None),
         };

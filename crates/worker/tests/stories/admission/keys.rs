@@ -133,7 +133,7 @@ fn a_reagents_key_is_spent_for_everyone_in_every_spelling() {
             assert_eq!(send(&mut bench, OWNER, "", key).1, held_by("bob"));
             // Two cards and two answers: nothing of the job.
             assert_eq!(bench.told.len() - before, 4);
-            let held = WorkerMessage::KeyHeld(key.into(), "bob".into());
+            let held = WorkerMessage::KeyHeld(key.into(), "bob".into(), is_dropped.then_some(job));
             assert_eq!(bench.ask(OWNER, ClientMessage::Find(key.into())), [held]);
             assert_eq!(
                 bench.ask(BOB, ClientMessage::Find(key.into()))[0],
