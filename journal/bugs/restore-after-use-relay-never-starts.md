@@ -6,7 +6,7 @@
 - **Cause.** `own_mirrors_agree` (`journal/src/election.rs`) drops the backup's list only if the later log's members are all
   the lab's own.
 - **Fix.** It is also dropped if the listed mirrors were the members of the backup's own log, since a later log has then
-  left them on the lab's order.
-- **Cost.** Such a backup takes the relay's word on which log is the latest, as one from after the move does. A worker
-  that is killed between copying the log and its first commit still waits, and its status names the way out.
+  left them on the lab's order. `marks` keeps those members from before the copy, since a worker that was killed between
+  the copy and its first commit still waited.
+- **Cost.** Such a backup takes the relay's word on which log is the latest, as one from after the move does.
 - **Test.** `testing/regressions/operator/restore-after-use-relay-never-starts.py`.

@@ -384,7 +384,9 @@ fn own_mirrors_agree<D: Disk>(log: &Log<D>, mirrors: &Mirrors) -> bool {
     // The list may be as old as the disk. A later log's members have voted, and are the lab's too.
     let are_own = |manifest: &Arc<Manifest>| manifest.active().all(|it| it.node.is_none());
     // Or the log has left the very mirrors that the disk names, which only the lab can order.
-    let has_moved_on = mirrors.own_were_members || log.manifest().is_some_and(are_own);
+    let were_own = |old: &[Address]| old.iter().all(|&it| mirrors.own().any(|own| own == it));
+    let has_moved_on =
+        log.old_members().is_some_and(were_own) || log.manifest().is_some_and(are_own);
     let is_outdated = mirrors.own_may_be_old && log.was_behind() && has_moved_on;
     own == 0 || is_outdated || mirrors.own().filter(agrees).count() > own / 2
 }

@@ -83,6 +83,10 @@ impl<D: Disk> Log<D> {
         let mut marks = loaded.unwrap_or(worst);
         marks.held = marks.held.max(synced).max((term, seq));
         marks.term = marks.term.max(marks.held.0);
+        if marks.behind.is_none() || marks.old_members.is_none() {
+            let active = |it: &Manifest| it.active().map(|member| member.address).collect();
+            marks.old_members = best.manifest.as_ref().map(|(_, it)| active(it));
+        }
         let repair = match marks.held > (term, seq) || lost_marks {
             true => Some(Repair::Damage { intact_through: seq }),
             false => (tail_bytes > 0).then_some(Repair::TornTail { bytes: tail_bytes }),

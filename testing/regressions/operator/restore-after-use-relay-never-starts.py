@@ -6,7 +6,7 @@ from steps import *
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
-def case_a_restored_worker_catches_up_from_the_relays_mirrors():
+def restore(is_killed):
     with Rig(relays=3) as rig:
         rig.add_worker("w", rig.add_user())
         at = ("--dir", rig.dir / "w")
@@ -33,9 +33,23 @@ def case_a_restored_worker_catches_up_from_the_relays_mirrors():
         rig.cli("run", "w", "reagent", "tag=FC1", "--key", "FC1")
         stop(rig)
         shutil.rmtree(rig.dir / "w"), (rig.dir / "backup").rename(rig.dir / "w")
+        if is_killed:
+            # From one mirror it can copy the journal, but win no term.
+            rig.kill("relay1"), rig.kill("relay2"), rig.start_worker("w")
+            status = lambda: rig.cli("worker", "status", *at, ok=False).returncode == 0
+            until(lambda: status() and seats() == [True] * 3, "set-up: the copy", 60)
+            rig.kill("w"), rig.start_relay(1), rig.start_relay(2)
         rig.start_worker("w")
         job = rig.job("run", "w", "spend", "tag=after", "--wait", "40s")
         need(job["rc"] == 0, f"all its members answer, but the worker waits for {journal()['waiting_for']}")
+
+
+def case_a_restored_worker_catches_up_from_the_relays_mirrors():
+    restore(is_killed=False)
+
+
+def case_it_is_killed_once_it_has_copied_the_journal():
+    restore(is_killed=True)
 
 
 main(globals())

@@ -8,7 +8,7 @@ use super::{
 use crate::{Result, manifest::Manifest};
 use sealrun_parcel::{Cells, Parcel, Part, Wanted};
 use sealrun_protocol::{
-    codec,
+    Address, codec,
     mirror::{Entry, Position},
 };
 use sealrun_storage::Disk;
@@ -79,6 +79,11 @@ impl<D: Disk> Log<D> {
 
     pub fn was_behind(&self) -> bool {
         self.marks.behind == Some(true)
+    }
+
+    /// The members that this disk knew before it caught up, even if that was before a restart.
+    pub fn old_members(&self) -> Option<&[Address]> {
+        self.marks.old_members.as_deref()
     }
 
     /// A full disk only delays it.

@@ -32,6 +32,9 @@ pub(crate) struct Marks {
     /// Entries have been copied from a mirror, and the worker has yet to act on that for good.
     #[n(4)]
     pub behind: Option<bool>,
+    /// Those of the log that this disk held before that copy.
+    #[n(5)]
+    pub old_members: Option<Vec<Address>>,
     /// It was read from a file of today's version.
     #[cbor(skip)]
     pub is_current: bool,
