@@ -74,8 +74,6 @@ impl<D: Disk> Journal<D> {
         let peers = Peers::new(identity, settings.heartbeat, rng);
         let mut mirrors = Mirrors::new(peers, worker, settings.own_mirrors, log.dead(), now);
         mirrors.own_may_be_old = settings.own_may_be_old;
-        let is_own = |member: &Member| mirrors.own().any(|own| own == member.address);
-        mirrors.own_were_members = log.manifest().is_some_and(|it| it.active().all(is_own));
         let mut journal = Self {
             mirrors,
             first_seq: log.first_seq(),

@@ -36,8 +36,6 @@ pub(crate) struct Mirrors {
     pub filled_after: u64,
     /// See [`crate::Settings::own_may_be_old`].
     pub own_may_be_old: bool,
-    /// The log that the disk held at the start had no other members than those.
-    pub own_were_members: bool,
     own: Vec<Address>,
 }
 
@@ -60,7 +58,6 @@ impl Mirrors {
             filled: Vec::new(),
             filled_after: 0,
             own_may_be_old: false,
-            own_were_members: false,
             own: Vec::new(),
         };
         mirrors.set_own(own);
