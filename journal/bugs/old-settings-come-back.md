@@ -7,6 +7,8 @@
   second case, `has_seen` (`worker/src/machine/settings.rs`) takes a higher revision for descent, although the histories forked.
 - **Fix.** `worker init` writes an empty `worker.toml.applied`, so every backup replaces it. A revision has the term in
   which it was made, which is compared first. A backup that an earlier release took before the first start has no
-  such file. So the one that stays is ignored if `worker.toml` differs and is older, and `identity` has been written since.
-  A tool that does not restore files' times still makes such a backup look like an edit.
-- **Test.** `testing/regressions/operator/old-settings-come-back.py`, `earlier-releases-first-backup-brings-back-old-settings.py` beside it, and the mutant `revisions-have-no-term`.
+  such file, and counts as an edit if it is unpacked over the folder.
+- **Open for that backup: tried and undone.** The file that stays was ignored if `worker.toml` differed and was older, and
+  `identity` had changed since. A model that reviewed this lost a real edit to `mv` and a `chmod`, which is likelier
+  (`edit-is-undone-after-a-linked-backup.py`). `earlier-releases-first-backup-brings-back-old-settings.py` is expected to fail.
+- **Test.** `testing/regressions/operator/old-settings-come-back.py`, and the mutant `revisions-have-no-term`.

@@ -1,9 +1,6 @@
 //! A worker's folder: making one, and reading what is in it.
 
-use crate::{
-    Applied, Config,
-    config::{SEPARATOR, own_text},
-};
+use crate::{Applied, Config, config::SEPARATOR};
 use anyhow::{Context, Result, ensure};
 use sealrun_link::{LinkConfig, Reload};
 use sealrun_protocol::{Address, Identity, PublicKeys, Rng, codec};
@@ -77,20 +74,7 @@ pub fn check(dir: &Path) -> Result<Config> {
         let texts = [Ok(config.text)].into_iter().chain(included).collect::<Result<Vec<_>>>()?;
         config = parse(dir, &texts.join(&SEPARATOR.to_string()))?;
     }
-    let applied = applied.as_deref().map(Applied::from_text);
-    let applied = applied
-        .filter(|it| own_text(&it.text) == own_text(&config.text) || !outlived_a_restore(dir));
-    Ok(Config { applied, ..config })
-}
-
-/// Whether a backup that lacks [`APPLIED_SETTINGS`] was unpacked over it, as one of 0.3.0 from before
-/// the first start does. That writes the identity again, and brings back an older `worker.toml`.
-fn outlived_a_restore(dir: &Path) -> bool {
-    let files = [APPLIED_SETTINGS, SETTINGS, IDENTITY].map(|name| fs::metadata(dir.join(name)));
-    let [Ok(applied), Ok(settings), Ok(identity)] = files else { return false };
-    let modified = |file: &fs::Metadata| (file.mtime(), file.mtime_nsec());
-    let changed = |file: &fs::Metadata| (file.ctime(), file.ctime_nsec());
-    modified(&settings) < modified(&applied) && changed(&identity) > changed(&applied)
+    Ok(Config { applied: applied.as_deref().map(Applied::from_text), ..config })
 }
 
 /// Leaves out the included files.
