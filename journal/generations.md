@@ -27,13 +27,15 @@ in neither, and only A or a person can tell them apart.
 | A second memo on another disk | A snapshot of the whole machine takes that back too. |
 
 So the wait is shown as a pause, which names the workers, ends by itself once they have run, and which `worker resume ID` or
-`fleet resume` ends sooner.
+`fleet resume WORKER ID` ends sooner.
 
 ## Costs
 
-- After a power cut of the relay, a reboot of its only node, its growth from one node, or the upgrade to 0.4.0, one worker
+- After a power cut of the relay, a reboot of its only node, its growth from one node, the forgetting of a node
+  while another is away, or the upgrade to 0.4.0, one worker
   that is off or one old unused ticket holds up the fleet's reagents. Each worker needs its own `resume`. Nodes that reboot
   one at a time cost nothing.
+- Every worker of a fleet asks the mirrors for the generation every 30 s.
 - Each generation adds 16 bytes for each spent key to each mirror, and they are never trimmed.
 - Claims' answers, rosters' answers, pages, tickets and the upload's record have one more field.
 

@@ -20,8 +20,8 @@ back. And a mirror told only its members of a restore.
 either it [waits for the other workers](../generations.md), or for its owner.
 
 **Open if the snapshot is older than the first worker's ticket,** and the second has not read the roster since. The developer
-of that fix found this. It has no fix but a person's word after every reboot: each party that is left sees the reboot of a fleet
-in which that worker never existed. The administrator's home knows better, but may be off.
+of that fix found this. Each party that is left sees the reboot of a fleet in which that worker never existed. A reviewer
+showed a fix, which was not reached: a new worker starts no reagent until each older one has signed that it knows of it.
 
 **Tests.** `a_worker_sees_that_rebooted_mirrors…`, `a_worker_that_misses_its_own_claim…` and
 `a_worker_notices_restored_nodes…` in the simulator, with their mutants. In `testing/regressions/fleet/`:

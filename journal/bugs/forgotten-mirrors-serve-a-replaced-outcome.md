@@ -11,6 +11,6 @@ while C and the worker are merely off, in which they must serve. No rule of thei
 
 **So no fix keeps both promises.** A home that has seen nothing cannot tell either. Only the recovered worker could avoid
 it, by signing no outcome for a job that may have ended. But if A and B are really gone, as their host declared, that job
-would never end, and every accepted job must.
+would never end, and every accepted job must. A reviewer upheld this argument.
 
 **Test.** `testing/regressions/promises/forgotten-mirrors-serve-a-replaced-outcome.py` shows it.

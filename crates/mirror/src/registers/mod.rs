@@ -42,12 +42,14 @@ use sealrun_protocol::{
     },
     limits::MAX_ENTRY_PAYLOAD_BYTES,
     mirror::Redirect,
+    quorum,
     route::{Datagram, Delivery, LinkCommand, LinkEvent, Route},
 };
 use sealrun_storage::Disk;
 use standing::Standing;
 use std::{
     collections::{BTreeMap, VecDeque},
+    mem,
     time::Duration,
 };
 use values::{Source, Writes};
@@ -66,6 +68,7 @@ pub struct Keeper {
     standing: Standing,
     /// What the disk has of that.
     saved: Option<Standing>,
+    has_new_nodes: bool,
     restore: Option<u64>,
     peers: Peers,
     changes: Changes,
@@ -118,6 +121,7 @@ impl Keeper {
             reliance,
             standing,
             saved,
+            has_new_nodes: false,
             restore,
             peers,
             changes,
@@ -162,6 +166,7 @@ impl Keeper {
                 for (node, mirror) in self.peers.mirrors() {
                     self.standing.mirrors.entry(node.into()).or_insert(mirror);
                 }
+                self.note_nodes();
             }
             _ => {}
         }
@@ -292,13 +297,14 @@ impl Keeper {
         if !self.has_merged() && is_synced && self.peers.are_all_read() && !self.peers.is_alone() {
             (self.standing.has_merged, self.standing.restore) = (true, self.restore);
             if !self.peers.vouch_for_every_majority() {
-                // Counted, so that it is the greatest. Drawn, since the count may have gone back.
-                let count = (self.standing.generation.unwrap_or(0) >> 32).saturating_add(1);
-                self.standing.generation = Some(count << 32 | self.own_generation() >> 32);
+                self.begin_generation();
             }
             // Its peers did not count what they have read of it so far.
             self.changes.run = self.changes.run.wrapping_add(1);
             tracing::info!("the mirror has merged the other nodes' registers, and has a vote");
+            self.save(store)?;
+        }
+        if mem::take(&mut self.has_new_nodes) && self.saved.is_some() {
             self.save(store)?;
         }
         while let Some(old) =
@@ -385,6 +391,24 @@ impl Keeper {
         }
         self.votes.remove(&key);
         Ok(Some((time_ms.min(times[last]), own)))
+    }
+
+    /// A node that is forgotten takes its values along, so it counts as one with no vote.
+    fn note_nodes(&mut self) {
+        let Some(nodes) = self.peers.nodes() else { return };
+        let old = self.standing.nodes.replace(nodes.clone()).unwrap_or_default();
+        let others = old.iter().filter(|node| !self.peers.is_voting(node)).count();
+        let in_doubt = others + usize::from(!self.has_merged());
+        if old.iter().any(|node| !nodes.contains(node)) && in_doubt >= quorum::size(old.len() + 1) {
+            self.begin_generation();
+        }
+        self.has_new_nodes |= old != nodes;
+    }
+
+    /// Counted, so that it is the greatest. Drawn, since the count may have gone back.
+    fn begin_generation(&mut self) {
+        let count = (self.standing.generation.unwrap_or(0) >> 32).saturating_add(1);
+        self.standing.generation = Some(count << 32 | self.own_generation() >> 32);
     }
 
     fn generation(&self) -> Generation {

@@ -47,6 +47,12 @@ struct Peer {
     due_at: Duration,
 }
 
+impl Peer {
+    fn is_voting(&self) -> bool {
+        self.has_vote && self.polls < SILENT_POLLS
+    }
+}
+
 impl Peers {
     pub fn new(own: Address, rng: Rng) -> Self {
         Self { own, peers: None, list_at: None, newest_read: FIRST_READ, rng }
@@ -174,9 +180,18 @@ impl Peers {
         !self.is_majority(self.iter().filter(|peer| !peer.has_vote).count())
     }
 
+    /// `None` unless the relay lists this mirror itself.
+    pub fn nodes(&self) -> Option<Vec<String>> {
+        self.list_at.map(|_| self.iter().map(|peer| peer.node.clone()).collect())
+    }
+
+    pub fn is_voting(&self, node: &str) -> bool {
+        self.iter().any(|peer| peer.node == node && peer.is_voting())
+    }
+
     /// Whether each answers, and has a vote.
     pub fn are_all_voting(&self) -> bool {
-        self.are_all_read() && self.iter().all(|peer| peer.has_vote && peer.polls < SILENT_POLLS)
+        self.are_all_read() && self.iter().all(Peer::is_voting)
     }
 
     /// Whether what users have left here and on the peers would outlast one more disk.

@@ -31,6 +31,9 @@ pub struct Standing {
     /// The greatest that it has drawn, or read from a peer.
     #[n(4)]
     pub generation: Option<Generation>,
+    /// The other nodes, as last listed.
+    #[n(5)]
+    pub nodes: Option<Vec<String>>,
 }
 
 impl Standing {

@@ -36,6 +36,7 @@ const KEYS_PER_ROUND: usize = 64;
 const MAX_ROUNDS: usize = 32;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const GENERATION_INTERVAL: Duration = Duration::from_secs(30);
 const LEFT_OUT: &str = "the worker was removed from its fleet, so it cannot tell whether the key \
                         was freed for others. Its owner can take `fleet` out of worker.toml";
 
@@ -76,6 +77,8 @@ enum Errand {
     Recheck(JobId),
     /// Whether each of the relay's disks has been filled.
     Roll,
+    /// Which generation it is. An idle worker may miss a reboot, and the others wait for its mark.
+    Generation,
 }
 
 impl<D: Disk> Worker<D> {
@@ -87,6 +90,8 @@ impl<D: Disk> Worker<D> {
             let away = list.iter().filter(|it| !it.up).map(|it| format!("{:?}", it.node));
             let were_away = mem::replace(&mut claims.away, away.collect());
             is_back = were_away.iter().any(|node| !claims.away.contains(node));
+            let looks = claims.errands.iter_mut().filter(|it| matches!(it.0, Errand::Generation));
+            looks.for_each(|(_, at)| *at = Duration::ZERO);
         }
         // A node may have gone back while it was out of reach.
         if is_back {
@@ -124,6 +129,14 @@ impl<D: Disk> Worker<D> {
                 Errand::Check(_) => self.check_upload(&seen)?,
                 Errand::Marks => self.note_marks(&seen),
                 Errand::Recheck(job) => self.note_looked(job, seen),
+                Errand::Generation => {
+                    let at = self.now.tick + GENERATION_INTERVAL;
+                    self.claims().errands.push((Errand::Generation, at));
+                    // A check must first say whether claims are missing, and shows it too.
+                    if self.claims().upload.checks > 0 {
+                        continue;
+                    }
+                }
                 Errand::Roll => {
                     let claims = self.claims.as_mut().expect("the worker is in a fleet");
                     claims.is_calling_roll = false;
@@ -219,6 +232,7 @@ impl<D: Disk> Worker<D> {
             old.into_iter().flat_map(|it| it.withheld_jobs).for_each(|it| self.publish_outcome(it));
             if let Some(claims) = &mut self.claims {
                 claims.upload.generation = self.state.claims.basis.map_or(0, |it| it.1);
+                claims.errands.push((Errand::Generation, self.now.tick + GENERATION_INTERVAL));
                 claims.unsettled.clone_from(&self.state.claims.doubts);
                 for &key in &self.state.claims.doubts {
                     self.state.keys.jobs_of(key).for_each(|job| claims.withhold(key, job));
@@ -373,7 +387,7 @@ impl<D: Disk> Worker<D> {
                 Errand::Check(keys) => (Vec::new(), [named(keys), vec![namer.uploaded()]].concat()),
                 Errand::Marks => (Vec::new(), vec![namer.uploaded_in(claims.upload.generation)]),
                 Errand::Recheck(job) => (Vec::new(), claims.rechecks[job].names.clone()),
-                Errand::Roll => Default::default(),
+                Errand::Roll | Errand::Generation => Default::default(),
             };
             let put = errand.claim().map(|claim| Batch::new(claim, names, &self.identity));
             claims.rounds.begin(errand, put, look, now);
@@ -432,7 +446,7 @@ impl Errand {
         match self {
             Self::Contest(group, _) => group.claim,
             Self::Settle(claim, _) | Self::Upload(claim, _) => Some(*claim),
-            Self::Check(_) | Self::Marks | Self::Recheck(_) | Self::Roll => None,
+            Self::Check(_) | Self::Marks | Self::Recheck(_) | Self::Roll | Self::Generation => None,
         }
     }
 }

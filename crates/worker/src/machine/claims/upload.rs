@@ -210,6 +210,8 @@ impl<D: Disk> Worker<D> {
             Stage::Others(wait) if !wait.unmarked.is_empty() => {
                 let pause = backoff(FIRST_MARKS_PAUSE, wait.looks, LONGEST_MARKS_PAUSE);
                 self.look_for_marks(self.now.tick + pause);
+                // Nobody tells this worker that another was removed, or has used its ticket.
+                self.read_roster_soon();
                 Stage::Others(Wait { looks: wait.looks.saturating_add(1), ..wait })
             }
             Stage::Mark | Stage::Others(_) => return self.end_upload(scope),
