@@ -1,17 +1,17 @@
-# A journal stalls for over a second in the flood (open)
+# A journal stalls for over a second in the flood (mended on a quiet host, and still open on a busy one)
 
 **Found by** the developers. A model that timed the fixes of 0.4.0 found it worse.
 
 **How it shows.** `sealrun-lab flood --crash-hot --history 30000` failed one run of three in 0.3.0, and all six since,
 with stalls of 1.5 to 7.0 s. [The figures](../what-the-fixes-cost.md) have the rest.
 
-**Cause,** from `perf` over 20 s of the drain at 00919b02, on ext4 without a journal and mounted with `discard`. Shims took
+**A first profile,** from `perf` over 20 s of the drain at 00919b02, on ext4 without a journal and mounted with `discard`. Shims took
 54% of the machine, at the workers' own priority, and 36% was their `mkdir` of the
 [new folders for every job](../a-workspace-for-each-job.md). Such a file system passes over every recently deleted inode
 when it picks a new one (`recently_deleted`), under a lock of the whole device, on which a fifth of the machine spun. Each
 `rmdir` also waits for a discard. Other work ran beside that profile, and its stall was 11.8 s.
 
-**Tried,** at 310bd89f without link-time optimization, with `--outage-s 10`, on an idle guest with 32 vCPUs. Cells give every run.
+**Tried first,** at 310bd89f without link-time optimization, with `--outage-s 10`, on an idle guest with 32 vCPUs. Cells give every run.
 
 | Variant | Longest stall, ms | A job's end at p99, s |
 |---|---|---|
@@ -25,8 +25,77 @@ None passes with slack, so none was kept. A task cannot leave `SCHED_IDLE` witho
 beside any other work. With a journal the disk is the limit, so the scan for inodes is not the only cause. The folders stay,
 since without them one job's file could end up in another's signed result.
 
-**Open. Leads.** Only a thread that makes and removes folders could run under `SCHED_IDLE`. Or `umount2` with `MNT_EXPIRE`
-could show that nobody holds a slot's mount, so that untouched folders may be used again, but Landlock forbids the shim that call.
+## The cause
 
-**Test.** `testing/regressions/core/journal-stalls-in-the-flood.py`, which is expected to fail. It needs the whole machine,
-so CI counts it as skipped.
+The folders make it worse, but a stall is a wait for a core. With the folders used again, which is unsafe and was only a diagnosis, the test
+still failed. Up to 700 threads were runnable and 1,500 blocked, while a probe's `fdatasync` on the same disk never took over 200 ms. Nothing
+limited how many of 2,000 shims worked at once. A mirror is one busy thread, and got the same share as each of them. That last step is
+[an earlier trace's](../stall-after-an-outage.md), and we did not repeat it.
+
+## The fix
+
+An account's shims take turns, with one turn for every two cores (`crates/runner/src/os/turns.rs`). A turn lasts from before the claim until
+the empty folders are removed, or until the task has run for 10 ms. After 2 s a job starts without one. The wait counts in the job's run time
+as the scheduler sees it, so a crowded worker should stop committing starts ahead that it would only take back. We did not count those.
+
+Nothing but timing depends on it. A job that waits has no claim, so it can be cancelled, recalled or handed back like any offer.
+
+## Every run
+
+All are without link-time optimization, on guests with 32 vCPUs that ran nothing else. Nodes had no right to `nice -10` unless the row says
+so. Each table is one guest, with its rows in the order in which they ran. "Withheld" is the share of the drain's CPU time that the host took.
+
+With `--jobs 150000 --history 5000 --outage-s 5`. Here a shim also waited for offers that had been withdrawn, which wasted turns.
+
+| Turns | Held until | For | Longest stall, ms | A job's end at p99, s | Withheld, % |
+|---|---|---|---|---|---|
+| 16 | The end, or 50 ms | Jobs started ahead | **1,495** | 41 | 0 |
+| No limit | | | **2,920** | 27 | 0 |
+| 16 | The end, or 50 ms | All | 862 | 45 | 0 |
+| 4 | The spawn | All | 633 | 130 | 0 |
+| No limit, and folders used again | | | **1,703** | 15 | 0 |
+| 8 | The end, or 50 ms | All | 646 | 99 | 0 |
+| 4 | The spawn | Jobs started ahead | 606 | 87 | 0 |
+
+With `--jobs 100000 --history 2000 --outage-s 3`. A turn that ends at the spawn lets the removals pile up, unless there are very few turns.
+
+| Turns | Held until | For | The wait counts as run time | Longest stall, ms | p99, s | Withheld, % |
+|---|---|---|---|---|---|---|
+| 8 | The spawn | All | Yes | **1,632** | 48 | 15 |
+| 8 | The spawn | All | No | **5,446** | 25 | 5 |
+| 16 (chosen) | The end, or 10 ms | All | Yes | 625 | 27 | 0 |
+| 8 | The spawn | Jobs started ahead | No | **3,031** | 26 | 5 |
+| 4 | The spawn | All | Yes | 966 | 82 | 17 |
+| 16 | The spawn | All | Yes | **1,872** | 19 | 1 |
+
+The fix, in the full test:
+
+| Longest stall, ms | p99, s | Withheld in the whole run, vCPU-seconds |
+|---|---|---|
+| **No verdict**: we had given the lab 330 s, and it timed out | | 2,395 |
+| **1,410** | 107 | 280 |
+
+The full test with `--outage-s 10`, in a build that also counted long waits:
+
+| Variant | Longest stall, ms | Polls that saw a wait of 600 ms | p99, s | A newcomer's receipt at p99, s | Withheld, vCPU-seconds |
+|---|---|---|---|---|---|
+| The fix | 641 | 7 | 79 | 6.1 | 17 |
+| The fix, with `nice -10` | 643 | 5 | 82 | 1.1 | 17 |
+| No turns | **10,058** | 17,627 | 76 | 21.3 | 111 |
+| One turn for every three cores | 858 | 21 | 191 | 1.6 | 929 |
+
+## What it costs
+
+- A flood's p99 was 79 s against 76 s in the last table. The first table's limits cost 1.5 to 5 times. `sealrun-lab bench` was not run.
+- Jobs of over 10 ms start at about 50 a second for each core at most, until the 2 s run out. That is reckoned, and was not measured.
+- If frozen shims or a hung disk hold every turn, each job of the account's other workers starts 2 s late. Another program can do that on purpose.
+- The semaphore stays until the machine restarts. Workers of different accounts or containers do not limit each other.
+
+## Still open: tried, and not wholly mended
+
+The test failed once with the fix, while the host withheld 6% of the CPU. In that run and in the last table's three passes, the longest stall
+came with one mirror unreachable, as after the lab kills a node. Commits then need both other mirrors, over links that lose 1%. Those waits were not traced.
+Ten runs in a row, the 20-minute outage, the form without `--crash-hot` and a build with link-time optimization were not run.
+
+**Tests.** `testing/regressions/runner/jobs-take-turns-to-start.py` shows the turns. `testing/regressions/core/journal-stalls-in-the-flood.py`
+is the flood, and stays among the expected failures. It needs the whole machine, so CI counts it as skipped.
