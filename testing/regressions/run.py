@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the regression scripts side by side, each in network, mount and PID namespaces of its own.
+"""Runs the regression scripts side by side, each in network, IPC, mount and PID namespaces of its own.
 
 It needs root, and a release build or SEALRUN_BIN. A script fails while its bug is there. Those in
 expected-failures.txt are open bugs, and do not fail the run.
