@@ -17,15 +17,18 @@
 **Cause.** A job is found by its series and its inputs' contents, but the series was chosen before any input was read.
 [Kin](resume-runs-a-second-plates-rows-again.md) made up for that case by case.
 
-**Fix.** The rehearsal takes a fingerprint of each keyless row's inputs: their contents up to 1 MiB, or else their sizes,
-times and first bytes. A sheet with known fingerprints brings its series to any path. `--again` notes the fingerprints
+**Fix.** The rehearsal takes a fingerprint of each keyless row's inputs: their contents up to 1 MiB, or else their inodes,
+sizes, times and first bytes. A sheet with known fingerprints brings its series to any path. `--again` notes the fingerprints
 that it was said for, which no kin answers, and marks them too. Any other sheet is chosen as before, with wider kin.
-Hashing large inputs whole would hold up the first row until all were read. Sampling them without their times could take
-two plates for one.
+Hashing large inputs whole would hold up the first row until all were read.
+
+**Regressions,** found by a model that reviewed this fix. Sizes, seconds and first bytes alone took two plates of images
+for one (`plates-with-one-fingerprint-run-again.py`), so the inode counts too. A row without files put a plate between the
+old rule and the new (`resume-gives-an-unmoved-plate-the-jobs-from-before-its-again.py`), so one condition now chooses.
 
 **Result.** The random histories found a fault in 6 of 77 before, and in none of 450 after the main fix.
 
 **Cost.** Up to 1 MiB more is read for each such row, and a run saves up to four more small files.
 
-**Limits.** Large inputs that were copied without their times are not recognised. A sheet that is moved, run with
+**Limits.** Large inputs that were copied, or moved to another file system, are not recognised. A sheet that is moved, run with
 `--again` and moved back gets its path's earlier jobs, as a copy would, unless it has input files and was not edited.

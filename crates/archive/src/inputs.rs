@@ -75,8 +75,8 @@ impl Inputs {
         Ok(self.layout(Keep::All)?.manifest.len())
     }
 
-    /// A digest that is cheap to make, and that a move leaves alone. Large inputs go by their files'
-    /// sizes, times and first bytes, so it only suggests that the contents are equal. Blocks.
+    /// A digest that is cheap to make, and that a rename leaves alone. Large inputs go by their files'
+    /// inodes, sizes, times and first bytes, so a copy of them has another. Blocks.
     pub fn fingerprint(&self) -> Result<Hash, Error> {
         let is_small = self.members.iter().map(Member::len).sum::<u64>() <= SAMPLE_BYTES;
         let (mut digest, mut left) = (Hash::default(), SAMPLE_BYTES);
@@ -87,9 +87,8 @@ impl Inputs {
             if !head.is_empty() {
                 member.read_at(&mut head, 0)?;
             }
-            let modified = member.modified.filter(|_| !is_small);
-            let age = modified.and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok());
-            let about = codec::encode(&(&member.name, member.len(), age.map(|it| it.as_secs())));
+            let version = member.version.as_ref().filter(|_| !is_small).map(Version::lasting);
+            let about = codec::encode(&(&member.name, member.len(), version));
             digest = Hash::labelled("sealrun/1/fingerprint", &[&digest.0, &about, &head]);
         }
         Ok(digest)

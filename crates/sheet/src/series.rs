@@ -289,20 +289,21 @@ fn find(
         [saved(&files[0])?, saved(&files[1])?, saved(&files[2])?, saved(&files[3])?];
     let placed = by_path.filter(|_| !inputs.is_empty()).map(|path| placed(dir, path));
     let is_in_place = placed.transpose()?.flatten().map(|it| mostly_shared(&it, &inputs).is_some());
+    // The text of a sheet says less than the files of most of its rows do.
+    let goes_by_files = 2 * inputs.len() > keyless.len();
     let brought = match of_inputs {
         _ if is_in_place.unwrap_or(of_path.is_some()) => None,
-        None if rerun != Rerun::Again => with_like_inputs(dir, &inputs)?,
+        None if goes_by_files && rerun != Rerun::Again => with_like_inputs(dir, &inputs)?,
         series => series,
     };
     let is_doubted = brought.is_some_and(|it| of_inputs.is_none() || of_path.unwrap_or(it) != it);
     let of_path = brought.or(of_path);
+    let is_known = goes_by_files && (brought.is_some() || is_in_place == Some(true));
     // The last series that has run just these rows.
     let last = match brought {
         Some(_) => of_inputs,
         // Another plate may have had these rows, where this one has only now gained them.
-        None => {
-            of_both.filter(|_| of_both == of_path).or(of_rows.filter(|_| is_in_place != Some(true)))
-        }
+        None => of_both.filter(|_| of_both == of_path).or(of_rows.filter(|_| !is_known)),
     };
     let is_plain = rerun == Rerun::Again || last.is_some() && last == of_path;
     let earlier = if is_plain { Vec::new() } else { earlier(dir, &rows, keyless, of_path)? };
@@ -327,9 +328,7 @@ fn find(
             Choice { doubt: own.map(|_| keyless.len()), ..choice }
         }
         None => {
-            // The text of a sheet says less than the files of all its rows do.
-            let is_known = brought.is_some() || is_in_place == Some(true);
-            let own = of_path.filter(|_| is_known && inputs.len() == keyless.len());
+            let own = of_path.filter(|_| is_known);
             match own.or_else(|| closest(&earlier, of_path, keyless.len())) {
                 Some(series) => continued(dir, &earlier, series, Some(series) == of_path, keyless)?,
                 // Not random, so that two processes that start together agree.
