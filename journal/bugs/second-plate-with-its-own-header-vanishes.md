@@ -13,7 +13,8 @@ chooses one, and a `#` before the label joins them.
 A model that tested the clients then found that a plate still vanished if its header lacked a column that no job used. A first mend
 counted shared headings. A model that reviewed it found two more shapes that vanished, and a table of the same samples with another
 `Description` that was refused. Now any later data section is compared in the shared columns that the jobs use, and a new row
-there refuses the sheet. Below `[BCLConvert_Data]`, Illumina's other sections are still passed over.
+there refuses the sheet. Below `[BCLConvert_Data]`, Illumina's other sections are still passed over. That forgot
+sheets whose rows name their task, as a second reviewer found: there, every shared column counts.
 
-**Tests,** in `testing/regressions/client/`: `second-plate-with-its-own-header-vanishes.py`, `second-plate-with-fewer-columns-vanishes.py`
-and `second-plate-is-told-by-the-columns-in-use.py`.
+**Tests,** in `testing/regressions/client/`: `second-plate-with-its-own-header-vanishes.py`, `second-plate-with-fewer-columns-vanishes.py`,
+`second-plate-is-told-by-the-columns-in-use.py` and `second-plate-vanishes-when-the-sheet-names-its-task.py`.

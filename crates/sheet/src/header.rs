@@ -224,9 +224,11 @@ impl Wanted<'_> {
             .then(|| (!record.is_comment(), count))
     }
 
+    /// Any column may give a parameter if the rows name their own worker or task.
     fn uses(&self, heading: &str) -> bool {
         let params = self.params.iter().map(String::as_str);
-        params.chain(self.columns.needed()).any(|name| is_alike(name, heading))
+        self.params.is_empty()
+            || params.chain(self.columns.needed()).any(|name| is_alike(name, heading))
     }
 
     fn is_data(&self, section: &str) -> bool {
