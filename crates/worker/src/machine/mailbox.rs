@@ -191,6 +191,11 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
+    /// Whether deposits that an earlier run owed, or that have changed, can still be made.
+    pub(super) fn owes_deposits(&self) -> bool {
+        !self.mailbox.overdue.is_empty() && self.journal.has_spare_room()
+    }
+
     /// When [`Self::tend_mailbox`] has something to do that no other event brings about.
     pub(super) fn deposits_due_at(&self) -> Option<Duration> {
         let mailbox = &self.mailbox;
@@ -199,7 +204,7 @@ impl<D: Disk> Worker<D> {
             mailbox.waiting.front().map(|first| first.due + self.stretched(DEPOSIT_GRACE));
         let due_at =
             match keyed.into_iter().chain(unheard.map(|at| at.max(mailbox.rest_until))).min() {
-                _ if !mailbox.overdue.is_empty() && self.journal.has_spare_room() => self.now.tick,
+                _ if self.owes_deposits() => self.now.tick,
                 Some(_) if self.mode == Mode::Stopping => self.now.tick,
                 due_at => due_at?,
             };
@@ -264,6 +269,9 @@ impl<D: Disk> Worker<D> {
             mailbox.rest_until = self.now.tick + DEPOSIT_GRACE / 4;
             let is_carried = is_by_commit && self.state.filings.jobs.contains_key(&job);
             self.deposit(job, is_carried, &mut last_read)?;
+            if !is_by_commit {
+                self.note_progress();
+            }
         }
         self.mailbox.rest_until = self.now.tick;
         Ok(())

@@ -132,6 +132,7 @@ pub struct Worker<D: Disk> {
     commands: VecDeque<LinkCommand>,
     recheck_at: Duration,
     progress_at: Duration,
+    refill: Option<stopping::Refill>,
     rng: Rng,
     now: Now,
 }
@@ -224,6 +225,7 @@ impl<D: Disk> Worker<D> {
             commands: VecDeque::new(),
             recheck_at: now.tick,
             progress_at: now.tick,
+            refill: None,
             rng,
             now,
         })
@@ -290,6 +292,7 @@ impl<D: Disk> Worker<D> {
         self.obey_policy();
         self.release_committed();
         self.keep_time()?;
+        self.watch_refill();
         self.note_keyed_tasks()?;
         self.join_claims()?;
         self.advance_fleet()?;

@@ -53,7 +53,7 @@ impl<D: Disk> Worker<D> {
     }
 
     /// Whether a blob on this disk is not known to be on a quorum of the mirrors.
-    pub fn has_unmirrored_blobs(&self) -> bool {
+    pub(super) fn has_unmirrored_blobs(&self) -> bool {
         self.shortfall().1
     }
 

@@ -91,6 +91,7 @@ struct Shell {
     readings: mpsc::UnboundedSender<settings::Reading>,
     /// It is being rebuilt on an empty disk.
     is_recovery: bool,
+    has_made_mark: bool,
     alarm: Alarm,
     stopping: Option<Stopping>,
     last_sweep_wait: Duration,
@@ -212,6 +213,7 @@ pub async fn serve<L: Launcher + 'static>(
         worker.handle_stop();
     }
     let mut shell = Shell {
+        has_made_mark: stopping::mark_unmirrored(&dir),
         dir,
         worker,
         link,
@@ -289,7 +291,8 @@ impl Shell {
         }
         let backlog = self.send(cx)?.then_some(now.tick + TURN);
         if self.is_done(now) {
-            return Poll::Ready(self.note_unmirrored());
+            self.unmark_if_mirrored();
+            return Poll::Ready(Ok(()));
         }
         if let Some(at) =
             [self.worker.poll_timeout(), backlog, self.stopping.and_then(Stopping::deadline)]

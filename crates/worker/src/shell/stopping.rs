@@ -7,6 +7,7 @@ use sealrun_protocol::Now;
 use sealrun_storage::on_thread;
 use std::{
     fs::{self, File},
+    io::ErrorKind,
     path::Path,
     time::Duration,
 };
@@ -17,7 +18,7 @@ const SHORT_JOBS_WAIT: Duration = Duration::from_secs(1);
 const LAST_COMMIT_WAIT: Duration = Duration::from_secs(5);
 pub(super) const LAST_SWEEP_WAIT: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// In the worker's folder, if it last stopped while its mirrors may have lacked earlier results.
+/// In the worker's folder, from its start until it stops with all its results on the mirrors.
 const UNMIRRORED: &str = "unmirrored";
 
 /// What [`stop`] does with running tasks.
@@ -73,8 +74,8 @@ pub async fn stop(dir: &Path, tasks: RunningTasks) -> Result<()> {
     );
     ensure!(
         !dir.join(UNMIRRORED).try_exists()?,
-        "stopped, and no job is running, but the mirrors may lack earlier results or inputs. \
-         Keep {}, and run the worker from it until `worker status` shows none short of copies",
+        "stopped, and no job is running, but the mirrors may lack results, since the worker crashed or could not copy them all. \
+         Keep {}, start the worker from it, and repeat this once `worker status` shows none short of copies",
         dir.display()
     );
     Ok(())
@@ -118,15 +119,25 @@ impl Shell {
         self.worker.is_all_committed() || now.tick >= give_up_at
     }
 
-    /// Tells [`stop`] what only the worker's process knows.
-    pub(super) fn note_unmirrored(&self) -> Result<()> {
-        let path = self.dir.join(UNMIRRORED);
-        let knows = self.worker.is_serving() && !self.is_recovery;
-        match knows.then(|| self.worker.has_unmirrored_blobs()) {
-            Some(true) => File::create(&path).map(drop),
-            Some(false) if path.exists() => fs::remove_file(&path),
-            _ => Ok(()),
+    /// Tells [`stop`] what only the worker's process knows. One that never served has changed nothing.
+    pub(super) fn unmark_if_mirrored(&self) {
+        let is_mirrored = match self.worker.is_serving() {
+            true => self.is_recovery || !self.worker.may_have_unmirrored(),
+            false => self.has_made_mark,
+        };
+        if is_mirrored {
+            // A mark that stays only makes a stop fail.
+            let _ = fs::remove_file(self.dir.join(UNMIRRORED));
         }
-        .with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+/// Returns whether the mark is new. It is made at the start, so that a crash leaves it too.
+pub(super) fn mark_unmirrored(dir: &Path) -> bool {
+    let path = dir.join(UNMIRRORED);
+    let made = File::create_new(&path).and_then(|_| sealrun_storage::sync_name(&path));
+    if let Some(error) = made.as_ref().err().filter(|it| it.kind() != ErrorKind::AlreadyExists) {
+        tracing::warn!(%error, "`worker stop --wait` may not notice results that the mirrors lack");
+    }
+    made.is_ok()
 }
