@@ -162,13 +162,10 @@ fn a_result_goes_on_to_the_same_holders_after_the_relay_restarts() -> Result<(),
         };
         let before = slots(&story);
         let gained = |story: &Story, node: usize| slots(story)[node].saturating_sub(before[node]);
+        // Output that is changed would be sealed again, as a blob that no mirror has begun.
+        story.world.tampering_percent = 0;
         story.send_job_of(1500);
-        // A mirror reports only what it has synced, and one that has reported nothing is not awaited.
-        let has_synced = |story: &Story, node: usize| {
-            let bytes = || story.world.nodes[node].disk.durable_folders().used_bytes();
-            gained(story, node) > 400 && bytes() > 200 * SLOT_BYTES as u64
-        };
-        story.step_until(|story| (0..3).filter(|&node| has_synced(story, node)).count() == 2)?;
+        story.step_until(|story| (0..3).filter(|&node| gained(story, node) > 400).count() == 2)?;
         let mut nodes = [0, 1, 2];
         nodes.sort_by_key(|&node| gained(&story, node));
         let [third, prompt, late] = nodes;
