@@ -291,11 +291,12 @@ fn find(
     let is_in_place = placed.transpose()?.flatten().map(|it| mostly_shared(&it, &inputs).is_some());
     // The text of a sheet says less than the files of most of its rows do.
     let goes_by_files = 2 * inputs.len() > keyless.len();
-    let brought = match of_inputs {
+    let (brought, shared) = match of_inputs {
         _ if is_in_place.unwrap_or(of_path.is_some()) => None,
         None if goes_by_files && rerun != Rerun::Again => with_like_inputs(dir, &inputs)?,
-        series => series,
-    };
+        series => series.map(|it| (it, keyless.len())),
+    }
+    .unzip();
     let is_doubted = brought.is_some_and(|it| of_inputs.is_none() || of_path.unwrap_or(it) != it);
     let of_path = brought.or(of_path);
     let is_known = goes_by_files && (brought.is_some() || is_in_place == Some(true));
@@ -336,7 +337,7 @@ fn find(
             }
         }
     };
-    let doubt = doubt.or((is_doubted && rerun != Rerun::Again).then_some(inputs.len()));
+    let doubt = doubt.or(shared.filter(|_| is_doubted && rerun != Rerun::Again));
     if let Some(shared) = doubt {
         let first = pasted.keys().map(|(row, above)| keyless[row][*above]).min();
         let way_out = first.map_or(String::new(), |row| {
@@ -406,13 +407,16 @@ fn name_of_path(path: &Path) -> Hash {
     Hash::labelled("sealrun/1/sheet/path", &[path.as_os_str().as_encoded_bytes()])
 }
 
-/// The series of the latest sheet that had most of these rows with these files.
-fn with_like_inputs(dir: &dyn Folder, inputs: &BTreeSet<Hash>) -> Result<Option<Hash>> {
+/// The series of the latest sheet to which this one only adds rows, or from which it only takes some,
+/// and how many they share. Different plates may have the same standards.
+fn with_like_inputs(dir: &dyn Folder, inputs: &BTreeSet<Hash>) -> Result<Option<(Hash, usize)>> {
     let mut found = Vec::new();
     for list in dir.names()?.iter().filter(|_| inputs.len() > CONTROL_ROWS) {
         let Some(sheet) = list.strip_suffix(".inputs") else { continue };
-        if mostly_shared(&hashes(dir, list)?, inputs) > Some(CONTROL_ROWS) {
-            found.push((dir.replaced_at(list)?, load(dir, sheet)?));
+        let theirs = hashes(dir, list)?;
+        let shorter = theirs.len().min(inputs.len());
+        if shorter > CONTROL_ROWS && mostly_shared(&theirs, inputs) == Some(shorter) {
+            found.push((dir.replaced_at(list)?, load(dir, sheet)?.map(|it| (it, shorter))));
         }
     }
     Ok(found.into_iter().max().and_then(|(_, series)| series))
