@@ -11,6 +11,7 @@
 | `moved-plate-gets-old-jobs-once-another-plate-is-collected.py` | A plate took the series of another with the same rows, where it had older or refused jobs. |
 | `resume-reruns-a-row-that-another-plate-dropped.py` | An adopted row was not sought in the sheet's own series. |
 | `resume-after-an-upgrade-runs-a-plate-again.py` | The series that a path left did not become kin. |
+| `moved-plate-from-an-earlier-release-runs-again.py`, from a model that reviewed the fix | 0.3.0 kept no list of former series. The first, which is named for its rows, is now always kin. |
 | `resumed-again-of-a-piped-sheet-gives-the-old-jobs.py` | A pipe noted no series as replaced, so kin answered for its unsent rows. |
 | `another-plate-lifts-the-guard-of-an-unfinished-again.py` | A second plate joined the open series, and removed its mark. |
 
@@ -34,3 +35,5 @@ add rows or only drop them.
 
 **Limits.** Large inputs that were copied, or moved to another file system, are not recognised. A sheet that is moved, run with
 `--again` and moved back gets its path's earlier jobs, as a copy would, unless it has input files and was not edited.
+That is open, with no fix tried for the edited one: `edited-plate-that-returns-gets-older-jobs.py` is expected to fail.
+A plate that last ran with `--again` under 0.3.0 is not found once it has moved, if another of its template did so later.

@@ -363,7 +363,8 @@ fn find(
     if doubt.is_some() || of_path != Some(series) || dir.open(&mark(series)).is_err() {
         let close = earlier.iter().filter(|it| it.is_close_version);
         let formers = lists(dir, by_rows, "former")?.into_iter().map(|[it]| it).chain(of_rows);
-        let formers = formers.chain(of_path).filter(|_| rerun != Rerun::Again);
+        // A sheet's first series is named for its rows, and 0.3.0 kept no other trace of it.
+        let formers = formers.chain(of_path).chain([by_rows]).filter(|_| rerun != Rerun::Again);
         let kin = close.flat_map(|it| it.all_series.iter().copied()).chain(formers);
         let kin = BTreeSet::from_iter(kin.filter(|it| *it != series).map(|it| it.0));
         add_list(dir, series, "kin", Vec::from_iter(kin).as_flattened())?;
