@@ -46,19 +46,21 @@ impl Turns {
         let turns = Self(check(unsafe { libc::semget(key, 2, IPC_CREAT | 0o600) })? as c_int);
         // A new set holds zeros. These steps happen all or not at all, so only one shim fills it.
         let fill = [step(IS_FILLED, 0, IPC_NOWAIT), step(IS_FILLED, 1, 0), step(FREE, count, 0)];
-        match turns.apply(&fill) {
+        match turns.apply(&fill, Duration::ZERO) {
             Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
             _ => Ok(turns),
         }
     }
 
-    /// Waits for a turn, but not for long.
-    pub fn take(self) -> Option<Turn> {
-        self.apply(&[step(FREE, -1, SEM_UNDO)]).ok().map(|()| Turn(self))
+    /// Waits for a turn, but not for long, counting what the caller has `waited` already.
+    pub fn take(self, waited: Duration) -> Option<Turn> {
+        let wait = LONGEST_WAIT.saturating_sub(waited);
+        self.apply(&[step(FREE, -1, SEM_UNDO)], wait).ok().map(|()| Turn(self))
     }
 
-    fn apply(self, steps: &[sembuf]) -> io::Result<()> {
-        let timeout = libc::timespec { tv_sec: LONGEST_WAIT.as_secs() as _, tv_nsec: 0 };
+    fn apply(self, steps: &[sembuf], wait: Duration) -> io::Result<()> {
+        let timeout =
+            libc::timespec { tv_sec: wait.as_secs() as _, tv_nsec: wait.subsec_nanos() as _ };
         let (first, count) = (steps.as_ptr(), steps.len());
         // SAFETY: the call only reads the steps and the timeout.
         check(unsafe { libc::syscall(libc::SYS_semtimedop, self.0, first, count, &timeout) })?;
@@ -68,7 +70,7 @@ impl Turns {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        let _ = self.0.apply(&[step(FREE, 1, SEM_UNDO)]);
+        let _ = self.0.apply(&[step(FREE, 1, SEM_UNDO)], Duration::ZERO);
     }
 }
 
@@ -86,14 +88,15 @@ mod tests {
         let key = 0x5ea1_0000 + std::process::id() as libc::key_t;
         // The second must not add to the turns.
         let [turns, again] = [(); 2].map(|()| Turns::open_set(key, 2).unwrap());
-        let (first, second, asked) = (turns.take(), again.take(), Instant::now());
-        let (third, waited) = (turns.take(), asked.elapsed());
+        let (first, second, asked) =
+            (turns.take(Duration::ZERO), again.take(Duration::ZERO), Instant::now());
+        let (third, waited) = (turns.take(Duration::ZERO), asked.elapsed());
         let had_first = first.map(drop).is_some();
-        let fourth = turns.take();
+        let fourth = turns.take(Duration::ZERO);
         // SAFETY: this command takes no pointer.
         unsafe { libc::semctl(turns.0, 0, libc::IPC_RMID) };
         assert!(had_first && second.is_some() && third.is_none() && fourth.is_some());
         assert!(waited >= LONGEST_WAIT);
-        assert!(turns.take().is_none());
+        assert!(turns.take(Duration::ZERO).is_none());
     }
 }

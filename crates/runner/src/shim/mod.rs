@@ -140,13 +140,16 @@ impl<'a> Shim<'a> {
     fn serve(mut self, offers: &Channel) -> io::Result<()> {
         let mut buffer = vec![0; MAX_MESSAGE_BYTES];
         self.send(&wire::encode(&Report::Ready)?)?;
+        // Since the last start. If it began anew with each offer, recalls could outrun it for good.
+        let mut waited = Duration::ZERO;
         while let Some(offer) =
             offers.receive(&mut buffer).map(wire::decode::<Offer>).transpose()?
         {
             // Before the claim, so that a job that waits can still be recalled or cancelled.
             let offered = Instant::now();
-            let turn = self.turns.filter(|_| self.slot.is_open(offer.ticket)).and_then(Turns::take);
-            let waited = offered.elapsed();
+            let turns = self.turns.filter(|_| self.slot.is_open(offer.ticket));
+            let turn = turns.and_then(|turns| turns.take(waited));
+            waited += offered.elapsed();
             // Offers outlive the worker in their socket, and must not start once it is dead.
             if !os::is_parent(self.setup.worker_pid) {
                 break;
@@ -158,7 +161,7 @@ impl<'a> Shim<'a> {
                 continue;
             }
             let mut finished = self.run(&offer, turn);
-            finished.ran_for += waited;
+            finished.ran_for += std::mem::take(&mut waited);
             if self.is_detached() {
                 self.remove_scratch();
                 self.leave(Some(finished));
