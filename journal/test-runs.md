@@ -274,3 +274,11 @@ tampering together with a stop at every single point.
 Two more stories now stop a worker at every event and write while half of its outputs are tampered with. They passed as they were written, but for a wrong first guess that
 tampering interrupts a job in any story: one whose tasks leave no files has nothing to tamper with. The same commit had let a worker stop with `Error::Spill` in any run.
 That is a failure again, since a worker no longer holds results back. The eased check of copies while nodes drain (29acc291) stands.
+
+## Two scripts that failed at a load average of 90
+
+`result-lost-with-only-the-workers-disk` failed once in its set-up, which needs a result on two given mirrors. By the code, the third stands in when a holder lags
+by 25 ms, as it should. That script and one like it now set up again, twice at most, before their fault. A verdict is never retried.
+
+`sheet-of-reagents-stalls-a-fleets-worker-for-others` saw a receipt take 6 s against its limit of 5, beside a dozen builds. Fourteen more runs under that load took 0.6 to 2.1 s.
+The cause was not traced, and the limit stands.

@@ -38,6 +38,15 @@ def need(holds, what):
         sys.exit(what)
 
 
+class SetUpMissed(Exception):
+    """Timing gave another situation than the one to be tested, and nothing has been judged yet."""
+
+
+def expect_set_up(holds, what):
+    if not holds:
+        raise SetUpMissed(what)
+
+
 def until(check, what, seconds=30):
     end = time.monotonic() + seconds
     while not check():
@@ -51,13 +60,22 @@ def free_port():
         return probe.getsockname()[1]
 
 
+def run_case(case):
+    for _ in range(2):
+        try:
+            return case()
+        except SetUpMissed as missed:
+            print(f"setting up again: {missed}", flush=True)
+    return case()
+
+
 def main(module):
     """Runs a module's `case_…` functions, or those that the command line names."""
     names = sys.argv[1:] or [name[5:] for name in module if name.startswith("case_")]
     short = []
     for name in names:
         try:
-            said = f"holds: {module['case_' + name]() or ''}"
+            said = f"holds: {run_case(module['case_' + name]) or ''}"
         except (SystemExit, Exception) as error:
             short.append(name)
             said = f"FALLS SHORT: {error}"

@@ -68,7 +68,7 @@ def case_a_restored_worker_asks_the_journals_members_before_it_gives_up_a_result
                 rig.cli("submit", "w", "qc", "--key", "K1")
                 time.sleep(3)
                 before = stored(rig, "c")
-                need(
+                expect_set_up(
                     min(stored(rig, "a2"), stored(rig, "b2")) > before + 80000,
                     "a2 and b2 should be its holders",
                 )

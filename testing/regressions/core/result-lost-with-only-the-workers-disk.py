@@ -52,7 +52,7 @@ def case_a_result_that_both_holders_have_survives_the_workers_disk():
         second_machine(rig)
         confirmed = rig.job("status", "w/K1", user="office")
         need(confirmed["state"] == "succeeded", f"the job should have succeeded: {confirmed}")
-        need(
+        expect_set_up(
             [stored(rig, name) > 90000 for name in "abc"] == [True, True, False],
             "a and b should be its holders",
         )
