@@ -192,6 +192,26 @@ fn only_a_reboot_of_most_nodes_waits_for_a_worker_that_is_off() -> Result<(), Vi
     Ok(())
 }
 
+/// The third node keeps an idle worker's link, and never lists the others as down.
+#[test]
+fn a_quick_reboot_of_most_nodes_needs_nobody_if_every_worker_is_on() -> Result<(), Violation> {
+    for nodes in [[0, 1], [0, 2], [1, 2]] {
+        let mut lab = Lab::on_nodes(3)?;
+        lab.pass(Duration::from_secs(10))?;
+        let world = &mut lab.fleet.story.world;
+        for node in nodes {
+            world.stop(Who::Node(node), Stop::PowerLoss);
+            world.boot_later(Who::Node(node), 10);
+        }
+        lab.pass(Duration::from_secs(5))?;
+        let key = lab.new_key();
+        lab.run(1, key);
+        lab.finish()?;
+        lab.expect_start(key, "it did not run")?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_ticket_from_before_a_reboot_of_most_nodes_may_have_been_used() -> Result<(), Violation> {
     let mut lab = Lab::on_nodes(3)?;
