@@ -27,7 +27,10 @@ const SETTINGS: &str = r#"
 relays = ["ws://127.0.0.1:1"]
 tasks.reagent = { command = ["/reagent"], require_key = true }
 "#;
+const WAIT_FOR_MARKS: &str = "the fleet's workers";
 const PATIENCE: Duration = Duration::from_secs(180);
+/// An idle worker asks for the relay's generation every 30 s.
+const TIME_TO_NOTICE: Duration = Duration::from_secs(35);
 
 struct Lab {
     fleet: FleetStory,
@@ -38,6 +41,8 @@ struct Lab {
     sent_at: Duration,
     /// Each node's doubt of its store at the last calm.
     doubts: Vec<Option<u64>>,
+    /// The worker whose ticket the roster shows as unused.
+    withheld: Option<usize>,
 }
 
 struct Order {
@@ -226,8 +231,8 @@ fn a_ticket_from_before_a_reboot_of_most_nodes_may_have_been_used() -> Result<()
 
 impl Lab {
     fn new(fleet: FleetStory) -> Self {
-        let (orders, keys, sent_at, doubts) = Default::default();
-        Self { fleet, orders, keys, sent_at, doubts }
+        let (orders, keys, sent_at, doubts, withheld) = Default::default();
+        Self { fleet, orders, keys, sent_at, doubts, withheld }
     }
 
     /// The first worker has run the key and is off, so the second must wait for its owner.
@@ -297,6 +302,8 @@ impl Lab {
         // To the others, that is as if the relay withheld the use of its ticket.
         if at < WORKERS - 1 || self.fleet.story.world.dice.percent(80) {
             self.fleet.join(SHARED, &name(at), identity)?;
+        } else {
+            self.withheld = Some(at);
         }
         let settings = format!("fleet = '{}'{SETTINGS}", self.fleet.ticket(&name(at)).membership);
         let (config, world) =
@@ -497,6 +504,7 @@ impl Lab {
             (0..WORKERS).for_each(|at| world.tell_instrument(at, vec![ClientMessage::Card(0)]));
             let open = Vec::from_iter(self.orders.keys().copied().filter(|&it| !self.is_over(it)));
             open.into_iter().for_each(|job| self.send(job));
+            self.answer_for_withheld_ticket();
         }
         if let Some(key) = (0..self.keys).find(|&key| self.starts(key) > 1) {
             let what = format!("the key FC{key} started twice in the fleet");
@@ -519,6 +527,26 @@ impl Lab {
         Ok(())
     }
 
+    /// After a reboot, only the owner can end a wait for it. Each worker notices in its own time.
+    fn answer_for_withheld_ticket(&mut self) {
+        let has_rebooted = self.fleet.story.world.nodes.iter().any(|node| node.doubt.is_some());
+        let Some(withheld) = self.withheld.filter(|_| has_rebooted) else { return };
+        let only_it = format!("{WAIT_FOR_MARKS} {}, whose", name(withheld));
+        for at in 0..WORKERS {
+            for (id, _) in self.pauses(at).into_iter().filter(|(_, why)| why.starts_with(&only_it))
+            {
+                self.command(at, Command::Resume { pause: Some(id), task: None });
+            }
+        }
+    }
+
+    /// Each one's ID, and what it waits for.
+    fn pauses(&self, at: usize) -> Vec<(String, String)> {
+        let status = self.fleet.story.world.lab.instruments[at].status();
+        let pauses = status.into_iter().flat_map(|it| it.pauses);
+        pauses.map(|it| (it.id, it.waiting_for.unwrap_or_default())).collect()
+    }
+
     fn starts(&self, key: usize) -> usize {
         let starts = self.fleet.story.world.lab.starts.iter();
         starts.filter(|(job, _)| self.orders[job].key == key).count()
@@ -534,7 +562,7 @@ impl Lab {
     }
 
     /// The owner stops the copy, releases the original if it is fenced, and ends the pauses that
-    /// the owner or a fault has given cause for.
+    /// the owner or a fault has given cause for. A wait for workers that are on must end by itself.
     fn calm(&mut self) -> Result<(), Violation> {
         self.fleet.story.end_faults();
         let world = &mut self.fleet.story.world;
@@ -565,17 +593,25 @@ impl Lab {
         self.doubts = doubts;
         for at in 0..WORKERS {
             self.command(at, Command::Resume { pause: None, task: None });
-            let status = self.fleet.story.world.lab.instruments[at].status();
-            for pause in status.into_iter().flat_map(|it| it.pauses) {
+            for (id, why) in self.pauses(at) {
                 if !has_rebooted {
-                    let what = format!("no fault explains the pause of worker {at}: {pause:?}");
+                    let what = format!("no fault explains the pause of worker {at}: {id} {why}");
                     return Err(Violation { promise: Promise::Progress, what });
                 }
-                self.command(at, Command::Resume { pause: Some(pause.id), task: None });
+                if !why.starts_with(WAIT_FOR_MARKS) {
+                    self.command(at, Command::Resume { pause: Some(id), task: None });
+                }
             }
         }
         self.finish()?;
-        self.fleet.wait_until("no node says that the next disk can go", FleetStory::are_nodes_level)
+        let what = "no node says that the next disk can go";
+        self.fleet.wait_until(what, FleetStory::are_nodes_level)?;
+        if has_rebooted {
+            self.pass(TIME_TO_NOTICE)?;
+        }
+        self.wait(Duration::from_millis(100), |lab| {
+            (0..WORKERS).all(|at| lab.pauses(at).is_empty())
+        })
     }
 }
 
