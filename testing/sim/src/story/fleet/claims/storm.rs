@@ -60,6 +60,8 @@ impl Lab {
 #[cfg(test)]
 mod tests {
     use super::super::*;
+    use sealrun_storage::Disk;
+    use std::sync::mpsc;
 
     /// No rival has taken the key yet, so only the roster can stop the job.
     #[test]
@@ -82,5 +84,69 @@ mod tests {
             assert_eq!(lab.starts(key), 0);
         }
         Ok(())
+    }
+
+    /// The first that the mirrors hear of a key is an intent, which binds nobody for good.
+    #[test]
+    fn a_worker_that_goes_at_the_start_of_its_claim_keeps_no_key() -> Result<(), Violation> {
+        let mut lab = Lab::on_nodes(3)?;
+        let (id, (sender, namers)) = (lab.fleet.ticket(&name(0)).membership.fleet, mpsc::channel());
+        lab.fleet.edit(ADA, move |edit| {
+            sender.send(Namer::of(id, edit.roster())).expect("the story waits");
+            Ok(Confirmed::default())
+        })?;
+        let namer = namers.try_recv().ok().flatten().expect("the roster has a founder");
+        let key = lab.new_key();
+        let job = lab.run(0, key).expect("it has shown a card");
+        let named = namer.name(Family::of(&lab.key_of(job))).0;
+        lab.wait(Duration::from_micros(200), |lab| {
+            lab.fleet.story.world.nodes.iter().all(|node| contains(node.disk.clone(), &named))
+        })?;
+        lab.fleet.turn_off(Who::Instrument(0));
+        let job = lab.run(1, key).expect("it has shown a card");
+        lab.wait(Duration::from_millis(50), |lab| lab.is_over(job))?;
+        lab.expect_start(key, "a worker that only began to claim it has kept it")
+    }
+
+    /// No peer and no worker can give the claim back, so each mirror must read its own disk.
+    #[test]
+    fn a_claim_outlasts_a_restart_of_every_node() -> Result<(), Violation> {
+        let mut lab = Lab::on_nodes(3)?;
+        let key = lab.new_key();
+        lab.run(0, key);
+        lab.finish()?;
+        lab.fleet.turn_off(Who::Instrument(0));
+        (0..3).for_each(|node| lab.fleet.story.world.stop(Who::Node(node), Stop::Kill));
+        lab.pass(Duration::from_secs(60))?;
+        let job = lab.run(1, key).expect("it has shown a card");
+        lab.finish()?;
+        assert!(matches!(lab.fleet.story.world.lab.verdicts[&job], Verdict::Claimed(..)));
+        Ok(())
+    }
+
+    /// The worker stays paused, so the look before a start cannot be what ends the job.
+    #[test]
+    fn a_queued_job_ends_when_its_worker_joins_a_fleet_that_spent_its_key() -> Result<(), Violation>
+    {
+        let mut lab = Lab::new(FleetStory::begin(Dice::new(0), "run: a queue meets a fleet")?);
+        lab.install()?;
+        let key = lab.new_key();
+        lab.run(0, key);
+        lab.finish()?;
+        let job = lab.hold_in_queue(1, key)?;
+        for at in 0..2 {
+            lab.enrol(at)?;
+            lab.pass(Duration::from_secs(10))?;
+        }
+        lab.finish()?;
+        let verdict = &lab.fleet.story.world.lab.verdicts[&job];
+        assert!(matches!(verdict, Verdict::Ended(outcome) if outcome.started == Some(false)));
+        Ok(())
+    }
+
+    fn contains(mut disk: FakeDisk, bytes: &[u8]) -> bool {
+        let files = disk.list().expect("the disk is sound");
+        let mut contents = files.iter().map(|file| disk.read(file).expect("it is listed"));
+        contents.any(|content| content.windows(bytes.len()).any(|it| it == bytes))
     }
 }
