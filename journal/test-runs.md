@@ -282,3 +282,30 @@ by 25 ms, as it should. That script and one like it now set up again, twice at m
 
 `sheet-of-reagents-stalls-a-fleets-worker-for-others` saw a receipt take 6 s against its limit of 5, beside a dozen builds. Fourteen more runs under that load took 0.6 to 2.1 s.
 The cause was not traced, and the limit stands.
+
+## A partial run of the mutants at 22e45a00
+
+`mutate.py --seeds 4000` was stopped after 44 of 315 mutants. It caught 39 and reported five as survivors. **That run did not try the other 271.**
+None of the five was tried with the default of 20,000 seeds. The reasons below come from reading the code, except for the first.
+
+| Mutant | Why it survived | What catches it now |
+|---|---|---|
+| `backup-without-a-check` | It no longer compiled. `mutate.py` reports that as surviving, and `--check` does not compile. Untried mutants may have the same fault. | Seed 39, once mended |
+| `take-without-an-intent` | Takes that collide now withdraw and try again, so a race has a winner without intents. | `a_worker_that_goes_at_the_start_of_its_claim_keeps_no_key` |
+| `a-mirror-forgets-claims-at-a-restart` | Peers and workers give the claims back. No story restarted every node while the key's holder was off and then demanded an answer. | `a_claim_outlasts_a_restart_of_every_node` |
+| `a-rival-is-not-journalled`, `a-queued-job-meets-no-rival` | The look just before a start finds the same rival, so the job only ends later. | `a_queued_job_ends_when_its_worker_joins_a_fleet_that_spent_its_key` |
+
+Each of the three new stories passed without its mutants and failed with them. They found no bug in the product.
+
+## Changed tests, read by a model that did not write them
+
+These were read, not rerun.
+
+- `a_result_goes_on_to_the_same_holders_after_the_relay_restarts` has its old threshold and assertions, and no tampering, which rightly makes a new blob. It no longer meets both faults at once.
+- `a_saved_cancel_is_void_only_if_…` now asserts whether its cancel was left. The first version took that for granted.
+- The fleet's stories of a pause now also check its reason, and `spent-key-goes-to-a-second-worker-by-a-stale-mark` demands a refusal where it slept.
+- `relay-that-hides-a-claim-lets-a-key-run-twice` stops the first worker, which would mend the claim. It is harder, and still an expected failure.
+- `job-seen-running-is-running-for-ever` keeps all three earlier cases, each in a home of its own.
+- `advice-to-say-again-reruns-a-sheets-keyless-rows` follows the new advice, and demands the same starts as the tester's script.
+- `a_reagents_key_is_spent_for_everyone_in_every_spelling` is as exact, but of a weaker rule: any user may now learn the ID of a dropped job that spent a shared key.
+- The set-up that is retried comes before the fault. It would also retry a result that had too few holders, so these two scripts could overlook a rare bug of that kind.
