@@ -44,6 +44,18 @@ impl<D: Disk> Journal<D> {
         }
     }
 
+    /// Whether so many members are lost that committed entries may be on this disk alone.
+    pub fn has_lost_quorum(&self) -> bool {
+        let Some(manifest) = self.log.manifest() else { return false };
+        let remains = |member: &Member| match self.health(member) {
+            MirrorHealth::Lost => false,
+            // A lost one looks like this whenever the link drops, as it may during the copy.
+            MirrorHealth::Unreachable => manifest.change.is_none(),
+            _ => true,
+        };
+        !has_majority(&manifest.members, remains)
+    }
+
     /// Says once that the relay has never heard of most members. A start says so by itself.
     pub(super) fn warn_of_strangers(&mut self) {
         let strangers = self.log.manifest().and_then(|manifest| self.strangers(manifest));

@@ -37,7 +37,10 @@ impl<D: Disk> Worker<D> {
 
     /// Whether a result may be on this disk alone.
     pub fn may_have_unmirrored(&self) -> bool {
-        self.is_storing() || self.commits.has_outcome() || self.has_unmirrored_blobs()
+        self.is_storing()
+            || self.commits.has_outcome()
+            || self.has_unmirrored_blobs()
+            || self.journal.has_lost_quorum()
     }
 
     /// A result has come a step nearer to the mirrors.
