@@ -330,7 +330,13 @@ impl<D: Disk> Worker<D> {
         }
         // A job that is being stored heeds a cancel only if that is stuck, so it is repeated.
         let is_cancel = matches!(wish, Wish::Cancel(_) | Wish::CancelId(_));
-        if matches!(wish, Wish::Submit(_)) && self.owes_refusal(*job)? {
+        let needs_deposit = match wish {
+            Wish::Submit(_) => true,
+            // An alias has no outcome of its own to deposit.
+            Wish::Cancel(_) => self.original(*job)? != *job,
+            _ => false,
+        };
+        if needs_deposit && self.owes_refusal(*job)? {
             return Ok(false);
         }
         let known = self.state.jobs.get(job);
