@@ -72,16 +72,14 @@ impl<D: Disk> Worker<D> {
             self.sources.stuck.insert(job, "its user's grant".into());
             return Ok(());
         }
-        if self.sources.jobs[&job].oversize.is_some_and(|bytes| self.sit_out(job, bytes)) {
-            return Ok(());
-        }
+        let sits_out = self.sources.jobs[&job].oversize.is_some_and(|it| self.sit_out(job, it));
         let slots = (0..self.sources.jobs[&job].wanted.len()).map(|index| (job, index));
         for slot in slots.clone() {
             if matches!(self.sources.at(slot).stage, Reach::Unasked) && !self.ask(slot)? {
                 return Ok(());
             }
         }
-        if !self.has_turn(job) {
+        if sits_out || !self.has_turn(job) {
             slots.for_each(|slot| self.sources.set_aside(slot));
             return Ok(());
         }
@@ -108,7 +106,7 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    /// A job that needs more than the whole disk gives up its turn and all that it holds, until the
+    /// A job that needs more than the whole disk gives up its turn and its pieces, until the
     /// owner enlarges that. Returns whether it does.
     pub(super) fn sit_out(&mut self, job: JobId, bytes: u64) -> bool {
         let size = self.journal.capacity().unwrap_or_default().size;
