@@ -309,3 +309,19 @@ These were read, not rerun.
 - `advice-to-say-again-reruns-a-sheets-keyless-rows` follows the new advice, and demands the same starts as the tester's script.
 - `a_reagents_key_is_spent_for_everyone_in_every_spelling` is as exact, but of a weaker rule: any user may now learn the ID of a dropped job that spent a shared key.
 - The set-up that is retried comes before the fault. It would also retry a result that had too few holders, so these two scripts could overlook a rare bug of that kind.
+
+## Fault tests and upgrades before 0.4.0
+
+These ran on one machine at load averages of 40 to 130, so the lab had `--untimed`: it judged the answers and the bytes, and not the waits. Each is one run.
+
+| Test | Commit | Result |
+|---|---|---|
+| `transfer` (F3) | ef842f0f | Passed, at 1.019 bytes a byte |
+| `transfer --rtt-ms 2000 --downloads 1` | 22e45a00 | Passed, at 1.014 |
+| `replay` (F2), at full size | 22e45a00 | Passed. The storms slowed the median job 1.8 times |
+
+A model that tested upgrades took loaded clusters of 0.1.0, 0.2.0 and 0.3.0 to 22e45a00 by the changelog's steps. Nothing was lost, no spent key ran again, and
+each revocation held, also after recovery and new relay disks. It saw once, and did not script, that 0.2.0's `fleet revoke`, a local `allow` and
+`fleet invite --replace` leave the old key a grant, which the upgrade keeps.
+
+At b76c22b5, 5,000 seeds of the claims story and 4,000 of the fleet story passed. A run of 50,000 seeds was stopped for lack of CPU, with no count.
