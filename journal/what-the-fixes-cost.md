@@ -1,6 +1,7 @@
 # What the fixes cost
 
-This compares b0777545 (0.3.0) with 79325f16, which has most of the bug fixes that followed it. [f9465389](#at-f9465389) was timed later.
+This compares b0777545 (0.3.0) with 79325f16, which has most of the bug fixes that followed it. [f9465389](#at-f9465389) was timed later,
+and [89626f29](#at-89626f29) last. These points are about 79325f16:
 
 - **`flood --crash-hot` failed all three runs**, with journal stalls of 1.5 to 2.0 s against a limit of 1 s. 0.3.0 failed one of three.
 - **A flood of trivial jobs has 0.43 of the throughput**, and takes 1.8 times the CPU, by the medians.
@@ -95,8 +96,35 @@ f9465389. Its stalls are longer than those of 79325f16, but the two were not run
 | A single job: median of 51, ms | 19.4, 18.6, 19.7 | 19.7, 21.0, 21.4 |
 | With a key | 20.2, 21.1, 23.4 | 22.7, 22.2, 23.6 |
 
+## At 89626f29
+
+In this commit, [shims take turns](bugs/journal-stalls-in-the-flood.md#the-fix). The method was the same, on another such guest. The host withheld
+61, 33 and 46 vCPU-seconds from 0.3.0, and 140, 27 and 31 from 89626f29.
+
+| | 0.3.0 | 89626f29 |
+|---|---|---|
+| The flood with crashes | **fail** by the stall alone, pass, pass | pass, pass, pass |
+| A journal's longest stall, ms | **1,344**, 443, 501 | 452, 412, 420 |
+| A newcomer's receipt: p99, s | 2.0, 3.6, 2.3 | 1.7, 2.1, 4.4 |
+| A flooding job's end: p99, s | 41.3, 27.9, 28.0 | 109.3, 84.6, 85.9 |
+| Workers killed | 48, 37, 37 | 344, 267, 275 |
+| Peak RSS of a node, MiB | 93, 97, 95 | 79, 80, 78 |
+| Without faults | pass, pass, pass | pass, pass, pass |
+| Jobs a second | 11,310, 12,085, 8,714 | 2,869, 3,260, 4,112 |
+| Result: p99, s | 8.7, 8.1, 11.3 | 34.2, 30.2, 23.9 |
+| Receipt: p99, s | 5.9, 5.5, 4.5 | 2.7, 2.7, 2.7 |
+| CPU a job, ms | 2.17, 2.06, 2.77 | 5.39, 4.86, 3.68 |
+| In workers and tasks | 1.44, 1.34, 1.97 | 3.61, 3.26, 2.29 |
+| In nodes | 0.19, 0.19, 0.22 | 0.79, 0.71, 0.57 |
+| A single job: median of 51, ms | 16.0, 19.2, 20.2 | 22.2, 19.6, 17.3 |
+| With a key | 18.3, 20.7, 22.0 | 22.5, 20.9, 19.8 |
+
+No stall reached the limit, and receipts without faults come in half of 0.3.0's time. But by the medians, **the flood has 0.29 of 0.3.0's throughput**
+and takes 2.2 times the CPU. f9465389 had 0.46 of it, on its own guest. These runs do not show how much of that drop the turns cause.
+For single jobs, the ranges overlap.
+
 ## What is not known
 
-No fix was timed by itself, and no stall was traced. Nine tenths of the added CPU is in workers and their tasks. That fits
+No fix was timed by itself here, and no stall was traced. Nine tenths of 79325f16's added CPU is in workers and their tasks. That fits
 [new folders for every job](a-workspace-for-each-job.md#a-service-that-holds-the-folder) (b4fed932), which cost 2 ms or more a job on ext4 in a development
 build, but these runs do not show that it is the cause. The host also withheld more from 79325f16 in every pair, and we cannot tell how much that added.

@@ -2,7 +2,7 @@
 
 **Found by** the developers. A model that timed the fixes of 0.4.0 found it worse.
 
-**How it shows.** `sealrun-lab flood --crash-hot --history 30000` failed one run of three in 0.3.0, and all six since,
+**How it shows.** `sealrun-lab flood --crash-hot --history 30000` failed one run of three in 0.3.0, and all six of later code without the fix,
 with stalls of 1.5 to 7.0 s. [The figures](../what-the-fixes-cost.md) have the rest.
 
 **A first profile,** from `perf` over 20 s of the drain at 00919b02, on ext4 without a journal and mounted with `discard`. Shims took
@@ -84,9 +84,13 @@ The full test with `--outage-s 10`, in a build that also counted long waits:
 | No turns | **10,058** | 17,627 | 76 | 21.3 | 111 |
 | One turn for every three cores | 858 | 21 | 191 | 1.6 | 929 |
 
+The full test at 89626f29, in a release build with link-time optimization, passed three times of three. Its stalls were 452, 412 and 420 ms,
+while the host withheld 140, 27 and 31 vCPU-seconds from runs that also held other steps. 0.3.0 [ran in turn with it](../what-the-fixes-cost.md#at-89626f29), and failed once.
+
 ## What it costs
 
-- A flood's p99 was 79 s against 76 s in the last table. The first table's limits cost 1.5 to 5 times. `sealrun-lab bench` was not run.
+- A flood's p99 was 79 s against 76 s in the last table. The first table's limits cost 1.5 to 5 times.
+  In `sealrun-lab bench`, 89626f29 has 0.29 of 0.3.0's throughput, and f9465389, before the turns, had 0.46. Other fixes lie between them too.
 - Jobs of over 10 ms start at about 50 a second for each core at most, until the 2 s run out. That is reckoned, and was not measured.
 - If frozen shims or a hung disk hold every turn, each job of the account's other workers starts 2 s late. Another program can do that on purpose.
 - The semaphore stays until the machine restarts. Workers of different accounts or containers do not limit each other.
@@ -95,7 +99,8 @@ The full test with `--outage-s 10`, in a build that also counted long waits:
 
 The test failed once with the fix, while the host withheld 6% of the CPU. In that run and in the last table's three passes, the longest stall
 came with one mirror unreachable, as after the lab kills a node. Commits then need both other mirrors, over links that lose 1%. Those waits were not traced.
-Ten runs in a row, the 20-minute outage, the form without `--crash-hot` and a build with link-time optimization were not run.
+The same holds for the three passes at 89626f29, in one of which two mirrors were unreachable. Those runs do not show that a host as busy would now pass.
+Ten runs in a row, the 20-minute outage and the form without `--crash-hot` were not run.
 
 **Tests.** `testing/regressions/runner/jobs-take-turns-to-start.py` shows the turns. `testing/regressions/core/journal-stalls-in-the-flood.py`
 is the flood, and stays among the expected failures. It needs the whole machine, so CI counts it as skipped.
