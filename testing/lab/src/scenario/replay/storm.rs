@@ -15,6 +15,7 @@ const REPLAYS_PER_SECOND: usize = 20_000;
 const JOBS_PER_SECOND: usize = 250;
 /// Calm and stormy spells alternate, so that other load on the machine falls on both alike.
 const SPELLS: usize = 25;
+const CLOCKS_SETTLE_MS: u64 = 6000;
 const SLOWDOWN_LIMIT: f64 = 1.1;
 
 /// The workers have just been restarted, so the first storm opens every old session again.
@@ -28,6 +29,8 @@ pub async fn run(
     let mut datagrams = tape.0.iter().cycle();
     let rate = REPLAYS_PER_SECOND as f64;
 
+    // Their clocks have just changed too, which they journal 3 s later with no request at all.
+    sleep_ms(CLOCKS_SETTLE_MS).await;
     let before = last_entries(cluster).await?;
     let answers = stranger.play(datagrams.by_ref().take(options.replays), rate).await?;
     verdict.require(last_entries(cluster).await? == before, "replays caused a journal write");
