@@ -319,9 +319,16 @@ These ran on one machine at load averages of 40 to 130, so the lab had `--untime
 | `transfer` (F3) | ef842f0f | Passed, at 1.019 bytes a byte |
 | `transfer --rtt-ms 2000 --downloads 1` | 22e45a00 | Passed, at 1.014 |
 | `replay` (F2), at full size | 22e45a00 | Passed. The storms slowed the median job 1.8 times |
+| The same | ef842f0f | **Failed** one check: "replays caused a journal write". Disk and memory stayed level |
+
+The lab restarts the workers with other clocks just before that storm, and a worker journals its lead over the mirrors' clocks 3 s later, whatever it is sent.
+By the logs, the failed run's storm began about 2.3 s after the restart. We did not read the entry itself. The lab now waits 6 s first, and still allows no write in the storm.
 
 A model that tested upgrades took loaded clusters of 0.1.0, 0.2.0 and 0.3.0 to 22e45a00 by the changelog's steps. Nothing was lost, no spent key ran again, and
 each revocation held, also after recovery and new relay disks. It saw once, and did not script, that 0.2.0's `fleet revoke`, a local `allow` and
 `fleet invite --replace` leave the old key a grant, which the upgrade keeps.
 
 At b76c22b5, 5,000 seeds of the claims story and 4,000 of the fleet story passed. A run of 50,000 seeds was stopped for lack of CPU, with no count.
+
+A model that wrote none of the code checked 12 records of runs under faults, six at ef842f0f and six at 83ca26b0: 34,819 commands, 11,596 accepted jobs and 540 faults.
+No job or key ran twice, and no confirmed result was lost or changed. It found five bugs, which are all open.
