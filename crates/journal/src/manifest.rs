@@ -77,7 +77,8 @@ impl Manifest {
         let seats =
             |set: &[Member]| set.iter().map(|it| Seat(it.address, it.node.clone())).collect();
         let members = self.quorums().map(seats).collect();
-        Some(Policy { version, members, rules: self.rules.clone()? })
+        let former = (!self.former.is_empty()).then(|| seats(&self.former));
+        Some(Policy { version, members, rules: self.rules.clone()?, former })
     }
 
     /// The members, and those that a change would add.

@@ -5,7 +5,7 @@
 //! reads, and the worker is not asked, since it may be a fenced copy.
 
 use sealrun_protocol::{
-    Address, Envelope, Rng,
+    Address, BlobId, Envelope, Rng,
     policy::{Claim, Message, Policy, Question, Seat, Word},
     quorum,
     route::{Datagram, LinkCommand, LinkEvent, MirrorInfo, Route},
@@ -24,11 +24,18 @@ const FIRST_RETRY: Duration = Duration::from_millis(100);
 /// The checks that are under way, each for a read `R`.
 pub struct Checks<R> {
     open: BTreeMap<[u64; 2], Check<R>>,
-    /// Each read whose check is over, with the policy to serve it by, or `None` to refuse it.
-    verdicts: VecDeque<(R, Option<Policy>)>,
+    /// Each read whose check is over, with what to serve it by, or `None` to refuse it.
+    verdicts: VecDeque<(R, Option<Checked>)>,
     commands: VecDeque<LinkCommand>,
     losses: Losses,
     rng: Rng,
+}
+
+pub struct Checked {
+    /// The newest.
+    pub policy: Policy,
+    /// The earliest [`Word::undeleted_since`] of the members that have that policy.
+    pub undeleted_since: Option<u64>,
 }
 
 /// What this mirror's operator and the relay's host have given up for good.
@@ -70,9 +77,10 @@ impl<R> Checks<R> {
         [mirror, worker]: [Address; 2],
         policy: &Policy,
         claim: Option<Claim>,
+        blob: Option<BlobId>,
     ) -> Question {
         let nonce = [self.rng.u64(), self.rng.u64()];
-        Question { mirror, nonce, worker, version: policy.version, claim }
+        Question { mirror, nonce, worker, version: policy.version, claim, blob }
     }
 
     /// `own` is this mirror's word on its own [question](Self::question).
@@ -151,14 +159,16 @@ impl<R> Checks<R> {
         self.commands.pop_front()
     }
 
-    pub fn poll_verdict(&mut self) -> Option<(R, Option<Policy>)> {
+    pub fn poll_verdict(&mut self) -> Option<(R, Option<Checked>)> {
         self.verdicts.pop_front()
     }
 
     /// Ends the check, or asks whoever it still needs.
     fn advance(&mut self, mut check: Check<R>) {
         if let Some(is_current) = check.verdict(&self.losses) {
-            return self.verdicts.push_back((check.read, is_current.then_some(check.policy)));
+            let checked =
+                Checked { undeleted_since: check.undeleted_since(), policy: check.policy };
+            return self.verdicts.push_back((check.read, is_current.then_some(checked)));
         }
         let is_wide = check.is_wide(&self.losses);
         if is_wide && !std::mem::replace(&mut check.has_asked_for_list, true) {
@@ -220,6 +230,12 @@ impl<R> Check<R> {
         // A log that is older than policies has no members, and its versions say nothing.
         let is_newer = |word: &&Word| word.newest > self.policy.version;
         is_enough.then(|| self.policy.members.is_empty() || !words.iter().any(is_newer))
+    }
+
+    fn undeleted_since(&self) -> Option<u64> {
+        let words = self.policy.seats().filter_map(|seat| self.words.get(&seat.0));
+        let current = words.filter(|word| word.newest == self.policy.version);
+        current.filter_map(|word| word.undeleted_since).min()
     }
 
     fn agrees(&self, mirror: Address) -> bool {

@@ -68,6 +68,8 @@ pub enum Label {
     Claims,
     Permit,
     Redirect,
+    Copy,
+    Survey,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -221,6 +223,8 @@ impl Label {
             Self::Rotation => "sealrun/1/rotation",
             Self::Permit => "sealrun/1/permit",
             Self::Redirect => "sealrun/1/redirect",
+            Self::Copy => "sealrun/1/copy",
+            Self::Survey => "sealrun/1/survey",
         }
     }
 

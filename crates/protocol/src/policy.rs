@@ -33,6 +33,9 @@ pub struct Policy {
     pub members: Vec<Vec<Seat>>,
     #[n(2)]
     pub rules: Rules,
+    /// Those that have left the set, and serve their blobs until the members have them.
+    #[n(3)]
+    pub former: Option<Vec<Seat>>,
 }
 
 /// A member, and its node unless the lab runs it.
@@ -149,6 +152,9 @@ pub struct Question {
     pub version: Version,
     #[n(4)]
     pub claim: Option<Claim>,
+    /// The blob that is to be served.
+    #[n(5)]
+    pub blob: Option<BlobId>,
 }
 
 /// Why somebody should get a backup, where a policy alone cannot say.
@@ -181,6 +187,9 @@ pub struct Word {
     /// It knows the claim to be false.
     #[n(3)]
     pub objects: bool,
+    /// Its log has the `newest` policy, begins with this entry, and has no tombstone for the blob.
+    #[n(4)]
+    pub undeleted_since: Option<u64>,
 }
 
 impl Policy {
@@ -195,6 +204,15 @@ impl Policy {
 
     pub fn names(&self, mirror: Address) -> bool {
         self.seats().any(|seat| seat.0 == mirror)
+    }
+
+    pub fn former(&self) -> &[Seat] {
+        self.former.as_deref().unwrap_or_default()
+    }
+
+    /// Whether it is a member, or a former one that may still have blobs.
+    pub fn relies_on(&self, mirror: Address) -> bool {
+        self.seats().chain(self.former()).any(|seat| seat.0 == mirror)
     }
 
     pub fn slip(&self, worker: &Identity) -> Slip {

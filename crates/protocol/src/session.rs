@@ -69,6 +69,9 @@ pub enum Envelope {
     /// Between processes that have one mirror's key: a step, the sender's nonce, and a proof.
     #[n(60)]
     Echo(#[n(0)] u8, #[n(1)] u64, #[n(2)] Hash),
+    /// The data is what one mirror asks or tells another about their copies.
+    #[n(70)]
+    Copies,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -1,7 +1,7 @@
 //! Holds each read until its worker's policy has been checked, and then serves it by that policy.
 
 use super::{Mirror, has_gone_back};
-use crate::{Error, mailbox, registers, store::Worker};
+use crate::{Error, checks::Checked, mailbox, registers, store::Worker};
 use bytes::Bytes;
 use sealrun_protocol::{
     Address, BlobId, Envelope, Now, SessionId,
@@ -55,7 +55,7 @@ impl<D: Disk> Mirror<D> {
             Read::Search(search, _) => mailbox::may_find(&self.store, search),
             Read::Download(_) | Read::Backup { .. } | Read::Audit(_) => true,
         };
-        let policy = if is_worthwhile { self.policy_to_serve_by(worker)? } else { None };
+        let policy = if is_worthwhile { self.policy_to_serve_by(&read)? } else { None };
         let Some(policy) = policy else { return self.serve(read, None, now) };
         let claim = match read {
             Read::Backup { holder, .. } => match policy.rules.backup_of(holder) {
@@ -66,7 +66,8 @@ impl<D: Disk> Mirror<D> {
             _ if policy.members.is_empty() => return self.serve(read, None, now),
             _ => None,
         };
-        let question = self.checks.question([self.identity.address(), worker], &policy, claim);
+        let parties = [self.identity.address(), worker];
+        let question = self.checks.question(parties, &policy, claim, read.blob());
         let own = self.word(question, Some(&policy).filter(|it| !it.members.is_empty()))?;
         self.checks.begin(read, policy, own, now.tick);
         Ok(())
@@ -79,9 +80,9 @@ impl<D: Disk> Mirror<D> {
         };
         let held = self.held_policy(question.worker)?;
         let word = self.word(question, held.as_ref().map(|(policy, _)| policy))?;
-        // It holds the backups, so it goes to members alone.
+        // It holds the backups, so it goes to present and former members alone.
         let news =
-            held.filter(|(it, _)| it.version > question.version && it.names(question.mirror));
+            held.filter(|(it, _)| it.version > question.version && it.relies_on(question.mirror));
         let head = Envelope::Policy(word.sign(&self.identity).into()).encode();
         let data = news.map(|(_, signed)| Bytes::from(signed)).unwrap_or_default();
         let datagram = Datagram { to: vec![(Route::control(question.mirror), head)], data };
@@ -93,11 +94,22 @@ impl<D: Disk> Mirror<D> {
     pub(super) fn serve_checked(&mut self, now: Now) -> Result<(), Error> {
         self.commands.extend(std::iter::from_fn(|| self.checks.poll_command()));
         while let Some((read, checked)) = self.checks.poll_verdict() {
-            let own = self.policy_to_serve_by(read.worker())?;
-            if checked.as_ref().zip(own.as_ref()).is_some_and(|(it, own)| own.version >= it.version)
+            let own = self.policy_to_serve_by(&read)?;
+            if checked
+                .as_ref()
+                .zip(own.as_ref())
+                .is_some_and(|(it, own)| own.version >= it.policy.version)
             {
                 self.pass_audit(read.worker())?;
             }
+            if let Read::Download(download) = read {
+                let clearance = self.clear_download(download, checked.zip(own), now)?;
+                self.downloads.push_back((download, clearance));
+                continue;
+            }
+            let is_member =
+                |it: &Policy| it.members.is_empty() || it.names(self.identity.address());
+            let checked = checked.map(|it| it.policy).filter(is_member);
             let rules = match (checked, own) {
                 (Some(checked), Some(own)) if own.version >= checked.version => Some(own.rules),
                 // Its own log still holds whatever it has not seen deleted.
@@ -119,16 +131,7 @@ impl<D: Disk> Mirror<D> {
                 self.commands.extend(datagrams.into_iter().map(LinkCommand::Send));
             }
             Read::Audit(_) => {}
-            Read::Download(download) => {
-                let clearance = self.clearance(rules, download.reader, now)?;
-                let (log, tag) =
-                    (self.store.worker(&download.worker), policy::tombstone_tag(download.blob));
-                let is_deleted = log.is_some_and(|log| log.slip_entry(&tag).is_some());
-                let clearance = clearance.filter(|_| !is_deleted);
-                let clearance =
-                    clearance.zip(log).map(|(it, log)| it.with_log_start(log.first_seq()));
-                self.downloads.push_back((download, clearance));
-            }
+            Read::Download(download) => self.downloads.push_back((download, None)),
             Read::Backup { worker, holder, session, call, from } => {
                 let Some(session) = self.sessions.get_mut(&session) else { return Ok(()) };
                 let backup = rules.and_then(|rules| rules.backup_of(holder));
@@ -142,6 +145,31 @@ impl<D: Disk> Mirror<D> {
             }
         }
         Ok(())
+    }
+
+    /// A mirror that has missed a deletion, as a former member soon has, goes by a member's log.
+    fn clear_download(
+        &mut self,
+        download: Download,
+        policies: Option<(Checked, Policy)>,
+        now: Now,
+    ) -> Result<Option<Clearance>, Error> {
+        let Some((checked, own)) = policies else { return Ok(None) };
+        let newest = if own.version >= checked.policy.version { &own } else { &checked.policy };
+        let here = self.undeleted_since(download.worker, download.blob);
+        let log_start = match newest.rules.last_deletion == own.rules.last_deletion {
+            true => here,
+            false => here.and(checked.undeleted_since),
+        };
+        let clearance = self.clearance(Some(&newest.rules), download.reader, now)?;
+        Ok(clearance.zip(log_start).map(|(it, seq)| it.with_log_start(seq)))
+    }
+
+    /// The first entry of the log, unless that has the blob's tombstone.
+    pub(super) fn undeleted_since(&self, worker: Address, blob: BlobId) -> Option<u64> {
+        let log = self.store.worker(&worker)?;
+        let is_deleted = log.slip_entry(&policy::tombstone_tag(blob)).is_some();
+        (!is_deleted).then(|| log.first_seq())
     }
 
     /// `None` for an identity that may read nothing now.
@@ -161,20 +189,25 @@ impl<D: Disk> Mirror<D> {
         Ok(rules.readers.clearance(reader))
     }
 
-    /// `None` unless this mirror is a member, as far as it knows. A log that is older than policies
-    /// gets one with no members and no readers, so that its worker can still be rebuilt.
-    fn policy_to_serve_by(&mut self, worker: Address) -> Result<Option<Policy>, Error> {
+    /// `None` unless this mirror is a member, as far as it knows, or a former one that is asked for
+    /// a blob. A log that is older than policies gets one with no members and no readers, so that
+    /// its worker can still be rebuilt.
+    fn policy_to_serve_by(&mut self, read: &Read) -> Result<Option<Policy>, Error> {
+        let (worker, own) = (read.worker(), self.identity.address());
         let held = self.held_policy(worker)?;
         let Some(log) = self.store.worker(&worker).filter(|log| log.successors.is_none()) else {
             return Ok(None);
         };
         Ok(match held {
-            Some((policy, _)) => Some(policy).filter(|it| it.names(self.identity.address())),
+            Some((policy, _)) if read.blob().is_some() => {
+                Some(policy).filter(|it| it.relies_on(own))
+            }
+            Some((policy, _)) => Some(policy).filter(|it| it.names(own)),
             None => log.recovery.as_ref().map(|old| {
                 let backup =
                     Backup { holder: old.owner, fleet: None, envelope: old.envelope.clone() };
                 let rules = Rules { backups: vec![backup], ..Rules::default() };
-                Policy { version: end_of(log), members: Vec::new(), rules }
+                Policy { version: end_of(log), members: Vec::new(), rules, former: None }
             }),
         })
     }
@@ -211,11 +244,17 @@ impl<D: Disk> Mirror<D> {
             }
             None => false,
         };
-        Ok(Word { question, newest, is_lost, objects })
+        let blob = question.blob.filter(|_| held.is_some_and(|it| it.version == newest));
+        let undeleted_since = blob.and_then(|blob| self.undeleted_since(question.worker, blob));
+        Ok(Word { question, newest, is_lost, objects, undeleted_since })
     }
 }
 
 impl Read {
+    fn blob(&self) -> Option<BlobId> {
+        if let Self::Download(download) = self { Some(download.blob) } else { None }
+    }
+
     fn worker(&self) -> Address {
         match self {
             Self::Search(search, _) => search.worker,

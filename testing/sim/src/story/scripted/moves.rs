@@ -5,7 +5,7 @@ use crate::{
     Promise, Violation,
     checker::Owed,
     story::{Story, questions::require},
-    world::{Site, Stop, Taken, Who},
+    world::{Served, Site, Stop, Taken, Who},
 };
 use sealrun_journal::MirrorRole;
 use sealrun_protocol::message::ClientMessage;
@@ -40,6 +40,31 @@ fn holders_stay_until_the_member_that_is_left_has_the_result() -> Result<(), Vio
         story.drain_all_but(left);
         story.world.run_for(60 * SECOND)?;
         story.check_known_copies(&owed)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn former_members_serve_a_result_until_it_is_deleted() -> Result<(), Violation> {
+    for (seed, deletes) in (0..3).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (mut story, owed, [left, ..]) = Story::with_holders(seed)?;
+        story.world.access.bulk_is_cut_at = Some(left);
+        story.drain_all_but(left);
+        story.world.run_for(20 * SECOND)?;
+        assert_eq!(story.mirrors(true), [story.world.nodes[left].address]);
+        // No order to drop it reaches this holder.
+        story.world.refuse_blobs(left, true);
+        story.world.access.bulk_is_cut_at = Some(story.holders(&owed)[0]);
+        if deletes {
+            story.world.checker.note_release(owed.job, true);
+            story.world.query(0, ClientMessage::Delete(owed.job));
+            story.wait_for(Story::open_queries)?;
+        }
+        story.world.switch_off(WORKER);
+        story.world.access.served.clear();
+        story.world.pull_from_all(&story.world.clients[0].user.clone(), owed.job);
+        story.world.run_for(SECOND / 4)?;
+        assert_eq!(story.world.access.served.contains(&Served::Blob(owed.job)), !deletes);
     }
     Ok(())
 }
