@@ -13,10 +13,10 @@ The policy has room for about 3,000 readers, and drops those whose addresses sor
 short of space. So while no mirror answers about blobs, expired jobs stay past their retention. The test is
 `testing/regressions/results/result-waits-for-a-worker-that-stopped-as-it-compacted.py`.
 
-**Open. A lead.** A former member could check the policy with its successors, and serve. That has not been tried: it needs
-a new exchange between mirrors, without which a former member would serve users who were revoked after the move. `worker allow` could refuse a user who does not fit, or the policy could span entries.
+**Fixed, for former members.** The policy names them, so the members show it to them, and they check each download as a
+member does. Their own logs no longer grow, so a member's word also says whether its log has deleted the blob. The tests are
+`testing/regressions/results/result-on-former-members-waits-for-its-worker.py`, and
+`former_members_serve_a_result_until_it_is_deleted` in the simulator.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
-
-- `results/result-on-former-members-waits-for-its-worker.py`
-- `results/user-beyond-the-policys-room-waits-for-the-worker.py`
+**Open, for readers beyond the policy's room.** `worker allow` could refuse a user who does not fit, or the policy could span
+entries. `testing/regressions/results/user-beyond-the-policys-room-waits-for-the-worker.py` is expected to fail.

@@ -80,7 +80,7 @@ impl Story {
     }
 
     fn fetch_without_the_worker(&mut self, owed: &Owed, away: Duration) -> Result<(), Violation> {
-        // The members may have changed since the calm, and a former one serves only its worker.
+        // The members may have changed since the calm, and only they are asked.
         self.wait_for(Self::lacks_copies)?;
         let (worker, members) = (Who::Copy(self.only_copy()), self.mirrors(true));
         self.world[worker].paused_until = self.world.now + away + 2 * PATIENCE;
