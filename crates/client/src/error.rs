@@ -50,6 +50,11 @@ pub enum Error {
     BadFileUrl(String),
     #[error("it was not sent, since it cannot take files from {name}: {why}")]
     BadSource { name: String, why: String },
+    #[error(
+        "it was not sent, since it cannot take files from {0}: no job has that key so far. Submit \
+         that job first, or give its whole ID if it has no key, or one with a '/'"
+    )]
+    NoSourceKey(String),
     #[error("it takes files from itself, or from jobs that wait for each other")]
     SourceCycle,
     #[error("no job here matches {0:?}; see `sealrun jobs`, or name it as WORKER/KEY")]
@@ -165,7 +170,10 @@ impl Error {
             Self::Plan(error) => error.code(),
             Self::Spec { source, .. } => source.code(),
             Self::PartlySent { .. } => "partly_sent",
-            Self::BadFileUrl(_) | Self::BadSource { .. } | Self::SourceCycle => "bad_source",
+            Self::BadFileUrl(_)
+            | Self::BadSource { .. }
+            | Self::NoSourceKey(_)
+            | Self::SourceCycle => "bad_source",
             Self::NoSuchJob(_) => "no_such_job",
             Self::NoSuchKey(_) => "no_such_key",
             Self::KeyHeld { .. } => "key_held",

@@ -357,7 +357,7 @@ impl Job {
             None => None,
         };
         self.suspended = entry.hint == Some(Hint::Suspended);
-        self.waiting = entry.waiting.clone().or(hinted);
+        self.waiting = entry.waiting.as_ref().map(ToString::to_string).or(hinted);
     }
 }
 

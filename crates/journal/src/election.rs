@@ -8,7 +8,7 @@ mod rival;
 mod scout;
 
 pub(crate) use doubts::every_mirror;
-pub(crate) use founding::SILENT_MIRROR_ADVICE;
+pub(crate) use founding::{SILENT_MIRROR_ADVICE, unheard};
 pub(crate) use rival::ask_for_proof;
 
 use crate::{

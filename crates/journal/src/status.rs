@@ -27,6 +27,9 @@ pub struct Status {
     /// What was wrong with the disk when it was opened.
     pub repair: Option<Repair>,
     pub mirrors: Vec<MirrorStatus>,
+    /// The mirrors that a start has not heard from, which its own disk may not name.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unheard: Vec<Address>,
     /// Why it is not leading or not committing, in words.
     pub waiting_for: Option<String>,
 }

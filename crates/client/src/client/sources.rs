@@ -15,8 +15,6 @@ use std::collections::{BTreeMap, BTreeSet};
 const SCHEME: &str = "sealrun://";
 /// A job that was made on another machine takes a round trip or two.
 const LOOKUPS_AT_ONCE: usize = 64;
-const NO_SUCH_KEY: &str = "no job has that key so far. Submit that job first, or give its whole ID \
-                           if it has no key, or one with a '/'";
 
 /// The value of a `file` parameter that is no local path.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -165,7 +163,7 @@ impl Client {
     /// The ID of a source that was not found, if that may be because it is dropped.
     async fn dropped_source(&self, url: &FileUrl, error: &Error) -> Result<Option<JobId>> {
         Ok(match error {
-            Error::BadSource { why, .. } if why == NO_SUCH_KEY => url.job.parse().ok(),
+            Error::NoSourceKey(_) => url.job.parse().ok(),
             Error::KeyHeld { key, .. } => {
                 let worker = self.find_worker(&url.worker).await?;
                 match self.ask(worker, ClientMessage::Find(key.clone())).await? {
@@ -183,7 +181,7 @@ impl Client {
         let id = match self.whole_id(worker, url).await {
             Some(id) => id,
             None => self.resolve(&url.job_name()).await.map_err(|error| match error {
-                Error::NoSuchKey(name) => Error::BadSource { name, why: NO_SUCH_KEY.into() },
+                Error::NoSuchKey(name) => Error::NoSourceKey(name),
                 other => other,
             })?,
         };

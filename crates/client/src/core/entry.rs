@@ -50,7 +50,7 @@ pub struct Entry {
     pub recalled: bool,
     pub hint: Option<Hint>,
     /// The worker's own words on what holds the job up. They last until the next hint.
-    pub waiting: Option<String>,
+    pub waiting: Option<Delay>,
     pub(super) intent: Option<Hash>,
     /// Its place in the order in which jobs became known.
     pub(super) order: u64,
@@ -85,6 +85,15 @@ enum Fit {
     LastWord,
     Dropped,
     Contradiction,
+}
+
+/// What holds a job up. The strings are only for people to read.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum Delay {
+    #[error("waiting for {0}")]
+    Obstacle(String),
+    #[error("{0}")]
+    KeyTaken(String),
 }
 
 impl Entry {

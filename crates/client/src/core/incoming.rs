@@ -1,6 +1,6 @@
 //! What the client makes of each thing that a worker says.
 
-use super::{Core, Entry, Event, Fact, Hint, Observed, Record, peer::Query};
+use super::{Core, Delay, Entry, Event, Fact, Hint, Observed, Record, peer::Query};
 use bytes::Bytes;
 use sealrun_protocol::{
     Address, JobId, Now,
@@ -67,9 +67,7 @@ impl Core {
             WorkerMessage::Progress(job, progress, preview) => {
                 self.handle_progress(worker, job, progress, preview)
             }
-            WorkerMessage::Waiting(job, why) => {
-                self.explain(worker, job, format!("waiting for {why}"))
-            }
+            WorkerMessage::Waiting(job, why) => self.explain(worker, job, Delay::Obstacle(why)),
             WorkerMessage::Deleted(job)
                 if self.entry(worker, job).is_some_and(|it| !it.deleted) =>
             {
@@ -262,7 +260,7 @@ impl Core {
         self.book.job(job)
     }
 
-    fn explain(&mut self, worker: Address, job: JobId, why: String) {
+    fn explain(&mut self, worker: Address, job: JobId, why: Delay) {
         if let Some(entry) = self.entry(worker, job).filter(|entry| entry.is_open()) {
             entry.waiting = Some(why);
             self.events.push_back(Event::Changed(job));
@@ -275,7 +273,7 @@ impl Core {
             Some(*job) != holder && entry.made_ms.is_some() && entry.receipt.is_none()
         });
         for job in Vec::from_iter(unsent.map(|(job, _)| job)) {
-            self.explain(worker, job, why.into());
+            self.explain(worker, job, Delay::KeyTaken(why.into()));
         }
     }
 

@@ -39,7 +39,7 @@ pub use book::{Book, Pinned};
 pub use cards::{CardChoice, CardNeed};
 pub use clock::{Boot, BootClock};
 pub use custody::{Handed, InputUse};
-pub use entry::{Entry, Hint, Said};
+pub use entry::{Delay, Entry, Hint, Said};
 pub use keys::{KeyJobs, KeyWord};
 pub use left::NotLeft;
 pub use plan::{Draft, Plan, PlanError};

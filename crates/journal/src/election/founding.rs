@@ -45,6 +45,13 @@ pub(super) fn search<D: Disk>(log: &Log<D>, mirrors: &mut Mirrors) {
     mirrors.watch_all();
 }
 
+/// Those of them that are not answering.
+pub(crate) fn unheard<D: Disk>(log: &Log<D>, mirrors: &Mirrors) -> Vec<Address> {
+    let mut all = successors(log, mirrors);
+    all.extend(mirrors.own().chain(mirrors.directory.all().map(|it| it.address)));
+    all.into_iter().filter(|&it| !mirrors.peers.is_answering(it)).collect()
+}
+
 /// Whether each mirror has answered, or has had its chance.
 pub(super) fn all_were_tried(mirrors: &Mirrors) -> bool {
     let tried = |&Member { address, .. }: &Member| {

@@ -1,7 +1,7 @@
 use super::{Journal, Role};
 use crate::{
     MirrorHealth, MirrorRole, MirrorStatus, Status,
-    election::{SILENT_MIRROR_ADVICE, every_mirror},
+    election::{SILENT_MIRROR_ADVICE, every_mirror, unheard},
     manifest::{Manifest, Member, contains},
     mirrors::{Mirrors, REPLICATION_FACTOR, has_majority},
 };
@@ -40,6 +40,10 @@ impl<D: Disk> Journal<D> {
             has_room: self.has_room(),
             repair: self.repair,
             mirrors: active.chain(former).collect(),
+            unheard: match self.role {
+                Role::Candidate(_) => unheard(&self.log, &self.mirrors),
+                _ => Vec::new(),
+            },
             waiting_for: self.waiting_for(&manifest),
         }
     }

@@ -1,11 +1,7 @@
 //! A cancel is in the journal before anybody hears that it counts: as the job's outcome, or as a
 //! record of its own where the job cannot end at once.
 
-use super::{
-    Effect, Result, Worker,
-    ending::{REVOKED, unstarted},
-    scheduler::Stage,
-};
+use super::{Effect, Result, Worker, ending::unstarted, scheduler::Stage};
 use crate::state::record::Record;
 use sealrun_protocol::{JobId, job::State};
 use sealrun_storage::Disk;
@@ -24,7 +20,6 @@ impl<D: Disk> Worker<D> {
                 self.effects.extend(active.is_launched().then_some(Effect::Cancel(job)));
                 self.record(Record::Cancelled(job, why.into()))
             }
-            Stage::Packing(_) | Stage::Exited(_) if why == REVOKED => Ok(()),
             Stage::Packing(_) | Stage::Exited(_) => self.cancel_packing(job),
         }
     }

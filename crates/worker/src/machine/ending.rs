@@ -5,6 +5,7 @@ use super::{
     admission::{Inputs, clip},
     adoption::unvouched,
     commits::Step,
+    gate::Obstacle,
     packing::{OVERSIZE, remark},
     scheduler::{Active, Stage},
 };
@@ -88,7 +89,9 @@ impl<D: Disk> Worker<D> {
                 Ok(())
             }
             BlobEvent::UnpackLater(job, why) => match stage(job) {
-                Some(Stage::Staging) => self.retry_staging(*job, why),
+                Some(Stage::Staging) => {
+                    self.retry_staging(*job, Obstacle::UnpackFault(why.clone()))
+                }
                 _ => Ok(()),
             },
             &BlobEvent::Outgrown(job, bytes) => self.handle_outgrown(job, bytes),

@@ -37,8 +37,6 @@ const CATCH_UP_LIMIT: Duration = Duration::from_secs(10);
 /// Room for one person's records, which must commit together.
 const PERSON_BYTES: usize = 128 * 1024;
 const LISTED_JOBS: usize = 200;
-const CLOCKS: &str =
-    "the worker's clock and its mirrors' to agree on whether its grant has expired";
 pub const BY_ORDER: &str = "cancelled by the fleet's administrator";
 
 #[derive(Default)]
@@ -138,12 +136,6 @@ impl<D: Disk> Worker<D> {
     pub(super) fn is_grant_in_doubt(&self, user: &str, task: &str) -> bool {
         let grants = self.fleet.expiring.get(user);
         grants.is_some_and(|grants| expiry::is_in_doubt(grants, task, self.moment()))
-    }
-
-    /// What a job waits for if so.
-    pub(super) fn awaits_clocks(&self, job: JobId) -> Option<String> {
-        let active = self.has_expiring_grants().then(|| &self.scheduler[&job])?;
-        self.is_grant_in_doubt(active.user(), active.task()).then(|| CLOCKS.into())
     }
 
     pub(super) fn has_expiring_grants(&self) -> bool {

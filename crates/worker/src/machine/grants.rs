@@ -236,7 +236,7 @@ impl<D: Disk> Worker<D> {
 
     /// As far as grants go.
     pub(super) fn may_start(&self, job: JobId) -> bool {
-        self.is_allowed(&self.scheduler[&job]) && !self.is_suspended(job)
+        self.gate().of_grant(job).is_none()
     }
 }
 

@@ -1,9 +1,6 @@
 //! The worker's figures for Prometheus. They name no user, task, key or job.
 
-use super::{
-    Worker,
-    space::{DISK, MIRRORS},
-};
+use super::{Worker, space::Storage};
 use prometheus_client::{
     encoding::text::encode,
     metrics::{
@@ -116,7 +113,7 @@ impl<D: Disk> Worker<D> {
 
     fn lacks_room(&self) -> bool {
         self.space.are_mirrors_full()
-            || [DISK, MIRRORS].iter().any(|place| self.space.is_short_on(place))
+            || [Storage::Disk, Storage::Mirrors].into_iter().any(|it| self.space.is_short_on(it))
             || self.uploads.first_reason().is_some()
     }
 

@@ -18,7 +18,7 @@
 //!
 //! The other files join them. A request passes through `calls`, `admission`, `starting`, `ending`,
 //! `packing` and `replies`, in that order, and waits in `recording` before each step that the world
-//! can see.
+//! can see. The `Gate` says why a job may not take its next step.
 
 mod admin;
 mod admission;
@@ -31,6 +31,7 @@ mod compaction;
 mod effect;
 mod ending;
 mod fleet;
+mod gate;
 mod grants;
 mod history;
 mod left;

@@ -47,31 +47,6 @@ impl<D: Disk> Worker<D> {
         self.end_where(|pause| ends(pause) && !pause.is_after_gap())
     }
 
-    pub(super) fn pause_of(&self, task: &str) -> Option<&Pause> {
-        let after_gap = self.state.pauses.after_gap().filter(|_| self.requires_key(task));
-        self.state.pauses.covering(task).or(after_gap)
-    }
-
-    /// What a reagent waits for until the mirrors have shown that no copy of this worker spent it.
-    pub(super) fn awaited_proof(&self, task: &str) -> Option<String> {
-        self.requires_key(task).then(|| self.journal.awaited_proof())?
-    }
-
-    /// The pause that holds this job for its key, whatever its task.
-    pub(super) fn pause_of_key(&self, job: JobId) -> Option<&Pause> {
-        let has_key = || self.state.jobs[&job].key_scope.is_some();
-        self.state.pauses.after_gap().filter(|pause| pause.covers_every_key() && has_key())
-    }
-
-    /// What this job waits for, although others of its task may start.
-    pub(super) fn awaits_owner(&self, job: JobId) -> Option<String> {
-        self.awaits_force(job).or_else(|| self.pause_of_key(job).map(reason))
-    }
-
-    pub(super) fn is_held(&self, task: &str) -> bool {
-        self.pause_of(task).is_some() || self.awaited_proof(task).is_some()
-    }
-
     /// A key that the journal has lost would pass for a new one.
     pub(super) fn pause_if_gap(&mut self) -> Result {
         let Some(gap) = self.journal.gap() else { return Ok(()) };

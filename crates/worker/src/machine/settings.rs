@@ -144,14 +144,10 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    /// What a queued job waits for, if it would fail under an edit that nobody was warned of.
+    /// Why a queued job would fail, if that is under an edit that nobody was warned of.
     pub(super) fn awaits_force(&self, job: JobId) -> Option<String> {
         let unfit = || self.scheduler[&job].launch_under(&self.config.tasks, job).err();
-        let why = self.state.revision.is_unchecked.then(unfit)??;
-        Some(format!(
-            "the worker's owner to put its task back, or to fail the job with `sealrun worker \
-             reload --force`: {why}"
-        ))
+        self.state.revision.is_unchecked.then(unfit)?
     }
 
     fn misfit_warning(&self, config: &Config) -> Option<String> {

@@ -5,9 +5,9 @@
 //! Time passes between the steps, so each asks afresh what may have changed.
 
 use super::{
-    Effect, Mode, Result, Room, Worker,
+    Effect, Result, Room, Worker,
     ending::{REVOKED, unstarted},
-    fleet::BY_ORDER,
+    gate::Obstacle,
     scheduler::{Active, PendingStart, Stage, Unspent},
 };
 use crate::state::record::Record;
@@ -20,16 +20,14 @@ use sealrun_runner::{Finished, Tasks};
 use sealrun_storage::Disk;
 use std::{collections::HashSet, time::Duration};
 
-const FAULT: &str = "a fault to pass before its program can start";
-const UNCHECKED: &str = "most of the relay's mirrors to say that its key is still this worker's";
-
 impl<D: Disk> Worker<D> {
     /// The runner has given back these starts unused.
     pub fn handle_recalled(&mut self, mut starts: Vec<Unspent>) -> Result {
-        let all = self.is_halted()
+        let all = self.gate().of_owner().is_some()
             || !self.journal.can_commit(self.now)
             || !self.scheduler.gate.committed.is_empty();
-        for job in self.scheduler.withdrawable(|job| all || self.is_paused(job)) {
+        let must_wait = |job: &Active| all || self.gate().of_instrument(job.task()).is_some();
+        for job in self.scheduler.withdrawable(must_wait) {
             if let Stage::Starting(start) = self.set_stage(job, Stage::Queued) {
                 starts.push(start.withdraw());
             }
@@ -43,7 +41,7 @@ impl<D: Disk> Worker<D> {
         let Some(active) = self.scheduler.get_mut(&job).filter(|it| it.is_launched()) else {
             return;
         };
-        active.waiting = why.map(|why| format!("{FAULT}: {why}"));
+        active.waiting = why.map(Obstacle::StartFault);
         if active.waiting.is_some() && !self.may_start(job) {
             self.narrow();
         }
@@ -82,13 +80,10 @@ impl<D: Disk> Worker<D> {
     }
 
     fn give_slots(&mut self, room: &mut Option<Room>) -> Result {
-        while let Some(job) = self.next_to_start() {
-            let found = match self.is_recheck_overdue(job) {
-                true => Err(UNCHECKED.into()),
-                false => self.find_room(job, room),
-            };
-            if let Err(reason) = found {
-                self.space.note_shortage(self.scheduler[&job].task(), reason);
+        while let Some(job) = self.gate().next_for_slot() {
+            let claims = self.gate().of_claims(job);
+            if let Some(obstacle) = claims.or_else(|| self.find_room(job, room).err()) {
+                self.space.note_shortage(self.scheduler[&job].task(), obstacle);
                 continue;
             }
             let ahead = self.scheduler.take_turn(job);
@@ -113,76 +108,48 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    fn next_to_start(&self) -> Option<JobId> {
-        let may_start = !self.is_halted()
-            && self.scheduler.wants_to_start(self.commits.times(), self.now.tick)
-            && self.may_record_starts();
-        let is_free = |task: &str| self.space.shortage_of(task).is_none() && !self.is_held(task);
-        let (tasks, window_left) = (&self.config.tasks, self.commits.window_left());
-        let fits = |job| self.awaits_owner(job).is_none() && self.awaits_clocks(job).is_none();
-        may_start.then(|| self.scheduler.next(tasks, window_left, is_free, fits))?
-    }
-
-    /// On a full disk, a job would spend its reagent with nowhere to put the result. And a power
-    /// cut makes `interrupted` of any start that was recorded, even if it never committed.
-    fn may_record_starts(&self) -> bool {
-        !self.is_roster_stale()
-            && self.can_record()
-            && self.journal.can_commit(self.now)
-            && self.has_obeyed_left_cancels(0)
-    }
-
     /// Records the start of each job that may have it. Returns whether any gave up its slot.
     fn open_gate(&mut self) -> Result<bool> {
         let (mut unpacking, mut waiting, mut has_freed) = (HashSet::new(), HashSet::new(), false);
         for job in self.scheduler.staging() {
-            let active = &self.scheduler[&job];
-            if active.is_unpacking {
-                unpacking.insert(active.user().to_owned());
-                continue;
-            }
-            if !self.turn_away(job)? {
-                if !self.may_record_starts() || unpacking.contains(self.scheduler[&job].user()) {
-                    continue;
+            let user = self.scheduler[&job].user();
+            match self.gate().obstacle(job) {
+                Some(Obstacle::Unpacking) => _ = unpacking.insert(user.to_owned()),
+                Some(obstacle) => self.turn_away(job, obstacle)?,
+                None if unpacking.contains(user) => {}
+                None => {
+                    let is_rechecked = self.is_rechecked(job, self.now.tick)?;
+                    let user = self.scheduler[&job].user();
+                    if !is_rechecked || waiting.contains(user) {
+                        waiting.insert(user.to_owned());
+                        continue;
+                    }
+                    self.start(job)?;
                 }
-                let is_rechecked = self.is_rechecked(job, self.now.tick)?;
-                let user = self.scheduler[&job].user();
-                if !is_rechecked || waiting.contains(user) {
-                    waiting.insert(user.to_owned());
-                    continue;
-                }
-                self.start(job)?;
             }
             let stage = self.scheduler.get(&job).map(Active::stage);
-            has_freed |= !matches!(stage, Some(Stage::Starting(_)));
+            has_freed |= !matches!(stage, Some(Stage::Staging | Stage::Starting(_)));
         }
         Ok(has_freed)
     }
 
-    /// Returns whether the job has ended, or is to wait without a slot.
-    pub(super) fn turn_away(&mut self, job: JobId) -> Result<bool> {
-        let active = &self.scheduler[&job];
-        // An earlier release could confirm an order, and then forget it.
-        let ordered = self.is_cancelled_by_fleet(job).then_some(BY_ORDER);
-        if let Some(why) = active.cancelled.as_deref().or(ordered) {
-            self.end(job, unstarted(State::Cancelled, why))?;
-        } else if self.is_suspended(job) {
-            self.suspend(job)?;
-        } else if self.is_halted()
-            || self.is_paused(active)
-            || !self.is_allowed(active) && self.awaits_renewal(active.user())
-            || self.awaits_clocks(job).is_some()
-            || self.awaits_upload(active.task())
-            || self.is_recheck_overdue(job)
-            || self.scheduler.would_overtake(job)
-        {
-            self.set_stage(job, Stage::Queued);
-        } else if !self.is_allowed(active) {
-            self.end(job, unstarted(State::Cancelled, REVOKED))?;
-        } else {
-            return Ok(false);
+    /// Acts on what keeps a job's start from being recorded.
+    pub(super) fn turn_away(&mut self, job: JobId, obstacle: Obstacle) -> Result {
+        match obstacle {
+            Obstacle::Cancelled { note } => self.end(job, unstarted(State::Cancelled, &note))?,
+            Obstacle::Revoked => self.end(job, unstarted(State::Cancelled, REVOKED))?,
+            Obstacle::Suspended => self.suspend(job)?,
+            // No other job could use its slot.
+            Obstacle::Roster
+            | Obstacle::DiskFull
+            | Obstacle::FolderGone
+            | Obstacle::JournalFull
+            | Obstacle::Quorum
+            | Obstacle::Commit
+            | Obstacle::LeftCancels => {}
+            _ => _ = self.set_stage(job, Stage::Queued),
         }
-        Ok(true)
+        Ok(())
     }
 
     fn start(&mut self, job: JobId) -> Result {
@@ -220,21 +187,16 @@ impl<D: Disk> Worker<D> {
 
     /// Returns false if it must wait. The committed start may be one that was since taken back.
     fn launch(&mut self, job: JobId) -> Result<bool> {
-        let Some(Stage::Starting(start)) = self.scheduler.get(&job).map(Active::stage) else {
+        let Some(Stage::Starting(_)) = self.scheduler.get(&job).map(Active::stage) else {
             return Ok(true);
         };
-        let entry = start.committed_in(&self.journal);
-        let Some(entry) = entry.filter(|_| !self.grants_narrowed || self.may_start(job)) else {
-            return Ok(true);
-        };
-        // The replies that committed it may be the first to tell of a cancel that was left.
-        if !self.has_obeyed_left_cancels(entry)
-            || self.is_roster_stale()
-            || self.awaits_clocks(job).is_some()
-            || self.consumes(job) && self.is_paused(&self.scheduler[&job])
-            || !self.is_rechecked(job, Duration::ZERO)?
-        {
-            return Ok(false);
+        match self.gate().obstacle(job) {
+            Some(Obstacle::Commit) => return Ok(true),
+            // The review of the queue sees to these.
+            Some(Obstacle::Suspended | Obstacle::Revoked | Obstacle::Renewal) => return Ok(true),
+            Some(_) => return Ok(false),
+            None if !self.is_rechecked(job, Duration::ZERO)? => return Ok(false),
+            None => {}
         }
         if let Some(why) = self.veto(job)? {
             self.end(job, unstarted(State::Failed, &why))?;
@@ -254,13 +216,12 @@ impl<D: Disk> Worker<D> {
     }
 
     /// A fault that may pass has kept the job's inputs from being unpacked.
-    pub(super) fn retry_staging(&mut self, job: JobId, why: &str) -> Result {
+    pub(super) fn retry_staging(&mut self, job: JobId, obstacle: Obstacle) -> Result {
         let active = &self.scheduler[&job];
         if let Some(why) = &active.cancelled {
             return self.end(job, unstarted(State::Cancelled, why));
         }
-        let reason = format!("its inputs to be unpacked, which failed: {why}");
-        self.scheduler.block_until_recheck(active.task().into(), reason);
+        self.scheduler.block_until_recheck(active.task().into(), obstacle);
         self.reset_sources(job);
         self.set_stage(job, Stage::Queued);
         Ok(())
@@ -276,11 +237,8 @@ impl<D: Disk> Worker<D> {
             return Ok(false);
         }
         tracing::warn!(job = %finished.job, task, "the job stays queued: {why}");
-        let reason = match was_delayed {
-            true => format!("{FAULT}: {why}"),
-            false => format!("the worker's owner to mend its task: {why}"),
-        };
-        self.scheduler.back_off(task, reason, self.now.tick);
+        let obstacle = if was_delayed { Obstacle::StartFault } else { Obstacle::TaskBroken };
+        self.scheduler.back_off(task, obstacle(why.into()), self.now.tick);
         self.requeue(start).map(|()| true)
     }
 
@@ -320,13 +278,5 @@ impl<D: Disk> Worker<D> {
 
     pub(super) fn is_allowed(&self, job: &Active) -> bool {
         self.state.grant_named(job.user()).is_some_and(|grant| grant.allows(job.task()))
-    }
-
-    fn is_halted(&self) -> bool {
-        self.mode == Mode::Stopping || self.state.pauses.of_worker().is_some()
-    }
-
-    fn is_paused(&self, job: &Active) -> bool {
-        self.is_held(job.task())
     }
 }

@@ -4,7 +4,7 @@ use super::{
     Effect, Result, Worker,
     admission::Inputs,
     commits::Step,
-    space::{MIRRORS, Room, Spare, Upload, behind_inputs},
+    space::{Room, Spare, Storage, Upload, behind_inputs},
     waiting::unpacked,
 };
 use crate::blobs::Call;
@@ -23,7 +23,7 @@ impl<D: Disk> Worker<D> {
         let why = if is_taken { Wait::Inputs } else { Wait::Busy };
         self.sessions.send(session, WorkerMessage::NotNow(job, why));
         if let Some(reason) = self.uploads.reason_of(job) {
-            self.sessions.send(session, WorkerMessage::Waiting(job, reason.into()));
+            self.sessions.send(session, WorkerMessage::Waiting(job, reason.to_string()));
         }
     }
 
@@ -120,7 +120,8 @@ impl<D: Disk> Worker<D> {
                 next_start.max(if job.is_queued() { unpacked(job) } else { Room::default() });
             is_alone = false;
         }
-        let jobs_lack_mirrors = self.space.are_mirrors_full() || self.space.is_short_on(MIRRORS);
+        let jobs_lack_mirrors =
+            self.space.are_mirrors_full() || self.space.is_short_on(Storage::Mirrors);
         let spare = Spare { left, next_start, is_alone, jobs_lack_mirrors };
         self.uploads.schedule(spare, for_result, &mut self.effects);
     }

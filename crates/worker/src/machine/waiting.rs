@@ -1,11 +1,11 @@
-//! What jobs need before they start, and what they are waiting for.
+//! The room that jobs need before they start.
 
 use super::{
     Effect, Result, Worker,
     ending::unstarted,
-    pauses,
+    gate::Obstacle,
     scheduler::{Active, Stage},
-    space::{DISK, MIRRORS, Need, Promise, Room, sealed},
+    space::{Need, Promise, Room, Shortfall, Storage, sealed},
 };
 use crate::blobs::Call;
 use bytesize::ByteSize;
@@ -15,8 +15,6 @@ use sealrun_protocol::{
 };
 use sealrun_storage::Disk;
 
-const DISK_FULL: &str = "room on the worker's disk, which is full, for its output";
-const MIRRORS_FULL: &str = "room on the worker's mirrors for a result";
 /// Inputs may pass what they were promised by a few files' rounding.
 const ROUNDING_BYTES: u64 = 32 << 10;
 
@@ -62,24 +60,21 @@ impl<D: Disk> Worker<D> {
         &mut self,
         job: JobId,
         left: &mut Option<Room>,
-    ) -> std::result::Result<(), String> {
+    ) -> std::result::Result<(), Obstacle> {
         let name = self.scheduler[&job].task();
         let consumes = self.requires_key(name);
-        if self.awaits_upload(name) {
-            return Err(self.awaited_upload());
-        }
         // Until that result's size is known, so is not what the next one needs.
         if (consumes || !self.space.knows(name)) && self.scheduler.is_packing(name) {
-            return Err("the task's last result to be stored".into());
+            return Err(Obstacle::LastResult);
         }
         if consumes && self.packers.keys().any(|job| self.scheduler[job].waiting.is_some()) {
-            return Err("an earlier result to be stored".into());
+            return Err(Obstacle::EarlierResult);
         }
         if consumes
             && (self.space.are_mirrors_full()
                 || self.space.promised().mirrors > self.journal.blob_room())
         {
-            return Err("room on the worker's mirrors for an earlier result".into());
+            return Err(Obstacle::MirrorsForEarlierResult);
         }
         let Need { mut ample, mut least } = self.space.need(name, &self.config.tasks);
         // Its inputs hold room that a result is waiting for, and its own result can wait here too.
@@ -109,7 +104,7 @@ impl<D: Disk> Worker<D> {
     }
 
     /// For small things, which need no room of their own but must not take anybody's.
-    fn fits_beside_promises(&self, needed: Room) -> std::result::Result<(), String> {
+    fn fits_beside_promises(&self, needed: Room) -> std::result::Result<(), Shortfall> {
         if self.space.owed() == 0 {
             return Ok(());
         }
@@ -139,14 +134,17 @@ impl<D: Disk> Worker<D> {
         if !self.requires_key(active.task())
             && self.journal.capacity().is_ok_and(|disk| (1..bytes).contains(&disk.size))
         {
-            let why =
-                format!("its inputs take {} as files, more than all of {DISK}", ByteSize(bytes));
+            let why = format!(
+                "its inputs take {} as files, more than all of {}",
+                ByteSize(bytes),
+                Storage::Disk
+            );
             return self.end(job, unstarted(State::Failed, &why));
         }
         let more = Room::on_disk(bytes) - self.own_inputs_room(job);
         self.space.input_bytes.insert(job, bytes);
         if let Err(why) = self.room_left().take(more) {
-            return self.retry_staging(job, &format!("they need {why}"));
+            return self.retry_staging(job, Obstacle::RoomToUnpack(why));
         }
         self.space.set_promise(job, self.promise(job, &Stage::Staging));
         self.effects.push_back(Effect::Unpack(job, *inputs, None));
@@ -161,13 +159,15 @@ impl<D: Disk> Worker<D> {
     /// Nothing announces that room has come back.
     pub(super) fn recheck_room(&mut self) {
         self.recheck_applied();
-        if self.space.is_short_on(DISK) {
+        if self.space.is_short_on(Storage::Disk) {
             self.uploads.give_way(&mut self.effects);
         } else if self.uploads.has_parked() && self.is_disk_tight() {
             self.uploads.drop_parked(&mut self.effects);
         }
         self.space.input_bytes.retain(|job, _| self.scheduler.get(job).is_some());
-        if self.waiting().is_some_and(|reason| reason.contains(MIRRORS)) {
+        let first = self.gate().first_obstacle();
+        let first = first.as_ref().or(self.uploads.first_reason());
+        if first.is_some_and(|it| it.lacks_room_on(Storage::Mirrors)) {
             self.effects.push_back(Effect::Blobs(Call::FindStrays));
         }
         if self.space.is_short() || self.uploads.first_reason().is_some() {
@@ -175,38 +175,13 @@ impl<D: Disk> Worker<D> {
         }
     }
 
-    /// What holds a job up, unless that is only its turn or its task.
-    pub(super) fn waiting_for(&self, job: &JobId) -> Option<String> {
-        let active = self.scheduler.get(job)?;
-        match active.stage() {
-            Stage::Queued => self
-                .halt()
-                .or_else(|| self.misfit_ahead(Some(*job)))
-                .or_else(|| self.blocking(active.task())),
-            Stage::Awaiting => self.sources.waiting_for(job),
-            Stage::Launched if self.is_disk_used_up() => Some(DISK_FULL.into()),
-            Stage::Exited(_) if self.space.are_mirrors_full() => Some(MIRRORS_FULL.into()),
-            _ => None,
-        }
-        .or_else(|| active.waiting.clone())
-        .map(with_way_out)
-    }
-
-    /// The first thing that any job or upload is waiting for.
+    /// The first thing that any job or upload is waiting for, in words.
     pub(super) fn waiting(&self) -> Option<String> {
-        let is_storing = self.scheduler.storing() > 0;
-        let storing = || self.scheduler.jobs().find_map(|(_, active)| active.waiting.clone());
-        let queued = self.scheduler.queued_tasks().find_map(|task| self.blocking(task));
-        let upload = || self.uploads.first_reason();
-        let mirrors = self.space.are_mirrors_full().then(|| MIRRORS_FULL.into());
-        self.halt()
-            .or(mirrors)
-            .or_else(|| is_storing.then(storing)?)
-            .or(queued)
-            .or_else(|| self.misfit_ahead(None))
-            .or_else(upload)
-            .or_else(|| self.sources.obstacle())
-            .map(with_way_out)
+        match (self.gate().first_obstacle(), self.uploads.first_reason()) {
+            (Some(obstacle), _) => obstacle.explain(),
+            (None, Some(obstacle)) => Some(format!("an upload waits for {}", obstacle.explain()?)),
+            (None, None) => self.sources.obstacle()?.explain(),
+        }
     }
 
     /// Whether the disk could not hold an archive of this length, even with nothing else on it.
@@ -222,62 +197,14 @@ impl<D: Disk> Worker<D> {
 
     /// Whether a started job or the journal lacks room on the disk, or soon may.
     fn is_disk_tight(&mut self) -> bool {
-        let waits = |job| self.scheduler[job].waiting.as_ref().is_some_and(|it| it.contains(DISK));
-        self.packers.keys().any(waits)
+        let mut faults = self.packers.keys().filter_map(|job| self.scheduler[job].waiting.as_ref());
+        faults.any(|it| it.lacks_room_on(Storage::Disk))
             || (self.scheduler.has_launched() || !self.journal.has_room())
                 && self.room_left().disk == 0
     }
 
-    fn with_returning(&self, reason: String) -> String {
-        match ByteSize(self.space.returning) {
-            bytes if bytes.0 > 0 && reason.contains(DISK) => {
-                format!("{reason}, since {bytes} of results and inputs are to come back to it")
-            }
-            _ => reason,
-        }
-    }
-
-    fn is_disk_full(&self) -> bool {
-        !self.journal.has_room() && self.is_disk_used_up()
-    }
-
-    /// The runner then holds a task at its next write to a log, or at its end. If only inodes are
-    /// lacking, the journal still has room.
-    fn is_disk_used_up(&self) -> bool {
-        self.journal.capacity().is_ok_and(|disk| disk.free < 1 << 20)
-    }
-
-    /// What the front of this job's queue, or of any, waits for if only the owner can let it start.
-    fn misfit_ahead(&self, of: Option<JobId>) -> Option<String> {
-        let may_wait = self.state.revision.is_unchecked
-            || self.state.pauses.after_gap().is_some()
-            || self.has_expiring_grants();
-        let mut fronts = may_wait.then(|| self.scheduler.fronts(of))?;
-        fronts.find_map(|job| self.awaits_owner(job).or_else(|| self.awaits_clocks(job)))
-    }
-
-    /// What stops the starts of one task.
-    fn blocking(&self, task: &str) -> Option<String> {
-        let passing = self.scheduler.fault_of(task).or(self.space.shortage_of(task));
-        let held = self.pause_of(task).map(pauses::reason).or_else(|| self.awaited_proof(task));
-        held.or(passing.map(Into::into))
-    }
-
-    /// What stops every start.
-    fn halt(&self) -> Option<String> {
-        if let Some(pause) = self.state.pauses.of_worker() {
-            Some(pauses::reason(pause))
-        } else if self.is_roster_stale() {
-            Some("the fleet's roster, from most of the relay's mirrors".into())
-        } else if self.is_disk_full() {
-            Some("room on the worker's disk".into())
-        } else if self.journal.has_room() {
-            None
-        } else if self.journal.capacity().is_err() {
-            Some("the worker's folder, which was renamed or is out of reach".into())
-        } else {
-            Some("room for the worker's journal, on its disk or its mirrors".into())
-        }
+    fn with_returning(&self, shortfall: Shortfall) -> Obstacle {
+        Obstacle::Room(Shortfall { returning: self.space.returning, ..shortfall })
     }
 }
 
@@ -292,14 +219,6 @@ fn inline_inputs(active: &Active) -> Room {
 
 fn inline_room(inputs: Option<&Payload>) -> Room {
     Room::on_disk(inputs.filter(|it| it.blob().is_none()).map_or(0, Payload::size))
-}
-
-/// Output that is kept for the owner may be what fills the disk, and it never goes by itself.
-fn with_way_out(reason: String) -> String {
-    match reason.contains(DISK) {
-        true => format!("{reason}; `sealrun worker kept` shows its owner what can go"),
-        false => reason,
-    }
 }
 
 fn blob_len(payload: Option<&Payload>) -> u64 {

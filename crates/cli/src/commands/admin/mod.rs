@@ -254,7 +254,8 @@ async fn mirrors(args: Mirrors, format: Format) -> Result<()> {
             (ask(dir, Admin::Status).await?["journal"].take(), mirror.to_string());
         let is_known = |row: &Value| row["address"] == name;
         // A start may wait for a mirror that its own disk does not name.
-        let is_awaited = journal["waiting_for"].as_str().is_some_and(|why| why.contains(&name));
+        let is_awaited =
+            journal["unheard"].as_array().is_some_and(|all| all.contains(&json!(name)));
         ensure!(
             is_awaited
                 || journal["mirrors"].as_array().is_some_and(|rows| rows.iter().any(is_known)),

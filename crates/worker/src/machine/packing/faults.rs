@@ -6,7 +6,10 @@ use super::{
     state::Packing,
 };
 use crate::{
-    machine::{Effect, RECHECK, Result, Worker, admission::clip, commits::Step, scheduler::Stage},
+    machine::{
+        Effect, RECHECK, Result, Worker, admission::clip, commits::Step, gate::Obstacle,
+        scheduler::Stage,
+    },
     state::record::Record,
 };
 use sealrun_protocol::{
@@ -22,7 +25,7 @@ const MAX_CHANGES: u32 = 3;
 impl<D: Disk> Worker<D> {
     /// A user need not wait for a fault to pass. The output is then kept instead of delivered.
     pub(in crate::machine) fn cancel_packing(&mut self, job: JobId) -> Result {
-        if self.waiting_for(&job).is_none() {
+        if self.gate().obstacle(job).is_none() {
             return Ok(());
         }
         let packer = self.packer(job);
@@ -87,8 +90,8 @@ impl<D: Disk> Worker<D> {
 
     pub(super) fn note_fault(&mut self, job: JobId, error: &io::Error) {
         let why = match sealrun_storage::is_full(error) {
-            true => "room on the worker's disk to store its output".into(),
-            false => clip(format!("a fault to pass before its output can be stored: {error}")),
+            true => Obstacle::DiskForResult,
+            false => Obstacle::StoreFault(clip(error.to_string())),
         };
         let active = self.scheduler.job_mut(job);
         if active.waiting.replace(why).is_none() {

@@ -26,7 +26,9 @@ pub(super) use notes::{OVERSIZE, remark};
 pub use sealing::{SEALING_BYTES, Sealed};
 pub use state::Packer;
 
-use super::{Effect, Result, Worker, commits::Step, scheduler::Stage, space::sealed};
+use super::{
+    Effect, Result, Worker, commits::Step, gate::Obstacle, scheduler::Stage, space::sealed,
+};
 use crate::{
     blobs::{Call, LARGE_BYTES, Purpose, Survey},
     state::record::Record,
@@ -47,9 +49,6 @@ use sealrun_runner::Output;
 use sealrun_storage::Disk;
 use state::Packing;
 use std::mem;
-
-const ELSEWHERE: &str = "a silent mirror, or a disk that cannot be read, which may have the only \
-    copy of its result. `worker mirrors --declare-dead` gives up on a mirror";
 
 /// Proof that a blob is synced on a majority of the mirrors.
 #[derive(Clone, Debug)]
@@ -339,7 +338,7 @@ impl<D: Disk> Worker<D> {
             return self.restore(job);
         }
         packer.incomplete = Some(blob);
-        self.scheduler.job_mut(job).waiting = Some(ELSEWHERE.into());
+        self.scheduler.job_mut(job).waiting = Some(Obstacle::ResultElsewhere);
         self.mirror(job);
     }
 

@@ -1,6 +1,7 @@
 //! Tasks whose jobs stay queued until a fault has passed.
 
 use super::Scheduler;
+use crate::machine::gate::Obstacle;
 use std::{collections::BTreeMap, time::Duration};
 
 /// The backoff before a task that could not start is tried again. Each try is a recorded start.
@@ -10,27 +11,27 @@ const LONGEST_DELAY: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub struct Faults {
     /// What each task waits for, until the next recheck.
-    reasons: BTreeMap<String, String>,
+    reasons: BTreeMap<String, Obstacle>,
     unstartable: BTreeMap<String, Unstartable>,
 }
 
 /// A task whose program could not start.
 struct Unstartable {
-    reason: String,
+    reason: Obstacle,
     delay: Duration,
     until: Duration,
 }
 
 impl Scheduler {
-    pub fn fault_of(&self, task: &str) -> Option<&str> {
-        self.faults.reasons.get(task).map(String::as_str)
+    pub fn fault_of(&self, task: &str) -> Option<&Obstacle> {
+        self.faults.reasons.get(task)
     }
 
-    pub fn block_until_recheck(&mut self, task: String, reason: String) {
+    pub fn block_until_recheck(&mut self, task: String, reason: Obstacle) {
         self.faults.reasons.insert(task, reason);
     }
 
-    pub fn back_off(&mut self, task: String, reason: String, tick: Duration) {
+    pub fn back_off(&mut self, task: String, reason: Obstacle, tick: Duration) {
         let last = self.faults.unstartable.get(&task);
         let delay = last.map_or(FIRST_DELAY, |last| (2 * last.delay).min(LONGEST_DELAY));
         self.faults.unstartable.insert(task, Unstartable { reason, delay, until: tick + delay });

@@ -1,7 +1,7 @@
 //! A job that has a receipt and no outcome yet.
 
 use super::{permit::PendingStart, queue::Place};
-use crate::machine::Promise;
+use crate::machine::{Promise, gate::Obstacle};
 use sealrun_protocol::{
     BlobId, Hash, JobId,
     job::{Outcome, Params, Payload, Request},
@@ -40,7 +40,7 @@ pub struct Active {
     /// Any pause that its interruption calls for has begun.
     pub was_interrupted: bool,
     /// The fault that keeps it from being spawned or its output from being stored, while that lasts.
-    pub waiting: Option<String>,
+    pub waiting: Option<Obstacle>,
 }
 
 pub enum Stage {

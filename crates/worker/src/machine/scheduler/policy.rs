@@ -68,7 +68,8 @@ impl Scheduler {
     /// The first queued job of each user and task, or only of this job's.
     pub fn fronts(&self, like: Option<JobId>) -> impl Iterator<Item = JobId> {
         let like = like.map(|job| &self.jobs[&job]);
-        let users = self.queue.users().filter(move |user| like.is_none_or(|it| it.user() == *user));
+        let all = self.queue.users().take_while(move |_| like.is_none());
+        let users = all.chain(like.map(Active::user));
         let fronts = users.flat_map(|user| self.queue.first_of_each_task(user));
         fronts.filter(move |job| like.is_none_or(|it| it.task() == self.jobs[job].task()))
     }

@@ -1,6 +1,6 @@
 //! Asks other workers for outcomes, through a client's own state machine.
 
-use sealrun_client::core::{Core, Record};
+use sealrun_client::core::{Core, Delay, Record};
 use sealrun_protocol::{
     Address, Identity, JobId, KeyProof, Now, Rng,
     job::Statement,
@@ -76,7 +76,10 @@ impl Asker {
 
     /// What the source's worker says that its answer waits for.
     pub fn obstacle(&self, slot: Slot) -> Option<&str> {
-        self.core.as_ref()?.book().job(ticket(slot))?.waiting.as_ref()?.strip_prefix("waiting for ")
+        match self.core.as_ref()?.book().job(ticket(slot))?.waiting.as_ref()? {
+            Delay::Obstacle(what) => Some(what),
+            Delay::KeyTaken(_) => None,
+        }
     }
 
     /// Whether the relay's last word was that this worker is not there.

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{
     blobs::{Borrow, Call, Extent},
-    machine::{Effect, Result, Worker, space::Room},
+    machine::{Effect, Result, Worker, gate::Obstacle, space::Room},
 };
 use sealrun_protocol::{BlobId, JobId};
 use sealrun_storage::Disk;
@@ -57,7 +57,7 @@ impl<D: Disk> Worker<D> {
             }
             Ok(None) => {
                 self.sources.at(slot).stage = Reach::Succeeded;
-                self.sources.stuck.insert(slot.0, "the listing of its source's result".into());
+                self.sources.stuck.insert(slot.0, Obstacle::SourceListing);
             }
             Err(why) => self.fail_for(slot, &why)?,
         }
@@ -122,7 +122,7 @@ impl<D: Disk> Worker<D> {
         }
         let Err(why) = found else { return true };
         self.sources.jobs.entry(job).and_modify(|it| it.room = None);
-        self.sources.stuck.insert(job, why);
+        self.sources.stuck.insert(job, Obstacle::Room(why));
         // Some of that room may be taken by these very pieces.
         for index in 0..self.sources.wanted(&job).count() {
             self.borrow_pieces((job, index), Pieces::new());

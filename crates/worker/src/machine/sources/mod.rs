@@ -18,6 +18,7 @@ mod turns;
 
 use super::{
     admission::clip,
+    gate::Obstacle,
     space::{Room, sealed},
 };
 use asker::{Asker, Slot};
@@ -47,7 +48,7 @@ pub struct Sources {
     local: BTreeSet<(JobId, JobId)>,
     /// Jobs that may be able to go on, now and at the next recheck.
     due: BTreeSet<JobId>,
-    stuck: BTreeMap<JobId, String>,
+    stuck: BTreeMap<JobId, Obstacle>,
 }
 
 struct Borrower {
@@ -130,22 +131,22 @@ impl Sources {
     }
 
     /// What any job lacks that its sources cannot give.
-    pub fn obstacle(&self) -> Option<String> {
-        self.stuck.values().next().cloned()
+    pub fn obstacle(&self) -> Option<&Obstacle> {
+        self.stuck.values().next()
     }
 
-    pub fn waiting_for(&self, job: &JobId) -> Option<String> {
+    pub fn obstacle_of(&self, job: &JobId) -> Option<Obstacle> {
         let unended = self.wanted(job).position(|it| !it.has_succeeded());
         let index = unended.or_else(|| self.wanted(job).position(|it| !it.is_ready()))?;
         let Source { worker, job: source, permit, .. } = self.jobs[job].wanted[index].source;
         Some(match self.stuck.get(job) {
             Some(why) => why.clone(),
-            None if permit.is_some() && self.asker.is_absent(worker) => {
-                format!("the worker of job {source:.12}, which is off")
+            None if permit.is_some() && self.asker.is_absent(worker) => Obstacle::SourceOff(source),
+            None if unended.is_none() => Obstacle::SourceFiles(source),
+            None if let Some(why) = self.asker.obstacle((*job, index)) => {
+                Obstacle::SourceHeld(clip(why.into()))
             }
-            None if unended.is_none() => format!("the files of job {source:.12}"),
-            None if let Some(why) = self.asker.obstacle((*job, index)) => clip(why.into()),
-            None => format!("job {source:.12} to end"),
+            None => Obstacle::SourceUnfinished(source),
         })
     }
 

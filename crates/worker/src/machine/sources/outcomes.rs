@@ -91,7 +91,9 @@ impl<D: Disk> Worker<D> {
         // Whoever releases it may have the right again.
         let index = self.sources.wanted(&job).position(is_withdrawn);
         match index {
-            Some(_) if !self.may_start(job) => _ = self.turn_away(job)?,
+            Some(_) if let Some(obstacle) = self.gate().of_right(job) => {
+                self.turn_away(job, obstacle)?
+            }
             Some(index) => self.fail_for((job, index), UNREADABLE)?,
             None => {}
         }

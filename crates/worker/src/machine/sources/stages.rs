@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{
     blobs::Call,
-    machine::{Effect, Result, Worker, scheduler::Stage, space::DISK},
+    machine::{Effect, Result, Worker, gate::Obstacle, scheduler::Stage},
 };
 use bytesize::ByteSize;
 use sealrun_protocol::JobId;
@@ -68,8 +68,8 @@ impl<D: Disk> Worker<D> {
     /// Takes every step that an awaiting job can.
     fn gather(&mut self, job: JobId) -> Result {
         // The review of the queue is about to suspend or cancel it.
-        if !self.may_start(job) {
-            self.sources.stuck.insert(job, "its user's grant".into());
+        if let Some(obstacle) = self.gate().of_grant(job) {
+            self.sources.stuck.insert(job, obstacle);
             return Ok(());
         }
         let sits_out = self.sources.jobs[&job].oversize.is_some_and(|it| self.sit_out(job, it));
@@ -117,8 +117,7 @@ impl<D: Disk> Worker<D> {
             if before.is_none() {
                 self.release_sources(job);
             }
-            let why = format!("room on {DISK}: it needs {}, more than all of it", ByteSize(bytes));
-            self.sources.stuck.insert(job, why);
+            self.sources.stuck.insert(job, Obstacle::DiskTooSmall(ByteSize(bytes)));
         }
         oversize.is_some()
     }

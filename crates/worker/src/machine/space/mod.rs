@@ -9,10 +9,10 @@ mod uploads;
 mod written;
 
 pub use estimate::Need;
-pub use room::{DISK, MIRRORS, Promise, Room, sealed};
+pub use room::{Promise, Room, Shortfall, Storage, sealed};
 pub use uploads::{Spare, Upload, Uploads, behind_inputs};
 
-use super::{entry_for, packing::SEALING_BYTES};
+use super::{entry_for, gate::Obstacle, packing::SEALING_BYTES};
 use estimate::{Recent, Share};
 use sealrun_protocol::{Address, JobId, limits::MAX_INLINE_BYTES};
 use sealrun_runner::Tasks;
@@ -39,7 +39,7 @@ pub struct Space {
     /// What the inputs of some jobs have turned out to take as files.
     pub input_bytes: HashMap<JobId, u64>,
     /// What the next job of each task lacks.
-    shortages: BTreeMap<String, String>,
+    shortages: BTreeMap<String, Obstacle>,
     /// Recorded in a row while the journal was short of space.
     aliases_while_short: usize,
     /// A result is waiting for room on the mirrors.
@@ -157,7 +157,7 @@ impl Space {
         self.mirrors_full
     }
 
-    pub fn note_shortage(&mut self, task: &str, reason: String) {
+    pub fn note_shortage(&mut self, task: &str, reason: Obstacle) {
         self.shortages.insert(task.into(), reason);
     }
 
@@ -165,16 +165,15 @@ impl Space {
         self.shortages.clear();
     }
 
-    pub fn shortage_of(&self, task: &str) -> Option<&str> {
-        self.shortages.get(task).map(String::as_str)
+    pub fn shortage_of(&self, task: &str) -> Option<&Obstacle> {
+        self.shortages.get(task)
     }
 
     pub fn is_short(&self) -> bool {
         !self.shortages.is_empty()
     }
 
-    /// `place` is [`DISK`] or [`MIRRORS`].
-    pub fn is_short_on(&self, place: &str) -> bool {
-        self.shortages.values().any(|reason| reason.contains(place))
+    pub fn is_short_on(&self, storage: Storage) -> bool {
+        self.shortages.values().any(|reason| reason.lacks_room_on(storage))
     }
 }

@@ -2,10 +2,27 @@
 
 use bytesize::ByteSize;
 use minicbor::{Decode, Encode};
-use std::ops::{Add, Sub};
+use std::{
+    fmt,
+    ops::{Add, Sub},
+};
 
-pub const DISK: &str = "the worker's disk";
-pub const MIRRORS: &str = "the worker's mirrors";
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Storage {
+    Disk,
+    Mirrors,
+}
+
+/// Room that is lacking, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Shortfall {
+    pub on: Storage,
+    pub needed: u64,
+    /// Free, and not promised.
+    pub left: u64,
+    /// Results and inputs that are still to come back to the disk.
+    pub returning: u64,
+}
 
 /// Bytes on the worker's disk, and on a majority of its mirrors.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -49,17 +66,36 @@ impl Room {
     }
 
     /// Takes `needed` out of this, or says what is lacking.
-    pub fn take(&mut self, needed: Self) -> Result<(), String> {
-        let (place, needed_there, left) = if needed.disk > self.disk {
-            (DISK, needed.disk, self.disk)
+    pub fn take(&mut self, needed: Self) -> Result<(), Shortfall> {
+        let (on, needed, left) = if needed.disk > self.disk {
+            (Storage::Disk, needed.disk, self.disk)
         } else if needed.mirrors > self.mirrors {
-            (MIRRORS, needed.mirrors, self.mirrors)
+            (Storage::Mirrors, needed.mirrors, self.mirrors)
         } else {
             *self = *self - needed;
             return Ok(());
         };
-        let [needed, left] = [needed_there, left].map(ByteSize);
-        Err(format!("room on {place}: it needs {needed}, and {left} is free and not promised"))
+        Err(Shortfall { on, needed, left, returning: 0 })
+    }
+}
+
+impl fmt::Display for Storage {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Self::Disk => "the worker's disk",
+            Self::Mirrors => "the worker's mirrors",
+        })
+    }
+}
+
+impl fmt::Display for Shortfall {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let [needed, left, returning] = [self.needed, self.left, self.returning].map(ByteSize);
+        write!(f, "room on {}: it needs {needed}, and {left} is free and not promised", self.on)?;
+        if self.on == Storage::Disk && self.returning > 0 {
+            write!(f, ", since {returning} of results and inputs are to come back to it")?;
+        }
+        Ok(())
     }
 }
 

@@ -3,9 +3,9 @@
 //! An upload runs only while it fits in the room that accepted jobs leave. Its bytes outlive its
 //! request: they are parked, for a later request to name again, until their room is needed.
 
-use super::{MIRRORS, Room, sealed};
+use super::{Room, sealed};
 use crate::blobs::Call;
-use crate::machine::{Effect, sessions::Caller};
+use crate::machine::{Effect, gate::Obstacle, sessions::Caller};
 use sealrun_protocol::{
     BlobId, JobId,
     job::{Blob, VerifiedRequest},
@@ -53,7 +53,7 @@ struct Open {
     /// The mirrors have turned it away since it began to run.
     refused: bool,
     /// Why it is not running, or gets no further.
-    reason: Option<String>,
+    reason: Option<Obstacle>,
     heard_at: Duration,
 }
 
@@ -79,9 +79,8 @@ impl Uploads {
         self.open.is_empty()
     }
 
-    pub fn first_reason(&self) -> Option<String> {
-        let reason = self.open.iter().find_map(|open| open.reason.as_ref())?;
-        Some(format!("an upload waits for {reason}"))
+    pub fn first_reason(&self) -> Option<&Obstacle> {
+        self.open.iter().find_map(|open| open.reason.as_ref())
     }
 
     /// The request has been decided, and its job takes over the blob.
@@ -131,8 +130,8 @@ impl Uploads {
         Some(&self.open.iter().find(|open| open.job == job)?.upload)
     }
 
-    pub fn reason_of(&self, job: JobId) -> Option<&str> {
-        self.open.iter().find(|open| open.job == job)?.reason.as_deref()
+    pub fn reason_of(&self, job: JobId) -> Option<&Obstacle> {
+        self.open.iter().find(|open| open.job == job)?.reason.as_ref()
     }
 
     /// Whether another request that is still valid names this blob.
@@ -251,7 +250,7 @@ impl Uploads {
             if *running && !*refused && !jobs_lack_mirrors {
                 needed.mirrors = 0;
             }
-            *reason = { left }.take(needed).err();
+            *reason = { left }.take(needed).err().map(Obstacle::Room);
             if reason.is_none() {
                 (left, next_start, is_alone) = (left - own, with_it, false);
             } else {
@@ -266,7 +265,7 @@ impl Uploads {
             *is_stored &= *running;
             *refused &= *running;
             if *refused {
-                *reason = Some(format!("room on {MIRRORS}, which have turned its inputs away"));
+                *reason = Some(Obstacle::MirrorsForInputs);
             }
         }
         if reclaim {

@@ -1,0 +1,223 @@
+//! Why a job may not take its next step.
+//!
+//! The gate only reads. `starting` acts on its answer and `status` prints it, so a new condition
+//! needs a variant of [`Obstacle`] and a line here. Slots and turns are the scheduler's.
+
+mod obstacle;
+
+pub use obstacle::Obstacle;
+
+use super::{
+    Mode, Worker,
+    fleet::BY_ORDER,
+    scheduler::{PendingStart, Stage},
+};
+use sealrun_protocol::JobId;
+use sealrun_storage::Disk;
+
+pub struct Gate<'a, D: Disk> {
+    worker: &'a Worker<D>,
+}
+
+impl<D: Disk> Worker<D> {
+    pub(super) fn gate(&self) -> Gate<'_, D> {
+        Gate { worker: self }
+    }
+}
+
+impl<D: Disk> Gate<'_, D> {
+    /// What keeps an unfinished job in its stage.
+    pub fn obstacle(&self, job: JobId) -> Option<Obstacle> {
+        let Worker { scheduler, sources, space, .. } = self.worker;
+        let active = scheduler.get(&job)?;
+        match active.stage() {
+            Stage::Suspended => Some(Obstacle::Suspended),
+            Stage::Awaiting => sources.obstacle_of(&job),
+            Stage::Queued => self.before_slot(job),
+            Stage::Staging if active.is_unpacking => Some(Obstacle::Unpacking),
+            Stage::Staging => self.before_start(job),
+            Stage::Starting(start) => self.before_launch(job, start),
+            Stage::Launched if self.is_disk_used_up() => Some(Obstacle::DiskForOutput),
+            Stage::Exited(_) if space.are_mirrors_full() => Some(Obstacle::MirrorsForResult),
+            Stage::Launched | Stage::Packing(_) | Stage::Exited(_) => active.waiting.clone(),
+        }
+    }
+
+    /// The first lasting obstacle of any job, for the worker's own status.
+    pub fn first_obstacle(&self) -> Option<Obstacle> {
+        let Worker { scheduler, space, .. } = self.worker;
+        let storing = || scheduler.jobs().find_map(|(_, active)| active.waiting.clone());
+        self.of_worker()
+            .or_else(|| space.are_mirrors_full().then_some(Obstacle::MirrorsForResult))
+            .or_else(|| (scheduler.storing() > 0).then(storing)?)
+            .or_else(|| scheduler.queued_tasks().find_map(|task| self.of_task(task)))
+            .or_else(|| self.of_fronts(None))
+    }
+
+    /// The queued job whose turn it is, among those with no obstacle. This asks what
+    /// [`Self::before_slot`] does, but only once for what many jobs share.
+    pub fn next_for_slot(&self) -> Option<JobId> {
+        let Worker { scheduler, commits, config, now, .. } = self.worker;
+        if !scheduler.wants_to_start(commits.times(), now.tick)
+            || self.of_owner().or_else(|| self.of_journal()).is_some()
+        {
+            return None;
+        }
+        let is_free = |task: &str| self.of_task(task).is_none();
+        let fits = |job| self.of_queued(job).is_none();
+        scheduler.next(&config.tasks, commits.window_left(), is_free, fits)
+    }
+
+    /// Lasting reasons come before passing ones, which would hide them.
+    fn before_slot(&self, job: JobId) -> Option<Obstacle> {
+        self.of_worker()
+            .or_else(|| self.of_fronts(Some(job)))
+            .or_else(|| self.of_task(self.worker.scheduler[&job].task()))
+            .or_else(|| self.of_owner())
+            .or_else(|| self.of_journal())
+    }
+
+    /// Before its start is recorded.
+    fn before_start(&self, job: JobId) -> Option<Obstacle> {
+        let scheduler = &self.worker.scheduler;
+        self.of_right(job)
+            .or_else(|| self.of_owner())
+            .or_else(|| self.of_instrument(scheduler[&job].task()))
+            .or_else(|| self.of_clocks(job))
+            .or_else(|| self.of_claims(job))
+            .or_else(|| scheduler.would_overtake(job).then_some(Obstacle::EarlierJob))
+            .or_else(|| self.of_journal())
+    }
+
+    fn before_launch(&self, job: JobId, start: &PendingStart) -> Option<Obstacle> {
+        let worker = self.worker;
+        let Some(entry) = start.committed_in(&worker.journal) else {
+            return Some(Obstacle::Commit);
+        };
+        let grant = worker.grants_narrowed.then(|| self.of_grant(job)).flatten();
+        let instrument = || self.of_instrument(worker.scheduler[&job].task());
+        grant
+            .or_else(|| self.of_roster())
+            .or_else(|| self.of_clocks(job))
+            .or_else(|| worker.consumes(job).then(instrument)?)
+            // The replies that committed it may be the first to tell of a cancel that was left.
+            .or_else(|| self.of_left_cancels(entry))
+    }
+
+    /// Whether it is still wanted and allowed.
+    pub fn of_right(&self, job: JobId) -> Option<Obstacle> {
+        // An earlier release could confirm an order, and then forget it.
+        let ordered = || self.worker.is_cancelled_by_fleet(job).then(|| BY_ORDER.into());
+        let note = self.worker.scheduler[&job].cancelled.clone().or_else(ordered);
+        note.map(|note| Obstacle::Cancelled { note }).or_else(|| self.of_grant(job))
+    }
+
+    pub fn of_grant(&self, job: JobId) -> Option<Obstacle> {
+        let active = &self.worker.scheduler[&job];
+        if self.worker.is_suspended(job) {
+            Some(Obstacle::Suspended)
+        } else if self.worker.is_allowed(active) {
+            None
+        } else if self.worker.awaits_renewal(active.user()) {
+            Some(Obstacle::Renewal)
+        } else {
+            Some(Obstacle::Revoked)
+        }
+    }
+
+    pub fn of_claims(&self, job: JobId) -> Option<Obstacle> {
+        let worker = self.worker;
+        if worker.is_recheck_overdue(job) {
+            let what = "most of the relay's mirrors to say that its key is still this worker's";
+            return Some(Obstacle::Claims(what.into()));
+        }
+        let awaits_upload = worker.awaits_upload(worker.scheduler[&job].task());
+        awaits_upload.then(|| Obstacle::Claims(worker.awaited_upload()))
+    }
+
+    /// The owner has said that nothing is to start.
+    pub fn of_owner(&self) -> Option<Obstacle> {
+        let stopping = (self.worker.mode == Mode::Stopping).then_some(Obstacle::Stopping);
+        self.worker.state.pauses.of_worker().map(Obstacle::paused).or(stopping)
+    }
+
+    /// Why it is not safe to run this task.
+    pub fn of_instrument(&self, task: &str) -> Option<Obstacle> {
+        let Worker { state, journal, .. } = self.worker;
+        let of_reagents = || {
+            let gap = state.pauses.after_gap().map(Obstacle::paused);
+            gap.or_else(|| journal.awaited_proof().map(Obstacle::Proof))
+        };
+        let pause = state.pauses.covering(task).map(Obstacle::paused);
+        pause.or_else(|| self.worker.requires_key(task).then(of_reagents)?)
+    }
+
+    /// What stops every start, and may last.
+    fn of_worker(&self) -> Option<Obstacle> {
+        let pause = self.worker.state.pauses.of_worker().map(Obstacle::paused);
+        pause.or_else(|| self.of_roster()).or_else(|| self.of_journal_room())
+    }
+
+    /// On a full disk, a job would spend its reagent with nowhere to put the result. And a power
+    /// cut makes `interrupted` of any start that was recorded, even if it never committed.
+    fn of_journal(&self) -> Option<Obstacle> {
+        let Worker { journal, commits, now, .. } = self.worker;
+        self.of_roster()
+            .or_else(|| self.of_journal_room())
+            .or_else(|| (!journal.can_commit(*now)).then_some(Obstacle::Quorum))
+            .or_else(|| commits.is_backed_up().then_some(Obstacle::Commit))
+            .or_else(|| self.of_left_cancels(0))
+    }
+
+    fn of_journal_room(&self) -> Option<Obstacle> {
+        if self.worker.journal.has_room() {
+            None
+        } else if self.is_disk_used_up() {
+            Some(Obstacle::DiskFull)
+        } else if self.worker.journal.capacity().is_err() {
+            Some(Obstacle::FolderGone)
+        } else {
+            Some(Obstacle::JournalFull)
+        }
+    }
+
+    fn of_roster(&self) -> Option<Obstacle> {
+        self.worker.is_roster_stale().then_some(Obstacle::Roster)
+    }
+
+    fn of_left_cancels(&self, entry: u64) -> Option<Obstacle> {
+        (!self.worker.has_obeyed_left_cancels(entry)).then_some(Obstacle::LeftCancels)
+    }
+
+    /// What keeps all of a task's jobs in the queue.
+    fn of_task(&self, task: &str) -> Option<Obstacle> {
+        let Worker { scheduler, space, .. } = self.worker;
+        let passing = || scheduler.fault_of(task).or(space.shortage_of(task)).cloned();
+        self.of_instrument(task).or_else(passing)
+    }
+
+    /// What holds the front of this job's queue, or of any, and so the jobs behind it.
+    fn of_fronts(&self, of: Option<JobId>) -> Option<Obstacle> {
+        self.worker.scheduler.fronts(of).find_map(|job| self.of_queued(job))
+    }
+
+    /// What keeps one job in the queue, although others of its task may start.
+    fn of_queued(&self, job: JobId) -> Option<Obstacle> {
+        let state = &self.worker.state;
+        let has_key = || state.jobs[&job].key_scope.is_some();
+        let pause = state.pauses.after_gap().filter(|it| it.covers_every_key() && has_key());
+        let changed = self.worker.awaits_force(job).map(Obstacle::TaskChanged);
+        changed.or_else(|| pause.map(Obstacle::paused)).or_else(|| self.of_clocks(job))
+    }
+
+    fn of_clocks(&self, job: JobId) -> Option<Obstacle> {
+        let active = self.worker.has_expiring_grants().then(|| &self.worker.scheduler[&job])?;
+        self.worker.is_grant_in_doubt(active.user(), active.task()).then_some(Obstacle::Clocks)
+    }
+
+    /// The runner then holds a task at its next write to a log, or at its end. If only inodes are
+    /// lacking, the journal still has room.
+    fn is_disk_used_up(&self) -> bool {
+        self.worker.journal.capacity().is_ok_and(|disk| disk.free < 1 << 20)
+    }
+}
