@@ -7,10 +7,12 @@ use std::convert::Infallible;
 
 /// Names the formats and the one cipher suite together.
 pub const VERSION: u8 = 1;
+/// Takes its place before a request. Releases that would ignore an unknown field there reject it.
+pub const REQUEST_VERSION: u8 = 5;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
-    #[error("format version {0} is not supported; this program reads version {VERSION}")]
+    #[error("format version {0} is not supported by this program")]
     Version(u8),
     #[error("malformed data: {0}")]
     Malformed(String),
@@ -53,7 +55,7 @@ pub fn decode_prefix<'b, T: Decode<'b, ()>>(bytes: &'b [u8]) -> Result<(T, &'b [
 /// Checks the version byte and returns what follows it.
 pub fn versioned(bytes: &[u8]) -> Result<&[u8], DecodeError> {
     match bytes {
-        [VERSION, body @ ..] => Ok(body),
+        [VERSION | REQUEST_VERSION, body @ ..] => Ok(body),
         [version, ..] => Err(DecodeError::Version(*version)),
         [] => Err(DecodeError::Malformed("empty".into())),
     }

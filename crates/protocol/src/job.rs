@@ -321,6 +321,13 @@ impl Outcome {
 }
 
 impl Request {
+    /// The bytes to sign.
+    pub fn body(&self) -> Vec<u8> {
+        let mut body = codec::encode(self);
+        body[0] = codec::REQUEST_VERSION;
+        body
+    }
+
     pub fn id(signed: &Signed) -> JobId {
         Self::id_of(&signed.body)
     }

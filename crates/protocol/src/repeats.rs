@@ -82,7 +82,7 @@ fn next_id(decoder: &mut Decoder) -> Result<Range<usize>, minicbor::decode::Erro
             Type::Bytes => match decoder.bytes()? {
                 id if ID_BYTES.contains(&id.len()) => return Ok(start..decoder.position()),
                 // The body of a signed object is a message too.
-                body @ [codec::VERSION, ..] if is_body => {
+                body @ [codec::VERSION | codec::REQUEST_VERSION, ..] if is_body => {
                     decoder.set_position(decoder.position() - body.len());
                 }
                 _ => {}

@@ -94,8 +94,8 @@ fn make() -> Value {
         sources: None,
     };
     let sign = |by, label, body| codec::encode(&Signed::batch(by, label, vec![body])[0]);
-    let request = |by, request: &Request| sign(by, Label::Request, codec::encode(request));
-    let bodies = (6..9).map(|n| codec::encode(&Request { nonce: [n; 16], ..base.clone() }));
+    let request = |by, request: &Request| sign(by, Label::Request, request.body());
+    let bodies = (6..9).map(|n| Request { nonce: [n; 16], ..base.clone() }.body());
     let batch = Signed::batch(&user, Label::Request, bodies.collect());
     let (good, job) = (codec::encode(&batch[0]), Request::id(&batch[0]));
     let spliced =
@@ -128,6 +128,7 @@ fn make() -> Value {
     let cases = [
         ("request", "alone", "ok", request(&user, &base)),
         ("request", "first of three", "ok", good.clone()),
+        ("request", "version 1", "ok", sign(&user, Label::Request, codec::encode(&base))),
         ("request", "truncated", "malformed", good[..good.len() - 1].to_vec()),
         ("request", "trailing byte", "malformed", [&good[..], &[0]].concat()),
         ("request", "another body's path", "bad signature", spliced(&batch)),

@@ -22,7 +22,7 @@ from . import wire
 from .session import Identity
 
 CHALLENGE, LOGIN, WELCOME, SEND, DELIVER, LOOKUP, KEYS = 0, 1, 2, 6, 7, 10, 11
-VERSION = 4
+VERSION = 5
 # After this long a connection is given up, and the caller starts again on another.
 PATIENCE_SECONDS = 3
 

@@ -100,7 +100,7 @@ def encode(item: object, version: int = 1) -> bytes:
 
 
 def decode(message: bytes) -> Any:
-    if message[:1] != b"\x01":
+    if message[:1] not in (b"\x01", b"\x05"):
         raise Rejected("unsupported version")
     stream = io.BytesIO(message[1:])
     try:

@@ -4,6 +4,7 @@
 //! A worker drops nothing before it has run for 7 days, so they last whatever the date.
 
 mod people;
+mod work;
 
 use std::fs;
 use std::io::{self, Write};
@@ -20,7 +21,8 @@ const SAVED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released");
 const V0_1: &str = "8d14afa";
 const V0_2: &str = "4b546fb";
 const V0_3: &str = "b077754";
-const RELEASES: [&str; 4] = ["e8c15ad", V0_1, V0_2, V0_3];
+const V0_4: &str = "3df5ca70";
+const RELEASES: [&str; 5] = ["e8c15ad", V0_1, V0_2, V0_3, V0_4];
 /// The node's name. It listens elsewhere now.
 const SAVED_URL: &str = "ws://127.0.0.1:9499";
 
@@ -57,7 +59,7 @@ fn a_released_mirror_rebuilds_its_worker() {
 
 #[test]
 fn released_proofs_vouch_for_what_is_fetched_today() {
-    for release in [V0_1, V0_2, V0_3] {
+    for release in [V0_1, V0_2, V0_3, V0_4] {
         let (old, listen) = unpack(release);
         let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
         for key in ["small", "failed", "large"] {
@@ -75,7 +77,7 @@ fn released_proofs_vouch_for_what_is_fetched_today() {
 
 #[test]
 fn a_request_that_a_release_left_unsent_is_sent_once() {
-    for release in [V0_1, V0_2, V0_3] {
+    for release in [V0_1, V0_2, V0_3, V0_4] {
         let (old, listen) = unpack(release);
         let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
         let unsent = saved(&old, "unsent.json");
@@ -139,9 +141,9 @@ fn folders_keep_a_release_out_from_the_first_start() {
     eventually("the worker starts", || worker.stderr().contains("starting"));
     drop(worker);
     drop(start_relay(&old, listen));
-    assert_eq!(versions(), [4, 4]);
+    assert_eq!(versions(), [5, 5]);
     old.run("jobs").exits(0);
-    assert_eq!(saved(&old, "owner/relays.json")["version"], 4);
+    assert_eq!(saved(&old, "owner/relays.json")["version"], 5);
 
     // A release empties this folder before it reads the version.
     let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
@@ -198,6 +200,11 @@ fn start_worker(old: &Scratch) -> Process {
         settings.replace(r#""-c", "{text}"]"#, &format!(r#""-c", {counting}"#)),
     );
     old.spawn("worker run --dir lab")
+}
+
+fn start_fleet(old: &Scratch) -> Vec<Process> {
+    let saved = ["seq", "pcr"].into_iter().filter(|name| old.path(name).exists());
+    saved.map(|name| old.spawn(&format!("worker run --dir {name}"))).collect()
 }
 
 /// Makes the home `laptop`, which has this person's identity and no history.

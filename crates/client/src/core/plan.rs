@@ -5,7 +5,7 @@ use super::{
     record::{stem_tag, work_tag},
 };
 use sealrun_protocol::{
-    Address, Hash, JobId, Label, Now, Reader, codec,
+    Address, Hash, JobId, Label, Now, Reader,
     job::{Action, KeyStatus, Params, Payload, Request, Verdict},
     job_key,
     limits::{DEFAULT_LIFETIME_MS, MAX_LIFETIME_MS, MAX_NAME_BYTES, MAX_REQUEST_BYTES},
@@ -224,7 +224,7 @@ impl Core {
                 return Err(fail(PlanError::Misfit(why)));
             }
             self.date(&mut request, lifetime_ms, now).map_err(fail)?;
-            let body = codec::encode(&request);
+            let body = request.body();
             if body.len() > MAX_REQUEST_BYTES {
                 return Err(fail(PlanError::TooLarge));
             }

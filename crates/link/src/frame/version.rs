@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 
 /// Raise it when programs before and after a change cannot work together, whether in frames or in
 /// the sealed messages that they carry. It says nothing of what is stored.
-pub const VERSION: Version = Version(4);
+pub const VERSION: Version = Version(5);
 /// A handshake that names no version has this one.
 const UNNAMED: Version = Version(1);
 

@@ -1,0 +1,52 @@
+//! What 0.4.0 ran is not run again, and what it left is answered.
+
+use std::time::SystemTime;
+
+use serde_json::Value;
+
+use super::{V0_4, start_fleet, start_relay, unpack};
+
+#[test]
+fn its_sheets_are_resumed_with_or_without_keys() {
+    let (old, listen) = unpack(V0_4);
+    let (_relay, _worker) = (start_relay(&old, listen), old.spawn("worker run --dir pcr"));
+    let digests = |lines: &str| {
+        let mut all = Vec::from_iter(jobs(lines).map(|job| job["outcome_digest"].to_string()));
+        all.sort();
+        all
+    };
+    for sheet in ["keyed", "keyless"] {
+        let again = old.run_as("sam", &format!("batch {sheet}.csv --worker pcr --task script"));
+        assert_eq!(digests(&again.exits(0).stdout), digests(&old.read(&format!("{sheet}.jsonl"))));
+    }
+}
+
+#[test]
+fn its_left_requests_and_cancel_are_answered() {
+    let (old, listen) = unpack(V0_4);
+    let _relay = start_relay(&old, listen);
+    let _workers = start_fleet(&old);
+    for (left, state) in jobs(&old.read("left.jsonl")).zip(["succeeded", "succeeded", "cancelled"])
+    {
+        let until = humantime::parse_rfc3339(left["may_start_until"].as_str().unwrap()).unwrap();
+        let id = left["job"].as_str().unwrap();
+        let job = old.run_as("sam", &format!("wait {id} --json")).json();
+        assert_eq!(job["state"], if SystemTime::now() < until { state } else { "refused" });
+    }
+}
+
+#[test]
+fn its_fleets_keys_stay_spent() {
+    let (old, listen) = unpack(V0_4);
+    let _relay = start_relay(&old, listen);
+    let _workers = start_fleet(&old);
+    for (worker, key) in [("pcr", "FC1"), ("seq", "FC2"), ("pcr", "FC3"), ("seq", "FC3")] {
+        old.run_as("admin", &format!("run {worker} reagent --key {key}")).exits(16);
+    }
+    old.run_as("admin", "run pcr reagent --key FC5").exits(0);
+    old.run(&format!("verify proofs/FC2 --worker {}", old.read("pcr-address"))).exits(0);
+}
+
+fn jobs(lines: &str) -> impl Iterator<Item = Value> {
+    lines.lines().map(|line| line.parse().unwrap())
+}
