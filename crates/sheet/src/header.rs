@@ -25,12 +25,12 @@ pub struct Record {
 pub struct Table {
     pub header: Record,
     pub separator: u8,
-    section: Option<String>,
+    pub section: Option<String>,
     /// The row that names its section, or 0.
     start: usize,
 }
 
-/// A later data section, which may hold more samples or more about the same ones.
+/// A later table, which may hold more samples or more about the same ones.
 struct Plate {
     /// Those whose headings the table has too, and what the table's rows have under them.
     columns: Vec<usize>,
@@ -68,26 +68,41 @@ impl Table {
         tables.pop().ok_or_else(|| Problem::whole(wanted.lack()))
     }
 
-    /// The rows above the header that are neither empty nor comments.
-    pub fn titles(&self, text: &str) -> impl Iterator<Item = Record> {
+    /// The rows above the header that are neither empty, comments nor in another section.
+    pub fn titles(&self, text: &str, wanted: &Wanted) -> impl Iterator<Item = Record> {
+        let mut is_title = !self.section.as_ref().is_some_and(|name| wanted.is_data(name));
         records(text, self.separator)
-            .skip_while(|record| record.number <= self.start)
+            .filter(move |record| {
+                let is_label = record.section().is_some();
+                is_title = if is_label { record.number == self.start } else { is_title };
+                is_title && !is_label
+            })
             .take_while(|record| record.number < self.header.number)
             .filter(|record| record.first().is_some() && !record.is_comment())
     }
 
-    /// The rows below the header that are not empty.
+    /// The rows between the header and the next section, whatever its name, that are not empty.
     pub fn rows(&self, text: &str) -> impl Iterator<Item = Record> {
         records(text, self.separator)
             .skip_while(|record| record.number <= self.header.number)
-            .take_while(|record| self.section.is_none() || record.section().is_none())
+            .take_while(|record| record.section().is_none())
             .filter(|record| record.first().is_some())
+    }
+
+    /// The number and the text of each row that begins another section, unless that is Illumina's.
+    pub fn other_sections(&self, text: &str) -> impl Iterator<Item = (usize, String)> {
+        records(text, self.separator).filter_map(|record| {
+            let name = record.section().filter(|_| record.number != self.start)?;
+            (!is_of_kind(name, &SECTION_KINDS)).then(|| (record.number, format!("[{name}]")))
+        })
     }
 
     /// The first row in brackets below the table that is likely a mere label, with a row under it
     /// that looks like a job.
     pub fn label(&self, text: &str, wanted: &Wanted) -> Option<[usize; 2]> {
-        self.section.as_ref()?;
+        if wanted.columns.section.is_some() {
+            return None;
+        }
         let below = records(text, self.separator).skip_while(|it| it.number <= self.header.number);
         let (mut label, mut plate, mut is_notes) = (None, None::<Plate>, false);
         // The columns that every job fills.
@@ -99,20 +114,20 @@ impl Table {
             columns
         });
         let is_like_a_job = |record: &Record, is_notes: bool| {
-            record.fills(self.header.filled())
-                || !is_notes && !filled.is_empty() && filled.iter().all(|&at| record.has_cell(at))
+            let count = filled.iter().filter(|&&at| record.has_cell(at)).count();
+            record.fills(self.header.filled()) && 2 * count >= filled.len()
+                || !is_notes && count > 0 && count == filled.len()
         };
         for record in below.filter(|it| it.first().is_some() && !it.is_comment()) {
             if let Some(name) = record.section() {
-                let kind = name.rsplit('_').next().unwrap_or(name);
-                let is_known = SECTION_KINDS.iter().any(|it| is_alike(it, kind));
-                let is_data = wanted.columns.section.is_none() && wanted.is_data(name);
-                label = (is_data || !is_known).then_some((record.number, is_data));
-                (plate, is_notes) = (None, NOTES.iter().any(|it| is_alike(it, kind)));
-            } else if let Some((number, is_data)) = label {
+                let is_data = wanted.is_data(name);
+                let may_hold_jobs = is_data || !is_of_kind(name, &SECTION_KINDS);
+                label = may_hold_jobs.then_some(record.number);
+                (plate, is_notes) = (None, is_of_kind(name, &NOTES));
+            } else if let Some(number) = label {
                 let named = || self.header.headings().filter(|it| !it.is_empty());
-                // Another table of the same samples has a header of its own.
-                if is_data && plate.is_none() && named().any(|it| record.has(it)) {
+                // Another table about the same samples or projects has a header of its own.
+                if plate.is_none() && named().any(|it| record.has(it)) {
                     let has_keys = self.header.has("key") && record.has("key");
                     let is_whole = has_keys
                         || named().all(|it| record.has(it))
@@ -203,11 +218,13 @@ impl Record {
         self.headings().any(|name| is_alike(name, heading))
     }
 
-    /// A section starts at a row with just its name, in brackets.
+    /// A section starts at a row with just its name, in brackets, and perhaps a comment.
     fn section(&self) -> Option<&str> {
-        let (name, rest) = self.cells.first()?.strip_prefix('[')?.split_once(']')?;
-        let is_bare = rest.bytes().all(|byte| SEPARATORS.contains(&byte));
-        (is_bare && self.cells[1..].iter().all(String::is_empty)).then_some(name.trim())
+        let mut cells = self.cells.iter().map(String::as_str).filter(|cell| !cell.is_empty());
+        let (name, rest) = cells.next()?.strip_prefix('[')?.split_once(']')?;
+        let is_gap = |c| is_padding(c) || u8::try_from(c).is_ok_and(|it| SEPARATORS.contains(&it));
+        let rest = Some(rest.trim_start_matches(is_gap)).filter(|rest| !rest.is_empty());
+        rest.or(cells.next()).is_none_or(is_comment).then_some(name.trim())
     }
 }
 
@@ -234,7 +251,7 @@ impl Wanted<'_> {
     fn is_data(&self, section: &str) -> bool {
         match &self.columns.section {
             Some(name) => is_alike(name.trim_matches(['[', ']']), section),
-            None => section.rsplit('_').next().is_some_and(|end| is_alike(end, "data")),
+            None => is_of_kind(section, &["Data"]),
         }
     }
 
@@ -257,17 +274,20 @@ impl Wanted<'_> {
     }
 }
 
-/// The best header of each data section or, if there is no such section, of the whole text.
+fn is_of_kind(section: &str, kinds: &[&str]) -> bool {
+    let kind = section.rsplit('_').next().unwrap_or(section);
+    kinds.iter().any(|it| is_alike(it, kind))
+}
+
+/// The best header of each data section. Failing such sections, that of each section, or else that
+/// of what comes before them.
 fn tables(text: &str, separator: u8, wanted: &Wanted) -> Vec<Table> {
     let mut parts = vec![(None, 0, None::<Record>)];
     let (mut is_searched, mut searched) = (wanted.columns.section.is_none(), 0);
     for record in records(text, separator) {
         if let Some(name) = record.section() {
-            // Until a data section comes, a row in brackets may be a mere title.
-            let is_sectioned = parts.len() > 1 || wanted.columns.section.is_some();
-            (is_searched, searched) = (wanted.is_data(name) || !is_sectioned, 0);
-            parts
-                .extend(wanted.is_data(name).then(|| (Some(name.to_owned()), record.number, None)));
+            (is_searched, searched) = (true, 0);
+            parts.push((Some(name.to_owned()), record.number, None));
         } else if is_searched && searched < MAX_TITLE_ROWS {
             let (.., best) = parts.last_mut().expect("it starts with one");
             if wanted.fit(&record) > best.as_ref().and_then(|best| wanted.fit(best)) {
@@ -278,11 +298,16 @@ fn tables(text: &str, separator: u8, wanted: &Wanted) -> Vec<Table> {
             break;
         }
     }
-    let outside = usize::from(parts.len() > 1);
+    let is_data = |name: &Option<String>| name.as_ref().is_some_and(|it| wanted.is_data(it));
+    if wanted.columns.section.is_some() || parts.iter().any(|(name, ..)| is_data(name)) {
+        parts.retain(|(name, ..)| is_data(name));
+    } else if parts[1..].iter().any(|(.., header)| header.is_some()) {
+        parts.remove(0);
+    }
     let table = |(section, start, header): (_, _, Option<_>)| {
         Some(Table { header: header?, separator, section, start })
     };
-    parts.into_iter().skip(outside).filter_map(table).collect()
+    parts.into_iter().filter_map(table).collect()
 }
 
 fn records(text: &str, separator: u8) -> impl Iterator<Item = Record> {

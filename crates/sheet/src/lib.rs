@@ -39,6 +39,8 @@ pub struct Sheet {
     pub comments: Vec<(usize, String)>,
     /// The same of each title above the header.
     pub titles: Vec<(usize, String)>,
+    /// The same of each row that begins a section which is not read.
+    pub sections: Vec<(usize, String)>,
 }
 
 /// One job, as the sheet gives it.
@@ -74,6 +76,7 @@ enum Entry {
     Line(Line),
     Comment(usize, String),
     Title(usize, String),
+    Section(usize, String),
 }
 
 /// Something wrong with a sheet, and where.
@@ -133,6 +136,10 @@ fn collect(
             Entry::Line(line) => columns.row(line).map(|row| sheet.rows.push(row)),
             Entry::Comment(number, start) => {
                 sheet.comments.push((number, start));
+                Ok(())
+            }
+            Entry::Section(number, name) => {
+                sheet.sections.push((number, name));
                 Ok(())
             }
             Entry::Title(number, start) => {

@@ -35,17 +35,37 @@ pub fn read(
     };
     let rows = table.rows(text).filter(move |record| !is_header(record));
     let end = table.label(text, wanted).map(|[label, row]| {
-        let why = format!("it would end the table, but row {row} looks like a job; if it is a label, put a '#' before it");
+        let choice = match &table.section {
+            Some(name) => format!("pass --section {name:?}"),
+            None => "put a row [Data] above the header, and pass --section Data".into(),
+        };
+        // Advice to remove the label would turn a whole section into jobs.
+        let why = format!(
+            "it would end the table, but row {row} looks like a job; to run only the rows above \
+             it, {choice}. Any jobs below it need a sheet of their own"
+        );
         Err(Problem::in_row(label, why))
     });
     let outsider = table.outsider(text, wanted).map(|row| {
-        Err(Problem::in_row(row, "it looks like a job, but is in no section; run each sheet alone"))
+        let why = "it looks like a job, but is in no section; keep one table of jobs in a file";
+        Err(Problem::in_row(row, why))
     });
     let header = table.header.misquoted.map(|index| {
         Err(Problem::in_cell(table.header.number, &(index + 1).to_string(), MISQUOTED))
     });
     let above = outsider.into_iter().chain(titles(text, table, wanted)).chain(header);
-    above.chain(rows.map(move |record| entry(&headings, table.separator.into(), record))).chain(end)
+    let row = move |record: Record| match record.first() {
+        Some(first) if table.section.is_some() && first.starts_with('[') => {
+            let why = format!(
+                "{first:?} starts like a section's name, but the row has more; put such a name \
+                 in a row of its own, and a value like it in a later column"
+            );
+            Err(Problem::in_row(record.number, why))
+        }
+        _ => entry(&headings, table.separator.into(), record),
+    };
+    let sections = table.other_sections(text).map(|(row, name)| Ok(Entry::Section(row, name)));
+    above.chain(rows.map(row)).chain(end).chain(sections)
 }
 
 /// Jobs come to be above the header when it is sorted with them, or when sheets are joined.
@@ -63,7 +83,7 @@ fn titles(text: &str, table: &Table, wanted: &Wanted) -> Vec<Result<Entry, Probl
         other_header = other_header.or(wanted.fit(&record).map(|_| record.filled()));
         Ok(Entry::Title(record.number, record.first().unwrap_or_default().into()))
     };
-    table.titles(text).map(entry).collect()
+    table.titles(text, wanted).map(entry).collect()
 }
 
 /// Each heading comes with whether the header repeats it.

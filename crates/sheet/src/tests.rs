@@ -116,6 +116,43 @@ fn sheets_made_for_other_programs_need_no_edits() {
 }
 
 #[test]
+fn a_labs_own_sections_are_not_read() {
+    let data = "[Header],,,,,,\n[Data],,,,,,\nLane,Sample_ID,Plate,Well,index,index2,Sample_Project\n\
+                1,S1,P,A1,AC,GT,liver\n1,S2,P,A2,CC,GA,liver\n,,,,,,\n";
+    for own in [
+        "[Bioinformatics],,,,,,\nSample_Project,Study,RC,Fwd,Rev,Filter,Kit\nliver,7,no,A,C,no,x\n\
+         [Contact],,,,,,\nEmail,Sample_Project,,,,,\nann@example.org,liver,,,,,\n",
+        "[Billing],,,,,,\nAccount,Owner,Share,,,,\n17,Ann,100,,,,\n",
+    ] {
+        assert_eq!(
+            jobs([data, own].concat(), AS_IT_CAME),
+            ["seq run r7-S1 S1", "seq run r7-S2 S2"]
+        );
+    }
+}
+
+#[test]
+fn any_section_ends_the_table_and_the_advice_runs_none_of_it() {
+    let table = "Sample_ID,fastqs,kind\nS1,/a,gex\n";
+    for label in
+        ["[samples]", "[samples],,", "[samples] # pooled", "[samples],# pooled", ",[samples],"]
+    {
+        let later = format!("{label}\nmouse,tags,note\na,CMO301,control\n");
+        let sheet = format!("[gex],,\nreference,/r,new\n[libraries],,\n{table}{later}");
+        assert!(problems(&sheet, AS_IT_CAME)[0].contains("pass --section \"libraries\""));
+        assert_eq!(
+            jobs(&sheet, &format!("{AS_IT_CAME} --section libraries")),
+            ["seq run r7-S1 S1"]
+        );
+        assert!(problems([table, &later].concat(), AS_IT_CAME)[0].contains("a row [Data] above"));
+        let advised = format!("[Data]\n{table}{later}");
+        assert_eq!(jobs(advised, &format!("{AS_IT_CAME} --section Data")), ["seq run r7-S1 S1"]);
+    }
+    let found = problems(format!("[libraries]\n{table}[samples],of Ann,\n"), AS_IT_CAME);
+    assert!(found[0].starts_with("row 4: \"[samples]\" starts like a section's"), "{found:?}");
+}
+
+#[test]
 fn options_never_override_or_lose_a_cell_in_silence() {
     for (sheet, expected) in [
         (

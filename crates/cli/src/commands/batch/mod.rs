@@ -146,8 +146,10 @@ async fn checked_sheet(client: &Client, args: &Batch) -> Result<Checked> {
         params.extend(task.params.iter().map(|param| param.name.clone()));
     }
     let sheet = sheet::read(source, columns, &params).with_context(unreadable)?;
-    let Sheet { rows, comments, titles } = sheet.map_err(|problems| args.reject(&problems))?;
+    let Sheet { rows, comments, titles, sections } =
+        sheet.map_err(|problems| args.reject(&problems))?;
     note_skipped(&titles, "it is above the header");
+    note_skipped(&sections, "it begins another section, of which nothing runs");
     note_skipped(&comments, "it starts with '#'");
     let others = rows.iter().map(|row| (&row.worker, &row.task));
     let others = others.filter(|(name, _)| !catalogue.contains_key(*name));
