@@ -1,12 +1,10 @@
-# A plate that is moved to another file system gets its jobs from before `--again` (open)
+# A plate got another run's jobs
 
-**Found by** a model that checked a record of clients' requests, after the last fixes.
+`batch` recognised a sheet without keys by its path, its text and samples of its input files. A plate that was copied to
+another file system, or edited and moved back, got the jobs from before its `--again`. A second plate of one template got
+the first one's job for a control with no input file, and exited with 0.
 
-**How it shows.** Two plates without keys share a template, and have inputs of over 1 MiB. One is run with `--again` and then moved to another
-file system. `batch` there exits with 0 and gives its first run's jobs. Nothing runs twice. 0.3.0 does the same.
+Rows are now [known by their content](../sample-sheets.md#rows-by-content), and paths choose no job.
 
-**Cause,** read in the code. A large input's fingerprint has its inode, so the copy is known only by its rows, which lead to the other plate's series.
-
-**Open, and not reached.** `batch` should ask when the rows lead to several series.
-
-**Test.** `testing/regressions/client/copied-plate-gets-its-jobs-from-before-again.py`, which is expected to fail.
+Tests: `client/copied-plate-gets-its-jobs-from-before-again`, `client/edited-plate-that-returns-gets-older-jobs` and
+`client/second-plate-of-a-template-gets-the-first-plates-control`.

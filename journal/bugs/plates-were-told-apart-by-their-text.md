@@ -26,7 +26,7 @@ Hashing large inputs whole would hold up the first row until all were read.
 **Regressions,** found by a model that reviewed this fix. Sizes, seconds and first bytes alone took two plates of images
 for one (`plates-with-one-fingerprint-run-again.py`), so the inode counts too. A row without files put a plate between the
 old rule and the new (`resume-gives-an-unmoved-plate-the-jobs-from-before-its-again.py`), so one condition now chooses.
-A new plate with three standards passed for an edit (`new-plate-with-three-standards-is-refused.py`), so an edit must only
+A new plate with three standards passed for an edit (`new-plate-with-three-standards-asks.py`), so an edit must only
 add rows or only drop them.
 
 **Result.** The random histories found a fault in 6 of 77 before, and in none of 450 after the main fix.

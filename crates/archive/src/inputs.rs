@@ -6,7 +6,7 @@
 use super::manifest::{Entry, Found, Kind, MAX_LISTING_BYTES, Manifest, STREAM_NAMES};
 use crate::os::{self, Version};
 use crate::{At, Error};
-use sealrun_protocol::{Hash, codec, limits::MAX_PAYLOAD_BYTES};
+use sealrun_protocol::limits::MAX_PAYLOAD_BYTES;
 use sealrun_storage::FileExt;
 use std::{
     collections::{BTreeMap, btree_map},
@@ -17,10 +17,6 @@ use walkdir::WalkDir;
 
 /// File times can be this coarse, so a change within it of the last one may leave no mark.
 const TIME_GRAIN: Duration = Duration::from_secs(2);
-
-/// How much a [fingerprint](Inputs::fingerprint) reads at most, and how much of each file if that is not all.
-const SAMPLE_BYTES: u64 = 1 << 20;
-const HEAD_BYTES: u64 = 4096;
 
 /// The files and folders that were given for a job's parameters, as they were when they were found.
 pub struct Inputs {
@@ -73,25 +69,6 @@ impl Inputs {
     /// The length of their archive.
     pub fn bytes(&self) -> Result<u64, Error> {
         Ok(self.layout(Keep::All)?.manifest.len())
-    }
-
-    /// A digest that is cheap to make, and that a rename leaves alone. Large inputs go by their files'
-    /// inodes, sizes, times and first bytes, so a copy of them has another. Blocks.
-    pub fn fingerprint(&self) -> Result<Hash, Error> {
-        let is_small = self.members.iter().map(Member::len).sum::<u64>() <= SAMPLE_BYTES;
-        let (mut digest, mut left) = (Hash::default(), SAMPLE_BYTES);
-        for member in &self.members {
-            let most = if is_small { left } else { left.min(HEAD_BYTES) };
-            let mut head = vec![0; member.len().min(most) as usize];
-            left -= head.len() as u64;
-            if !head.is_empty() {
-                member.read_at(&mut head, 0)?;
-            }
-            let version = member.version.as_ref().filter(|_| !is_small).map(Version::lasting);
-            let about = codec::encode(&(&member.name, member.len(), version));
-            digest = Hash::labelled("sealrun/1/fingerprint", &[&digest.0, &about, &head]);
-        }
-        Ok(digest)
     }
 
     /// Each parameter has a folder. With [`Keep::All`], those whose files came from one folder

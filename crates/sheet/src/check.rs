@@ -81,6 +81,7 @@ pub fn check(
                 checker.checked.jobs.push(Job {
                     row: number,
                     worker: name,
+                    address: worker,
                     task: task_name,
                     key,
                     meaning: meaning(worker, task, &params),

@@ -14,13 +14,13 @@ mod table;
 use std::fmt;
 use std::io::{self, Read};
 
-use sealrun_protocol::{Hash, job::Params};
+use sealrun_protocol::{Address, Hash, job::Params};
 
 pub use check::{Catalogue, Checked, Known, check, find_task};
 pub use columns::Columns;
 use columns::{Cell, Line};
 use header::{Table, Wanted};
-pub use series::{Rerun, Series};
+pub use series::{Attempt, Rerun, Series};
 
 /// A file that shows no header this early is refused without reading on.
 const HEAD_BYTES: u64 = 1 << 20;
@@ -63,6 +63,7 @@ pub struct Row {
 pub struct Job {
     pub row: usize,
     pub worker: String,
+    pub address: Address,
     pub task: String,
     pub key: Option<String>,
     pub params: Params,

@@ -6,7 +6,6 @@ use std::{
     io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::Arc,
-    time::SystemTime,
 };
 
 /// Every call may block. A change of names may be lost until [`Folder::sync_names`].
@@ -35,9 +34,6 @@ pub trait Folder: Send + Sync {
 
     /// Replaces a small file as a whole. It is durable on return.
     fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
-
-    /// When [`Folder::replace`] last wrote it.
-    fn replaced_at(&self, name: &str) -> io::Result<SystemTime>;
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
@@ -158,10 +154,6 @@ impl Folder for RealFolder {
     fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         create_private_dir(&self.0)?;
         replace_file(&self.0.join(name), bytes)
-    }
-
-    fn replaced_at(&self, name: &str) -> io::Result<SystemTime> {
-        fs::metadata(self.0.join(name))?.modified()
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

@@ -45,7 +45,7 @@ def case_only_libraries_run():
         done = rig.cli("batch", sheet, *flags, ok=False)
         ran = sorted(rig.starts())
         need(
-            ran == ["pool_gex", "pool_tags"] or done.returncode and not ran,
+            ran == ["pool_gex", "pool_tags"] or (done.returncode and not ran),
             f"exit {done.returncode}, and these ran: {ran}",
         )
 

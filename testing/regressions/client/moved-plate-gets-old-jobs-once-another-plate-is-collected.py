@@ -20,13 +20,13 @@ def case_it_keeps_its_latest_jobs():
         need(jobs(done) == latest, f"it saved {which}, and said {done.stderr.strip()!r}")
 
 
-def case_a_plate_that_returns_keeps_them_and_a_copy_keeps_its_own():
+def case_a_plate_that_returns_keeps_them_and_a_copy_is_the_same_plate():
     with Rig() as rig:
         lab(rig)
-        first = jobs(rig.cli("batch", plate(rig, "p1")))
+        rig.cli("batch", plate(rig, "p1"))
         shutil.copytree(rig.dir / "p1", rig.dir / "copy")
-        rig.cli("batch", "copy/plate.csv", "--again")
-        need(jobs(rig.cli("batch", "p1/plate.csv")) == first, "it got the jobs of its copy")
+        second = jobs(rig.cli("batch", "copy/plate.csv", "--again"))
+        need(jobs(rig.cli("batch", "p1/plate.csv")) == second, "it got the jobs from before --again")
         (rig.dir / "p1").rename(rig.dir / "away")
         latest = jobs(rig.cli("batch", "away/plate.csv", "--again"))
         (rig.dir / "away").rename(rig.dir / "p1")

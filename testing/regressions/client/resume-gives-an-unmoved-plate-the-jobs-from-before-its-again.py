@@ -16,7 +16,7 @@ def case_it_keeps_its_latest_jobs():
         lab(rig)
         first = batch("p1", "abcde")
         latest = batch("p1", "abcd", "--again")
-        batch("p2", "abcde")
+        batch("p2", "abcde", "--again")
         got = batch("p1", "abcde", "--resume")
         need(got == latest, f"it got {'the jobs from before --again' if got == first else 'other jobs'}")
 

@@ -14,7 +14,7 @@ def batch(rig, name, tags, *more):
 def nothing_runs(first, second, name, joined):
     with Rig() as rig:
         rig.add_worker("w", rig.add_user())
-        for done in batch(rig, "a.csv", first), batch(rig, "b.csv", second):
+        for done in batch(rig, "a.csv", first), batch(rig, "b.csv", second, "--again"):
             need(done.returncode == 0, f"harness: {done.stderr}")
         before = rig.starts()
         done = batch(rig, name, joined, "--resume")

@@ -11,7 +11,7 @@ def case_resume_keeps_each_rows_job():
         lab(rig)
         for name in "p1", "p2", "p3":
             rig.cli("batch", plate(rig, name, "abcdef"), *["--again"] * (name == "p3"))
-        rig.cli("batch", plate(rig, "p1", "abcdef" if CONTROL else "abcde"))
+        rig.cli("batch", plate(rig, "p1", "abcdef" if CONTROL else "abcde"), "--resume")
         (rig.dir / "p2").rename(rig.dir / "moved")
         done = rig.cli("batch", plate(rig, "moved", "abcdefg", name="p2"), "--resume")
         twice = sorted(tag for tag, count in rig.starts().items() if count > 1)

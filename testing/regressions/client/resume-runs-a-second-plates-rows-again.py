@@ -9,8 +9,8 @@ def case_resume_keeps_each_rows_job():
     with Rig() as rig:
         lab(rig)
         rig.cli("batch", plate(rig, "p1", "abcd"))
-        need(rig.cli("batch", plate(rig, "p2", "abc"), ok=False).returncode == 1, "no choice was asked for")
-        rig.cli("batch", "p2/plate.csv", "--again")
+        rig.cli("batch", plate(rig, "p2", "abc"))
+        need(all(rig.starts()[f"p2-{row}"] == 1 for row in "abc"), "it got the first plate's jobs")
         done = rig.cli("batch", plate(rig, "p2", "abce" if CONTROL else "abcd"), "--resume")
         twice = sorted(tag for tag, count in rig.starts().items() if count > 1)
         need(not twice, f"--resume ran {twice} a second time, and said {done.stderr.strip()!r}")

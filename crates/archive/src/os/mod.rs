@@ -28,10 +28,3 @@ pub struct Version {
     pub changed: (i64, i64),
     modified: (i64, i64),
 }
-
-impl Version {
-    /// The parts that a rename and a reboot leave alone. A device's number may change at a mount.
-    pub fn lasting(&self) -> (u64, (i64, i64)) {
-        (self.identity.1, self.modified)
-    }
-}

@@ -112,13 +112,14 @@ fn a_sheet_that_was_both_edited_and_moved_repeats_nothing_unasked() {
     write("s.csv", &["control", "a", "typo"]);
     lab.run("batch s.csv").exits(0);
     write("s (1).csv", &["control", "a", "b"]);
-    lab.run("batch 's (1).csv'").exits(1).says("no job was sent").says("2 rows");
+    lab.run("batch 's (1).csv'").exits(1).says("no job was sent").says("row 2 and 1 more");
     lab.run("batch 's (1).csv' --resume").exits(0);
     lab.run("batch 's (1).csv'").exits(0);
     assert_eq!(["control", "a", "b"].map(|name| lab.uses(name)), [1, 1, 1]);
 
     write("other.csv", &["control", "x", "y"]);
-    lab.run("batch other.csv").exits(0);
+    lab.run("batch other.csv").exits(1).says("no job was sent").says("s (1).csv");
+    lab.run("batch other.csv --again").exits(0);
     assert_eq!(lab.uses("control"), 2);
 }
 

@@ -25,6 +25,7 @@ mod suspension;
 mod tests;
 mod turns;
 mod updates;
+mod work;
 mod workers;
 
 pub use backups::{NoKeys, seal_recovery, unseal_recovery};
@@ -32,6 +33,7 @@ pub use head_start::HeadStart;
 pub use sources::FileUrl;
 pub use submit::{Rehearsal, Spec};
 pub use updates::Updates;
+pub use work::{PastRow, Work};
 pub use workers::Worker;
 
 use crate::{

@@ -53,8 +53,9 @@ pub struct Spec {
     /// A name that only this home knows, for resuming a batch without keys. Submitting it again
     /// leads to the same job, unless that was refused.
     pub intent: Option<[u8; 32]>,
-    /// If that has no job with these input files, the one of these with the newest such job is used.
-    pub other_intents: Vec<[u8; 32]>,
+    /// The input files for which that was chosen, as [`Client::identify`] found them. Any others are
+    /// then an error, and not another job.
+    pub contents: Option<Hash>,
 }
 
 /// What [`Client::rehearse`] finds of one job.
@@ -64,15 +65,13 @@ pub struct Rehearsal {
     pub upload_bytes: u64,
     /// The parameters that name another of the jobs, with its index. See [`Spec::name_source`].
     pub sources: Vec<(String, usize)>,
-    /// The [fingerprint](Inputs::fingerprint) of its input files, if it has some and no key.
-    pub inputs: Option<Hash>,
 }
 
 pub(super) struct Outline {
     /// Without its inputs.
-    draft: Draft,
+    pub draft: Draft,
     /// What each file parameter was given.
-    files: BTreeMap<String, PathBuf>,
+    pub files: BTreeMap<String, PathBuf>,
     pub urls: Urls,
 }
 
@@ -218,17 +217,12 @@ impl Client {
         for (index, (spec, sources)) in specs.into_iter().zip(sources).enumerate() {
             let Outline { draft, files, urls } =
                 self.outline(workers[&spec.worker], spec).map_err(Error::at_index(index))?;
-            let (mut bytes, mut inputs) = (0, None);
+            let mut bytes = 0;
             if !files.is_empty() {
-                let scanned;
-                (scanned, bytes) = scan(files).await.map_err(Error::at_index(index))?;
-                if draft.key.is_none() {
-                    // A file that cannot be read is reported when it is sent.
-                    inputs = on_thread(move || scanned.fingerprint().ok()).await;
-                }
+                (_, bytes) = scan(files).await.map_err(Error::at_index(index))?;
             }
             let upload_bytes = if bytes > MAX_INLINE_BYTES as u64 { bytes } else { 0 };
-            found.push(Rehearsal { upload_bytes, sources, inputs });
+            found.push(Rehearsal { upload_bytes, sources });
             // Without their inputs, jobs that differ may look the same, and a left one like other work.
             let lacks_inputs = bytes > 0 || !urls.is_empty();
             let again = draft.again || lacks_inputs && draft.key.is_none();
@@ -278,8 +272,8 @@ impl Client {
         join_all(prepared).await.into_iter().collect()
     }
 
-    async fn draft(&self, worker: Address, mut spec: Spec) -> Result<(Draft, Option<Spool>)> {
-        let others = std::mem::take(&mut spec.other_intents);
+    async fn draft(&self, worker: Address, spec: Spec) -> Result<(Draft, Option<Spool>)> {
+        let expected = spec.contents;
         let is_listed = self.state().core.lists(worker, &spec.task);
         if let Some(key) = spec.key.as_ref().filter(|_| !is_listed) {
             // It can only be a repeat or be refused, and the worker will say which.
@@ -288,7 +282,7 @@ impl Client {
         let Outline { mut draft, files, urls } = self.outline(worker, spec)?;
         draft.sources = self.named_sources((worker, draft.key.as_deref()), urls).await?;
         let (mut contents, mut spool) = ([Hash::default(); 2], None);
-        if !files.is_empty() {
+        if let Some(first) = files.values().next().cloned() {
             let (inputs, bytes) = scan(files).await?;
             let mut spare = None;
             if bytes > MAX_INLINE_BYTES as u64 {
@@ -308,11 +302,14 @@ impl Client {
             });
             let (payload, plain, sealed) = packed.await?;
             contents = plain.unwrap_or([payload.content(); 2]);
+            if expected.is_some_and(|it| it != contents[0]) {
+                return Err(sealrun_archive::Error::Changed(first).into());
+            }
             (draft.inputs, draft.plain_inputs, spool) = (Some(payload), plain, sealed);
         }
         if let Some(name) = draft.intent {
-            let others = others.into_iter().map(Hash).filter(|_| draft.inputs.is_some());
-            let intent = self.intent([name].into_iter().chain(others), contents).await?;
+            let intent =
+                if expected.is_some() { name } else { self.intent(name, contents).await? };
             draft.intent = Some(self.intent_for_sources(intent, &draft).await?);
         }
         Ok((draft, spool))
@@ -380,24 +377,16 @@ impl Client {
 
     /// The caller knows only the paths of the inputs, and other contents are other work. A home may
     /// hold the intent under the content with execute bits, and must then find it there.
-    async fn intent(&self, names: impl Iterator<Item = Hash>, contents: [Hash; 2]) -> Result<Hash> {
-        let tags = |name: Hash| {
-            contents.map(|it| Hash::labelled("sealrun/1/client/intent", &[&name.0, &it.0]))
-        };
-        let pairs = Vec::from_iter(names.map(tags));
-        let new = pairs[0][0];
-        if pairs == [[new; 2]] {
-            return Ok(new);
+    async fn intent(&self, name: Hash, contents: [Hash; 2]) -> Result<Hash> {
+        let [bare, with_bits] =
+            contents.map(|it| Hash::labelled("sealrun/1/client/intent", &[&name.0, &it.0]));
+        if bare == with_bits {
+            return Ok(bare);
         }
         self.transact(move |transaction| {
-            pairs.iter().flatten().try_for_each(|tag| transaction.recall_tagged(*tag))?;
-            let state = transaction.state();
-            let jobs = |tag: Hash| state.core.book().tagged(tag).map(move |(_, it)| (tag, it));
-            let own = pairs[0].into_iter().rev().flat_map(jobs).next();
-            let others = pairs[1..].iter().flatten().flat_map(|tag| jobs(*tag));
-            let newest =
-                || others.filter(|(_, it)| !it.is_turned_away()).max_by_key(|(_, it)| it.made_ms);
-            Ok(own.or_else(newest).map_or(new, |(tag, _)| tag))
+            transaction.recall_tagged(with_bits)?;
+            let is_held = transaction.state().core.book().tagged(with_bits).next().is_some();
+            Ok(if is_held { with_bits } else { bare })
         })
         .await
     }

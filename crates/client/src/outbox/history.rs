@@ -93,6 +93,15 @@ impl History {
         Ok(records)
     }
 
+    /// All the records of each segment, oldest first.
+    pub fn segments(&self) -> impl Iterator<Item = Result<Vec<Record>>> {
+        self.indexes.keys().map(|&number| {
+            let segment = Segment::open(&*self.dir, number)?;
+            let records = segment.scan(HEADER_BYTES, segment.header()?)?.records;
+            Ok(records.into_iter().map(|(_, record)| record).collect())
+        })
+    }
+
     /// The jobs by when they became known, newest first. It reads one record for each.
     pub fn newest_jobs(&self) -> impl Iterator<Item = Result<JobId>> {
         let firsts = self.indexes.iter().rev().flat_map(move |(&number, rows)| {

@@ -66,6 +66,14 @@ pub fn plain(inputs: &Inputs, payload: &Payload) -> Result<Option<[Hash; 2]>, Er
     inputs.check_unchanged().map(|()| Some(contents))
 }
 
+/// What [`plain`] would give once they were packed, or else the payload's own content twice. Blocks.
+pub fn contents(inputs: &Inputs) -> Result<[Hash; 2], Error> {
+    let (bare, with_bits) = (inputs.layout(Keep::Nothing)?, inputs.layout(Keep::ExecuteBits)?);
+    let known = hashes(&with_bits, &[])?;
+    let contents = [content(&bare, &known)?, content(&with_bits, &known)?];
+    inputs.check_unchanged().map(|()| contents)
+}
+
 fn inline(layout: &Layout) -> Result<Option<Payload>, Error> {
     pack::inline(layout.manifest.len(), &|bytes, offset| layout.read_at(bytes, offset))
 }

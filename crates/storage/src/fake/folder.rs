@@ -15,7 +15,6 @@ use std::{
     io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -229,11 +228,6 @@ impl Folder for FakeFolder {
             Ok(())
         })?;
         self.sync_names()
-    }
-
-    /// Only the order is right.
-    fn replaced_at(&self, name: &str) -> io::Result<SystemTime> {
-        Ok(UNIX_EPOCH + Duration::from_secs(self.0.state().tree.find(&self.1.join(name))?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

@@ -14,11 +14,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use futures_util::future::join_all;
-use sealrun_client::{Client, Error, JobState, Rehearsal, Spec, Worker};
-use sealrun_protocol::Rng;
+use sealrun_client::{Client, Error, JobState, Rehearsal, Spec, Work, Worker};
 use sealrun_protocol::job_key::{Case, fold};
+use sealrun_protocol::{Now, Rng};
 use sealrun_sheet::{
-    self as sheet, Catalogue, Checked, Columns, Job, Known, Problem, Rerun, Series, Sheet,
+    self as sheet, Attempt, Catalogue, Checked, Columns, Job, Known, Problem, Rerun, Series, Sheet,
 };
 use sealrun_storage::folder::RealFolder;
 use serde_json::json;
@@ -59,7 +59,7 @@ pub struct Batch {
     /// Make new jobs for the rows that have no key, although this sheet has been run before. If every row has a key, allow one that another worker has
     #[arg(long)]
     again: bool,
-    /// Keep the jobs of the rows that this sheet shares with an earlier one, of which it is an edited copy
+    /// Keep the jobs of the rows that this sheet shares with earlier runs, as after a correction
     #[arg(long, conflicts_with = "again")]
     resume: bool,
     /// `--again` may then have been said for those rows, and must not spend a reagent unasked.
@@ -72,11 +72,11 @@ pub async fn run(client: &Client, mut args: Batch) -> Result<ExitCode> {
     let Checked { jobs, repeats, has_files, .. } = checked_sheet(client, &args).await?;
     args.has_keyless_rows = jobs.iter().any(|job| job.key.is_none());
     // Rows with large inputs are sent later, so all that can stop one must be found now. So must all
-    // that can stop a new series, which hides the jobs of the last.
+    // that can stop a run once it is recorded, since a corrected sheet would not continue it.
     let mut found = vec![Rehearsal::default(); jobs.len()];
-    if has_files || args.check || args.again {
-        let rehearsed =
-            client.rehearse(jobs.iter().map(|job| args.spec(job, None)).collect()).await;
+    let is_mixed = args.has_keyless_rows && jobs.iter().any(|job| job.key.is_some());
+    if has_files || is_mixed || args.check || args.again {
+        let rehearsed = client.rehearse(jobs.iter().map(|job| args.spec(job)).collect()).await;
         found = rehearsed.map_err(|error| args.blame(error, |index| &jobs[index]))?;
     }
     if args.check {
@@ -94,11 +94,14 @@ pub async fn run(client: &Client, mut args: Batch) -> Result<ExitCode> {
     if args.out.is_some() {
         client.expect_transfer();
     }
-    let series = args.series(client, &jobs, &found)?;
+    let works = client.identify(jobs.iter().map(|job| args.spec(job))).await;
+    let works = works.map_err(|error| args.blame(error, |index| &jobs[index]))?;
+    let series = args.series(client, &jobs, &works).await.context("no job was sent")?;
     let (mut at_once, mut specs, mut later) = (Vec::new(), Vec::new(), Vec::new());
     for (index, needs) in found.into_iter().enumerate() {
-        let other_intents = if has_files { series.other_intents(index) } else { Vec::new() };
-        let spec = Spec { other_intents, ..args.spec(&jobs[index], series.intents[index]) };
+        let intent = series.intents[index].map(|it| it.0);
+        let contents = works[index].map(|it| it.contents[0]);
+        let spec = Spec { intent, contents, ..args.spec(&jobs[index]) };
         if needs.sources.is_empty() && needs.upload_bytes == 0 {
             at_once.push(index);
             specs.push(spec);
@@ -219,7 +222,7 @@ fn note_skipped(rows: &[(usize, String)], why: &str) {
 }
 
 impl Batch {
-    fn spec(&self, job: &Job, intent: Option<[u8; 32]>) -> Spec {
+    fn spec(&self, job: &Job) -> Spec {
         Spec {
             worker: job.worker.clone(),
             task: job.task.clone(),
@@ -231,8 +234,7 @@ impl Batch {
             leave: self.leave,
             // Only its series can say whether a row without a key is a second run.
             again: self.again && !self.has_keyless_rows || job.key.is_none(),
-            intent,
-            other_intents: Vec::new(),
+            ..Spec::default()
         }
     }
 
@@ -253,15 +255,22 @@ impl Batch {
         }
     }
 
-    fn series(&self, client: &Client, jobs: &[Job], found: &[Rehearsal]) -> Result<Series> {
-        // A pipe has no lasting path, and is known by its rows alone.
-        let path = self.path().filter(|it| it.is_file()).and_then(|it| it.canonicalize().ok());
-        let home = RealFolder::at(client.home().dir());
-        let inputs = Vec::from_iter(found.iter().map(|it| it.inputs));
-        let series =
-            Series::join(&*home, jobs, &inputs, path.as_deref(), self.rerun(), &mut Rng::system());
-        let series = series.context("no job was sent")?;
-        if series.is_known {
+    async fn series(
+        &self,
+        client: &Client,
+        jobs: &[Job],
+        works: &[Option<Work>],
+    ) -> Result<Series> {
+        let home = &*RealFolder::at(client.home().dir());
+        if self.has_keyless_rows && Series::lacks_runs(home)? {
+            Series::import(home, client.past_rows().await?)?;
+        }
+        let path = self.path().filter(|it| it.is_file()).map(std::path::absolute).transpose()?;
+        let path = path.unwrap_or_default().display().to_string();
+        let attempt =
+            Attempt { jobs, works, path, wall_ms: Now::system().wall_ms, rerun: self.rerun() };
+        let series = Series::join(home, &attempt, &mut Rng::system())?;
+        if series.kept > 0 {
             output::note("this sheet has been run before, so it resumes (--again makes new jobs)");
         }
         Ok(series)

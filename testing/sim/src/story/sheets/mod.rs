@@ -12,13 +12,13 @@ use crate::{
 };
 use clap::Parser;
 use file::{File, Flaw, Sample};
-use sealrun_client::core::Draft;
+use sealrun_client::{Work, core::Draft};
 use sealrun_protocol::{
     Hash,
     job::{Action, State},
-    message::{ClientMessage, WorkerMessage},
+    message::{ClientMessage, ParamInfo, WorkerMessage},
 };
-use sealrun_sheet::{Catalogue, Columns, Job, Known, Rerun, Series};
+use sealrun_sheet::{Attempt, Catalogue, Columns, Job, Known, Rerun, Series};
 use sealrun_worker::Command;
 use std::{collections::BTreeMap, path::Path};
 
@@ -38,6 +38,8 @@ struct Lab {
     story: Story,
     samples: Vec<Sample>,
     path: String,
+    /// Those of the task, as the worker last described it.
+    params: Vec<ParamInfo>,
     /// For each command, how many jobs are meant to have it.
     meant: BTreeMap<Vec<String>, usize>,
 }
@@ -58,6 +60,9 @@ pub fn tell(dice: Dice) -> Result<Report, Violation> {
         let (moves, edits) = (lab.story.world.dice.percent(50), lab.story.world.dice.percent(50));
         lab.path = if moves { format!("/{round}.csv") } else { lab.path };
         (0..usize::from(edits)).for_each(|_| lab.add_row(keyed_percent));
+        if lab.story.world.dice.percent(20) {
+            lab.forget_runs();
+        }
         lab.run_to_the_end(Rerun::Unspecified)?;
     }
     lab.mean_each_row(|sample| !sample.has_key);
@@ -75,7 +80,8 @@ impl Lab {
         story.calm()?;
         story.world.add_setting(0, ASSAY);
         story.calm()?;
-        Ok(Self { story, samples: Vec::new(), path: "/a.csv".into(), meant: BTreeMap::new() })
+        let (samples, params, meant) = Default::default();
+        Ok(Self { story, samples, path: "/a.csv".into(), params, meant })
     }
 
     /// With it may come a replicate, and a row that is commented out.
@@ -90,6 +96,14 @@ impl Lab {
             skipped.is_commented_out = true;
             self.samples.insert(dice.below(self.samples.len()), skipped);
         }
+    }
+
+    /// The home is then like one from before there was a record of runs.
+    fn forget_runs(&mut self) {
+        let disk = &self.story.world.clients[0].disk;
+        disk.mend();
+        let runs = disk.folder("home").child("sheets-2");
+        runs.remove_all().and_then(|()| runs.sync_names()).expect("the disk is mended");
     }
 
     fn mean_each_row(&mut self, is_meant: impl Fn(&Sample) -> bool) {
@@ -116,8 +130,8 @@ impl Lab {
         Ok(())
     }
 
-    /// The user repeats the command after each crash, and does what its errors say.
-    fn run_to_the_end(&mut self, mut rerun: Rerun) -> Result<(), Violation> {
+    /// The user repeats the command after each crash, and does what its errors say. Returns the intents.
+    fn run_to_the_end(&mut self, mut rerun: Rerun) -> Result<Vec<Option<Hash>>, Violation> {
         for _ in 0..30 {
             let file = file::save(&self.samples, None, &mut self.story.world.dice);
             let unread = |why| Violation { promise: Promise::Progress, what: why };
@@ -132,7 +146,7 @@ impl Lab {
                     self.story.trouble()?;
                     self.story.wait_for(Story::open_work)?;
                     series.finish();
-                    return self.check_jobs();
+                    return self.check_jobs().map(|()| series.intents);
                 }
                 Err(why) if why.contains("--resume keeps") => rerun = Rerun::Resume,
                 Err(why) if why.contains("Resume it without") => rerun = Rerun::Unspecified,
@@ -145,7 +159,7 @@ impl Lab {
             world.report.count("sheet: its command was repeated");
             world.stop(USER, how);
         }
-        require(false, Promise::Progress, "a sheet is never taken")
+        require(false, Promise::Progress, "a sheet is never taken").map(|()| Vec::new())
     }
 
     /// The inner error is what its user is told.
@@ -156,6 +170,8 @@ impl Lab {
         let Batch { columns } = Batch::parse_from([&["batch"], &file.options[..]].concat());
         let named = tasks.iter().filter(|task| Some(&task.name) == columns.task.as_ref());
         let params = Vec::from_iter(named.flat_map(|task| &task.params).map(|it| it.name.clone()));
+        let assay = tasks.iter().filter(|task| task.name == "assay");
+        self.params = assay.flat_map(|task| task.params.clone()).collect();
         let address = self.story.world.worker.address();
         let catalogue = Catalogue::from([("lab".into(), Ok(Known { address, tasks }))]);
         let sheet =
@@ -167,16 +183,26 @@ impl Lab {
 
     fn submit(&mut self, rows: &[Job], rerun: Rerun) -> Result<Series, String> {
         let world = &mut self.story.world;
-        let (home, path) = (world.clients[0].disk.folder("home"), Some(Path::new(&self.path)));
-        let series =
-            Series::join(&*home, rows, &vec![None; rows.len()], path, rerun, &mut world.dice.rng());
-        let series = series.map_err(|error| error.to_string())?;
-        let draft = |(row, intent): (&Job, &Option<[u8; 32]>)| Draft {
+        let (home, worker) = (&*world.clients[0].disk.folder("home"), world.worker.address());
+        let plain = |row: &Job| Draft {
             params: row.params.clone(),
             key: row.key.clone(),
+            ..Draft::new(worker, Action::Run(row.task.clone()))
+        };
+        let work =
+            |row: &Job| row.key.is_none().then(|| Work::new("lab", &plain(row), &self.params));
+        let works = &Vec::from_iter(rows.iter().map(work));
+        if Series::lacks_runs(home).map_err(|error| error.to_string())? {
+            let past = world.run_command(0, |it| it.past_rows()).map_err(|it| it.to_string())?;
+            Series::import(home, past).map_err(|error| error.to_string())?;
+        }
+        let attempt = Attempt { jobs: rows, works, path: self.path.clone(), wall_ms: 0, rerun };
+        let series = Series::join(home, &attempt, &mut world.dice.rng());
+        let series = series.map_err(|error| error.to_string())?;
+        let draft = |(row, intent): (&Job, &Option<Hash>)| Draft {
             again: rerun == Rerun::Again || row.key.is_none(),
-            intent: intent.map(Hash),
-            ..Draft::new(world.worker.address(), Action::Run(row.task.clone()))
+            intent: *intent,
+            ..plain(row)
         };
         let drafts = Vec::from_iter(rows.iter().zip(&series.intents).map(draft));
         // The running client has every job in its book. A new process must search history.
@@ -330,7 +356,9 @@ fn sheets_that_are_joined_keep_the_job_of_each_replicate() -> Result<(), Violati
         lab.meant.extend(rows.iter().map(|&at| (all[at].args(), 1)));
         lab.meant.insert(all[0].args(), controls);
         lab.path = path.into();
-        lab.run_to_the_end(Rerun::Unspecified)?;
+        let rerun = if path == "/b.csv" { Rerun::Again } else { Rerun::Unspecified };
+        let jobs = std::collections::BTreeSet::from_iter(lab.run_to_the_end(rerun)?);
+        require(jobs.len() == rows.len(), Promise::Truth, "two replicates have one job")?;
     }
     Ok(())
 }
@@ -343,12 +371,37 @@ fn a_new_sheet_does_not_get_last_weeks_control_unasked() -> Result<(), Violation
         let samples = Vec::from_iter((0..7).map(|n| Sample::new(n, n != 3, dice)));
         let [first, second] = [&samples[..4], &samples[3..]].map(|it| file::save(it, None, dice));
         let rows = lab.read(&first)?.expect("the sheet is sound");
-        lab.submit(&rows, Rerun::Unspecified).expect("the home is new");
+        (0..30).find_map(|_| lab.submit(&rows, Rerun::Unspecified).ok()).expect("the home is new");
         lab.path = path.into();
         let rows = lab.read(&second)?.expect("the sheet is sound");
         let is_asked =
             lab.submit(&rows, Rerun::Unspecified).is_err_and(|it| it.contains("--resume"));
         require(is_asked, Promise::Truth, "a control was answered with another sheet's job")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn each_plate_keeps_its_own_control_and_its_latest_jobs() -> Result<(), Violation> {
+    use Rerun::{Again, Resume};
+    for is_upgraded in [false, true] {
+        let mut lab = Lab::new(Dice::new(1))?;
+        let all = Vec::from_iter((0..8).map(|n| Sample::new(n, false, &mut lab.story.world.dice)));
+        let run = |lab: &mut Lab, rows: &[usize], rerun| {
+            lab.samples.iter_mut().for_each(|it| it.is_commented_out = true);
+            lab.samples.extend(rows.iter().map(|&at| all[at].clone()));
+            lab.mean_each_row(|_| rerun == Again);
+            lab.run_to_the_end(rerun)
+        };
+        let monday = run(&mut lab, &[0, 1, 2, 3], Again)?;
+        let redone = run(&mut lab, &[2, 3], Again)?;
+        let tuesday = run(&mut lab, &[0, 4, 5, 6], Again)?;
+        if is_upgraded {
+            lab.forget_runs();
+        }
+        let is_right = run(&mut lab, &[0, 1, 2, 3], Resume)? == [&monday[..2], &redone].concat()
+            && run(&mut lab, &[0, 4, 5], Resume)? == tuesday[..3];
+        require(is_right, Promise::Truth, "a row got another plate's job, or one that was redone")?;
     }
     Ok(())
 }

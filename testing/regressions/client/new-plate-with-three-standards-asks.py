@@ -5,7 +5,7 @@ from plates import *
 ROWS = "abcdefg" if os.environ.get("CONTROL") else "abcde"
 
 
-def case_the_second_plate_runs():
+def case_the_second_plate_runs_once_its_user_has_chosen():
     with Rig() as rig:
         lab(rig)
         for name in "p1", "p2":
@@ -13,7 +13,11 @@ def case_the_second_plate_runs():
             for row in "abc":
                 (rig.dir / name / f"{row}.fq").write_text(f"standard-{row}\n")
             done = rig.cli("batch", sheet, ok=False)
-            need(done.returncode == 0, f"{name}: {done.stderr.strip()!r}")
+            need(bool(done.returncode) == (name == "p2"), f"{name}: {done.stderr.strip()!r}")
+        need("row 2 and 2 more" in done.stderr and "p1/plate.csv" in done.stderr, f"it said {done.stderr!r}")
+        rig.cli("batch", sheet, "--again")
+        meant = {f"{name}-{row}": 1 for name in ("p1", "p2") for row in ROWS[3:]}
+        need(rig.starts() == meant | {f"standard-{row}": 2 for row in "abc"}, f"{dict(rig.starts())}")
 
 
 main(globals())

@@ -1,0 +1,176 @@
+//! Gives each row without a key its job, so that a sheet which is run again repeats nothing.
+//!
+//! Such a row is known by its [`Work`], and by its number among identical rows. The home records each
+//! *run* of a sheet: its rows, with the intent under which the client keeps each one's job. A sheet goes
+//! on unasked if none of those rows has run, or if one run was the last to have all that have, and the
+//! sheet still has all of that run's rows. Otherwise its user must choose.
+
+mod choice;
+mod runs;
+mod upgrade;
+
+use std::collections::{BTreeSet, HashSet};
+
+use anyhow::{Result, bail, ensure};
+use sealrun_client::{PastRow, Work};
+use sealrun_protocol::{Hash, Rng};
+use sealrun_storage::folder::Folder;
+
+use crate::Job;
+use choice::{Overlap, Rows};
+use runs::{IMPORTED, Ran, Run, Runs};
+use upgrade::Traces;
+
+/// How many earlier runs an error lists.
+const LISTED: usize = 10;
+
+/// What the user has said of the sheet's earlier runs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rerun {
+    Unspecified,
+    Again,
+    Resume,
+}
+
+/// One `batch` command.
+pub struct Attempt<'a> {
+    pub jobs: &'a [Job],
+    /// For each of those that has no key.
+    pub works: &'a [Option<Work>],
+    /// Empty for a pipe. It never chooses a job.
+    pub path: String,
+    pub wall_ms: u64,
+    pub rerun: Rerun,
+}
+
+#[derive(Default)]
+pub struct Series {
+    /// For each row without a key, the tag under which the client keeps its job.
+    pub intents: Vec<Option<Hash>>,
+    /// How many of those rows have been run before.
+    pub kept: usize,
+    /// The runs by `--again` whose end will be this one's.
+    open: Option<(Runs, Vec<u64>, Traces)>,
+}
+
+impl Series {
+    /// Whether the home has no record of runs, so that [`Series::import`] must come first.
+    pub fn lacks_runs(home: &dyn Folder) -> Result<bool> {
+        Runs::of(home).is_empty()
+    }
+
+    /// Makes that record from the home's requests, which every release has kept.
+    pub fn import(home: &dyn Folder, past: Vec<Vec<PastRow>>) -> Result<()> {
+        let (store, runs) = (Runs::of(home), upgrade::runs(past));
+        let _lock = store.lock()?;
+        if store.is_empty()? && !runs.is_empty() { store.save(IMPORTED, &runs) } else { Ok(()) }
+    }
+
+    /// The run is on disk before any of its jobs can be.
+    pub fn join(home: &dyn Folder, attempt: &Attempt, rng: &mut Rng) -> Result<Self> {
+        if attempt.works.iter().all(Option::is_none) {
+            return Ok(Self { intents: vec![None; attempt.jobs.len()], ..Self::default() });
+        }
+        let (store, rows) = (Runs::of(home), Rows::of(attempt));
+        let _lock = store.lock()?;
+        let (numbers, mut earlier) = (store.numbers()?, Vec::new());
+        for &number in &numbers {
+            earlier
+                .extend(store.load(number)?.into_iter().filter_map(|it| rows.overlap(number, it)));
+        }
+        let traces = Traces::of(home, attempt.jobs)?;
+        let is_unfinished =
+            |it: &&Overlap| it.run.is_open && (rows.is_nested(it) || it.run.path == attempt.path);
+        let mut open = Vec::from_iter(earlier.iter().filter(is_unfinished).map(|it| it.number));
+        let is_again = attempt.rerun == Rerun::Again;
+        ensure!(
+            !is_again || open.is_empty() && !traces.is_open(),
+            "this sheet's last run with --again was not seen to end, and its jobs may have started. \
+             Resume it without --again; after that, --again makes new jobs"
+        );
+        let kept =
+            if is_again { rows.assign([]) } else { kept(attempt, &rows, &earlier, &traces)? };
+        let ran = |(index, work): (usize, &Option<Work>)| {
+            let work = work.as_ref()?;
+            let ran = kept[index].cloned().unwrap_or_else(|| Ran::new(Hash(rng.bytes()), work));
+            Some(ran.spelt(work, Some(attempt.jobs[index].cells)))
+        };
+        let all = Vec::from_iter(attempt.works.iter().enumerate().map(ran));
+        let intents = Vec::from_iter(all.iter().map(|it| Some(it.as_ref()?.intent)));
+
+        // An earlier run that has become this one needs no record of its own.
+        let own = HashSet::<_>::from_iter(intents.iter().flatten());
+        let continued = choice::continued(&earlier).map(|it| it.number);
+        let merged = Vec::from_iter(earlier.iter().filter(|it| {
+            (continued == Some(it.number) || it.is_whole() && rows.is_within(it))
+                && it.number != IMPORTED
+                && it.run.rows.iter().all(|ran| own.contains(&ran.intent))
+        }));
+        let mut replaced =
+            BTreeSet::from_iter(merged.iter().flat_map(|it| &it.run.replaced).copied());
+        // Two plates that only share a control are no versions of each other, and each keeps its own.
+        let redone = earlier.iter().filter(|it| is_again && rows.is_nested(it));
+        replaced.extend(redone.flat_map(Overlap::intents));
+        let run = Run {
+            path: attempt.path.clone(),
+            wall_ms: merged.first().map_or(attempt.wall_ms, |it| it.run.wall_ms),
+            keys: rows.keys.clone(),
+            rows: all.into_iter().flatten().collect(),
+            replaced,
+            is_open: is_again || !open.is_empty(),
+        };
+        if !merged.iter().any(|it| continued == Some(it.number) && it.run == run) {
+            let number = numbers.last().unwrap_or(&IMPORTED) + 1;
+            open.extend(run.is_open.then_some(number));
+            store.save(number, &[run])?;
+            merged.iter().for_each(|it| store.remove(it.number));
+        }
+        Ok(Self { intents, kept: kept.iter().flatten().count(), open: Some((store, open, traces)) })
+    }
+
+    /// Lets `--again` begin another.
+    pub fn finish(&self) {
+        if let Some((store, numbers, traces)) = &self.open {
+            // If one stays open, `--again` only asks for one more resume.
+            numbers.iter().for_each(|&number| _ = store.close(number));
+            traces.close();
+        }
+    }
+}
+
+/// The earlier job of each row that has one, unless the user has yet to choose.
+fn kept<'a>(
+    attempt: &Attempt,
+    rows: &Rows,
+    earlier: &'a [Overlap],
+    traces: &Traces,
+) -> Result<Vec<Option<&'a Ran>>> {
+    let continued = choice::continued(earlier);
+    let own = continued.filter(|run| run.number != IMPORTED);
+    let kept = own.map_or_else(|| rows.assign(earlier), |run| rows.assign([run]));
+    let new =
+        attempt.jobs.iter().zip(&kept).filter(|(job, ran)| job.key.is_none() && ran.is_none());
+    let new = Vec::from_iter(new.map(|(job, _)| job));
+    traces.check_new(&new)?;
+    // An imported run may be any part of a sheet, so only a sheet that is unchanged goes on.
+    let is_sole = || {
+        let jobs = HashSet::<_>::from_iter(earlier.iter().flat_map(Overlap::intents));
+        earlier.iter().all(|it| it.number == IMPORTED && it.is_whole())
+            && jobs.len() == kept.iter().flatten().count()
+    };
+    let is_unchanged = traces.has_run && new.is_empty();
+    let is_sure = own.is_some() || is_unchanged && (continued.is_some() || is_sole());
+    if is_sure || earlier.is_empty() || attempt.rerun == Rerun::Resume {
+        return Ok(kept);
+    }
+    let line = |it: &Overlap| format!("\n  {}", it.describe(attempt.jobs));
+    let mut list = String::from_iter(earlier.iter().rev().take(LISTED).map(line));
+    if let more @ 1.. = earlier.len().saturating_sub(LISTED) {
+        list += &format!("\n  and {more} earlier runs");
+    }
+    bail!(
+        "some rows without keys have been run before, and may have started:{list}\n--resume keeps \
+         their jobs; --again runs them a second time. If one is new work, such as this \
+         plate's control, give it a key"
+    )
+}

@@ -1,0 +1,115 @@
+//! Sheets that were run by 0.4.0 or earlier.
+//!
+//! Those releases kept no record of a row's inputs apart from its request, so the runs are worked out
+//! from the requests. Their folder `sheets-1` still tells which sheets they have seen, by their text.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use sealrun_client::PastRow;
+use sealrun_protocol::Hash;
+use sealrun_storage::folder::{Folder, unless_missing};
+
+use super::runs::{Ran, Run, key_name};
+use crate::Job;
+
+/// What that folder says of one sheet.
+pub struct Traces {
+    dir: Arc<dyn Folder>,
+    /// A sheet with just this text has been run.
+    pub has_run: bool,
+    /// The file which says that its run with `--again` was not seen to end.
+    mark: Option<String>,
+}
+
+/// Takes the requests that were made together for one run.
+pub fn runs(past: Vec<Vec<PastRow>>) -> Vec<Run> {
+    let (mut runs, mut intents, mut lasts) = (Vec::<Run>::new(), HashSet::new(), HashMap::new());
+    for group in past {
+        let (mut run, mut above) = (Run::default(), HashMap::new());
+        // For each earlier run, its jobs for the rows that it was the last to have.
+        let mut shared = HashMap::<usize, Vec<Hash>>::new();
+        for row in group {
+            match row {
+                PastRow::Keyed(worker, key) => _ = run.keys.insert(key_name(worker, &key)),
+                PastRow::Keyless(intent, work) if intents.insert(intent) => {
+                    let ran = Ran::new(intent, &work);
+                    let number = *above.entry(ran.names[0]).and_modify(|it| *it += 1).or_insert(0);
+                    if let Some((at, job)) =
+                        lasts.insert((ran.names[0], number), (runs.len(), intent))
+                    {
+                        shared.entry(at).or_default().push(job);
+                    }
+                    run.rows.push(ran.spelt(&work, None));
+                }
+                // It follows a request that was refused.
+                PastRow::Keyless(..) => {}
+            }
+        }
+        for (at, jobs) in shared {
+            let count = jobs.len() + run.keys.intersection(&runs[at].keys).count();
+            if count == run.count().min(runs[at].count()) {
+                run.replaced.extend(jobs);
+            }
+        }
+        runs.extend(Some(run).filter(|run| !run.rows.is_empty()));
+    }
+    runs
+}
+
+impl Traces {
+    pub fn of(home: &dyn Folder, jobs: &[Job]) -> Result<Self> {
+        let mut traces = Self { dir: home.child("sheets-1"), has_run: false, mark: None };
+        let mut texts = Vec::from_iter(jobs.iter().map(text_of));
+        texts.sort();
+        let texts = Vec::from_iter(texts.iter().map(|it| &it.0[..]));
+        if let Some(series) =
+            traces.read(&Hash::labelled("sealrun/1/sheet/rows", &texts).to_string())?
+        {
+            let mark = format!("{}.again", String::from_utf8_lossy(&series));
+            (traces.has_run, traces.mark) = (true, traces.read(&mark)?.map(|_| mark));
+        }
+        Ok(traces)
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.mark.is_some()
+    }
+
+    pub fn close(&self) {
+        self.mark.iter().for_each(|mark| _ = self.dir.remove(mark));
+    }
+
+    /// A row that seems new may have made another request then, if its task has gained a parameter.
+    pub fn check_new(&self, jobs: &[&Job]) -> Result<()> {
+        let by_cells = HashMap::<_, _>::from_iter(jobs.iter().map(|job| (job.cells.0, job)));
+        let names = if jobs.is_empty() || self.has_run { Vec::new() } else { self.dir.names()? };
+        for name in names.iter().filter(|name| name.ends_with(".meanings")) {
+            let bytes = self.read(name)?.unwrap_or_default();
+            for [cells, text] in bytes.as_chunks::<32>().0.as_chunks().0 {
+                if let Some(job) = by_cells.get(cells).filter(|job| text_of(job).0 != *text) {
+                    bail!(
+                        "row {} may have started under an earlier release, but its task or its \
+                         worker's name has changed since, so its job cannot be told. `sealrun jobs` \
+                         lists the jobs; --again runs every row without a key anew",
+                        job.row
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn read(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        let bytes = unless_missing(self.dir.read(name));
+        bytes.with_context(|| format!("cannot read {}", self.dir.path().join(name).display()))
+    }
+}
+
+fn text_of(job: &Job) -> Hash {
+    let text = serde_json::json!([job.worker, job.task, Vec::from_iter(&job.params)]).to_string();
+    let work = Hash::labelled("sealrun/1/sheet/row", &[text.as_bytes()]);
+    let with_key = |key: &String| Hash::labelled("sealrun/1/sheet/key", &[&work.0, key.as_bytes()]);
+    job.key.as_ref().map_or(work, with_key)
+}

@@ -1,0 +1,67 @@
+"""Sheets without keys run under an earlier release (SEALRUN_OLD_BIN), and are repeated after the upgrade."""
+
+import rig as rigs
+from plates import *
+
+if not os.environ.get("SEALRUN_OLD_BIN"):
+    print("set SEALRUN_OLD_BIN to the program of 0.3.0 or 0.4.0")
+    sys.exit(77)
+
+
+@contextlib.contextmanager
+def old_lab():
+    rigs.BINARY = Path(os.environ["SEALRUN_OLD_BIN"])
+    with Rig() as rig:
+        lab(rig)
+        yield rig
+
+
+def upgrade(rig):
+    stop(rig)
+    rig.kill("relay0")
+    rigs.BINARY = BINARY
+    rig.start_relay(0)
+    start(rig)
+
+
+def case_unchanged_sheets_resume():
+    with old_lab() as rig:
+        rig.cli("run", "w", "spend", "tag=source", "--key", "K")
+        rig.cli("batch", rig.sheet(["worker,task,tag", "w,spend,a", "w,spend,a"], "grown.csv"))
+        grown = ["worker,task,tag", "w,spend,a", "w,spend,a", "w,spend,b", "w,spend,a"]
+        sheets = [
+            rig.sheet(grown, "grown.csv"),
+            rig.sheet(["worker,task,reads", "w,use,sealrun://w/K/stdout"], "step.csv"),
+            plate(rig, "small"),
+            plate(rig, "large", "xxyz", padding=200_000),
+        ]
+        (rig.dir / "small/a.fq").chmod(0o755)
+        first = [jobs(rig.cli("batch", sheet)) for sheet in sheets]
+        first[2] = jobs(rig.cli("batch", sheets[2], "--again"))
+        before = rig.starts()
+        upgrade(rig)
+        for sheet, own in zip(sheets, first, strict=True):
+            need(sorted(jobs(rig.cli("batch", sheet))) == sorted(own), f"{sheet} got other jobs")
+        need(rig.starts() == before, f"these ran again: {dict(rig.starts() - before)}")
+
+
+def case_a_new_sheet_does_not_get_an_old_control():
+    with old_lab() as rig:
+        rig.cli("batch", rig.sheet(["worker,task,tag", "w,spend,blank"]))
+        rig.cli("batch", rig.sheet(["worker,task,tag", "w,spend,blank", "w,spend,a"]))
+        upgrade(rig)
+        done = rig.cli("batch", rig.sheet(["worker,task,tag", "w,spend,blank", "w,spend,b"]), ok=False)
+        need("--resume keeps" in done.stderr and not rig.starts()["b"], f"it said {done.stderr!r}")
+
+
+def case_a_task_that_gains_a_parameter_repeats_no_row():
+    with old_lab() as rig:
+        command = ["batch", rig.sheet(["tag,Lane", "a,2"]), "--worker", "w", "--task", "spend"]
+        rig.cli(*command)
+        upgrade(rig)
+        change_tasks(rig, '"{exit}"]\n', '"{exit}", "{lane}"]\nparams.lane = { type = "int", default = 1 }\n')
+        done = rig.cli(*command, ok=False)
+        need(rig.starts() == {"a": 1}, f"it ran again, and said {done.stderr!r}")
+
+
+main(globals())
