@@ -9,7 +9,7 @@
 - **Tried.** Counting only members that are known to be lost. On a slow line the link drops, and they then seem only unreachable.
   So during a change of members, an unreachable one counts as lost.
 - **Cost.** Such a stop lasts as long as the copy, or 30 s if no new mirror takes it.
-- **Still open, and not reached.** Otherwise a silent member is not lost, so a stop before the worker has learnt of the new disk still
-  succeeds. A model that checked a record of requests showed that in `operator/stop-wait-succeeds-before-the-worker-has-seen-an-empty-node.py`,
-  which is expected to fail. A fix needs a fresh answer from a quorum at every such stop, which would then fail in any outage.
-- **Test.** `testing/regressions/operator/stop-wait-succeeds-while-no-mirror-has-the-journal.py`.
+- **And again.** A silent member is not lost, so a stop before the worker had learnt of the new disk still succeeded. Every such stop
+  now needs [fresh proof](../a-stop-needs-fresh-proof.md).
+- **Tests.** In `testing/regressions/operator/`: `stop-wait-succeeds-while-no-mirror-has-the-journal.py` and
+  `stop-wait-succeeds-before-the-worker-has-seen-an-empty-node.py`.

@@ -48,8 +48,8 @@ impl<D: Disk> Journal<D> {
         }
     }
 
-    /// Whether so many members are lost that committed entries may be on this disk alone.
-    pub fn has_lost_quorum(&self) -> bool {
+    /// Whether committed entries, or their results, may be on this disk alone.
+    pub fn needs_this_disk(&self) -> bool {
         let Some(manifest) = self.log.manifest() else { return false };
         let remains = |member: &Member| match self.health(member) {
             MirrorHealth::Lost => false,
@@ -57,7 +57,7 @@ impl<D: Disk> Journal<D> {
             MirrorHealth::Unreachable => manifest.change.is_none(),
             _ => true,
         };
-        !has_majority(&manifest.members, remains)
+        !has_majority(&manifest.members, |it| remains(it) && self.results_owed_from(it).is_none())
     }
 
     /// Says once that the relay has never heard of most members. A start says so by itself.
@@ -91,13 +91,16 @@ impl<D: Disk> Journal<D> {
         })
     }
 
+    /// A smaller set has no witness, so an entry counts only with the results that can be sent.
+    fn results_owed_from(&self, member: &Member) -> Option<u64> {
+        let has_witness = self.log.manifest()?.members.len() >= REPLICATION_FACTOR;
+        let lacks_from = self.mirrors.peers.state(member.address)?.lacks_from;
+        lacks_from.filter(|&seq| !has_witness && seq >= self.log.whole_from())
+    }
+
     fn describe(&self, member: &Member, role: MirrorRole) -> MirrorStatus {
-        // A smaller set has no witness, so an entry counts only with the results that can be sent.
-        let needs_results = role != MirrorRole::Former
-            && self.log.manifest().is_some_and(|it| it.members.len() < REPLICATION_FACTOR);
         let held = self.mirrors.peers.state(member.address).map_or(0, |state| {
-            let owed =
-                state.lacks_from.filter(|&seq| needs_results && seq >= self.log.whole_from());
+            let owed = self.results_owed_from(member).filter(|_| role != MirrorRole::Former);
             owed.map_or(state.last.seq, |seq| state.last.seq.min(seq - 1))
         });
         let Member { address, node, .. } = member;

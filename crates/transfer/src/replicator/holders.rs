@@ -7,6 +7,7 @@ use super::{
     Replicator,
     mirror::{Health, Mirror},
 };
+use crate::window::stamp;
 use sealrun_protocol::{Address, BlobId, Hash, quorum, route::MirrorInfo};
 use std::{
     cmp::Reverse,
@@ -50,6 +51,16 @@ impl Replicator {
     /// The blobs that lacked a holder at the last [`Self::place_blobs`].
     pub fn short(&self) -> &BTreeSet<BlobId> {
         &self.short
+    }
+
+    /// Forgets what the members have reported, and what is on its way, and asks them again.
+    pub fn recount(&mut self, now: Duration) {
+        for mirror in self.mirrors.iter_mut().filter(|mirror| !mirror.former) {
+            mirror.copies.clear();
+            mirror.ask(self.blobs.keys().copied(), now);
+        }
+        self.blobs.values_mut().for_each(|tracked| tracked.reports_from = stamp(now));
+        self.to_place.extend(self.blobs.keys());
     }
 
     /// Whether each member that is up has confirmed the readers of every blob that it may hold.

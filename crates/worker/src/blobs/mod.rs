@@ -66,9 +66,11 @@ pub enum BlobEvent {
     ReadersStored(u64),
     /// A mirror has these, and the manager does not. They may be another copy's of this worker.
     Strays(Vec<BlobId>),
-    /// How many blobs are not known to be both on this disk and on a quorum of these members, and whether
-    /// this disk may be needed for any of them. It is sent when that changes.
-    Short(Vec<Address>, usize, bool),
+    /// How many blobs are not known to be both on this disk and on a quorum of these members.
+    /// It is sent when that changes.
+    Short(Vec<Address>, usize),
+    /// Since this was asked for, a quorum has reported each blob that this disk could supply.
+    Recounted(u64),
     /// The mirrors have more of a new result than ever before. It is sent once a second at most.
     Copying,
     /// The mirrors have no room for this upload after all.

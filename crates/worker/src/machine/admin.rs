@@ -108,7 +108,12 @@ impl<D: Disk> Worker<D> {
                 self.journal.declare_dead(mirror);
                 Ok(json!(self.status()))
             }
-            Command::Stop { .. } => {
+            // The shell answers this at its exit.
+            Command::Stop { wait: true } => {
+                self.handle_stop_with_proof();
+                return Ok(());
+            }
+            Command::Stop { wait: false } => {
                 self.handle_stop();
                 Ok(Value::Null)
             }

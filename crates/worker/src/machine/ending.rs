@@ -113,8 +113,12 @@ impl<D: Disk> Worker<D> {
                 Ok(())
             }
             BlobEvent::Strays(strays) => self.drop_strays(strays),
-            BlobEvent::Short(members, count, needs_disk) => {
-                self.space.short_of_copies = Some((members.clone(), *count, *needs_disk));
+            BlobEvent::Short(members, count) => {
+                self.space.short_of_copies = Some((members.clone(), *count));
+                Ok(())
+            }
+            &BlobEvent::Recounted(round) => {
+                self.stop_proof.iter_mut().for_each(|proof| proof.handle_recounted(round));
                 Ok(())
             }
             &BlobEvent::Refused(blob) => {

@@ -68,7 +68,7 @@ pub use report::{Activity, Status};
 pub use scheduler::{StartPermit, Unspent};
 pub use settings::SaveSettings;
 pub use space::{Promise, Room};
-pub use stopping::STOP_PATIENCE;
+pub use stopping::{STOP_PATIENCE, Unproved};
 
 use crate::{Config, state::State, state::clock::READING_INTERVAL_MS};
 use sealrun_journal::{Journal, Phase, Settings};
@@ -134,6 +134,7 @@ pub struct Worker<D: Disk> {
     recheck_at: Duration,
     progress_at: Duration,
     refill: Option<stopping::Refill>,
+    stop_proof: Option<stopping::StopProof>,
     rng: Rng,
     now: Now,
 }
@@ -227,6 +228,7 @@ impl<D: Disk> Worker<D> {
             recheck_at: now.tick,
             progress_at: now.tick,
             refill: None,
+            stop_proof: None,
             rng,
             now,
         })
@@ -312,6 +314,7 @@ impl<D: Disk> Worker<D> {
         self.compact()?;
         self.tend_mailbox()?;
         self.write_policy()?;
+        self.advance_stop_proof()?;
         self.flush()
     }
 

@@ -1,6 +1,13 @@
 //! What a worker that is stopping still waits for.
 
-use super::{Mode, Worker};
+mod proof;
+
+pub use proof::{StopProof, Unproved};
+
+use super::{Effect, Mode, Result, Worker};
+use crate::blobs::Call;
+use proof::{Facts, Request};
+use sealrun_protocol::PublicKeys;
 use sealrun_storage::Disk;
 use std::{mem, time::Duration};
 
@@ -24,6 +31,12 @@ impl<D: Disk> Worker<D> {
         self.note_progress();
     }
 
+    /// Also sets out to show that the mirrors have every result. See [`Self::stop_verdict`].
+    pub fn handle_stop_with_proof(&mut self) {
+        self.handle_stop();
+        self.stop_proof = Some(StopProof::after(self.stop_proof.take()));
+    }
+
     pub fn has_running_jobs(&self) -> bool {
         !self.scheduler.is_idle(self.now.tick)
     }
@@ -31,16 +44,43 @@ impl<D: Disk> Worker<D> {
     /// No job is running, and no result is on its way to the mirrors. The next start may be on
     /// another disk.
     pub fn is_idle(&self) -> bool {
-        let may_store = || !self.serving || self.may_have_unmirrored() || self.owes_deposits();
-        !self.has_running_jobs() && (self.stop_gives_up_at().is_none() || !may_store())
+        let is_stored = || match self.stop_proof {
+            Some(_) => self.stop_verdict().is_ok(),
+            None => self.serving && !self.is_storing() && !self.commits.has_outcome(),
+        };
+        !self.has_running_jobs()
+            && (self.stop_gives_up_at().is_none() || is_stored() && !self.owes_deposits())
     }
 
-    /// Whether a result may be on this disk alone.
-    pub fn may_have_unmirrored(&self) -> bool {
-        self.is_storing()
-            || self.commits.has_outcome()
-            || self.has_unmirrored_blobs()
-            || self.journal.has_lost_quorum()
+    /// Whether the mirrors have shown, since the order to stop, that no result needs this disk.
+    pub fn stop_verdict(&self) -> std::result::Result<(), Unproved> {
+        self.stop_proof.as_ref().filter(|_| self.serving).ok_or(Unproved::Journal)?.verdict()?;
+        if self.commits.has_outcome() {
+            Err(Unproved::NewResults)
+        } else if self.journal.needs_this_disk() {
+            Err(Unproved::Journal)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) fn advance_stop_proof(&mut self) -> Result {
+        let Some(proof) = &mut self.stop_proof else { return Ok(()) };
+        let facts = Facts {
+            is_quiet: self.scheduler.is_idle(self.now.tick) && self.scheduler.storing() == 0,
+            members: self.journal.mirrors().map(PublicKeys::address).collect(),
+            last_entry: self.journal.last_seq(),
+            committed: self.journal.committed(),
+        };
+        match proof.advance(facts) {
+            Some(Request::Recount(round)) => {
+                self.effects.push_back(Effect::Blobs(Call::Recount(round)));
+            }
+            Some(Request::Commit) => self.reserve(0)?,
+            None => return Ok(()),
+        }
+        self.note_progress();
+        Ok(())
     }
 
     /// A result has come a step nearer to the mirrors.

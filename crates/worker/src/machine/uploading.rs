@@ -49,21 +49,13 @@ impl<D: Disk> Worker<D> {
     /// that is every result until the mirrors have reported.
     pub(super) fn short_of_copies(&self) -> usize {
         // Before it has read its journal, 0 would say that a disk can go.
-        if self.serving { self.shortfall().0 } else { 1 }
-    }
-
-    /// Whether a blob on this disk is not known to be on a quorum of the mirrors.
-    pub(super) fn has_unmirrored_blobs(&self) -> bool {
-        self.shortfall().1
-    }
-
-    fn shortfall(&self) -> (usize, bool) {
+        if !self.serving {
+            return 1;
+        }
         let members = self.journal.mirrors().map(PublicKeys::address);
         match &self.space.short_of_copies {
-            Some((counted, count, needs_disk)) if members.eq(counted.iter().copied()) => {
-                (*count, *needs_disk)
-            }
-            _ => (self.state.blobs.len(), !self.state.blobs.is_empty()),
+            Some((counted, count)) if members.eq(counted.iter().copied()) => *count,
+            _ => self.state.blobs.len(),
         }
     }
 

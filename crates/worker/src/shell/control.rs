@@ -7,7 +7,7 @@ mod unconfirmed;
 
 use super::{Answer, Event};
 use crate::{Command, setup};
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail};
 use sealrun_protocol::{Hash, Identity};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -21,7 +21,7 @@ use std::{
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{UnixListener, UnixStream},
-    sync::{mpsc, oneshot},
+    sync::{mpsc, oneshot, watch},
     time::{sleep, timeout},
 };
 use unconfirmed::Saved;
@@ -29,14 +29,13 @@ use unconfirmed::Saved;
 const VERSION: u32 = 1;
 const MAX_COMMAND_BYTES: u64 = 1 << 20;
 const PATIENCE: Duration = Duration::from_secs(30);
-const UNREADABLE: &str = "the worker cannot read the command";
+pub(super) const OTHER_RELEASE: &str = "the running worker may be of another release. Send it one \
+    SIGTERM, which lets its jobs finish, and start it again with this program";
 
+/// The worker has answered with an error.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "the running worker is of another release, which does not know this command. Send it one \
-     SIGTERM, which lets its jobs finish, and start it again with this program"
-)]
-pub(super) struct OtherRelease;
+#[error("{0}")]
+pub(super) struct Refused(String);
 
 #[derive(Debug, thiserror::Error)]
 #[error("the command is not confirmed, so run it again")]
@@ -77,11 +76,13 @@ pub async fn admin(dir: &Path, command: Command) -> Result<Value> {
     Ok(rows.into())
 }
 
-/// The caller holds the folder's lock, so any socket there is stale.
+/// The caller holds the folder's lock, so any socket there is stale. Each connection subscribes to
+/// `open` until it is answered.
 pub(super) fn listen(
     dir: &Path,
     identity: &Identity,
     events: mpsc::UnboundedSender<Event>,
+    open: watch::Sender<()>,
 ) -> Result<impl Future<Output = ()> + use<>> {
     let folder = File::open(dir)?;
     let _ = fs::remove_file(socket_path(&folder));
@@ -97,7 +98,8 @@ pub(super) fn listen(
         loop {
             match listener.accept().await {
                 Ok((stream, _)) => {
-                    drop(tokio::spawn(answer(stream, token, events.clone(), unconfirmed.clone())))
+                    let (events, open) = (events.clone(), open.subscribe());
+                    tokio::spawn(answer(stream, token, events, unconfirmed.clone(), open));
                 }
                 Err(_) => sleep(Duration::from_millis(100)).await,
             }
@@ -108,16 +110,15 @@ pub(super) fn listen(
 async fn call(dir: &Path, token: Hash, command: Command) -> Result<Value> {
     let not_running =
         || format!("no worker is running in {}; start it with `sealrun worker run`", dir.display());
+    let awaits_jobs = matches!(command, Command::Stop { wait: true });
+    let patience = if awaits_jobs { Duration::MAX } else { PATIENCE };
     let folder = File::open(dir)?;
     let mut stream = UnixStream::connect(socket_path(&folder)).await.with_context(not_running)?;
     stream.write_all(&serde_json::to_vec(&Call { version: VERSION, token, command })?).await?;
     stream.shutdown().await?;
     let mut bytes = Vec::new();
-    match timeout(PATIENCE, stream.read_to_end(&mut bytes)).await {
-        Ok(Ok(1..)) => match serde_json::from_slice::<Answer>(&bytes)? {
-            Err(why) if why.starts_with(UNREADABLE) => Err(OtherRelease.into()),
-            answer => answer.map_err(|why| anyhow!(why)),
-        },
+    match timeout(patience, stream.read_to_end(&mut bytes)).await {
+        Ok(Ok(1..)) => Ok(serde_json::from_slice::<Answer>(&bytes)?.map_err(Refused)?),
         Ok(_) => bail!("the worker stopped before it confirmed the command; run it again"),
         Err(_) => Err(Unconfirmed.into()),
     }
@@ -138,6 +139,7 @@ async fn answer(
     token: Hash,
     events: mpsc::UnboundedSender<Event>,
     unconfirmed: Arc<Saved>,
+    _open: watch::Receiver<()>,
 ) -> Result<()> {
     let mut bytes = Vec::new();
     timeout(PATIENCE, (&mut stream).take(MAX_COMMAND_BYTES).read_to_end(&mut bytes)).await??;
@@ -152,7 +154,7 @@ async fn answer(
             answer
         }
         Ok(_) => Err("the command is from another version, or lacks this worker's key".into()),
-        Err(error) => Err(format!("{UNREADABLE}: {error}")),
+        Err(error) => Err(format!("{OTHER_RELEASE}: {error}")),
     };
     Ok(stream.write_all(&serde_json::to_vec(&answer)?).await?)
 }

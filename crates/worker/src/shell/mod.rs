@@ -16,7 +16,7 @@ pub use control::admin;
 pub use launcher::Launcher;
 pub use metrics::serve_metrics;
 pub use restore::recover;
-pub use stopping::{RunningTasks, stop};
+pub use stopping::{RunningTasks, retire, stop};
 
 use crate::{
     Command, Config, Failover, Shares,
@@ -42,7 +42,7 @@ use std::{
 use stopping::Stopping;
 use tokio::{
     signal::unix::{SignalKind, signal},
-    sync::{mpsc, oneshot},
+    sync::{mpsc, oneshot, watch},
     task::JoinSet,
 };
 
@@ -91,9 +91,10 @@ struct Shell {
     readings: mpsc::UnboundedSender<settings::Reading>,
     /// It is being rebuilt on an empty disk.
     is_recovery: bool,
-    has_made_mark: bool,
     alarm: Alarm,
     stopping: Option<Stopping>,
+    /// The numbers of the commands that are answered at the exit.
+    waiting_stops: Vec<u64>,
     last_sweep_wait: Duration,
 }
 
@@ -146,7 +147,8 @@ pub async fn serve<L: Launcher + 'static>(
     }
     let (readings, to_read) = mpsc::unbounded_channel();
     helpers.spawn(settings::read(dir.clone(), to_read, sender.clone()));
-    helpers.spawn(control::listen(&dir, &identity, sender.clone())?);
+    let connections = watch::Sender::new(());
+    helpers.spawn(control::listen(&dir, &identity, sender.clone(), connections.clone())?);
     if let Some(address) = config.metrics {
         helpers.spawn(metrics::listen(address, sender.clone()).await?);
     }
@@ -213,7 +215,6 @@ pub async fn serve<L: Launcher + 'static>(
         worker.handle_stop();
     }
     let mut shell = Shell {
-        has_made_mark: stopping::mark_unmirrored(&dir),
         dir,
         worker,
         link,
@@ -230,11 +231,15 @@ pub async fn serve<L: Launcher + 'static>(
         is_recovery,
         alarm: Alarm::default(),
         stopping,
+        waiting_stops: Vec::new(),
         last_sweep_wait: stopping::LAST_SWEEP_WAIT,
     };
     let result = poll_fn(|cx| shell.poll(cx)).await;
     if result.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::Fenced))) {
         shell.launcher.kill_all();
+    }
+    if result.is_ok() {
+        shell.say_last_word(connections).await;
     }
     shell.link.close().await;
     shell.outputs.finish(shell.last_sweep_wait).await;
@@ -291,7 +296,6 @@ impl Shell {
         }
         let backlog = self.send(cx)?.then_some(now.tick + TURN);
         if self.is_done(now) {
-            self.unmark_if_mirrored();
             return Poll::Ready(Ok(()));
         }
         if let Some(at) =
@@ -359,10 +363,11 @@ impl Shell {
         asker: oneshot::Sender<Answer>,
         now: Now,
     ) -> Result<()> {
+        self.commands += 1;
         if let Command::Stop { wait } = command {
             self.begin_to_stop(wait, now);
+            self.waiting_stops.extend(wait.then_some(self.commands));
         }
-        self.commands += 1;
         self.askers.insert(self.commands, asker);
         Ok(self.worker.handle_command(self.commands, command, now)?)
     }

@@ -1,16 +1,17 @@
 //! The ways in which a worker stops, and what becomes of its tasks.
 
-use super::{JOBS, Shell, admin, control::OtherRelease};
+use super::{
+    JOBS, Shell, admin,
+    control::{OTHER_RELEASE, Refused},
+};
 use crate::{Command, machine::STOP_PATIENCE, setup};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use sealrun_protocol::Now;
 use sealrun_storage::on_thread;
-use std::{
-    fs::{self, File},
-    io::ErrorKind,
-    path::Path,
-    time::Duration,
-};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use std::{fs::File, path::Path, time::Duration};
+use tokio::{sync::watch, time::timeout};
 
 /// How long short jobs get to end, so that their results need not wait for the next start.
 const SHORT_JOBS_WAIT: Duration = Duration::from_secs(1);
@@ -18,8 +19,7 @@ const SHORT_JOBS_WAIT: Duration = Duration::from_secs(1);
 const LAST_COMMIT_WAIT: Duration = Duration::from_secs(5);
 pub(super) const LAST_SWEEP_WAIT: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// In the worker's folder, from its start until it stops with all its results on the mirrors.
-const UNMIRRORED: &str = "unmirrored";
+const LAST_ANSWER_WAIT: Duration = Duration::from_secs(5);
 
 /// What [`stop`] does with running tasks.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,31 +36,70 @@ pub(super) enum Stopping {
     Committing(Duration),
 }
 
+/// The answer to a stop that waits, which the worker gives as it exits.
+#[derive(Serialize, Deserialize)]
+enum LastWord {
+    Mirrored {
+        is_recoverable: bool,
+    },
+    /// What the mirrors have not confirmed.
+    Unproved(String),
+}
+
+/// Stops the worker in `dir`, and succeeds only if its folder can then be thrown away.
+pub async fn retire(dir: &Path) -> Result<()> {
+    let (is_recoverable, folder) = (stop_with_proof(dir).await?, dir.display());
+    ensure!(
+        is_recoverable,
+        "stopped, but nobody could rebuild the worker from its mirrors. Keep {folder}, start the \
+         worker from it, and repeat this once `worker status` shows it recoverable"
+    );
+    let kept = crate::kept::list(dir)?.len();
+    ensure!(
+        kept == 0,
+        "stopped, but output that was never delivered is on this disk alone (jobs: {kept}). Keep \
+         {folder}, save or remove that with `sealrun worker kept`, start the worker, and repeat this"
+    );
+    Ok(())
+}
+
 /// Stops the worker in `dir`, if it is running, and returns once it and `tasks` are dealt with.
-/// A stop that awaits them fails if it leaves a result that may be on this disk alone.
+/// A stop that awaits them fails unless the mirrors show that they have every result.
 pub async fn stop(dir: &Path, tasks: RunningTasks) -> Result<()> {
-    setup::address(dir)?;
-    let folder = File::open(dir)?;
-    // One that is only just starting or stopping may not answer, so it is asked until it has.
-    let mut has_heard = false;
-    while folder.try_lock().is_err_and(|error| matches!(error, std::fs::TryLockError::WouldBlock)) {
-        let command = Command::Stop { wait: tasks == RunningTasks::Await };
-        has_heard = has_heard
-            || match admin(dir, command).await {
-                Err(error) if error.is::<OtherRelease>() => return Err(error),
-                answer => answer.is_ok(),
-            };
-        tokio::time::sleep(LOOK_EVERY).await;
+    if tasks == RunningTasks::Await {
+        return stop_with_proof(dir).await.map(drop);
     }
+    let (_lock, _) = stop_process(dir, false).await?;
     let jobs = dir.join(JOBS);
     if tasks == RunningTasks::Kill {
         let killed = on_thread(move || sealrun_runner::kill_tasks_in(&jobs)).await;
         return killed.context("cannot kill the tasks");
     }
-    drop(folder);
-    if tasks == RunningTasks::Leave {
-        return Ok(());
+    Ok(())
+}
+
+/// Returns the folder's lock, and the last word of a worker that gave one.
+async fn stop_process(dir: &Path, wait: bool) -> Result<(File, Option<LastWord>)> {
+    setup::address(dir)?;
+    let folder = File::open(dir)?;
+    // One that is only just starting or stopping may not answer, so it is asked until it has.
+    let mut answer = None;
+    while folder.try_lock().is_err_and(|error| matches!(error, std::fs::TryLockError::WouldBlock)) {
+        if answer.is_none() {
+            answer = match admin(dir, Command::Stop { wait }).await {
+                Err(error) if error.is::<Refused>() => return Err(error.context(OTHER_RELEASE)),
+                answer => answer.ok(),
+            };
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
     }
+    Ok((folder, serde_json::from_value(answer.unwrap_or_default())?))
+}
+
+/// Returns whether somebody can rebuild the worker from its mirrors.
+async fn stop_with_proof(dir: &Path) -> Result<bool> {
+    let (_, last_word) = stop_process(dir, true).await?;
+    let jobs = dir.join(JOBS);
     while sealrun_runner::shims_in(&jobs)? > 0 {
         tokio::time::sleep(LOOK_EVERY).await;
     }
@@ -72,13 +111,16 @@ pub async fn stop(dir: &Path, tasks: RunningTasks) -> Result<()> {
         Vec::from_iter(unstored.iter().map(|job| format!("{job:.12}"))).join(", "),
         dir.display()
     );
-    ensure!(
-        !dir.join(UNMIRRORED).try_exists()?,
-        "stopped, and no job is running, but the mirrors may lack results, since the worker crashed or could not copy them all. \
-         Keep {}, start the worker from it, and repeat this once `worker status` shows none short of copies",
+    let why = match last_word {
+        Some(LastWord::Mirrored { is_recoverable }) => return Ok(is_recoverable),
+        Some(LastWord::Unproved(what)) => format!("most of the mirrors have not confirmed {what}"),
+        None => "the mirrors may lack results, and only a running worker can ask them".into(),
+    };
+    bail!(
+        "stopped, and no job is running, but {why}. Keep {}, start the worker from it, and repeat \
+         this once `worker status` shows none short of copies",
         dir.display()
-    );
-    Ok(())
+    )
 }
 
 impl Stopping {
@@ -119,25 +161,22 @@ impl Shell {
         self.worker.is_all_committed() || now.tick >= give_up_at
     }
 
-    /// Tells [`stop`] what only the worker's process knows. One that never served has changed nothing.
-    pub(super) fn unmark_if_mirrored(&self) {
-        let is_mirrored = match self.worker.is_serving() {
-            true => self.is_recovery || !self.worker.may_have_unmirrored(),
-            false => self.has_made_mark,
+    /// Answers the stops that wait. No note is left, since it could be out of date when it is read.
+    pub(super) async fn say_last_word(&mut self, connections: watch::Sender<()>) {
+        let word = match self.worker.stop_verdict() {
+            Ok(()) => LastWord::Mirrored { is_recoverable: self.worker.status().recoverable },
+            Err(what) => LastWord::Unproved(what.to_string()),
         };
-        if is_mirrored {
-            // A mark that stays only makes a stop fail.
-            let _ = fs::remove_file(self.dir.join(UNMIRRORED));
+        for (number, asker) in self.askers.drain() {
+            if self.waiting_stops.contains(&number) {
+                let _ = asker.send(Ok(json!(word)));
+            }
+        }
+        // No other command will be answered.
+        self.events.close();
+        while self.events.try_recv().is_ok() {}
+        if !self.waiting_stops.is_empty() {
+            let _ = timeout(LAST_ANSWER_WAIT, connections.closed()).await;
         }
     }
-}
-
-/// Returns whether the mark is new. It is made at the start, so that a crash leaves it too.
-pub(super) fn mark_unmirrored(dir: &Path) -> bool {
-    let path = dir.join(UNMIRRORED);
-    let made = File::create_new(&path).and_then(|_| sealrun_storage::sync_name(&path));
-    if let Some(error) = made.as_ref().err().filter(|it| it.kind() != ErrorKind::AlreadyExists) {
-        tracing::warn!(%error, "`worker stop --wait` may not notice results that the mirrors lack");
-    }
-    made.is_ok()
 }

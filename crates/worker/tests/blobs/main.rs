@@ -177,7 +177,7 @@ async fn a_frozen_mirror_is_passed_over_and_a_lost_copy_is_made_again() {
 
 async fn next_count(world: &mut World) -> usize {
     loop {
-        if let Short(_, count, _) = within(world.events.recv()).await.unwrap() {
+        if let Short(_, count) = within(world.events.recv()).await.unwrap() {
             return count;
         }
     }

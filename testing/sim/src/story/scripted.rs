@@ -7,6 +7,7 @@ mod moves;
 mod outputs;
 mod settings;
 mod snapshots;
+mod stops;
 mod witnesses;
 
 use super::{DAY, HOUR, Story, TASKS};

@@ -17,7 +17,7 @@ use sealrun_runner::SupervisorId;
 use sealrun_storage::{Memo, fake::FakeDisk};
 use sealrun_worker::{
     Applied, Command, Config, Failover, Shares,
-    machine::{Effect, Error, Status, Worker},
+    machine::{Effect, Error, Status, Unproved, Worker},
     unseal_recovery,
 };
 use std::{iter, time::Duration};
@@ -39,6 +39,8 @@ pub struct Copy {
     pub(super) process: Option<Process>,
     /// Its owner has stopped it, and does not start it again.
     pub is_disabled: bool,
+    /// What its last gentle stop found.
+    pub stop_verdict: Option<Result<(), Unproved>>,
     /// Copies with the same number are folders on one computer.
     computer: u64,
     /// Blank after a power cut.
@@ -107,8 +109,15 @@ impl World {
         }
         self.shims.kill_all_of(copy);
         let (computer, memo) = (self.dice.u64(), Memo::default());
-        self.copies[copy] =
-            Some(Copy { site, fenced: false, process: None, is_disabled: false, computer, memo });
+        self.copies[copy] = Some(Copy {
+            site,
+            fenced: false,
+            process: None,
+            is_disabled: false,
+            stop_verdict: None,
+            computer,
+            memo,
+        });
     }
 
     /// Puts a folder on the computer that has the `original`.
@@ -152,7 +161,8 @@ impl World {
     pub fn stop_gently(&mut self, copy: usize) {
         if let Some(process) = self.process(copy) {
             process.stopping = true;
-            process.worker.handle_stop();
+            process.worker.handle_stop_with_proof();
+            self.copy(copy).stop_verdict = None;
             self.step_worker(copy, |_, _| Ok(()));
         }
     }
@@ -268,10 +278,13 @@ impl World {
                     store,
                     failover: Failover::default(),
                     has_served: false,
-                    stopping: false,
+                    stopping: recovering,
                 });
                 if recovering {
-                    self.stop_gently(copy);
+                    self.step_worker(copy, |worker, _| {
+                        worker.handle_stop();
+                        Ok(())
+                    });
                 }
                 self.advance_worker(copy);
             }
@@ -379,7 +392,11 @@ impl World {
         let (timeout, begins) = (worker.poll_timeout(), worker.is_serving() && !*has_served);
         let shares = Vec::from_iter(commands.into_iter().map(|command| failover.share(command)));
         *has_served |= begins;
-        let is_done = *stopping && *has_served && worker.is_idle() && worker.is_all_committed();
+        let verdict = (*stopping && *has_served && worker.is_idle()).then(|| worker.stop_verdict());
+        let is_done = verdict.is_some() && worker.is_all_committed();
+        if verdict.is_some() {
+            self.copy(copy).stop_verdict = verdict;
+        }
         if begins {
             self.note_serving(copy);
         }

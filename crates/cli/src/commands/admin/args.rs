@@ -40,13 +40,15 @@ Example:
     Stop {
         #[command(flatten)]
         at: Folder,
-        /// Start no more jobs, and return once the running ones have ended
+        /// Start no more jobs, and return once the running ones have ended and the mirrors have every result
         #[arg(long, conflicts_with = "kill")]
         wait: bool,
         /// Kill the running jobs too, which makes them `interrupted`
         #[arg(long)]
         kill: bool,
     },
+    /// Stop it like `stop --wait`, and succeed only if its folder can be thrown away
+    Retire(Folder),
     /// Show its queue, slots, journal, mirrors and clock offset
     Status(Folder),
     /// Print its metrics for Prometheus. `metrics = "127.0.0.1:9464"` in worker.toml serves them too

@@ -54,6 +54,11 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
             sealrun_worker::stop(&at.dir, tasks).await?;
             format.confirm(&json!({ "stopped": true }), done)
         }
+        Command::Retire(at) => {
+            sealrun_worker::retire(&at.dir).await?;
+            let done = "retired: the mirrors have everything, so the worker's folder can go";
+            format.confirm(&json!({ "retired": true }), done)
+        }
         Command::Status(at) => {
             let status = ask(&at.dir, Admin::Status).await?;
             format.print(&status, || text::outline(&status))

@@ -51,6 +51,8 @@ pub enum Call {
     SetReaders(BlobId, Vec<Address>),
     /// Answer: `ReadersStored`, with this number. It replaces an earlier one.
     ConfirmReaders(u64),
+    /// Asks the mirrors afresh about every blob. Answer: `Recounted`, with this number.
+    Recount(u64),
     /// Who is in which audience from now on. The mirrors have that from the policy.
     SetAccess(Arc<Readers>),
     /// A client waits there for a result that is about to be sealed. If that is small, the

@@ -76,6 +76,8 @@ pub struct Manager {
     unsettled: Option<BTreeSet<BlobId>>,
     /// The number of a [`Call::ConfirmReaders`] that awaits its answer.
     confirming: Option<u64>,
+    /// Likewise of a [`Call::Recount`].
+    recounting: Option<u64>,
     /// New results for which the mirrors have no room.
     refused: BTreeSet<BlobId>,
     /// The bytes that this disk lacks of each blob that it should have, and that may come back.
@@ -84,7 +86,7 @@ pub struct Manager {
     said_full: bool,
     said_copying_at: Duration,
     /// `None` until the present members have been counted.
-    said_short: Option<(usize, bool)>,
+    said_short: Option<usize>,
     outputs: VecDeque<Output>,
     rng: Rng,
     now: Duration,
@@ -153,6 +155,7 @@ impl Manager {
             live: HashSet::new(),
             unsettled: None,
             confirming: None,
+            recounting: None,
             refused: BTreeSet::new(),
             returning: BTreeMap::new(),
             said_returning: None,
@@ -282,6 +285,10 @@ impl Manager {
                 self.replicator.set_readers(id, readers, self.now);
             }
             Call::ConfirmReaders(number) => self.confirming = Some(number),
+            Call::Recount(number) => {
+                self.recounting = Some(number);
+                self.replicator.recount(self.now);
+            }
             Call::SetAccess(access) => self.access = access,
             Call::Push(id, client) => self.replicator.pushes.add(id, client, self.now),
             Call::Delivered(id) => self.replicator.pushes.remove(id),

@@ -44,7 +44,7 @@ impl Manager {
                 self.outputs.push_back(Output::Worker(BlobEvent::Kept(purpose)));
             }
         }
-        self.replicator.set_awaited(id, !entry.waiting.is_empty());
+        self.replicator.set_awaited(id, !entry.waiting.is_empty() || self.recounting.is_some());
         if status.refused && entry.is_input && !entry.waiting.is_empty() {
             self.outputs.push_back(Output::Worker(BlobEvent::Refused(id)));
         }
@@ -239,9 +239,11 @@ impl Manager {
             .iter()
             .filter_map(|id| self.entries.get(id))
             .any(|it| !it.upload && !it.parked && (it.local.is_none() || it.is_whole()));
-        let news = (short, needs_disk);
-        if self.swept && self.said_short.replace(news) != Some(news) {
-            self.emit(BlobEvent::Short(self.members.clone(), short, needs_disk));
+        if let Some(number) = self.recounting.take_if(|_| self.swept && !needs_disk) {
+            self.emit(BlobEvent::Recounted(number));
+        }
+        if self.swept && self.said_short.replace(short) != Some(short) {
+            self.emit(BlobEvent::Short(self.members.clone(), short));
         }
         let returning = self.returning.values().sum();
         if self.swept && self.said_returning.replace(returning) != Some(returning) {

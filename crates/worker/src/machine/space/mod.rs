@@ -45,7 +45,7 @@ pub struct Space {
     /// A result is waiting for room on the mirrors.
     mirrors_full: bool,
     /// The blob store's last [`BlobEvent::Short`](crate::blobs::BlobEvent::Short).
-    pub short_of_copies: Option<(Vec<Address>, usize, bool)>,
+    pub short_of_copies: Option<(Vec<Address>, usize)>,
 }
 
 impl Space {

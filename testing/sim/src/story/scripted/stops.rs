@@ -1,0 +1,52 @@
+//! Stories of a stop that is to show that the worker's folder can go.
+
+use super::witnesses::SECOND;
+use crate::{Violation, checker::Owed, story::Story, world::Who};
+use sealrun_storage::fake::FakeDisk;
+use sealrun_transfer::answer::ReadPieces;
+use sealrun_worker::machine::Unproved;
+use std::time::Duration;
+
+#[test]
+fn a_stop_takes_no_earlier_commit_for_proof() -> Result<(), Violation> {
+    let mut story = Story::settled(0)?;
+    story.leave_small_results(3)?;
+    assert_eq!(story.stop_verdict()?, Ok(()));
+    story.calm()?;
+    for node in 0..3 {
+        story.world.nodes[node].deaf_until = Duration::MAX;
+        story.world.swap_mirror_disk(node, &FakeDisk::new());
+    }
+    assert_eq!(story.stop_verdict()?, Err(Unproved::Journal));
+    Ok(())
+}
+
+#[test]
+fn a_stop_takes_no_earlier_report_of_a_blob_for_proof() -> Result<(), Violation> {
+    for (seed, has_spare) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (mut story, owed) = Story::with_a_large_result(seed)?;
+        let holders = story.holders_of(&owed);
+        let spare = (0..3).find(|node| !holders.contains(node)).expect("two of three hold it");
+        story.world.refuse_blobs(spare, !has_spare);
+        story.world.switch_off(Who::Node(holders[0]));
+        story.world.run_for(SECOND)?;
+        let expected = if has_spare { (Ok(()), true) } else { (Err(Unproved::Blobs), false) };
+        assert_eq!((story.stop_verdict()?, story.holders_of(&owed).contains(&spare)), expected);
+    }
+    Ok(())
+}
+
+impl Story {
+    fn stop_verdict(&mut self) -> Result<Result<(), Unproved>, Violation> {
+        let verdict = |story: &Self| story.world.copies[0].as_ref()?.stop_verdict;
+        self.world.stop_gently(0);
+        self.step_until(|story| verdict(story).is_some())?;
+        Ok(verdict(self).expect("it has stopped"))
+    }
+
+    fn holders_of(&self, owed: &Owed) -> Vec<usize> {
+        let holds =
+            |&node: &usize| !self.world.durable_on_mirror(node, owed.blob.id).held().is_empty();
+        (0..self.world.nodes.len()).filter(holds).collect()
+    }
+}
