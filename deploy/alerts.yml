@@ -15,6 +15,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot reach every node. If one is gone for good, run `sealrun relay forget`."
+      - alert: SealrunRelayPeerLongSilent
+        expr: sealrun_relay_peers_up < sealrun_relay_peers
+        for: 6h
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has missed a node for 6 hours, and one more fault stops workers. Start it, or run `sealrun relay forget`."
+      - alert: SealrunRelayShortOfCopies
+        expr: max(sealrun_relay_short_workers) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The data of {{ $value }} workers is short of copies. Replace no disk. `sealrun relay status` names those that must run."
       - alert: SealrunMirrorHasNoVote
         expr: sealrun_mirror_has_vote == 0
         for: 5m
@@ -93,6 +105,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.institute }} has used 90% of its storage. At the quota its workers take no new jobs."
+      - alert: SealrunInstituteShortOfCopies
+        expr: max by (institute) (sealrun_institute_short_workers) > 0
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: "Workers of {{ $labels.institute }} have been short of copies for a day. Ask it to run those that `sealrun relay status` names."
       - alert: SealrunInstituteNearWorkerQuota
         expr: max by (institute) (sealrun_institute_workers / sealrun_institute_workers_limit) > 0.9
         labels: { severity: warning }

@@ -34,6 +34,38 @@ tests:
             exp_annotations:
               summary: "bad cannot reach every node. If one is gone for good, run `sealrun relay forget`."
 
+  - name: a repair that is soon over is no shortage, nor is an hour's outage a long silence
+    interval: 1m
+    input_series:
+      - { series: 'sealrun_relay_peers{instance="bad"}', values: 2x400 }
+      - { series: 'sealrun_relay_peers{instance="good"}', values: 2x400 }
+      - { series: 'sealrun_relay_peers_up{instance="bad"}', values: 1x400 }
+      - { series: 'sealrun_relay_peers_up{instance="good"}', values: 1x60 2x340 }
+      - { series: 'sealrun_relay_short_workers{instance="bad"}', values: 900x30 0x60 7x1500 }
+      - { series: 'sealrun_institute_short_workers{institute="bad"}', values: 7x1500 }
+      - { series: 'sealrun_institute_short_workers{institute="good"}', values: 9x900 0x600 }
+    alert_rule_test:
+      - { eval_time: 5h, alertname: SealrunRelayPeerLongSilent }
+      - eval_time: 6h10m
+        alertname: SealrunRelayPeerLongSilent
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: bad }
+            exp_annotations:
+              summary: "bad has missed a node for 6 hours, and one more fault stops workers. Start it, or run `sealrun relay forget`."
+      - { eval_time: 2h, alertname: SealrunRelayShortOfCopies }
+      - eval_time: 3h
+        alertname: SealrunRelayShortOfCopies
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "The data of 7 workers is short of copies. Replace no disk. `sealrun relay status` names those that must run."
+      - eval_time: 24h30m
+        alertname: SealrunInstituteShortOfCopies
+        exp_alerts:
+          - exp_labels: { severity: warning, institute: bad }
+            exp_annotations:
+              summary: "Workers of bad have been short of copies for a day. Ask it to run those that `sealrun relay status` names."
+
   - name: certificates that have 15 days left, then 13 and then 1, unless renewed
     interval: 1m
     input_series:

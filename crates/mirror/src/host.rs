@@ -11,6 +11,7 @@ pub use halt::refuse_after_failed_sync;
 use crate::{
     Error, Mirror, Occupancy, Plan, Reclaim, Settings, Stats,
     blobs::{BlobServer, BlobServerConfig, Gate},
+    census,
     origin::Origin,
 };
 use halt::halt_after_failed_sync;
@@ -88,7 +89,10 @@ struct Exchange {
     stats: Stats,
     occupancy: Occupancy,
     usage: Vec<(Address, u64)>,
+    /// With the tick at which it was taken.
+    census: (census::Report, Duration),
     over_quota: Option<HashSet<Address>>,
+    institutes: Option<BTreeMap<Address, String>>,
     /// A new doubt of the store, which its origin has yet to hold.
     doubt: Option<u64>,
     reclaim: Option<(Reclaim, oneshot::Sender<Plan>)>,
@@ -234,6 +238,18 @@ impl Handle {
         self.shared.exchange().occupancy
     }
 
+    /// Blank if the mirror has made none just now, as when its disk hangs.
+    pub fn census(&self) -> census::Report {
+        let (report, taken_at) = &self.shared.exchange().census;
+        let is_fresh = Now::system().tick < *taken_at + 3 * REPORT_INTERVAL;
+        if is_fresh { report.clone() } else { census::Report::default() }
+    }
+
+    /// See [`Mirror::set_institutes`].
+    pub fn set_institutes(&self, institutes: BTreeMap<Address, String>) {
+        self.shared.exchange().institutes = Some(institutes);
+    }
+
     /// The bytes of journal and blobs kept for each worker.
     pub fn usage(&self) -> Vec<(Address, u64)> {
         let mut usage: BTreeMap<_, _> = self.shared.exchange().usage.iter().copied().collect();
@@ -260,9 +276,12 @@ impl Shared {
     }
 
     fn report(&self, mirror: &mut Mirror<RealDisk>, now: Now) {
-        let occupancy = mirror.occupancy(now);
+        let (occupancy, census) = (mirror.occupancy(now), mirror.census(now));
         let mut exchange = self.exchange();
-        exchange.occupancy = occupancy;
+        (exchange.occupancy, exchange.census) = (occupancy, (census, now.tick));
+        if let Some(institutes) = exchange.institutes.take() {
+            mirror.set_institutes(institutes);
+        }
         (exchange.stats, exchange.usage) = (mirror.stats(), mirror.usage().collect());
         if let Some(workers) = exchange.over_quota.take() {
             mirror.set_over_quota(workers);

@@ -6,6 +6,7 @@
 
 pub mod blobs;
 mod calls;
+pub mod census;
 mod checks;
 mod host;
 mod left;
@@ -65,8 +66,6 @@ pub struct Stats {
     pub free_bytes: u64,
     /// It has merged the other nodes' registers, or has no other node.
     pub has_vote: bool,
-    /// Every node answers and has a vote, so any one can lose its disk, and no register with it.
-    pub may_lose_a_disk: bool,
 
     pub calls: u64,
     /// Messages that were malformed, repeated or not authentic.

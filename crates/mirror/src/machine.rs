@@ -2,6 +2,7 @@
 
 mod access;
 mod audits;
+mod census;
 mod dispatch;
 mod doubt;
 mod left;
@@ -17,6 +18,7 @@ pub(crate) use doubt::{has_gone_back, last_restore};
 use crate::{
     Error, Settings, Stats,
     blobs::{Blobs, Gate},
+    census::Census,
     checks::Checks,
     left::Left,
     registers::{self, Keeper},
@@ -51,6 +53,8 @@ pub struct Mirror<D> {
     checks: Checks<access::Read>,
     registers: Keeper,
     audits: audits::Audits,
+    census: Census,
+    reviews: census::Reviews,
     left: Left,
     downloads: VecDeque<(Download, Option<Clearance>)>,
     /// Replies in order, each with the place that must be synced first.
@@ -83,6 +87,8 @@ impl<D: Disk> Mirror<D> {
             registers: Keeper::open(identity.address(), &mut store, rng.fork())?,
             left: Left::open(&mut store, rng.u64())?,
             audits: Default::default(),
+            census: Census::new(identity.address(), rng.fork()),
+            reviews: Default::default(),
             downloads: VecDeque::new(),
             identity,
             rng,
@@ -119,6 +125,7 @@ impl<D: Disk> Mirror<D> {
                 self.publish();
             }
             LinkEvent::Keys(keys) if keys == self.identity.public() => self.publishing = false,
+            LinkEvent::Mirrors(list) => self.census.handle_mirrors(list),
             LinkEvent::Delivery(delivery) => self.handle_delivery(delivery, now)?,
             _ => {}
         }
@@ -162,6 +169,7 @@ impl<D: Disk> Mirror<D> {
         self.checks.handle_timeout(now.tick);
         self.audit(now)?;
         self.serve_checked(now)?;
+        self.advance_census(now)?;
         if self.maintenance_at <= now.tick {
             self.maintain(now)?;
         }
@@ -180,7 +188,7 @@ impl<D: Disk> Mirror<D> {
     pub fn poll_timeout(&self) -> Option<Duration> {
         [Some(self.maintenance_at), self.clean_at, self.follow_up_at, self.checks.poll_timeout()]
             .into_iter()
-            .chain([self.registers.poll_timeout()])
+            .chain([self.registers.poll_timeout(), self.census_timeout()])
             .flatten()
             .min()
     }
@@ -237,7 +245,6 @@ impl<D: Disk> Mirror<D> {
         Stats {
             workers: index.workers.iter().filter(is_journal).count() as u64,
             has_vote: self.registers.has_vote(),
-            may_lose_a_disk: self.registers.may_lose_a_disk(),
             entries: index.workers.values().map(|worker| worker.entries().len() as u64).sum(),
             live_bytes: index.live_bytes(),
             left_bytes: self.left.all_bytes(),

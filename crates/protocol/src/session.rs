@@ -72,6 +72,9 @@ pub enum Envelope {
     /// The data is what one mirror asks or tells another about their copies.
     #[n(70)]
     Copies,
+    /// The data is a poll or a reply, by which a relay's mirrors count their copies.
+    #[n(71)]
+    Census,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

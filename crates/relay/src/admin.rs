@@ -4,6 +4,7 @@
 
 use crate::{
     Error,
+    node::ask_for_verdict,
     policy::{Institute, Policy, Quota, Rule, token_digest},
     store::Store,
 };
@@ -21,6 +22,7 @@ use std::{
 /// More are most likely a script's mistake, and each is a way in.
 const MAX_TOKENS: usize = 32;
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(10);
+const DRAIN_LOOK_EVERY: Duration = Duration::from_millis(500);
 const LONGEST_OVERLAP: Duration = Duration::from_secs(366 * 24 * 3600);
 
 #[derive(Debug, clap::Subcommand)]
@@ -47,6 +49,9 @@ pub enum Command {
         /// Put the node back in service
         #[arg(long)]
         undo: bool,
+        /// Wait this long for the node to be empty, and succeed only once it can go
+        #[arg(long, value_name = "TIME", conflicts_with = "undo", value_parser = humantime::parse_duration)]
+        wait: Option<Duration>,
     },
     /// Drop a node that is gone for good from the cluster's list of mirrors
     Forget {
@@ -159,7 +164,10 @@ pub fn run(command: Command) -> Result<(), Error> {
         Command::Unblock { folder, address } => {
             set_rule(&folder.open()?, Rule::Key { address, blocked: false })
         }
-        Command::Drain { folder, undo } => folder.open()?.set_draining(!undo),
+        Command::Drain { folder, undo, wait } => {
+            folder.open()?.set_draining(!undo)?;
+            wait.map_or(Ok(()), |patience| wait_until_drained(&folder, patience))
+        }
         Command::Forget { folder, url } => {
             let (store, url) = (folder.open()?, url.to_string());
             let known = store.membership().peers.into_iter().find(|known| known.url == url);
@@ -267,14 +275,16 @@ fn status(report: &Report) -> Result<(), Error> {
         Rule::Key { address, blocked: true } => Some(address),
         _ => None,
     });
-    let mut out = io::stdout();
+    let (mut out, verdict) = (io::stdout(), ask_for_verdict(&report.folder.dir));
     if report.json {
         let peers = peers.iter().map(|known| {
             json!({"url": known.url, "mirror": known.mirror.address(), "draining": known.draining})
         });
         let status = json!({
             "draining": draining,
-            "may_lose_a_disk": store.may_lose_a_disk(),
+            "may_lose_a_disk": verdict.is_clear(),
+            "disks": verdict.summary(),
+            "short_of_copies": verdict.short_json(),
             "peers": peers.collect::<Vec<_>>(),
             "institutes": institutes_json(&policy),
             "blocked": blocked.collect::<Vec<_>>(),
@@ -282,7 +292,7 @@ fn status(report: &Report) -> Result<(), Error> {
         return Ok(writeln!(out, "{status}")?);
     }
     writeln!(out, "this node  {}", if draining { "draining" } else { "in service" })?;
-    writeln!(out, "disks      {}", disks_advice(store.may_lose_a_disk()))?;
+    writeln!(out, "disks      {}", verdict.details())?;
     for known in &peers {
         let note = if known.draining { "  draining" } else { "" };
         writeln!(out, "peer       {}  mirror {}{note}", known.url, known.mirror.address())?;
@@ -291,19 +301,17 @@ fn status(report: &Report) -> Result<(), Error> {
     Ok(blocked.into_iter().try_for_each(|address| writeln!(out, "blocked    {address}"))?)
 }
 
-pub(crate) fn disks_advice(may_lose_a_disk: bool) -> &'static str {
-    match may_lose_a_disk {
-        true => {
-            "the next one can go, with no roster, rule or left job lost. Workers refill a new disk \
-             only while they run, and one that was off when a node rebooted needs all its \
-             mirrors to start"
+/// Only the running node can say that it has been drained, and only once it has seen the mark.
+fn wait_until_drained(folder: &Folder, patience: Duration) -> Result<(), Error> {
+    let began = Instant::now();
+    loop {
+        let verdict = ask_for_verdict(&folder.dir);
+        if verdict.is_draining && verdict.is_clear() {
+            return Ok(writeln!(io::stdout(), "this node is drained, and can go")?);
+        } else if began.elapsed() >= patience {
+            return Err(Error::NotDrained(verdict.details()));
         }
-        false => {
-            "replace none yet: a node is away or still merging, this is the only one, or jobs that \
-             were left for a worker need every disk until that worker has run. If a node is away \
-             and another has rebooted, fleets and starting workers wait. Start it, or if it is \
-             gone for good, run `sealrun relay forget URL`"
-        }
+        std::thread::sleep(DRAIN_LOOK_EVERY.min(patience.saturating_sub(began.elapsed())));
     }
 }
 

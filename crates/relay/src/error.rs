@@ -42,6 +42,8 @@ pub enum Error {
         .0.join(", ")
     )]
     Unconfirmed(Vec<String>),
+    #[error("this node cannot go yet, and goes on draining\ndisks      {0}")]
+    NotDrained(String),
     #[error("the change is saved, but the running node has not taken it; restart the node")]
     NotTaken,
     #[error(

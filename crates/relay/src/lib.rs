@@ -5,6 +5,7 @@
 
 mod admin;
 mod args;
+pub mod disks;
 mod error;
 pub mod handshake;
 pub mod message;

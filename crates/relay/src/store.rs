@@ -11,7 +11,7 @@
 //! | `accounts`     | the institute of each worker that the mirror serves             |
 //! | `copies`       | which other nodes have saved the same rules                     |
 //! | `draining`     | there while the node is being drained                           |
-//! | `level`        | touched while the running node finds that any one disk can go   |
+//! | `admin.sock`   | where the running node says whether a disk can go               |
 //! | `no-secret`    | there if the node last started without a cluster secret         |
 
 use crate::{
@@ -30,13 +30,10 @@ use std::{
     io,
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    time::{Duration, SystemTime},
 };
 
 const POLICY: &str = "rules/policy";
 const TWIN: &str = "mirror/twin";
-/// A node that is killed leaves its word behind, which must not outlive it for long.
-const LEVEL_FOR: Duration = Duration::from_secs(3);
 const SLOT_BYTES: usize = 32 + SEALING_KEY_BYTES;
 
 #[derive(Clone)]
@@ -176,19 +173,6 @@ impl Store {
 
     pub fn set_draining(&self, draining: bool) -> Result<(), Error> {
         self.set_mark("draining", draining)
-    }
-
-    pub fn may_lose_a_disk(&self) -> bool {
-        let touched = fs::metadata(self.0.join("level")).and_then(|file| file.modified());
-        touched.is_ok_and(|at| at.elapsed().is_ok_and(|age| age < LEVEL_FOR))
-    }
-
-    /// Repeat it every second for as long as it holds.
-    pub fn set_may_lose_a_disk(&self, may: bool) -> Result<(), Error> {
-        self.set_mark("level", may)?;
-        let path = self.0.join("level");
-        let touch = || File::options().write(true).open(&path)?.set_modified(SystemTime::now());
-        if may { touch().map_err(at(&path)) } else { Ok(()) }
     }
 
     pub fn has_no_secret(&self) -> bool {

@@ -42,6 +42,11 @@ impl<D: Disk> Mirror<D> {
                 answer.into_iter().for_each(|(slot, answer)| self.reply(slot, answer));
                 return Ok(());
             }
+            Ok(Envelope::Census) => {
+                let reply = self.census.handle_message(&delivery.data);
+                self.commands.extend(reply.map(LinkCommand::Send));
+                return Ok(());
+            }
             Ok(Envelope::Registers(message)) => {
                 self.review_reliance(now)?;
                 let has_room = self.space.room_for(&self.store, &self.identity.address()) > Some(0);

@@ -87,6 +87,7 @@ impl<D: Disk> Mirror<D> {
                 self.store.add(&Record::Change(worker, Change::Call(call)))?;
                 self.store.add(&Record::Change(worker, Change::Retire(Vec::new(), None)))?;
                 self.store.spill()?;
+                self.review(worker)?;
                 self.maintenance_at = now.tick;
             }
         }

@@ -60,11 +60,11 @@ fn a_new_or_restored_disk_has_no_vote_until_it_has_read_every_other() {
             net.cut_power();
         }
         assert_eq!(net.try_ask(0, &ada, None, Vec::new()), None);
-        assert!(net.mirrors.iter().all(|(_, mirror)| !mirror.stats().may_lose_a_disk));
+        assert!(net.mirrors.iter().all(|(_, mirror)| !mirror.census(net.now).are_registers_copied));
         net.up[1] = true;
         net.connect();
         assert_eq!(net.ask(0, &ada, None), net.ask(1, &ada, None));
-        assert!(net.mirrors.iter().all(|(_, mirror)| mirror.stats().may_lose_a_disk));
+        assert!(net.mirrors.iter().all(|(_, mirror)| mirror.census(net.now).are_registers_copied));
     }
 }
 

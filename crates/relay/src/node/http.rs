@@ -121,11 +121,7 @@ async fn respond(shared: &Shared, request: &Request<Incoming>, path: Path) -> Re
     }
     match request.uri().path() {
         "/healthz" => text(StatusCode::OK, "ok\n"),
-        "/healthz/disks" => {
-            let may = shared.may_lose_a_disk();
-            let status = if may { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-            text(status, &format!("{}\n", crate::admin::disks_advice(may)))
-        }
+        "/healthz/disks" => disks(shared, request, path),
         "/readyz" if shared.hub.with(|router, now| router.is_ready(now)) => {
             text(StatusCode::OK, "ready\n")
         }
@@ -140,23 +136,34 @@ async fn respond(shared: &Shared, request: &Request<Incoming>, path: Path) -> Re
     }
 }
 
+fn disks(shared: &Shared, request: &Request<Incoming>, path: Path) -> Response<String> {
+    let Some(is_host) = is_from_host(shared, request, path) else { return wrong_token() };
+    let verdict = shared.verdict();
+    let status = if verdict.is_clear() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    text(status, &(if is_host { verdict.details() } else { verdict.summary() } + "\n"))
+}
+
 /// The names of the host's customers are not for everybody who can reach the port.
-async fn scrape(shared: &Shared, request: &Request<Incoming>, path: Path) -> Response<String> {
-    let secrets = lock(&shared.credentials).metrics_secrets.clone();
-    let usage = match bearer_token(request).filter(|_| !secrets.is_empty()) {
-        // Leaving the series out would hide the mistake until the bills are due.
-        Some(token) if !secrets.contains(&blake3::hash(token.as_bytes())) => {
-            let mut response =
-                text(StatusCode::UNAUTHORIZED, "that token is not in --metrics-secret\n");
-            response
-                .headers_mut()
-                .insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
-            return response;
-        }
+///
+/// `None` for a wrong token. To leave the names out would hide that mistake until the bills are due.
+fn is_from_host(shared: &Shared, request: &Request<Incoming>, path: Path) -> Option<bool> {
+    let secrets = &lock(&shared.credentials).metrics_secrets;
+    match bearer_token(request).filter(|_| !secrets.is_empty()) {
+        Some(token) => secrets.contains(&blake3::hash(token.as_bytes())).then_some(true),
         // What comes through a tunnel looks direct, so with a secret nobody goes without it.
-        None if path != Path::Direct || !secrets.is_empty() => None,
-        _ => Some(shared.usage.fresh().await),
-    };
+        None => Some(path == Path::Direct && secrets.is_empty()),
+    }
+}
+
+fn wrong_token() -> Response<String> {
+    let mut response = text(StatusCode::UNAUTHORIZED, "that token is not in --metrics-secret\n");
+    response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+    response
+}
+
+async fn scrape(shared: &Shared, request: &Request<Incoming>, path: Path) -> Response<String> {
+    let Some(is_host) = is_from_host(shared, request, path) else { return wrong_token() };
+    let usage = if is_host { Some(shared.usage.fresh().await) } else { None };
     let mut response = text(StatusCode::OK, &metrics::render(shared, usage));
     let kind = HeaderValue::from_static(metrics::CONTENT_TYPE);
     response.headers_mut().insert(header::CONTENT_TYPE, kind);

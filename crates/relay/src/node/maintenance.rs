@@ -83,7 +83,6 @@ impl Persister {
                 self.save_rule_copies(),
                 self.save_keys(),
                 if round % ROUNDS_PER_AUDIT == 0 || last { self.audit_storage() } else { Ok(()) },
-                if round % ROUNDS_PER_AUDIT == 0 || last { self.mark_level(last) } else { Ok(()) },
                 self.save_usage(round % ROUNDS_PER_USAGE_SAVE == 0 || last),
             ];
             let failures = results.iter().filter(|result| result.is_err()).count();
@@ -126,11 +125,6 @@ impl Persister {
             self.copies = Some(copies);
         }
         Ok(())
-    }
-
-    fn mark_level(&self, is_stopping: bool) -> Result<(), Error> {
-        let has_rules = self.shared.hub.with(|router, _| *router.policy() == self.policy);
-        self.store.set_may_lose_a_disk(self.shared.may_lose_a_disk() && has_rules && !is_stopping)
     }
 
     fn save_membership(&mut self) -> Result<(), Error> {
@@ -177,6 +171,7 @@ impl Persister {
         mirror.set_over_quota(over_quota);
         let changed = lock(quotas).accounts_if_not(self.accounts_version);
         let Some((version, accounts)) = changed else { return Ok(()) };
+        mirror.set_institutes(accounts.clone());
         self.store.save_accounts(&accounts)?;
         self.accounts_version = version;
         Ok(())

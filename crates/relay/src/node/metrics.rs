@@ -2,6 +2,7 @@
 
 use super::{Shared, lock};
 use crate::{
+    disks::Verdict,
     policy::Institute,
     router::{DropReason, Refusal, Usage},
 };
@@ -23,9 +24,15 @@ type Label = [(&'static str, String); 1];
 /// Without `usage`, it leaves out every series that names an institute.
 pub fn render(shared: &Shared, usage: Option<Usage>) -> String {
     let mut registry = Registry::with_prefix("sealrun");
-    register_router(shared, registry.sub_registry_with_prefix("relay"));
+    let verdict = shared.verdict();
+    register_router(shared, &verdict, registry.sub_registry_with_prefix("relay"));
     if let Some(usage) = usage {
-        register_institutes(shared, &usage, registry.sub_registry_with_prefix("institute"));
+        register_institutes(
+            shared,
+            &usage,
+            &verdict,
+            registry.sub_registry_with_prefix("institute"),
+        );
     }
     if let Some(mirror) = lock(&shared.mirror).clone() {
         register_mirror(&mirror, registry.sub_registry_with_prefix("mirror"));
@@ -46,7 +53,7 @@ fn text_of(registry: &Registry) -> String {
     text
 }
 
-fn register_router(shared: &Shared, registry: &mut Registry) {
+fn register_router(shared: &Shared, verdict: &Verdict, registry: &mut Registry) {
     let (totals, levels) =
         shared.hub.with(|router, now| (router.counters().clone(), router.gauges(now)));
     for (name, help, value) in [
@@ -60,7 +67,8 @@ fn register_router(shared: &Shared, registry: &mut Registry) {
         ("directory_keys", "Public keys in the directory", levels.keys),
         ("draining", "1 while the node is being drained", levels.draining.into()),
         ("busy", "1 while the node asks its parties for patience", levels.busy.into()),
-        ("may_lose_a_disk", "1 once the next disk can go", shared.may_lose_a_disk().into()),
+        ("may_lose_a_disk", "1 once the next disk can go", verdict.is_clear().into()),
+        ("short_workers", "Workers whose data is short of copies", verdict.short.len()),
         (
             "laggards",
             "Other nodes, or its own mirror, that are far slower than the rest",
@@ -95,7 +103,7 @@ fn register_router(shared: &Shared, registry: &mut Registry) {
     }
 }
 
-fn register_institutes(shared: &Shared, usage: &Usage, registry: &mut Registry) {
+fn register_institutes(shared: &Shared, usage: &Usage, verdict: &Verdict, registry: &mut Registry) {
     let sent = usage.iter().map(|(name, traffic)| (name, traffic.sent_bytes));
     registry.register("sent_bytes", "Sent to this node", counters("institute", sent));
     let received = usage.iter().map(|(name, traffic)| (name, traffic.received_bytes));
@@ -115,6 +123,10 @@ fn register_institutes(shared: &Shared, usage: &Usage, registry: &mut Registry) 
         registry.register(name, help, family);
     };
     gauge("workers", "Places taken on this node's mirror", &|it| Some(used(it).workers));
+    let short = verdict.by_institute();
+    gauge("short_workers", "Its workers whose data is short of copies, on any node", &|it| {
+        Some(short.get(&Some(it.name.as_str())).map_or(0, |workers| workers.len() as u64))
+    });
     gauge("workers_limit", "Places that it may take", &|it| Some(it.places()));
     gauge("stored_bytes", "Kept on this node's mirror", &|it| Some(used(it).bytes));
     gauge("stored_limit_bytes", "Its storage quota, if it has one", &|it| it.storage);

@@ -1,6 +1,7 @@
 //! A running node: the router behind a lock, and a task for each connection.
 
 mod config;
+mod control;
 mod greet;
 mod http;
 mod hub;
@@ -12,11 +13,13 @@ mod room;
 mod usage;
 
 pub use config::Config;
+pub use control::ask_for_verdict;
 pub use metrics::render_mirror;
 pub use room::raise_file_limit;
 
 use crate::{
     Error,
+    disks::{Obstacle, Verdict},
     handshake::ClusterKey,
     message::Member,
     quota::Quotas,
@@ -61,6 +64,7 @@ struct Shared {
     room: Room,
     me: Member,
     config: Config,
+    store: Store,
     key: Option<ClusterKey>,
     /// The whole cluster is on loopback.
     local: bool,
@@ -113,6 +117,7 @@ impl Node {
             local: config.is_local(address),
             dialling: LinkConfig { ca: config.ca.clone(), ..LinkConfig::default() },
             config,
+            store: store.clone(),
             credentials: credentials.into(),
             mirror: Mutex::default(),
             quotas: Quotas::new(store.accounts()).into(),
@@ -121,6 +126,7 @@ impl Node {
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(mirror::host(shared.clone(), store.mirror_dir()));
+        tasks.spawn(control::listen(shared.clone()));
         tasks.spawn(accept(shared.clone(), listener));
         tasks.spawn(tick_and_dial(shared.clone(), store.clone(), to_dial));
         let maintenance = maintenance::Maintenance::start(shared.clone(), store, folder)?;
@@ -175,12 +181,16 @@ impl Node {
 }
 
 impl Shared {
-    /// A peer's rules come before the news of its mirror, so the mirror's word covers them too.
-    fn may_lose_a_disk(&self) -> bool {
-        let Gauges { peers, peers_up, .. } = self.hub.with(|router, now| router.gauges(now));
-        peers_up == peers
-            && self.hub.with(|router, _| router.are_keys_copied())
-            && lock(&self.mirror).as_ref().is_some_and(|it| it.stats().may_lose_a_disk)
+    fn verdict(&self) -> Verdict {
+        let mirror = lock(&self.mirror).clone();
+        let census = mirror.map(|mirror| mirror.census()).unwrap_or_default();
+        // Or an all-clear from just before `relay drain` would pass for the end of that drain.
+        let is_draining = self.store.is_draining();
+        let verdict = self.hub.with(|router, now| Verdict::new(router, census, now));
+        match verdict.is_draining == is_draining {
+            true => verdict,
+            false => Obstacle::Uncounted(vec![self.me.url.clone()]).into(),
+        }
     }
 
     /// Other nodes are let in without a secret only where anybody is let in anyway.

@@ -108,14 +108,17 @@ async fn commands_queued_before_closing_still_leave() {
 #[tokio::test]
 async fn the_host_is_told_when_the_next_disk_can_go() {
     let [first, _second, third] = cluster::<3>().await;
-    let store = sealrun_relay::store::Store::open(first.dir.path()).unwrap();
+    let status = || {
+        let dir = first.dir.path().to_owned();
+        sealrun_storage::on_thread(move || sealrun_relay::node::ask_for_verdict(&dir))
+    };
     until_shown(&first, "/healthz/disks", "200 OK").await;
     until_shown(&first, "/metrics", "sealrun_relay_may_lose_a_disk 1").await;
-    until(|| store.may_lose_a_disk()).await;
+    assert!(status().await.is_clear());
 
     drop(third);
     until_shown(&first, "/healthz/disks", "503").await;
-    until(|| !store.may_lose_a_disk()).await;
+    assert!(!status().await.is_clear());
     let new = Relay::start(&[first.url()]).await;
     until_shown(&new, "/metrics", "sealrun_relay_peers_up 2").await;
     until_shown(&new, "/metrics", "sealrun_mirror_has_vote 0").await;

@@ -2,6 +2,7 @@
 
 mod access;
 mod calm;
+mod chores;
 mod copies;
 mod faults;
 mod files;
@@ -85,6 +86,8 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
         return sheets::tell(dice);
     } else if seed % 40 == 23 {
         return identities::tell(dice);
+    } else if seed % 40 == 17 {
+        return chores::tell(dice);
     }
     let (nodes, hostile) = (dice.pick(&[1, 1, 2, 3, 3, 3, 3, 4]), dice.percent(25));
     let settings = format!("slots = {}\n{TASKS}", dice.pick(&[1, 2, 4]));

@@ -8,12 +8,13 @@ use super::{Input, Liar, MAX_NODES, Stop, Who, World, mirror_blobs::BlobServer, 
 use crate::Promise;
 use greetings::Greeting;
 use sealrun_link::frame::Frame;
-use sealrun_mirror::{Error, Mirror};
+use sealrun_mirror::{Error, Mirror, census};
 use sealrun_protocol::{
     Address, Now, PublicKeys, Rng,
     route::{Lane, LinkCommand, LinkEvent},
 };
 use sealrun_relay::{
+    disks::{Obstacle, Verdict},
     message::Message,
     policy::Policy,
     quota::{Accounts, Quotas},
@@ -50,6 +51,8 @@ pub struct Node {
     pub memo: Memo,
     /// What the mirror last made of its store.
     pub doubt: Option<u64>,
+    /// Its next start finds that its files are not the ones that it wrote.
+    is_copy: bool,
     membership: Membership,
     /// The host's rules, as they are saved.
     rules: Policy,
@@ -72,6 +75,8 @@ struct Process {
     unread: BTreeMap<ConnectionId, VecDeque<Message>>,
     next_tick: Duration,
     next_audit: Duration,
+    /// As of the last audit, since a real node has only its mirror's last report.
+    census: census::Report,
     /// It came while the mirror was stuck.
     held_wake: Option<Output>,
 }
@@ -128,9 +133,10 @@ impl Node {
         &self.rules
     }
 
-    /// What `sealrun relay status` would say.
-    pub fn may_lose_a_disk(&self) -> bool {
-        self.are_keys_copied() && self.process.iter().all(|it| it.mirror.stats().may_lose_a_disk)
+    /// The part of the [all-clear](World::verdict) that needs no worker.
+    pub fn are_registers_copied(&self) -> bool {
+        let is_copied = |it: &Process| it.mirror.census(Now::default()).are_registers_copied;
+        self.are_keys_copied() && self.process.iter().all(is_copied)
     }
 
     pub fn are_keys_copied(&self) -> bool {
@@ -202,6 +208,17 @@ impl World {
         self.is_awake(who) && copies.is_some_and(|it| it.digest == digest && it.are_a_majority())
     }
 
+    /// What `sealrun relay status` would say of the disks.
+    pub fn verdict(&self, node: usize) -> Verdict {
+        let Some(process) = &self.nodes[node].process else { return Obstacle::NotRunning.into() };
+        Verdict::new(&process.router(), process.census.clone(), self.clock(Who::Node(node)))
+    }
+
+    pub fn copy_mirror_folder(&mut self, node: usize) {
+        self.stop(Who::Node(node), Stop::Kill);
+        self.nodes[node].is_copy = true;
+    }
+
     /// Gives the node another disk: an old copy of its own, or an empty one.
     pub fn swap_mirror_disk(&mut self, node: usize, disk: &FakeDisk) {
         self.stop(Who::Node(node), Stop::PowerLoss);
@@ -242,8 +259,8 @@ impl World {
             Ok(opened) => opened,
             Err(error) => return self.fail_node(node, error),
         };
-        let Node { memo, doubt, .. } = &mut self.nodes[node];
-        *doubt = mirror.judge_store(memo.clone(), *doubt, false);
+        let Node { memo, doubt, is_copy, .. } = &mut self.nodes[node];
+        *doubt = mirror.judge_store(memo.clone(), *doubt, std::mem::take(is_copy));
         let peers = (0..self.nodes.len()).filter(|&peer| peer != node).map(url_of).collect();
         let membership = self.nodes[node].membership.clone();
         let settings = Settings { access: self.relay_access, ..Settings::new(url_of(node), peers) };
@@ -266,6 +283,7 @@ impl World {
             unread: BTreeMap::new(),
             next_tick: now.tick,
             next_audit: now.tick,
+            census: census::Report::default(),
             held_wake: None,
         };
         process.set_gate();
@@ -281,6 +299,7 @@ impl World {
         if now.tick >= process.next_audit {
             process.next_audit = now.tick + AUDIT_EVERY;
             process.audit_storage();
+            process.census = process.mirror.census(now);
         }
         if now.tick >= process.next_tick {
             process.next_tick = now.tick + TICK;

@@ -105,7 +105,7 @@ impl FleetStory {
     /// The host looks at the nodes' status.
     pub(super) fn watch_nodes(&mut self) {
         let world = &mut self.story.world;
-        self.host.refilling.take_if(|node| world.nodes[*node].may_lose_a_disk());
+        self.host.refilling.take_if(|node| world.nodes[*node].are_registers_copied());
         let confirming = (0..world.nodes.len()).filter(|&node| world.are_rules_confirmed(node));
         let policies = Vec::from_iter(confirming.map(|node| world.nodes[node].rules()));
         for (ban, is_confirmed) in &mut self.host.bans {
@@ -115,7 +115,7 @@ impl FleetStory {
 
     pub(super) fn are_nodes_level(&mut self) -> bool {
         self.watch_nodes();
-        self.story.world.nodes.iter().all(|node| node.may_lose_a_disk())
+        self.story.world.nodes.iter().all(|node| node.are_registers_copied())
     }
 
     pub(super) fn check_tokens(&mut self) -> Result<(), Violation> {

@@ -85,7 +85,7 @@ fn a_left_job_keeps_its_disks_while_its_worker_moves_on() -> Told {
     story.world.command(0, Command::Drain);
     for node in 0..3 {
         story.world.run_for(Duration::from_secs(30))?;
-        if story.world.nodes.iter().any(|it| it.may_lose_a_disk()) {
+        if (0..3).any(|node| story.world.verdict(node).is_clear()) {
             story.world.swap_mirror_disk(node, &FakeDisk::new());
         }
     }
@@ -102,7 +102,7 @@ fn a_left_job_outlasts_disks_that_are_replaced_whenever_a_node_allows_it() -> To
         let (mut story, _) = begin(1, nodes)?;
         let job = story.leave_one(0)?;
         story.world.switch_off(Who::Client(0));
-        let is_allowed = |story: &Story| story.world.nodes.iter().any(|it| it.may_lose_a_disk());
+        let is_allowed = |story: &Story| (0..nodes).any(|it| story.world.verdict(it).is_clear());
         for turn in 0..nodes {
             story.world.run_for(Duration::from_secs(15))?;
             if is_allowed(&story) {

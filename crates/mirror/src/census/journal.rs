@@ -1,0 +1,131 @@
+//! Whether one journal can bear the loss of any one of its mirrors.
+//!
+//! It can if it has three members or more, each holds it and names the same members, and a quorum
+//! has all of it. The rest may lag, since a start needs only their votes. Later commits are on a
+//! quorum by themselves, so one such check stands until a member restarts or the members change.
+
+use super::{Shortage, wire::Finding};
+use sealrun_protocol::{
+    Address, Hash, codec,
+    policy::{Policy, Version},
+    quorum,
+};
+
+/// Far more than any worker has. A policy that names more is not worth the memory.
+const MAX_MEMBERS: usize = 32;
+
+/// What a journal's newest policy says of its mirrors.
+#[derive(Default)]
+pub struct Members {
+    all: Vec<Address>,
+    is_changing: bool,
+    digest: Hash,
+    version: Version,
+}
+
+#[derive(Default)]
+pub struct Journal {
+    members: Members,
+    end: Version,
+    is_restored: bool,
+    /// Where it ended when the check began. A busy journal's present end would never be matched.
+    target: Option<Version>,
+    findings: Vec<(Address, Finding)>,
+}
+
+impl Members {
+    pub fn of(policy: &Policy) -> Self {
+        let mut all = Vec::from_iter(policy.seats().map(|seat| seat.0));
+        all.sort_unstable();
+        let digest = Hash::of(&codec::encode(&all));
+        all.dedup();
+        if all.len() > MAX_MEMBERS {
+            return Self::default();
+        }
+        Self { all, is_changing: policy.members.len() > 1, digest, version: policy.version }
+    }
+}
+
+impl Journal {
+    pub fn set_members(&mut self, members: Members) {
+        if members.digest != self.members.digest {
+            self.check_again();
+        }
+        self.members = members;
+    }
+
+    pub fn set_state(&mut self, end: Version, is_restored: bool) {
+        (self.end, self.is_restored) = (end, is_restored);
+        self.target.get_or_insert(end);
+    }
+
+    pub fn check_again(&mut self) {
+        (self.target, self.findings) = (None, Vec::new());
+    }
+
+    pub fn version(&self) -> Version {
+        self.members.version
+    }
+
+    /// A newcomer that is still being filled is not, and the members speak for the journal.
+    pub fn may_rely_on(&self, mirror: Address) -> bool {
+        self.members.all.is_empty() || self.members.all.contains(&mirror)
+    }
+
+    pub fn finding_for(&self, asker: Address, version: Version) -> Finding {
+        match !self.may_rely_on(asker) && self.members.version > version {
+            true => Finding::Moved,
+            false => Finding::Holds(self.members.digest, self.end),
+        }
+    }
+
+    pub fn note(&mut self, mirror: Address, finding: Finding) {
+        self.findings.retain(|(other, _)| *other != mirror);
+        self.findings.push((mirror, finding));
+    }
+
+    pub fn shortage(&self, own: Address, is_listed: impl Fn(&Address) -> bool) -> Option<Shortage> {
+        let all = &self.members.all;
+        let others = || all.iter().filter(|&&member| member != own);
+        let level = 1 + others().filter(|&&member| self.is_level(member)).count();
+        if !self.may_rely_on(own) || self.findings.iter().any(|(_, it)| *it == Finding::Moved) {
+            None
+        } else if all.is_empty() {
+            Some(Shortage::UnknownMirrors)
+        } else if !others().all(is_listed) {
+            Some(Shortage::LostMirror)
+        } else if self.members.is_changing {
+            Some(Shortage::Moving)
+        } else if quorum::size(all.len()) == all.len() {
+            Some(Shortage::FewMirrors)
+        } else if self.is_restored {
+            Some(Shortage::RestoredMirror)
+        } else if level < quorum::size(all.len()) || others().any(|&it| self.end_at(it).is_none()) {
+            Some(Shortage::Journal)
+        } else {
+            None
+        }
+    }
+
+    /// Whether this mirror's word could end that shortage.
+    pub fn awaits(&self, mirror: Address, shortage: Shortage) -> bool {
+        let is_asked = self.findings.iter().any(|(other, _)| *other == mirror);
+        match self.members.all.contains(&mirror) {
+            true => self.members.is_changing || !self.is_level(mirror),
+            // The journal may have moved there while this mirror was away.
+            false if shortage == Shortage::LostMirror => !is_asked,
+            false => shortage == Shortage::UnknownMirrors,
+        }
+    }
+
+    fn is_level(&self, mirror: Address) -> bool {
+        self.end_at(mirror).zip(self.target).is_some_and(|(end, target)| end >= target)
+    }
+
+    fn end_at(&self, mirror: Address) -> Option<Version> {
+        match self.findings.iter().find(|(other, _)| *other == mirror)?.1 {
+            Finding::Holds(members, end) if members == self.members.digest => Some(end),
+            _ => None,
+        }
+    }
+}

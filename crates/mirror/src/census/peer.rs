@@ -1,0 +1,111 @@
+//! What a census knows of one other mirror, and when it polls that one.
+
+use super::{
+    Short,
+    wire::{Page, Poll, Reply},
+};
+use sealrun_protocol::{Address, Hash, codec, policy::Version};
+use std::{collections::BTreeMap, time::Duration};
+
+const POLL_EVERY: Duration = Duration::from_secs(1);
+/// A poll that has gone unanswered for this long is given up for a new one.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// A reply counts for this long after its poll was sent.
+const FRESH_FOR: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Peer {
+    pub run: Option<u64>,
+    pub due_at: Duration,
+    /// Where the next poll's questions begin, so that every journal has its turn.
+    pub ask_from: Address,
+    /// A copy of its own list, which may be some pages behind.
+    pub short: List,
+    page_from: Address,
+    open: Option<Open>,
+    count: Option<Count>,
+}
+
+/// The workers that one mirror finds short.
+#[derive(Default)]
+pub struct List {
+    workers: BTreeMap<Address, Short>,
+    digest: Option<Hash>,
+}
+
+struct Open {
+    nonce: u64,
+    sent_at: Duration,
+    workers: Vec<Address>,
+}
+
+struct Count {
+    view: Hash,
+    short: u64,
+    asked_at: Duration,
+}
+
+impl Peer {
+    pub fn poll(
+        &mut self,
+        (asker, nonce): (Address, u64),
+        questions: Vec<(Address, Version)>,
+        now: Duration,
+    ) -> Poll {
+        let workers = questions.iter().map(|(worker, _)| *worker).collect();
+        (self.open, self.due_at) = (Some(Open { nonce, sent_at: now, workers }), now + PATIENCE);
+        Poll { asker, nonce, questions, known: self.short.digest(), from: self.page_from }
+    }
+
+    /// Returns the workers that were asked about, if this answers the open poll.
+    pub fn take_reply(&mut self, reply: &mut Reply) -> Option<Vec<Address>> {
+        let Open { sent_at, workers, .. } = self.open.take_if(|open| open.nonce == reply.nonce)?;
+        self.due_at = sent_at + POLL_EVERY;
+        self.count = reply.view.map(|view| Count { view, short: reply.short, asked_at: sent_at });
+        if let Some(page) = reply.page.take() {
+            let from = std::mem::replace(&mut self.page_from, page.next.unwrap_or_default());
+            self.short.replace(from, page);
+        }
+        Some(workers)
+    }
+
+    /// Whether it has just counted under this view, and the copy of its list is not empty by mistake.
+    pub fn has_counted(&self, view: Hash, now: Duration) -> bool {
+        self.count.as_ref().is_some_and(|count| {
+            count.view == view
+                && now < count.asked_at + FRESH_FOR
+                && (count.short == 0 || !self.short.workers.is_empty())
+        })
+    }
+}
+
+impl List {
+    pub fn workers(&self) -> &BTreeMap<Address, Short> {
+        &self.workers
+    }
+
+    pub fn set(&mut self, worker: Address, short: Option<Short>) {
+        if self.workers.get(&worker) != short.as_ref() {
+            self.digest = None;
+            match short {
+                Some(short) => self.workers.insert(worker, short),
+                None => self.workers.remove(&worker),
+            };
+        }
+    }
+
+    pub fn digest(&mut self) -> Hash {
+        *self.digest.get_or_insert_with(|| Hash::of(&codec::encode(&self.workers)))
+    }
+
+    pub fn page(&self, from: Address, len: usize) -> Page {
+        let mut rest = self.workers.range(from..).map(|(&worker, short)| (worker, short.clone()));
+        Page { workers: rest.by_ref().take(len).collect(), next: rest.next().map(|it| it.0) }
+    }
+
+    fn replace(&mut self, from: Address, Page { workers, next }: Page) {
+        self.workers.retain(|&worker, _| worker < from || next.is_some_and(|next| worker >= next));
+        self.workers.extend(workers);
+        self.digest = None;
+    }
+}

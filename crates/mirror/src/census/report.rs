@@ -1,0 +1,52 @@
+//! What a census tells the host.
+
+use minicbor::{Decode, Encode};
+use sealrun_protocol::{Address, route::MirrorInfo};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, Default)]
+pub struct Report {
+    /// The relay's list of mirrors. The report says nothing of any other.
+    pub nodes: Vec<MirrorInfo>,
+    /// The nodes whose mirrors have no fresh count, this one's included.
+    pub uncounted: Vec<String>,
+    /// The workers of the whole cluster whose data cannot bear the loss of a disk.
+    pub short: BTreeMap<Address, Short>,
+    /// Every node has merged the others' registers.
+    pub are_registers_copied: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Short {
+    #[n(0)]
+    pub shortage: Shortage,
+    #[n(1)]
+    pub institute: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Shortage {
+    /// A member is not among the relay's mirrors.
+    #[n(0)]
+    LostMirror,
+    #[n(1)]
+    FewMirrors,
+    /// The journal has no policy, which would name them.
+    #[n(2)]
+    UnknownMirrors,
+    /// With one more lost, most members would have forgotten their votes.
+    #[n(3)]
+    RestoredMirror,
+    #[n(4)]
+    Moving,
+    /// Too few members have been shown to hold the journal.
+    #[n(5)]
+    Journal,
+    /// Likewise for a result, an input or a left item.
+    #[n(6)]
+    Results,
+    /// This node is being drained, and still has some of the worker's data.
+    #[n(7)]
+    Undrained,
+}

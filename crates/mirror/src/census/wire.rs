@@ -1,0 +1,78 @@
+//! What the mirrors of a relay ask each other for a census.
+
+use super::Short;
+use minicbor::{Decode, Encode};
+use sealrun_protocol::{Address, Hash, policy::Version};
+
+/// Of questions in a poll, and of workers in a page. Both fit in one datagram.
+pub const PAGE: usize = 1024;
+
+#[derive(Encode, Decode)]
+#[cbor(flat)]
+pub enum Message {
+    #[n(0)]
+    Poll(#[n(0)] Poll),
+    #[n(1)]
+    Reply(#[n(0)] Reply),
+}
+
+#[derive(Encode, Decode)]
+pub struct Poll {
+    /// The reply goes to this address, and only if the relay lists it.
+    #[n(0)]
+    pub asker: Address,
+    #[n(1)]
+    pub nonce: u64,
+    /// Workers, each with the version of the asker's policy.
+    #[n(2)]
+    pub questions: Vec<(Address, Version)>,
+    /// The digest of the asker's copy of the list of workers that are short.
+    #[n(3)]
+    pub known: Hash,
+    /// Where the next page of that list begins.
+    #[n(4)]
+    pub from: Address,
+}
+
+#[derive(Encode, Decode)]
+pub struct Reply {
+    #[n(0)]
+    pub nonce: u64,
+    /// Drawn anew whenever the mirror may have lost something, which voids its earlier findings.
+    #[n(1)]
+    pub run: u64,
+    /// One for each question.
+    #[n(2)]
+    pub findings: Vec<Finding>,
+    /// The digest of every mirror's address and run, once it has judged all its journals by those.
+    #[n(3)]
+    pub view: Option<Hash>,
+    /// How many of its workers are short.
+    #[n(4)]
+    pub short: u64,
+    /// Some of those, unless the asker's copy is right.
+    #[n(5)]
+    pub page: Option<Page>,
+}
+
+#[derive(Encode, Decode)]
+pub struct Page {
+    #[n(0)]
+    pub workers: Vec<(Address, Short)>,
+    #[n(1)]
+    pub next: Option<Address>,
+}
+
+/// What a mirror has of one journal.
+#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Finding {
+    #[n(0)]
+    Nothing,
+    /// The digest of its members, and where it ends.
+    #[n(1)]
+    Holds(#[n(0)] Hash, #[n(1)] Version),
+    /// It knows of later members, and the asker is not among them.
+    #[n(2)]
+    Moved,
+}

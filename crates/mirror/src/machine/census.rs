@@ -1,0 +1,104 @@
+//! Shows the store to the [census](crate::census), in steps that hold up no commit for long.
+
+use super::{Mirror, has_gone_back};
+use crate::{
+    Error,
+    census::{Held, Members, Report},
+    registers,
+};
+use sealrun_protocol::{Address, Now, left::is_tray, policy::Policy, route::LinkCommand};
+use sealrun_storage::Disk;
+use std::{collections::BTreeMap, time::Duration};
+
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
+const STEP_PAUSE: Duration = Duration::from_millis(5);
+/// A step looks at this many logs in memory, or reads and verifies 32 policies.
+const STEP_COST: usize = 2048;
+const POLICY_COST: usize = STEP_COST / 32;
+
+#[derive(Default)]
+pub(super) struct Reviews {
+    due_at: Duration,
+    /// Where the review that is under way goes on.
+    from: Option<Address>,
+    /// The entry of each policy that was read, and its log's term then. Only a later term can
+    /// put another entry in that place.
+    read: BTreeMap<Address, (Option<u64>, u64)>,
+}
+
+impl<D: Disk> Mirror<D> {
+    /// Visits every worker that is short, so call it for reports and not for each message.
+    pub fn census(&self, now: Now) -> Report {
+        let are_registers_copied = self.registers.may_lose_a_disk();
+        Report { are_registers_copied, ..self.census.report(&self.left.workers(), now.tick) }
+    }
+
+    /// The institute of each worker, by which the census names it.
+    pub fn set_institutes(&mut self, institutes: BTreeMap<Address, String>) {
+        self.census.set_institutes(institutes);
+    }
+
+    pub(super) fn census_timeout(&self) -> Option<Duration> {
+        let review_at =
+            if self.census.needs_review() { Duration::ZERO } else { self.reviews.due_at };
+        let due_at = self.census.poll_timeout().map_or(review_at, |at| at.min(review_at));
+        self.census.is_listed().then_some(due_at)
+    }
+
+    pub(super) fn advance_census(&mut self, now: Now) -> Result<(), Error> {
+        if self.census.needs_review() {
+            (self.reviews.due_at, self.reviews.from) = (now.tick, None);
+        }
+        if self.census.is_listed() && self.reviews.due_at <= now.tick {
+            self.review_some()?;
+            self.reviews.due_at = now.tick + self.reviews.from.map_or(REVIEW_EVERY, |_| STEP_PAUSE);
+        }
+        while let Some(poll) = self.census.poll_datagram(now.tick) {
+            self.commands.push_back(LinkCommand::Send(poll));
+        }
+        Ok(())
+    }
+
+    fn review_some(&mut self) -> Result<(), Error> {
+        if self.reviews.from.is_none() {
+            self.census.begin_review();
+        }
+        let logs = self.store.index.workers.range(self.reviews.from.take().unwrap_or_default()..);
+        let journals = logs.filter(|(at, log)| !is_tray(at) && !registers::is_register(log));
+        let mut cost = 0;
+        for worker in Vec::from_iter(journals.map(|(&worker, _)| worker).take(STEP_COST + 1)) {
+            if cost >= STEP_COST {
+                self.reviews.from = Some(worker);
+                return Ok(());
+            }
+            cost += self.review(worker)?;
+        }
+        self.census.end_review();
+        Ok(())
+    }
+
+    /// Returns what that cost.
+    pub(super) fn review(&mut self, worker: Address) -> Result<usize, Error> {
+        let held = self.journal_of(worker)?;
+        let has_read = matches!(held, Held::Journal { members: Some(_), .. });
+        self.census.handle_worker(worker, held, false);
+        Ok(if has_read { POLICY_COST } else { 1 })
+    }
+
+    fn journal_of(&mut self, worker: Address) -> Result<Held, Error> {
+        let Some(log) = self.store.worker(&worker) else { return Ok(Held::Nothing) };
+        if log.bytes == 0 || log.successors.is_some() {
+            self.reviews.read.remove(&worker);
+            let is_dropped = log.successors.as_ref().is_some_and(Vec::is_empty);
+            return Ok(if is_dropped { Held::Dropped } else { Held::Nothing });
+        }
+        let (end, place) = ((log.last.term, log.last.seq), log.slip_entry(&Policy::tag()));
+        let is_restored = has_gone_back(self.restore, log.level_since);
+        let mut members = None;
+        if self.reviews.read.insert(worker, (place, end.0)) != Some((place, end.0)) {
+            let policy = self.held_policy(worker)?;
+            members = Some(policy.map(|(policy, _)| Members::of(&policy)).unwrap_or_default());
+        }
+        Ok(Held::Journal { members, end, is_restored })
+    }
+}

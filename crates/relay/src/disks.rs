@@ -1,0 +1,168 @@
+//! The all-clear: whether the host may take away one more disk, and if not, what stands in the way.
+
+use crate::router::Router;
+use minicbor::{Decode, Encode};
+use sealrun_mirror::census::{Report, Short, Shortage};
+use sealrun_protocol::{Address, Now};
+use serde_json::json;
+use std::{collections::BTreeMap, fmt};
+
+/// Text names this many workers of each institute. JSON names them all.
+const NAMED_WORKERS: usize = 20;
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Verdict {
+    #[n(0)]
+    pub obstacle: Option<Obstacle>,
+    /// With an obstacle, there may be more.
+    #[n(1)]
+    pub short: BTreeMap<Address, Short>,
+    /// Whatever the node still holds then counts as short.
+    #[n(2)]
+    pub is_draining: bool,
+}
+
+/// Why a node cannot vouch for the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Obstacle {
+    #[n(0)]
+    NotRunning,
+    #[n(1)]
+    OnlyNode,
+    #[n(2)]
+    Silent(#[n(0)] Vec<String>),
+    #[n(3)]
+    Uncounted(#[n(0)] Vec<String>),
+    #[n(4)]
+    Merging,
+}
+
+impl Verdict {
+    /// `census` is the latest of the router's own mirror.
+    pub fn new(router: &Router, census: Report, now: Now) -> Self {
+        let nodes = router.mirrors(now);
+        let silent = Vec::from_iter(nodes.iter().filter(|it| !it.up).map(|it| it.node.clone()));
+        // A peer's rules come before the news of its mirror, so the census covers their spread.
+        let are_rules_saved = router.rule_copies(now).digest == router.policy().digest();
+        let obstacle = if nodes.len() == 1 {
+            Some(Obstacle::OnlyNode)
+        } else if !silent.is_empty() {
+            Some(Obstacle::Silent(silent))
+        } else if census.nodes != nodes {
+            Some(Obstacle::Uncounted(vec![router.member().url.clone()]))
+        } else if !census.uncounted.is_empty() {
+            Some(Obstacle::Uncounted(census.uncounted))
+        } else if !(census.are_registers_copied && router.are_keys_copied() && are_rules_saved) {
+            Some(Obstacle::Merging)
+        } else {
+            None
+        };
+        let is_draining = nodes.iter().any(|it| it.draining && it.node == router.member().url);
+        Self { obstacle, short: census.short, is_draining }
+    }
+
+    pub fn is_clear(&self) -> bool {
+        self.obstacle.is_none() && self.short.is_empty()
+    }
+
+    /// On a relay that needs no tokens, workers have no institute.
+    pub fn by_institute(&self) -> BTreeMap<Option<&str>, Vec<(Address, Shortage)>> {
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        for (&worker, Short { shortage, institute }) in &self.short {
+            all.entry(institute.as_deref()).or_default().push((worker, *shortage));
+        }
+        all
+    }
+
+    /// One line, which names none of the host's customers.
+    pub fn summary(&self) -> String {
+        let short = (!self.short.is_empty()).then(|| {
+            format!(
+                "the data of {} is short of copies. Have each run until it is no longer listed, or \
+                 if it is gone for good, run `sealrun relay reclaim` for it on every node",
+                workers(self.short.len())
+            )
+        });
+        match Vec::from_iter(self.obstacle.iter().map(Obstacle::to_string).chain(short)) {
+            reasons if reasons.is_empty() => {
+                "the next one can go, with no journal, result, left job, roster or rule lost".into()
+            }
+            reasons => format!("replace none yet: {}", reasons.join(". Also, ")),
+        }
+    }
+
+    /// The summary, and then lines for each institute and its workers.
+    pub fn details(&self) -> String {
+        let mut lines = vec![self.summary()];
+        for (institute, short) in self.by_institute() {
+            let name = institute.unwrap_or("no institute").escape_debug();
+            lines.push(format!("short      {name}: {}", workers(short.len())));
+            for (worker, shortage) in short.iter().take(NAMED_WORKERS) {
+                lines.push(format!("           {worker}  {}", describe(*shortage).1));
+            }
+            if let more @ 1.. = short.len().saturating_sub(NAMED_WORKERS) {
+                lines
+                    .push(format!("           and {more} more: see `sealrun relay status --json`"));
+            }
+        }
+        lines.join("\n")
+    }
+
+    pub fn short_json(&self) -> serde_json::Value {
+        let rows = self.by_institute().into_iter().map(|(institute, short)| {
+            let named = short.iter().map(|it| json!({"worker": it.0, "reason": describe(it.1).0}));
+            json!({"institute": institute, "count": short.len(), "workers": Vec::from_iter(named)})
+        });
+        rows.collect()
+    }
+}
+
+impl From<Obstacle> for Verdict {
+    fn from(obstacle: Obstacle) -> Self {
+        Self { obstacle: Some(obstacle), short: BTreeMap::new(), is_draining: false }
+    }
+}
+
+impl fmt::Display for Obstacle {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::NotRunning => write!(out, "this node is not running, or does not answer"),
+            Self::OnlyNode => write!(out, "this is the only node"),
+            Self::Silent(nodes) => write!(
+                out,
+                "there is no word from {}. If another node has rebooted, fleets and starting \
+                 workers wait. Start it, or if it is gone for good, run `sealrun relay forget URL`",
+                nodes.join(", ")
+            ),
+            Self::Uncounted(nodes) => {
+                write!(out, "there is no fresh count of the copies on {}", nodes.join(", "))
+            }
+            Self::Merging => write!(
+                out,
+                "a node is still merging rosters, rules and keys, or jobs that were left for a \
+                 worker need every disk until that worker has accepted them"
+            ),
+        }
+    }
+}
+
+/// Its name in JSON, and its words.
+fn describe(shortage: Shortage) -> (&'static str, &'static str) {
+    match shortage {
+        Shortage::LostMirror => ("lost_mirror", "one of its mirrors is no longer in the cluster"),
+        Shortage::FewMirrors => ("few_mirrors", "it has fewer than three mirrors"),
+        Shortage::UnknownMirrors => ("unknown_mirrors", "its journal does not name its mirrors"),
+        Shortage::RestoredMirror => {
+            ("restored_mirror", "one of its mirrors was copied or restored")
+        }
+        Shortage::Moving => ("moving", "it is changing mirrors"),
+        Shortage::Journal => ("journal", "too few mirrors have been shown to hold its journal"),
+        Shortage::Results => ("results", "a result, an input or a left job has too few copies"),
+        Shortage::Undrained => ("undrained", "it has yet to move off this node"),
+    }
+}
+
+fn workers(count: usize) -> String {
+    format!("{count} worker{}", if count == 1 { "" } else { "s" })
+}
