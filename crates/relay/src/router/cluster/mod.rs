@@ -87,7 +87,7 @@ impl Cluster {
             elders: BTreeMap::new(),
             subscribers: BTreeSet::new(),
             published: Vec::new(),
-            saved_rules: 0,
+            saved_rules: Policy::default().digest(),
             started: now.tick,
             rng,
         }
