@@ -284,6 +284,7 @@ fn status(report: &Report) -> Result<(), Error> {
             "draining": draining,
             "may_lose_a_disk": verdict.is_clear(),
             "disks": verdict.summary(),
+            "counted": verdict.obstacle.is_none(),
             "short_of_copies": verdict.short_json(),
             "peers": peers.collect::<Vec<_>>(),
             "institutes": institutes_json(&policy),

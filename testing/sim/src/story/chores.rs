@@ -9,6 +9,7 @@ use crate::{
     dice::Dice,
     world::{Site, Stop, Who, World},
 };
+use sealrun_journal::MirrorRole;
 use sealrun_storage::fake::FakeDisk;
 use std::time::Duration;
 
@@ -82,9 +83,11 @@ impl Story {
         Ok(Absence { last: (members[0], self.world.now), members, harm, snapshot })
     }
 
-    fn member_nodes(&mut self) -> Vec<usize> {
-        let (members, nodes) = (self.mirrors(true), &self.world.nodes);
-        (0..nodes.len()).filter(|&node| members.contains(&nodes[node].address)).collect()
+    pub(super) fn member_nodes(&self) -> Vec<usize> {
+        let mirrors = self.world.status(0).map(|it| it.journal.mirrors).unwrap_or_default();
+        let members = mirrors.iter().filter(|it| it.role == MirrorRole::Member);
+        let node_of = |address| self.world.nodes.iter().position(|node| node.address == address);
+        members.filter_map(|it| node_of(it.address)).collect()
     }
 
     /// Returns whether it came.

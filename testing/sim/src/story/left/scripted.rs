@@ -2,7 +2,6 @@
 
 use super::*;
 use crate::world::Weather;
-use sealrun_journal::MirrorRole;
 use sealrun_worker::Command;
 
 const MOMENT: Duration = Duration::from_millis(1);
@@ -21,13 +20,6 @@ fn begin(seed: u64, nodes: usize) -> Told<(Story, Vec<usize>)> {
 }
 
 impl Story {
-    fn member_nodes(&self) -> Vec<usize> {
-        let mirrors = self.world.status(0).map(|it| it.journal.mirrors).unwrap_or_default();
-        let members = mirrors.iter().filter(|it| it.role == MirrorRole::Member);
-        let node_of = |address| self.world.nodes.iter().position(|node| node.address == address);
-        members.filter_map(|it| node_of(it.address)).collect()
-    }
-
     fn leave_one(&mut self, zeros: usize) -> Told<JobId> {
         let mut draft = Draft { leave: true, ..self.draft("quick") };
         draft.params.insert("n".into(), format!("{}{}", "0".repeat(zeros), self.drafts));
