@@ -308,7 +308,7 @@ fn wait_until_drained(folder: &Folder, patience: Duration) -> Result<(), Error> 
     loop {
         let verdict = ask_for_verdict(&folder.dir);
         if verdict.is_draining && verdict.is_clear() {
-            return Ok(writeln!(io::stdout(), "this node is drained, and can go")?);
+            return Ok(writeln!(io::stdout(), "{}", verdict.summary())?);
         } else if began.elapsed() >= patience {
             return Err(Error::NotDrained(verdict.details()));
         }

@@ -17,7 +17,7 @@ pub struct Verdict {
     /// With an obstacle, there may be more.
     #[n(1)]
     pub short: BTreeMap<Address, Short>,
-    /// Whatever the node still holds then counts as short.
+    /// The verdict is then about this node's disk alone, and whatever is on that counts as short.
     #[n(2)]
     pub is_draining: bool,
 }
@@ -85,6 +85,9 @@ impl Verdict {
             )
         });
         match Vec::from_iter(self.obstacle.iter().map(Obstacle::to_string).chain(short)) {
+            reasons if reasons.is_empty() && self.is_draining => {
+                "this node is drained, and can go".into()
+            }
             reasons if reasons.is_empty() => {
                 "the next one can go, with no journal, result, left job, roster or rule lost".into()
             }

@@ -4,18 +4,13 @@ from steps import *
 
 
 def is_level(rig):
-    """What docs/hosting.md asks of each lab and of the relay, before a disk may go."""
+    """The lab's word that a disk may go. The relay never gives its own for a worker with one mirror, so it need only be settled."""
     status = json.loads(rig.cli("worker", "status", "--dir", rig.folders["w"], "--json").stdout)
-    with contextlib.suppress(OSError):
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        return (
-            all(
-                opener.open(url.replace("ws", "http", 1) + "/healthz/disks", timeout=1).status == 200
-                for url in rig.urls
-            )
-            and not status["short_of_copies"]
-            and all((it["state"], it["lag"]) == ("answering", 0) for it in status["journal"]["mirrors"])
-        )
+    return (
+        all(rig.job("relay", "status", "--dir", rig.dir / f"relay{index}")["counted"] for index in range(2))
+        and not status["short_of_copies"]
+        and all((it["state"], it["lag"]) == ("answering", 0) for it in status["journal"]["mirrors"])
+    )
 
 
 def case_a_disk_that_is_replaced_by_the_guide_loses_no_result():

@@ -168,15 +168,15 @@ impl Census {
             None => false,
         };
         let uncounted = self.nodes.iter().filter(|node| !has_counted(node));
-        let mut short = BTreeMap::new();
-        if self.nodes.iter().any(|node| node.draining && address_of(node) == Some(self.own)) {
+        let is_draining = |node: &MirrorInfo| node.draining && address_of(node) == Some(self.own);
+        let mut short = if self.nodes.iter().any(is_draining) {
             let held = self.journals.iter().filter(|(_, journal)| journal.may_rely_on(self.own));
             let held = held.map(|(worker, _)| worker).chain(with_left_items);
-            short.extend(held.map(|&worker| (worker, self.name(worker, Shortage::Undrained))));
-        }
-        for list in self.peers.values().map(|peer| &peer.short).chain([&self.short]) {
-            short.extend(list.workers().iter().map(|(&worker, it)| (worker, it.clone())));
-        }
+            BTreeMap::from_iter(held.map(|&it| (it, self.name(it, Shortage::Undrained))))
+        } else {
+            self.peers.values().flat_map(|peer| peer.short.workers().clone()).collect()
+        };
+        short.extend(self.short.workers().clone());
         let uncounted = uncounted.map(|node| node.node.clone()).collect();
         Report { nodes: self.nodes.clone(), uncounted, short, ..Report::default() }
     }

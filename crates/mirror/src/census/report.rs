@@ -10,7 +10,8 @@ pub struct Report {
     pub nodes: Vec<MirrorInfo>,
     /// The nodes whose mirrors have no fresh count, this one's included.
     pub uncounted: Vec<String>,
-    /// The workers of the whole cluster whose data cannot bear the loss of a disk.
+    /// The workers of the whole cluster whose data cannot bear the loss of a disk. A node that is
+    /// being drained speaks only of its own, and lists every worker that it holds.
     pub short: BTreeMap<Address, Short>,
     /// Every node has merged the others' registers.
     pub are_registers_copied: bool,

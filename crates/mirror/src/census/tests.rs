@@ -18,14 +18,15 @@ struct Cluster {
 #[test]
 fn whole_journals_cost_no_traffic_and_an_empty_disk_names_every_worker_that_it_lost() {
     let mut cluster = Cluster::new(12, 35_000);
-    cluster.run_for(5);
+    // A mirror shares six polls' worth of journals with each neighbour.
+    cluster.run_for(15);
     assert!(cluster.reports().all(|it| it.uncounted.is_empty() && it.short.is_empty()));
     let idle_bytes = Cluster::new(12, 0).run_for(5);
     assert!(cluster.run_for(1) < idle_bytes * 11 / 10);
 
     let lost = BTreeSet::from_iter(cluster.journals[0].iter().map(|(worker, _)| *worker));
     cluster.replace_disk(0);
-    for _ in 0..15 {
+    for _ in 0..20 {
         assert!(cluster.reports().all(|it| !it.uncounted.is_empty() || !it.short.is_empty()));
         cluster.run_for(1);
     }

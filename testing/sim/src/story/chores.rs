@@ -110,6 +110,10 @@ impl Story {
         self.end_faults();
         let mut node = self.world.dice.below(self.world.nodes.len());
         let world = &mut self.world;
+        if world.dice.percent(40) {
+            let any = world.dice.below(world.nodes.len());
+            world.nodes[world.dice.pick(&[node, any])].mute_until = world.now + HOSTS_PATIENCE;
+        }
         let (chore, does_harm) = match (world.dice.below(6), &absence.snapshot) {
             (0, _) => {
                 world.stop(Who::Node(node), Stop::PowerLoss);
@@ -138,10 +142,6 @@ impl Story {
         };
         tracing::debug!("{chore} (node {node})");
         world.report.count(chore);
-        if world.dice.percent(30) {
-            let mute = world.dice.below(world.nodes.len());
-            world.nodes[mute].mute_until = world.now + HOSTS_PATIENCE;
-        }
         self.world.weather = self.choose_weather();
         self.has_lost_a_disk |= does_harm;
         absence.last = (node, self.world.now);

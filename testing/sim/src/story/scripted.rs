@@ -238,6 +238,9 @@ impl Story {
     /// and `tampering` are percentages, of shims and of outputs.
     fn with_work_sent(survive: usize, tampering: usize) -> Result<(Self, Vec<JobId>), Violation> {
         let mut story = Self::settled(1)?;
+        // The calm's shim may have died by chance, and the next job starts another.
+        story.world.supervisors_survive_percent = 100;
+        story.run_a_new_job()?;
         story.world.supervisors_survive_percent = survive;
         story.world.tampering_percent = tampering;
         if tampering > 0 {

@@ -103,7 +103,8 @@ fn a_left_job_outlasts_disks_that_are_replaced_whenever_a_node_allows_it() -> To
         }
         story.world.switch_on(WORKER);
         story.ensure_accepted(job)?;
-        story.go_on_until(is_allowed)?;
+        // A journal with one mirror never gets the all-clear.
+        story.go_on_until(|story| is_allowed(story) == (nodes > 2))?;
     }
     Ok(())
 }

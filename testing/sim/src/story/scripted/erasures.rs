@@ -16,6 +16,9 @@ const RESULT_BYTES: u64 = 75_000;
 fn a_power_cut_during_a_deletion_damages_nothing_and_leaves_nothing() -> Result<(), Violation> {
     for seed in 0..24 {
         let mut story = Story::settled(seed)?;
+        // The calm's own job may have had such a result too, which is not deleted.
+        let size = story.world.large_output_bytes as u64;
+        let kept = Vec::from_iter(story.world.nodes.iter().map(|it| it.usage()[0] / size * size));
         let jobs = story.leave_small_results(4)?;
         story.wait_for(Story::lagging_mirrors)?;
         let world = &mut story.world;
@@ -41,7 +44,12 @@ fn a_power_cut_during_a_deletion_damages_nothing_and_leaves_nothing() -> Result<
         story.world.run_for(6 * SECOND)?;
         let is_sound = !story.world.report.counts.contains_key("state: a worker repaired damage");
         require(is_sound, Promise::P6, "a power cut left a journal that looks damaged")?;
-        let is_freed = story.world.nodes.iter().all(|node| node.usage()[0] < RESULT_BYTES);
+        let is_freed = story
+            .world
+            .nodes
+            .iter()
+            .zip(kept)
+            .all(|(it, kept)| it.usage()[0] < kept + RESULT_BYTES);
         require(is_freed, Promise::Custody, "a mirror keeps a deleted result")?;
     }
     Ok(())
