@@ -2,11 +2,12 @@
 """Runs the regression scripts side by side, each in network, IPC, mount and PID namespaces of its own.
 
 It needs root, and a release build or SEALRUN_BIN. A script fails while its bug is there. Those in
-expected-failures.txt are open bugs, and do not fail the run.
+expected-failures.txt are open bugs, which may fail, but only for the reason that is given there.
 """
 
 import argparse
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -47,15 +48,25 @@ def execute(script: Path, env: dict[str, str]) -> tuple[int, str]:
     return done.returncode, done.stdout.strip()
 
 
-def judge(script: Path, env: dict[str, str], is_open: bool) -> str:
+def expected_failures() -> dict[str, str]:
+    lines = (HERE / "expected-failures.txt").read_text().splitlines()
+    return dict(line.split(": ", 1) for line in lines if line and not line.startswith("#"))
+
+
+def fails_for(reason: str, said: str) -> bool:
+    """Every case that fell short must give the reason."""
+    return all(re.search(reason, case) for case in said.split("FALLS SHORT: ")[1:] or [said])
+
+
+def judge(script: Path, env: dict[str, str], reason: str | None) -> str:
     began = time.monotonic()
     code, said = execute(script, env)
     if code == SKIPPED:
         verdict = "skipped"
-    elif is_open:
-        verdict = "xfailed" if code else "xpassed"
+    elif code == 0:
+        verdict = "xpassed" if reason else "passed"
     else:
-        verdict = "failed" if code else "passed"
+        verdict = "xfailed" if reason and fails_for(reason, said) else "failed"
     detail = {"passed": "", "failed": "\n" + said[-3000:]}.get(verdict, ": " + said.split("\n")[-1][-200:])
     print(f"{verdict} {name_of(script)} ({time.monotonic() - began:.0f} s){detail}", flush=True)
     return verdict
@@ -69,9 +80,8 @@ def main() -> int:
     args = parser.parse_args()
 
     scripts = sorted(HERE.glob("*/*.py"))
-    lines = (HERE / "expected-failures.txt").read_text().splitlines()
-    open_bugs = {line for line in lines if line and not line.startswith("#")}
-    if unknown := open_bugs - set(map(name_of, scripts)):
+    open_bugs = expected_failures()
+    if unknown := open_bugs.keys() - set(map(name_of, scripts)):
         sys.exit(f"expected-failures.txt names no script with {sorted(unknown)}")
     chosen = [it for it in scripts if any(word in name_of(it) for word in args.words or [""])]
     if not chosen:
@@ -83,7 +93,11 @@ def main() -> int:
         env["CONTROL"] = "1"
         open_bugs.clear()
     with ThreadPoolExecutor(args.j) as pool:
-        counts = Counter(pool.map(lambda it: judge(it, env, name_of(it) in open_bugs), chosen))
+        verdicts = list(pool.map(lambda it: judge(it, env, open_bugs.get(name_of(it))), chosen))
+    for script, verdict in zip(chosen, verdicts, strict=True):
+        if news := {"failed": "FAILED", "xpassed": "PASSED, although it is listed as open"}.get(verdict):
+            print(f"{name_of(script)} {news}")
+    counts = Counter(verdicts)
     print(f"open bugs: {counts['xfailed']} showed, {counts['xpassed']} did not")
     print(f"{counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped")
     return 1 if counts["failed"] else 0
