@@ -1,4 +1,4 @@
-# A key names its forgotten job while its repeat is pending (open)
+# A key names its forgotten job while its repeat is pending
 
 **Found by** a model that checked a record of clients' requests, after the last fixes.
 
@@ -8,7 +8,7 @@ exits with 0 at once, with the first job's output. `cancel` does reach the new j
 **Cause,** read in the code. `KeyJobs::choose` weighs a home's open requests against its old job only if the worker says that the key is unused.
 A mirror's deposit still names the old job.
 
-**Open, and not reached.** Calling the key ambiguous beside any open request would also hit a plain repeat, which rightly gets the old job.
-A fix must tell the two apart.
+**Fix.** The key is ambiguous beside a later request of this home that has no answer. A plain repeat from another machine rightly gets the
+old job, so a request for the same work counts only if the home made it after its own job had ended. A deposit no longer answers for that one either.
 
-**Test.** `testing/regressions/client/key-names-the-forgotten-job-while-its-repeat-is-pending.py`, which is expected to fail.
+**Test.** `testing/regressions/client/key-names-the-forgotten-job-while-its-repeat-is-pending.py`.

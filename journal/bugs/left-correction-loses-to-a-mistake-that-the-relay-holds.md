@@ -8,7 +8,7 @@ worker returns within 30 s, the wrong one runs. The correction had exited with 0
 **Cause.** The relay holds the first request for that long, and giving up withdraws nothing. `ahead_of` counts only
 requests that are accepted or left.
 
-**Fix.** Open, and not tried. Counting every pending request would refuse each correction until the mistake's `--ttl` is
-over, since a cancel spends the key. The home would have to save when it last sent each request.
+**Fix.** Every pending request counts, until its deadline. No shorter wait is sound, since the relay can hold a request for as long as it likes.
+The cost is that a correction must wait for the worker, or for the end of the mistake's `--ttl`.
 
-**Test.** `testing/regressions/client/left-correction-loses-to-a-mistake-that-the-relay-holds.py`, expected to fail.
+**Test.** `testing/regressions/client/left-correction-loses-to-a-mistake-that-the-relay-holds.py`.

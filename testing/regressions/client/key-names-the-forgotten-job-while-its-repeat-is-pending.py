@@ -7,15 +7,15 @@ CONTROL = os.environ.get("CONTROL") == "1"
 
 
 @contextlib.contextmanager
-def repeat_left():
+def repeat_left(tag="second"):
     with Rig(3) as rig:
         rig.add_worker("w", rig.add_user())
         rig.cli("run", "w", "reagent", "tag=first", "--key", "FC1")
         rig.cli("worker", "forget-keys", "--dir", rig.folders["w"], "owner", "FC1")
         stop(rig)
-        rig.cli("submit", "w", "reagent", "tag=second", "--key", "FC1", "--again", "--leave")
+        rig.cli("submit", "w", "reagent", f"tag={tag}", "--key", "FC1", "--again", "--leave")
         if CONTROL:
-            start(rig), until(lambda: rig.starts()["second"], "the second job")
+            start(rig), until(lambda: rig.starts().total() == 2, "the second job")
         yield rig
 
 
@@ -26,6 +26,14 @@ def case_wait_does_not_give_the_old_result():
             "done first" not in done.stdout,
             f"exit {done.returncode}, {done.stdout!r}, {done.stderr.strip()!r}",
         )
+
+
+def case_nor_does_it_answer_for_the_same_work():
+    with repeat_left("first") as rig:
+        done = rig.cli("wait", "w/FC1", "--wait", "5s", ok=False)
+        need(done.returncode or rig.starts()["first"] == 2, f"it gave the old job: {done.stdout!r}")
+        done = rig.cli("resume", "--wait", "5s", ok=False)
+        need(done.returncode or rig.starts()["first"] == 2, f"`resume` gave it: {done.stdout!r}")
 
 
 main(globals())

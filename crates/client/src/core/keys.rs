@@ -121,10 +121,22 @@ impl KeyJobs<'_> {
                 vec![ids(self.own.iter().chain(later)), requests, ids(&self.shared)]
             }
         };
-        match choices.into_iter().find(|jobs| !jobs.is_empty()) {
-            Some(several) if several.len() > 1 => Err(several),
-            one => Ok(one.map(|jobs| jobs[0])),
+        let mut jobs = choices.into_iter().find(|jobs| !jobs.is_empty()).unwrap_or_default();
+        if let [job] = jobs[..] {
+            jobs.extend(self.book.job(job).into_iter().flat_map(|first| self.rivals_of(first)));
         }
+        if jobs.len() > 1 { Err(jobs) } else { Ok(jobs.pop()) }
+    }
+
+    /// Later requests with no answer. The key may have been freed for one, which a deposit cannot know.
+    fn rivals_of(&self, first: &Entry) -> Vec<JobId> {
+        let work = |entry: &Entry| entry.request.as_ref().map(|it| self.book.meaning(&it.0));
+        let is_rival = |(_, later): &&Known| {
+            self.book.is_second_run(later, first)
+                || work(later) != work(first)
+                    && self.book.age_rank(later) > self.book.age_rank(first)
+        };
+        ids(self.requests.iter().filter(is_live).filter(is_rival))
     }
 
     /// The jobs that a cancel of the key must stop, and the one that answers for it. With none to

@@ -88,8 +88,9 @@ pub enum PlanError {
     )]
     ShortLived(JobId),
     #[error(
-        "job {0:.12} has this key for other work, and is accepted or was left, so the worker will \
-         run that one instead; see `sealrun status {0:.12}`. Cancelling it spends the key"
+        "job {0:.12} has this key for other work, and is accepted or may still reach the worker, \
+         which would run that one instead; see `sealrun status {0:.12}`. Cancelling it spends the \
+         key. If it is pending, repeat this without --leave once the worker is on, and read its answer"
     )]
     KeyTaken(JobId),
     #[error("a key or a task's name must have between 1 and {MAX_NAME_BYTES} bytes")]
@@ -173,7 +174,8 @@ impl Core {
             let (work, keyed) = (work_tag(&request), request.key.is_some());
             // A worker that is on answers at once, and so says these things itself.
             let is_unwatched = leave && self.is_off(request.worker, now);
-            if is_unwatched && let Some(job) = self.ahead_of(&request, again, now) {
+            // With `again`, the user says that the lab has freed the key.
+            if leave && let Some(job) = self.ahead_of(&request, again, is_unwatched, now) {
                 return Err(fail(PlanError::KeyTaken(job)));
             }
             // A key is a stronger name than an intent, and lets changed content show as a conflict.

@@ -35,6 +35,12 @@ impl Book {
         twins.map(|(twin, _)| twin).chain(is_open.then_some(job)).collect()
     }
 
+    /// Whether this home made a request after its own job with that key had ended, as `again` does.
+    pub(super) fn is_second_run(&self, later: &Entry, first: &Entry) -> bool {
+        let ended_ms = first.last_word.as_ref().map(|said| self.signed_ms(first, said));
+        first.made_ms.and(ended_ms).is_some_and(|ms| later.made_ms >= Some(ms))
+    }
+
     /// The key of a pending request, unless it is known to belong to other work.
     pub(super) fn key_to_seek<'a>(&self, entry: &'a Entry) -> Option<&'a str> {
         let key = entry.key.as_deref().filter(|_| entry.may_repeat())?;
@@ -48,8 +54,11 @@ impl Core {
     pub(super) fn link_repeats(&mut self, worker: Address, key: &str, first: JobId) {
         let Some(holder) = self.book.job(first).filter(|it| it.worker == worker) else { return };
         let keyed = self.book.tagged(key_tag(worker, key));
-        let repeats =
-            keyed.filter(|(_, it)| it.may_repeat() && it.is_repeat_of(holder) == Some(true));
+        let repeats = keyed.filter(|(_, it)| {
+            it.may_repeat()
+                && it.is_repeat_of(holder) == Some(true)
+                && !self.book.is_second_run(it, holder)
+        });
         for job in Vec::from_iter(repeats.map(|(job, _)| job)) {
             let record = Record::Job(job, Fact::Repeats(first));
             self.events.push_back(Event::Save(record.clone()));

@@ -68,6 +68,19 @@ fn it_never_will_does_not_hide_a_later_request() {
 }
 
 #[test]
+fn a_forgotten_job_does_not_answer_for_a_later_request() {
+    for work in [0, 1] {
+        let mut pair = Pair::new(2);
+        let forgotten = run(&mut pair, 0, State::Succeeded);
+        pair.busy = true;
+        let pending = submit(&mut pair, work);
+        for word in [KeyWord::Spent(forgotten), KeyWord::Unanswered] {
+            assert_eq!(choose(&mut pair, word), Err(vec![forgotten, pending]));
+        }
+    }
+}
+
+#[test]
 fn pending_requests_for_different_work_are_not_chosen_between() {
     let mut pair = Pair::new(3);
     pair.busy = true;

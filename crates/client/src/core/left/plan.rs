@@ -36,11 +36,13 @@ impl Core {
             || self.card_age(worker, now).is_none()
     }
 
-    /// The user's other work that has this request's key, or is left and will take it first.
+    /// The user's other work that has this request's key, or may take it first. A request that was
+    /// given up is not withdrawn: the relay may deliver it at any time until its deadline.
     pub(in crate::core) fn ahead_of(
         &self,
         request: &Request,
         again: bool,
+        is_off: bool,
         now: Now,
     ) -> Option<JobId> {
         let (mut ahead, content) = (None, self.book.meaning(request));
@@ -49,11 +51,12 @@ impl Core {
             let holder = self.book.answering(job).map_or(entry, |(_, holder)| holder);
             let has_spent = holder.receipt.is_some();
             let deadline_ms = self.book.local_ms(entry.worker, other.deadline_ms);
-            let is_left = entry.left && entry.is_open() && !has_spent && deadline_ms > now.wall_ms;
-            // With `again`, the user says that the lab has freed the key.
+            let is_pending = entry.is_open() && !has_spent && deadline_ms > now.wall_ms;
             match (self.book.meaning(other) == content, has_spent && !again) {
                 (true, true) => return None,
-                (false, has_key) if (has_key || is_left) && self.is_own(other) => ahead = Some(job),
+                (false, has_key) if (has_key && is_off || is_pending) && self.is_own(other) => {
+                    ahead = Some(job)
+                }
                 _ => {}
             }
         }

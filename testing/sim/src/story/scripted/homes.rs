@@ -58,6 +58,19 @@ fn a_repeated_leave_does_not_go_by_what_was_saved() -> Result<(), Violation> {
 }
 
 #[test]
+fn a_correction_is_not_left_behind_a_request_that_was_given_up() -> Result<(), Violation> {
+    let mut story = Story::settled(0)?;
+    story.world.switch_off(Who::Copy(0));
+    let wrong = Draft { key: Some("FC1".into()), leave: false, ..story.draft("quick") };
+    let mut right = Draft { leave: true, ..wrong.clone() };
+    right.params.insert("n".into(), "77777".into());
+    let job = story.world.submit(0, vec![wrong])[0];
+    let stopped = story.world.command_beside(0, |it| it.plan(vec![right]));
+    assert_eq!(stopped.err().and_then(|error| error.job()), Some(job));
+    Ok(())
+}
+
+#[test]
 fn an_end_that_nobody_saw_stops_a_repeat_even_from_history() -> Result<(), Violation> {
     let mut story = Story::settled(0)?;
     let draft = story.draft("quick");
