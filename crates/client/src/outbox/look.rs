@@ -25,6 +25,8 @@ impl Outbox {
             } else if is_free {
                 // On Windows, taking the lock again would wait for this process itself.
                 return view.read_to_end(header?).map(|()| view);
+            } else if !view.outbox.orphans.is_empty() {
+                break;
             }
             let Some(header) = header.ok().and_then(|header| view.outbox.last_open(header)) else {
                 continue;

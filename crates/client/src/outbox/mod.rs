@@ -8,6 +8,7 @@ mod contention;
 mod history;
 mod look;
 mod parked;
+mod replaced;
 mod segment;
 mod settled;
 #[cfg(test)]
@@ -39,6 +40,8 @@ pub struct Outbox {
     parked: Option<Arc<[Parked]>>,
     /// From leaving a segment until its last records are handed over, which a failed lock never does.
     has_gap: bool,
+    /// The records of a segment that was [`replaced`], until the present one has them too.
+    orphans: Vec<Record>,
     contention: Arc<Contention>,
 }
 
@@ -85,6 +88,7 @@ impl Outbox {
             history: None,
             parked: None,
             has_gap: false,
+            orphans: Vec::new(),
             contention,
         })
     }
@@ -149,19 +153,20 @@ impl<'a> Locked<'a> {
     fn read_to_end(&mut self, header: Header) -> Result<()> {
         self.moved = self.outbox.len == HEADER_BYTES;
         self.catch_up(header)?;
+        self.adopt_orphans()?;
         self.outbox.has_gap = false;
         Ok(())
     }
 
-    /// Moves to a later segment, if one has taken over.
+    /// Moves to another segment, if one has taken over.
     fn follow_roll(&mut self, header: &Result<Header>) -> Result<bool> {
         // A segment that was repaired has been replaced too, whatever its header says.
         if header.as_ref().is_ok_and(|header| !header.closed) {
-            return Ok(false);
+            return self.follow_replacement();
         }
         let number = newest(&*self.outbox.dir)?;
         if number <= self.outbox.number {
-            return Ok(false);
+            return self.follow_replacement();
         }
         let is_next = number == self.outbox.number + 1;
         self.finish_segment(header.as_ref().ok().copied().filter(|_| is_next));

@@ -71,6 +71,32 @@ fn a_correction_is_not_left_behind_a_request_that_was_given_up() -> Result<(), V
 }
 
 #[test]
+fn a_home_that_is_replaced_under_its_client_forgets_no_job() -> Result<(), Violation> {
+    for seed in 0..8 {
+        let mut story = Story::settled(seed)?;
+        story.world.switch_off(Who::Copy(0));
+        let outbox = story.world.clients[0].disk.folder("home").child("outbox");
+        let newest = || {
+            let names = outbox.names().unwrap().into_iter();
+            names.filter(|name| name.parse::<u64>().is_ok()).max().unwrap()
+        };
+        let (name, drafts) = (newest(), [story.draft("quick"), story.draft("quick")]);
+        let copy = outbox.read(&name).unwrap();
+        let before = story.world.submit(0, vec![drafts[0].clone()])[0];
+        if newest() != name {
+            continue;
+        }
+        outbox.replace(&name, &copy).unwrap();
+        let after = story.world.submit(0, vec![drafts[1].clone()])[0];
+        for (draft, job) in drafts.into_iter().zip([before, after]) {
+            let stopped = story.world.command_beside(0, |it| it.plan(vec![draft]));
+            assert_eq!(stopped.err().and_then(|error| error.job()), Some(job));
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn an_end_that_nobody_saw_stops_a_repeat_even_from_history() -> Result<(), Violation> {
     let mut story = Story::settled(0)?;
     let draft = story.draft("quick");
