@@ -97,8 +97,9 @@ impl Client {
     /// Gives the IDs, whether time ran out, and why not all were saved, if so.
     fn submit_many(&self, specs: Vec<Spec>, limit: Option<Duration>) -> PyResult<Call> {
         let leaves = Vec::from_iter(specs.iter().map(|spec| spec.7));
-        let specs = specs.into_iter().map(TryInto::try_into).collect::<PyResult<_>>()?;
+        let specs = specs.into_iter().map(TryInto::try_into).collect::<PyResult<Vec<_>>>()?;
         self.call_for(limit, |client| async move {
+            client.check_moves(specs.clone().into_iter()).await?;
             let ids = match client.submit_many(specs).await {
                 Err(ref error @ Error::PartlySent { ref sent, .. }) => {
                     return Ok((sent.clone(), client.is_late(), Some(error.to_string())));

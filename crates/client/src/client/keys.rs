@@ -50,6 +50,19 @@ impl Client {
         }
     }
 
+    /// Fails if one of these keyed jobs is open on a worker to which the set no longer gives it.
+    pub async fn check_moves(&self, specs: impl Iterator<Item = Spec>) -> Result<()> {
+        if self.state().core.book().workers().nth(1).is_none() {
+            return Ok(());
+        }
+        let mut drafts = Vec::new();
+        for (index, spec) in specs.enumerate() {
+            let worker = self.find_worker(&spec.worker).await.map_err(Error::at_index(index))?;
+            drafts.push(self.outline(worker, spec).map_err(Error::at_index(index))?.draft);
+        }
+        self.look(move |transaction| transaction.check_moves(&drafts)).await
+    }
+
     /// A key that its own worker has spent starts nothing, whoever else was given it. So if `attempt`
     /// is stopped for such a key, it is repeated with all of those let through.
     pub(super) async fn allowing_spent_keys<T, F: Future<Output = Result<T>>>(

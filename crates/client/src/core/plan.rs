@@ -1,7 +1,7 @@
 //! Decides whether what a user submits is a new job or one that exists, and signs the new ones.
 
 use super::{
-    Core, Entry, Fact, Record, key_tags,
+    Core, Entry, Fact, Record, key_tag, key_tags,
     record::{stem_tag, work_tag},
 };
 use sealrun_protocol::{
@@ -10,10 +10,11 @@ use sealrun_protocol::{
     job_key,
     limits::{DEFAULT_LIFETIME_MS, MAX_LIFETIME_MS, MAX_NAME_BYTES, MAX_REQUEST_BYTES},
     message::Card,
+    param,
     signed::Signed,
     source::Source,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A job that is not signed yet.
 #[derive(Clone, Debug)]
@@ -244,6 +245,34 @@ impl Core {
             records.extend(cancels.then_some(Record::Job(job, Fact::Cancel)));
         }
         Ok(Plan { jobs, records })
+    }
+
+    /// Stops a set of jobs that has been turned to another worker while the first may still run it.
+    /// A set that gives one key to both workers means both. The jobs with each key must be in the book.
+    pub fn check_moves(&self, drafts: &[Draft]) -> Result<(), (usize, PlanError)> {
+        let given = BTreeSet::from_iter(drafts.iter().map(|it| (it.worker, it.key.as_ref())));
+        for (index, Draft { worker, action, params, key, again, .. }) in drafts.iter().enumerate() {
+            let Some(key) = key.as_ref().filter(|_| !again) else { continue };
+            let mut own = self.book.tagged(key_tag(*worker, key));
+            if own.any(|(_, entry)| !entry.is_turned_away()) {
+                continue;
+            }
+            let task = || self.book.worker(*worker)?.task(action.task()?);
+            let values = |params| param::canonical(task().map_or(&[], |it| &it.params), params);
+            let open = self.book.alike_elsewhere(*worker, key).find(|&(job, entry)| {
+                entry.key.as_ref() == Some(key)
+                    && !given.contains(&(entry.worker, Some(key)))
+                    && self.book.is_open(job)
+                    && entry.request.as_ref().is_some_and(|(first, _)| {
+                        first.action == *action && values(&first.params) == values(params)
+                    })
+            });
+            if let Some((job, entry)) = open {
+                let worker = self.book.name_of(entry.worker);
+                return Err((index, PlanError::Elsewhere { worker, job }));
+            }
+        }
+        Ok(())
     }
 
     /// An open or unseen job with this tag stops the draft, and so must be in the book before it is planned.

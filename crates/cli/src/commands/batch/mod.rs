@@ -79,6 +79,8 @@ pub async fn run(client: &Client, mut args: Batch) -> Result<ExitCode> {
         let rehearsed = client.rehearse(jobs.iter().map(|job| args.spec(job)).collect()).await;
         found = rehearsed.map_err(|error| args.blame(error, |index| &jobs[index]))?;
     }
+    let moves = client.check_moves(jobs.iter().map(|job| args.spec(job))).await;
+    moves.map_err(|error| args.blame(error, |index| &jobs[index]))?;
     if args.check {
         for Job { row, worker, task, key, params, .. } in &jobs {
             output::json(

@@ -22,6 +22,13 @@ impl Transaction<'_> {
         plan.map_err(|(index, error)| Error::at_index(index)(error.into()))
     }
 
+    /// See [`crate::core::Core::check_moves`].
+    pub fn check_moves(&mut self, drafts: &[Draft]) -> Result<()> {
+        drafts.iter().flat_map(|it| &it.key).try_for_each(|key| self.recall_elsewhere(key))?;
+        let checked = self.state().core.check_moves(drafts);
+        checked.map_err(|(index, error)| Error::at_index(index)(error.into()))
+    }
+
     pub fn save(&mut self, drafts: Vec<Draft>) -> Result<Vec<JobId>> {
         let plan = self.plan(drafts)?;
         self.commit(plan.records)?;

@@ -97,6 +97,19 @@ fn a_home_that_is_replaced_under_its_client_forgets_no_job() -> Result<(), Viola
 }
 
 #[test]
+fn a_keyed_row_goes_to_no_other_worker_while_it_is_open() -> Result<(), Violation> {
+    let mut story = Story::settled(0)?;
+    let first = Draft { key: Some("S1".into()), again: false, ..story.draft("quick") };
+    let both = [Draft { worker: Default::default(), ..first.clone() }, first.clone()];
+    story.world.submit(0, vec![first]);
+    assert!(story.world.command_beside(0, |it| it.check_moves(&both[..1])).is_err());
+    assert!(story.world.command_beside(0, |it| it.check_moves(&both)).is_ok());
+    story.calm()?;
+    assert!(story.world.command_beside(0, |it| it.check_moves(&both[..1])).is_ok());
+    Ok(())
+}
+
+#[test]
 fn an_end_that_nobody_saw_stops_a_repeat_even_from_history() -> Result<(), Violation> {
     let mut story = Story::settled(0)?;
     let draft = story.draft("quick");
