@@ -56,11 +56,17 @@ impl Client {
 
     fn close(&self, py: Python<'_>) -> PyResult<()> {
         let Some((client, runtime)) = self.take() else { return Ok(()) };
-        py.detach(|| {
+        let closed = py.detach(|| {
             let closed = runtime.block_on(client.close());
             runtime.shutdown_background();
-            closed.map_err(failure)
-        })
+            closed
+        });
+        match closed {
+            Err(error @ Error::Unsaved(_)) => {
+                py.import("warnings")?.call_method1("warn", (error.to_string(),)).map(drop)
+            }
+            closed => closed.map_err(failure),
+        }
     }
 
     fn add(&self, name: String, address: &str) -> PyResult<Call> {

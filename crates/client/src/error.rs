@@ -60,8 +60,10 @@ pub enum Error {
     #[error("no job here matches {0:?}; see `sealrun jobs`, or name it as WORKER/KEY")]
     NoSuchJob(String),
     #[error(
-        "the worker has no job with the key in {0:?} so far, though a request may be on its way; \
-         cancel that key to be sure that none ever runs"
+        "you have no job of your own with the key in {0:?} so far. A job that a colleague has shared \
+         goes by its ID, which `sealrun jobs --worker {worker} --shared` shows. If a request of \
+         yours may be on its way, cancelling that key makes sure that it never runs",
+        worker = .0.split('/').next().unwrap_or_default()
     )]
     NoSuchKey(String),
     #[error(
@@ -85,8 +87,12 @@ pub enum Error {
     )]
     Unsent(JobId),
     #[error(
-        "job {0:.12} was not left on the worker's mirrors: {1}. It stays pending, and may still run; \
-         `sealrun wait {0:.12}` sends it once the worker is on, and `sealrun cancel {0:.12}` stops it"
+        "job {0:.12} was {how} {1}. It stays pending, and may still run; \
+         `sealrun wait {0:.12}` sends it once the worker is on, and `sealrun cancel {0:.12}` stops it",
+        how = match .1 {
+            NotLeft::Unconfirmed => "left on the worker's mirrors earlier, but",
+            _ => "not left on the worker's mirrors:",
+        }
     )]
     NotLeft(JobId, NotLeft),
     #[error(
@@ -138,6 +144,11 @@ pub enum Error {
          let it go on or end it, and try again"
     )]
     Locked(PathBuf),
+    #[error(
+        "another process has {0:?} locked, so the latest news of some jobs is not saved, and they may \
+         be listed as open. Once it has ended, `sealrun status JOB` asks the worker again"
+    )]
+    Unsaved(PathBuf),
     #[error(
         "{path:?} is on a file system without locks ({cause}), which a home needs; set SEALRUN_HOME \
          to a folder on another disk and move the home there, or mount this one with locks (`flock`)"
@@ -193,7 +204,7 @@ impl Error {
             Self::NotOurs(_) => "not_ours",
             Self::Contradiction(_) => "contradiction",
             Self::Damaged { .. } => "damaged_outbox",
-            Self::Locked(_) => "home_locked",
+            Self::Locked(_) | Self::Unsaved(_) => "home_locked",
             Self::NoLocks { .. } => "no_locks",
             Self::BadProof(_) => "bad_proof",
             Self::Files(error) => files_code(error),

@@ -16,6 +16,11 @@ impl Rng {
         Self::expand(&seed.to_le_bytes())
     }
 
+    /// The same stream each time. Its `seed` must be secret, and must differ whenever its use does.
+    pub fn derived(seed: crate::Hash) -> Self {
+        Self::expand(&seed.0)
+    }
+
     /// An independent generator of the same kind.
     pub fn fork(&mut self) -> Self {
         if self.0.is_some() { Self::expand(&self.bytes::<32>()) } else { Self::system() }

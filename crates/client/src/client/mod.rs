@@ -153,6 +153,7 @@ impl Client {
 
     /// Tells workers what was collected, saves what is unsaved and tidies the outbox, so that the
     /// next start is quick. All of that can be done later, so it is skipped if the outbox stays locked.
+    /// [`Error::Unsaved`] then says that the home knows less of some job than the caller was told.
     pub async fn close(&self) -> Result<()> {
         let client = self.within(Some(self.0.options.patience));
         let closed = async {
@@ -165,7 +166,11 @@ impl Client {
             if has_acted { client.transact(tidy).await } else { client.look(tidy).await }
         };
         match closed.await {
-            Err(Error::Locked(_)) => Ok(()),
+            Err(Error::Locked(home)) => {
+                let state = self.state();
+                let has_news = state.unsaved.iter().any(|record| record.job().is_some());
+                if has_news || !state.seen.is_empty() { Err(Error::Unsaved(home)) } else { Ok(()) }
+            }
             closed => closed,
         }
     }

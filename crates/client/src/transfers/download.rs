@@ -15,10 +15,22 @@ use sealrun_transfer::{
     pieces::{Piece, Pieces, pieces, subtract},
     seal::Opener,
 };
-use std::{path::Path, sync::Arc};
+use std::{
+    path::Path,
+    pin::pin,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::time::timeout;
 
 /// Chunks that are read back and hashed at once.
 const READ_BACK_THREADS: usize = 4;
+
+/// One write can make thousands of files. Meanwhile the caller is told this often that work goes on.
+const HEARTBEAT: Duration = Duration::from_secs(1);
 
 struct Download<'a, F> {
     fetch: Fetch,
@@ -40,7 +52,9 @@ pub async fn download(
     let shape = Shape::of(blob)?;
     progress(Progress { total: blob.len, ..Progress::default() });
     let (head_start, to) = (early.clone(), dir.to_owned());
-    let taken_over = on_thread(move || head_start.hand_over(shape, &to)).await;
+    let taken_over = on_thread(move || head_start.hand_over(shape, &to));
+    let beat = || progress(Progress { total: blob.len, ..Progress::default() });
+    let taken_over = with_heartbeat(taken_over, beat).await;
     let (mut wanted, opener) = (pieces(0..shape.pieces()), Arc::new(Opener::new(blob)?));
     let (staging, written) = match taken_over {
         Some(taken_over) => taken_over,
@@ -73,18 +87,27 @@ impl<F: FnMut(Progress)> Download<'_, F> {
 
     /// `wanted` is all that the disk is thought to lack.
     async fn fetch(&mut self, wanted: &Pieces, opener: Arc<Opener>) -> Result<(), Error> {
-        let staging = self.staging.clone();
+        let (staging, writes) = (self.staging.clone(), Arc::new(AtomicUsize::new(0)));
+        let begun = writes.clone();
         let sink: Sink = Arc::new(move |batch: &[Piece]| {
-            opener.open(batch, |_, plain, offset| staging.write_at(plain, offset))
+            opener.open(batch, |_, plain, offset| {
+                begun.fetch_add(1, Relaxed);
+                let written = staging.write_at(plain, offset);
+                begun.fetch_sub(1, Relaxed);
+                written
+            })
         });
         let lacking: usize = wanted.iter().map(|range| self.shape.bytes_in(range.clone())).sum();
-        let (total, mut done) = (self.blob.len, self.blob.len - lacking as u64);
-        let mut report = |stored, received| {
-            done += stored;
-            (self.progress)(Progress { done, total, received, is_on_disk: false });
-        };
-        report(0, self.fetch.received);
-        self.fetch.run(wanted, sink, report).await
+        let (total, mut done, mut last) = (self.blob.len, self.blob.len - lacking as u64, 0);
+        let report = Mutex::new(|stored, received: Option<u64>| {
+            (done, last) = (done + stored, received.unwrap_or(last));
+            (self.progress)(Progress { done, total, received: last, is_on_disk: false });
+        });
+        let report =
+            |stored: u64, received| report.lock().expect("one task uses it")(stored, received);
+        report(0, Some(self.fetch.received));
+        let run = self.fetch.run(wanted, sink, |stored, received| report(stored, Some(received)));
+        with_heartbeat(run, || _ = (writes.load(Relaxed) > 0).then(|| report(0, None))).await
     }
 
     fn report_disk_work(&mut self, done: u64) {
@@ -118,14 +141,28 @@ async fn start(
     let (manifest, head) = manifest(fetch, opener, report).await?;
     let written = pieces(0..Shape { len: head.len() as u64 }.pieces());
     let content = Payload::Blob(blob.clone()).content();
+    let mut beat =
+        || progress(Progress { total: blob.len, received: fetch.received, ..Progress::default() });
     let staging = loop {
         let (dir, manifest) = (dir.to_owned(), manifest.clone());
-        match on_disk(move || Staging::open(&dir, content, manifest)).await {
+        let opened = on_disk(move || Staging::open(&dir, content, manifest));
+        match with_heartbeat(opened, &mut beat).await {
             Err(Error::Busy(_)) => tokio::time::sleep(Staging::BUSY_PAUSE).await,
             result => break result?,
         }
     };
-    on_disk(move || staging.write_at(&head, 0).map(|()| (staging, written))).await
+    let begun = on_disk(move || staging.write_at(&head, 0).map(|()| (staging, written)));
+    with_heartbeat(begun, beat).await
+}
+
+async fn with_heartbeat<T>(work: impl Future<Output = T>, mut beat: impl FnMut()) -> T {
+    let mut work = pin!(work);
+    loop {
+        match timeout(HEARTBEAT, &mut work).await {
+            Ok(value) => return value,
+            Err(_) => beat(),
+        }
+    }
 }
 
 /// `None` if the chunk is right. Otherwise a guess at what is missing: pieces that cannot be read

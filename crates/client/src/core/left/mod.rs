@@ -11,11 +11,13 @@ use super::{Book, Core, Entry, Event, Fact, Record, peer::Peer};
 use inputs::Inputs;
 use items::{Items, Members};
 use sealrun_protocol::{
-    Address, Epoch, GrantId, JobId, Now,
+    Address, Epoch, GrantId, Hash, JobId, Now, Rng,
     blob::Shape,
+    codec,
     job::Blob,
-    left::{Cover, Item, Limit, MAX_BLOBS, SignedWord, Wish},
+    left::{Cover, Item, Letter, Limit, MAX_BLOBS, SignedWord, Wish},
     limits::{BATCH_BYTES, MAX_LIFETIME_MS},
+    mailbox::MailboxKey,
     route::{LinkEvent, MirrorInfo},
 };
 use sealrun_transfer::{answer::ReadPieces, replicator::Outgoing};
@@ -34,6 +36,8 @@ pub enum NotLeft {
     NoPolicy,
     NotListed,
     Full(Limit),
+    /// It was left before, and they have no room for the copy that would confirm that.
+    Unconfirmed,
     Expired,
     /// The saved card is from before the worker's present epoch.
     OtherEpoch,
@@ -309,13 +313,21 @@ impl Core {
             }
             let blob = entry.inputs().filter(|_| !cancels).map(|(blob, _)| blob);
             cover.blobs.extend(blob.map(|blob| (blob.id, Shape { len: blob.len }.pieces())));
-            cover.lifetime_ms = cover.lifetime_ms.max(lifetime_ms);
+            let age_ms =
+                entry.made_ms.filter(|_| !cancels).map(|ms| now.wall_ms.saturating_sub(ms));
+            cover.lifetime_ms = cover.lifetime_ms.max(steady(lifetime_ms + age_ms.unwrap_or(0)));
             (cover.epoch, cover.grant) = entry.terms().filter(|_| !cancels).unzip();
             wishes.push(wish);
             sealed.push(job);
         }
         let keys = &self.book.worker(worker).filter(|_| !wishes.is_empty())?.keys;
-        let item = Item::new(&self.identity, keys, cover, wishes, &mut self.rng).ok()?;
+        // A command that is repeated makes the same items, which the mirrors then keep and charge for
+        // once. The seed covers all that is sealed, and the mailbox key makes it secret.
+        let mailbox = MailboxKey::new(&self.identity, worker);
+        let letter = Letter { user: self.identity.address(), mailbox, wishes };
+        let seed = Hash::labelled("sealrun/1/letter/seed", &[&codec::encode(&letter)]);
+        let item =
+            Item::new(&self.identity, keys, cover, letter.wishes, &mut Rng::derived(seed)).ok()?;
         self.save(Record::Job(sealed[0], Fact::Item(item.id())));
         self.peers.get_mut(&worker)?.leaving.items.add(&item, step, sealed);
         Some(())
@@ -351,7 +363,10 @@ impl Core {
             (Err(_), _) => None,
         };
         leaving.end(job, entry);
-        entry.not_left = result.err();
+        entry.not_left = result.err().map(|why| match why {
+            NotLeft::Full(_) if entry.left && step != Step::Cancel => NotLeft::Unconfirmed,
+            why => why,
+        });
         if fact.is_some() {
             entry.leaving = Standing::Confirmed;
         }
@@ -361,13 +376,18 @@ impl Core {
     }
 }
 
+/// Rounds a lifetime up, so that it is the same whichever card it is worked out from.
+fn steady(lifetime_ms: u64) -> u64 {
+    (lifetime_ms + 30_000).next_multiple_of(60_000).min(MAX_LIFETIME_MS)
+}
+
 impl NotLeft {
     /// See [`crate::Error::code`].
     pub fn code(self) -> &'static str {
         match self {
             Self::NoPolicy | Self::OtherEpoch | Self::OtherGrant => "unreachable",
             Self::NotListed => "not_allowed",
-            Self::Full(_) => "left_quota",
+            Self::Full(_) | Self::Unconfirmed => "left_quota",
             Self::Expired => "bad_ttl",
         }
     }
@@ -390,6 +410,7 @@ impl std::fmt::Display for NotLeft {
                     "your access was given anew since this machine last reached the worker, so it \
                      would refuse this. Once the worker is on, wait for that refusal, and repeat the command",
                 ),
+                Self::Unconfirmed => return f.write_str("they are too full to confirm that they still have it"),
                 Self::Expired => return f.write_str("its --ttl is over"),
                 Self::Full(Limit::Room) => return f.write_str("they have too little room"),
                 Self::Full(Limit::Requests(most)) => ("requests and small inputs", most),
