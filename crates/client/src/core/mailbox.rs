@@ -35,6 +35,11 @@ pub(super) struct Mailbox {
     sought: BTreeMap<ByteTag, Name>,
     /// For the next round. See [`Core::seek_keys`].
     keys: Vec<String>,
+    /// The jobs that have been asked about since a round last began. During a rest only these are
+    /// looked at, so that a call does not cost more for each job that is waiting already.
+    fresh: BTreeSet<JobId>,
+    /// Whether the last whole round took in the requests that this process has made.
+    had_own: bool,
     rounds_ended: u64,
     repeats: u32,
     rest_until: Duration,
@@ -56,12 +61,22 @@ struct Round {
     asked: Vec<usize>,
     /// Whether other members have yet to be looked for.
     may_locate: bool,
+    /// It seeks only what is new since the last one.
+    is_partial: bool,
     give_up_at: Duration,
 }
 
 impl Mailbox {
     pub fn handle_rush(&mut self, now: Duration) {
         self.quiet_until = now + RUSH_DELAY;
+    }
+
+    pub fn note_asked(&mut self, job: JobId) {
+        self.fresh.extend((!self.sought.is_empty()).then_some(job));
+    }
+
+    pub fn note_ended(&mut self, job: JobId) {
+        self.fresh.remove(&job);
     }
 
     pub fn note_received(&mut self, job: JobId, now: Duration) {
@@ -198,18 +213,33 @@ impl Core {
             return None;
         }
         // A request that was made a moment ago and has no receipt is hardly over.
-        let made_before_ms = if silence < SILENCE { started_ms } else { u64::MAX };
-        let (key, names) = (self.mailbox_key(worker), wanted(peer, &self.book, made_before_ms));
-        let tags = Vec::from_iter(names.iter().map(|name| key.tag(name)));
+        let has_own = silence >= SILENCE;
+        let made_before_ms = if has_own { u64::MAX } else { started_ms };
+        let mailbox = &mut self.peers.get_mut(&worker)?.mailbox;
+        let is_resting = now.tick < mailbox.rest_until;
+        let had_own = std::mem::replace(&mut mailbox.had_own, has_own);
+        let is_partial = is_resting && had_own == has_own && !mailbox.sought.is_empty();
+        let (fresh, peer) = (std::mem::take(&mut mailbox.fresh), &self.peers[&worker]);
+        let jobs = match is_partial {
+            true => Vec::from_iter(fresh.into_iter().filter(|job| peer.tracks(*job))),
+            false => peer.tracked().collect(),
+        };
+        let (key, names) =
+            (self.mailbox_key(worker), wanted(peer, jobs, &self.book, made_before_ms));
+        let names = Vec::from_iter(names.into_iter().map(|name| (key.tag(&name), name)));
         let mut mirrors = self.book.mirrors_of(worker);
         let mailbox = &mut self.peers.get_mut(&worker)?.mailbox;
         mailbox.keys.clear();
-        let is_repeat = tags.iter().all(|tag| mailbox.sought.contains_key(tag));
-        if tags.is_empty() || is_repeat && now.tick < mailbox.rest_until {
+        let is_repeat = names.iter().all(|(tag, _)| mailbox.sought.contains_key(tag));
+        if names.is_empty() || is_repeat && is_resting {
             return None;
         }
         mailbox.repeats = if is_repeat { mailbox.repeats + 1 } else { 0 };
-        mailbox.sought = tags.iter().copied().zip(names).collect();
+        if !is_partial {
+            mailbox.sought.clear();
+        }
+        let tags = Vec::from_iter(names.iter().map(|(tag, _)| *tag));
+        mailbox.sought.extend(names);
         // Members come first, and are the likeliest to be up to date.
         mirrors.reverse();
         mailbox.round = Some(Round {
@@ -218,6 +248,7 @@ impl Core {
             tags,
             asked: Vec::new(),
             may_locate: true,
+            is_partial,
             give_up_at: now.tick,
         });
         self.ask_mirror(worker, Some(0), now);
@@ -255,7 +286,10 @@ impl Core {
             mailbox.round = Some(Round { give_up_at, ..round });
             return;
         }
-        mailbox.rest_until = now.tick + backoff(REST, mailbox.repeats, REST * MOST_GROWTH);
+        let rest_until = now.tick + backoff(REST, mailbox.repeats, REST * MOST_GROWTH);
+        // A stream of new jobs must not put off the search for the others.
+        mailbox.rest_until =
+            if round.is_partial { rest_until.min(mailbox.rest_until) } else { rest_until };
         mailbox.rounds_ended += 1;
         // What is to be left may have waited for this.
         self.active.insert(worker);
@@ -302,8 +336,8 @@ impl Core {
     }
 }
 
-/// What a deposit could answer of all that the worker is being asked.
-fn wanted(peer: &Peer, book: &Book, made_before_ms: u64) -> Vec<Name> {
+/// What a deposit could answer of the worker's open questions, and of these jobs.
+fn wanted(peer: &Peer, jobs: Vec<JobId>, book: &Book, made_before_ms: u64) -> Vec<Name> {
     let mut names = Vec::from_iter(peer.mailbox.keys.iter().flat_map(|key| key_names(key)));
     for query in peer.queries.values() {
         match &query.message {
@@ -314,7 +348,7 @@ fn wanted(peer: &Peer, book: &Book, made_before_ms: u64) -> Vec<Name> {
             _ => {}
         }
     }
-    let mut jobs = Vec::from_iter(peer.tracked().filter_map(|job| Some((job, book.job(job)?))));
+    let mut jobs = Vec::from_iter(jobs.into_iter().filter_map(|job| Some((job, book.job(job)?))));
     jobs.retain(|(_, entry)| {
         entry.receipt.is_some() || entry.is_left_again() || entry.made_ms < Some(made_before_ms)
     });

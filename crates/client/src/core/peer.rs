@@ -217,6 +217,7 @@ impl Peer {
 
     /// Follows the job until it is settled, and asks about it now. Leave to send it is for good.
     pub fn ask_about(&mut self, job: JobId, entry: &Entry, may_send: bool) {
+        self.mailbox.note_asked(job);
         let tracked = self.jobs.entry(job).or_default();
         tracked.may_send |= may_send;
         let submits =
@@ -234,6 +235,7 @@ impl Peer {
         }
         if !entry.is_open() {
             self.jobs.remove(&job);
+            self.mailbox.note_ended(job);
             self.has_ended_jobs = true;
         }
     }

@@ -215,7 +215,8 @@ impl Core {
 
     pub(super) fn begin_leaving(&mut self, job: JobId) {
         let Some(entry) = self.book.job_mut(job).filter(|it| !it.is_handed_over()) else { return };
-        let Some(Peer { leaving, .. }) = self.peers.get_mut(&entry.worker) else { return };
+        let Some(Peer { leaving, mailbox, .. }) = self.peers.get_mut(&entry.worker) else { return };
+        mailbox.note_asked(job);
         let step = match entry.inputs() {
             _ if entry.cancel => Step::Cancel,
             _ if entry.made_ms.is_none() => return,
