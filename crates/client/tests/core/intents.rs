@@ -176,7 +176,8 @@ fn other_work_is_not_left_behind_a_request_that_will_take_its_key() {
     let wrong = pair.submit(vec![keyed(&pair, 0)]).unwrap()[0];
     let right = Draft { leave: true, params: [].into(), ..keyed(&pair, 0) };
     pair.restart_client();
-    assert!(pair.core.plan(vec![right.clone()], pair.now).is_ok(), "the first is only here");
+    let refused = pair.submit(vec![right.clone()]);
+    assert_eq!(refused, Err(PlanError::KeyTaken(wrong)), "the relay may hold the first");
     pair.commit(vec![Record::Job(wrong, Fact::Left)]);
     for again in [false, true] {
         let refused = pair.submit(vec![Draft { again, ..right.clone() }]);
