@@ -32,8 +32,9 @@ def case_nor_does_it_answer_for_the_same_work():
     with repeat_left("first") as rig:
         done = rig.cli("wait", "w/FC1", "--wait", "5s", ok=False)
         need(done.returncode or rig.starts()["first"] == 2, f"it gave the old job: {done.stdout!r}")
-        done = rig.cli("resume", "--wait", "5s", ok=False)
-        need(done.returncode or rig.starts()["first"] == 2, f"`resume` gave it: {done.stdout!r}")
+        newest = json.loads(rig.cli("jobs", "--json").stdout)[-1]["job"]
+        done = rig.cli("wait", newest, "--wait", "5s", ok=False)
+        need(done.returncode or rig.starts()["first"] == 2, f"the new ID gave it: {done.stdout!r}")
 
 
 main(globals())
