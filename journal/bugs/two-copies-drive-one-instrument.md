@@ -1,23 +1,26 @@
-# Two copies of a worker drive one instrument at once (partly open)
+# Two copies of a worker drove one instrument at once
 
 **Found by** the developers, and reproduced on real processes by a model.
 
-**How it shows.** A task with one slot and no `require_key` was running. Its worker was cut off and recovered elsewhere,
+**How it showed.** A task with one slot and no `require_key` was running. Its worker was cut off and recovered elsewhere,
 or its machine was cloned with its ID. The copy started the next job while the first still ran.
 
 **Cause.** The original kills its tasks only once a mirror shows it the rival, which a cut prevents. The copy rests for
 4 s at most, and not at all if its disk and machine look like the original's.
 
 **Fix.** The rest is skipped only in the same boot and PID namespace, or if the job's shim was found on this machine.
-If `worker recover` finds no trace of a running job whose task has `slots = 1`, it pauses that task.
+A start that had to fetch entries from its mirrors, and finds no trace of a running job whose task has `slots = 1`, pauses that task.
+At first only `worker recover` did, which left out a clone or an old copy that was simply started.
 
-**Cost.** After a power cut that lost a job, nothing starts for 4 s. After such a recovery, somebody must run
-`worker resume`.
+**Cost.** After a power cut that lost a job, nothing starts for 4 s. After such a start, somebody must run `worker resume`. That includes
+a power cut in the moment when a mirror had synced an entry and the worker had not.
 
-**Open.** A clone or an old copy that is simply started does not pause, and cannot tell a dead original from one that is
-cut off. Pausing there too would stop an unattended instrument after each restore, and the outside check demands that a
-clone runs the queue. `pause_on_interrupt` covers it.
+**Not chosen.** Ending the pause at the job's `timeout`. The original's machine may sleep through that time and then go on with
+the run, and a task need have no timeout.
 
-**Tests.** The simulator's mutant `recovery-does-not-pause`. In `testing/regressions/core/`:
+**The limit.** A clone that is made during the run, and misses no entry, has all that a worker has after a power cut. To pause there
+would stop an unattended instrument after each one, which is what `pause_on_interrupt` is for.
+
+**Tests.** The simulator's mutants `recovery-does-not-pause` and `clone-does-not-pause`. In `testing/regressions/core/`:
 `copy-and-cut-off-original-drive-one-instrument.py`, `cloned-machine-skips-the-rest.py`, and
-`clone-and-cut-off-original-drive-one-instrument.py`, which is expected to fail.
+`clone-and-cut-off-original-drive-one-instrument.py`.

@@ -26,8 +26,6 @@ pub struct Supervision {
     probe_at: Option<Duration>,
     /// Adopted jobs that may have run although their supervisor did not spawn them.
     doubted: Vec<JobId>,
-    /// This process rebuilds the worker on an empty disk.
-    is_recovery: bool,
 }
 
 impl Supervision {
@@ -45,7 +43,6 @@ impl<D: Disk> Worker<D> {
     /// adopts nothing, so a restart interrupts all that it had started.
     pub fn set_supervisor(&mut self, supervisor: SupervisorId) {
         self.supervision.id = Some(supervisor);
-        self.supervision.is_recovery = self.config.text.is_empty();
     }
 
     /// Whether the next [`Self::advance`] could record a start, or one may be open.
@@ -115,8 +112,8 @@ impl<D: Disk> Worker<D> {
             if otherwise.started.is_none() && !finished.remarks.is_gone {
                 // It may be running under the copy that this one has just fenced.
                 self.scheduler.start_nothing_before(self.now.tick + FENCE_WAIT);
-                // A worker that seems lost may only be cut off, and so never learn of its fence.
-                if self.supervision.is_recovery {
+                // That copy may be cut off, and so never learn of its fence.
+                if self.supervision.doubted.contains(&job) {
                     self.pause_if_sole(job)?;
                 }
             }

@@ -95,7 +95,7 @@ impl<D: Disk> Worker<D> {
         let is_sole = self.config.tasks.get(&task).is_some_and(|it| it.slots == Some(1));
         if is_sole && self.pause_scope(&task).is_none() {
             let id = self.begin_pause(Some(task.clone()), Some(job))?;
-            tracing::warn!(%job, task, pause = id, "this job may still be running on the old machine; make sure that it is not, and then run `sealrun worker resume`");
+            tracing::warn!(%job, task, pause = id, "this job may still be running under another copy of this worker; make sure that it is not, and then run `sealrun worker resume`");
         }
         Ok(())
     }

@@ -55,11 +55,13 @@ def clone(rig: Rig) -> None:
         sweeps = [pool.submit(rig.person().lines, "batch", sheet, "--wait=90s") for _ in range(2)]
         rig.await_start("sweep-50")
         copy = rig.serve(original.folder.with_suffix(".old"), "worker", "run")
-        rig.await_start("queued")
-        what = "the first copy is fenced before the second gives its instrument to another job"
-        rig.expect(41, what, _is_fenced(original), original.status())
         until("the first copy to be fenced", lambda: _is_fenced(original))
         until("the second copy to serve", copy.is_mirrored)
+        held = user.lines("wait", "w0/queued", "--wait=10s")[0]
+        what = "the second copy gives the instrument to no other job until its owner says so"
+        rig.expect_job(41, what, held, state="accepted")
+        rig.must("resume", worker=copy)
+        rig.await_start("queued")
         gate.open()
         outcomes = [{row["key"]: row["outcome_digest"] for row in sweep.result()} for sweep in sweeps]
     is_agreed = outcomes[0] == outcomes[1] and all(outcomes[0].values()) and len(outcomes[0]) == 600

@@ -14,7 +14,17 @@ use sealrun_worker::Command;
 
 #[test]
 fn a_recovered_worker_leaves_an_instrument_to_the_lost_job() -> Result<(), Violation> {
+    take_over_from_a_run(|_| Site::empty())
+}
+
+#[test]
+fn a_clone_leaves_an_instrument_to_the_lost_job() -> Result<(), Violation> {
+    take_over_from_a_run(Site::copy)
+}
+
+fn take_over_from_a_run(make_site: fn(&Site) -> Site) -> Result<(), Violation> {
     let mut story = Story::settled(0)?;
+    let site = make_site(&story.world.copies[0].as_ref().expect("the original").site);
     story.world.tampering_percent = 0;
     let submit = |story: &mut Story| {
         let draft = story.draft("single");
@@ -24,7 +34,7 @@ fn a_recovered_worker_leaves_an_instrument_to_the_lost_job() -> Result<(), Viola
     let before = spawned(&story);
     submit(&mut story);
     story.step_until(|story| spawned(story) > before)?;
-    story.world.install(0, Site::empty());
+    story.world.install(0, site);
     let next = submit(&mut story);
     story.world.run_for(60 * SECOND)?;
     assert!(story.state(next).is_none());
