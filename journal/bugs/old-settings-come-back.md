@@ -8,7 +8,11 @@
 - **Fix.** `worker init` writes an empty `worker.toml.applied`, so every backup replaces it. A revision has the term in
   which it was made, which is compared first. A backup that an earlier release took before the first start has no
   such file, and counts as an edit if it is unpacked over the folder.
-- **Open for that backup: tried and undone.** The file that stays was ignored if `worker.toml` differed and was older, and
+- **Tried for that backup, and undone.** The file that stays was ignored if `worker.toml` differed and was older, and
   `identity` had changed since. A model that reviewed this lost a real edit to `mv` and a `chmod`, which is likelier
-  (`edit-is-undone-after-a-linked-backup.py`). `earlier-releases-first-backup-brings-back-old-settings.py` is expected to fail.
-- **Test.** `testing/regressions/operator/old-settings-come-back.py`, and the mutant `revisions-have-no-term`.
+  (`edit-is-undone-after-a-linked-backup.py`).
+- **Fix for that backup.** Nothing can tell it from an edit, so the harmful edits are refused instead. Files that would remove
+  `require_key` or `fleet` count as old at a start, and only a reload removes those. That also covers one old `worker.toml` that
+  is copied back. If such a file keeps both, it still counts as an edit.
+- **Tests.** In `testing/regressions/operator/`, `old-settings-come-back.py` and `earlier-releases-first-backup-brings-back-old-settings.py`.
+  The mutants `revisions-have-no-term` and `start-removes-require-key`.

@@ -56,6 +56,15 @@ impl Config {
             && (*seen > latest || *seen == latest && text == own_text(saved))
     }
 
+    /// Whether it lacks the `fleet` of the journal's text `saved`, or a task's `require_key`.
+    pub(crate) fn drops_a_guard_of(&self, saved: &str) -> bool {
+        // Settings that this release cannot use must give way to the owner's correction.
+        let Ok(journal) = Self::parse(saved) else { return false };
+        let is_unguarded = |name: &String| self.tasks.get(name).is_some_and(|it| !it.require_key);
+        journal.fleet.is_some() && self.fleet.is_none()
+            || journal.keyed_tasks.iter().any(is_unguarded)
+    }
+
     /// This `worker.toml`, with the journal's copy of each included file that it has one of.
     pub(crate) fn restore_included(&self, saved: &str) -> Result<Self, ConfigError> {
         let journal = Self::parse(saved)?;

@@ -3,6 +3,7 @@
 //! | At a start, the files | Then |
 //! |---|---|
 //! | say what the journal does | nothing changes |
+//! | lack its `fleet`, or a task's `require_key` | they count as old. Only a reload removes those |
 //! | have seen its latest revision | they replace it. Queued jobs that no longer fit wait for `reload --force` |
 //! | have not, as after a restore | it replaces them, but for edits of the connection |
 //! | have seen it only in `worker.toml`, as after a recovery | that file counts, with the journal's copies of those that it includes |
@@ -19,6 +20,8 @@ use serde_json::json;
 
 const NEEDS_RESTART: &str =
     "a change of relays, ca, proxy, slots, sandbox, hide or metrics needs a restart";
+const NEEDS_RELOAD: &str =
+    "To remove require_key or fleet, edit the file while the worker runs, and reload it.";
 
 pub struct Standing {
     /// The runner and the links were made from these.
@@ -108,6 +111,7 @@ impl<D: Disk> Worker<D> {
             }
             Some(saved) if self.config.has_seen_only_own(&saved, self.state.revision.version()) => {
                 match self.config.restore_included(&saved) {
+                    Ok(config) if config.drops_a_guard_of(&saved) => self.keep_guards(&saved)?,
                     Ok(config) if config.text == self.config.text => {
                         self.save_settings(has_jobs)?
                     }
@@ -121,6 +125,7 @@ impl<D: Disk> Worker<D> {
             Some(saved) if !self.has_seen(&saved) => {
                 self.restore_settings(self.config.restore(&saved)?, false)?
             }
+            Some(saved) if self.config.drops_a_guard_of(&saved) => self.keep_guards(&saved)?,
             _ => self.save_settings(has_jobs)?,
         }
         self.config.slots = self.settings.started_with.slots;
@@ -193,6 +198,14 @@ impl<D: Disk> Worker<D> {
                 text == saved || is_current && (is_edited || text == own_text(saved))
             }
         }
+    }
+
+    /// One old file that is put back looks like an edit, and this edit could let a key run twice.
+    fn keep_guards(&mut self, saved: &str) -> Result {
+        tracing::warn!("{NEEDS_RELOAD}");
+        self.restore_settings(self.config.restore(saved)?, false)?;
+        self.settings.warning.iter_mut().for_each(|it| *it = format!("{it} {NEEDS_RELOAD}"));
+        Ok(())
     }
 
     fn restore_settings(&mut self, restored: Restored, is_unchecked: bool) -> Result {

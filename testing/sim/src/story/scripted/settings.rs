@@ -59,3 +59,20 @@ fn an_old_copy_that_counted_more_reloads_does_not_replace_newer_settings() -> Re
     story.world.restore_in_place(0, old);
     story.expect_max_keys(500)
 }
+
+#[test]
+fn only_a_reload_removes_require_key() -> Result<(), Violation> {
+    let edit = |max_keys: usize, require_key: bool| {
+        format!(
+            "max_keys = {max_keys}\ntasks.pcr = {{ command = ['/pcr'], require_key = {require_key} }}"
+        )
+    };
+    let mut story = Story::settled(0)?;
+    story.world.add_setting(0, &edit(500, true));
+    story.expect_max_keys(500)?;
+    story.world.stop(WORKER, Stop::Kill);
+    story.world.add_setting(0, &edit(700, false));
+    story.expect_max_keys(500)?;
+    story.world.add_setting(0, &edit(700, false));
+    story.expect_max_keys(700)
+}
