@@ -413,18 +413,23 @@ fn become_leader<D: Disk>(
     // They stand in for a restored member, which may be level by now.
     let do_awaited_remember = manifest.active().filter(|m| manifest.awaits(m)).all(remembers);
     manifest.awaited = None;
+    let is_remembered = manifest.quorums().all(|set| meets_every_majority(set, remembers));
     let is_vouched = manifest.unheard.take().iter().flatten().all(is_cleared)
         && do_awaited_remember
         && electorate.survivors.is_none()
-        && manifest.quorums().all(|set| meets_every_majority(set, remembers));
+        && is_remembered;
     let gap = currency::gap(&log.memo, manifest.epoch, log.last(), is_vouched, log.is_new());
     manifest.gap = manifest.gap.max(gap);
     let mut founders = Vec::new();
     // What such a log calls queued may have run.
-    if electorate.survivors.is_some() || currency::is_behind(&log.memo, log.last()) {
+    let is_behind = currency::is_behind(&log.memo, log.last());
+    if electorate.survivors.is_some() || is_behind {
         if !log.is_new() {
             tracing::warn!("no majority of mirrors can vouch for the journal; a new epoch begins");
         }
+        // Every commit needed a survivor, and only its reboot speaks against it.
+        let seems_whole = is_remembered && !is_behind && !log.is_new();
+        manifest.follows = seems_whole.then_some(manifest.epoch);
         manifest.epoch = Epoch(mirrors.peers.rng.bytes());
     }
     if let Some(survivors) = &electorate.survivors {

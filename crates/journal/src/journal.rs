@@ -143,6 +143,12 @@ impl<D: Disk> Journal<D> {
         }
     }
 
+    /// The epoch before this one, if only a mirror's reboot ended that. The log has a [`Self::gap`]
+    /// then, and all of that epoch's entries unless the mirror was restored too.
+    pub fn follows(&self) -> Option<Epoch> {
+        self.log.manifest()?.follows
+    }
+
     /// Whether a mirror has had entries that this disk lacked, since [`Self::forget_behind`].
     /// That survives a crash.
     pub fn was_behind(&self) -> bool {

@@ -15,6 +15,9 @@ const MAX_FORMER: usize = 8;
 pub(crate) struct Manifest {
     #[n(0)]
     pub epoch: Epoch,
+    /// The epoch before it, if the log lacks nothing of that unless a member was restored unseen.
+    #[n(14)]
+    pub follows: Option<Epoch>,
     /// A log that ends here needs nothing older than this.
     #[n(1)]
     pub first_seq: u64,

@@ -23,6 +23,7 @@ use std::mem;
 
 pub const REVOKED: &str = "its user's grant was revoked before it started";
 
+const MAY_HAVE_RUN: &str = "a mirror was lost, so the worker cannot tell whether the job ran";
 const MISSPELT: &str = "another job may have this key with other zeros, and that one is left alone";
 
 impl<D: Disk> Worker<D> {
@@ -150,6 +151,15 @@ impl<D: Disk> Worker<D> {
         self.pause_if_interrupted(job, &outcome)?;
         self.forget_sources(job);
         let active = self.scheduler.remove(job);
+        let may_have_run = active.is_from_last_epoch && self.may_have_lost_keys();
+        let outcome = match may_have_run && outcome.started == Some(false) {
+            true => {
+                let note = format!("{MAY_HAVE_RUN}; {}", outcome.note);
+                let definition = Some(active.definition());
+                Outcome { note: clip(note), definition, ..Outcome::new(State::Interrupted, None) }
+            }
+            false => outcome,
+        };
         self.space.set_promise(job, Default::default());
         self.uploads.note_change();
         if let Some(Payload::Inline(bytes)) =

@@ -2,7 +2,7 @@
 //!
 //! | Last record | Same epoch | Older epoch |
 //! |---|---|---|
-//! | accepted, or requeued | queued again | interrupted, `started: null` |
+//! | accepted, or requeued | queued again | interrupted, `started: null`; or held for the owner, if only a reboot ended the epoch |
 //! | started, and running or ended under its supervisor | its true outcome | the same |
 //! | started, and handed back by its supervisor | queued again | as the next row |
 //! | started, and nothing of either | interrupted, with its output so far; `started: null` if nothing shows that it did | the same |
@@ -125,6 +125,7 @@ impl<D: Disk> Worker<D> {
         let accepted = self.accepted(job, known)?;
         let request: Request = codec::decode(&accepted.request.body)?;
         let same_epoch = request.epoch == self.journal.epoch();
+        let is_from_last_epoch = Some(request.epoch) == self.journal.follows();
         let inputs = request.inputs.as_ref().and_then(Payload::blob).cloned();
         let upload = inputs.as_ref().map(|blob| blob.id);
         self.enqueue(job, request, accepted.task, accepted.request.body.len(), upload);
@@ -136,7 +137,8 @@ impl<D: Disk> Worker<D> {
         self.scheduler.job_mut(job).promise = need.ample;
         let keep_inputs = inputs.map(|blob| Effect::Keep(Purpose::Inputs(job), blob));
         let note = match known.phase {
-            Phase::Accepted if same_epoch => {
+            Phase::Accepted if same_epoch || is_from_last_epoch => {
+                self.scheduler.job_mut(job).is_from_last_epoch = is_from_last_epoch;
                 self.effects.extend(keep_inputs);
                 return Ok(None);
             }

@@ -53,7 +53,7 @@ impl<D: Disk> Worker<D> {
     }
 
     /// Until the owner has looked into a gap, any key may have run before.
-    fn may_have_lost_keys(&self) -> bool {
+    pub(in crate::machine) fn may_have_lost_keys(&self) -> bool {
         self.state.pauses.after_gap().is_some() || self.journal.gap().is_some()
     }
 

@@ -35,6 +35,8 @@ pub struct Active {
     pub is_unpacking: bool,
     /// While an earlier process's supervisor has it: its outcome, should that one leave no exit.
     pub adopted: Option<Box<Outcome>>,
+    /// It was queued in the last epoch, and may have run in a gap that the owner has yet to rule out.
+    pub is_from_last_epoch: bool,
     /// Why it was cancelled while it could not be ended at once.
     pub cancelled: Option<String>,
     /// Any pause that its interruption calls for has begun.
@@ -86,6 +88,7 @@ impl Active {
             has_files: false,
             is_unpacking: false,
             adopted: None,
+            is_from_last_epoch: false,
             cancelled: None,
             was_interrupted: false,
             waiting: None,

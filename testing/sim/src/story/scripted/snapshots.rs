@@ -9,7 +9,7 @@ use crate::{
 use sealrun_client::core::Draft;
 use sealrun_protocol::{
     JobId,
-    job::{KeyScope, Verdict},
+    job::{KeyScope, State, Verdict},
     message::ClientMessage,
 };
 use sealrun_storage::fake::FakeDisk;
@@ -120,6 +120,32 @@ fn a_queue_that_went_back_with_all_its_mirrors_does_not_start() -> Result<(), Vi
     story.step_until(|story| story.state(job).is_some())?;
     assert!(!story.world.checker.has_run(job));
     Ok(())
+}
+
+#[test]
+fn a_queue_that_only_a_rebooted_mirror_vouches_for_waits_for_its_owner() -> Result<(), Violation> {
+    let mut story = Story::untampered()?;
+    story.world.switch_off(Who::Node(2));
+    story.world.declare_dead(0, story.world.nodes[2].address);
+    story.world.command(0, Command::Pause { task: None });
+    let drafts = [(); 2].map(|()| Draft { key: None, ..story.draft("quick") });
+    let jobs = story.world.submit(0, drafts.into());
+    story.world.run_for(30 * SECOND)?;
+    assert_eq!(story.mirrors(true).len(), 2);
+
+    story.world.epoch_may_change = true;
+    story.world.switch_off(WORKER);
+    story.world.swap_mirror_disk(0, &FakeDisk::new());
+    story.world.stop(Who::Node(1), Stop::PowerLoss);
+    story.world.run_for(30 * SECOND)?;
+    story.world.switch_on(WORKER);
+    story.world.run_for(60 * SECOND)?;
+    story.world.command(0, Command::Resume { pause: None, task: None });
+    story.world.command(0, Command::Cancel { job: jobs[0].to_string() });
+    story.world.run_for(60 * SECOND)?;
+    assert_eq!([story.state(jobs[0]), story.state(jobs[1])], [Some(State::Interrupted), None]);
+    story.world.end_a_pause(0);
+    story.step_until(|story| story.world.checker.has_run(jobs[1]))
 }
 
 #[test]
