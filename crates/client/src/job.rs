@@ -62,6 +62,9 @@ pub struct Job {
     pub reason: Option<Reason>,
     /// The job that has the key.
     pub conflicts_with: Option<JobId>,
+    /// This home has the worker's signed word that that job never started.
+    #[serde(skip)]
+    pub conflict_never_started: bool,
     /// The other user who has spent the key for the whole worker.
     pub held_by: Option<String>,
     /// The other worker of the fleet that has the key.
@@ -332,6 +335,7 @@ impl Job {
                 self.claimed_by = Some(name);
             }
             Verdict::Conflict(first, what) => {
+                self.conflict_never_started = book.job(first).is_some_and(Entry::never_started);
                 (self.conflicts_with, self.note) = (Some(first), what)
             }
             Verdict::Accepted | Verdict::Alias(_) => {}

@@ -45,6 +45,7 @@ pub fn started(job: &Job) -> String {
     }
     let answer = match (job.started, job.state) {
         (Some(true), _) => "yes",
+        _ if job.conflict_never_started => "this request did not, nor did the job that has its key",
         (_, JobState::Conflict) => "this request did not, but the job that has its key may have",
         _ if job.never_will() && job.key.is_some() => {
             return format!("no, and it never will on {}", text::line(&job.worker));

@@ -45,6 +45,17 @@ fn a_cancelled_key_is_spent_for_colleagues_too() {
 }
 
 #[test]
+fn a_conflict_says_whether_the_keys_job_never_started() {
+    let lab = lab();
+    lab.run("run lab reagent name=a --key FC1").exits(0);
+    lab.run("worker pause --dir lab").exits(0);
+    lab.run("submit lab reagent name=b --key FC2").exits(0);
+    assert_eq!(lab.run("cancel lab/FC2 --json").json()["started"], false);
+    lab.run("run lab reagent name=c --key FC1").exits(16).says("the job that has its key may have");
+    lab.run("run lab reagent name=c --key FC2").exits(16).says("nor did the job that has its key");
+}
+
+#[test]
 fn a_name_in_use_changes_hands_only_with_replace() {
     let lab = lab();
     let other = lab.run_as("other", &format!("init --relay {}", lab.url)).line();
