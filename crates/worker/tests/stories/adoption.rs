@@ -3,7 +3,7 @@
 use crate::bench::*;
 use sealrun_protocol::{JobId, job::State};
 use sealrun_runner::{Adoptee, End, Finished, Output, SupervisorId};
-use sealrun_worker::machine::Effect;
+use sealrun_worker::{Command, machine::Effect};
 use std::time::Duration;
 
 const FIRST: Option<SupervisorId> = Some(SupervisorId(1));
@@ -130,5 +130,7 @@ fn a_restored_machine_doubts_its_starts_until_their_outcomes_are_committed() {
 
     bench.pass(Duration::from_secs(5));
     let (job, supervisor) = (bench.start(OWNER, "single"), bench.supervisor);
+    assert_eq!(bench.runs(job), 0, "the lost job may still have the instrument");
+    bench.command(Command::Resume { pause: None, task: Some("single".into()) }).unwrap().unwrap();
     assert_eq!(restart(&mut bench), [Adoptee { job, supervisor, may_requeue: true }]);
 }

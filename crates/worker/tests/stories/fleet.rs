@@ -203,6 +203,10 @@ fn only_an_administrator_sees_the_status_and_leaving_ends_the_fleets_grants() {
     bench.settings = crate::bench::SETTINGS.into();
     bench.restart();
     let users = bench.command(Command::Users).unwrap().unwrap();
+    assert_eq!(users.as_array().unwrap().len(), 2, "only a reload leaves the fleet");
+    bench.settings = crate::bench::SETTINGS.into();
+    bench.add_tasks("");
+    let users = bench.command(Command::Users).unwrap().unwrap();
     assert_eq!(users.as_array().unwrap().len(), 1, "{users}");
 }
 
@@ -467,6 +471,7 @@ fn a_job_that_ends_unstarted_after_its_worker_has_left_sends_nobody_elsewhere() 
     let before = submit(&mut bench, "FC1");
     let (mut bench, _) = enrol(bench);
     bench.settings = crate::bench::SETTINGS.into();
+    bench.add_tasks("");
     bench.restart();
     bench.pass(SECOND);
     let after = submit(&mut bench, "FC2");

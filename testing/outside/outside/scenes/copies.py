@@ -57,10 +57,10 @@ def clone(rig: Rig) -> None:
         copy = rig.serve(original.folder.with_suffix(".old"), "worker", "run")
         until("the first copy to be fenced", lambda: _is_fenced(original))
         until("the second copy to serve", copy.is_mirrored)
-        held = user.lines("wait", "w0/queued", "--wait=10s")[0]
+        held = user.wait("w0/queued", seconds=10)
         what = "the second copy gives the instrument to no other job until its owner says so"
         rig.expect_job(41, what, held, state="accepted")
-        rig.must("resume", worker=copy)
+        sealrun("worker", "resume", f"--dir={copy.folder}")
         rig.await_start("queued")
         gate.open()
         outcomes = [{row["key"]: row["outcome_digest"] for row in sweep.result()} for sweep in sweeps]

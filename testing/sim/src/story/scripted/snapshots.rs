@@ -145,7 +145,9 @@ fn a_queue_that_only_a_rebooted_mirror_vouches_for_waits_for_its_owner() -> Resu
     story.world.run_for(60 * SECOND)?;
     assert_eq!([story.state(jobs[0]), story.state(jobs[1])], [Some(State::Interrupted), None]);
     story.world.end_a_pause(0);
-    story.step_until(|story| story.world.checker.has_run(jobs[1]))
+    story.world.run_for(60 * SECOND)?;
+    assert!(story.world.checker.has_run(jobs[1]), "{:?}", story.entry(jobs[1]).verdict());
+    Ok(())
 }
 
 #[test]
