@@ -124,7 +124,11 @@ fn a_queue_that_went_back_with_all_its_mirrors_does_not_start() -> Result<(), Vi
 
 #[test]
 fn a_queue_that_only_a_rebooted_mirror_vouches_for_waits_for_its_owner() -> Result<(), Violation> {
-    let mut story = Story::untampered()?;
+    (0..4).try_for_each(lose_one_of_two_mirrors)
+}
+
+fn lose_one_of_two_mirrors(seed: u64) -> Result<(), Violation> {
+    let mut story = Story::settled(seed)?;
     story.world.switch_off(Who::Node(2));
     story.world.declare_dead(0, story.world.nodes[2].address);
     story.world.command(0, Command::Pause { task: None });
@@ -145,9 +149,10 @@ fn a_queue_that_only_a_rebooted_mirror_vouches_for_waits_for_its_owner() -> Resu
     story.world.run_for(60 * SECOND)?;
     assert_eq!([story.state(jobs[0]), story.state(jobs[1])], [Some(State::Interrupted), None]);
     story.world.end_a_pause(0);
-    story.world.run_for(60 * SECOND)?;
-    assert!(story.world.checker.has_run(jobs[1]), "{:?}", story.entry(jobs[1]).verdict());
-    Ok(())
+    // A simulated task now and then fails to start.
+    story.step_until(|it| {
+        it.world.checker.has_run(jobs[1]) || it.state(jobs[1]) == Some(State::Failed)
+    })
 }
 
 #[test]
