@@ -1,9 +1,5 @@
 //! The fleets that a home is in: their files in `fleets/`, and the link that reads and writes rosters.
 
-mod claims;
-
-pub use claims::declare_unused;
-
 use crate::{Client, Error, Home, Options, Result, Worker, error::At, setup};
 use minicbor::{Decode, Encode};
 use sealrun_link::{Lane, Link, LinkCommand, LinkConfig, LinkEvent};
@@ -103,7 +99,7 @@ impl Fleet {
     /// Uses an invitation, and names the fleet's workers. Makes a home if there is none.
     pub async fn join(dir: &Path, invitation: &Ticket) -> Result<Vec<Worker>> {
         let home = setup::invited_home(dir, &invitation.relays, invitation.token.clone()).await?;
-        let replica = use_ticket(home.relays(), invitation, home.identity()).await?;
+        let replica = use_ticket(home.relays(), invitation, home.identity(), false).await?;
         let home = setup::add_token(&home, invitation.token.as_deref())?;
         let mut fleet = Self::new(&home, replica);
         fleet.save(true)?;
@@ -330,10 +326,12 @@ impl Fleet {
 }
 
 /// Gives a ticket's place in its fleet to `identity`. The same identity may use it again.
+/// `is_new_worker` says that it is a worker that has never run.
 pub async fn use_ticket(
     relays: &LinkConfig,
     ticket: &Ticket,
     identity: Arc<Identity>,
+    is_new_worker: bool,
 ) -> Result<Replica> {
     let mut replica = Replica::new(ticket.membership.clone(), Roster::default(), Rng::system());
     let holder = Arc::new(Identity::from_seed(ticket.seed));
@@ -343,7 +341,8 @@ pub async fn use_ticket(
     let address = identity.address();
     let is_in = replica.roster().present(ticket.kind).any(|(_, other)| other == address);
     if !is_in && replica.own_entry().is_some_and(|entry| entry.address().is_none()) {
-        replica.hand_over(Succession::new(&holder, &identity), Now::system());
+        let succession = if is_new_worker { Succession::to_new_worker } else { Succession::new };
+        replica.hand_over(succession(&holder, &identity), Now::system());
         settle(&link, &mut replica, PATIENCE).await.map_err(FleetError::Unwritten)?;
     }
     let why = match replica.own_entry().map(|entry| entry.address()) {
@@ -379,46 +378,25 @@ fn writers_link(relays: &LinkConfig, register: Arc<Identity>) -> Link {
     Link::connect(relays.clone(), register, Some(Lane::Control), Lane::Control)
 }
 
-/// A state machine that asks the mirrors something.
-trait Errand {
-    /// When it is next due, and what to send. `None` once it is done.
-    fn poll(&mut self) -> Option<(Duration, Vec<LinkCommand>)>;
-    /// With no event, its time has come.
-    fn handle(&mut self, event: Option<&LinkEvent>, now: Now);
-}
-
-impl Errand for Replica {
-    fn poll(&mut self) -> Option<(Duration, Vec<LinkCommand>)> {
-        Some((self.poll_timeout()?, std::iter::from_fn(|| self.poll_command()).collect()))
-    }
-
-    fn handle(&mut self, event: Option<&LinkEvent>, now: Now) {
-        match event {
-            Some(event) => self.handle_link(event, now),
-            None => self.handle_timeout(now),
-        }
-    }
-}
-
 /// Runs it until it is done. The error says what was in the way.
-async fn settle(link: &Link, errand: &mut impl Errand, patience: Duration) -> Result<(), String> {
+async fn settle(link: &Link, replica: &mut Replica, patience: Duration) -> Result<(), String> {
     let (give_up_at, mut offline) = (Now::system().tick + patience, None);
-    while let Some((due_at, commands)) = errand.poll() {
+    while let Some(due_at) = replica.poll_timeout() {
         if Now::system().tick >= give_up_at {
             let full = "most of the relay's mirrors did not answer, have no room, or have rebooted and wait \
                 for a node that is down";
             return Err(offline.unwrap_or(full.into()));
         }
-        for command in commands {
+        while let Some(command) = replica.poll_command() {
             link.send(command);
         }
         match timeout_at(Now::instant(due_at.min(give_up_at)).into(), link.recv()).await {
             Ok(LinkEvent::Down(why)) => offline = Some(why),
             Ok(event) => {
                 offline.take_if(|_| matches!(event, LinkEvent::Up));
-                errand.handle(Some(&event), Now::system());
+                replica.handle_link(&event, Now::system());
             }
-            Err(_) => errand.handle(None, Now::system()),
+            Err(_) => replica.handle_timeout(Now::system()),
         }
     }
     Ok(())

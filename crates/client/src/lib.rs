@@ -37,7 +37,7 @@ pub use client::{
     seal_recovery, store, unseal_recovery,
 };
 pub use error::{Error, Result, io_code};
-pub use fleet::{Fleet, FleetError, declare_unused, use_ticket};
+pub use fleet::{Fleet, FleetError, use_ticket};
 pub use home::Home;
 pub use job::{Input, Job, JobState, Renamed, Time, Upload};
 pub use proof::Proof;

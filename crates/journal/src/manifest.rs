@@ -4,7 +4,6 @@ use crate::Gap;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, Epoch, PublicKeys,
-    claims::Restores,
     policy::{Policy, Rules, Seat, Version},
 };
 
@@ -40,12 +39,7 @@ pub(crate) struct Manifest {
     /// Members that have not answered since another rebooted. Only they can rule out a gap.
     #[n(10)]
     pub unheard: Option<Vec<Address>>,
-    /// The relay's mirrors, when all last had the claims of the worker's fleet.
-    #[n(11)]
-    pub registers: Option<Vec<Seat>>,
-    /// The last restore of each of those by then.
-    #[n(12)]
-    pub restores: Option<Restores>,
+    // Release 0.4.0 stored other fields as numbers 11 and 12.
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

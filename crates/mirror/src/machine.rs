@@ -13,7 +13,7 @@ mod reclaim;
 pub use reclaim::{Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
 
 pub use access::Download;
-pub(crate) use doubt::{has_gone_back, last_restore};
+pub(crate) use doubt::has_gone_back;
 
 use crate::{
     Error, Settings, Stats,

@@ -77,7 +77,7 @@ name!(/** The digest of a request's body. */ JobId, 32, hex "job ID");
 name!(/** Names one unbroken history of a worker's journal. */ Epoch, 16, hex "epoch");
 name!(/** Names one grant. It is random, so it never comes back. */ GrantId, 16, hex "grant ID");
 name!(/** Random; it is all that a reader of sealed pieces needs. */ BlobId, 16, hex "blob ID");
-name!(/** Stands for a fleet's key on the mirrors. */ KeyName, 16, hex "name of a key");
+name!(/** Stands for a key in a fleet. */ KeyName, 16, hex "name of a key");
 name!(/** Taken from the hash of a session's encapsulation. */ SessionId, 16, hex "session ID");
 
 /// Key material, which is never printed.

@@ -23,7 +23,7 @@ const RESPELT_NUMBERS: usize = 3;
 const PADDING: usize = 8;
 /// Of those, at most this many follow one fraction.
 const FRACTION_PADDING: usize = 3;
-/// Their claims must fit in one query. Only a key with several fractions, or a hundred numbers, has more.
+/// Each is looked up. Only a key with several fractions, or a hundred numbers, has more.
 const MAX_LOOKALIKES: usize = 1024;
 
 /// Letter case is folded only for `require_key` tasks.
@@ -489,7 +489,7 @@ mod tests {
             assert!(lookalikes(a).iter().all(|other| stem(other) == stem(a)), "{a}");
         }
         assert!(is_like("007.0", "7") && !is_like("A,1", "A,1") && is_like("A,1", "A,01"));
-        assert!(lookalikes("01.10-01.10-01.10-01.10").len() < crate::claims::MAX_NAMES / 2);
+        assert!(lookalikes("01.10-01.10-01.10-01.10").len() < 2048);
         for (a, b) in [("1", "10"), ("1.1", "11"), ("1.01", "1.1"), ("7", "7"), ("FC", "FC0")] {
             assert!(!is_like(a, b) && !is_like(b, a) && alike(a)(b) == (a == b), "{a} and {b}");
         }

@@ -74,6 +74,9 @@ pub enum ClientMessage {
     /// Has a worker read its fleet's roster, if it lacks any of these facts. The number comes back.
     #[n(30)]
     Fleet(#[n(0)] u64, #[n(1)] Vec<crate::fleet::Mark>),
+    /// For the fleet's coordinator, if this worker hosts it.
+    #[n(40)]
+    Coordinator(#[n(0)] Box<crate::coordinator::Call>),
     #[n(18)]
     History(#[n(0)] history::Query),
     /// Asks whether a job is a colleague's.
@@ -169,6 +172,9 @@ pub enum WorkerMessage {
     Attached(#[n(0)] JobId, #[n(1)] Secret),
     #[n(30)]
     Fleet(#[n(0)] u64, #[n(1)] crate::fleet::Report),
+    /// With the call's number.
+    #[n(40)]
+    Coordinator(#[n(0)] u64, #[n(1)] Box<crate::coordinator::Answer>),
     #[n(18)]
     History(#[n(0)] history::Query, #[n(1)] history::Page),
     /// The name of the job's user, if the caller may only read it.
@@ -241,7 +247,7 @@ pub enum Wait {
     #[error("the grant that this request names has been revoked, or the worker does not know it")]
     NoGrant,
     #[n(7)]
-    #[error("the worker is asking the relay's mirrors whether another of its fleet has this key")]
+    #[error("the worker is asking its fleet's coordinator whether another has this key")]
     Claim,
     #[n(8)]
     #[error(

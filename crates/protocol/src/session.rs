@@ -59,13 +59,12 @@ pub enum Envelope {
     FleetAnswer(#[n(0)] u64),
     #[n(20)]
     Registers(#[n(0)] crate::fleet::Exchange),
-    /// The data is a [`Query`](crate::claims::Query) to a mirror.
-    #[n(50)]
-    ClaimQuery(#[n(0)] u64),
-    /// The data is an [`Answer`](crate::claims::Answer), with its [check](crate::claims::check).
-    #[n(51)]
-    /// One that is too long for a datagram comes in parts, each with its place and their count.
-    ClaimAnswer(#[n(0)] u64, #[n(1)] Hash, #[n(2)] Option<(u8, u8)>),
+    /// The data is a [`Query`](crate::old_claims::Query) to a mirror.
+    #[n(52)]
+    OldClaimsQuery(#[n(0)] u64),
+    /// The data is a [`Page`](crate::old_claims::Page), with its [check](crate::old_claims::check).
+    #[n(53)]
+    OldClaimsPage(#[n(0)] u64, #[n(1)] Hash),
     /// Between processes that have one mirror's key: a step, the sender's nonce, and a proof.
     #[n(60)]
     Echo(#[n(0)] u8, #[n(1)] u64, #[n(2)] Hash),

@@ -87,15 +87,6 @@ pub const RIVAL_PATIENCE: Duration = secs(10);
 const _: () = assert!(shorter(FENCE_PROBE.saturating_add(RIVAL_PROBE), FENCE_WAIT));
 const _: () = assert!(shorter(RIVAL_PROBE, RIVAL_PATIENCE));
 
-// Two workers that claim one key.
-
-/// The longest that a round of a claim waits for the mirrors before it is repeated.
-pub const LONGEST_CLAIM_ROUND: Duration = secs(4);
-/// A rival that stopped after its intent holds a key up for this long.
-pub const CLAIM_PATIENCE: Duration = secs(10);
-
-const _: () = assert!(shorter(LONGEST_CLAIM_ROUND.saturating_mul(2), CLAIM_PATIENCE));
-
 // Moving pieces.
 
 /// The longest gap between two probes of a peer that is silent.

@@ -4,7 +4,9 @@
 //! relay, the disk, the task runner and the administrator's socket.
 
 pub mod blobs;
+mod claimant;
 mod config;
+mod coordinator;
 mod fleet;
 pub mod kept;
 mod links;

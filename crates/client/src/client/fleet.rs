@@ -5,6 +5,7 @@ use crate::{Error, Filter, Fleet, Job, Result, core::Record, fleet::BRIEF_PATIEN
 use futures_util::future::join_all;
 use sealrun_protocol::{
     Address, Rng,
+    coordinator::{Answer, Call, Question},
     fleet::{Kind, Mark, Report},
     message::{ClientMessage, WorkerMessage},
 };
@@ -72,6 +73,22 @@ impl Client {
         let answers = workers.iter().zip(&reports);
         fleet.note_answers(answers.filter_map(|(&at, it)| Some((at, it.as_ref()?.confirmed))))?;
         Ok(reports)
+    }
+
+    /// `None` if the fleet has no coordinator, or that does not answer.
+    pub async fn ask_coordinator(&self, fleet: &Fleet, question: Question) -> Option<Answer> {
+        let (appointment, _) = fleet.roster().appointment()?;
+        let host = fleet.roster().coordinator()?.address()?;
+        let call = Call { number: Rng::system().u64(), appointment, question };
+        let ask = async {
+            while self.pin(host).await.is_err() {}
+            self.query(host, ClientMessage::Coordinator(call.into())).await
+        };
+        let message = tokio::select! {
+            message = timeout(self.0.options.patience, ask) => message.ok()?,
+            () = self.on_link_news(|it| it.core.is_absent(host).then_some(())) => return None,
+        };
+        if let WorkerMessage::Coordinator(_, answer) = message { Some(*answer) } else { None }
     }
 
     /// Names the workers, tells them of this identity, and saves the cards of those that answer.

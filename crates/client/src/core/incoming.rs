@@ -313,6 +313,7 @@ fn answers(reply: &WorkerMessage, question: &ClientMessage) -> bool {
             job == of
         }
         (ClientMessage::Fleet(number, _), WorkerMessage::Fleet(of, _)) => number == of,
+        (ClientMessage::Coordinator(call), WorkerMessage::Coordinator(of, _)) => call.number == *of,
         (ClientMessage::History(query), WorkerMessage::History(of, _)) => query == of,
         (ClientMessage::SharedBy(job), WorkerMessage::SharedBy(of, _))
         | (ClientMessage::Request(job), WorkerMessage::Settled(of, _))

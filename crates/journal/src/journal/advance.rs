@@ -1,7 +1,5 @@
 //! The one pass that moves all the journal's parts along, and changes its role.
 
-mod registers;
-
 use super::{Journal, Role};
 use crate::{
     Gap, Result, currency,
@@ -30,11 +28,6 @@ impl<D: Disk> Journal<D> {
         };
         let witnesses = leader.witnesses(manifest, &self.mirrors);
         (!witnesses.is_empty()).then(|| every_mirror(witnesses))
-    }
-
-    /// For a caller that has found others' records to be lost.
-    pub fn note_gap(&mut self) -> Result<()> {
-        self.amend(|manifest| manifest.gap = manifest.gap.max(Some(Gap::Foreign)))
     }
 
     /// Call it once all that follows from [`Self::gap`] has been appended.

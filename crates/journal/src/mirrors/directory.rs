@@ -4,7 +4,6 @@ use super::Peers;
 use crate::manifest::Member;
 use sealrun_protocol::{
     Address, Hash,
-    policy::Seat,
     route::{LinkCommand, LinkEvent, MirrorInfo},
 };
 use std::{collections::BTreeMap, time::Duration};
@@ -82,24 +81,6 @@ impl Directory {
     pub fn is_forgotten(&self, member: &Member) -> bool {
         member.node.as_ref().is_some_and(|name| self.forgotten.contains(name))
             && self.node_of(member).is_none()
-    }
-
-    /// Whether its node has another disk now, or is forgotten.
-    pub fn has_lost(&self, Seat(address, name): &Seat) -> bool {
-        let is_replaced = |node: &Node| Some(&node.name) == name.as_ref() && node.mirror.is_some();
-        !self.nodes().iter().any(|node| node.holds(*address))
-            && (self.nodes().iter().any(is_replaced)
-                || name.as_ref().is_some_and(|name| self.forgotten.contains(name)))
-    }
-
-    /// Every node's mirror, if all are up and the list accounts for each of these earlier ones.
-    pub fn seats_after(&self, earlier: &[Seat]) -> Option<Vec<Seat>> {
-        let nodes = self.nodes.as_ref().filter(|nodes| !nodes.is_empty())?;
-        let is_known = |seat: &Seat| nodes.iter().any(|it| it.holds(seat.0)) || self.has_lost(seat);
-        let seat = |node: &Node| {
-            Some(Seat(node.mirror.as_ref().filter(|_| node.up)?.address, Some(node.name.clone())))
-        };
-        earlier.iter().all(is_known).then(|| nodes.iter().map(seat).collect())?
     }
 
     /// Every mirror whose keys are known. One may come twice.

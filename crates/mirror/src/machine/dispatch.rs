@@ -35,11 +35,9 @@ impl<D: Disk> Mirror<D> {
                 self.registers.handle_query(query, (delivery.from, number), now);
                 return self.advance_registers(now);
             }
-            Ok(Envelope::ClaimQuery(number)) if self.held_bytes <= 2 * MAX_PENDING_BYTES => {
-                let admits = admits(&self.space, &self.gate);
-                let answer =
-                    self.registers.handle_claims((number, delivery), &mut self.store, admits)?;
-                answer.into_iter().for_each(|(slot, answer)| self.reply(slot, answer));
+            Ok(Envelope::OldClaimsQuery(number)) if self.held_bytes <= 2 * MAX_PENDING_BYTES => {
+                let page = self.registers.old_claims(number, delivery, &mut self.store)?;
+                page.into_iter().for_each(|page| self.reply(Default::default(), page));
                 return Ok(());
             }
             Ok(Envelope::Census) => {

@@ -10,12 +10,9 @@
 //! - A succession is shown only once the mirror has stored that a majority voted for it. So where two
 //!   raced, a new disk learns from the others which one won.
 //!
-//! If most disks are new, restored or rebooted at once, nothing shows that no value was lost. The
-//! mirrors then begin a new [`Generation`], which every answer names.
-//!
 //! Workers' redirects are copied along with them, so that they too outlast every disk.
 
-mod claims;
+mod old_claims;
 mod peers;
 mod reliance;
 mod standing;
@@ -27,29 +24,24 @@ pub use values::{has_removed, has_renewed, is_register};
 use crate::{
     Error,
     calls::is_new_redirect,
-    machine::last_restore,
     store::{Change, Record, Store},
 };
-use claims::Claims;
+use old_claims::OldClaims;
 use peers::Peers;
 use sealrun_protocol::{
-    Address, Envelope, Hash, Now, Rng,
-    claims::{self as wire, Batch, Generation, MAX_NAMES},
-    codec,
+    Address, Envelope, Now, Rng, codec,
     fleet::{
         Cursor, Exchange, MAX_ROSTER_BYTES, MAX_SUCCESSIONS, Put, Query, Registers, SealedRoster,
         Succession, Value,
     },
-    limits::MAX_ENTRY_PAYLOAD_BYTES,
     mirror::Redirect,
-    quorum,
+    old_claims::{Batch, check},
     route::{Datagram, Delivery, LinkCommand, LinkEvent, Route},
 };
 use sealrun_storage::Disk;
 use standing::Standing;
 use std::{
     collections::{BTreeMap, VecDeque},
-    mem,
     time::Duration,
 };
 use values::{Source, Writes};
@@ -60,7 +52,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// Bounds the time that checking one page's signatures takes.
 const VALUES_PER_PAGE: usize = 128;
 
-type Page = (Vec<Value>, Vec<Redirect>, Reliance, Option<Generation>);
+type Page = (Vec<Value>, Vec<Redirect>, Reliance);
 
 pub struct Keeper {
     /// Of this mirror's own left items.
@@ -68,11 +60,10 @@ pub struct Keeper {
     standing: Standing,
     /// What the disk has of that.
     saved: Option<Standing>,
-    has_new_nodes: bool,
     restore: Option<u64>,
     peers: Peers,
     changes: Changes,
-    claims: Claims,
+    claims: OldClaims,
     /// For each key with no chosen succession, the successor that each peer has voted for, and when.
     votes: BTreeMap<Address, BTreeMap<Address, (Address, u64)>>,
     waiting: VecDeque<Waiting>,
@@ -102,7 +93,7 @@ impl Keeper {
     pub fn open<D: Disk>(own: Address, store: &mut Store<D>, mut rng: Rng) -> Result<Self, Error> {
         let mut changes = Changes { run: rng.u64(), ..Changes::default() };
         let registers = store.index.workers.iter().filter(|(_, log)| is_register(log));
-        let mut claims = Claims::default();
+        let mut claims = OldClaims::default();
         for slot in Vec::from_iter(registers.map(|(&slot, _)| slot)) {
             if !claims.load(store, slot)? {
                 changes.note(slot);
@@ -121,7 +112,6 @@ impl Keeper {
             reliance,
             standing,
             saved,
-            has_new_nodes: false,
             restore,
             peers,
             changes,
@@ -166,7 +156,6 @@ impl Keeper {
                 for (node, mirror) in self.peers.mirrors() {
                     self.standing.mirrors.entry(node.into()).or_insert(mirror);
                 }
-                self.note_nodes();
             }
             _ => {}
         }
@@ -182,46 +171,19 @@ impl Keeper {
         }
     }
 
-    /// Returns the answer's parts, with the slot whose sync they await. It needs no read of the peers,
-    /// since its worker merges a majority's answers.
-    pub fn handle_claims<D: Disk>(
-        &mut self,
-        (number, delivery): (u64, &Delivery),
+    /// A disk that may have yet to copy some of the claims does not answer.
+    pub fn old_claims<D: Disk>(
+        &self,
+        number: u64,
+        Delivery { from, data: asked, .. }: &Delivery,
         store: &mut Store<D>,
-        admits: impl FnOnce(&Store<D>, Address, u64) -> bool,
-    ) -> Result<Vec<(Address, Datagram)>, Error> {
-        let Ok(wire::Query { put, look, voters }) = codec::decode(&delivery.data) else {
-            return Ok(Vec::new());
+    ) -> Result<Option<Datagram>, Error> {
+        let Some(query) = codec::decode(asked).ok().filter(|_| self.has_vote()) else {
+            return Ok(None);
         };
-        // A disk that has read this one must be counted, or it would never hear of a late write.
-        let is_current = !self.counts_a_lost_disk(&voters)
-            && self.peers.mirrors().all(|(_, peer)| voters.contains(&peer));
-        if !self.has_vote() || !self.peers.is_listed() || !is_current || look.len() > MAX_NAMES {
-            return Ok(Vec::new());
-        }
-        let slot = put.as_ref().map(|batch| claims::slot(batch.worker())).unwrap_or_default();
-        if let Some(batch) = put.filter(|batch| self.claims.is_news(batch)) {
-            let (worker, bytes) = (batch.worker(), delivery.data.len() as u64);
-            let is_free = batch.claim.step == wire::Step::Free;
-            let has_room = is_free || !self.claims.is_full(worker);
-            // An outcome waits for a free, so it counts as an append, which no quota stops.
-            let key = if is_free && store.worker(&slot).is_some() { slot } else { worker };
-            let is_admitted = has_room && batch.is_genuine() && admits(store, key, bytes);
-            if !(is_admitted && self.write_claims(batch, store)?) {
-                return Ok(Vec::new());
-            }
-        }
-        let answer = self.claims.look(&look, last_restore(self.restore), self.generation());
-        let data = codec::encode(&answer);
-        let check = wire::check(Hash::of(&delivery.data), self.peers.own(), &data);
-        let parts = data.chunks(MAX_ENTRY_PAYLOAD_BYTES);
-        let count = parts.len();
-        let datagram = |(place, part): (usize, &[u8])| {
-            let place = (count > 1).then_some((place as u8, count as u8));
-            let to = vec![(delivery.from, Envelope::ClaimAnswer(number, check, place).encode())];
-            (slot, Datagram { to, data: part.to_vec().into() })
-        };
-        Ok(parts.enumerate().filter(|_| count <= wire::MAX_PARTS).map(datagram).collect())
+        let data = codec::encode(&old_claims::page(store, &query)?);
+        let head = Envelope::OldClaimsPage(number, check(asked, &data)).encode();
+        Ok(Some(Datagram { to: vec![(*from, head)], data: data.into() }))
     }
 
     /// The worker to which a log of claims is charged.
@@ -244,10 +206,9 @@ impl Keeper {
             Exchange::Page { nonce, has_vote, .. } => (nonce, has_vote),
         };
         let Some(peer) = self.peers.awaited(nonce) else { return Ok(None) };
-        let Ok((page, redirects, reliance, generation)) = codec::decode::<Page>(data) else {
+        let Ok((page, redirects, reliance)) = codec::decode::<Page>(data) else {
             return Ok(None);
         };
-        self.standing.generation = self.standing.generation.max(generation);
         for to in redirects.into_iter().take(VALUES_PER_PAGE) {
             if is_new_redirect(store, &to) {
                 if !has_room || store.is_blocked() {
@@ -296,15 +257,9 @@ impl Keeper {
         let is_synced = newest.is_none_or(|log| log.changed_at < store.log.durable());
         if !self.has_merged() && is_synced && self.peers.are_all_read() && !self.peers.is_alone() {
             (self.standing.has_merged, self.standing.restore) = (true, self.restore);
-            if !self.peers.vouch_for_every_majority() {
-                self.begin_generation();
-            }
             // Its peers did not count what they have read of it so far.
             self.changes.run = self.changes.run.wrapping_add(1);
             tracing::info!("the mirror has merged the other nodes' registers, and has a vote");
-            self.save(store)?;
-        }
-        if mem::take(&mut self.has_new_nodes) && self.saved.is_some() {
             self.save(store)?;
         }
         while let Some(old) =
@@ -342,7 +297,7 @@ impl Keeper {
                 self.write(writes, store)?;
             }
         }
-        let mut bare = Registers { generation: Some(self.generation()), ..Registers::default() };
+        let mut bare = Registers::default();
         for &key in &query.successors_of {
             if bare.successions.len() < MAX_SUCCESSIONS {
                 bare.successions.extend(self.chosen(store, key)?);
@@ -393,35 +348,6 @@ impl Keeper {
         Ok(Some((time_ms.min(times[last]), own)))
     }
 
-    /// A node that is forgotten takes its values along, so it counts as one with no vote.
-    fn note_nodes(&mut self) {
-        let Some(nodes) = self.peers.nodes() else { return };
-        let old = self.standing.nodes.replace(nodes.clone()).unwrap_or_default();
-        let others = old.iter().filter(|node| !self.peers.is_voting(node)).count();
-        let in_doubt = others + usize::from(!self.has_merged());
-        if old.iter().any(|node| !nodes.contains(node)) && in_doubt >= quorum::size(old.len() + 1) {
-            self.begin_generation();
-        }
-        self.has_new_nodes |= old != nodes;
-    }
-
-    /// Counted, so that it is the greatest. Drawn, since the count may have gone back.
-    fn begin_generation(&mut self) {
-        let count = (self.standing.generation.unwrap_or(0) >> 32).saturating_add(1);
-        self.standing.generation = Some(count << 32 | self.own_generation() >> 32);
-    }
-
-    fn generation(&self) -> Generation {
-        let merged = self.standing.generation.unwrap_or(0);
-        if self.has_merged() { merged } else { self.own_generation() }
-    }
-
-    /// That of a node with no peers. It changes with the disk, and with each doubt of it.
-    fn own_generation(&self) -> Generation {
-        let hash = Hash::of(&codec::encode(&(self.peers.own(), self.restore)));
-        Generation::from_be_bytes(hash.0.as_chunks().0[0])
-    }
-
     fn counts_a_lost_disk(&self, voters: &[Address]) -> bool {
         voters.iter().any(|voter| self.standing.replaced.contains(voter))
     }
@@ -454,7 +380,7 @@ impl Keeper {
         if store.is_blocked() || !self.save(store)? {
             return Ok(false);
         }
-        let slot = claims::slot(batch.worker());
+        let slot = old_claims::slot(batch.worker());
         let seq = store.worker(&slot).map_or(0, |log| log.last.seq) + 1;
         self.claims.note(&batch, seq);
         values::write(store, (slot, seq), &codec::encode(&Value::Claims(batch)))?;
@@ -482,7 +408,7 @@ impl Keeper {
         let mut cursor =
             if cursor.run == run { cursor } else { Cursor { run, ..Cursor::default() } };
         let (mut page, mut bytes, mut count) = (Page::default(), 0, 0);
-        (page.2, page.3) = (self.reliance.clone(), self.standing.generation);
+        page.2 = self.reliance.clone();
         while count < VALUES_PER_PAGE
             && let Some(((slot, seq), after)) = self.next_value(cursor)
         {

@@ -147,15 +147,6 @@ impl Peers {
         self.iter().filter_map(|peer| Some((&*peer.node, peer.mirror?)))
     }
 
-    pub fn own(&self) -> Address {
-        self.own
-    }
-
-    /// Whether the relay has said who the peers are.
-    pub fn is_listed(&self) -> bool {
-        self.peers.is_some()
-    }
-
     pub fn is_alone(&self) -> bool {
         self.peers.as_ref().is_some_and(Vec::is_empty)
     }
@@ -173,20 +164,6 @@ impl Peers {
     /// Whether so many peers make a majority with this mirror.
     pub fn is_majority(&self, others: usize) -> bool {
         self.peers.as_ref().is_some_and(|peers| others + 1 >= quorum::size(peers.len() + 1))
-    }
-
-    /// Whether every majority includes a peer that has a vote, and so has forgotten nothing.
-    pub fn vouch_for_every_majority(&self) -> bool {
-        !self.is_majority(self.iter().filter(|peer| !peer.has_vote).count())
-    }
-
-    /// `None` unless the relay lists this mirror itself.
-    pub fn nodes(&self) -> Option<Vec<String>> {
-        self.list_at.map(|_| self.iter().map(|peer| peer.node.clone()).collect())
-    }
-
-    pub fn is_voting(&self, node: &str) -> bool {
-        self.iter().any(|peer| peer.node == node && peer.is_voting())
     }
 
     /// Whether each answers, and has a vote.

@@ -2,7 +2,7 @@
 
 use crate::Error;
 use minicbor::{Decode, Encode};
-use sealrun_protocol::{Address, claims::Generation, codec};
+use sealrun_protocol::{Address, codec};
 use sealrun_storage::{
     Disk,
     checksum::{self, crc32_be},
@@ -28,12 +28,7 @@ pub struct Standing {
     /// Mirrors whose successors have read this one, oldest first.
     #[n(3)]
     pub replaced: Vec<Address>,
-    /// The greatest that it has drawn, or read from a peer.
-    #[n(4)]
-    pub generation: Option<Generation>,
-    /// The other nodes, as last listed.
-    #[n(5)]
-    pub nodes: Option<Vec<String>>,
+    // Release 0.4.0 stored other fields as numbers 4 and 5.
 }
 
 impl Standing {

@@ -1,6 +1,5 @@
 //! A fleet's roster and successions, between real replicas and real mirrors.
 
-mod claims;
 mod disks;
 mod net;
 

@@ -4,7 +4,7 @@ use super::{
     Action, Admin, Fact, FactId, Grant, Kind, Membership, Order, Party, Roster, Ticket,
     sealed::{MAX_ADMINS, reader_key},
 };
-use crate::{Address, Identity, KeyName, Rng, Secret, claims::Generation, codec};
+use crate::{Address, Identity, KeyName, Rng, Secret, codec};
 use std::sync::Arc;
 
 /// How long an order, or the news of its own removal, waits for a worker that is off.
@@ -32,7 +32,6 @@ pub struct Edit {
     /// The signer's key before any change of it.
     pub(super) author: Address,
     pub(super) time_ms: u64,
-    pub(super) generation: Option<Generation>,
     pub(super) rng: Rng,
 }
 
@@ -110,7 +109,9 @@ impl Edit {
         if self.named(Kind::Worker, name).any(|(_, worker)| worker.address().is_some()) {
             return Err(EditError::WorkerExists(name.into()));
         }
-        self.admit(Kind::Worker, name, ttl_ms, None)
+        let ticket = self.admit(Kind::Worker, name, ttl_ms, None)?;
+        self.appoint_if_first(ticket.membership.party);
+        Ok(ticket)
     }
 
     /// Ends the name's present identity or unused invitation. With no groups, a new person may run
@@ -292,7 +293,7 @@ impl Edit {
             replaces,
             issuer,
             revocations: None,
-            generation: self.generation.filter(|_| kind == Kind::Worker),
+            is_new: None,
         };
         let party = self.add(Fact::Party(party))?;
         let admins = self
@@ -390,7 +391,7 @@ impl Edit {
         }
     }
 
-    fn named(&self, kind: Kind, name: &str) -> impl Iterator<Item = (FactId, &Party)> {
+    pub(super) fn named(&self, kind: Kind, name: &str) -> impl Iterator<Item = (FactId, &Party)> {
         self.roster.parties(kind).filter(move |(_, party)| party.name == name)
     }
 
@@ -420,7 +421,7 @@ impl Edit {
         if bytes > limit { Err(EditError::Full) } else { Ok(id) }
     }
 
-    fn insert(&mut self, fact: Fact) -> FactId {
+    pub(super) fn insert(&mut self, fact: Fact) -> FactId {
         let id = self.rng.u64();
         self.roster.insert(id, fact);
         id

@@ -3,6 +3,7 @@
 //! An administrator changes it with an [`Edit`], and leaves it sealed on the relay's mirrors. Everybody
 //! in it keeps a [`Replica`], which reads it from there. A [`Ticket`] lets one new person or worker in.
 
+mod appointment;
 mod edit;
 mod registers;
 mod replica;
@@ -10,6 +11,7 @@ mod roster;
 mod sealed;
 mod ticket;
 
+pub use appointment::{Appointment, Origin};
 pub use edit::{Edit, EditError, Terms};
 pub use registers::{
     Cursor, Exchange, MAX_COPIES, MAX_ROSTER_BYTES, MAX_SUCCESSIONS, Put, Query, Registers,

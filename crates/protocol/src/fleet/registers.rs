@@ -5,7 +5,7 @@
 //! compare and swap. Any other holds that key's succession, and is written once.
 
 use super::SealedRoster;
-use crate::{Address, Hash, Identity, KeyProof, Label, Signature, claims::Generation};
+use crate::{Address, Hash, Identity, KeyProof, Label, Signature};
 use minicbor::{Decode, Encode};
 
 /// Of a sealed roster.
@@ -58,8 +58,6 @@ pub struct Registers {
     /// If the query put a succession: the successor of that key which the mirror votes for.
     #[n(4)]
     pub vote: Option<Address>,
-    #[n(5)]
-    pub generation: Option<Generation>,
 }
 
 /// How one mirror reads another's registers.
@@ -116,13 +114,18 @@ pub enum Value {
     #[n(2)]
     Chosen(#[n(0)] u64, #[n(1)] Succession, #[n(2)] Option<u64>),
     #[n(3)]
-    Claims(#[n(0)] crate::claims::Batch),
+    Claims(#[n(0)] crate::old_claims::Batch),
 }
 
 /// One key hands its place in a fleet to another. Both sign, or anyone could name a colleague's
 /// address, and have that revoked along with their own.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Succession(#[n(0)] [(KeyProof, Signature); 2]);
+pub struct Succession(
+    #[n(0)] [(KeyProof, Signature); 2],
+    /// A worker's word that it has never run.
+    #[n(1)]
+    Option<Signature>,
+);
 
 impl Value {
     /// The address of its register.
@@ -138,7 +141,16 @@ impl Value {
 impl Succession {
     pub fn new(from: &Identity, to: &Identity) -> Self {
         let signed = [from.address().0, to.address().0].concat();
-        Self([from, to].map(|key| (key.proof(), key.sign(Label::Succession, &signed))))
+        Self([from, to].map(|key| (key.proof(), key.sign(Label::Succession, &signed))), None)
+    }
+
+    /// For a worker that has never run, and whose keys the coordinator therefore need not await.
+    pub fn to_new_worker(from: &Identity, to: &Identity) -> Self {
+        Self(Self::new(from, to).0, Some(to.sign(Label::NewWorker, &from.address().0)))
+    }
+
+    pub fn is_to_new_worker(&self) -> bool {
+        self.1.is_some_and(|by| self.0[1].0.verify(Label::NewWorker, &self.from().0, &by).is_ok())
     }
 
     pub fn from(&self) -> Address {

@@ -6,9 +6,7 @@ use super::{
     ticket::admins_only,
 };
 use crate::{
-    Address, Envelope, Hash, Identity, Now, Rng, Secret, backoff,
-    claims::Generation,
-    codec, quorum,
+    Address, Envelope, Hash, Identity, Now, Rng, Secret, backoff, codec, quorum,
     route::{Datagram, LinkCommand, LinkEvent, MirrorInfo, Route},
 };
 use std::{
@@ -44,8 +42,6 @@ pub struct Replica {
     forebears: Vec<Hash>,
     /// The roster that was read last had every fact and succession that is known.
     is_complete: bool,
-    /// As of the last round.
-    generation: Option<Generation>,
     /// Each mirror's address if that is known, and whether it is up.
     mirrors: Vec<(Option<Address>, bool)>,
     write: Option<Write>,
@@ -101,7 +97,6 @@ impl Replica {
             known: Vec::new(),
             forebears: Vec::new(),
             is_complete: false,
-            generation: None,
             mirrors: Vec::new(),
             write: None,
             is_published: false,
@@ -136,10 +131,6 @@ impl Replica {
 
     pub fn roster(&self) -> &Roster {
         &self.roster
-    }
-
-    pub fn generation(&self) -> Option<Generation> {
-        self.generation
     }
 
     /// The seed of the fleet's own key, under which the relay accounts for the roster.
@@ -182,7 +173,6 @@ impl Replica {
             author: signer.address(),
             signer,
             time_ms: now.wall_ms,
-            generation: self.generation,
             rng: self.rng.fork(),
         })
     }
@@ -337,7 +327,6 @@ impl Replica {
     fn finish(&mut self, round: Round, now: Now) {
         let Round { query: Some(query), answers, rosters, collisions, .. } = round else { return };
         self.copies = answers.iter().map(|answer| answer.digest).collect();
-        self.generation = answers.iter().filter_map(|answer| answer.generation).max();
         self.others = answers.iter().flat_map(|answer| answer.others.clone()).collect();
         let own = if let Some(Put::Roster(sealed)) = &query.put { Some(sealed) } else { None };
         self.merge_copies(rosters.values().flat_map(BTreeMap::values).collect(), own);
@@ -458,6 +447,8 @@ impl Replica {
                 let in_time = voters.values().filter(|(time_ms, _)| *time_ms < deadline_ms);
                 if in_time.count() >= quorum && voters.values().any(|(_, it)| it.is_genuine()) {
                     party.keys.push(to);
+                    party.is_new =
+                        voters.values().any(|it| it.1.is_to_new_worker()).then_some(true);
                     taken.insert(to);
                     self.is_complete = false;
                 }

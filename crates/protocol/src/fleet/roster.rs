@@ -1,7 +1,7 @@
 //! What a fleet's administrators have decided. Rosters merge in any order, and never go back.
 
-use super::Admin;
-use crate::{Address, Hash, JobId, KeyName, claims::Generation, codec};
+use super::{Admin, Appointment};
+use crate::{Address, Hash, JobId, KeyName, codec, coordinator::Round};
 use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -51,6 +51,11 @@ pub enum Fact {
     /// This worker's claims to these keys do not count, and it starts no job with one.
     #[n(8)]
     Freed(#[n(0)] Address, #[n(1)] Vec<KeyName>),
+    #[n(9)]
+    Coordinator(#[n(0)] Appointment),
+    /// In this round, the coordinator does not wait for this worker's keys.
+    #[n(10)]
+    Waived(#[n(0)] Round, #[n(1)] FactId),
 }
 
 /// A person or a worker.
@@ -77,9 +82,10 @@ pub struct Party {
     /// How often it has been revoked. Each time ends the local grants that were made since.
     #[n(7)]
     pub revocations: Option<u32>,
-    /// In which a worker's ticket was made. In any other, the mirrors may have lost its use.
-    #[n(8)]
-    pub generation: Option<Generation>,
+    /// A worker that had never run when it joined, and so had spent no key. Never `Some(false)`.
+    // Release 0.4.0 stored another field as number 8.
+    #[n(9)]
+    pub is_new: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -216,6 +222,17 @@ impl Roster {
         let frees =
             |it: &Fact| matches!(it, Fact::Freed(of, all) if *of == worker && all.contains(&name));
         self.0.values().any(frees)
+    }
+
+    /// How often something has been taken from somebody. It only grows, so a roster with a lower count
+    /// than another lacks such a change.
+    pub fn restrictions(&self) -> u64 {
+        let count = |fact: &Fact| match fact {
+            Fact::Removed | Fact::Freed(..) => 1,
+            Fact::Party(party) if !party.is_live() => 1 + u64::from(party.revocations.unwrap_or(0)),
+            _ => 0,
+        };
+        self.0.values().map(count).sum()
     }
 
     /// The ID of the founder's first entry, and what stands for its ticket. The only others without
@@ -425,7 +442,9 @@ impl Fact {
                 own.revocations = own.revocations.max(other.revocations);
                 // Where they disagree, the administrator's word beats that of the mirrors.
                 if !own.keys.starts_with(&other.keys) {
-                    own.keys = other.keys;
+                    (own.keys, own.is_new) = (other.keys, other.is_new);
+                } else if own.keys == other.keys {
+                    own.is_new = own.is_new.max(other.is_new);
                 }
             }
             _ => {}
@@ -457,7 +476,7 @@ impl Party {
             replaces,
             issuer,
             revocations,
-            generation: None,
+            is_new: None,
         }
     }
 

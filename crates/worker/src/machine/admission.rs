@@ -175,12 +175,15 @@ impl<D: Disk> Worker<D> {
         let blob = request.inputs.as_ref().and_then(Payload::blob).cloned();
 
         let decision = self.decide(caller, job, &request, grant.as_ref(), spent.as_ref(), cancel);
+        let mut is_misspelt = false;
         let mut decision = match decision {
             Decision::Accept { .. } if inputs == Inputs::Bad => {
                 let why = "the uploaded inputs do not match the hashes in the request";
                 Decision::Settle(Verdict::Refused(Reason::BadParameters, why.into()))
             }
             Decision::Accept { .. } if !cancel && let Some(why) = self.key_doubt(&request)? => {
+                // The refusal advises another spelling, so the fleet is first asked about this one.
+                is_misspelt = true;
                 Decision::Settle(Verdict::Refused(Reason::BadKey, clip(why)))
             }
             decision => decision,
@@ -199,16 +202,17 @@ impl<D: Disk> Worker<D> {
             false => decision,
         };
         let is_ready = blob.is_none() || cancel || inputs == Inputs::Stored;
+        let would_accept = matches!(decision, Decision::Accept { .. }) && is_ready;
         let consumed = grant.as_ref().zip(request.key.as_ref()).filter(|(grant, _)| {
-            matches!(decision, Decision::Accept { .. })
-                && is_ready
+            (would_accept || is_misspelt)
                 && self.scope_for(grant, request.task()) == KeyScope::Worker
         });
-        let decision = match consumed.map_or(Ruling::Open, |(_, key)| self.ruling(key)) {
-            Ruling::Open => decision,
-            Ruling::Lost(name, worker) => Decision::Settle(Verdict::Claimed(name, worker)),
-            Ruling::Unclaimed => return self.claim(caller, request, cancel),
-        };
+        let decision =
+            match consumed.map_or(Ruling::Open, |(_, key)| self.ruling(key, would_accept)) {
+                Ruling::Open => decision,
+                Ruling::Lost(name, worker) => Decision::Settle(Verdict::Claimed(name, worker)),
+                Ruling::Unclaimed => return self.claim(caller, request, cancel),
+            };
         let is_beaten =
             matches!(decision, Decision::Settle(Verdict::Held(_) | Verdict::Claimed(..)));
         let is_unrecorded = matches!(decision, Decision::Declare(Verdict::Unknown(_)))

@@ -196,6 +196,7 @@ impl<D: Disk> Worker<D> {
             }
             ClientMessage::Introduce(keys) => self.introduce(&keys),
             ClientMessage::Fleet(number, marks) => self.report_to_fleet(caller, number, &marks),
+            ClientMessage::Coordinator(call) => self.answer_as_coordinator(caller, &call)?,
             ClientMessage::Watch(job, _)
             | ClientMessage::CancelId(job)
             | ClientMessage::Request(job)

@@ -11,6 +11,7 @@ mod claims;
 
 use super::{Effect, Result, Worker, commits::Step, lookup::Work};
 use crate::blobs::Call;
+use crate::coordinator::Record::Claims;
 use crate::state::{
     Job, Phase, Subject, UNWRITTEN,
     filings::Note,
@@ -199,6 +200,11 @@ impl<D: Disk> Worker<D> {
                 if self.state.keys.home(&spent.key) == Some(KeyHome::Spent(seq)) =>
             {
                 return self.record(record);
+            }
+            Record::Coordinator(fleet, Claims(claims))
+                if let Some(standing) = self.state.books[fleet].still_standing(claims.clone()) =>
+            {
+                return self.record(Record::Coordinator(*fleet, Claims(standing)));
             }
             _ => return Ok(()),
         };

@@ -55,13 +55,13 @@ struct Member {
     replica: Replica,
     is_reading: bool,
     read_at: Duration,
-    /// When the last read that has ended began.
-    fresh_at: Duration,
     next_read_at: Duration,
     /// No read has ended since the link came up or a grant expired, so the roster may lack a
     /// revocation or a renewal.
     is_stale: bool,
     is_offline: bool,
+    /// The nodes that the relay last listed as down.
+    away: Vec<String>,
     /// The journal says which invitations are older than each local revocation.
     is_ordered: bool,
     /// Calls wait for that read until this tick.
@@ -85,7 +85,10 @@ impl<D: Disk> Worker<D> {
         let Some(member) = &mut self.fleet.member else { return };
         member.replica.handle_link(event, self.now);
         member.is_offline |= matches!(event, LinkEvent::Down(_));
-        if *event == LinkEvent::Up {
+        if let LinkEvent::Mirrors(list) = event {
+            member.away =
+                list.iter().filter(|it| !it.up).map(|it| format!("{:?}", it.node)).collect();
+        } else if *event == LinkEvent::Up {
             member.is_offline = false;
             self.await_roster();
         }
@@ -195,7 +198,7 @@ impl<D: Disk> Worker<D> {
             if is_read {
                 // Jobs may have waited for a renewal.
                 self.grants_narrowed |= member.is_stale;
-                (member.is_stale, member.fresh_at) = (false, member.read_at);
+                member.is_stale = false;
             }
             has_caught_up = member.stale_until.take_if(|at| is_read || *at <= now.tick).is_some();
             if is_read || has_caught_up {
@@ -244,24 +247,27 @@ impl<D: Disk> Worker<D> {
             report.confirmed = has_all && is_confirmed && self.fleet.is_applied;
             if member.replica.roster().is_admin(caller.user) {
                 report.status = Some(self.fleet_status());
+                self.claims.iter_mut().for_each(|claims| claims.ask_soon());
             }
         }
         self.sessions.send(caller.session, WorkerMessage::Fleet(number, report));
     }
 
-    pub(super) fn roster_read_at(&self) -> Duration {
-        self.fleet.member.as_ref().map_or(Duration::ZERO, |member| member.fresh_at)
+    /// Says which nodes hold up the roster, if any do.
+    pub(super) fn awaited_nodes(&self) -> Option<String> {
+        let member = self.fleet.member.as_ref().filter(|member| !member.away.is_empty())?;
+        self.is_roster_stale().then(|| {
+            format!(
+                "the relay's nodes {}. A fleet needs most nodes, and all of them after one has been \
+                 rebooted or restored. Bring them back. Only if one is gone for good, have the \
+                 relay's host run `sealrun relay forget URL`",
+                member.away.join(", ")
+            )
+        })
     }
 
     pub(super) fn read_roster_soon(&mut self) {
         self.fleet.member.iter_mut().for_each(Member::read_soon);
-    }
-
-    /// Unless a read is under way.
-    pub(super) fn read_roster_now(&mut self) {
-        if let Some(member) = self.fleet.member.as_mut().filter(|member| !member.is_reading) {
-            member.next_read_at = self.now.tick;
-        }
     }
 
     pub(super) fn is_cancelled_by_fleet(&self, job: JobId) -> bool {
@@ -295,10 +301,10 @@ impl<D: Disk> Worker<D> {
             replica: Replica::new(membership, saved, self.rng.fork()),
             is_reading: false,
             read_at: self.now.tick,
-            fresh_at: Duration::ZERO,
             next_read_at: self.now.tick,
             is_stale: true,
             is_offline: false,
+            away: Vec::new(),
             is_ordered: false,
             stale_until: Some(self.now.tick + CATCH_UP_LIMIT),
             expiry: None,
@@ -342,6 +348,7 @@ impl<D: Disk> Worker<D> {
         self.reserve(bytes.min(MAX_ROSTER_BYTES))?;
         self.fleet.is_applied = false;
         records.into_iter().try_for_each(|record| self.record_for_fleet(record))?;
+        self.follow_roster();
         revoked.iter().flatten().try_for_each(|name| self.note_local_word(name))
     }
 

@@ -16,9 +16,8 @@ use crate::{
     state::{filings::Note, record::Record},
 };
 use sealrun_protocol::{
-    Address, BlobId, Hash, JobId, KeyProof,
-    claims::Family,
-    codec,
+    Address, BlobId, Hash, JobId, KeyProof, codec,
+    coordinator::Family,
     job::{Action, Payload, Request, Statement, Verdict, VerifiedRequest},
     left::{Item, Wish, tray},
     limits::MAX_LIFETIME_MS,

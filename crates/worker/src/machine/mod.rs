@@ -237,7 +237,7 @@ impl<D: Disk> Worker<D> {
     pub fn handle_link(&mut self, event: LinkEvent, now: Now) -> Result {
         self.set_time(now);
         self.handle_fleet_link(&event);
-        self.handle_claims_link(&event);
+        self.claims.iter_mut().for_each(|claims| claims.handle_link(&event, now.tick));
         self.sources.asker.handle_link(&event, now);
         self.effects.extend(crate::blobs::Call::for_hint(&event).map(Effect::Blobs));
         match &event {
@@ -347,7 +347,7 @@ impl<D: Disk> Worker<D> {
             self.stop_gives_up_at(),
             self.deposits_due_at(),
             self.fleet_timeout(),
-            self.claims_timeout(),
+            self.claims.as_ref().and_then(|claims| claims.poll_timeout(self.now.tick)),
             self.sources.poll_timeout(self.now.tick).filter(|_| self.serving),
             self.scheduler.poll_timeout(self.now.tick),
             self.supervision.poll_timeout(),

@@ -39,7 +39,7 @@ impl<D: Disk> Worker<D> {
 
     /// Returns whether a pause had this ID.
     pub(super) fn resume(&mut self, id: &str) -> Result<bool> {
-        Ok(self.end_wait_for_marks(id)? || self.end_where(|pause| pause.id == id)?)
+        self.end_where(|pause| pause.id == id)
     }
 
     /// Returns whether any has ended. Somebody who ends their own pause may not know of a gap.
@@ -57,8 +57,7 @@ impl<D: Disk> Worker<D> {
         tracing::warn!("{which} wait for {}", reason(&pause));
         self.record(Record::Pauses(self.state.pauses.with(pause)))?;
         self.scheduler.recall();
-        // The fleet's claims may be gone too. Finding that later must not bring a second pause.
-        self.forget_upload()?;
+        self.doubt_books()?;
         // In this order, every log has the gap or its pause.
         self.append_batch()?;
         Ok(self.journal.forget_gap()?)
@@ -73,7 +72,7 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn pauses(&self) -> Vec<PauseStatus> {
-        self.state.pauses.iter().map(status).chain(self.wait_for_marks()).collect()
+        self.state.pauses.iter().map(status).collect()
     }
 
     /// Call it before the job leaves its slot, so that no other job gets to the instrument first.
@@ -125,7 +124,6 @@ pub fn reason(pause: &Pause) -> String {
         return format!(
             "the worker's owner, since its journal may have lost spent keys and revocations. Check \
              the grants, and cancel any job whose key has run, here or on a copy of this worker. \
-             In a fleet, start the other workers, so that they claim their keys again. \
              Then run `sealrun worker resume {}`",
             pause.id
         );

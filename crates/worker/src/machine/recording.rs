@@ -132,6 +132,10 @@ impl<D: Disk> Worker<D> {
             Step::Reply(session, message) => self.sessions.send(session, message),
             Step::Erase(job, result) => self.erase(job, result),
             Step::DropLeft(item) => self.journal.drop_left(item),
+            Step::Claims(due) if let Some(claims) = &mut self.claims => {
+                claims.handle_committed(due, self.now.tick)
+            }
+            Step::Claims(_) => {}
             Step::Effect(effect) => self.effects.push_back(effect),
         }
     }

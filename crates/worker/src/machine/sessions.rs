@@ -419,7 +419,7 @@ fn message_bytes(message: &WorkerMessage) -> usize {
         WorkerMessage::Statement(signed) | WorkerMessage::Request(signed) => {
             signed.body.len() + 384
         }
-        WorkerMessage::Loan(..) => codec::encoded_len(message),
+        WorkerMessage::Loan(..) | WorkerMessage::Coordinator(..) => codec::encoded_len(message),
         WorkerMessage::Log(.., bytes) => bytes.len() + 64,
         WorkerMessage::Tasks(_) | WorkerMessage::History(..) => codec::encoded_len(message),
         WorkerMessage::SharedBy(_, name) => 64 + name.as_ref().map_or(0, String::len),

@@ -18,7 +18,7 @@ use sealrun_protocol::{
 };
 use sealrun_runner::{Finished, Tasks};
 use sealrun_storage::Disk;
-use std::{collections::HashSet, time::Duration};
+use std::collections::HashSet;
 
 impl<D: Disk> Worker<D> {
     /// The runner has given back these starts unused.
@@ -81,8 +81,7 @@ impl<D: Disk> Worker<D> {
 
     fn give_slots(&mut self, room: &mut Option<Room>) -> Result {
         while let Some(job) = self.gate().next_for_slot() {
-            let claims = self.gate().of_claims(job);
-            if let Some(obstacle) = claims.or_else(|| self.find_room(job, room).err()) {
+            if let Err(obstacle) = self.find_room(job, room) {
                 self.space.note_shortage(self.scheduler[&job].task(), obstacle);
                 continue;
             }
@@ -115,17 +114,14 @@ impl<D: Disk> Worker<D> {
             let user = self.scheduler[&job].user();
             match self.gate().obstacle(job) {
                 Some(Obstacle::Unpacking) => _ = unpacking.insert(user.to_owned()),
-                Some(obstacle) => self.turn_away(job, obstacle)?,
-                None if unpacking.contains(user) => {}
-                None => {
-                    let is_rechecked = self.is_rechecked(job, self.now.tick)?;
-                    let user = self.scheduler[&job].user();
-                    if !is_rechecked || waiting.contains(user) {
-                        waiting.insert(user.to_owned());
-                        continue;
-                    }
-                    self.start(job)?;
+                None | Some(Obstacle::Spend(_)) if unpacking.contains(user) => {}
+                Some(Obstacle::Spend(_)) => {
+                    waiting.insert(user.to_owned());
+                    self.spend(job)?;
                 }
+                Some(obstacle) => self.turn_away(job, obstacle)?,
+                None if waiting.contains(user) => {}
+                None => self.start(job)?,
             }
             let stage = self.scheduler.get(&job).map(Active::stage);
             has_freed |= !matches!(stage, Some(Stage::Staging | Stage::Starting(_)));
@@ -194,8 +190,8 @@ impl<D: Disk> Worker<D> {
             Some(Obstacle::Commit) => return Ok(true),
             // The review of the queue sees to these.
             Some(Obstacle::Suspended | Obstacle::Revoked | Obstacle::Renewal) => return Ok(true),
+            Some(Obstacle::Spend(_)) => return self.spend(job).map(|()| false),
             Some(_) => return Ok(false),
-            None if !self.is_rechecked(job, Duration::ZERO)? => return Ok(false),
             None => {}
         }
         if let Some(why) = self.veto(job)? {

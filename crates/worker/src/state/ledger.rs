@@ -3,7 +3,7 @@
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Hash, JobId,
-    claims::Family,
+    coordinator::Family,
     job::KeyScope,
     job_key::{Case, digest, fold, form, numberings, spellings},
 };

@@ -15,7 +15,7 @@ use filings::{Filings, Note};
 use ledger::{KeyHome, Ledger, NameId};
 use record::{Claim, Grant, Head, Invite, Owner, Record};
 use sealrun_protocol::{
-    Address, BlobId, GrantId, Hash, JobId, claims::Family, job::KeyScope, source::Permit,
+    Address, BlobId, GrantId, Hash, JobId, coordinator::Family, job::KeyScope, source::Permit,
 };
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -61,6 +61,8 @@ pub struct State {
     pub accepted_in: BTreeSet<(u64, Option<GrantId>)>,
     pub fleet: crate::fleet::Saved,
     pub claims: claims::Saved,
+    /// Of each fleet's coordinator, if this worker has hosted it.
+    pub books: BTreeMap<Address, crate::coordinator::Book>,
     /// The jobs that are past retention, and stay only because nobody has collected them.
     pub overdue: HashSet<JobId>,
     /// The blobs of signed outcomes.
@@ -116,6 +118,7 @@ pub enum Subject {
     Doubt(Family),
     Uploaded,
     Rival(JobId),
+    Coordinator(Address, crate::coordinator::Subject),
     Cancel(JobId),
     Leads,
     Skip,
@@ -209,6 +212,7 @@ impl State {
                     self.homes.remove(&Subject::Doubt(*key));
                 }
             }
+            Record::Coordinator(fleet, it) => self.books.entry(*fleet).or_default().apply(it),
             Record::Claim(job, claim) => self.apply_claim(*job, *claim),
             Record::SpentKey(spent) => {
                 self.keys.insert(spent.key, KeyHome::Spent(seq), spent.scope);
@@ -242,10 +246,12 @@ impl State {
                 self.jobs.get(&job).filter(|known| !known.phase.is_final())?;
                 Some(Record::Claims(claims::Record::Rival(job, *self.claims.rivals.get(&job)?)))
             }
-            Subject::Uploaded => Some(Record::Claims(claims::Record::Uploaded(
-                self.claims.uploaded.clone(),
-                self.claims.basis,
-            ))),
+            Subject::Uploaded => {
+                Some(Record::Claims(claims::Record::Uploaded(self.claims.uploaded.clone())))
+            }
+            Subject::Coordinator(fleet, subject) => {
+                Some(Record::Coordinator(fleet, self.books.get(&fleet)?.current(subject)?))
+            }
             Subject::Permits(job) => Some(Record::Permits(job, self.permits.get(&job)?.clone())),
             Subject::Release(job) => Some(Record::Released(job, *self.releases.get(&job)?)),
             Subject::Cancel(job) => Some(Record::Cancelled(job, self.cancels.get(&job)?.clone())),
@@ -455,6 +461,7 @@ impl Subject {
             Record::Claims(claims::Record::Doubt(key)) => Some(Self::Doubt(*key)),
             Record::Claims(claims::Record::Uploaded(..)) => Some(Self::Uploaded),
             Record::Claims(claims::Record::Rival(job, _)) => Some(Self::Rival(*job)),
+            Record::Coordinator(fleet, it) => Some(Self::Coordinator(*fleet, it.subject()?)),
             Record::Permits(job, _) => Some(Self::Permits(*job)),
             Record::Released(job, _) => Some(Self::Release(*job)),
             Record::Cancelled(job, _) => Some(Self::Cancel(*job)),

@@ -121,6 +121,9 @@ pub enum Record {
     Fleet(#[n(0)] crate::fleet::Record),
     #[n(50)]
     Claims(#[n(0)] super::claims::Record),
+    /// Of the coordinator of this fleet.
+    #[n(51)]
+    Coordinator(#[n(0)] Address, #[n(1)] crate::coordinator::Record),
 }
 
 #[derive(Clone, Copy, Debug, Default, Encode, Decode)]

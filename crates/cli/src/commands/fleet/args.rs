@@ -29,6 +29,21 @@ pub struct Patience {
     pub wait: Option<Duration>,
 }
 
+#[derive(Args)]
+pub struct Coordinator {
+    /// Move it to this worker, which should stay on and needs no tasks
+    pub worker: Option<String>,
+    /// Rebuild it there from every worker's keys, since its last host is gone for good
+    #[arg(long, requires = "worker")]
+    pub recover: bool,
+    /// Stop waiting for this worker's keys, which may then run again. May be repeated
+    #[arg(long, value_name = "WORKER")]
+    pub without: Vec<String>,
+    /// Wait this long for it to give out keys, and exit with 14 if it does not
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    pub wait: Option<Duration>,
+}
+
 #[derive(Subcommand)]
 pub enum Command {
     /// Make a fleet, with this identity as its administrator
@@ -154,7 +169,9 @@ pub enum Command {
         #[command(flatten)]
         patience: Patience,
     },
-    /// Let other workers take keys that a worker which is gone has claimed. They may have run there
+    /// Show, move or recover the coordinator, which gives each reagent's key to one worker
+    Coordinator(Coordinator),
+    /// Let other workers take keys that a worker which is gone has claimed, and say which may have run there
     Free {
         #[arg(required = true)]
         keys: Vec<String>,

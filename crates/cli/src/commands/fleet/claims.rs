@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 
-use anyhow::{Result, bail, ensure};
-use sealrun_protocol::{Address, fleet::Kind};
-use serde_json::json;
+use anyhow::{Context, Result, bail, ensure};
+use sealrun_protocol::coordinator::{Answer, Claim, Holder, MAX_KEYS, Question};
+use sealrun_protocol::{Address, fleet::Kind, job_key::BadKey, limits::MAX_NAME_BYTES};
+use serde_json::{Value, json};
 
 use super::Admin;
 use crate::{output, text};
@@ -13,14 +14,11 @@ use crate::{output, text};
 impl Admin<'_> {
     pub async fn free(&mut self, keys: &[String]) -> Result<ExitCode> {
         self.fleet.repair().await?;
-        let (mut held, mut freed) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for (key, holders) in keys.iter().zip(self.fleet.holders(keys).await?) {
+        let (before, mut held) = (self.holders(keys).await?, BTreeMap::<_, Vec<_>>::new());
+        for (key, holders) in keys.iter().zip(&before) {
+            let holders = Vec::from_iter(holders.iter().filter(|holder| !holder.is_freed));
             ensure!(!holders.is_empty(), "no worker has the key {key:?}, so nothing was freed");
-            for (worker, name) in holders {
-                held.entry(worker).or_default().push(name);
-                let known = self.fleet.roster().name_of(Kind::Worker, worker);
-                freed.push((key, known.map_or_else(|| worker.to_string(), Into::into)));
-            }
+            holders.iter().for_each(|it| held.entry(it.worker).or_default().push(it.name));
         }
         let mut present = self.all_workers();
         present.retain(|(_, address)| held.contains_key(address));
@@ -33,37 +31,77 @@ impl Admin<'_> {
                  the fleet, run `sealrun fleet remove {name}` first"
             );
         }
-        self.edit(|edit| held.into_iter().try_for_each(|(worker, keys)| edit.free(worker, keys)))
+        self.edit(|edit| held.iter().try_for_each(|(&worker, it)| edit.free(worker, it.clone())))
             .await?;
-        for (key, worker) in &freed {
-            output::note(text::line(&format!(
-                "freed {key:?}. It may have run on {worker}, and may yet if that worker is running \
-                 out of reach, so look at the reagent first"
-            )));
+        self.tell_coordinator().await?;
+        // A key may have been spent since the first look.
+        let after = self.holders(keys).await;
+        let after = after.context("the keys are freed, and any of them may have run")?;
+        let is_meant =
+            |it: &&Holder| held.get(&it.worker).is_some_and(|all| all.contains(&it.name));
+        let mut rows = Vec::new();
+        for (key, holders) in keys.iter().zip(&after) {
+            rows.extend(holders.iter().filter(is_meant).map(|it| self.report_freed(key, it)));
         }
         output::note("a home that sent such a key there needs --again to send it elsewhere");
         if self.format == output::Format::Json {
-            let rows = freed.iter().map(|(key, worker)| json!({ "key": key, "worker": worker }));
-            output::json(&json!({ "freed": Vec::from_iter(rows) }))?;
+            output::json(&json!({ "freed": rows }))?;
         }
         Ok(ExitCode::SUCCESS)
     }
 
-    /// The names of those among these workers, or `None` if the mirrors do not say.
-    pub async fn keys_not_uploaded(
-        &mut self,
-        workers: &[(String, Address)],
-    ) -> Option<Vec<String>> {
-        let uploaded = self.fleet.uploaders().await.ok()?;
-        let lacking = workers.iter().filter(|(_, address)| !uploaded.contains(address));
-        let names = Vec::from_iter(lacking.map(|(name, _)| name.clone()));
-        if !names.is_empty() {
+    /// The names of those among these workers, or `None` if the coordinator does not say.
+    pub async fn keys_not_uploaded(&self, workers: &[(String, Address)]) -> Option<Vec<String>> {
+        let Some((name, status)) = self.coordinators_name().zip(self.coordinators_status().await)
+        else {
             output::note(text::line(&format!(
-                "yet to upload their spent keys: {}. Until they have run this release, those keys \
-                 can run again on other workers",
+                "no require_key job starts, since {}",
+                self.silence()
+            )));
+            return None;
+        };
+        let lacking = workers.iter().filter(|(_, address)| !status.uploaded.contains(address));
+        let names = Vec::from_iter(lacking.map(|(name, _)| name.clone()));
+        if let Some(delay) = status.delay {
+            output::note(text::line(&format!("the fleet's coordinator {name} {delay}")));
+        } else if !names.is_empty() {
+            output::note(text::line(&format!(
+                "yet to upload their spent keys: {}. Until they have run, any that the coordinator \
+                 lacks can run again on other workers",
                 names.join(", ")
             )));
         }
         Some(names)
+    }
+
+    async fn holders(&self, keys: &[String]) -> Result<Vec<Vec<Holder>>> {
+        ensure!(keys.iter().all(|key| key.len() <= MAX_NAME_BYTES), BadKey::TooLong);
+        let mut all = Vec::new();
+        for keys in keys.chunks(MAX_KEYS) {
+            match self.ask_coordinator(Question::Holders(keys.into())).await {
+                Some(Answer::Holders(holders)) => all.extend(holders),
+                Some(Answer::NotNow(delay)) => {
+                    bail!("the fleet's coordinator {}", text::line(&delay.to_string()))
+                }
+                _ => bail!(self.silence()),
+            }
+        }
+        Ok(all)
+    }
+
+    fn report_freed(&self, key: &str, holder: &Holder) -> Value {
+        let known = self.fleet.roster().name_of(Kind::Worker, holder.worker);
+        let worker = known.map_or_else(|| holder.worker.to_string(), Into::into);
+        let may_have_run = holder.claim == Claim::Spent || !holder.is_freed;
+        output::note(text::line(&match may_have_run {
+            true => format!(
+                "freed {key:?}. It may have run on {worker}, and may yet if that worker is running \
+                 out of reach, so look at the reagent first"
+            ),
+            false => format!(
+                "freed {key:?}. It has not started on {worker}, and the fleet will not let it"
+            ),
+        }));
+        json!({ "key": key, "worker": worker, "may_have_run": may_have_run })
     }
 }

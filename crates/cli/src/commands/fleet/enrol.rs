@@ -36,14 +36,9 @@ pub async fn enrol(
     let new_ca = ca.filter(|ca| link.ca.as_ref() != Some(ca));
     link.ca = new_ca.clone().or(link.ca);
     let (address, worker) = (worker.address(), Arc::new(worker));
-    let used = sealrun_client::use_ticket(&link, &ticket, worker.clone()).await;
-    let replica =
-        used.with_context(|| format!("{} has not joined; run this again with it", dir.display()))?;
-    if !sealrun_worker::has_run(dir)
-        && let Err(why) = sealrun_client::declare_unused(&link, &replica, worker).await
-    {
-        output::note(format_args!("new workers' reagents wait until it has run, since {why}"));
-    }
+    let used =
+        sealrun_client::use_ticket(&link, &ticket, worker, !sealrun_worker::has_run(dir)).await;
+    used.with_context(|| format!("{} has not joined; run this again with it", dir.display()))?;
     if let Some(ca) = new_ca {
         admin::set(dir, "ca", ca.display().to_string().into())?;
     }

@@ -2,6 +2,7 @@
 
 mod args;
 mod claims;
+mod coordinator;
 #[cfg(target_os = "linux")]
 mod enrol;
 mod status;
@@ -58,6 +59,7 @@ impl Admin<'_> {
             Command::Init { .. } => unreachable!("it needs no fleet"),
             Command::Enrol { name, ttl } => {
                 let ticket = self.edit(|edit| edit.enrol(&name, ms(ttl))).await?;
+                self.note_coordinator(&name);
                 self.print_ticket(ticket, ttl, ("ticket", "worker init --dir DIR --fleet"))
             }
             Command::Invite { person, groups, lasts, replace, ttl } => {
@@ -111,12 +113,14 @@ impl Admin<'_> {
             }
             Command::Remove { worker, patience } => {
                 self.edit(|edit| edit.remove_worker(&worker)).await?;
+                self.note_coordinator(&worker);
                 let named =
                     self.fleet.roster().parties(Kind::Worker).filter(|it| it.1.name == worker);
                 let named = named.filter_map(|(_, it)| Some((it.name.clone(), it.address()?)));
                 self.report(&Vec::from_iter(named), patience, &format!("removed {worker}")).await
             }
             Command::Status { worker, patience } => self.status(worker, patience).await,
+            Command::Coordinator(args) => self.coordinator(args).await,
             Command::Free { keys } => self.free(&keys).await,
             Command::People => self.people().await,
             Command::Pause { worker, task, patience } => {

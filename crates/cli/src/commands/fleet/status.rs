@@ -42,6 +42,7 @@ impl Admin<'_> {
         let all = json!({
             "fleet": self.fleet.name(),
             "roster_version": roster.version(),
+            "coordinator": self.coordinators_name(),
             "workers": rows,
             "unconfirmed": unconfirmed,
             "keys_not_uploaded": keys_not_uploaded,

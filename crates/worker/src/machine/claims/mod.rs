@@ -1,180 +1,162 @@
-//! In a fleet, a reagent's key is accepted only once this worker has won its claim.
+//! Joins the [`Claimant`] and the [`Coordinator`] to the worker's journal, ledger and queue.
 //!
-//! A key is journalled as *in doubt* before its claim changes. Whatever is in doubt, and no attempt
-//! is writing, is settled: the mirrors get what the ledger says. That withdraws an attempt, frees a
-//! job that never started, and cleans up after a crash.
-//!
-//! `requests` holds what waits for a claim, `contest` judges the answers, `upload` brings in the
-//! keys that were spent without one, and `recheck` looks again before a start.
+//! In a fleet, a reagent's job is accepted only once its key is held, and starts only once it is spent.
 
-mod contest;
-mod recheck;
+mod hosting;
+mod parked;
 mod requests;
-mod upload;
 
 pub use requests::Ruling;
 
-use super::{Result, Worker};
-use crate::state::{claims, record::Record};
-use contest::{Attempt, Group, Judge, Next};
-use requests::Waiters;
+use super::{Result, Worker, commits::Step, ending::unstarted, scheduler::Active};
+use crate::{
+    claimant::{Claimant, Draft, Event, Ledger, Wait},
+    coordinator::{Coordinator, View},
+    state::{claims, ledger::KeyHome, record::Record},
+};
 use sealrun_protocol::{
-    Address, JobId, KeyName, backoff,
-    claims::{Batch, Claim, Family, Namer, Rounds, Seen, Step},
+    Address, JobId,
+    coordinator::{self, Answer, Family},
+    fleet::Kind,
+    job::{KeyScope, State},
     route::LinkEvent,
 };
 use sealrun_storage::Disk;
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    mem,
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::BTreeSet, mem, time::Duration};
 
-/// With every numbering of each, their names still fit in one query.
-const KEYS_PER_ROUND: usize = 64;
-/// Past this, keys gather for larger rounds.
-const MAX_ROUNDS: usize = 32;
-const FIRST_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-const GENERATION_INTERVAL: Duration = Duration::from_secs(30);
-const LEFT_OUT: &str = "the worker was removed from its fleet, so it cannot tell whether the key \
-                        was freed for others. Its owner can take `fleet` out of worker.toml";
+const REMOVED: &str = "the worker was removed from its fleet, which therefore gives it no key. Its \
+                       owner can take `fleet` out of worker.toml";
+const FREED: &str = "the fleet's administrator has freed its key for other workers";
 
 pub struct Claims {
     fleet: Address,
-    /// `None` until the worker has seen a roster.
-    namer: Option<Namer>,
-    attempts: BTreeMap<Family, (Attempt, Waiters)>,
-    /// Attempts that need a stamp, oldest first, and those that have one.
-    fresh: VecDeque<Family>,
-    writing: BTreeSet<Family>,
-    /// Doubts that are to be settled, and the stamp under which each of the others is.
-    unsettled: BTreeSet<Family>,
-    settling: BTreeMap<Family, u64>,
-    /// Each waits for its commit, the roster or its time, and then has a round.
-    errands: Vec<(Errand, Duration)>,
-    rounds: Rounds<Errand>,
-    /// Outcomes that send a reagent elsewhere, and so wait until its claim is free.
+    /// `None` until the roster names a coordinator.
+    view: Option<View>,
+    claimant: Claimant,
+    coordinator: Coordinator,
+    parked: parked::Parked,
+    /// Outcomes that send a reagent elsewhere, and so wait until its key is free.
     withheld: BTreeSet<(Family, JobId)>,
     withheld_jobs: BTreeSet<JobId>,
-    parked: requests::Parked,
-    rechecks: BTreeMap<JobId, recheck::Recheck>,
-    upload: upload::Upload,
-    /// The nodes that the relay last listed as down.
-    away: Vec<String>,
-    is_calling_roll: bool,
 }
 
-enum Errand {
-    /// With the number of pauses so far.
-    Contest(Group, u32),
-    Settle(Claim, Vec<Family>),
-    Upload(Claim, Vec<KeyName>),
-    /// Whether the mirrors still have the upload, and these keys.
-    Check(Vec<Family>),
-    /// Whose uploads they have.
-    Marks,
-    Recheck(JobId),
-    /// Whether each of the relay's disks has been filled.
-    Roll,
-    /// Which generation it is. An idle worker may miss a reboot, and the others wait for its mark.
-    Generation,
+/// What waits for a commit.
+pub enum Due {
+    Batch(u64),
+    /// Of this worker's own coordinator.
+    Answer(u64, Box<Answer>),
 }
 
-impl<D: Disk> Worker<D> {
-    pub(super) fn handle_claims_link(&mut self, event: &LinkEvent) {
-        let Some(claims) = &mut self.claims else { return };
-        claims.rounds.handle_link(event, self.now.tick);
-        let mut is_back = *event == LinkEvent::Up;
-        if let LinkEvent::Mirrors(list) = event {
-            let away = list.iter().filter(|it| !it.up).map(|it| format!("{:?}", it.node));
-            let were_away = mem::replace(&mut claims.away, away.collect());
-            is_back = were_away.iter().any(|node| !claims.away.contains(node));
-            let looks = claims.errands.iter_mut().filter(|it| matches!(it.0, Errand::Generation));
-            looks.for_each(|(_, at)| *at = Duration::ZERO);
-        }
-        // A node may have gone back while it was out of reach.
-        if is_back {
-            claims.upload.is_checked = false;
-            claims.rounds.forget_answers();
+impl Claims {
+    pub fn handle_link(&mut self, event: &LinkEvent, now: Duration) {
+        self.claimant.handle_link(event, now);
+        self.coordinator.handle_link(event);
+    }
+
+    pub fn handle_committed(&mut self, due: Due, now: Duration) {
+        match due {
+            Due::Batch(number) => self.claimant.handle_committed(number, now),
+            Due::Answer(number, answer) => self.claimant.handle_answer(number, *answer, now),
         }
     }
 
-    /// Says which nodes hold up the roster or the claims, if any do.
-    pub(super) fn awaited_nodes(&self) -> Option<String> {
-        let claims = self.claims.as_ref().filter(|claims| !claims.away.is_empty())?;
-        (self.is_roster_stale() || claims.rounds.is_stalled()).then(|| {
-            format!(
-                "the relay's nodes {}. A fleet needs most nodes, and all of them after one has been \
-                 rebooted or restored. Bring them back. Only if one is gone for good, have the \
-                 relay's host run `sealrun relay forget URL`",
-                claims.away.join(", ")
-            )
-        })
+    pub fn ask_soon(&mut self) {
+        self.claimant.ask_soon();
+    }
+
+    /// What holds up every key, if that may last.
+    pub fn lasting_wait(&self, now: Duration) -> Option<Wait> {
+        self.view.as_ref().map_or(Some(Wait::Unnamed), |view| self.claimant.wait(view, now))
+    }
+
+    /// For whatever the coordinator has yet to answer.
+    pub fn wait(&self, now: Duration) -> Wait {
+        let Some(view) = &self.view else { return Wait::Unnamed };
+        self.claimant.wait(view, now).unwrap_or_else(|| Wait::Answer(view.host.name.clone()))
+    }
+
+    pub fn poll_timeout(&self, now: Duration) -> Option<Duration> {
+        let own = [self.claimant.poll_timeout(), self.coordinator.poll_timeout()];
+        own.into_iter().flatten().chain(self.parked.poll_timeout()).min().map(|at| at.max(now))
+    }
+
+    fn withhold(&mut self, key: Family, job: JobId) {
+        self.withheld.insert((key, job));
+        self.withheld_jobs.insert(job);
+    }
+}
+
+impl<D: Disk> Worker<D> {
+    /// Follows the settings into and out of a fleet.
+    pub(super) fn join_claims(&mut self) -> Result {
+        let fleet = self.config.fleet.as_ref().map(|membership| membership.fleet);
+        if self.claims.as_ref().map(|claims| claims.fleet) != fleet {
+            let new = fleet.map(|fleet| self.new_claims(fleet));
+            let old = mem::replace(&mut self.claims, new.map(Box::new));
+            old.into_iter().flat_map(|it| it.withheld_jobs).for_each(|it| self.publish_outcome(it));
+            self.follow_roster();
+        }
+        // Keys may now be spent that the last upload did not cover, even if these settings come back.
+        if self.has_uploaded_keys() { Ok(()) } else { self.forget_upload() }
+    }
+
+    /// Call it once a change of the roster is recorded.
+    pub(super) fn follow_roster(&mut self) {
+        let is_left_out = self.is_left_out();
+        let Some(claims) = &mut self.claims else { return };
+        claims.view =
+            self.state.fleet.roster(claims.fleet).and_then(|it| View::of(claims.fleet, it));
+        claims.claimant.follow(claims.view.as_ref());
+        if is_left_out {
+            mem::take(&mut claims.withheld_jobs)
+                .into_iter()
+                .for_each(|it| self.publish_outcome(it));
+        }
+    }
+
+    pub(super) fn forget_upload(&mut self) -> Result {
+        if let Some(claims) = &mut self.claims {
+            claims.claimant.set_upload_due(Some(&self.config.keyed_tasks));
+        }
+        match self.state.claims.uploaded {
+            Some(_) => self.record(Record::Claims(claims::Record::Uploaded(None))),
+            None => Ok(()),
+        }
     }
 
     pub(super) fn advance_claims(&mut self) -> Result {
         self.join_claims()?;
-        self.tell_the_parked();
-        if !self.can_claim() {
+        if self.claims.is_none() {
             return Ok(());
         }
-        self.review_registers()?;
-        self.pause_if_gap()?;
-        while let Some((errand, seen, generation)) = self.claims().rounds.poll_done() {
-            match errand {
-                Errand::Contest(group, pauses) => self.judge(group, pauses, seen)?,
-                Errand::Settle(claim, keys) => self.note_settled(claim, keys)?,
-                Errand::Upload(..) => self.claims().upload.open -= 1,
-                Errand::Check(_) => self.check_upload(&seen)?,
-                Errand::Marks => self.note_marks(&seen),
-                Errand::Recheck(job) => self.note_looked(job, seen),
-                Errand::Generation => {
-                    let at = self.now.tick + GENERATION_INTERVAL;
-                    self.claims().errands.push((Errand::Generation, at));
-                    // A check must first say whether claims are missing, and shows it too.
-                    if self.claims().upload.checks > 0 {
-                        continue;
-                    }
-                }
-                Errand::Roll => {
-                    let claims = self.claims.as_mut().expect("the worker is in a fleet");
-                    claims.is_calling_roll = false;
-                    self.journal.confirm_registers(claims.rounds.restores())?;
-                }
-            }
-            self.note_generation(generation)?;
+        self.advance_coordinator()?;
+        while let Some(event) = self.claims().claimant.poll_event() {
+            self.obey_claimant(event)?;
         }
-        self.begin_check()?;
-        self.advance_rechecks()?;
-        while self.claims().has_room() && !self.claims().fresh.is_empty() {
-            self.intend()?;
+        self.draft_batch()?;
+        self.tell_the_parked();
+        let now = self.now.tick;
+        while let Some(command) = self.claims().claimant.poll_command(now) {
+            self.commands.push_back(command);
         }
-        while self.claims().has_room() && !self.claims().unsettled.is_empty() {
-            self.settle()?;
-        }
-        self.advance_upload()?;
-        self.send_errands();
         Ok(())
     }
 
-    fn review_registers(&mut self) -> Result {
-        let claims = self.claims.as_mut().expect("the worker is in a fleet");
-        if self.journal.review_registers(claims.rounds.restores())?
-            && !mem::replace(&mut claims.is_calling_roll, true)
+    /// Whether the job has yet to get a fresh answer to a spend, or to meet a [`Self::veto`].
+    pub(super) fn awaits_spend(&self, job: JobId) -> bool {
+        self.claims.as_ref().is_some_and(|it| it.claimant.ruling(job, self.now.tick).is_none())
+            && self.consumes(job)
+            && self.state.jobs[&job].key_scope.is_some()
+            && !self.is_left_out()
+    }
+
+    pub(super) fn spend(&mut self, job: JobId) -> Result {
+        if !self.claims().claimant.is_spending(job)
+            && let Some(key) = self.key_of(job)?
         {
-            claims.rounds.call_roll(Errand::Roll, self.now.tick);
+            self.claims().claimant.spend(job, key);
         }
         Ok(())
-    }
-
-    pub(super) fn claims_timeout(&self) -> Option<Duration> {
-        let claims = self.claims.as_ref()?;
-        let pauses = claims.errands.iter().map(|(_, at)| *at).filter(|&at| at > self.now.tick);
-        let has_work = self.can_upload() || claims.has_room() && !claims.unsettled.is_empty();
-        let own =
-            pauses.chain(has_work.then_some(self.now.tick)).chain(claims.rounds.poll_timeout());
-        own.filter(|_| self.can_claim()).chain(claims.parked.tell_at).min()
     }
 
     /// The job is about to end without having started, so its key may go to another worker.
@@ -184,9 +166,12 @@ impl<D: Disk> Worker<D> {
         }
         let Some(key) = self.shared_family(job)? else { return Ok(()) };
         self.doubt(key)?;
+        let is_left_out = self.is_left_out();
         if let Some(claims) = &mut self.claims {
-            claims.unsettled.insert(key);
-            claims.withhold(key, job);
+            claims.claimant.settle(key);
+            if !is_left_out {
+                claims.withhold(key, job);
+            }
         }
         Ok(())
     }
@@ -202,66 +187,140 @@ impl<D: Disk> Worker<D> {
         Ok(self.roster_veto(job)?.map(Into::into).or(taken))
     }
 
+    /// Whether the job's key names something that is consumed.
+    pub(super) fn consumes(&self, job: JobId) -> bool {
+        self.state.jobs[&job].key_scope == Some(KeyScope::Worker)
+            || self.scheduler.get(&job).is_some_and(|it| self.requires_key(it.task()))
+    }
+
+    /// By the coordinator's roster, or by this worker's.
     fn roster_veto(&mut self, job: JobId) -> Result<Option<&'static str>> {
-        let Some(&Claims { fleet, namer: Some(namer), .. }) = self.claims.as_deref() else {
-            return Ok(None);
-        };
-        let key = if self.consumes(job) { self.shared_family(job)? } else { None };
-        let (own, roster) = (self.identity.address(), self.state.fleet.roster(fleet));
-        if key.is_some() && roster.is_some_and(|it| it.is_left_out()) {
-            return Ok(Some(LEFT_OUT));
-        }
-        let is_freed = key.zip(roster).is_some_and(|(key, it)| it.has_freed(own, namer.name(key)));
-        Ok(is_freed.then_some("the fleet's administrator has freed its key for other workers"))
+        let is_claimed = self.claims.is_some() && self.consumes(job);
+        let key = if is_claimed { self.shared_family(job)? } else { None };
+        let Some((key, claims)) = key.zip(self.claims.as_ref()) else { return Ok(None) };
+        let own = self.identity.address();
+        let is_freed = |view: &View| view.freed.contains(&(own, view.namer.name(key)));
+        Ok(match claims.claimant.ruling(job, self.now.tick) {
+            _ if self.is_left_out() => Some(REMOVED),
+            Some(coordinator::Ruling::Removed) => Some(REMOVED),
+            Some(coordinator::Ruling::Freed) => Some(FREED),
+            _ => claims.view.as_ref().is_some_and(is_freed).then_some(FREED),
+        })
+    }
+
+    /// Such a worker can no longer read who the coordinator is.
+    fn is_left_out(&self) -> bool {
+        self.roster().is_some_and(|roster| roster.is_left_out())
     }
 
     fn claims(&mut self) -> &mut Claims {
         self.claims.as_mut().expect("the worker is in a fleet")
     }
 
-    fn can_claim(&self) -> bool {
-        self.claims.as_ref().is_some_and(|it| it.namer.is_some()) && !self.is_roster_stale()
+    fn new_claims(&mut self, fleet: Address) -> Claims {
+        self.state.books.entry(fleet).or_default();
+        let doubts = &self.state.claims.doubts;
+        let mut claims = Claims {
+            fleet,
+            view: None,
+            claimant: Claimant::new(self.identity.clone(), doubts.clone(), self.rng.fork()),
+            coordinator: Coordinator::new(self.identity.clone(), self.rng.fork()),
+            parked: Default::default(),
+            withheld: BTreeSet::new(),
+            withheld_jobs: BTreeSet::new(),
+        };
+        for &key in doubts {
+            self.state.keys.jobs_of(key).for_each(|job| claims.withhold(key, job));
+        }
+        claims
     }
 
-    /// Follows the settings into and out of a fleet.
-    pub(super) fn join_claims(&mut self) -> Result {
-        let fleet = self.config.fleet.as_ref().map(|membership| membership.fleet);
-        if self.claims.as_ref().map(|claims| claims.fleet) != fleet {
-            let new = fleet.map(|fleet| Claims::new(fleet, Rounds::new(self.rng.fork())));
-            let old = mem::replace(&mut self.claims, new.map(Box::new));
-            old.into_iter().flat_map(|it| it.withheld_jobs).for_each(|it| self.publish_outcome(it));
-            if let Some(claims) = &mut self.claims {
-                claims.upload.generation = self.state.claims.basis.map_or(0, |it| it.1);
-                claims.errands.push((Errand::Generation, self.now.tick + GENERATION_INTERVAL));
-                claims.unsettled.clone_from(&self.state.claims.doubts);
-                for &key in &self.state.claims.doubts {
-                    self.state.keys.jobs_of(key).for_each(|job| claims.withhold(key, job));
-                }
+    fn has_uploaded_keys(&self) -> bool {
+        let uploaded = self.state.claims.uploaded.as_ref().map(|(fleet, tasks)| (*fleet, tasks));
+        uploaded == self.config.fleet.as_ref().map(|it| (it.fleet, &self.config.keyed_tasks))
+    }
+
+    fn draft_batch(&mut self) -> Result {
+        let (now, mut claims) = (self.now.tick, self.claims.take());
+        let draft = match claims.as_deref_mut() {
+            Some(Claims { claimant, view: Some(view), .. }) => claimant.poll_draft(view, self, now),
+            _ => Ok(None),
+        };
+        self.claims = claims;
+        let Some(Draft { number, doubts, needs_entry }) = draft? else { return Ok(()) };
+        doubts.into_iter().try_for_each(|key| self.doubt(key))?;
+        if needs_entry {
+            self.reserve(0)?;
+        }
+        self.after_commit(Step::Claims(Due::Batch(number)));
+        Ok(())
+    }
+
+    fn obey_claimant(&mut self, event: Event) -> Result {
+        match event {
+            Event::Call(call) => self.answer_own_call(&call),
+            Event::Settled(key) => self.note_settled(key),
+            Event::Hold(key, ruling) => self.conclude(key, ruling),
+            Event::Spend(job, coordinator::Ruling::Taken(rival)) => self.note_rival(job, rival),
+            Event::Spend(..) => Ok(()),
+            Event::Uploaded(tasks) => self.note_uploaded(tasks),
+            Event::UploadWanted => self.forget_upload(),
+            Event::RosterWanted => {
+                self.read_roster_soon();
+                Ok(())
             }
         }
-        if let Some(claims) = self.claims.as_mut().filter(|claims| claims.namer.is_none()) {
-            let roster = self.state.fleet.roster(claims.fleet);
-            claims.namer = roster.and_then(|roster| Namer::of(claims.fleet, roster));
-        }
-        self.doubt_upload()
     }
 
     fn doubt(&mut self, key: Family) -> Result {
-        self.claims.iter_mut().for_each(|claims| _ = claims.settling.remove(&key));
         match self.state.claims.doubts.contains(&key) {
             true => Ok(()),
             false => self.record(Record::Claims(claims::Record::Doubt(key))),
         }
     }
 
-    fn clear(&mut self, key: Family) -> Result {
+    fn note_settled(&mut self, key: Family) -> Result {
         let claims = self.claims();
+        if claims.claimant.is_unsettled(key) {
+            return Ok(());
+        }
         let jobs = (key, JobId([0; 32]))..=(key, JobId([0xff; 32]));
         for (_, job) in Vec::from_iter(claims.withheld.extract_if(jobs, |_| true)) {
             self.claims().withheld_jobs.remove(&job);
             self.publish_outcome(job);
         }
-        self.record(Record::Claims(claims::Record::Settled(key)))
+        match self.claims().parked.contains(key) {
+            true => Ok(()),
+            false => self.record(Record::Claims(claims::Record::Settled(key))),
+        }
+    }
+
+    fn note_rival(&mut self, job: JobId, rival: Address) -> Result {
+        let Some(is_queued) = self.scheduler.get(&job).map(Active::is_queued) else {
+            return Ok(());
+        };
+        // Any other meets this at its start, which may follow a restart.
+        self.record(Record::Claims(claims::Record::Rival(job, rival)))?;
+        match self.veto(job)?.filter(|_| is_queued) {
+            Some(why) => self.end(job, unstarted(State::Failed, &why)),
+            None => Ok(()),
+        }
+    }
+
+    fn note_uploaded(&mut self, tasks: Vec<String>) -> Result {
+        if tasks != self.config.keyed_tasks {
+            return Ok(());
+        }
+        tracing::info!("the fleet has this worker's spent keys");
+        self.claims().claimant.set_upload_due(None);
+        // The upload has spent their keys, and this tells their users early of any rival.
+        let waiting =
+            self.scheduler.jobs().filter(|(job, it)| it.is_queued() && self.awaits_spend(*job));
+        let waiting =
+            BTreeSet::from_iter(waiting.map(|(job, _)| (self.state.jobs[&job].first_seq, job)));
+        waiting.into_iter().try_for_each(|(_, job)| self.spend(job))?;
+        let scope = (self.claims().fleet, tasks);
+        self.record(Record::Claims(claims::Record::Uploaded(Some(scope))))
     }
 
     fn publish_outcome(&mut self, job: JobId) {
@@ -271,182 +330,41 @@ impl<D: Disk> Worker<D> {
         }
     }
 
-    /// Ends an entry. A claim with its number leaves once all that led to it is committed.
-    fn stamp(&mut self) -> Result<u64> {
-        self.reserve(0)?;
-        self.append_batch()?;
-        Ok(self.journal.last_seq())
-    }
-
-    fn intend(&mut self) -> Result {
-        let claims = self.claims();
-        let mut names = 0;
-        // A key with several numbers has hundreds of lookalikes.
-        let fits = |key: &&Family| {
-            names += claims.attempts.get(*key).map_or(1, |(attempt, _)| attempt.names.len());
-            names <= sealrun_protocol::claims::MAX_NAMES
-        };
-        let count = claims.fresh.iter().take(KEYS_PER_ROUND).take_while(fits).count();
-        let keys = Vec::from_iter(claims.fresh.drain(..count));
-        claims.writing.extend(&keys);
-        keys.iter().for_each(|key| _ = claims.unsettled.remove(key));
-        keys.iter().try_for_each(|&key| self.doubt(key))?;
-        let claim = Some(Claim { stamp: self.stamp()?, step: Step::Intend });
-        self.claims().contest(Group { claim, keys, roster_after: None }, 0, Duration::ZERO);
-        Ok(())
-    }
-
-    fn settle(&mut self) -> Result {
-        let (mut taken, mut free) = (Vec::new(), Vec::new());
-        while taken.len() + free.len() < KEYS_PER_ROUND
-            && let Some(key) = self.claims().unsettled.pop_first()
-        {
-            // An attempt leaves its key to be settled when it stops writing.
-            if !self.claims().writing.contains(&key) {
-                if self.holds(key)? { &mut taken } else { &mut free }.push(key);
-            }
-        }
-        let (stamp, claims) = (self.stamp()?, self.claims());
-        for (step, keys) in [(Step::Take, taken), (Step::Free, free)] {
-            claims.settling.extend(keys.iter().map(|&key| (key, stamp)));
-            let errand = (!keys.is_empty()).then_some(Errand::Settle(Claim { stamp, step }, keys));
-            claims.errands.extend(errand.map(|errand| (errand, Duration::ZERO)));
-        }
-        Ok(())
-    }
-
-    fn note_settled(&mut self, claim: Claim, keys: Vec<Family>) -> Result {
-        for key in keys {
-            if self.claims().settling.get(&key) == Some(&claim.stamp) {
-                self.claims().settling.remove(&key);
-                self.clear(key)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn judge(&mut self, group: Group, pauses: u32, seen: Seen) -> Result {
-        let (own, now) = (self.identity.address(), self.now.tick);
-        let claims = self.claims.as_mut().expect("the worker is in a fleet");
-        let roster = self.state.fleet.roster(claims.fleet).expect("it has a namer");
-        let judge = Judge { own, roster, now };
-        let (mut seen, mut sorted) = (seen.into_iter(), BTreeMap::<_, Vec<_>>::new());
-        for key in &group.keys {
-            let (attempt, _) = claims.attempts.get_mut(key).expect("only its verdict ends it");
-            sorted.entry(judge.next(&group, attempt, &mut seen)).or_default().push(*key);
-        }
-        let later = now + self.rng.jitter(backoff(FIRST_PAUSE, pauses, LONGEST_PAUSE));
-        for (next, keys) in sorted {
-            let claims = self.claims();
-            if !matches!(next, Next::Take | Next::Persist) {
-                let stopped = keys.iter().filter(|key| claims.writing.remove(key));
-                claims.unsettled.extend(stopped.filter(|_| next != Next::Won));
-            }
-            let with = |claim, roster_after, keys| Group { claim, keys, roster_after };
-            match next {
-                Next::Won => keys.into_iter().try_for_each(|key| self.conclude(key, None))?,
-                Next::Lost(to) => {
-                    keys.into_iter().try_for_each(|it| self.conclude(it, Some(to)))?
-                }
-                Next::Begin => claims.fresh.extend(keys),
-                Next::Take => {
-                    let take = group.claim.map(|claim| Claim { step: Step::Take, ..claim });
-                    claims.contest(with(take, None, keys), pauses, now);
-                }
-                Next::Persist => claims.contest(with(group.claim, None, keys), pauses + 1, later),
-                Next::Look => claims.contest(with(None, None, keys), pauses + 1, later),
-                Next::LookAfterRoster => {
-                    claims.contest(with(None, Some(now), keys), pauses + 1, later);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn send_errands(&mut self) {
-        let (now, committed, roster_at) =
-            (self.now.tick, self.journal.committed(), self.roster_read_at());
-        let claims = self.claims.as_mut().expect("the worker is in a fleet");
-        let namer = claims.namer.expect("it can claim");
-        let mut needs_roster = false;
-        let is_ready = |(errand, at): &mut (Errand, Duration)| {
-            let is_stale =
-                matches!(errand, Errand::Contest(it, _) if it.roster_after >= Some(roster_at));
-            needs_roster |= is_stale;
-            *at <= now && !is_stale && errand.claim().is_none_or(|it| it.stamp <= committed)
-        };
-        for (errand, _) in claims.errands.extract_if(.., is_ready) {
-            let named = |keys: &[Family]| Vec::from_iter(keys.iter().map(|&key| namer.name(key)));
-            let (names, look) = match &errand {
-                Errand::Contest(Group { keys, .. }, _) => {
-                    let all = keys.iter().flat_map(|key| &claims.attempts[key].0.names);
-                    (named(keys), all.copied().collect())
-                }
-                Errand::Settle(_, keys) => (named(keys), Vec::new()),
-                Errand::Upload(_, names) => (names.clone(), Vec::new()),
-                Errand::Check(keys) => (Vec::new(), [named(keys), vec![namer.uploaded()]].concat()),
-                Errand::Marks => (Vec::new(), vec![namer.uploaded_in(claims.upload.generation)]),
-                Errand::Recheck(job) => (Vec::new(), claims.rechecks[job].names.clone()),
-                Errand::Roll | Errand::Generation => Default::default(),
-            };
-            let put = errand.claim().map(|claim| Batch::new(claim, names, &self.identity));
-            claims.rounds.begin(errand, put, look, now);
-        }
-        claims.rounds.handle_timeout(now);
-        self.commands.extend(std::iter::from_fn(|| claims.rounds.poll_command()));
-        if needs_roster {
-            self.read_roster_soon();
-        }
+    fn name_in_fleet(&self, worker: Address) -> String {
+        let name = self.roster().and_then(|roster| roster.name_of(Kind::Worker, worker));
+        name.map_or_else(|| worker.to_string(), Into::into)
     }
 }
 
-impl Claims {
-    fn new(fleet: Address, rounds: Rounds<Errand>) -> Self {
-        let (namer, attempts, fresh, writing, unsettled, settling, errands) = Default::default();
-        let (withheld, withheld_jobs, parked, rechecks) = Default::default();
-        Self {
-            fleet,
-            namer,
-            attempts,
-            fresh,
-            writing,
-            unsettled,
-            settling,
-            errands,
-            rounds,
-            withheld,
-            withheld_jobs,
-            parked,
-            rechecks,
-            upload: Default::default(),
-            away: Vec::new(),
-            is_calling_roll: false,
-        }
+impl<D: Disk> Ledger for Worker<D> {
+    type Error = super::Error;
+
+    /// By the entry that says what became of each, so that every entry is read about once.
+    fn keys(&self) -> Vec<Family> {
+        let entry = |home, scope| match home {
+            KeyHome::Spent(seq) => seq,
+            KeyHome::Job(job) if scope == Some(KeyScope::Worker) => self.state.jobs[&job].last_seq,
+            KeyHome::Job(job) => self.state.jobs[&job].first_seq,
+        };
+        let all = self.state.keys.families().map(|(key, home, scope)| (entry(home, scope), key));
+        let mut all = Vec::from_iter(all);
+        all.sort_unstable_by_key(|&it| Reverse(it));
+        all.into_iter().map(|(_, key)| key).collect()
     }
 
-    /// Errands that pause for a rival do not count, or they could keep a withdrawal out.
-    fn has_room(&self) -> bool {
-        let writes =
-            self.errands.iter().filter(|(errand, at)| errand.claim().is_some() && at.is_zero());
-        writes.count() + self.rounds.count() < MAX_ROUNDS
+    fn has(&mut self, key: Family) -> Result<bool> {
+        self.holds(key)
     }
 
-    fn contest(&mut self, group: Group, pauses: u32, at: Duration) {
-        self.errands.push((Errand::Contest(group, pauses), at));
+    fn knows(&self, key: Family) -> bool {
+        !self.state.keys.of_family(key).is_empty()
     }
 
-    fn withhold(&mut self, key: Family, job: JobId) {
-        self.withheld.insert((key, job));
-        self.withheld_jobs.insert(job);
+    fn has_forgotten(&self) -> bool {
+        self.state.forgot_ms.is_some()
     }
-}
 
-impl Errand {
-    fn claim(&self) -> Option<Claim> {
-        match self {
-            Self::Contest(group, _) => group.claim,
-            Self::Settle(claim, _) | Self::Upload(claim, _) => Some(*claim),
-            Self::Check(_) | Self::Marks | Self::Recheck(_) | Self::Roll | Self::Generation => None,
-        }
+    fn is_unfinished(&self, job: JobId) -> bool {
+        self.scheduler.get(&job).is_some()
     }
 }

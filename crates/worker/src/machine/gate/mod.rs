@@ -84,9 +84,10 @@ impl<D: Disk> Gate<'_, D> {
             .or_else(|| self.of_owner())
             .or_else(|| self.of_instrument(scheduler[&job].task()))
             .or_else(|| self.of_clocks(job))
-            .or_else(|| self.of_claims(job))
+            .or_else(|| self.of_coordinator(job))
             .or_else(|| scheduler.would_overtake(job).then_some(Obstacle::EarlierJob))
             .or_else(|| self.of_journal())
+            .or_else(|| self.of_spend(job))
     }
 
     fn before_launch(&self, job: JobId, start: &PendingStart) -> Option<Obstacle> {
@@ -102,6 +103,7 @@ impl<D: Disk> Gate<'_, D> {
             .or_else(|| worker.consumes(job).then(instrument)?)
             // The replies that committed it may be the first to tell of a cancel that was left.
             .or_else(|| self.of_left_cancels(entry))
+            .or_else(|| self.of_spend(job))
     }
 
     /// Whether it is still wanted and allowed.
@@ -125,14 +127,15 @@ impl<D: Disk> Gate<'_, D> {
         }
     }
 
-    pub fn of_claims(&self, job: JobId) -> Option<Obstacle> {
-        let worker = self.worker;
-        if worker.is_recheck_overdue(job) {
-            let what = "most of the relay's mirrors to say that its key is still this worker's";
-            return Some(Obstacle::Claims(what.into()));
-        }
-        let awaits_upload = worker.awaits_upload(worker.scheduler[&job].task());
-        awaits_upload.then(|| Obstacle::Claims(worker.awaited_upload()))
+    fn of_coordinator(&self, job: JobId) -> Option<Obstacle> {
+        let wait = self.worker.claims.as_ref()?.lasting_wait(self.worker.now.tick)?;
+        self.worker.awaits_spend(job).then_some(Obstacle::Coordinator(wait))
+    }
+
+    /// It comes last, so that a key is spent only for a job that nothing else holds up.
+    fn of_spend(&self, job: JobId) -> Option<Obstacle> {
+        let claims = self.worker.claims.as_ref().filter(|_| self.worker.awaits_spend(job))?;
+        Some(Obstacle::Spend(claims.wait(self.worker.now.tick)))
     }
 
     /// The owner has said that nothing is to start.
@@ -211,7 +214,10 @@ impl<D: Disk> Gate<'_, D> {
             .after_gap()
             .filter(|it| may_have_run() || it.covers_every_key() && has_key());
         let changed = self.worker.awaits_force(job).map(Obstacle::TaskChanged);
-        changed.or_else(|| pause.map(Obstacle::paused)).or_else(|| self.of_clocks(job))
+        changed
+            .or_else(|| pause.map(Obstacle::paused))
+            .or_else(|| self.of_clocks(job))
+            .or_else(|| self.of_coordinator(job))
     }
 
     fn of_clocks(&self, job: JobId) -> Option<Obstacle> {

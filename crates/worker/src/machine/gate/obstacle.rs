@@ -1,6 +1,7 @@
 //! Every reason why a job may not take its next step, and the words for each.
 
 use crate::{
+    claimant,
     machine::{
         pauses,
         space::{Shortfall, Storage},
@@ -26,9 +27,12 @@ pub enum Obstacle {
     Clocks,
     #[error("the fleet's roster, from most of the relay's mirrors")]
     Roster,
-    /// The fleet has yet to confirm that its key is this worker's.
+    /// The fleet gives this worker no key at present.
     #[error("{0}")]
-    Claims(String),
+    Coordinator(claimant::Wait),
+    /// The fleet has yet to be asked for this job's key, or to answer.
+    #[error("{0}")]
+    Spend(claimant::Wait),
     /// The mirrors have yet to show that no copy of this worker has spent its key.
     #[error("{0}")]
     Proof(String),

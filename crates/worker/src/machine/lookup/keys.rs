@@ -13,9 +13,8 @@ use crate::{
     },
 };
 use sealrun_protocol::{
-    Address, JobId, SessionId,
-    claims::Family,
-    codec,
+    Address, JobId, SessionId, codec,
+    coordinator::Family,
     job::{KeyScope, Request, Summary, Verdict},
     job_key::{self, Case},
     message::WorkerMessage,
@@ -339,7 +338,7 @@ impl<D: Disk> Worker<D> {
         self.key_of(job)?.map_or(Ok(Vec::new()), |key| self.shared_uses(&key))
     }
 
-    fn key_of(&mut self, job: JobId) -> Result<Option<String>> {
+    pub(in crate::machine) fn key_of(&mut self, job: JobId) -> Result<Option<String>> {
         let request = self.accepted(job, self.state.jobs[&job])?.request;
         Ok(codec::decode::<Request>(&request.body)?.key)
     }

@@ -67,6 +67,7 @@ fn job_of(record: &Record) -> Option<JobId> {
         Record::Attached { .. }
         | Record::Fleet(_)
         | Record::Claims(_)
+        | Record::Coordinator(..)
         | Record::Mailbox(_)
         | Record::Clock(_)
         | Record::Settings(_)

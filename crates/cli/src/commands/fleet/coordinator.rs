@@ -1,0 +1,161 @@
+//! `fleet coordinator`: shows, names, moves and recovers a fleet's coordinator.
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use sealrun_protocol::coordinator::{Answer, Delay, Question, Status};
+use serde_json::json;
+
+use super::{Admin, UNCONFIRMED, args};
+use crate::{output, text};
+
+/// For the workers that are running to hand over or upload their keys.
+const BRIEFLY: Duration = Duration::from_secs(5);
+const PAUSE: Duration = Duration::from_millis(100);
+
+impl Admin<'_> {
+    pub async fn coordinator(&mut self, args: args::Coordinator) -> Result<ExitCode> {
+        let args::Coordinator { worker, recover, without, wait } = args;
+        match &worker {
+            Some(worker) => self.appoint(worker, recover).await?,
+            None => self.fleet.repair().await?,
+        }
+        if !without.is_empty() {
+            self.waive(&without).await?;
+        }
+        let has_changed = worker.is_some() || !without.is_empty();
+        let patience = wait.or(has_changed.then_some(BRIEFLY)).unwrap_or_default();
+        let (began, is_open) = (Instant::now(), |it: &Status| it.delay.is_none());
+        let mut status = self.coordinators_status().await;
+        while !status.as_ref().is_some_and(is_open) && began.elapsed() < patience {
+            tokio::time::sleep(PAUSE).await;
+            status = self.coordinators_status().await;
+        }
+        self.print_coordinator(status.as_ref())?;
+        let is_late = wait.is_some() && !status.as_ref().is_some_and(is_open);
+        Ok(if is_late { UNCONFIRMED.into() } else { ExitCode::SUCCESS })
+    }
+
+    pub fn coordinators_name(&self) -> Option<&str> {
+        self.fleet.roster().coordinator().map(|host| &*host.name)
+    }
+
+    pub async fn coordinators_status(&self) -> Option<Status> {
+        match self.ask_coordinator(Question::Status).await? {
+            Answer::Status(status) => Some(status),
+            _ => None,
+        }
+    }
+
+    /// Gives a host that lacks the newest roster a moment to read it.
+    pub async fn ask_coordinator(&self, question: Question) -> Option<Answer> {
+        let began = Instant::now();
+        loop {
+            let answer = self.client.ask_coordinator(&self.fleet, question.clone()).await?;
+            if !matches!(answer, Answer::NotNow(_)) || began.elapsed() >= BRIEFLY {
+                return Some(answer);
+            }
+            tokio::time::sleep(PAUSE).await;
+        }
+    }
+
+    /// Why a command that needs the coordinator has failed.
+    pub fn silence(&self) -> String {
+        match self.coordinators_name() {
+            Some(name) => format!("the fleet's coordinator {name} does not answer"),
+            None => "the fleet has no coordinator; see `sealrun fleet coordinator --help`".into(),
+        }
+    }
+
+    /// Says which machine must stay on, if this worker is that one or there is none.
+    pub fn note_coordinator(&self, worker: &str) {
+        match self.coordinators_name() {
+            Some(name) if name != worker => {}
+            Some(_) => output::note(text::line(&format!(
+                "{worker} hosts the fleet's coordinator, so keep it running: no require_key job \
+                 starts in the fleet while it is off. `sealrun fleet coordinator WORKER` moves it"
+            ))),
+            None => output::note(
+                "no require_key job starts in the fleet until `sealrun fleet coordinator WORKER` \
+                 has named a worker that stays on",
+            ),
+        }
+    }
+
+    async fn appoint(&mut self, worker: &str, recover: bool) -> Result<()> {
+        let address = self.find(worker).await?;
+        let reports = self.client.confirm_roster(&mut self.fleet, &[address], None).await?;
+        ensure!(
+            reports[0].is_some(),
+            "{worker} does not answer, so nothing was changed. Start it first"
+        );
+        let present = self.fleet.roster().coordinator();
+        if !recover && present.is_some_and(|host| host.address() != Some(address)) {
+            match self.coordinators_status().await.map(|status| status.delay) {
+                None => bail!(
+                    "{}, so nothing was changed. Start it, or rebuild it with `sealrun worker \
+                     recover`. Only if it is gone for good, add --recover",
+                    self.silence()
+                ),
+                Some(Some(delay @ (Delay::Fetching(_) | Delay::Importing))) => {
+                    bail!(
+                        "nothing was changed, since the coordinator {}",
+                        text::line(&delay.to_string())
+                    )
+                }
+                Some(_) => {}
+            }
+        }
+        self.edit(|edit| edit.appoint_coordinator(worker, recover)).await?;
+        // Those that have been removed may have keys too, or may host the last coordinator.
+        let workers = self.fleet.roster().parties(sealrun_protocol::fleet::Kind::Worker);
+        let workers = Vec::from_iter(workers.filter_map(|(_, worker)| worker.address()));
+        self.client.confirm_roster(&mut self.fleet, &workers, None).await?;
+        self.note_coordinator(worker);
+        Ok(())
+    }
+
+    async fn waive(&mut self, workers: &[String]) -> Result<()> {
+        let Some(Status { round, .. }) = self.coordinators_status().await else {
+            bail!("{}, so no worker was given up", self.silence());
+        };
+        self.edit(|edit| workers.iter().try_for_each(|worker| edit.waive(round, worker))).await?;
+        self.tell_coordinator().await?;
+        output::note(text::line(&format!(
+            "going on without {}. A key that was spent there can run again elsewhere if the \
+             coordinator lacks it, until that worker has run",
+            workers.join(", ")
+        )));
+        Ok(())
+    }
+
+    pub async fn tell_coordinator(&mut self) -> Result<()> {
+        let host = self.fleet.roster().coordinator().and_then(|host| host.address());
+        self.client.confirm_roster(&mut self.fleet, host.as_slice(), None).await?;
+        Ok(())
+    }
+
+    fn print_coordinator(&self, status: Option<&Status>) -> Result<()> {
+        let (name, delay) = (self.coordinators_name(), status.and_then(|it| it.delay.as_ref()));
+        let (state, sentence) = match (name, status, delay) {
+            (None, ..) => ("none", self.silence()),
+            (_, None, _) => ("no answer", self.silence()),
+            (Some(name), _, Some(delay)) => {
+                ("waiting", format!("the fleet's coordinator {name} {delay}"))
+            }
+            (Some(name), Some(Status { keys, .. }), None) => {
+                ("open", format!("the fleet's coordinator is {name}, and it has {keys} keys"))
+            }
+        };
+        let awaited = if let Some(Delay::Uploads(names)) = delay { &names[..] } else { &[] };
+        let all = json!({
+            "coordinator": name,
+            "state": state,
+            "awaited": awaited,
+            "waiting_for": delay.map(|_| &sentence),
+            "keys": status.map(|status| status.keys),
+        });
+        self.format.print(&all, || text::line(&sentence).into())
+    }
+}

@@ -1,0 +1,233 @@
+//! What workers and administrators ask a fleet's coordinator, which gives each reagent's key to one
+//! worker. The calls travel in a session with the worker that hosts it, so the relay can only lose,
+//! delay or repeat them.
+
+mod names;
+
+pub use names::{Family, Namer};
+
+use crate::{Address, KeyName, fleet::FactId};
+use minicbor::{Decode, Encode};
+
+/// Of keys as text, in each list of a call.
+pub const MAX_KEYS: usize = 64;
+/// Of hashed keys, in each list of a call or an answer.
+pub const MAX_NAMES: usize = 2048;
+
+/// Names one collection of the workers' keys. It is random, so no upload or waiver counts for another.
+pub type Round = u64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Call {
+    /// Random. The answer repeats it.
+    #[n(0)]
+    pub number: u64,
+    /// The newest in the caller's roster.
+    #[n(1)]
+    pub appointment: FactId,
+    #[n(2)]
+    pub question: Question,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Question {
+    /// From a worker.
+    #[n(0)]
+    Keys(#[n(0)] Batch),
+    /// From the next host: the claims that follow this name.
+    #[n(1)]
+    Fetch(#[n(0)] Option<KeyName>),
+    /// From an administrator.
+    #[n(2)]
+    Status,
+    /// From an administrator: who has these keys.
+    #[n(3)]
+    Holders(#[n(0)] Vec<String>),
+}
+
+/// Its lists take effect in this order. A worker sends it once all that led to it is committed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Batch {
+    /// From the coordinator's last answer. Each is good for one batch, so a late copy changes nothing.
+    #[n(0)]
+    pub turn: u64,
+    /// The [count](crate::fleet::Roster::restrictions) in the worker's roster.
+    #[n(1)]
+    pub restrictions: u64,
+    /// Its owner has had it forget keys, so it may ask again for one that it has spent.
+    #[n(2)]
+    pub has_forgotten: bool,
+    /// No job of the worker's has these keys. Each goes with the most that it gives up, since only a
+    /// job that ended unstarted shows that a spent key was not used.
+    #[n(3)]
+    pub frees: Vec<(Family, Claim)>,
+    #[n(4)]
+    pub upload: Option<Upload>,
+    /// Of jobs that it would accept.
+    #[n(5)]
+    pub holds: Vec<String>,
+    /// Of jobs that it would start.
+    #[n(6)]
+    pub spends: Vec<String>,
+}
+
+/// Some of the keys that a worker's jobs have consumed, or may yet.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Upload {
+    /// In which its first part was sent.
+    #[n(0)]
+    pub round: Round,
+    #[n(1)]
+    pub keys: Vec<Family>,
+    /// In the last part: the workers in the sender's roster, which the relay may have hidden from others.
+    #[n(2)]
+    pub workers: Option<Vec<FactId>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Answer {
+    /// Nothing was done.
+    #[n(0)]
+    NotNow(#[n(0)] Delay),
+    /// Nothing was done, since this is the worker's turn.
+    #[n(1)]
+    Turn(#[n(0)] u64),
+    #[n(2)]
+    Done(#[n(0)] Done),
+    /// The last one has no claims, and has the rest of what the next host needs.
+    #[n(3)]
+    Page(#[n(0)] Vec<Claims>, #[n(1)] Option<Handover>),
+    #[n(4)]
+    Status(#[n(0)] Status),
+    /// For each key.
+    #[n(5)]
+    Holders(#[n(0)] Vec<Vec<Holder>>),
+}
+
+/// A batch's frees and upload are committed, and so are these rulings.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Done {
+    #[n(0)]
+    pub next_turn: u64,
+    #[n(1)]
+    pub round: Round,
+    /// Whether the coordinator has had all of this worker's keys in that round.
+    #[n(2)]
+    pub has_upload: bool,
+    /// Why there are no rulings.
+    #[n(3)]
+    pub delay: Option<Delay>,
+    /// For each hold, and then each spend.
+    #[n(4)]
+    pub rulings: Vec<Ruling>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Ruling {
+    #[n(0)]
+    Granted,
+    /// By this worker.
+    #[n(1)]
+    Taken(#[n(0)] Address),
+    /// An administrator has taken the key from the caller.
+    #[n(2)]
+    Freed,
+    /// The caller has been removed from the fleet.
+    #[n(3)]
+    Removed,
+}
+
+/// Why a coordinator gives no key. Its text follows "the coordinator, which".
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, thiserror::Error)]
+#[cbor(flat)]
+pub enum Delay {
+    #[n(0)]
+    #[error(
+        "has another version of the roster. If that lasts, an administrator should run `sealrun \
+         fleet status`"
+    )]
+    Roster,
+    #[n(1)]
+    #[error("has no room in its journal, or waits for its mirrors")]
+    Journal,
+    /// From the worker with this name.
+    #[n(2)]
+    #[error(
+        "is fetching the keys from {0}. If that worker is gone for good, an administrator should \
+         run `sealrun fleet coordinator WORKER --recover`"
+    )]
+    Fetching(#[n(0)] String),
+    #[n(3)]
+    #[error("is reading earlier releases' claims from the relay's mirrors")]
+    Importing,
+    /// From the workers with these names.
+    #[n(4)]
+    #[error(
+        "lacks the spent keys of {}. Start each of those workers once. An administrator can give \
+         up a worker, or its unused ticket, with `sealrun fleet coordinator --without WORKER`",
+        .0.join(", ")
+    )]
+    Uploads(#[n(0)] Vec<String>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Claim {
+    /// The worker may have accepted a job with the key, and cannot have started it.
+    #[n(0)]
+    Held,
+    #[n(1)]
+    Spent,
+}
+
+/// One worker's claim to several keys.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Claims {
+    #[n(0)]
+    pub worker: Address,
+    #[n(1)]
+    pub claim: Claim,
+    #[n(2)]
+    pub names: Vec<KeyName>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Handover {
+    #[n(0)]
+    pub round: Round,
+    /// Whether every worker's keys are still being collected.
+    #[n(1)]
+    pub is_census: bool,
+    /// The workers that have uploaded their keys in that round.
+    #[n(2)]
+    pub uploaded: Vec<Address>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Status {
+    #[n(0)]
+    pub round: Round,
+    #[n(1)]
+    pub uploaded: Vec<Address>,
+    #[n(2)]
+    pub delay: Option<Delay>,
+    #[n(3)]
+    pub keys: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Holder {
+    #[n(0)]
+    pub worker: Address,
+    /// Of the spelling that it has.
+    #[n(1)]
+    pub name: KeyName,
+    #[n(2)]
+    pub claim: Claim,
+    /// The coordinator knows that an administrator has freed it, so it can no longer be spent.
+    #[n(3)]
+    pub is_freed: bool,
+}

@@ -1,0 +1,359 @@
+//! A worker's side of its fleet's keys: what it has yet to ask the coordinator, and what it was told.
+//!
+//! One batch is under way at a time, and whatever comes meanwhile gathers for the next. A key is
+//! journalled as *in doubt* before it is asked for, and again when its job ends unstarted. A key in
+//! doubt that no job has is freed, which also cleans up after a crash.
+
+mod wait;
+
+pub use wait::Wait;
+
+use crate::coordinator::{Line, View};
+use sealrun_protocol::{
+    Address, Identity, JobId, Rng, backoff,
+    coordinator::{
+        Answer, Batch, Call, Claim, Delay, Done, Family, MAX_KEYS, MAX_NAMES, Question, Round,
+        Ruling, Upload,
+    },
+    fleet::FactId,
+    route::{LinkCommand, LinkEvent},
+};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
+
+/// From the sending of a spend to the launch. A worker that has stood still for longer asks again,
+/// since an administrator may have freed the key.
+const RULING_LIFETIME: Duration = Duration::from_secs(10);
+/// After this, jobs give up their slots and say what they wait for.
+const SILENCE: Duration = Duration::from_secs(5);
+/// An idle worker must learn that the coordinator wants its keys, since the others wait for that.
+const IDLE_INTERVAL: Duration = Duration::from_secs(30);
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3);
+
+pub struct Claimant {
+    identity: Arc<Identity>,
+    /// The appointment that it follows, and its host.
+    coordinator: Option<(FactId, Address)>,
+    /// `None` if this worker is the host.
+    line: Option<Line>,
+    turn: u64,
+    /// The turn was not got by a batch of its own, so this may be a copy that another has replaced.
+    is_turn_unproven: bool,
+    round: Option<Round>,
+    delay: Option<Delay>,
+    delays: u32,
+    ask_at: Duration,
+    flight: Option<Flight>,
+
+    doubts: BTreeSet<Family>,
+    holds: VecDeque<String>,
+    spends: BTreeMap<JobId, String>,
+    /// The `require_key` tasks whose keys are to be uploaded, if any upload is due.
+    upload_for: Option<Vec<String>>,
+    /// The keys that are left, the next one last.
+    upload: Option<(Round, Vec<Family>)>,
+    /// Each with the end of its lifetime.
+    rulings: BTreeMap<JobId, (Ruling, Duration)>,
+    events: VecDeque<Event>,
+    rng: Rng,
+}
+
+struct Flight {
+    number: u64,
+    batch: Batch,
+    /// Of its spends.
+    jobs: Vec<JobId>,
+    /// `None` while it waits for the commit.
+    sent_at: Option<Duration>,
+}
+
+pub enum Event {
+    /// For this worker's own coordinator.
+    Call(Call),
+    /// The coordinator's claim to the key agrees with the ledger.
+    Settled(Family),
+    Hold(Family, Ruling),
+    /// [`Claimant::ruling`] has it too.
+    Spend(JobId, Ruling),
+    /// For these tasks.
+    Uploaded(Vec<String>),
+    UploadWanted,
+    RosterWanted,
+}
+
+/// Journal these keys as in doubt, and call [`Claimant::handle_committed`] after the commit.
+pub struct Draft {
+    pub number: u64,
+    pub doubts: Vec<Family>,
+    /// That must be the commit of a new entry.
+    pub needs_entry: bool,
+}
+
+pub trait Ledger {
+    type Error;
+
+    /// Every key, the oldest last.
+    fn keys(&self) -> Vec<Family>;
+    /// Whether a job has consumed what the key names, or may yet.
+    fn has(&mut self, key: Family) -> Result<bool, Self::Error>;
+    /// Whether any job was accepted with the key.
+    fn knows(&self, key: Family) -> bool;
+    fn has_forgotten(&self) -> bool;
+    fn is_unfinished(&self, job: JobId) -> bool;
+}
+
+impl Claimant {
+    pub fn new(identity: Arc<Identity>, doubts: BTreeSet<Family>, rng: Rng) -> Self {
+        Self {
+            identity,
+            coordinator: None,
+            line: None,
+            turn: 0,
+            is_turn_unproven: false,
+            round: None,
+            delay: None,
+            delays: 0,
+            ask_at: Duration::ZERO,
+            flight: None,
+            doubts,
+            holds: VecDeque::new(),
+            spends: BTreeMap::new(),
+            upload_for: None,
+            upload: None,
+            rulings: BTreeMap::new(),
+            events: VecDeque::new(),
+            rng,
+        }
+    }
+
+    /// Nothing that an earlier coordinator said, or has yet to say, starts a job after this.
+    pub fn follow(&mut self, view: Option<&View>) {
+        let next = view.and_then(|view| Some((view.appointment, view.host.address()?)));
+        self.ask_soon();
+        if mem::replace(&mut self.coordinator, next) == next {
+            return;
+        }
+        if let Some(flight) = self.flight.take() {
+            self.put_back(flight);
+        }
+        self.rulings.clear();
+        (self.round, self.upload, self.delay) = (None, None, None);
+        let remote = next.filter(|(_, host)| *host != self.identity.address());
+        self.line = remote.map(|(_, host)| Line::new(self.identity.clone(), host, self.rng.fork()));
+    }
+
+    /// While an upload is due, nothing is held or spent.
+    pub fn set_upload_due(&mut self, tasks: Option<&Vec<String>>) {
+        if self.upload_for.as_ref() != tasks {
+            (self.upload_for, self.upload) = (tasks.cloned(), None);
+            self.ask_soon();
+        }
+    }
+
+    pub fn ask_soon(&mut self) {
+        (self.ask_at, self.delays) = (Duration::ZERO, 0);
+    }
+
+    /// It ends in one [`Event::Hold`].
+    pub fn hold(&mut self, key: String) {
+        self.holds.push_back(key);
+    }
+
+    pub fn spend(&mut self, job: JobId, key: String) {
+        self.spends.insert(job, key);
+    }
+
+    /// Frees a key that is in doubt, unless the ledger has it.
+    pub fn settle(&mut self, key: Family) {
+        self.doubts.insert(key);
+    }
+
+    pub fn is_unsettled(&self, key: Family) -> bool {
+        self.doubts.contains(&key)
+    }
+
+    pub fn is_spending(&self, job: JobId) -> bool {
+        self.flight.as_ref().is_some_and(|flight| flight.jobs.contains(&job))
+            || self.spends.contains_key(&job)
+    }
+
+    /// The answer to the job's spend, if that is fresh.
+    pub fn ruling(&self, job: JobId, now: Duration) -> Option<Ruling> {
+        self.rulings.get(&job).filter(|(_, until)| now < *until).map(|(ruling, _)| *ruling)
+    }
+
+    /// What holds up every key, if that may last.
+    pub fn wait(&self, view: &View, now: Duration) -> Option<Wait> {
+        let name = || view.host.name.clone();
+        let sent_at = self.flight.as_ref().and_then(|flight| flight.sent_at);
+        if self.coordinator.is_none() {
+            Some(Wait::NotJoined(name()))
+        } else if sent_at.is_some_and(|at| at + SILENCE <= now) {
+            Some(Wait::Silent(name()))
+        } else if let Some(delay) = &self.delay {
+            Some(Wait::Delayed(name(), delay.clone()))
+        } else {
+            self.upload_for.as_ref().map(|_| Wait::Upload(name()))
+        }
+    }
+
+    pub fn handle_link(&mut self, event: &LinkEvent, now: Duration) {
+        // Whatever befell the relay may have left a gap in the coordinator's journal.
+        if *event == LinkEvent::Up {
+            self.ask_soon();
+        }
+        if let Some((number, answer)) = self.line.as_mut().and_then(|it| it.handle_link(event)) {
+            self.handle_answer(number, answer, now);
+        }
+    }
+
+    pub fn handle_committed(&mut self, number: u64, now: Duration) {
+        let flight = self.flight.as_mut().filter(|flight| flight.number == number);
+        let Some((flight, (appointment, _))) = flight.zip(self.coordinator) else { return };
+        flight.sent_at = Some(now);
+        let call = Call { number, appointment, question: Question::Keys(flight.batch.clone()) };
+        match &mut self.line {
+            Some(line) => line.call(call),
+            None => self.events.push_back(Event::Call(call)),
+        }
+    }
+
+    pub fn handle_answer(&mut self, number: u64, answer: Answer, now: Duration) {
+        let Some(flight) = self.flight.take_if(|flight| flight.number == number) else { return };
+        self.delay = match answer {
+            Answer::Done(done) => self.handle_done(flight, done, now),
+            Answer::NotNow(delay) => {
+                self.put_back(flight);
+                Some(delay)
+            }
+            Answer::Turn(turn) => {
+                self.put_back(flight);
+                (self.turn, self.is_turn_unproven, self.ask_at) = (turn, true, now);
+                return;
+            }
+            Answer::Page(..) | Answer::Status(_) | Answer::Holders(_) => {
+                return self.put_back(flight);
+            }
+        };
+        self.events.extend((self.delay == Some(Delay::Roster)).then_some(Event::RosterWanted));
+        (self.ask_at, self.delays) = match self.delay {
+            Some(_) => (now + backoff(FIRST_PAUSE, self.delays, LONGEST_PAUSE), self.delays + 1),
+            None => (now + IDLE_INTERVAL, 0),
+        };
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Makes the next batch, if one is due. Every event must have been acted on.
+    pub fn poll_draft<L: Ledger>(
+        &mut self,
+        view: &View,
+        ledger: &mut L,
+        now: Duration,
+    ) -> Result<Option<Draft>, L::Error> {
+        if self.due_at().is_none_or(|at| at > now) {
+            return Ok(None);
+        }
+        let (restrictions, has_forgotten) = (view.restrictions, ledger.has_forgotten());
+        let mut batch = Batch { turn: self.turn, restrictions, has_forgotten, ..Batch::default() };
+        for key in self.doubts.extract_if(.., |_| true).take(MAX_NAMES) {
+            match ledger.has(key)? {
+                true => self.events.push_back(Event::Settled(key)),
+                false if has_forgotten || ledger.knows(key) => {
+                    batch.frees.push((key, Claim::Spent))
+                }
+                false => batch.frees.push((key, Claim::Held)),
+            }
+        }
+        let mut jobs = Vec::new();
+        if self.upload_for.is_some() {
+            batch.upload = self.next_upload(view, ledger)?;
+        } else if self.doubts.is_empty() {
+            batch.holds = self.holds.drain(..self.holds.len().min(MAX_KEYS)).collect();
+            // The key of a job that has ended may have been freed, and must stay so.
+            let spends =
+                self.spends.extract_if(.., |_, _| true).filter(|it| ledger.is_unfinished(it.0));
+            (jobs, batch.spends) = spends.take(MAX_KEYS).unzip();
+        }
+        let (number, doubts) =
+            (self.rng.u64(), batch.holds.iter().map(|it| Family::of(it)).collect());
+        self.flight = Some(Flight { number, batch, jobs, sent_at: None });
+        Ok(Some(Draft { number, doubts, needs_entry: mem::take(&mut self.is_turn_unproven) }))
+    }
+
+    pub fn poll_command(&mut self, now: Duration) -> Option<LinkCommand> {
+        self.line.as_mut()?.poll_command(now)
+    }
+
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        let line = self.line.as_ref().and_then(Line::poll_timeout);
+        (!self.events.is_empty()).then_some(Duration::ZERO).or(self.due_at()).or(line)
+    }
+
+    fn due_at(&self) -> Option<Duration> {
+        let is_idle = self.doubts.is_empty()
+            && self.holds.is_empty()
+            && self.spends.is_empty()
+            && self.upload_for.is_none();
+        let at = if is_idle || self.delay.is_some() { self.ask_at } else { Duration::ZERO };
+        (self.coordinator.is_some() && self.flight.is_none()).then_some(at)
+    }
+
+    fn next_upload<L: Ledger>(
+        &mut self,
+        view: &View,
+        ledger: &mut L,
+    ) -> Result<Option<Upload>, L::Error> {
+        let Some(round) = self.round else { return Ok(None) };
+        self.upload.take_if(|(begun_in, _)| *begun_in != round);
+        let (_, left) = self.upload.get_or_insert_with(|| (round, ledger.keys()));
+        let mut keys = Vec::new();
+        for &key in left.iter().rev().take(MAX_NAMES) {
+            keys.extend(ledger.has(key)?.then_some(key));
+        }
+        let workers = (left.len() <= MAX_NAMES).then(|| view.workers.keys().copied().collect());
+        Ok(Some(Upload { round, keys, workers }))
+    }
+
+    /// Returns why the next batch should wait.
+    fn handle_done(&mut self, mut flight: Flight, done: Done, now: Duration) -> Option<Delay> {
+        (self.turn, self.round) = (done.next_turn, Some(done.round));
+        self.events.extend(flight.batch.frees.drain(..).map(|(key, _)| Event::Settled(key)));
+        if let Some((part, (round, left))) = flight.batch.upload.as_ref().zip(self.upload.as_mut())
+        {
+            left.truncate(left.len().saturating_sub(MAX_NAMES));
+            let is_whole = part.workers.is_some() && *round == done.round;
+            self.events.extend(self.upload_for.clone().filter(|_| is_whole).map(Event::Uploaded));
+            return None;
+        }
+        self.events.extend((!done.has_upload).then_some(Event::UploadWanted));
+        if done.rulings.len() != flight.batch.holds.len() + flight.jobs.len() {
+            self.put_back(flight);
+            return done.delay;
+        }
+        let until = flight.sent_at.unwrap_or_default() + RULING_LIFETIME;
+        let (of_holds, of_spends) = done.rulings.split_at(flight.batch.holds.len());
+        for (key, &ruling) in flight.batch.holds.iter().zip(of_holds) {
+            self.events.push_back(Event::Hold(Family::of(key), ruling));
+        }
+        self.rulings.retain(|_, (_, until)| now < *until);
+        for (job, &ruling) in flight.jobs.into_iter().zip(of_spends) {
+            self.rulings.insert(job, (ruling, until));
+            self.events.push_back(Event::Spend(job, ruling));
+        }
+        done.delay
+    }
+
+    fn put_back(&mut self, Flight { batch, jobs, .. }: Flight) {
+        self.doubts.extend(batch.frees.into_iter().map(|(key, _)| key));
+        batch.holds.into_iter().rev().for_each(|key| self.holds.push_front(key));
+        self.spends.extend(jobs.into_iter().zip(batch.spends));
+    }
+}

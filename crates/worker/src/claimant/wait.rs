@@ -1,0 +1,23 @@
+//! Why a worker can have no key from its fleet's coordinator.
+
+use sealrun_protocol::coordinator::Delay;
+
+/// Its text completes "waiting for …". A string is the name of the coordinator's host.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Wait {
+    #[error(
+        "an administrator to name the fleet's coordinator, with `sealrun fleet coordinator WORKER`"
+    )]
+    Unnamed,
+    #[error("the fleet's coordinator {0}, which has yet to join the fleet with its ticket")]
+    NotJoined(String),
+    #[error("the fleet's coordinator {0}, which does not answer. That worker must be running")]
+    Silent(String),
+    #[error("the fleet's coordinator {0}, which {1}")]
+    Delayed(String, Delay),
+    #[error("the fleet's coordinator {0} to take this worker's spent keys")]
+    Upload(String),
+    /// Every reagent's job meets this for a moment.
+    #[error("the fleet's coordinator {0}")]
+    Answer(String),
+}

@@ -1,0 +1,184 @@
+//! What a coordinator's records add up to. They lie in the journal of the worker that hosts it.
+
+use super::View;
+use minicbor::{Decode, Encode};
+use sealrun_protocol::{
+    Address, KeyName,
+    coordinator::{Claim, Claims, MAX_NAMES, Round},
+    fleet::{FactId, Party},
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+};
+
+#[derive(Clone, Debug, Encode, Decode)]
+#[cbor(flat)]
+pub enum Record {
+    #[n(0)]
+    Office(#[n(0)] Office),
+    /// Whether the journal may have lost records, and no census has begun since.
+    #[n(1)]
+    Gap(#[n(0)] bool),
+    #[n(2)]
+    Uploaded(#[n(0)] Address, #[n(1)] Round),
+    /// It never makes a spent key a held one.
+    #[n(3)]
+    Claims(#[n(0)] Claims),
+    #[n(4)]
+    Free(#[n(0)] Address, #[n(1)] Vec<KeyName>),
+    /// Drops every claim, since another host's are newer.
+    #[n(5)]
+    Clear,
+}
+
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct Office {
+    #[n(0)]
+    pub appointment: FactId,
+    #[n(1)]
+    pub round: Round,
+    /// It has the claims of the last host, or those on the mirrors.
+    #[n(2)]
+    pub is_filled: bool,
+    /// It may lack any worker's keys.
+    #[n(3)]
+    pub is_census: bool,
+    /// The only appointment that may fetch the claims.
+    #[n(4)]
+    pub handed_to: Option<FactId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Subject {
+    Office,
+    Gap,
+    Uploaded(Address),
+}
+
+#[derive(Default)]
+pub struct Book {
+    pub office: Option<Office>,
+    pub has_gap: bool,
+    uploaded: BTreeMap<Address, Round>,
+    /// Under a name, and a place in `workers`. Only uploads give a name to several.
+    claims: BTreeMap<(KeyName, u32), Claim>,
+    held: BTreeSet<(u32, KeyName)>,
+    workers: Vec<Address>,
+    places: BTreeMap<Address, u32>,
+}
+
+impl Record {
+    pub fn subject(&self) -> Option<Subject> {
+        match *self {
+            Self::Office(_) => Some(Subject::Office),
+            Self::Gap(_) => Some(Subject::Gap),
+            Self::Uploaded(worker, _) => Some(Subject::Uploaded(worker)),
+            Self::Claims(_) | Self::Free(..) | Self::Clear => None,
+        }
+    }
+}
+
+impl Book {
+    pub fn apply(&mut self, record: &Record) {
+        match record {
+            Record::Office(office) => self.office = Some(*office),
+            Record::Gap(has_gap) => self.has_gap = *has_gap,
+            Record::Uploaded(worker, round) => _ = self.uploaded.insert(*worker, *round),
+            Record::Claims(Claims { worker, claim, names }) => {
+                let place = self.place(*worker);
+                for &name in names {
+                    let kept = self.claims.entry((name, place)).or_insert(*claim);
+                    *kept = (*claim).max(*kept);
+                    match kept {
+                        Claim::Held => self.held.insert((place, name)),
+                        Claim::Spent => self.held.remove(&(place, name)),
+                    };
+                }
+            }
+            Record::Free(worker, names) => {
+                let place = self.place(*worker);
+                for &name in names {
+                    self.claims.remove(&(name, place));
+                    self.held.remove(&(place, name));
+                }
+            }
+            Record::Clear => (self.claims, self.held) = Default::default(),
+        }
+    }
+
+    pub fn current(&self, subject: Subject) -> Option<Record> {
+        Some(match subject {
+            Subject::Office => Record::Office(self.office?),
+            Subject::Gap => Record::Gap(self.has_gap),
+            Subject::Uploaded(worker) => Record::Uploaded(worker, *self.uploaded.get(&worker)?),
+        })
+    }
+
+    /// What compaction must keep of these claims.
+    pub fn still_standing(&self, mut claims: Claims) -> Option<Claims> {
+        claims.names.retain(|&name| self.claim(claims.worker, name) == Some(claims.claim));
+        Some(claims).filter(|it| !it.names.is_empty())
+    }
+
+    pub fn claim_count(&self) -> usize {
+        self.claims.len()
+    }
+
+    pub fn claim(&self, worker: Address, name: KeyName) -> Option<Claim> {
+        self.claims.get(&(name, *self.places.get(&worker)?)).copied()
+    }
+
+    pub fn claims_to(&self, name: KeyName) -> impl Iterator<Item = (Address, Claim)> {
+        let claims = self.claims.range((name, 0)..=(name, u32::MAX));
+        claims.map(|(&(_, place), &claim)| (self.workers[place as usize], claim))
+    }
+
+    pub fn held_by(&self, worker: Address) -> impl Iterator<Item = KeyName> {
+        let range = |&it| self.held.range((it, KeyName([0; 16]))..=(it, KeyName([0xff; 16])));
+        self.places.get(&worker).into_iter().flat_map(range).map(|&(_, name)| name)
+    }
+
+    /// The claims to the next names. It is empty at the end.
+    pub fn page(&self, after: Option<KeyName>) -> Vec<Claims> {
+        let from = after.map_or(Bound::Unbounded, |name| Bound::Excluded((name, u32::MAX)));
+        let (mut lists, mut last) = (BTreeMap::<_, Vec<_>>::new(), None);
+        for (count, (&(name, place), &claim)) in
+            self.claims.range((from, Bound::Unbounded)).enumerate()
+        {
+            if last.replace(name) != Some(name) && count >= MAX_NAMES {
+                break;
+            }
+            lists.entry((self.workers[place as usize], claim)).or_default().push(name);
+        }
+        lists.into_iter().map(|((worker, claim), names)| Claims { worker, claim, names }).collect()
+    }
+
+    pub fn has_upload(&self, worker: Address, round: Round) -> bool {
+        self.uploaded.get(&worker) == Some(&round)
+    }
+
+    pub fn uploaders(&self, round: Round) -> Vec<Address> {
+        self.uploaded.keys().copied().filter(|&it| self.has_upload(it, round)).collect()
+    }
+
+    /// The names of the workers that may have spent keys which it lacks.
+    pub fn awaited(&self, Office { round, is_census, .. }: Office, view: &View) -> Vec<String> {
+        let is_awaited = |id: &FactId, worker: &Party| match worker.address() {
+            Some(address) if self.has_upload(address, round) => false,
+            Some(_) => is_census || worker.is_live() && worker.is_new.is_none(),
+            // The relay can hide that a ticket has been used.
+            None => is_census && (worker.is_live() || view.hosts.contains(id)),
+        };
+        let all = view.workers.iter().filter(|(id, _)| !view.waived.contains(&(round, **id)));
+        let names = all.filter(|(id, it)| is_awaited(id, it)).map(|(_, it)| it.name.clone());
+        BTreeSet::from_iter(names).into_iter().collect()
+    }
+
+    fn place(&mut self, worker: Address) -> u32 {
+        *self.places.entry(worker).or_insert_with(|| {
+            self.workers.push(worker);
+            self.workers.len() as u32 - 1
+        })
+    }
+}

@@ -1,0 +1,91 @@
+//! Decides one worker's batch of keys.
+
+use super::{Book, Office, Record, View};
+use sealrun_protocol::{
+    Address, KeyName,
+    coordinator::{Batch, Claim, Claims, Family, Holder, Ruling, Upload},
+};
+use std::collections::BTreeSet;
+
+/// The book does not have [`Self::records`] yet. They are all about the one worker.
+pub struct Judge<'a> {
+    pub worker: Address,
+    pub is_member: bool,
+    pub batch: &'a Batch,
+    pub book: &'a Book,
+    pub view: &'a View,
+    pub records: Vec<Record>,
+}
+
+impl Judge<'_> {
+    pub fn free(&mut self) {
+        let frees = self.batch.frees.iter().map(|&(key, most)| (self.view.namer.name(key), most));
+        let due = frees.filter(|&(name, most)| {
+            self.book.claim(self.worker, name).is_some_and(|it| it <= most)
+        });
+        self.drop_claims(due.map(|(name, _)| name).collect());
+    }
+
+    /// Returns whether the worker's upload for this round is complete.
+    pub fn upload(&mut self, office: Office) -> bool {
+        let had_all = self.book.has_upload(self.worker, office.round);
+        let upload = self.batch.upload.as_ref().filter(|_| self.is_member || !had_all);
+        let Some(Upload { round, keys, workers }) = upload else { return had_all };
+        let names = BTreeSet::from_iter(keys.iter().map(|&key| self.view.namer.name(key)));
+        self.add_claims(Claim::Spent, names.iter().copied().collect());
+        if workers.is_none() || *round != office.round {
+            return had_all;
+        }
+        // All that the worker has is spent now, so these were freed by records that are lost.
+        self.drop_claims(self.book.held_by(self.worker).filter(|it| !names.contains(it)).collect());
+        self.records.push(Record::Uploaded(self.worker, office.round));
+        true
+    }
+
+    pub fn rule(&mut self, keys: &[String], wanted: Claim) -> Vec<Ruling> {
+        let rulings = Vec::from_iter(keys.iter().map(|key| self.ruling(key, wanted)));
+        let granted = keys.iter().zip(&rulings).filter(|(_, ruling)| **ruling == Ruling::Granted);
+        self.add_claims(wanted, granted.map(|it| self.view.namer.name(Family::of(it.0))).collect());
+        rulings
+    }
+
+    fn ruling(&self, key: &str, wanted: Claim) -> Ruling {
+        let (family, namer) = (Family::of(key), self.view.namer);
+        let names = if wanted == Claim::Held { namer.rivals(key) } else { namer.names(key) };
+        // A worker asks to hold only what its ledger lacks, so its journal has gone back.
+        let is_repeat = wanted == Claim::Held
+            && self.book.claim(self.worker, namer.name(family)) == Some(Claim::Spent)
+            && !self.batch.has_forgotten
+            && !self.batch.frees.contains(&(family, Claim::Spent));
+        let is_rival = |it: &Holder| it.worker != self.worker && it.claim >= wanted && !it.is_freed;
+        match holders(names, self.book, self.view).find(is_rival) {
+            Some(rival) => Ruling::Taken(rival.worker),
+            None if is_repeat => Ruling::Taken(self.worker),
+            None if !self.is_member => Ruling::Removed,
+            None if self.view.freed.contains(&(self.worker, namer.name(family))) => Ruling::Freed,
+            None => Ruling::Granted,
+        }
+    }
+
+    fn add_claims(&mut self, claim: Claim, mut names: Vec<KeyName>) {
+        names.retain(|&name| self.book.claim(self.worker, name) < Some(claim));
+        if !names.is_empty() {
+            self.records.push(Record::Claims(Claims { worker: self.worker, claim, names }));
+        }
+    }
+
+    fn drop_claims(&mut self, names: Vec<KeyName>) {
+        if !names.is_empty() {
+            self.records.push(Record::Free(self.worker, names));
+        }
+    }
+}
+
+pub fn holders(names: Vec<KeyName>, book: &Book, view: &View) -> impl Iterator<Item = Holder> {
+    names.into_iter().flat_map(move |name| {
+        book.claims_to(name).map(move |(worker, claim)| {
+            let is_freed = view.freed.contains(&(worker, name));
+            Holder { worker, name, claim, is_freed }
+        })
+    })
+}

@@ -1,0 +1,68 @@
+//! What a roster says about the fleet's keys, worked out once for each change of it.
+
+use sealrun_protocol::{
+    Address, KeyName,
+    coordinator::{Namer, Round},
+    fleet::{Fact, FactId, Kind, Origin, Party, Roster},
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+pub struct View {
+    pub namer: Namer,
+    pub appointment: FactId,
+    pub origin: Origin,
+    pub host: Party,
+    /// The host that a move begins at.
+    pub last_host: Option<Party>,
+    /// Every worker that has ever been appointed.
+    pub hosts: BTreeSet<FactId>,
+    pub restrictions: u64,
+    /// Those that have been removed too.
+    pub workers: BTreeMap<FactId, Party>,
+    /// Each that has joined, and whether it is still in the fleet.
+    pub joined: BTreeMap<Address, bool>,
+    pub admins: BTreeSet<Address>,
+    pub freed: BTreeSet<(Address, KeyName)>,
+    pub waived: BTreeSet<(Round, FactId)>,
+}
+
+impl View {
+    /// `None` if the roster names no coordinator.
+    pub fn of(fleet: Address, roster: &Roster) -> Option<Self> {
+        let (id, appointment) = roster.appointment()?;
+        let host_of = |id| match roster.get(id)? {
+            Fact::Coordinator(appointment) => roster.party(appointment.host).cloned(),
+            _ => None,
+        };
+        let mut view = Self {
+            namer: Namer::of(fleet, roster)?,
+            appointment: id,
+            origin: appointment.origin,
+            host: host_of(id)?,
+            last_host: if let Origin::Move(id) = appointment.origin { host_of(id) } else { None },
+            hosts: BTreeSet::new(),
+            restrictions: roster.restrictions(),
+            workers: roster.parties(Kind::Worker).map(|(id, it)| (id, it.clone())).collect(),
+            joined: BTreeMap::new(),
+            admins: roster.admins().filter(|it| !it.removed).map(|it| it.address).collect(),
+            freed: BTreeSet::new(),
+            waived: BTreeSet::new(),
+        };
+        for worker in view.workers.values() {
+            if let Some(address) = worker.address() {
+                *view.joined.entry(address).or_default() |= worker.is_live();
+            }
+        }
+        for (_, fact) in roster.facts() {
+            match fact {
+                Fact::Freed(worker, names) => {
+                    view.freed.extend(names.iter().map(|&it| (*worker, it)))
+                }
+                Fact::Coordinator(appointment) => _ = view.hosts.insert(appointment.host),
+                Fact::Waived(round, worker) => _ = view.waived.insert((*round, *worker)),
+                _ => {}
+            }
+        }
+        Some(view)
+    }
+}

@@ -1,0 +1,91 @@
+//! Gives the coordinator this worker's journal and sessions.
+
+use super::{Claims, Due};
+use crate::{
+    coordinator::{self, Context, Coordinator, Reply},
+    machine::{Result, Worker, commits::Step, sessions::Caller},
+    state::record::Record,
+};
+use sealrun_protocol::{
+    Address,
+    coordinator::{Answer, Call, Delay},
+    message::WorkerMessage,
+};
+use sealrun_storage::Disk;
+use std::collections::BTreeSet;
+
+impl<D: Disk> Worker<D> {
+    pub(in crate::machine) fn answer_as_coordinator(
+        &mut self,
+        caller: Caller,
+        call: &Call,
+    ) -> Result {
+        if let Some(answer) = self.coordinate(caller.user, call)? {
+            let message = WorkerMessage::Coordinator(call.number, answer.into());
+            self.after_commit(Step::Reply(caller.session, message));
+        }
+        Ok(())
+    }
+
+    /// What the journal has lost may be the very record that made this worker a coordinator's host.
+    pub(in crate::machine) fn doubt_books(&mut self) -> Result {
+        let own = self.config.fleet.as_ref().map(|membership| membership.fleet);
+        let fleets = BTreeSet::from_iter(self.state.books.keys().copied().chain(own));
+        let gap = |fleet| Record::Coordinator(fleet, coordinator::Record::Gap(true));
+        fleets.into_iter().try_for_each(|fleet| self.record(gap(fleet)))
+    }
+
+    pub(super) fn answer_own_call(&mut self, call: &Call) -> Result {
+        if let Some(answer) = self.coordinate(self.identity.address(), call)? {
+            self.after_commit(Step::Claims(Due::Answer(call.number, answer.into())));
+        }
+        Ok(())
+    }
+
+    pub(super) fn advance_coordinator(&mut self) -> Result {
+        let now = self.now.tick;
+        // An old roster may not name this worker, and the news of a gap would then be dropped.
+        while !self.is_roster_stale()
+            && let Some((coordinator, context)) = self.coordinator()
+            && let records = coordinator.poll_records(context, now)
+            && !records.is_empty()
+        {
+            self.record_for_coordinator(records)?;
+        }
+        while let Some(command) = self.claims().coordinator.poll_command(now) {
+            self.commands.push_back(command);
+        }
+        Ok(())
+    }
+
+    /// The answer must wait for the commit.
+    fn coordinate(&mut self, caller: Address, call: &Call) -> Result<Option<Answer>> {
+        self.pause_if_gap()?;
+        let reply = match self.coordinator() {
+            Some((coordinator, context)) => coordinator.handle_call(caller, call, context),
+            None => Some(Reply::not_now(Delay::Roster)),
+        };
+        let Some(Reply { records, is_binding, answer }) = reply else { return Ok(None) };
+        if answer == Answer::NotNow(Delay::Roster) {
+            self.read_roster_soon();
+        } else if is_binding {
+            self.reserve(0)?;
+        }
+        self.record_for_coordinator(records).map(|()| Some(answer))
+    }
+
+    fn coordinator(&mut self) -> Option<(&mut Coordinator, Context<'_>)> {
+        let (has_room, is_proven) = (self.can_record(), self.journal.awaited_proof().is_none());
+        let Claims { fleet, view, coordinator, .. } = self.claims.as_deref_mut()?;
+        let (book, view) = (&self.state.books[fleet], view.as_ref()?);
+        Some((coordinator, Context { book, view, has_room, is_proven }))
+    }
+
+    fn record_for_coordinator(&mut self, records: Vec<coordinator::Record>) -> Result {
+        for record in records {
+            let fleet = self.claims().fleet;
+            self.record(Record::Coordinator(fleet, record))?;
+        }
+        Ok(())
+    }
+}
