@@ -1,7 +1,9 @@
 //! A fleet's roster and successions, between real replicas and real mirrors.
 
+mod appointments;
 mod disks;
 mod net;
+mod old_claims;
 
 use net::{HOUR_MS, Net, claim, terms};
 use sealrun_protocol::{

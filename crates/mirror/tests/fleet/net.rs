@@ -4,8 +4,8 @@ use sealrun_mirror::{Mirror, Settings};
 use sealrun_protocol::{
     Address, Envelope, Identity, Now, Rng, codec,
     fleet::{
-        Edit, EditError, Kind, Put, Query, Registers, Replica, Roster, SealedRoster, Succession,
-        Terms, Ticket,
+        Edit, EditError, Exchange, Kind, Put, Query, Registers, Replica, Roster, SealedRoster,
+        Succession, Terms, Ticket, Value,
     },
     mirror::{MirrorCall, MirrorReply, MirrorState, ToMirror},
     route::{Datagram, Delivery, LinkCommand, LinkEvent, MirrorInfo, Route},
@@ -79,6 +79,30 @@ impl Net {
         self.feed(mirror, self.list());
         self.up = up;
         answer
+    }
+
+    /// Answers one mirror's next poll of a peer with these values.
+    pub fn plant_as_peer(&mut self, mirror: usize, values: Vec<Value>) {
+        let polled = &mut self.mirrors[mirror].1;
+        polled.handle_link(&LinkEvent::Up, self.now).unwrap();
+        polled.flush(self.now).unwrap();
+        let nonce = std::iter::from_fn(|| polled.poll_command()).find_map(|command| {
+            let LinkCommand::Send(Datagram { to, .. }) = command else { return None };
+            let Ok(Envelope::Registers(Exchange::Poll { nonce, .. })) = Envelope::decode(&to[0].1)
+            else {
+                return None;
+            };
+            Some(nonce)
+        });
+        let page = Exchange::Page {
+            nonce: nonce.unwrap(),
+            cursor: Default::default(),
+            is_last: true,
+            has_vote: true,
+        };
+        let (head, none) = (Envelope::Registers(page).encode(), Vec::<u64>::new());
+        let data = codec::encode(&(values, &none, &none)).into();
+        self.deliver(mirror, Delivery { from: Route::Back { node: 0, connection: 0 }, head, data });
     }
 
     pub fn read(&mut self, user: &mut User) {

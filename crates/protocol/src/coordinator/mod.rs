@@ -204,6 +204,11 @@ pub struct Handover {
     /// The workers that have uploaded their keys in that round.
     #[n(2)]
     pub uploaded: Vec<Address>,
+    /// Of the last host's roster. The next host's must have these workers and as many restrictions.
+    #[n(3)]
+    pub workers: Vec<FactId>,
+    #[n(4)]
+    pub restrictions: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -214,8 +219,6 @@ pub struct Status {
     pub uploaded: Vec<Address>,
     #[n(2)]
     pub delay: Option<Delay>,
-    #[n(3)]
-    pub keys: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

@@ -53,6 +53,8 @@ pub struct Claimant {
     doubts: BTreeSet<Family>,
     holds: VecDeque<String>,
     spends: BTreeMap<JobId, String>,
+    /// The spends that only look for a rival, and let nothing start.
+    looks: BTreeSet<JobId>,
     /// The `require_key` tasks whose keys are to be uploaded, if any upload is due.
     upload_for: Option<Vec<String>>,
     /// The keys that are left, the next one last.
@@ -78,7 +80,6 @@ pub enum Event {
     /// The coordinator's claim to the key agrees with the ledger.
     Settled(Family),
     Hold(Family, Ruling),
-    /// [`Claimant::ruling`] has it too.
     Spend(JobId, Ruling),
     /// For these tasks.
     Uploaded(Vec<String>),
@@ -123,6 +124,7 @@ impl Claimant {
             doubts,
             holds: VecDeque::new(),
             spends: BTreeMap::new(),
+            looks: BTreeSet::new(),
             upload_for: None,
             upload: None,
             rulings: BTreeMap::new(),
@@ -166,6 +168,12 @@ impl Claimant {
 
     pub fn spend(&mut self, job: JobId, key: String) {
         self.spends.insert(job, key);
+    }
+
+    /// For a queued job whose key has been uploaded. A rival may still come before its start.
+    pub fn look_for_rival(&mut self, job: JobId, key: String) {
+        self.looks.insert(job);
+        self.spend(job, key);
     }
 
     /// Frees a key that is in doubt, unless the ledger has it.
@@ -345,7 +353,7 @@ impl Claimant {
         }
         self.rulings.retain(|_, (_, until)| now < *until);
         for (job, &ruling) in flight.jobs.into_iter().zip(of_spends) {
-            self.rulings.insert(job, (ruling, until));
+            self.rulings.extend((!self.looks.remove(&job)).then_some((job, (ruling, until))));
             self.events.push_back(Event::Spend(job, ruling));
         }
         done.delay

@@ -121,10 +121,6 @@ impl Book {
         Some(claims).filter(|it| !it.names.is_empty())
     }
 
-    pub fn claim_count(&self) -> usize {
-        self.claims.len()
-    }
-
     pub fn claim(&self, worker: Address, name: KeyName) -> Option<Claim> {
         self.claims.get(&(name, *self.places.get(&worker)?)).copied()
     }

@@ -19,7 +19,8 @@ use office::Takeover;
 use sealrun_protocol::{
     Address, Identity, KeyName, Rng,
     coordinator::{
-        Answer, Batch, Call, Claim, Delay, Done, Handover, MAX_KEYS, MAX_NAMES, Question, Status,
+        Answer, Batch, Call, Claim, Delay, Done, Handover, Holder, MAX_KEYS, MAX_NAMES, Question,
+        Status,
     },
     fleet::Origin,
     limits::MAX_NAME_BYTES,
@@ -85,13 +86,19 @@ impl Coordinator {
                 round: office.round,
                 uploaded: book.uploaders(office.round),
                 delay: cx.delay(office),
-                keys: book.claim_count() as u64,
             })),
             (Question::Holders(_), Some(office)) if is_admin && !office.is_filled => {
                 Reply::not_now(cx.filling())
             }
-            (Question::Holders(keys), Some(_)) if is_admin => {
-                let of = |key: &String| keys::holders(view.namer.names(key), book, view).collect();
+            (Question::Holders(keys), Some(office)) if is_admin => {
+                // Without the worker's upload, a spend may be among the records that were lost.
+                let at_most = |it: Holder| match book.has_upload(it.worker, office.round) {
+                    true => it,
+                    false => Holder { claim: Claim::Spent, ..it },
+                };
+                let of = |key: &String| {
+                    keys::holders(view.namer.names(key), book, view).map(at_most).collect()
+                };
                 Reply::binding(Vec::new(), Answer::Holders(keys.iter().map(of).collect()))
             }
             _ => Reply::not_now(Delay::Roster),
@@ -178,7 +185,13 @@ fn hand_over(after: Option<KeyName>, cx @ Context { book, view, .. }: Context) -
     }
     let sealed = Record::Office(Office { handed_to: Some(view.appointment), ..office });
     let (Office { round, is_census, .. }, claims) = (office, book.page(after));
-    let end = || Handover { round, is_census, uploaded: book.uploaders(round) };
+    let end = || Handover {
+        round,
+        is_census,
+        uploaded: book.uploaders(round),
+        workers: view.workers.keys().copied().collect(),
+        restrictions: view.restrictions,
+    };
     let end = claims.is_empty().then(end);
     let records = Vec::from_iter(office.handed_to.is_none().then_some(sealed));
     Reply::binding(records, Answer::Page(claims, end))

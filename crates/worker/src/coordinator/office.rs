@@ -1,6 +1,6 @@
 //! How a host takes office, and gets the keys that were spent before that.
 
-use super::{Context, Line, Office, Record, import::Import};
+use super::{Context, Line, Office, Record, View, import::Import};
 use sealrun_protocol::{
     Identity, KeyName, Rng,
     coordinator::{Answer, Call, Handover, Question},
@@ -114,7 +114,9 @@ impl Takeover {
                 }
             },
             Some(Source::LastHost(fetch)) => match fetch.answer.take() {
-                Some(Answer::Page(claims, handover)) => {
+                Some(Answer::Page(claims, handover))
+                    if handover.iter().all(|it| is_level(cx.view, it)) =>
+                {
                     // Until the last host answers, claims from an earlier office are the best there are.
                     let mut records =
                         Vec::from_iter(fetch.after.is_none().then_some(Record::Clear));
@@ -148,7 +150,13 @@ impl Takeover {
     }
 }
 
-fn inherit(office: Office, Handover { round, is_census, uploaded }: Handover) -> Vec<Record> {
+/// The relay may have shown the last host a worker, or a freed key, and not this one.
+fn is_level(view: &View, last: &Handover) -> bool {
+    view.restrictions >= last.restrictions
+        && last.workers.iter().all(|it| view.workers.contains_key(it))
+}
+
+fn inherit(office: Office, Handover { round, is_census, uploaded, .. }: Handover) -> Vec<Record> {
     // After a gap, this host may have fetched the claims before, and given out keys since.
     if office.is_census {
         return vec![Record::Office(office)];

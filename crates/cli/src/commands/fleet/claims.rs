@@ -98,9 +98,7 @@ impl Admin<'_> {
                 "freed {key:?}. It may have run on {worker}, and may yet if that worker is running \
                  out of reach, so look at the reagent first"
             ),
-            false => format!(
-                "freed {key:?}. It has not started on {worker}, and the fleet will not let it"
-            ),
+            false => format!("freed {key:?}. It has not started on {worker}, and never will"),
         }));
         json!({ "key": key, "worker": worker, "may_have_run": may_have_run })
     }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use sealrun_protocol::coordinator::{Answer, Delay, Question, Status};
+use sealrun_protocol::fleet::Kind;
 use serde_json::json;
 
 use super::{Admin, UNCONFIRMED, args};
@@ -109,7 +110,7 @@ impl Admin<'_> {
         }
         self.edit(|edit| edit.appoint_coordinator(worker, recover)).await?;
         // Those that have been removed may have keys too, or may host the last coordinator.
-        let workers = self.fleet.roster().parties(sealrun_protocol::fleet::Kind::Worker);
+        let workers = self.fleet.roster().parties(Kind::Worker);
         let workers = Vec::from_iter(workers.filter_map(|(_, worker)| worker.address()));
         self.client.confirm_roster(&mut self.fleet, &workers, None).await?;
         self.note_coordinator(worker);
@@ -144,9 +145,7 @@ impl Admin<'_> {
             (Some(name), _, Some(delay)) => {
                 ("waiting", format!("the fleet's coordinator {name} {delay}"))
             }
-            (Some(name), Some(Status { keys, .. }), None) => {
-                ("open", format!("the fleet's coordinator is {name}, and it has {keys} keys"))
-            }
+            (Some(name), Some(_), None) => ("open", format!("the fleet's coordinator is {name}")),
         };
         let awaited = if let Some(Delay::Uploads(names)) = delay { &names[..] } else { &[] };
         let all = json!({
@@ -154,7 +153,6 @@ impl Admin<'_> {
             "state": state,
             "awaited": awaited,
             "waiting_for": delay.map(|_| &sentence),
-            "keys": status.map(|status| status.keys),
         });
         self.format.print(&all, || text::line(&sentence).into())
     }

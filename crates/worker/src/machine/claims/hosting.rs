@@ -66,7 +66,7 @@ impl<D: Disk> Worker<D> {
             None => Some(Reply::not_now(Delay::Roster)),
         };
         let Some(Reply { records, is_binding, answer }) = reply else { return Ok(None) };
-        if answer == Answer::NotNow(Delay::Roster) {
+        if let Answer::NotNow(Delay::Roster | Delay::Fetching(_)) = answer {
             self.read_roster_soon();
         } else if is_binding {
             self.reserve(0)?;

@@ -26,6 +26,8 @@ use std::{cmp::Reverse, collections::BTreeSet, mem, time::Duration};
 
 const REMOVED: &str = "the worker was removed from its fleet, which therefore gives it no key. Its \
                        owner can take `fleet` out of worker.toml";
+const LEFT: &str =
+    "the worker has left the fleet that gave it this key, which may since have gone to another";
 const FREED: &str = "the fleet's administrator has freed its key for other workers";
 
 pub struct Claims {
@@ -195,6 +197,9 @@ impl<D: Disk> Worker<D> {
 
     /// By the coordinator's roster, or by this worker's.
     fn roster_veto(&mut self, job: JobId) -> Result<Option<&'static str>> {
+        if self.consumes(job) && self.is_claimed_in_former_fleet(job)? {
+            return Ok(Some(LEFT));
+        }
         let is_claimed = self.claims.is_some() && self.consumes(job);
         let key = if is_claimed { self.shared_family(job)? } else { None };
         let Some((key, claims)) = key.zip(self.claims.as_ref()) else { return Ok(None) };
@@ -316,9 +321,11 @@ impl<D: Disk> Worker<D> {
         // The upload has spent their keys, and this tells their users early of any rival.
         let waiting =
             self.scheduler.jobs().filter(|(job, it)| it.is_queued() && self.awaits_spend(*job));
-        let waiting =
-            BTreeSet::from_iter(waiting.map(|(job, _)| (self.state.jobs[&job].first_seq, job)));
-        waiting.into_iter().try_for_each(|(_, job)| self.spend(job))?;
+        for job in Vec::from_iter(waiting.map(|(job, _)| job)) {
+            self.key_of(job)?
+                .into_iter()
+                .for_each(|it| self.claims().claimant.look_for_rival(job, it));
+        }
         let scope = (self.claims().fleet, tasks);
         self.record(Record::Claims(claims::Record::Uploaded(Some(scope))))
     }

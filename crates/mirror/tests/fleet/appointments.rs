@@ -1,0 +1,48 @@
+//! Who hosts a fleet's coordinator.
+
+use crate::net::{HOUR_MS, Net, User};
+use sealrun_protocol::fleet::{Origin, Roster};
+
+fn host(roster: &Roster) -> Option<(&str, Origin)> {
+    Some((&roster.coordinator()?.name, roster.appointment()?.1.origin))
+}
+
+fn enrol(net: &mut Net, admin: &mut User, name: &str) {
+    net.edit(admin, |edit| edit.enrol(name, HOUR_MS));
+}
+
+#[test]
+fn only_the_first_ticket_makes_a_coordinator_that_waits_for_nobody() {
+    let (mut net, mut ada) = Net::new(1);
+    enrol(&mut net, &mut ada, "seq");
+    enrol(&mut net, &mut ada, "seq2");
+    assert_eq!(host(ada.replica.roster()), Some(("seq", Origin::First)));
+    enrol(&mut net, &mut ada, "seq");
+    assert_eq!(host(ada.replica.roster()), Some(("seq", Origin::Census)));
+}
+
+#[test]
+fn another_administrators_ticket_names_no_coordinator() {
+    let (mut net, mut ada) = Net::new(1);
+    let mut bob = net.add_admin(&mut ada, "bob");
+    enrol(&mut net, &mut bob, "seq");
+    assert_eq!(host(bob.replica.roster()), None);
+    net.edit(&mut bob, |edit| edit.appoint_coordinator("seq", false));
+    assert_eq!(host(bob.replica.roster()), Some(("seq", Origin::Census)));
+}
+
+#[test]
+fn a_recovery_outranks_the_moves_that_were_hidden_from_it() {
+    for seed in 0..8 {
+        let (mut net, mut ada) = Net::new(seed);
+        ["a", "b", "c", "d"].into_iter().for_each(|name| enrol(&mut net, &mut ada, name));
+        let [mut moves, mut recovery] =
+            [(); 2].map(|()| ada.replica.edit(ada.identity.clone(), net.now).unwrap());
+        moves.appoint_coordinator("b", false).unwrap();
+        moves.appoint_coordinator("c", false).unwrap();
+        recovery.appoint_coordinator("d", true).unwrap();
+        let mut roster = recovery.roster().clone();
+        roster.merge(moves.roster().clone());
+        assert_eq!(host(&roster), Some(("d", Origin::Census)));
+    }
+}
