@@ -1,8 +1,8 @@
 # One run for each reagent in a fleet
 
 **Problem.** A flow cell that had run on one sequencer ran again when a colleague sent its barcode to the next. Keys were
-spent for one worker, and only the home that had sent one could keep it from a second. [The specification](../docs/spec/fleet.md#claims)
-has the result. The options below were reasoned about, unless they have numbers.
+spent for one worker, and only the home that had sent one could keep it from a second. These claims served until
+[the coordinator](coordinator.md) replaced them. The options below were reasoned about, unless they have numbers.
 
 ## What a claim is
 

@@ -178,3 +178,53 @@ impl Book {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use sealrun_protocol::Rng;
+    use std::collections::VecDeque;
+
+    fn replay<'a>(log: impl IntoIterator<Item = &'a Record>) -> Book {
+        let mut book = Book::default();
+        log.into_iter().for_each(|record| book.apply(record));
+        book
+    }
+
+    #[test]
+    fn a_compacted_log_has_the_same_claims() {
+        let (mut rng, mut book, mut log) = (Rng::seeded(1), Book::default(), VecDeque::new());
+        for _ in 0..3000 {
+            let worker = Address([rng.below(2) as u8; 32]);
+            let names = Vec::from_iter((0..2).map(|_| KeyName([rng.below(8) as u8; 16])));
+            let record = match rng.below(100) {
+                0 => Some(Record::Clear),
+                1..15 => Some(Record::Free(worker, names)),
+                15..30 => Some(Record::Claims(Claims { worker, claim: Claim::Held, names })),
+                30..40 => Some(Record::Claims(Claims { worker, claim: Claim::Spent, names })),
+                _ => match log.pop_front() {
+                    Some(Record::Claims(claims)) => book.still_standing(claims).map(Record::Claims),
+                    _ => None,
+                },
+            };
+            record.iter().for_each(|record| book.apply(record));
+            log.extend(record);
+            assert_eq!(replay(&log).page(None), book.page(None));
+        }
+    }
+
+    #[test]
+    fn pages_hold_every_claim_although_several_workers_share_each_name() {
+        let mut rng = Rng::seeded(1);
+        let names = Vec::from_iter((0..MAX_NAMES).map(|_| KeyName(rng.bytes())));
+        let claims =
+            |it| Claims { worker: Address([it; 32]), claim: Claim::Spent, names: names.clone() };
+        let book = replay(&[1, 2, 3].map(claims).map(Record::Claims));
+        let (mut fetched, mut page) = (Vec::new(), book.page(None));
+        while let Some(&last) = page.iter().flat_map(|it| &it.names).max() {
+            fetched.extend(page.into_iter().map(Record::Claims));
+            page = book.page(Some(last));
+        }
+        assert!(fetched.len() > 3 && replay(&fetched).claims == book.claims);
+    }
+}
