@@ -68,7 +68,10 @@ impl Judge<'_> {
     }
 
     fn add_claims(&mut self, claim: Claim, mut names: Vec<KeyName>) {
-        names.retain(|&name| self.book.claim(self.worker, name) < Some(claim));
+        let is_dropped = |name| {
+            self.records.iter().any(|it| matches!(it, Record::Free(_, all) if all.contains(&name)))
+        };
+        names.retain(|&name| self.book.claim(self.worker, name) < Some(claim) || is_dropped(name));
         if !names.is_empty() {
             self.records.push(Record::Claims(Claims { worker: self.worker, claim, names }));
         }
