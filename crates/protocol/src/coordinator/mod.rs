@@ -166,8 +166,9 @@ pub enum Delay {
     /// From the workers with these names.
     #[n(4)]
     #[error(
-        "lacks the spent keys of {}. Start each of those workers once. An administrator can give \
-         up a worker, or its unused ticket, with `sealrun fleet coordinator --without WORKER`",
+        "lacks the spent keys of {}. Start each of those workers once, and enrol again any that \
+         is running but still listed as invited. An administrator can give up a worker, or \
+         its unused ticket, with `sealrun fleet coordinator --without WORKER`",
         .0.join(", ")
     )]
     Uploads(#[n(0)] Vec<String>),

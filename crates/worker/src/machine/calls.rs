@@ -206,6 +206,7 @@ impl<D: Disk> Worker<D> {
                 if !self.state.may_read(user, &job) =>
             {
                 self.sessions.send(session, WorkerMessage::Missing(job));
+                self.explain_claim(caller, job);
             }
             // A colleague can only read. The result stays until its own user has collected it.
             ClientMessage::CancelId(job) if self.is_colleague(user, job) => {
@@ -225,7 +226,10 @@ impl<D: Disk> Worker<D> {
                 self.lend(caller, (ticket, job), *permit)?
             }
             ClientMessage::History(query) => self.list_jobs(caller, query)?,
-            ClientMessage::Watch(job, has_receipt) => self.watch(session, job, !has_receipt),
+            ClientMessage::Watch(job, has_receipt) => {
+                self.watch(session, job, !has_receipt);
+                self.explain_claim(caller, job);
+            }
             ClientMessage::CancelId(job) => self.cancel_known(caller, job)?,
             ClientMessage::Request(job) if self.state.jobs[&job].phase == Phase::Settled => {
                 let first = Some(self.original(job)?).filter(|first| *first != job);

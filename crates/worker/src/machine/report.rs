@@ -105,7 +105,10 @@ impl<D: Disk> Worker<D> {
             recoveries: self.policy.recoveries().iter().map(recovery).collect(),
             has_room: self.journal.has_room(),
             disk_free_bytes: self.journal.capacity().map_or(0, |disk| disk.free),
-            waiting_for: self.awaited_nodes().or_else(|| self.waiting()),
+            waiting_for: self
+                .awaited_nodes()
+                .or_else(|| self.waiting())
+                .or_else(|| self.awaited_claims()),
             settings_warning: self.settings.warning(),
             mirrors_full: self.space.are_mirrors_full(),
             short_of_copies: self.short_of_copies(),

@@ -17,6 +17,7 @@ const QUIET: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct Parked {
     waiters: BTreeMap<Family, Vec<Waiter>>,
+    users: BTreeMap<JobId, Address>,
     bytes: usize,
     tell_at: Option<Duration>,
     /// Set while one key's requests are judged anew.
@@ -53,6 +54,14 @@ impl Parked {
         self.waiters.contains_key(&key)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.waiters.is_empty()
+    }
+
+    pub fn user_of(&self, job: JobId) -> Option<Address> {
+        self.users.get(&job).copied()
+    }
+
     pub fn park(
         &mut self,
         key: Family,
@@ -71,6 +80,7 @@ impl Parked {
         } else if self.bytes > MAX_BYTES {
             return Parking::Full;
         }
+        self.users.insert(request.job(), caller.user);
         self.bytes += bytes(&request);
         self.tell_at.get_or_insert(now + QUIET);
         let waiters = self.waiters.entry(key).or_default();
@@ -80,7 +90,10 @@ impl Parked {
 
     pub fn take(&mut self, key: Family) -> Vec<Waiter> {
         let waiters = self.waiters.remove(&key).unwrap_or_default();
-        self.bytes -= waiters.iter().map(|it| bytes(&it.request)).sum::<usize>();
+        for Waiter { request, .. } in &waiters {
+            self.bytes -= bytes(request);
+            self.users.remove(&request.job());
+        }
         waiters
     }
 

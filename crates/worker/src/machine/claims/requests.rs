@@ -85,6 +85,28 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
+    /// For a job that is in no queue, since its request is parked or its outcome withheld.
+    pub(in crate::machine) fn explain_claim(
+        &mut self,
+        Caller { session, user }: Caller,
+        job: JobId,
+    ) {
+        let is_withheld = self.is_withheld(&job) && self.state.may_read(user, &job);
+        if let Some(claims) = &self.claims
+            && (is_withheld || claims.parked.user_of(job) == Some(user))
+        {
+            let why = claims.wait(self.now.tick).to_string();
+            self.sessions.send(session, WorkerMessage::Waiting(job, why));
+        }
+    }
+
+    /// What holds up such jobs, if there are any.
+    pub(in crate::machine) fn awaited_claims(&self) -> Option<String> {
+        let claims = self.claims.as_ref()?;
+        let has_any = !(claims.parked.is_empty() && claims.withheld_jobs.is_empty());
+        Some(claims.lasting_wait(self.now.tick).filter(|_| has_any)?.to_string())
+    }
+
     fn tell_of_wait(&mut self, session: SessionId, job: JobId) {
         let now = self.now.tick;
         let why = self.claims().wait(now).to_string();
