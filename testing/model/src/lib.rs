@@ -18,8 +18,8 @@
 //! epoch, and calls that outlive the process that made them.
 
 mod candidate;
-pub mod claims;
 mod faults;
+pub mod fleet;
 mod leader;
 mod log;
 mod outcomes;
