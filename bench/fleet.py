@@ -83,13 +83,14 @@ def measure(site: Site, people: int, workers: int) -> None:
             settings.write(TASKS)
         site.start(name, f"worker run --dir {name}")
     site.run("fleet status --wait 60s")
-    off = names[: workers // 10]
+    off = names[1 : 1 + workers // 10]  # The first is the coordinator.
+    on = [name for name in names if name not in off]
     for name in off:
         site.stop(name)
     for number in range(people):
         invitation = site.run(f"fleet invite p{number}", timed="fleet invite")
         site.run(f"join {invitation}", f"p{number}", timed="join")
-        site.run(f"run {names[-1 - number % (workers - len(off))]} hello", f"p{number}", timed="first job")
+        site.run(f"run {on[-1 - number % len(on)]} hello", f"p{number}", timed="first job")
     for number in range(10):
         said = site.run(f"fleet revoke p{number} --json", timed="fleet revoke")
         assert json.loads(said)["unconfirmed"] == off, said

@@ -14,8 +14,34 @@ def started_once(rig):
     need(rig.starts()["FC1"] == 1, f"FC1 started {rig.starts()['FC1']} times")
 
 
+def end_pauses(rig, worker):
+    at = ("--dir", rig.dir / worker)
+    for pause in rig.job("worker", "status", *at).get("pauses", []):
+        rig.cli("worker", "resume", *at, pause["id"], ok=False)
+
+
+def is_turned_away(rig, worker="seq2", holder="seq"):
+    """It is no stall that keeps Bob's FC1 from a second start: he is told who has it, and his next key runs."""
+
+    def state(*job):
+        end_pauses(rig, worker)
+        return rig.job("run", worker, "reagent", *job, "--wait", "3s", user="bob")
+
+    has_lost = lambda: started_once(rig) or state(*FC1[1:4]).get("claimed_by") == holder
+    until(has_lost, f"a conflict that names {holder}", 90)
+    until(lambda: state("tag=next", "--key", "next").get("state") == "succeeded", "the next reagent", 90)
+    started_once(rig)
+
+
+def stays_spent(rig, worker="seq2", holder="seq"):
+    """After a loss of the coordinator's mirrors, reagents may wait until the worker that was off has run."""
+    started_once(rig)
+    rig.start_worker(holder)
+    is_turned_away(rig, worker, holder)
+
+
 def two_instruments(rig):
-    fleet(rig)
+    fleet_with_a_hub(rig)
     add_fleet_worker(rig, "seq2")
     invite(rig, "ada"), invite(rig, "bob")
     for worker in ("seq", "seq2"):

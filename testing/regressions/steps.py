@@ -140,6 +140,17 @@ def small_fleet(rig):
     rig.start_worker("seq")
 
 
+def found_with_a_hub(rig):
+    """Alice founds the fleet `core`. Its coordinator `hub` has no tasks, so any other worker can be off."""
+    rig.cli("fleet", "init", "core")
+    enrol(rig, "hub", "hub")
+    rig.start_worker("hub")
+
+
+def fleet_with_a_hub(rig):
+    rig.add_user(), found_with_a_hub(rig), add_fleet_worker(rig, "seq")
+
+
 def enrol(rig, name, folder="seq"):
     rig.cli(
         "worker",

@@ -34,6 +34,8 @@ class Upgrade:
         self.is_first_release = release == "0.1.0"
         self.spent_keys = SPENT_KEYS + NUMBERINGS * (release in ("0.1.0", "0.2.0"))
         self.workers = ["lab"] if self.is_first_release else ["lab", "seq"]
+        # Keys have counted for a whole fleet since 0.3.0.
+        self.absent = [] if release in ("0.1.0", "0.2.0") else ["away", "retired"]
         self.how = signal.SIGKILL if kill else signal.SIGTERM
         self.digests: dict[str, str] = {}
         self.unsent: dict[str, str] = {}
@@ -77,6 +79,27 @@ class Upgrade:
         cluster.run(
             "ada", "worker revoke --dir lab eve" if worker == "lab" else f"fleet revoke {eve} --wait 2m"
         )
+
+    def switch_some_workers_off(self) -> None:
+        """Both stay off through the upgrade. One has a queue, and the other is taken out of the fleet."""
+        cluster = self.cluster
+        for worker in self.absent:
+            self.enrol(worker)
+            for key in (f"{worker}-{key}" for key in self.spent_keys):
+                cluster.run("ada", f"run {worker} reagent tag={key} --key {key} --wait 1m")
+        cluster.run("ada", "worker pause --dir away")
+        for key in ("queued", "freed"):
+            cluster.run("ada", f"submit away reagent tag={key} --key {key}")
+        for worker in self.absent:
+            cluster.stop(worker, self.how)
+        cluster.run("ada", "fleet remove retired")
+        cluster.run("ada", "fleet free freed")
+
+    def enrol(self, worker: str) -> None:
+        ticket = self.cluster.run("ada", f"fleet enrol {worker}")
+        self.cluster.run("nobody", f"worker init --dir {worker} --fleet {ticket}")
+        self.cluster.add_tasks(worker)
+        self.cluster.start_worker(worker)
 
     def load(self) -> None:
         cluster = self.cluster
@@ -129,6 +152,22 @@ class Upgrade:
             cluster.start_worker(worker)
             cluster.run("ada", f"run {worker} use tag={worker}-new --key new")
         self.open_gates("")
+        if "seq" in self.workers:
+            self.name_a_coordinator()
+
+    def name_a_coordinator(self) -> None:
+        cluster, early = self.cluster, "run seq reagent tag=early --key early --wait"
+        waiting = cluster.job("deputy", f"{early} 5s", 14)["waiting"]
+        expect("fleet coordinator" in str(waiting), f"with no coordinator, a reagent waits for {waiting}")
+        cluster.run("ada", "fleet coordinator seq")
+        if self.absent:
+            wait_until(
+                "only those that are off are awaited",
+                lambda: sorted(cluster.job("ada", "fleet coordinator")["awaited"]) == self.absent,
+            )
+            cluster.run("deputy", f"{early} 5s", 14)
+            cluster.run("ada", "fleet coordinator --without away --without retired")
+        cluster.run("deputy", f"{early} 2m")
 
     def open_gates(self, ending: str) -> None:
         for gate in self.cluster.lab.glob(f"*{ending}.hold"):
@@ -189,15 +228,22 @@ class Upgrade:
     def check_claims(self) -> None:
         """Keys that were spent before the upgrade count on a worker that joins the fleet after it."""
         cluster = self.cluster
-        cluster.run("nobody", f"worker init --dir newer --fleet {cluster.run('ada', 'fleet enrol newer')}")
-        cluster.add_tasks("newer")
-        cluster.start_worker("newer")
+        self.enrol("newer")
         cluster.run("deputy", "run newer reagent tag=newer --key newer --wait 1m")
         wait_until(
             "all keys are uploaded", lambda: "upload" not in cluster.attempt("ada", "fleet status").stderr
         )
-        for key in self.spent_keys + NEW_SPELLINGS:
-            cluster.run("deputy", f"run newer reagent tag=elsewhere --key seq-{key} --wait 1m", 16)
+        for worker in ["seq", *self.absent]:
+            for key in self.spent_keys + NEW_SPELLINGS:
+                cluster.run("deputy", f"run newer reagent tag=elsewhere --key {worker}-{key} --wait 1m", 16)
+        if self.absent:
+            cluster.run("deputy", "run newer reagent tag=queued --key queued --wait 1m", 16)
+            cluster.run("deputy", "run newer reagent tag=freed --key freed --wait 1m")
+            cluster.start_worker("away")
+            cluster.run("ada", "fleet resume away --wait 2m")
+            cluster.run("ada", "wait away/queued --wait 1m")
+            cluster.run("ada", "wait away/freed --wait 1m", 10)
+            cluster.attempt("late", "run away use tag=revoked --wait 3s")
 
     def expect_nothing(self, home: str, job: str) -> None:
         self.cluster.attempt(home, f"fetch {job} --out forbidden --wait 3s")
@@ -264,6 +310,8 @@ def main() -> int:
         upgrade.set_up()
         for worker in upgrade.workers:
             upgrade.finish_some_jobs(worker)
+        if upgrade.absent:
+            upgrade.switch_some_workers_off()
         upgrade.load()
         upgrade.upgrade(args.new.resolve())
         upgrade.check()

@@ -80,7 +80,7 @@ def case_a_withdrawn_task_does_not_start():
 def case_a_freed_key_runs_once():
     with Rig(relays=3) as rig:
         line = Line(rig)
-        fleet(rig)
+        fleet_with_a_hub(rig)
         add_fleet_worker(rig, "new")
         rig.cli("fleet", "status", "--wait", "20s")
         config = rig.dir / "seq/worker.toml"

@@ -7,7 +7,7 @@ CONTROL = os.environ.get("CONTROL") == "1"
 
 def case_a_worker_that_was_frozen_never_starts_a_freed_key():
     with Rig(relays=3) as rig:
-        fleet(rig)
+        fleet_with_a_hub(rig)
         add_fleet_worker(rig, "new")
         invite(rig, "bob")
         rig.cli("fleet", "status", "--wait", "20s")

@@ -18,7 +18,7 @@ def case_a_worker_that_saw_nothing_after_the_snapshot():
         rig.start_relay(0), rig.start_worker("seq2")
         rig.cli("run", "seq2", "spend", "tag=back", "--wait", "40s", user="bob")
         rig.job("run", "seq2", *FC1[:-1], "15s", user="bob")
-        started_once(rig)
+        stays_spent(rig)
 
 
 main(globals())

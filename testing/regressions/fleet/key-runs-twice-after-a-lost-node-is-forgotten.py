@@ -8,7 +8,7 @@ CONTROL = os.environ.get("CONTROL") == "1"
 
 def lose(gone):
     with Machines(3) as rig:
-        fleet(rig)
+        fleet_with_a_hub(rig)
         rig.cli("run", "seq", "reagent", "tag=warm", "--key", "warm")
         rig.kill("relay2")
         rig.cli("run", "seq", *FC1)
@@ -23,8 +23,8 @@ def lose(gone):
             rig.cli("relay", "forget", "--dir", rig.dir / "relay2", url, ok=url == urls[-1])
         add_fleet_worker(rig, "seq2"), invite(rig, "bob")
         job = rig.job("run", "seq2", *FC1, user="bob")
-        started_once(rig)
-        need("workers seq," in str(job.get("waiting")), f"set-up: {job}")
+        need(job["claimed_by"] == "seq" or re.search(r"\bseq\b", str(job["waiting"])), f"set-up: {job}")
+        stays_spent(rig)
 
 
 def case_one_returns_empty_and_one_is_forgotten():

@@ -17,7 +17,7 @@ def case_a_fleets_key_outlasts_the_loss_of_most_nodes_while_its_worker_is_off():
             rig.start_relay(index)
         rig.cli("run", "seq2", "spend", "tag=back", "--wait", "40s", user="bob")
         rig.cli("run", "seq2", *FC1, user="bob", ok=False)
-        started_once(rig)
+        stays_spent(rig)
 
 
 main(globals())

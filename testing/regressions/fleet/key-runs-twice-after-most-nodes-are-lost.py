@@ -18,7 +18,7 @@ def case_a_fleets_key_outlasts_the_loss_of_most_nodes():
         rig.cli("run", "seq", "spend", "tag=back", "--wait", "40s", user="ada")
         time.sleep(12)
         rig.cli("run", "seq2", *FC1, user="bob", ok=False)
-        started_once(rig)
+        is_turned_away(rig)
 
 
 main(globals())

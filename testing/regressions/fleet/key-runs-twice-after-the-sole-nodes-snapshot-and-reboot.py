@@ -23,7 +23,7 @@ def go(count):
             rig.start_relay(it)
         rig.cli("run", "seq2", "spend", "tag=back", "--wait", "40s", user="bob")
         job = rig.job("run", "seq2", *FC1[:-1], "15s", user="bob")
-        started_once(rig)
+        stays_spent(rig)
         return job["state"]
 
 

@@ -20,7 +20,7 @@ def case_a_worker_with_its_own_mirror_notices_that_the_relay_lost_claims():
             empty_node(rig, 0)
         rig.cli("run", "seq2", "spend", "tag=back", "--wait", "40s", user="bob")
         rig.cli("run", "seq2", *FC1, user="bob", ok=False)
-        started_once(rig)
+        stays_spent(rig)
 
 
 main(globals())

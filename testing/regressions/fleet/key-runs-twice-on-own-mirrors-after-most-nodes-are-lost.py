@@ -24,7 +24,7 @@ def case_a_worker_with_its_own_mirror_notices_that_most_nodes_lost_claims():
             rig.start_relay(index)
         rig.cli("run", "seq2", "spend", "tag=back", "--wait", "40s", user="bob")
         rig.cli("run", "seq2", *FC1, user="bob", ok=False)
-        started_once(rig)
+        stays_spent(rig)
 
 
 main(globals())

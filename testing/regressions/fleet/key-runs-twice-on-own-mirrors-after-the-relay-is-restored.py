@@ -33,6 +33,7 @@ def go(has_own, restarts=False):
         job = rig.job("run", "seq2", *FC1[:-1], "15s", user="bob")
         said = [it for it in (rig.dir / "relay0.err").read_text().splitlines() if "WARN" in it][-1:]
         need(rig.starts()["FC1"] == 1, f"FC1 started {rig.starts()['FC1']} times; the node said {said}")
+        stays_spent(rig)
         return job["state"]
 
 

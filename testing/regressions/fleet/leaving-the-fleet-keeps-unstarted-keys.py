@@ -7,7 +7,7 @@ CONTROL = os.environ.get("CONTROL") == "1"
 
 def case_it_never_will_frees_the_key_when_the_worker_leaves():
     with Rig(relays=3) as rig:
-        fleet(rig)
+        fleet_with_a_hub(rig)
         add_fleet_worker(rig, "other")
         invite(rig, "bob")
         rig.cli("fleet", "status", "--wait", "20s")

@@ -8,7 +8,7 @@ TRIGGER = not os.environ.get("CONTROL")
 
 def case_a_new_worker_after_the_loss_of_most_disks():
     with Rig(relays=3) as rig:
-        fleet(rig)
+        fleet_with_a_hub(rig)
         rig.cli("run", "seq", "reagent", "tag=warm", "--key", "warm")
         rig.kill("relay2")
         rig.cli("run", "seq", *FC1)
@@ -19,7 +19,7 @@ def case_a_new_worker_after_the_loss_of_most_disks():
             rig.start_relay(index)
         add_fleet_worker(rig, "seq2"), invite(rig, "bob")
         rig.cli("run", "seq2", *FC1, user="bob", ok=False)
-        started_once(rig)
+        stays_spent(rig)
 
 
 main(globals())

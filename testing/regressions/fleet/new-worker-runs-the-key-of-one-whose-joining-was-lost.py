@@ -10,7 +10,7 @@ CONTROL = os.environ.get("CONTROL") == "1"
 def lose(nodes):
     with Rig(relays=nodes) as rig:
         rig.add_user()
-        rig.cli("fleet", "init", "core")
+        found_with_a_hub(rig)
         invite(rig, "ada")
         add_fleet_worker(rig, "seq")
         rig.cli("run", "seq", *FC1, user="ada")
@@ -24,7 +24,7 @@ def lose(nodes):
         rig.cli("fleet", "status", ok=False)
         add_fleet_worker(rig, "seq2"), invite(rig, "bob")
         job = rig.job("run", "seq2", *FC1, user="bob")
-        started_once(rig)
+        stays_spent(rig)
         return job["waiting"]
 
 

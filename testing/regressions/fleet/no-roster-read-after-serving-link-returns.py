@@ -44,7 +44,7 @@ def case_a_worker_that_has_reconnected_never_starts_a_freed_key():
     with Rig(relays=1) as rig:
         doors = Doors(rig)
         rig.add_user()
-        rig.cli("fleet", "init", "core")
+        found_with_a_hub(rig)
         enrol(rig, "old", "old")
         config = rig.dir / "old" / "worker.toml"
         text = config.read_text()

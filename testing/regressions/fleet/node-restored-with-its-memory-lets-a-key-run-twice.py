@@ -22,7 +22,7 @@ def case_a_fleets_key_outlasts_a_snapshot_with_memory():
             memo.write_bytes(saved)
         rig.start_relay(0), rig.start_relay(2)
         rig.job("run", "seq2", *FC1, user="bob")
-        started_once(rig)
+        is_turned_away(rig)
 
 
 main(globals())

@@ -13,7 +13,7 @@ def case_a_fleets_key_outlasts_a_relay_that_hides_its_claim():
             rig.cli("run", "seq", *FC1, user="ada")
             rig.kill("seq")  # It would claim the key again.
         rig.cli("run", "seq2", *FC1, user="bob", ok=False)
-        started_once(rig)
+        stays_spent(rig)
 
 
 main(globals())

@@ -9,7 +9,7 @@ def case_a_worker_that_returns_after_a_month_never_starts_a_freed_key():
     with Rig(relays=3) as rig:
         rig.add_worker("old", rig.add_user())
         rig.add_colleague("bob", "old")
-        rig.cli("fleet", "init", "core")
+        found_with_a_hub(rig)
         enrol(rig, "old", "old")
         add_fleet_worker(rig, "new")
         rig.cli("fleet", "status", "--wait", "20s")

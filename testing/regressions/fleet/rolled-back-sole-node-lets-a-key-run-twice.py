@@ -17,7 +17,7 @@ def case_a_fleets_key_outlasts_a_snapshot_of_the_only_node():
         rig.start_relay(0)
         rig.cli("run", "seq2", "spend", "tag=back", "--wait", "40s", user="bob")
         rig.cli("run", "seq2", *FC1, user="bob", ok=False)
-        started_once(rig)
+        stays_spent(rig)
 
 
 main(globals())

@@ -9,7 +9,7 @@ CONTROL = os.environ.get("CONTROL") == "1"
 def case_a_worker_that_never_heard_of_the_other():
     with Machines() as rig:
         volume = node_on_a_volume(rig, 0)
-        fleet(rig), invite(rig, "bob")
+        fleet_with_a_hub(rig), invite(rig, "bob")
         rig.cli("run", "seq", "reagent", "tag=warm", "--key", "warm", user="bob")
         rig.kill("seq")
         rig.kill("relay0"), volume.snapshot(), rig.start_relay(0)
@@ -19,7 +19,7 @@ def case_a_worker_that_never_heard_of_the_other():
         CONTROL or volume.roll_back()
         rig.start_relay(0), rig.start_worker("seq")
         rig.job("run", "seq", *FC1[:-1], "90s", user="bob")
-        started_once(rig)
+        stays_spent(rig, "seq", "seq2")
 
 
 main(globals())

@@ -21,7 +21,7 @@ def is_level(rig, folders):
 def case_a_node_on_its_former_disk_catches_up_before_it_votes():
     with Rig(relays=3) as rig:
         rig.add_user()
-        rig.cli("fleet", "init", "core")
+        found_with_a_hub(rig)
         for name in ("first", "second"):
             add_fleet_worker(rig, name)
         invite(rig, "bob")
@@ -54,7 +54,7 @@ def case_a_node_on_its_former_disk_catches_up_before_it_votes():
             rig.starts()["FC1"] == 1,
             f"the fleet's key ran {rig.starts()['FC1']} times; the second job is {again['state']}",
         )
-        return again["state"]
+        need(again["state"] == "conflict", f"the second job is {again['state']}")
 
 
 main(globals())

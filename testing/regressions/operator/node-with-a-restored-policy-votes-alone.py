@@ -25,7 +25,7 @@ def case_an_empty_node_has_no_vote_until_it_has_heard_from_the_others():
         rig.add_user(
             urls=rig.urls[:1]
         )  # Everybody dials node 0, as behind a balancer that finds only it ready.
-        rig.cli("fleet", "init", "core")
+        found_with_a_hub(rig)
         for name in ("first", "second"):
             add_fleet_worker(rig, name)
         invite(rig, "bob")
@@ -61,7 +61,7 @@ def case_an_empty_node_has_no_vote_until_it_has_heard_from_the_others():
             rig.starts()["FC1"] == 1,
             f"the fleet's key ran {rig.starts()['FC1']} times; the second job is {again['state']}",
         )
-        return again["state"]
+        need(again["state"] == "conflict", f"the second job is {again['state']}")
 
 
 main(globals())

@@ -5,8 +5,8 @@ use serde_json::json;
 use super::fleet;
 use crate::harness::{Lab, Process, eventually};
 
-/// With a task `reagent`, the workers `seq1` and `seq2`, and a colleague `bob`.
-fn two_sequencers() -> (Lab, [Process; 2]) {
+/// With a task `reagent`, the coordinator `hub`, the workers `seq1` and `seq2`, and a colleague `bob`.
+fn two_sequencers() -> (Lab, [Process; 3]) {
     let lab = fleet();
     lab.add_tasks(&format!(
         r#"[tasks.reagent]
@@ -17,7 +17,7 @@ require_key = true
 "#,
         lab.path("").display()
     ));
-    let workers = ["seq1", "seq2"].map(|name| lab.enrol(name));
+    let workers = ["hub", "seq1", "seq2"].map(|name| lab.enrol(name));
     lab.admit("bob", "");
     lab.change("owner", "status");
     (lab, workers)
@@ -25,7 +25,7 @@ require_key = true
 
 #[test]
 fn a_key_is_spent_for_every_worker_in_any_spelling_while_the_first_is_off() {
-    let (mut lab, [mut first, _second]) = two_sequencers();
+    let (mut lab, [_hub, mut first, _second]) = two_sequencers();
     lab.write("large", vec![7; 300_000]);
     lab.run("run seq1 reagent name=a sheet=large --key FC1").exits(0);
     first.kill();
@@ -70,7 +70,7 @@ fn of_two_sheets_that_race_one_runs_each_key() {
 
 #[test]
 fn a_key_that_never_started_can_go_to_another_worker_at_once() {
-    let (lab, [mut first, _second]) = two_sequencers();
+    let (lab, [_hub, mut first, _second]) = two_sequencers();
     lab.run("worker pause --dir seq1").exits(0);
     lab.run("submit seq1 reagent name=a --key FC1").exits(0);
     lab.run_as("bob", "run seq2 reagent name=a --key FC1").exits(16).says("seq1");
@@ -84,7 +84,7 @@ fn a_key_that_never_started_can_go_to_another_worker_at_once() {
 
 #[test]
 fn an_administrator_frees_the_key_of_a_worker_that_is_gone() {
-    let (lab, [mut first, _second]) = two_sequencers();
+    let (lab, [_hub, mut first, _second]) = two_sequencers();
     lab.run("worker pause --dir seq1").exits(0);
     lab.run("submit seq1 reagent name=a --key FC1").exits(0);
     lab.run("fleet free FC1").exits(1).says("is running");
@@ -131,7 +131,7 @@ fn keys_from_before_the_fleet_count_once_they_are_uploaded() {
 
 #[test]
 fn a_job_that_is_out_of_the_queue_when_its_task_gains_require_key_meets_its_rival() {
-    let (lab, [_first, mut second]) = two_sequencers();
+    let (lab, [_hub, _first, mut second]) = two_sequencers();
     lab.run_as("bob", "run seq1 reagent name=a --key FC1").exits(0);
     lab.run("submit seq1 hold name=source --key S").exits(0);
     lab.run("submit seq2 copy input=sealrun://seq1/S/part --key FC1").exits(0);

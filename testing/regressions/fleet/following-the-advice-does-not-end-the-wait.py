@@ -1,5 +1,5 @@
-"""After a plain reboot of the only node, `seq2` waits, and advises to start or `fleet remove` the workers that it names. The
-administrator does just that. CONTROL=1 also restarts `seq2`, which makes it read the roster."""
+"""The coordinator is recovered, and a reagent on `seq2` waits for another worker's keys. The administrator starts that worker,
+or goes on without it. CONTROL=1 also restarts `seq2`, which makes it read the roster."""
 
 from sites import *
 
@@ -8,10 +8,12 @@ PATIENCE = int(os.environ.get("PATIENCE", 40))
 
 
 def waits_for(rig, name):
-    rig.kill("relay0"), rig.reboot("relay0"), rig.start_relay(0)
-    status = lambda: rig.cli("worker", "status", "--dir", rig.dir / "seq2", "--json").stdout
-    until(lambda: f"workers {name}," in status(), "set-up: the pause")
-    rig.cli("submit", "seq2", *FC1)
+    rig.cli("fleet", "coordinator", "hub", "--recover")
+    until(lambda: rig.job("fleet", "coordinator")["awaited"] == [name], "set-up: the wait")
+    rig.spawn("run", "run", "seq2", *FC1[:-1], "120s")
+    waiting = lambda: str(rig.job("status", "seq2/FC1").get("waiting"))
+    until(lambda: "coordinator hub" in waiting(), "a status that names the coordinator")
+    need(not rig.starts()["FC1"], f"a reagent started without the keys of {name}")
 
 
 def goes_on(rig):
@@ -22,11 +24,11 @@ def goes_on(rig):
     return f"after {time.monotonic() - began:.0f} s"
 
 
-def case_a_retired_worker_is_removed():
+def case_a_retired_worker_is_waived():
     with Machines() as rig:
         two_instruments(rig), rig.kill("seq")
         waits_for(rig, "seq")
-        rig.cli("fleet", "remove", "seq")
+        rig.cli("fleet", "coordinator", "--without", "seq")
         return goes_on(rig)
 
 
