@@ -36,7 +36,7 @@ fn neither_a_restart_nor_a_replay_blocks_a_key() {
 #[test]
 fn freeing_a_held_key_is_safe() {
     let scenario = Scenario { frees: true, ..Scenario::default() };
-    only_the_flaws_break(STARTS_ONCE, &[NoSpend, FreeCoversASpend], scenario);
+    only_the_flaws_break(STARTS_ONCE, &[NoSpend, LookBeforeTheFree], scenario);
 }
 
 #[test]

@@ -29,7 +29,7 @@ fn a_move_or_a_recovery_keeps_every_key() {
 
 #[test]
 fn appointments_that_fork_repeat_no_key() {
-    let flaws = [RosterGoesBack, SealNamesNobody, KeepReplacedOffice, MoveEndsTheCensus];
+    let flaws = [RosterGoesBack, SealNamesNobody, MovesRankAsCensuses, MoveEndsTheCensus];
     only_the_flaws_fail(&flaws, lying(2));
 }
 
@@ -58,6 +58,14 @@ fn an_upgrade_misses_a_worker_that_the_relay_has_hidden_from_everybody() {
 #[test]
 fn a_host_that_notices_a_gap_asks_every_worker() {
     only_the_flaws_fail(&[GapWithoutCensus], Scenario { has_gap: true, ..lying(1) });
+}
+
+#[test]
+fn a_census_that_moves_still_awaits_a_hidden_worker() {
+    only_the_flaws_fail(
+        &[MoveListsNoWorkers],
+        Scenario { enrols: true, has_gap: true, ..lying(1) },
+    );
 }
 
 #[test]

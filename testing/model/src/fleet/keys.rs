@@ -22,7 +22,8 @@ pub struct Scenario {
     pub copies_host: bool,
     /// Whether the first worker and all its mirrors go back to before a job that has run.
     pub goes_back: bool,
-    /// Whether an administrator frees the first worker's key, on seeing that it is only held.
+    /// Whether an administrator frees the first worker's key. A second start is then their care,
+    /// unless they are told that it was only held.
     pub frees: bool,
     pub revokes: bool,
     pub flaw: Option<Flaw>,
@@ -51,8 +52,8 @@ pub enum Flaw {
     ClaimsExpire,
     /// A standby rebuilds the table from mirrors, which hide its last entries.
     AutomaticFailover,
-    /// An administrator's free of a held key also covers a spend that overtook it.
-    FreeCoversASpend,
+    /// An administrator is told what the claim was before the coordinator had the free.
+    LookBeforeTheFree,
     /// A worker may hold a key that it has spent.
     HoldOwnSpentKey,
     /// Giving up a key that no job was accepted for undoes a spend too.
@@ -79,8 +80,8 @@ pub enum Step {
     CopyHost,
     GoBack,
     Forget(usize),
-    SignFree,
     DeliverFree,
+    TellAdministrator,
     Revoke,
 }
 
@@ -105,7 +106,7 @@ pub struct World {
     stray_answers: [[bool; 4]; 2],
     is_copied: bool,
     has_gone_back: bool,
-    is_free_signed: bool,
+    is_told_unspent: bool,
     has_cancelled_a_spend: bool,
     starts: u8,
     has_let_in: bool,
@@ -166,8 +167,7 @@ impl Scenario {
 impl Host {
     fn apply(&mut self, worker: usize, op: Op, rules: &Scenario) -> bool {
         let (own, mut rival) = (self.claims[worker], self.claims[1 - worker]);
-        let is_covered = rival == Claim::Held || rules.has(Flaw::FreeCoversASpend);
-        if self.is_freed && worker == 1 && is_covered {
+        if self.is_freed && worker == 1 {
             rival = Claim::None;
         }
         let is_barred = self.is_revoked || self.is_freed && worker == 0;
@@ -255,10 +255,11 @@ impl World {
                 Flaw::AutomaticFailover => self.host = Host::default(),
                 _ => return None,
             },
-            Step::SignFree => {
-                self.is_free_signed |= rules.frees && self.host.claims[0] == Claim::Held;
+            Step::DeliverFree => self.host.is_freed = rules.frees,
+            Step::TellAdministrator => {
+                only_if(self.host.is_freed || rules.has(Flaw::LookBeforeTheFree))?;
+                self.is_told_unspent |= self.host.claims[0] == Claim::Held;
             }
-            Step::DeliverFree => self.host.is_freed = self.is_free_signed,
             Step::Revoke => self.host.is_revoked = rules.revokes,
         }
         Some(())
@@ -363,19 +364,21 @@ impl Model for Scenario {
             steps.extend([LearnTurn(at), Serve(at), Hear(at)]);
             steps.extend(OPS.map(|op| Send(at, op)));
         }
-        steps.extend([CopyWorker, CopyHost, GoBack, SignFree, DeliverFree, Revoke]);
+        steps.extend([CopyWorker, CopyHost, GoBack, DeliverFree, TellAdministrator, Revoke]);
     }
 
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
         let mut next = world.clone();
         next.take(step, self)?;
-        (next != *world && world.starts < 2).then_some(next)
+        (next != *world && next.starts <= 2).then_some(next)
     }
 
     /// The promises, and then what a search must have met for its pass to count.
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(STARTS_ONCE, |_, world: &World| world.starts <= 1),
+            Property::always(STARTS_ONCE, |_, it: &World| {
+                it.starts <= 1 || it.host.is_freed && !it.is_told_unspent
+            }),
             Property::always(NO_ORPHAN, |_, it: &World| !it.has_orphan(0) && !it.has_orphan(1)),
             Property::always(STAYS_OUT, |_, world: &World| !world.has_let_in),
             Property::sometimes("a spent key that never started moves", |_, it: &World| {

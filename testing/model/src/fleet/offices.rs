@@ -53,10 +53,12 @@ pub enum Flaw {
     MoveWithoutSeal,
     /// The old host stops, and does not record for whom.
     SealNamesNobody,
-    /// A host that a census has replaced can still hand its table over.
-    KeepReplacedOffice,
+    /// A move counts as much as a census, so one that is shown late can outrank it.
+    MovesRankAsCensuses,
     /// A move forgets whose keys are still awaited.
     MoveEndsTheCensus,
+    /// A census that moves waits only for the workers in its new host's roster.
+    MoveListsNoWorkers,
     GapWithoutCensus,
 }
 
@@ -114,10 +116,16 @@ struct Edit {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Appointment {
-    /// Its number, and its ID.
-    rank: (u8, i8),
+    rank: Rank,
     host: u8,
     origin: Origin,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Rank {
+    /// Each is a count, and the random number that settles a tie.
+    censuses: (u8, i8),
+    moves: (u8, i8),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -162,9 +170,15 @@ impl World {
                     Origin::Move => usize::from(last?.host) != host,
                     Origin::Census => true,
                 })?;
-                let (number, id) = (last.map_or(1, |it| it.rank.0 + 1), self.edits.len() as i8);
-                only_if(wins_ties || self.appointments().any(|(_, it)| it.rank.0 == number))?;
-                let rank = (number, if wins_ties { id } else { -id });
+                let lot = self.edits.len() as i8 * if wins_ties { 1 } else { -1 };
+                let last = last.map(|it| it.rank).unwrap_or_default();
+                let rank = match origin == Origin::Move && !rules.has(Flaw::MovesRankAsCensuses) {
+                    true => Rank { moves: (last.moves.0 + 1, lot), ..last },
+                    false => Rank { censuses: (last.censuses.0 + 1, lot), moves: (0, 0) },
+                };
+                let is_tied =
+                    |it: Rank| (it.censuses.0, it.moves.0) == (rank.censuses.0, rank.moves.0);
+                only_if(wins_ties || self.appointments().any(|(_, it)| is_tied(it.rank)))?;
                 let appointment = Some(Appointment { rank, host: host as u8, origin });
                 self.edits.push(Edit { base, appointment });
             }
@@ -173,7 +187,11 @@ impl World {
                 self.workers[NEWCOMER].roster = base | 1 << self.edits.len();
                 self.edits.push(Edit { base, appointment: None });
             }
-            Step::Read { worker, edit } => self.read(worker, edit, rules),
+            Step::Read { worker, edit } => {
+                let roster = &mut self.workers[worker].roster;
+                let kept = if rules.has(Flaw::RosterGoesBack) { 0 } else { *roster };
+                *roster = kept | self.edits[edit].base | 1 << edit;
+            }
             Step::RunBeforeTheUpgrade(at) => {
                 only_if(
                     rules.upgrades && self.old_claims == 0 && self.appointments().count() == 0,
@@ -187,11 +205,10 @@ impl World {
             }
             Step::TakeOffice(at) => self.take_office(at, rules)?,
             Step::Upload(at) => {
-                let (host, Worker { roster, job, .. }) =
-                    (self.coordinator_of(at)?, self.workers[at]);
-                let unknown =
-                    self.members(roster, rules) & !self.members(self.workers[host].roster, rules);
-                only_if(unknown == 0 || rules.has(Flaw::UploadListsNoWorkers))?;
+                let (host, job) = (self.coordinator_of(at)?, self.workers[at].job);
+                only_if(
+                    self.knows_workers_of(host, at, rules) || rules.has(Flaw::UploadListsNoWorkers),
+                )?;
                 let is_listed = job == Job::Started
                     || job == Job::Cleared && !rules.has(Flaw::UploadOnlyStarted);
                 let office = self.workers[host].office.as_mut()?;
@@ -235,15 +252,6 @@ impl World {
         Some(())
     }
 
-    fn read(&mut self, at: usize, edit: usize, rules: &Scenario) {
-        let kept = if rules.has(Flaw::RosterGoesBack) { 0 } else { self.workers[at].roster };
-        self.workers[at].roster = kept | self.edits[edit].base | 1 << edit;
-        if let Some((newest, _)) = self.pin(at).filter(|_| !rules.has(Flaw::KeepReplacedOffice)) {
-            let source = self.source_of(newest).map(|(edit, _)| edit);
-            self.workers[at].office.take_if(|it| it.edit != newest && Some(it.edit) != source);
-        }
-    }
-
     fn take_office(&mut self, at: usize, rules: &Scenario) -> Option<()> {
         let (edit, Appointment { host, origin, .. }) = self.pin(at)?;
         only_if(usize::from(host) == at)?;
@@ -254,7 +262,11 @@ impl World {
             Origin::Census if rules.lies || rules.has(Flaw::NoImport) => empty,
             Origin::Census => Office { spent: self.old_claims, ..empty },
             Origin::Move => {
-                let old = self.workers[self.predecessor(at)?.1].office?;
+                let from = self.predecessor(at)?.1;
+                only_if(
+                    self.knows_workers_of(at, from, rules) || rules.has(Flaw::MoveListsNoWorkers),
+                )?;
+                let old = self.workers[from].office?;
                 only_if(match rules.flaw {
                     Some(Flaw::MoveWithoutSeal) => true,
                     Some(Flaw::SealNamesNobody) => old.handed_to.is_some(),
@@ -306,6 +318,11 @@ impl World {
         0b11 | Set::from(has_all) << NEWCOMER
     }
 
+    fn knows_workers_of(&self, host: usize, other: usize, rules: &Scenario) -> bool {
+        let [known, listed] = [host, other].map(|at| self.members(self.workers[at].roster, rules));
+        listed & !known == 0
+    }
+
     /// What an administrator may have read. All know a new fleet's first appointment.
     fn bases(&self, rules: &Scenario) -> impl Iterator<Item = Set> {
         let all: Set = (1 << self.edits.len()) - 1;
@@ -329,7 +346,7 @@ impl Model for Scenario {
     fn init_states(&self) -> Vec<World> {
         let mut world = World::default();
         if !self.upgrades {
-            let first = Appointment { rank: (1, 0), host: 0, origin: Origin::First };
+            let first = Appointment { rank: Rank::default(), host: 0, origin: Origin::First };
             world.edits.push(Edit { base: 0, appointment: Some(first) });
             world.workers.iter_mut().for_each(|worker| worker.roster = 1);
             let uploaded = world.members(1, self);
