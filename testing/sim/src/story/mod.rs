@@ -75,7 +75,7 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
     } else if seed % 20 == 7 {
         return hoard::tell(dice);
     } else if seed % 20 == 15 {
-        return fleet::claims::tell(dice);
+        return fleet::keys::tell(dice);
     } else if seed % 20 == 11 {
         return pipelines::tell(dice);
     } else if seed % 20 == 13 {

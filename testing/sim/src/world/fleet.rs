@@ -25,6 +25,8 @@ pub struct Fleet {
     pub confirmed: Confirmed,
     /// The relay loses the mirrors' answers about the roster to every worker, and nothing else.
     pub is_withheld: bool,
+    /// The relay has answered from its past, so a reader may miss what was confirmed.
+    pub is_lied_to: bool,
 }
 
 /// What commands have reported as done.
@@ -64,6 +66,10 @@ impl Fleet {
 impl Laptop {
     pub fn new(identity: Identity) -> Self {
         Self { identity: identity.into(), replica: None, errand: None, saved: None }
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.saved.as_ref().expect("it is in a fleet").1
     }
 
     pub fn is_busy(&self) -> bool {
@@ -158,12 +164,10 @@ impl World {
     }
 
     /// Uses a ticket, or changes a key.
-    pub fn hand_over(&mut self, laptop: usize, ticket: &Ticket, from: &Identity, to: &Identity) {
+    pub fn hand_over(&mut self, laptop: usize, ticket: &Ticket, succession: Succession) {
         self.paste(laptop, ticket);
-        let errand = Errand::HandOver(ticket.membership.party, to.address());
-        self.begin(laptop, errand, |replica, now| {
-            replica.hand_over(Succession::new(from, to), now)
-        });
+        let errand = Errand::HandOver(ticket.membership.party, succession.to());
+        self.begin(laptop, errand, |replica, now| replica.hand_over(succession, now));
     }
 
     pub(super) fn boot_laptop(&mut self, laptop: usize) {
@@ -189,7 +193,11 @@ impl World {
 
     /// A relay that alters messages can withhold a roster. It must be whole once that stops.
     fn owed_to_a_reader(&self) -> Confirmed {
-        if self.weather.alter == 0 { self.fleet.confirmed.clone() } else { Confirmed::default() }
+        if self.weather.alter == 0 && !self.fleet.is_lied_to {
+            self.fleet.confirmed.clone()
+        } else {
+            Confirmed::default()
+        }
     }
 
     fn is_idle(&self, laptop: usize) -> bool {

@@ -1,14 +1,15 @@
 //! Further workers of a fleet, each the production core. Their tasks end at once, and their owner
-//! sits at the machine, so that all which crosses the network is between them and the mirrors.
+//! sits at the machine, so that all which crosses the network is between workers and mirrors.
 
 use super::{Stop, Who, World};
 use crate::Promise;
 use sealrun_journal::Settings;
 use sealrun_protocol::{
-    Envelope, Identity, JobId, Label, Now, codec,
+    Address, Envelope, Identity, JobId, Label, Now, codec,
+    coordinator::{Answer, Call},
     job::{Action, Request, Statement, Verdict},
     message::{Card, ClientMessage, WorkerMessage},
-    route::{Delivery, LinkCommand, LinkEvent, Route},
+    route::{Datagram, Delivery, LinkCommand, LinkEvent, Route},
     session::{DataDigest, Initiator},
     signed::Signed,
 };
@@ -31,6 +32,10 @@ pub struct Lab {
     pub starts: Vec<(JobId, usize)>,
     /// What has been heard of each job, but for its receipt.
     pub verdicts: BTreeMap<JobId, Verdict>,
+    /// What each job was last said to wait for.
+    pub waits: BTreeMap<JobId, String>,
+    /// A coordinator's last, to an administrator.
+    pub answer: Option<Answer>,
 }
 
 pub struct Instrument {
@@ -40,7 +45,10 @@ pub struct Instrument {
     applied: Option<Applied>,
     pub is_fenced: bool,
     pub card: Option<Card>,
-    process: Option<(Worker<FakeDisk>, Initiator)>,
+    /// The relay loses its calls to these parties.
+    pub out_of_reach: Vec<Address>,
+    /// With the sessions of its owner, and of the fleet's founder.
+    process: Option<(Worker<FakeDisk>, [Initiator; 2])>,
 }
 
 impl Instrument {
@@ -52,8 +60,15 @@ impl Instrument {
             applied: None,
             is_fenced: false,
             card: None,
+            out_of_reach: Vec::new(),
             process: None,
         }
+    }
+
+    /// Its folder, as a backup has it.
+    pub fn copy(&self) -> Self {
+        let copy = Self::new(self.identity.clone(), self.disk.copy(), self.settings.clone());
+        Self { applied: self.applied.clone(), ..copy }
     }
 
     pub fn status(&self) -> Option<Status> {
@@ -92,10 +107,18 @@ impl World {
     }
 
     pub fn tell_instrument(&mut self, at: usize, messages: Vec<ClientMessage>) {
+        self.call_instrument(at, 0, messages);
+    }
+
+    pub fn ask_coordinator(&mut self, at: usize, call: Call) {
+        self.call_instrument(at, 1, vec![ClientMessage::Coordinator(call.into())]);
+    }
+
+    fn call_instrument(&mut self, at: usize, session: usize, messages: Vec<ClientMessage>) {
         if self.is_awake(Who::Instrument(at))
-            && let Some((_, session)) = &mut self.lab.instruments[at].process
+            && let Some((_, sessions)) = &mut self.lab.instruments[at].process
         {
-            let head = session.seal(&messages, DataDigest::NONE, &mut self.dice.rng());
+            let head = sessions[session].seal(&messages, DataDigest::NONE, &mut self.dice.rng());
             let call = Delivery { from: OWNER, head, data: Default::default() };
             self.step_instrument(at, |it, now| it.handle_link(LinkEvent::Delivery(call), now));
         }
@@ -128,9 +151,10 @@ impl World {
             Config { applied: applied.clone(), ..Config::parse(settings).expect("valid settings") };
         let journal = Settings { segment_bytes: 16 << 10, ..Settings::default() };
         let (owner, mut rng) = ((user.address(), Some(user.public().clone())), self.dice.rng());
-        let session = Initiator::new(user, identity.public(), &mut rng).expect("sound keys");
+        let sessions = [user, &self.fleet.laptops[0].identity]
+            .map(|it| Initiator::new(it, identity.public(), &mut rng).expect("sound keys"));
         match Worker::open(disk.clone(), journal, identity.clone(), config, owner, rng, now) {
-            Ok(worker) => *process = Some((worker, session)),
+            Ok(worker) => *process = Some((worker, sessions)),
             Err(error) => return self.fail_instrument(at, error),
         }
         self.step_instrument(at, |_, _| Ok(()));
@@ -142,9 +166,15 @@ impl World {
         act: impl FnOnce(&mut Worker<FakeDisk>, Now) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let (who, now) = (Who::Instrument(at), self.clock(Who::Instrument(at)));
-        let Lab { instruments, starts, verdicts } = &mut self.lab;
-        let Instrument { process: Some((worker, session)), card, settings, applied, .. } =
-            &mut instruments[at]
+        let Lab { instruments, starts, verdicts, waits, answer } = &mut self.lab;
+        let Instrument {
+            process: Some((worker, sessions)),
+            card,
+            settings,
+            applied,
+            out_of_reach,
+            ..
+        } = &mut instruments[at]
         else {
             return Ok(());
         };
@@ -167,13 +197,28 @@ impl World {
                 _ => {}
             }
         }
-        while let Some(LinkCommand::Send(mut reply)) = worker.poll_reply()? {
-            let Ok(Envelope::Reply(sealed)) = Envelope::decode(&reply.to.remove(0).1) else {
+        let mut commands = Vec::from_iter(iter::from_fn(|| worker.poll_command()));
+        commands.retain_mut(|command| {
+            let LinkCommand::Send(Datagram { to, .. }) = command else { return true };
+            to.retain(|(route, _)| out_of_reach.iter().all(|&it| *route != Route::control(it)));
+            !to.is_empty()
+        });
+        while let Some(LinkCommand::Send(reply)) = worker.poll_reply()? {
+            let [(OWNER, head)] = &reply.to[..] else {
+                commands.push(LinkCommand::Send(reply));
                 continue;
             };
-            for message in session.open::<Vec<_>>(sealed, DataDigest::NONE).unwrap_or_default() {
+            let open = |session: &mut Initiator| match Envelope::decode(head) {
+                Ok(Envelope::Reply(sealed)) => {
+                    session.open::<Vec<_>>(sealed, DataDigest::NONE).ok()
+                }
+                _ => None,
+            };
+            for message in sessions.iter_mut().find_map(open).unwrap_or_default() {
                 match message {
                     WorkerMessage::Card(_, new) => *card = Some(new),
+                    WorkerMessage::Waiting(job, why) => _ = waits.insert(job, why),
+                    WorkerMessage::Coordinator(_, new) => *answer = Some(*new),
                     WorkerMessage::Statement(signed) => {
                         let Statement { job, verdict, .. } = codec::decode(&signed.body)?;
                         verdicts.extend((verdict != Verdict::Accepted).then_some((job, verdict)));
@@ -182,8 +227,7 @@ impl World {
                 }
             }
         }
-        let (commands, timeout) =
-            (iter::from_fn(|| worker.poll_command()).collect(), worker.poll_timeout());
+        let timeout = worker.poll_timeout();
         self.send_all(who, commands);
         self.watch_syncs(who);
         self.wake_at(who, timeout);

@@ -16,6 +16,7 @@ mod mirror_room;
 mod net;
 mod node;
 mod output;
+mod pasts;
 mod runner;
 mod sources;
 mod uploads;
@@ -31,6 +32,7 @@ pub use liar::Liar;
 pub use links::Role;
 pub use net::Weather;
 pub use output::Sizes;
+pub use pasts::Past;
 pub use uploads::blob_of;
 pub use worker::{Site, Trap};
 

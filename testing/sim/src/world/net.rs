@@ -82,6 +82,12 @@ impl World {
         }
     }
 
+    #[cfg(test)]
+    pub fn captured_calls_to(&self, who: Who) -> Vec<LinkEvent> {
+        let sessions = self.net.captured.values().filter(|(to, ..)| *to == who);
+        sessions.flat_map(|(.., calls)| calls).cloned().map(LinkEvent::Delivery).collect()
+    }
+
     pub(super) fn capture(&mut self, to: Who, lane: Lane, event: &LinkEvent) {
         let LinkEvent::Delivery(delivery) = event else { return };
         if delivery.head == JUNK {

@@ -35,6 +35,8 @@ pub struct Node {
     pub draining: bool,
     /// Answers in the mirror's place, with its key.
     pub liar: Option<Liar>,
+    /// What release 0.4.0 left on its mirror.
+    pub old_claims: Vec<sealrun_protocol::old_claims::Batch>,
     /// Until when calls to the mirror are lost, and until when its replies are.
     pub deaf_until: Duration,
     pub mute_until: Duration,
@@ -333,7 +335,7 @@ impl World {
     }
 
     pub(super) fn call_mirror(&mut self, node: usize, event: LinkEvent) {
-        if self.nodes[node].deaf_until > self.now {
+        if self.nodes[node].deaf_until > self.now || self.serve_old_claims(node, &event) {
             return;
         }
         match (&mut self.nodes[node].liar, event) {

@@ -2,9 +2,9 @@
 //! What was revoked must stay so: in every roster that is read, on the worker, and among the tokens.
 
 mod backups;
-pub mod claims;
 mod expiry;
 mod host;
+pub mod keys;
 mod people;
 mod races;
 #[cfg(test)]
@@ -18,7 +18,7 @@ use crate::{
 };
 use sealrun_protocol::{
     Identity,
-    fleet::{Edit, EditError, Grant, Terms, Ticket},
+    fleet::{Edit, EditError, Grant, Succession, Terms, Ticket},
     job::Verdict,
     message::ClientMessage,
 };
@@ -209,7 +209,8 @@ impl FleetStory {
 
     fn join(&mut self, laptop: usize, name: &str, to: Arc<Identity>) -> Result<(), Violation> {
         let ticket = self.ticket(name);
-        self.story.world.hand_over(laptop, &ticket, &Identity::from_seed(ticket.seed), &to);
+        let succession = Succession::new(&Identity::from_seed(ticket.seed), &to);
+        self.story.world.hand_over(laptop, &ticket, succession);
         self.wait_for_laptops()
     }
 

@@ -152,7 +152,7 @@ impl FleetStory {
             (true, false) => (first, second),
             (true, true) => (first, Identity::from_seed(thief)),
         };
-        world.hand_over(SHARED, &ticket, &from, &to);
+        world.hand_over(SHARED, &ticket, Succession::new(&from, &to));
     }
 }
 

@@ -1,0 +1,83 @@
+//! Keys that were spent before their worker joined, or before the fleet had a coordinator.
+
+use super::{ADA, HUB, Lab, Told};
+use crate::world::Confirmed;
+use sealrun_protocol::{
+    Label,
+    coordinator::{Answer, Family, Namer, Question},
+    job::Verdict,
+    old_claims::{Batch, Claim, Step},
+};
+use std::time::Duration;
+
+#[test]
+fn a_new_worker_waits_for_the_keys_of_one_that_ran_before_it_joined() -> Told {
+    let mut lab = Lab::apart(0)?;
+    let key = lab.spend(0)?;
+    lab.turn_off(0);
+    (0..2).try_for_each(|at| lab.enrol(ADA, at))?;
+    let job = lab.run(1, key).expect("it has shown a card");
+    lab.idle(60)?;
+    assert!(!lab.is_over(job));
+    lab.turn_on(0);
+    lab.finish()?;
+    lab.expect_start(key, "it did not run once")
+}
+
+/// The worker stays paused, so the spend before a start cannot be what ends the job.
+#[test]
+fn a_queued_job_ends_when_its_worker_joins_a_fleet_that_spent_its_key() -> Told {
+    let mut lab = Lab::apart(0)?;
+    let key = lab.spend(0)?;
+    let job = lab.hold_in_queue(1, key)?;
+    lab.shared.insert(key);
+    for at in 0..2 {
+        lab.enrol(ADA, at)?;
+        lab.idle(10)?;
+    }
+    lab.finish()?;
+    let verdict = &lab.world().lab.verdicts[&job];
+    assert!(matches!(verdict, Verdict::Ended(outcome) if outcome.started == Some(false)));
+    Ok(())
+}
+
+/// The node that answers first has missed one key's claim, and the other's free.
+#[test]
+fn an_earlier_releases_claims_stand_in_for_a_worker_that_is_waived() -> Told {
+    let mut lab = Lab::with_workers(0, &[1, HUB])?;
+    let (ran, freed) = (lab.spend(0)?, lab.new_key());
+    lab.turn_off(0);
+    lab.enrol(ADA, 0)?;
+    let claims = [(freed, 1, Step::Take), (freed, 2, Step::Free), (ran, 3, Step::Take)];
+    let batches = claims.map(|(key, stamp, step)| lab.old_claim(key, Claim { stamp, step }));
+    let world = lab.world();
+    world.nodes[0].old_claims = batches[..1].into();
+    for node in &mut world.nodes[1..] {
+        (node.old_claims, node.lag) = (batches.to_vec(), Duration::from_millis(100));
+    }
+    lab.appoint(ADA, HUB, true)?;
+    let round = lab.ask(&Question::Status, |answer| match answer {
+        Answer::Status(status) => Some(status.round),
+        _ => None,
+    })?;
+    lab.fleet.edit(ADA, move |edit| edit.waive(round, "seq0").map(|()| Confirmed::default()))?;
+    lab.announce();
+    lab.expect_taken(1, ran)?;
+    lab.expect_free(1, freed)
+}
+
+impl Lab {
+    fn old_claim(&mut self, key: usize, claim: Claim) -> Batch {
+        let fleet = self.fleet.ticket("seq0").membership.fleet;
+        let namer = Namer::of(fleet, self.world().fleet.laptops[ADA].roster()).expect("founded");
+        let (names, worker) =
+            (vec![namer.name(Family::of(&format!("FC{key}")))], &self.instrument(0).identity);
+        let unsigned = Batch {
+            claim,
+            names,
+            signer: worker.proof(),
+            signature: worker.sign(Label::Claims, &[]),
+        };
+        Batch { signature: worker.sign(Label::Claims, &unsigned.digest().0), ..unsigned }
+    }
+}

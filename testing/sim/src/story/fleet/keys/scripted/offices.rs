@@ -1,0 +1,117 @@
+//! Moves and recoveries, under a relay that shows each administrator another roster.
+
+use super::{ADA, HUB, Lab, Told};
+use crate::story::fleet::BOB;
+
+#[test]
+fn a_move_keeps_the_keys_of_a_worker_that_is_off() -> Told {
+    let mut lab = Lab::with_hub(0)?;
+    let key = lab.spend(0)?;
+    lab.turn_off(0);
+    lab.appoint(ADA, 1, false)?;
+    lab.await_coordinator()?;
+    lab.turn_off(HUB);
+    lab.expect_taken(1, key)?;
+    lab.spend(1).map(drop)
+}
+
+#[test]
+fn a_recovery_waits_for_a_worker_that_is_off() -> Told {
+    let mut lab = Lab::with_hub(0)?;
+    let key = lab.spend(0)?;
+    lab.turn_off(0);
+    lab.appoint(ADA, 1, true)?;
+    lab.expect_taken_in_the_end(1, key)
+}
+
+#[test]
+fn a_recovery_waits_for_a_ticket_whose_use_is_hidden() -> Told {
+    let mut lab = Lab::with_workers(0, &[1, HUB])?;
+    lab.make_ticket(BOB, 0)?;
+    let past = lab.world().past();
+    lab.use_ticket(0)?;
+    let key = lab.spend(0)?;
+    lab.turn_off(0);
+    lab.hide_all_since(&past);
+    lab.appoint(ADA, 1, true)?;
+    lab.expect_taken_in_the_end(1, key)
+}
+
+#[test]
+fn a_recovery_waits_for_a_worker_that_only_the_old_host_knows() -> Told {
+    let mut lab = Lab::with_workers(0, &[1, HUB])?;
+    let past = lab.world().past();
+    lab.enrol(BOB, 0)?;
+    let key = lab.spend(0)?;
+    lab.turn_off(0);
+    lab.hide_all_since(&past);
+    lab.appoint(ADA, 1, true)?;
+    lab.expect_taken_in_the_end(1, key)
+}
+
+/// The first host knows of a worker, and lacks its keys.
+#[test]
+fn a_recovery_that_moves_still_waits_for_a_hidden_worker() -> Told {
+    let mut lab = Lab::with_workers(0, &[1, HUB])?;
+    let (key, past) = (lab.spend(0)?, lab.world().past());
+    lab.turn_off(0);
+    lab.enrol(BOB, 0)?;
+    lab.announce_to(HUB);
+    lab.idle(2)?;
+    lab.hide_all_since(&past);
+    lab.appoint(ADA, HUB, true)?;
+    lab.idle(40)?;
+    lab.appoint(ADA, 1, false)?;
+    lab.expect_taken_in_the_end(1, key)
+}
+
+/// Either may win by its random ID, and neither may start the key again.
+#[test]
+fn only_one_of_two_moves_gets_the_keys() -> Told {
+    for seed in 0..6 {
+        let mut lab = Lab::with_hub(seed)?;
+        let past = lab.world().past();
+        lab.appoint(BOB, 0, false)?;
+        lab.idle(5)?;
+        let key = lab.spend(0)?;
+        lab.hide_all_since(&past);
+        lab.appoint(ADA, 1, false)?;
+        lab.idle(20)?;
+        lab.run(1, key);
+        lab.idle(30)?;
+        lab.repair_roster()?;
+        lab.appoint(ADA, 1, true)?;
+        lab.expect_taken_in_the_end(1, key)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_move_that_is_shown_late_undoes_no_recovery() -> Told {
+    let mut lab = Lab::with_hub(0)?;
+    let before = lab.world().past();
+    lab.begin_to_appoint(BOB, 1, false);
+    lab.fleet.wait_for_laptops()?;
+    let with_the_move = lab.world().past();
+    lab.hide_all_since(&before);
+    lab.appoint(ADA, 0, true)?;
+    lab.idle(20)?;
+    let key = lab.spend(0)?;
+    lab.hide_all_since(&with_the_move);
+    lab.expect_taken_in_the_end(1, key)
+}
+
+#[test]
+fn a_coordinator_that_notices_a_gap_asks_every_worker() -> Told {
+    let mut lab = Lab::with_hub(0)?;
+    let snapshots = Vec::from_iter(lab.world().nodes.iter().map(|node| node.disk.copy()));
+    let backup = lab.instrument(HUB).copy();
+    let key = lab.spend(0)?;
+    lab.world().epoch_may_change = true;
+    lab.turn_off(0);
+    lab.restore(HUB, backup);
+    (0..3).for_each(|node| lab.world().roll_back_volume(node, &snapshots[node]));
+    lab.idle(30)?;
+    lab.end_pauses(1);
+    lab.expect_taken_in_the_end(1, key)
+}
