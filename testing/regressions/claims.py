@@ -1,4 +1,4 @@
-"""A fleet member's own program for claims and changes of key, written from crates/mirror/README.md."""
+"""A fleet member's own program for claims and changes of key, written from the specification."""
 
 import base64
 import io
@@ -8,12 +8,11 @@ from blake3 import blake3
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from outside import link, wire
-from outside.session import Identity
+from outside.session import Identity, Session, from_text, open_reply
 from sites import *
 
-TAKE, FREE = 1, 2
 LIST_MIRRORS, MIRRORS = 12, 13
-FLEET_QUERY, CLAIM_QUERY = 6, 50
+FLEET_QUERY, COORDINATOR, APPOINTMENT = 6, 40, 9
 
 
 def split(frame):
@@ -41,9 +40,7 @@ class Member:
         self.known = [digest]
         wrapped, roster = wire.decode(sealed[0])[4:6]
         key = next(filter(None, (unseal(reader_key, it) for it in wrapped)))[0]
-        facts = sorted(unseal(key, roster).items())
-        number, founder = next((number, it[1]) for number, it in facts if it[0] == 3 and it[1][1] == "admin")
-        self.secret = wire.labelled("sealrun/1/fleet/claims", address + number.to_bytes(8) + founder[2][0])
+        self.facts = unseal(key, roster)
 
     def ask(self, identity, kind, query):
         with socket.create_connection(("127.0.0.1", self.rig.ports[0])) as stream:
@@ -66,11 +63,13 @@ class Member:
         need(answer[4] == new.party.address, "set-up: the mirror should take the new key")
         return new
 
-    def names(self, keys):
-        families = [wire.labelled("sealrun/1/key", key.encode())[:16] for key in keys]
-        return [wire.labelled("sealrun/1/claim", self.secret + family)[:16] for family in families]
-
-    def claim(self, identity, claim, names):
-        digest = blake3(wire.encode([identity.party.address, claim, names])).digest()
-        batch = [claim, names, identity.key_proof, identity.sign("sealrun/1/claims", digest)]
-        self.ask(identity, CLAIM_QUERY, [batch, []])
+    def claim(self, identity, host, key, turn):
+        """Asks the coordinator on that worker to hold and spend the key, and returns its answer."""
+        host = from_text(self.rig.cli("worker", "address", "--dir", self.rig.dir / host).stdout.strip())
+        appointment = next(number for number, fact in self.facts.items() if fact[0] == APPOINTMENT)
+        call = [random.getrandbits(64), appointment, [0, [turn, 1000, False, [], None, [key], [key]]]]
+        with link.dial([f"--relay={self.rig.urls[0]}"], identity) as line:
+            session = Session(identity, host, line.look_up(host)[1])
+            line.send(link.datagram(host, wire.encode(session.call([[COORDINATOR, call]]))))
+            reply = next(head[2] for head in line.heads() if head[0] == link.DELIVER)
+            return open_reply(session.key, wire.decode(reply)[1])[0][2]

@@ -27,7 +27,9 @@ def is_turned_away(rig, worker="seq2", holder="seq"):
         end_pauses(rig, worker)
         return rig.job("run", worker, "reagent", *job, "--wait", "3s", user="bob")
 
-    has_lost = lambda: started_once(rig) or state(*FC1[1:4]).get("claimed_by") == holder
+    # If the relay has lost that it joined, only the coordinator may know its name.
+    names = holder, rig.cli("worker", "address", "--dir", rig.dir / holder).stdout.strip()
+    has_lost = lambda: started_once(rig) or state(*FC1[1:4]).get("claimed_by") in names
     until(has_lost, f"a conflict that names {holder}", 90)
     until(lambda: state("tag=next", "--key", "next").get("state") == "succeeded", "the next reagent", 90)
     started_once(rig)

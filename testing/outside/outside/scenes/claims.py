@@ -27,7 +27,7 @@ class Lab:
     size: int
 
     def __post_init__(self) -> None:
-        self.fleet = Fleet(self.rig, self.size)
+        self.fleet = Fleet(self.rig, self.size, has_hub=True)
         self._homes = {name: self.fleet.join(name) for name in ("ada", "bob")}
 
     def home(self, user: str) -> Person:
@@ -90,11 +90,19 @@ def races_for_keys(rig: Rig) -> None:
         for daemon in daemons:
             daemon.start()
 
-    faults: dict[str, Callable[[], None]] = {
+    def rebuild_the_hub() -> None:
+        lab.fleet.hub.wipe()
+        sealrun("worker", "recover", f"--dir={lab.fleet.hub.folder}", "hub", home=lab.fleet.admin.client.home)
+        lab.fleet.hub.start()
+
+    faults: dict[str, Callable[[], object]] = {
         "nothing": lambda: None,
         "nodes": restart,
         "workers": lambda: restart("w0", "w1"),
         "mirror": lambda: rig.replace_disk(rig.relays[0]),
+        "hub": rebuild_the_hub,
+        "move": lambda: lab.fleet.must("coordinator", "w0"),
+        "recovery": lambda: lab.fleet.must("coordinator", "w1", "--recover"),
         "disk": lambda: rig.recover(on="w2"),
     }
     for name, fault in faults.items():

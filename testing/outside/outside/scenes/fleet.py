@@ -13,10 +13,14 @@ from .rig import WAIT_SECONDS, Person, Rig
 
 @dataclass
 class Fleet:
-    """Three relay nodes, and a fleet whose first administrator is the rig's owner."""
+    """Three relay nodes, and a fleet whose first administrator is the rig's owner.
+
+    A `hub` is a worker outside the rig's that hosts the coordinator, so that any other can be off.
+    """
 
     rig: Rig
     size: int
+    has_hub: bool = False
 
     def __post_init__(self) -> None:
         if not self.rig.relays:
@@ -24,6 +28,9 @@ class Fleet:
             self.rig.prepare(workers=0)
         self.admin = Person(self.rig.owner())
         until("a fleet", lambda: self.admin.call("fleet", "init", "core")["code"] == 0)
+        if self.has_hub:
+            self.enrol("hub")
+            self.hub = self.rig.workers.pop("hub")
         for n in range(self.size):
             self.enrol(f"w{n}")
 

@@ -1,7 +1,10 @@
 //! Holds, spends and frees, around a disk that is restored or cloned.
 
 use super::{HUB, Lab, Told};
-use crate::world::{Stop, Who};
+use crate::{
+    story::DAY,
+    world::{Stop, Who},
+};
 use sealrun_protocol::{
     coordinator::{Answer, Claim, Question},
     job::Action,
@@ -130,20 +133,14 @@ fn a_worker_that_goes_back_with_its_mirrors_is_refused_its_own_key() -> Told {
 #[test]
 fn a_key_outlasts_the_compaction_of_the_coordinators_journal() -> Told {
     let mut lab = Lab::with_hub(0)?;
-    let first = lab.spend(0)?;
-    let mut largest = 0;
-    for _ in 0..3000 {
-        let key = lab.new_key();
-        lab.order(1, key, Action::CancelKey);
-        lab.finish()?;
-        let bytes = lab.instrument(HUB).status().expect("it runs").journal.bytes;
-        if bytes < largest / 2 {
-            lab.world().stop(Who::Instrument(HUB), Stop::Kill);
-            return lab.expect_taken(1, first);
-        }
-        largest = largest.max(bytes);
+    let keys = (0..40).map(|_| lab.spend(0)).collect::<Told<Vec<_>>>()?;
+    lab.turn_off(0);
+    for _ in 0..40 {
+        lab.world().leap(DAY / 2);
+        lab.idle(3)?;
     }
-    panic!("the journal never shrank from {largest} bytes");
+    lab.world().stop(Who::Instrument(HUB), Stop::Kill);
+    lab.expect_taken(1, keys[0])
 }
 
 impl Lab {

@@ -12,7 +12,7 @@ use crate::{
     story::fleet::{ADA, FleetStory},
     world::{Instrument, Past, Stop, Who},
 };
-use sealrun_protocol::job::Verdict;
+use sealrun_protocol::{fleet::Kind, job::Verdict};
 use std::time::Duration;
 
 type Told<T = ()> = Result<T, Violation>;
@@ -72,6 +72,10 @@ impl Lab {
         self.idle(60)?;
         self.fleet.story.end_faults();
         self.repair_roster()?;
+        // Only its ticket can show again that a worker has joined, if the relay has lost that.
+        if self.world().fleet.laptops[ADA].roster().present(Kind::Worker).all(|it| it.0 != "seq0") {
+            self.use_ticket(0)?;
+        }
         self.calm()?;
         self.expect_taken(at, key)
     }

@@ -25,6 +25,17 @@ fn a_recovery_waits_for_a_worker_that_is_off() -> Told {
 }
 
 #[test]
+fn a_move_ends_no_wait_for_a_worker() -> Told {
+    let mut lab = Lab::with_hub(0)?;
+    let key = lab.spend(0)?;
+    lab.turn_off(0);
+    lab.appoint(ADA, 1, true)?;
+    lab.idle(10)?;
+    lab.appoint(ADA, HUB, false)?;
+    lab.expect_taken_in_the_end(1, key)
+}
+
+#[test]
 fn a_recovery_waits_for_a_ticket_whose_use_is_hidden() -> Told {
     let mut lab = Lab::with_workers(0, &[1, HUB])?;
     lab.make_ticket(BOB, 0)?;
