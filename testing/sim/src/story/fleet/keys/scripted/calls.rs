@@ -68,6 +68,21 @@ fn a_restart_frees_a_key_that_it_did_not_accept() -> Told {
     lab.expect_free(1, key)
 }
 
+#[test]
+fn a_key_that_one_batch_frees_and_holds_stays_held() -> Told {
+    let mut lab = Lab::with_hub(0)?;
+    let key = lab.new_key();
+    lab.command(0, Command::Pause { task: None });
+    lab.cut_from_mirrors(HUB);
+    lab.run(0, key);
+    lab.idle(1)?;
+    lab.world().stop(Who::Instrument(0), Stop::Kill);
+    lab.idle(5)?;
+    lab.instrument(HUB).out_of_reach.clear();
+    lab.idle(15)?;
+    lab.expect_taken(1, key)
+}
+
 /// A copy may have taken over and spent the key, so "it is only held" would be a guess.
 #[test]
 fn a_coordinator_that_cannot_commit_vouches_for_nothing() -> Told {
