@@ -20,7 +20,7 @@ def use_own_mirrors(rig):
 def behind_a_line(rig, own_mirrors=False):
     line = Line(rig)
     rig.add_user()
-    rig.cli("fleet", "init", "core")
+    found_with_a_hub(rig)
     enrol(rig, "seq")
     config = rig.dir / "seq" / "worker.toml"
     text = config.read_text()
