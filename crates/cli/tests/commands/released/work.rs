@@ -2,9 +2,10 @@
 
 use std::time::SystemTime;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::{V0_4, start_fleet, start_relay, unpack};
+use crate::harness::{Scratch, eventually};
 
 #[test]
 fn its_sheets_are_resumed_with_or_without_keys() {
@@ -26,6 +27,7 @@ fn its_left_requests_and_cancel_are_answered() {
     let (old, listen) = unpack(V0_4);
     let _relay = start_relay(&old, listen);
     let _workers = start_fleet(&old);
+    name_the_coordinator(&old, "seq");
     for (left, state) in jobs(&old.read("left.jsonl")).zip(["succeeded", "succeeded", "cancelled"])
     {
         let until = humantime::parse_rfc3339(left["may_start_until"].as_str().unwrap()).unwrap();
@@ -40,11 +42,36 @@ fn its_fleets_keys_stay_spent() {
     let (old, listen) = unpack(V0_4);
     let _relay = start_relay(&old, listen);
     let _workers = start_fleet(&old);
+    name_the_coordinator(&old, "seq");
     for (worker, key) in [("pcr", "FC1"), ("seq", "FC2"), ("pcr", "FC3"), ("seq", "FC3")] {
         old.run_as("admin", &format!("run {worker} reagent --key {key}")).exits(16);
     }
     old.run_as("admin", "run pcr reagent --key FC5").exits(0);
     old.run(&format!("verify proofs/FC2 --worker {}", old.read("pcr-address"))).exits(0);
+}
+
+#[test]
+fn so_do_those_of_a_worker_that_stays_off() {
+    let (old, listen) = unpack(V0_4);
+    let (_relay, _worker) = (start_relay(&old, listen), old.spawn("worker run --dir pcr"));
+    let new_key = old.spawn_as("sam", "run pcr reagent --key FC5");
+    let waits_for = |what: &str| eventually(what, || new_key.stderr().contains(what));
+    waits_for("sealrun fleet coordinator WORKER");
+    name_the_coordinator(&old, "pcr");
+    waits_for("lacks the spent keys of seq");
+    assert_eq!(old.run_as("admin", "fleet coordinator --json").json()["awaited"], json!(["seq"]));
+
+    old.run_as("admin", "fleet coordinator --without seq --wait 80s").exits(0);
+    old.run_as("sam", "wait pcr/FC5").exits(0);
+    for key in ["FC1", "fc3.0"] {
+        old.run_as("admin", &format!("run pcr reagent --key {key}")).exits(16).says("worker seq");
+    }
+    assert_eq!(old.run_as("eve", "tasks pcr --json").json(), json!([]));
+}
+
+fn name_the_coordinator(old: &Scratch, worker: &str) {
+    old.run_as("admin", &format!("fleet status {worker} --wait 80s")).exits(0);
+    old.run_as("admin", &format!("fleet coordinator {worker}")).exits(0);
 }
 
 fn jobs(lines: &str) -> impl Iterator<Item = Value> {

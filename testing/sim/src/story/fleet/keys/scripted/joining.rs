@@ -5,7 +5,8 @@ use crate::world::Confirmed;
 use sealrun_protocol::{
     Label,
     coordinator::{Answer, Family, Namer, Question},
-    job::Verdict,
+    job::{Action, Verdict},
+    message::ClientMessage,
     old_claims::{Batch, Claim, Step},
 };
 use std::time::Duration;
@@ -49,7 +50,8 @@ fn an_earlier_releases_claims_stand_in_for_a_worker_that_is_waived() -> Told {
     lab.turn_off(0);
     lab.enrol(ADA, 0)?;
     let claims = [(freed, 1, Step::Take), (freed, 2, Step::Free), (ran, 3, Step::Take)];
-    let batches = claims.map(|(key, stamp, step)| lab.old_claim(key, Claim { stamp, step }));
+    let batches =
+        claims.map(|(key, stamp, step)| lab.old_claim(&format!("FC{key}"), Claim { stamp, step }));
     let world = lab.world();
     world.nodes[0].old_claims = batches[..1].into();
     for node in &mut world.nodes[1..] {
@@ -66,12 +68,26 @@ fn an_earlier_releases_claims_stand_in_for_a_worker_that_is_waived() -> Told {
     lab.expect_free(1, freed)
 }
 
+/// A refusal would advise retyping it as `40000`, which is another key.
+#[test]
+fn a_spent_key_that_today_is_refused_as_ambiguous_is_a_conflict() -> Told {
+    let mut lab = Lab::with_hub(0)?;
+    let batch = lab.old_claim("40.000", Claim { stamp: 1, step: Step::Take });
+    lab.world().nodes.iter_mut().for_each(|node| node.old_claims = vec![batch.clone()]);
+    lab.appoint(ADA, HUB, true)?;
+    let world = lab.world();
+    let request = world.request_at(1, Action::Run("reagent".into()), "40.000");
+    world.tell_instrument(1, vec![ClientMessage::Submit(request.expect("it has a card"))]);
+    world.run_for(Duration::from_secs(60))?;
+    assert!(matches!(world.lab.verdicts.pop_first(), Some((_, Verdict::Claimed(..)))));
+    Ok(())
+}
+
 impl Lab {
-    fn old_claim(&mut self, key: usize, claim: Claim) -> Batch {
+    fn old_claim(&mut self, key: &str, claim: Claim) -> Batch {
         let fleet = self.fleet.ticket("seq0").membership.fleet;
         let namer = Namer::of(fleet, self.world().fleet.laptops[ADA].roster()).expect("founded");
-        let (names, worker) =
-            (vec![namer.name(Family::of(&format!("FC{key}")))], &self.instrument(0).identity);
+        let (names, worker) = (vec![namer.name(Family::of(key))], &self.instrument(0).identity);
         let unsigned = Batch {
             claim,
             names,
