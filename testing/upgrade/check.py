@@ -20,7 +20,9 @@ from cluster import Cluster, Failure, expect, wait_until
 
 SIZES = {"small": 2000, "medium": 50_000, "large": 6_000_000}
 SHEETS = ("keyed", "keyless")
-SPENT_KEYS = ["40117", "Fc-é-1", "lot-7.00", "5,000", "1.10", "1.1", "007", "7"]
+SPENT_KEYS = ["40117", "Fc-é-1", "lot-7.00", "5,000", "1.10", "007"]
+# Since 0.4.0, these are refused once the last two above are spent.
+LOOKALIKES = ["1.1", "7"]
 # Releases before 0.3.0 took these for other reagents than the first above.
 NUMBERINGS = ["40117.0", "40,117", "40.117"]
 NEW_SPELLINGS = ["fC-É-1", "lot-7", "5000"]
@@ -33,6 +35,7 @@ class Upgrade:
         release = cluster.run("nobody", "--version").split()[-1]
         self.is_first_release = release == "0.1.0"
         self.spent_keys = SPENT_KEYS + NUMBERINGS * (release in ("0.1.0", "0.2.0"))
+        self.spent_keys += LOOKALIKES * (release in ("0.1.0", "0.2.0", "0.3.0"))
         self.workers = ["lab"] if self.is_first_release else ["lab", "seq"]
         # Keys have counted for a whole fleet since 0.3.0.
         self.absent = [] if release in ("0.1.0", "0.2.0") else ["away", "retired"]

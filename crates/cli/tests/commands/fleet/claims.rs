@@ -85,6 +85,7 @@ fn a_key_that_never_started_can_go_to_another_worker_at_once() {
 #[test]
 fn an_administrator_frees_the_key_of_a_worker_that_is_gone() {
     let (lab, [_hub, mut first, _second]) = two_sequencers();
+    lab.run("run seq1 reagent name=earlier --key FC0").exits(0);
     lab.run("worker pause --dir seq1").exits(0);
     lab.run("submit seq1 reagent name=a --key FC1").exits(0);
     lab.run("fleet free FC1").exits(1).says("is running");
@@ -92,8 +93,9 @@ fn an_administrator_frees_the_key_of_a_worker_that_is_gone() {
     lab.run("fleet free FC1 FC2").exits(1).says("no worker has the key \"FC2\"");
     lab.run_as("bob", "fleet free FC1").exits(1).says("not an administrator");
     lab.run_as("bob", "run seq2 reagent name=a --key FC1").exits(16);
-    let freed = lab.run("fleet free fc1 --json").exits(0).says("may have run on seq1").json();
-    assert_eq!(freed["freed"], json!([{ "key": "fc1", "worker": "seq1" }]));
+    let freed = lab.run("fleet free fc1 --json").exits(0).says("has not started on seq1").json();
+    assert_eq!(freed["freed"], json!([{ "key": "fc1", "worker": "seq1", "may_have_run": false }]));
+    lab.run("fleet free FC0").exits(0).says("may have run on seq1");
     lab.run_as("bob", "run seq2 reagent name=a --key FC1").exits(0);
 
     let _first = lab.run_worker("seq1");

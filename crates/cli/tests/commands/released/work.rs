@@ -66,6 +66,7 @@ fn so_do_those_of_a_worker_that_stays_off() {
     for key in ["FC1", "fc3.0"] {
         old.run_as("admin", &format!("run pcr reagent --key {key}")).exits(16).says("worker seq");
     }
+    old.run_as("eve", &format!("add pcr {}", old.read("pcr-address")));
     assert_eq!(old.run_as("eve", "tasks pcr --json").json(), json!([]));
 }
 
