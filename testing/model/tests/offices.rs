@@ -73,16 +73,18 @@ fn a_fleet_outlasts_any_one_machine() {
     only_the_flaws_fail(&[OpenAtOnce], Scenario { enrols: true, ..losing(2) });
 }
 
-#[test]
-#[ignore = "is a long search"]
-fn forks_with_a_gap_and_a_hidden_worker() {
-    only_the_flaws_fail(&[], Scenario { enrols: true, has_gap: true, ..lying(2) });
-}
-
 mod large {
+    use super::*;
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn forks_with_a_gap_and_a_hidden_worker() {
+        only_the_flaws_fail(&[], Scenario { enrols: true, has_gap: true, ..lying(2) });
+    }
+
     #[test]
     #[ignore = "takes minutes"]
     fn three_appointments_that_fork() {
-        super::only_the_flaws_fail(&[], super::lying(3));
+        only_the_flaws_fail(&[], lying(3));
     }
 }

@@ -118,7 +118,7 @@ fn keys_from_before_the_fleet_count_once_they_are_uploaded() {
     lab.run(&format!("worker init --dir lab --fleet {ticket}")).exits(0);
     let lacking = |lab: &Lab| lab.run("fleet status --json").json()["keys_not_uploaded"].clone();
     eventually("only that one is named", || lacking(&lab) == json!(["old"]));
-    lab.run("fleet status").says("yet to upload their spent keys: old");
+    lab.run("fleet status").says("lacks the spent keys of old");
 
     lab.start_worker();
     lab.run("worker resume --dir lab").exits(0);
