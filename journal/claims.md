@@ -30,7 +30,7 @@ workers' disks were slow. With quick disks none did in 600, because a loser look
 
 ## The model
 
-`testing/model/src/claims.rs` has two workers, a later copy of one, and three mirrors, of which one may be wiped. Its
+The model, which went with the claims, had two workers, a later copy of one, and three mirrors, of which one may be wiped. Its
 largest search, with every fault and two stamps against one, has 20 million states. Each of these rules fails:
 
 | Flaw | Trace |

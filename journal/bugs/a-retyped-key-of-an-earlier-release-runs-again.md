@@ -1,4 +1,4 @@
-# A key that an earlier release spent runs again in a fleet if it is retyped (open)
+# A key that an earlier release spent runs again in a fleet if it is retyped
 
 **Found by** a model that tested upgrades.
 
@@ -7,8 +7,8 @@
 
 **Cause.** The refusal comes at admission, before any look at the fleet's claims. The spent key's claim is that of `40`.
 
-**Open, and only narrowed.** The refusal's advice for `40.000` now warns of this, and the changelog's steps say so for both forms.
-Making `40` a lookalike of `40000` would refuse ordinary serial numbers for good. Asking the claims before a refusal was not reached.
+**Fix.** A fleet's worker asks [the coordinator](../coordinator.md) before it judges the spelling, so a spent key is a conflict
+that names its worker. Making `40` a lookalike of `40000` would have refused ordinary serial numbers for good.
 
-**Test.** `testing/regressions/operator/refusal-of-an-earlier-releases-key-leads-to-a-second-run.py`, which is expected to fail.
-It needs 0.3.0's program, so CI counts it as skipped.
+**Tests.** `a_spent_key_that_today_is_refused_as_ambiguous_is_a_conflict` in the simulator, and
+`testing/regressions/operator/refusal-of-an-earlier-releases-key-leads-to-a-second-run.py`, which needs 0.3.0's program.

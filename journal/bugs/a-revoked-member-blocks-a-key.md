@@ -1,4 +1,4 @@
-# A revoked member can block a reagent's key
+# A revoked member could block a reagent's key
 
 **Found by** the developers, and reproduced on real processes by a model.
 
@@ -8,11 +8,8 @@ ended as a conflict.
 **Cause.** The secret that names keys never changes, and [every claim is a veto](../claims.md), since a worker's roster
 may lack a new worker.
 
-**Open.** Ignoring the claims of strangers was weighed, and not built. Ada can sign with a fresh key. A worker then sees the
-same as when a new worker has spent the key, and the roster that enrolled it was lost or is hidden. To ignore the claim there
-runs a reagent twice, whereas a false claim costs a conflict that `fleet free` ends. An administrator's signature on each
-worker's ticket would tell the two apart, but the workers of earlier releases have none, so a claim without one must still count.
+**Fix.** Mirrors take no claims now, and [the coordinator](../coordinator.md) takes them only from the workers in its roster.
+That loses no key, since a worker that it has not heard of starts no reagent.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
-
-- `fleet/revoked-member-blocks-a-guessed-key.py`
+**Test.** `testing/regressions/fleet/revoked-member-blocks-a-guessed-key.py`. Her program now calls the coordinator, and must
+first take a key with a worker's identity, which shows that its calls are well formed.

@@ -15,5 +15,7 @@ again with intents. A long answer comes in parts, which share its check. Only cl
 **Cost.** The true loser of such a collision hears of its conflict 10 s later. A rival whose free is later still does cause
 a conflict, with nothing run. Mirrors still keep freed claims for good.
 
-**Tests,** in `testing/regressions/fleet/`: `two-takes-collide-and-both-lose.py`, `many-freed-claims-stall-a-sheet.py` and
-`worker-with-four-million-claims-gets-no-answer.py`.
+[The coordinator](../coordinator.md) has since replaced all this. It decides a race alone, and keeps nothing of a freed key, so
+the script that stored 4.2 million freed claims went with the mirrors' limit.
+
+**Tests,** in `testing/regressions/fleet/`: `two-takes-collide-and-both-lose.py` and `many-freed-claims-stall-a-sheet.py`.

@@ -279,8 +279,8 @@ def orders_from_afar(rig: Rig) -> None:
     def gaps() -> list[str]:
         return [each["id"] for each in worker.status()["pauses"] if each.get("waiting_for")]
 
-    # The fleet's claims went back too. That pause must not be what holds the job below.
-    until("a pause for the lost claims", lambda: bool(gaps()))
+    # The worker's mirrors went back too. That pause must not be what holds the job below.
+    until("a pause for the gap", lambda: bool(gaps()))
     sealrun("worker", "resume", "--dir", worker.folder, *gaps())
     fleet.confirm("cancel", "w0", unwanted["job"])
     job = user.wait("w0/unwanted")

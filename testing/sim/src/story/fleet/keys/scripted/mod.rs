@@ -73,7 +73,11 @@ impl Lab {
         self.fleet.story.end_faults();
         self.repair_roster()?;
         // Only its ticket can show again that a worker has joined, if the relay has lost that.
-        if self.world().fleet.laptops[ADA].roster().present(Kind::Worker).all(|it| it.0 != "seq0") {
+        if self.world().fleet.laptops[ADA]
+            .roster()
+            .present(Kind::Worker)
+            .all(|it| it.0.name != "seq0")
+        {
             self.use_ticket(0)?;
         }
         self.calm()?;
