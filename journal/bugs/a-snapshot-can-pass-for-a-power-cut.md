@@ -17,7 +17,10 @@ It makes those checks unasked, so results wait only if a node has been down sinc
 has been off since the reboot. See `a_rebooted_member_has_no_vote…` and
 `testing/regressions/core/restored-rebooted-mirror-serves-a-revoked-user.py`.
 
-**The first two cannot be told from ordinary faults.**
+**Fixed** for the node with its memory, since [a fleet's keys](../coordinator.md) no longer rest on the nodes' votes. See
+`testing/regressions/fleet/node-restored-with-its-memory-lets-a-key-run-twice.py`.
+
+**The first cannot be told from an ordinary fault.**
 
 - *A worker and its only mirror.* In one world both machines lose power at time T. In the other they run a key after T, and
   then go back to snapshots from T. Every disk and memory is the same in both, and the user's second machine knows nothing.
@@ -25,11 +28,3 @@ has been off since the reboot. See `a_rebooted_member_has_no_vote…` and
   each time would learn to say yes. A reviewer upheld this for disks. A hypervisor's generation ID could show a restored VM.
   The manual states this as a limit. `core/worker-and-its-only-mirror-restored-and-rebooted-run-a-job-twice.py` pins its edge: either
   machine is a witness if it stays on.
-- *A node with its memory.* In one world node 0 is paused at T, and in the other it takes a claim and goes back to T. Node 2
-  has heard nothing in either, and node 1 and the claim's worker are off. So node 0 must not vote in either. A reviewer
-  showed that this need not hold up every claim: a node could count as rebooted after any gap, such as a step of its clock. That
-  was not reached.
-
-**Tests,** in `testing/regressions/`, which are expected to fail:
-
-- `fleet/node-restored-with-its-memory-lets-a-key-run-twice.py`

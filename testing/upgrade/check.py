@@ -234,7 +234,8 @@ class Upgrade:
         self.enrol("newer")
         cluster.run("deputy", "run newer reagent tag=newer --key newer --wait 1m")
         wait_until(
-            "all keys are uploaded", lambda: "upload" not in cluster.attempt("ada", "fleet status").stderr
+            "all keys are uploaded",
+            lambda: cluster.job("ada", "fleet status")["keys_not_uploaded"] == self.absent[:1],
         )
         for worker in ["seq", *self.absent]:
             for key in self.spent_keys + NEW_SPELLINGS:
