@@ -20,7 +20,7 @@ pub fn tell(dice: Dice) -> Result<Report, Violation> {
     lab.join_with_spent_keys()?;
     if lab.world().dice.percent(70) {
         lab.appoint(ADA, 0, false)?;
-        lab.calm()?;
+        lab.await_coordinator()?;
     }
     for harm in [lab.world().dice.pick(&[Harm::Lies, Harm::OneDisk]), Harm::None] {
         lab.storm(harm)?;
