@@ -244,6 +244,7 @@ class Upgrade:
             cluster.run("deputy", "run newer reagent tag=queued --key queued --wait 1m", 16)
             cluster.run("deputy", "run newer reagent tag=freed --key freed --wait 1m")
             cluster.start_worker("away")
+            cluster.run("ada", "fleet status away --wait 2m")
             cluster.run("ada", "fleet resume away --wait 2m")
             cluster.run("ada", "wait away/queued --wait 1m")
             cluster.run("ada", "wait away/freed --wait 1m", 10)
