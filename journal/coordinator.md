@@ -49,6 +49,10 @@ The first five were found in the design and by its model, and the last by a regr
 
 - Two of three nodes lose power, or one is patched while another is down, with a third of the workers off. Reagents then ran
   on 6 of 6 and on 4 of 4 running workers, with nobody's help.
+- On loopback with three nodes, on a worker that is not the host, in three alternating runs at a load of about 50 on 32 cores.
+  The new program was a quick build with assertions, and 0.4.0 the released one. One reagent's command took a median of 53, 78 and
+  46 ms, against 54, 48 and 70 ms. A sheet of 500 in one slot was slower: 8.7, 9.5 and 11.6 s, against 5.6, 8.4 and 6.3 s. Each start
+  now waits for a commit of the host, where it used to wait for two reads.
 - The table alone, with 500 workers, one key to a record, assertions on, and a load of over 100 on 32 cores, in one run: a lookup
   took 0.4 µs among a thousand keys and 1.9 µs among ten million. Ten million took 350 MB, and 19 s to insert, which a
   restart of the host must do. Building the tree from sorted records, as the replay of jobs does, has not been tried.
