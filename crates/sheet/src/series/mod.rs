@@ -152,6 +152,14 @@ fn kept<'a>(
         attempt.jobs.iter().zip(&kept).filter(|(job, ran)| job.key.is_none() && ran.is_none());
     let new = Vec::from_iter(new.map(|(job, _)| job));
     traces.check_new(&new)?;
+    if earlier.is_empty()
+        && let Some(param) = traces.added_param(attempt.jobs)?
+    {
+        bail!(
+            "this sheet was run under an earlier release, without its values for {param}, and its \
+             jobs may have started. `sealrun jobs` lists them; --again runs it with those values"
+        );
+    }
     // An imported run may be any part of a sheet, so only a sheet that is unchanged goes on.
     let is_sole = || {
         let jobs = HashSet::<_>::from_iter(earlier.iter().flat_map(Overlap::intents));

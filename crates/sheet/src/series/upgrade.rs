@@ -3,7 +3,7 @@
 //! Those releases kept no record of a row's inputs apart from its request, so the runs are worked out
 //! from the requests. Their folder `sheets-1` still tells which sheets they have seen, by their text.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
@@ -61,12 +61,7 @@ pub fn runs(past: Vec<Vec<PastRow>>) -> Vec<Run> {
 impl Traces {
     pub fn of(home: &dyn Folder, jobs: &[Job]) -> Result<Self> {
         let mut traces = Self { dir: home.child("sheets-1"), has_run: false, mark: None };
-        let mut texts = Vec::from_iter(jobs.iter().map(text_of));
-        texts.sort();
-        let texts = Vec::from_iter(texts.iter().map(|it| &it.0[..]));
-        if let Some(series) =
-            traces.read(&Hash::labelled("sealrun/1/sheet/rows", &texts).to_string())?
-        {
+        if let Some(series) = traces.read(&name_of(jobs, None))? {
             let mark = format!("{}.again", String::from_utf8_lossy(&series));
             (traces.has_run, traces.mark) = (true, traces.read(&mark)?.map(|_| mark));
         }
@@ -88,7 +83,7 @@ impl Traces {
         for name in names.iter().filter(|name| name.ends_with(".meanings")) {
             let bytes = self.read(name)?.unwrap_or_default();
             for [cells, text] in bytes.as_chunks::<32>().0.as_chunks().0 {
-                if let Some(job) = by_cells.get(cells).filter(|job| text_of(job).0 != *text) {
+                if let Some(job) = by_cells.get(cells).filter(|job| text_of(job, None).0 != *text) {
                     bail!(
                         "row {} may have started under an earlier release, but its task or its \
                          worker's name has changed since, so its job cannot be told. `sealrun jobs` \
@@ -101,14 +96,33 @@ impl Traces {
         Ok(())
     }
 
+    /// A parameter without which the sheet has been run. 0.3.0 kept no digest of a row's cells, so
+    /// nothing says whether the sheet has gained that column, or the task a use for it.
+    pub fn added_param<'a>(&self, jobs: &'a [Job]) -> Result<Option<&'a String>> {
+        for param in BTreeSet::from_iter(jobs.iter().flat_map(|job| job.params.keys())) {
+            if self.read(&name_of(jobs, Some(param)))?.is_some() {
+                return Ok(Some(param));
+            }
+        }
+        Ok(None)
+    }
+
     fn read(&self, name: &str) -> Result<Option<Vec<u8>>> {
         let bytes = unless_missing(self.dir.read(name));
         bytes.with_context(|| format!("cannot read {}", self.dir.path().join(name).display()))
     }
 }
 
-fn text_of(job: &Job) -> Hash {
-    let text = serde_json::json!([job.worker, job.task, Vec::from_iter(&job.params)]).to_string();
+/// Of the file that those releases kept for a sheet.
+fn name_of(jobs: &[Job], without: Option<&String>) -> String {
+    let mut texts = Vec::from_iter(jobs.iter().map(|job| text_of(job, without).0));
+    texts.sort_unstable();
+    Hash::labelled("sealrun/1/sheet/rows", &[texts.as_flattened()]).to_string()
+}
+
+fn text_of(job: &Job, without: Option<&String>) -> Hash {
+    let params = Vec::from_iter(job.params.iter().filter(|(name, _)| Some(*name) != without));
+    let text = serde_json::json!([job.worker, job.task, params]).to_string();
     let work = Hash::labelled("sealrun/1/sheet/row", &[text.as_bytes()]);
     let with_key = |key: &String| Hash::labelled("sealrun/1/sheet/key", &[&work.0, key.as_bytes()]);
     job.key.as_ref().map_or(work, with_key)
