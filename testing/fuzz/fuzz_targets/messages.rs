@@ -3,13 +3,14 @@
 
 use sealrun_client::FileUrl;
 use sealrun_protocol::{
-    Address, Envelope, Invitation, Secret, attachment, claims, codec,
+    Address, Envelope, Invitation, Secret, attachment, codec,
     fleet::{Query, Registers},
     job::{Request, Statement},
     left,
     mailbox::{Letter, Slip},
     message::{ClientMessage, WorkerMessage},
     mirror::{Entry, MirrorCall, MirrorReply},
+    old_claims,
     policy::{Policy, SignedPolicy},
     signed::Signed,
     source,
@@ -38,7 +39,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         SignedPolicy,
         Query,
         Registers,
-        claims::Batch,
+        old_claims::Batch,
         Vec<left::Item>,
         left::Letter,
         left::SignedWord,
@@ -49,8 +50,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         wire::Report,
         Handover
     );
-    let _ = codec::decode::<claims::Query>(bytes);
-    assert!(!codec::decode::<claims::Batch>(bytes).is_ok_and(|batch| batch.is_genuine()));
+    let _ = codec::decode::<old_claims::Query>(bytes);
+    assert!(!codec::decode::<old_claims::Batch>(bytes).is_ok_and(|batch| batch.is_genuine()));
     assert!(!codec::decode::<left::Item>(bytes).is_ok_and(|item| item.is_genuine()));
     if let Ok((entry, rest)) = Entry::parse(bytes) {
         assert_eq!(entry.bytes.len() + rest.len(), bytes.len());

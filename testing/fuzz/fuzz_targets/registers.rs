@@ -5,10 +5,9 @@
 use arbitrary::Arbitrary;
 use sealrun_mirror::{Mirror, Settings};
 use sealrun_protocol::{
-    Envelope, Hash, Identity, KeyName, Now, Rng, Secret,
-    claims::{self, Batch, Claim},
-    codec,
+    Envelope, Hash, Identity, KeyName, Label, Now, Rng, Secret, Signature, codec,
     fleet::{Cursor, Exchange, Put, Query, Replica, Succession, Value},
+    old_claims::{self, Batch, Claim},
     route::{Delivery, LinkCommand, LinkEvent, MirrorInfo, Route},
 };
 use sealrun_relay::policy::{Entry, Institute, Policy, Quota, Rule};
@@ -43,8 +42,9 @@ enum Step {
     Page(Vec<(u8, u64)>, Damage, bool, bool),
     Query(u8, Damage),
     Poll([u64; 3], Damage),
-    /// A stamp, a step and names.
-    Claims(u8, u8, Vec<u8>, Damage),
+    /// A page with an earlier release's claims: a stamp and names.
+    Claims(u8, Vec<u8>, Damage),
+    ClaimsQuery(old_claims::Cursor, Damage),
     Restart,
 }
 
@@ -70,20 +70,31 @@ fn drive_a_mirror(steps: Vec<Step>) {
                     Put::Succession(succession) => Value::Succession(time_ms, succession),
                 };
                 let page = Exchange::Page { nonce, cursor: Cursor::default(), is_last, has_vote };
-                let data = codec::encode(&Vec::from_iter(values.into_iter().map(value)));
+                let data = page_of(values.into_iter().map(value).collect());
                 deliver(Envelope::Registers(page).encode().into(), damaged(data, &damage))
             }
             Step::Query(at, damage) => {
                 let head = Envelope::FleetQuery(1).encode();
                 deliver(head.into(), damaged(codec::encode(write(at)), &damage))
             }
-            Step::Claims(stamp, step, names, damage) => {
-                let steps = [claims::Step::Intend, claims::Step::Take, claims::Step::Free];
-                let claim = Claim { stamp: stamp.into(), step: steps[usize::from(step) % 3] };
-                let look = Vec::from_iter(names.into_iter().map(|name| KeyName([name; 16])));
-                let put = Some(Batch::new(claim, look.clone(), &PEER));
-                let query = claims::Query { put, look, voters: vec![PEER.address()] };
-                let head = Envelope::ClaimQuery(1).encode();
+            Step::Claims(stamp, names, damage) => {
+                let claim = Claim { stamp: stamp.into(), step: old_claims::Step::Take };
+                let names = names.into_iter().map(|name| KeyName([name; 16])).collect();
+                let mut batch =
+                    Batch { claim, names, signer: PEER.proof(), signature: Signature([0; 64]) };
+                batch.signature = PEER.sign(Label::Claims, &batch.digest().0);
+                let page = Exchange::Page {
+                    nonce,
+                    cursor: Cursor::default(),
+                    is_last: true,
+                    has_vote: true,
+                };
+                let data = page_of(vec![Value::Claims(batch)]);
+                deliver(Envelope::Registers(page).encode().into(), damaged(data, &damage))
+            }
+            Step::ClaimsQuery(from, damage) => {
+                let query = old_claims::Query { workers: vec![PEER.address()], from };
+                let head = Envelope::OldClaimsQuery(1).encode();
                 deliver(head.into(), damaged(codec::encode(&query), &damage))
             }
             Step::Poll([run, next, batches], damage) => {
@@ -130,6 +141,12 @@ fn merge_rules(rules: Vec<([u8; 4], Damage)>) {
     forwards.merge(entries.clone());
     entries.into_iter().rev().for_each(|entry| drop(backwards.merge([entry])));
     assert_eq!(forwards, backwards);
+}
+
+/// With no redirects, and no left items that rely on a disk.
+fn page_of(values: Vec<Value>) -> Vec<u8> {
+    let none = Vec::<u64>::new();
+    codec::encode(&(values, &none, (&none, false)))
 }
 
 fn damaged(mut bytes: Vec<u8>, damage: &Damage) -> Vec<u8> {
