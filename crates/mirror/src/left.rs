@@ -51,11 +51,12 @@ struct Kept {
     bytes: u64,
     /// In [`crate::store::Store`]'s uptime.
     expires_ms: u64,
+    is_cancel: bool,
     blobs: Vec<(BlobId, u32)>,
     members: Members,
 }
 
-/// Each set of a worker's members when an item was left. No later member is given a copy.
+/// Each set of a worker's members when an item was left.
 pub type Members = Vec<Vec<Address>>;
 
 /// An entry of a worker's log of items.
@@ -122,6 +123,10 @@ impl Left {
             .collect()
     }
 
+    pub fn all_ids(&self, worker: Address) -> BTreeSet<Hash> {
+        self.of(worker).map(|kept| kept.id).collect()
+    }
+
     /// Of the worker's items, without their large inputs.
     pub fn bytes(&self, worker: Address) -> u64 {
         self.of(worker).map(|kept| kept.bytes).sum()
@@ -138,6 +143,11 @@ impl Left {
 
     pub fn all_bytes(&self) -> u64 {
         self.items.keys().map(|&worker| self.bytes(worker)).sum()
+    }
+
+    pub fn cancel_bytes(&self) -> u64 {
+        let all = self.items.values().flat_map(BTreeMap::values);
+        all.filter(|kept| kept.is_cancel).map(|kept| kept.bytes).sum()
     }
 
     /// The limit that a new item would exceed. `spare_bytes` is the disk's room for blobs.
@@ -178,15 +188,17 @@ impl Left {
         .then_some(Limit::Room)
     }
 
-    /// Nothing may report it until it is synced.
+    /// For its lifetime, or `most_ms` if that is less. Nothing may report it until it is synced.
     pub fn keep<D: Disk>(
         &mut self,
         store: &mut Store<D>,
         item: Item,
+        most_ms: u64,
         members: Members,
     ) -> Result<(), Error> {
         let lifetime_ms = item.cover.lifetime_ms.min(MAX_LIFETIME_MS) + GRACE_MS;
-        let (worker, expires_ms) = (item.cover.worker, store.index.uptime_ms + lifetime_ms);
+        let (worker, expires_ms) =
+            (item.cover.worker, store.index.uptime_ms + lifetime_ms.min(most_ms));
         self.insert(next_seq(store, worker), &item, expires_ms, members.clone());
         write(store, worker, &Note::Kept(item.into(), expires_ms, Some(members)))
     }
@@ -212,6 +224,31 @@ impl Left {
             }
         }
         Ok((mark, items))
+    }
+
+    /// As many of these as one datagram holds, and those that it has, each with the time that it has left.
+    pub fn read_copies<D: Disk>(
+        &self,
+        store: &mut Store<D>,
+        worker: Address,
+        ids: &[Hash],
+    ) -> Result<(u32, Vec<(Item, u64)>), Error> {
+        let all = self.items.get(&worker).into_iter().flatten();
+        let by_id = BTreeMap::from_iter(all.map(|(&seq, kept)| (kept.id, (seq, kept))));
+        let (mut tried, mut items, mut bytes) = (0, Vec::new(), 0);
+        for id in ids.iter().take(MAX_ITEMS) {
+            if let Some(&(seq, kept)) = by_id.get(id) {
+                bytes += kept.bytes;
+                if bytes > MAX_ENTRY_PAYLOAD_BYTES as u64 {
+                    break;
+                }
+                if let Some(Note::Kept(item, ..)) = read(store, Self::log_of(worker), seq)? {
+                    items.push((*item, kept.expires_ms.saturating_sub(store.index.uptime_ms)));
+                }
+            }
+            tried += 1;
+        }
+        Ok((tried, items))
     }
 
     /// Drops the worker's items whose IDs `is_done` picks.
@@ -266,7 +303,8 @@ impl Left {
         let bytes = codec::encoded_len(item) as u64;
         let is_lasting = item.cover.cancels && blobs.is_empty();
         let expires_ms = if is_lasting { u64::MAX } else { expires_ms };
-        let kept = Kept { id: item.id(), user, bytes, expires_ms, blobs, members };
+        let is_cancel = item.cover.cancels;
+        let kept = Kept { id: item.id(), user, bytes, expires_ms, is_cancel, blobs, members };
         self.items.entry(worker).or_default().insert(seq, kept);
     }
 

@@ -16,6 +16,7 @@ mod origin;
 mod registers;
 mod space;
 mod store;
+mod survey;
 
 pub use host::{Config, Handle, Host, reclaim, refuse_after_failed_sync, run};
 pub use left::LeftQuota;
@@ -62,6 +63,8 @@ pub struct Stats {
     pub live_bytes: u64,
     /// Of the requests and cancels that wait for their workers, without large inputs.
     pub left_bytes: u64,
+    /// Of the cancels among them, which never expire.
+    pub left_cancel_bytes: u64,
     pub disk_bytes: u64,
     pub free_bytes: u64,
     /// It has merged the other nodes' registers, or has no other node.

@@ -3,6 +3,7 @@
 mod access;
 mod audits;
 mod census;
+mod copies;
 mod dispatch;
 mod doubt;
 mod left;
@@ -24,6 +25,7 @@ use crate::{
     registers::{self, Keeper},
     space::Space,
     store::{Cleaner, Place, Store, Worker},
+    survey::Surveyor,
 };
 use sealrun_protocol::{
     Address, Identity, Now, Rng,
@@ -56,6 +58,7 @@ pub struct Mirror<D> {
     census: Census,
     reviews: census::Reviews,
     left: Left,
+    surveyor: Surveyor,
     downloads: VecDeque<(Download, Option<Clearance>)>,
     /// Replies in order, each with the place that must be synced first.
     held: VecDeque<(Place, Datagram)>,
@@ -81,7 +84,7 @@ impl<D: Disk> Mirror<D> {
     pub fn open(disk: D, settings: Settings, mut rng: Rng, now: Now) -> Result<Self, Error> {
         let mut store = Store::open(disk, &settings, &mut rng)?;
         let identity = Arc::new(store.identity());
-        Ok(Self {
+        let mut mirror = Self {
             sessions: Responder::new(identity.clone(), settings.max_workers.min(1 << 16) + 16),
             checks: Checks::new(settings.lost_mirrors.clone(), rng.fork()),
             registers: Keeper::open(identity.address(), &mut store, rng.fork())?,
@@ -90,6 +93,7 @@ impl<D: Disk> Mirror<D> {
             census: Census::new(identity.address(), rng.fork()),
             reviews: Default::default(),
             downloads: VecDeque::new(),
+            surveyor: Surveyor::new(identity.address(), settings.lost_mirrors.clone(), rng.fork()),
             identity,
             rng,
             cleaner: Cleaner::default(),
@@ -110,7 +114,9 @@ impl<D: Disk> Mirror<D> {
             follow_up_at: None,
             store,
             settings,
-        })
+        };
+        mirror.doubt_all_copies(now);
+        Ok(mirror)
     }
 
     pub fn identity(&self) -> &Arc<Identity> {
@@ -130,6 +136,7 @@ impl<D: Disk> Mirror<D> {
             _ => {}
         }
         self.checks.handle_link(event);
+        self.surveyor.handle_link(event, now.tick);
         self.audits.handle_link(event);
         self.audit(now)?;
         self.serve_checked(now)
@@ -166,6 +173,7 @@ impl<D: Disk> Mirror<D> {
         if self.follow_up_at.take_if(|at| *at <= now.tick).is_some() && !self.store.is_blocked() {
             self.store.log.start_sync();
         }
+        self.advance_surveys(now)?;
         self.checks.handle_timeout(now.tick);
         self.audit(now)?;
         self.serve_checked(now)?;
@@ -190,6 +198,7 @@ impl<D: Disk> Mirror<D> {
             .into_iter()
             .chain([self.registers.poll_timeout(), self.census_timeout()])
             .flatten()
+            .chain(self.surveyor.poll_timeout())
             .min()
     }
 
@@ -248,6 +257,7 @@ impl<D: Disk> Mirror<D> {
             entries: index.workers.values().map(|worker| worker.entries().len() as u64).sum(),
             live_bytes: index.live_bytes(),
             left_bytes: self.left.all_bytes(),
+            left_cancel_bytes: self.left.cancel_bytes(),
             disk_bytes: log.disk_bytes(),
             free_bytes: self.space.free_bytes(&self.store),
             written_bytes: log.written_bytes,

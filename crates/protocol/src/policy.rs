@@ -104,6 +104,8 @@ pub struct Clearance {
     audiences: Vec<ByteArray<8>>,
     /// The tombstones before this entry have been trimmed from the server's log.
     log_start: u64,
+    /// It is one of the worker's members, which may copy any blob.
+    pub is_member: bool,
 }
 
 /// The worker's keys, sealed to somebody who may rebuild it.
@@ -287,11 +289,21 @@ impl Readers {
 
     /// `None` for an identity that may read nothing.
     pub fn clearance(&self, reader: Address) -> Option<Clearance> {
-        Some(Clearance { reader, audiences: self.0.get(&prefix(&reader.0))?.clone(), log_start: 0 })
+        let audiences = self.0.get(&prefix(&reader.0))?.clone();
+        Some(Clearance { reader, audiences, log_start: 0, is_member: false })
     }
 }
 
 impl Clearance {
+    pub fn of_member(reader: Address) -> Self {
+        Self { reader, audiences: Vec::new(), log_start: 0, is_member: true }
+    }
+
+    /// Whether it may copy a blob with this list, which is empty for an input.
+    pub fn may_copy(&self, list: &[Address]) -> bool {
+        self.is_member && is_vouched_for(list, self.log_start)
+    }
+
     /// For a mirror, which knows of deletions only from its log.
     pub fn with_log_start(self, log_start: u64) -> Self {
         Self { log_start, ..self }
@@ -311,6 +323,11 @@ pub fn dated(audience: Address, seq: u64) -> Address {
     bytes[..8].copy_from_slice(&audience.0[..8]);
     bytes[24..].copy_from_slice(&seq.to_be_bytes());
     Address(bytes)
+}
+
+/// Whether a log with this first entry would have the tombstone of a blob with this list, if any.
+pub fn is_vouched_for(list: &[Address], log_start: u64) -> bool {
+    list.first().is_none_or(|head| log_start <= date_of(head))
 }
 
 /// Before every entry, for the lists that 0.2.0 stored.

@@ -2,12 +2,13 @@
 
 use crate::{
     pieces::{Piece, Pieces},
+    voucher,
     wire::{MAX_PULL_PIECES, Message, Pull, Spans, Ticket},
 };
 use bytes::Bytes;
 use lru::LruCache;
 use sealrun_protocol::{
-    Address, Hash,
+    Address, BlobId, Hash, Identity,
     blob::runs,
     codec,
     route::{LinkCommand, Route},
@@ -47,6 +48,7 @@ pub struct Answer {
     runs: VecDeque<Range<u32>>,
     /// Whether to end by saying what is held.
     tells_held: bool,
+    signer: Option<(Arc<Identity>, BlobId)>,
 }
 
 impl Default for Pulls {
@@ -86,7 +88,13 @@ impl Read {
         let asked = self.pull.pieces.pieces().into_iter().flatten().take(most);
         let asked: Pieces = asked.map(|piece| piece..piece + 1).collect();
         let runs: VecDeque<_> = asked.into_iter().flat_map(runs).collect();
-        Answer { to: self.from, ticket: self.pull.ticket, blob, tells_held: runs.is_empty(), runs }
+        let (to, ticket, tells_held) = (self.from, self.pull.ticket, runs.is_empty());
+        Answer { to, ticket, blob, tells_held, runs, signer: None }
+    }
+
+    /// For another mirror, with a [`voucher`] on each piece.
+    pub fn answer_as(self, mirror: Arc<Identity>, blob: Arc<dyn ReadPieces>) -> Answer {
+        Answer { signer: Some((mirror, self.pull.blob)), ..self.answer(Some(blob)) }
     }
 }
 
@@ -103,7 +111,13 @@ impl Iterator for Answer {
         if let Some((run, blob)) = self.runs.pop_front().zip(self.blob.as_ref()) {
             let pieces = blob.read(run.clone());
             self.tells_held |= pieces.len() < run.len();
-            let send = |(index, sealed)| Message::Piece(self.ticket, index).to(self.to, sealed);
+            let send = |(index, sealed): Piece| {
+                let data = match &self.signer {
+                    Some((mirror, blob)) => voucher::attach(mirror, *blob, index, &sealed),
+                    None => sealed,
+                };
+                Message::Piece(self.ticket, index).to(self.to, data)
+            };
             return Some(pieces.into_iter().map(send).collect());
         }
         std::mem::take(&mut self.tells_held).then(|| {

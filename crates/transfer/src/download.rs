@@ -89,7 +89,7 @@ impl Shared {
 }
 
 impl Download {
-    /// `transfer` must be random.
+    /// `transfer` must differ from the asker's others.
     pub fn new(asker: &Identity, worker: Address, blob: BlobId, len: u64, transfer: u64) -> Self {
         Self::with_pass(Pass::new(asker, blob), worker, blob, len, transfer)
     }

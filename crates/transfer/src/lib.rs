@@ -30,6 +30,7 @@ pub mod scrub;
 pub mod seal;
 pub mod server;
 pub mod stored;
+pub mod voucher;
 pub mod window;
 pub mod wire;
 

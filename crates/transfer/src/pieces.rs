@@ -20,6 +20,10 @@ pub fn pieces(range: Range<u32>) -> Pieces {
     Some(range).into_iter().filter(|range| !range.is_empty()).collect()
 }
 
+pub fn count(pieces: &Pieces) -> usize {
+    pieces.iter().map(|range| range.len()).sum()
+}
+
 pub fn subtract(from: &mut Pieces, these: &Pieces) {
     these.iter().for_each(|range| from.remove(range.clone()));
 }

@@ -1,22 +1,24 @@
 //! Decides what to send to which mirrors, so that a quorum of them holds each blob.
 //!
 //! A piece goes to all its holders in one datagram, and so crosses the uplink once. The
-//! smallest blob goes first.
+//! smallest blob goes first. What one mirror has already, another fetches from there.
 
 mod deadlock;
 mod dispatch;
+mod fetches;
 mod holders;
 mod mirror;
 mod pushes;
 mod sessions;
 
 pub use dispatch::{Outgoing, Prepared, dispatch};
+pub use holders::holder_rank;
 pub use sessions::{Reply, Sessions};
 
 use crate::{
     pieces::{Pieces, covers},
     window::stamp,
-    wire::{Item, Order, Readers, Report, Retention},
+    wire::{self, Item, Order, Readers, Report, Retention},
 };
 use mirror::Mirror;
 use pushes::Pushes;
@@ -46,6 +48,8 @@ pub struct Replicator {
     to_place: BTreeSet<BlobId>,
     /// Blobs that the mirrors are to drop for now, each with the one that it makes room for.
     withdrawn: BTreeMap<BlobId, BlobId>,
+    /// The mirrors that the lab runs. No mirror fetches from another until that is known.
+    labs_own: Option<Vec<Address>>,
 }
 
 /// Steps must leave in the order that they were polled.
@@ -91,6 +95,8 @@ struct Tracked {
     local: Pieces,
     /// A job waits for it.
     is_awaited: bool,
+    /// Every member should have it.
+    wants_spare: bool,
     /// The mirrors that are being filled, and those that were replaced for their pace.
     chosen: Vec<Address>,
     too_slow: Vec<Address>,
@@ -134,7 +140,16 @@ impl Replicator {
                 self.mirrors.push(Mirror::new(address, former, questions, now));
             }
         }
+        let is_lost = |blob: &&BlobId| !self.status(**blob).kept;
+        let lost = Vec::from_iter(kept.iter().filter(is_lost).copied());
         for mirror in &mut self.mirrors {
+            // It may have made the lost copy again by itself.
+            for blob in lost.iter().chain(&self.short).filter(|it| !self.blobs[it].is_awaited) {
+                if !mirror.may_hold(*blob) {
+                    mirror.copies.remove(blob);
+                    mirror.ask([*blob], now);
+                }
+            }
             mirror.questions.extend(drops.get(&mirror.address).into_iter().flatten());
         }
         self.to_place.extend(self.blobs.keys());
@@ -156,8 +171,17 @@ impl Replicator {
         let known = self.blobs.get(&blob).map(|tracked| tracked.rank);
         let rank = known.unwrap_or(Rank { count, arrival: self.arrivals, blob });
         let (readers, local, chosen, too_slow, reports_from) = Default::default();
-        let tracked =
-            Tracked { item, readers, rank, local, is_awaited: new, chosen, too_slow, reports_from };
+        let tracked = Tracked {
+            item,
+            readers,
+            rank,
+            local,
+            is_awaited: new,
+            wants_spare: false,
+            chosen,
+            too_slow,
+            reports_from,
+        };
         self.blobs.insert(blob, tracked);
         self.to_place.insert(blob);
         if new {
@@ -171,6 +195,24 @@ impl Replicator {
         if let Some(tracked) = self.blobs.get_mut(&blob).filter(|it| it.is_awaited != is_awaited) {
             tracked.is_awaited = is_awaited;
             self.to_place.insert(blob);
+        }
+    }
+
+    /// The members beyond a quorum fetch it too, if they can. They are never sent it.
+    pub fn set_spare(&mut self, blob: BlobId, wants_spare: bool) {
+        if let Some(tracked) = self.blobs.get_mut(&blob).filter(|it| it.wants_spare != wants_spare)
+        {
+            tracked.wants_spare = wants_spare;
+            self.to_place.insert(blob);
+        }
+    }
+
+    /// Asks each mirror for a digest of its blobs, and about all of them only if that is a surprise.
+    pub fn audit(&mut self, now: Duration) {
+        for mirror in self.mirrors.iter_mut().filter(|it| !it.retired && !self.blobs.is_empty()) {
+            mirror.wants_digest = true;
+            mirror.window.probe_soon(now);
+            self.to_place.extend(mirror.fetches.forget_failures());
         }
     }
 
@@ -211,6 +253,7 @@ impl Replicator {
         for mirror in &mut self.mirrors {
             mirror.copies.remove(&blob);
             mirror.refused.remove(&blob);
+            mirror.fetches.end(blob);
             tracked.as_ref().map(|tracked| mirror.unsent.remove(&tracked.rank));
         }
         self.survey(blob, now);
@@ -270,6 +313,10 @@ impl Replicator {
             }
             answered |= holding.readers == item.readers && mirror.questions.remove(&blob);
             let copy = mirror.copies.entry(blob).or_default();
+            let has_failed = report.unfetched.iter().flatten().any(|it| *it == blob);
+            if has_failed || *copy == held {
+                mirror.fetches.handle_report(blob, has_failed, now);
+            }
             if is_latest {
                 copy.clear();
             }
@@ -289,6 +336,13 @@ impl Replicator {
                 tracing::warn!(mirror = %from, %blob, "a mirror cannot store a blob");
                 mirror.retry_at = now + FULL_PAUSE;
                 self.to_place.insert(blob);
+            }
+        }
+        if report.digest.is_some() && std::mem::take(&mut mirror.wants_digest) {
+            let all = self.blobs.iter().map(|(&blob, tracked)| (blob, tracked.item.count));
+            let expected = wire::digest(all.filter(|&(blob, count)| mirror.has_all(blob, count)));
+            if report.digest != Some(expected) {
+                mirror.ask(self.blobs.keys().copied(), now);
             }
         }
         let (copies, blobs) = (&mirror.copies, &self.blobs);
@@ -353,6 +407,9 @@ impl Replicator {
                 mirror.retry_at = now + FULL_PAUSE;
                 mirror.ask(mirror.refused.clone(), now);
             }
+            if let Some(blobs) = mirror.fetches.poll_due(now) {
+                mirror.ask(blobs, now);
+            }
             if orders.len() < ORDERS_IN_A_DATAGRAM
                 && mirror.window.poll_probe(mirror.wants_answer(), now)
             {
@@ -382,8 +439,10 @@ impl Replicator {
 
     pub fn poll_timeout(&self) -> Option<Duration> {
         let retry = |mirror: &Mirror| (!mirror.refused.is_empty()).then_some(mirror.retry_at);
-        let timeouts =
-            |m: &Mirror| [m.window.poll_timeout(m.wants_answer()), retry(m), m.judge_at()];
+        let timeouts = |m: &Mirror| {
+            let window = m.window.poll_timeout(m.wants_answer());
+            [window, retry(m), m.judge_at(), m.fetches.poll_timeout()]
+        };
         self.mirrors.iter().flat_map(timeouts).flatten().min()
     }
 

@@ -26,14 +26,12 @@ use std::{
     ops::Range,
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard},
-    time::Duration,
 };
+use tokio::time::Interval;
 
 pub const ORIGIN: &str = "origin";
 /// A file that could not be opened, and has made way for a new one.
 const UNOPENED: &str = ".unopened";
-/// Between two runs of a scrub, which holds it to about 50 MB/s.
-const SCRUB_PAUSE: Duration = Duration::from_millis(20);
 
 /// All calls but those that make one may block.
 pub struct Stored {
@@ -251,13 +249,13 @@ impl Stored {
         tracing::warn!(blob = %self.id, error = ?result.err(), "found damage in a stored blob");
     }
 
-    /// Reads everything, slowly, for the damage that it may find.
-    pub(crate) async fn scrub(self: Arc<Self>) {
+    /// Reads everything, a run at each tick, for the damage that it may find.
+    pub(crate) async fn scrub(self: Arc<Self>, pace: &mut Interval) {
         let this = self.clone();
         for run in on_disk(move || this.held()).await.into_iter().flat_map(runs) {
             let this = self.clone();
             on_disk(move || drop(this.try_read(run, Access::Direct))).await;
-            tokio::time::sleep(SCRUB_PAUSE).await;
+            pace.tick().await;
         }
     }
 

@@ -19,6 +19,8 @@ pub const UNCOLLECTED_PIECES: u32 = 2 * MAX_PUSHED_PIECES;
 pub const MAX_PULL_PIECES: usize = 32;
 /// Blobs in one [`Order`].
 pub const MAX_ORDER_ITEMS: usize = 256;
+/// Fetches in one [`Order`].
+pub const MAX_FETCHES: usize = 32;
 /// Of one blob, and in all the lists of one [`Order`].
 pub const MAX_READERS: usize = 256;
 /// Ranges in one message. The lowest are sent, so the rest come into view as gaps close.
@@ -89,7 +91,7 @@ pub struct Ticket {
 }
 
 /// From a worker to a mirror, in a session.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Order {
     #[n(0)]
     pub stamp: u64,
@@ -113,6 +115,39 @@ pub struct Order {
     /// The caller is a user, and the blobs are inputs that they leave for this worker.
     #[n(7)]
     pub left_for: Option<Address>,
+    /// Each counts only if an item names its blob.
+    #[n(8)]
+    pub fetches: Option<Vec<Fetch>>,
+    /// Asks for [`Report::digest`].
+    #[n(9)]
+    pub wants_digest: Option<bool>,
+}
+
+/// Has a mirror pull these pieces from other mirrors.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Fetch {
+    #[n(0)]
+    pub blob: BlobId,
+    #[n(1)]
+    pub sources: Vec<Address>,
+    #[n(2)]
+    pub pieces: Spans,
+    #[n(3)]
+    pub urgency: Urgency,
+}
+
+/// In the order in which a mirror fetches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Urgency {
+    /// A job waits for it.
+    #[n(0)]
+    Awaited,
+    #[n(1)]
+    Repair,
+    /// A quorum has it already, so it is taken only where there is plenty of room.
+    #[n(2)]
+    Spare,
 }
 
 /// A point in one run of a mirror. An order to drop a blob counts only if the worker gave it after
@@ -153,7 +188,7 @@ pub enum Retention {
 }
 
 /// A mirror's answer to one or more orders. It has the latest of their stamps.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Report {
     #[n(0)]
     pub stamp: u64,
@@ -167,6 +202,12 @@ pub struct Report {
     /// An I/O error kept it from storing these, or from saying what it has of them.
     #[n(4)]
     pub failed: Vec<BlobId>,
+    /// It has given up fetching these.
+    #[n(5)]
+    pub unfetched: Option<Vec<BlobId>>,
+    /// The [`digest`] of the worker's blobs that it has whole.
+    #[n(6)]
+    pub digest: Option<Hash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -192,6 +233,11 @@ pub struct Readers(Arc<[Address]>);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Spans(#[n(0)] pub Vec<(u32, u32)>);
+
+/// Of blobs in the order of their IDs, each with its number of pieces.
+pub fn digest(blobs: impl Iterator<Item = (BlobId, u32)>) -> Hash {
+    Hash::of(&codec::encode(&Vec::from_iter(blobs)))
+}
 
 impl Message {
     pub fn head(&self) -> Bytes {

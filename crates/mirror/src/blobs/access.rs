@@ -1,11 +1,12 @@
 //! Decides whether a pull is served. Every download passes through here.
 //!
-//! A user's first pull waits while the [`crate::Mirror`] checks the worker's policy, and the
-//! verdict then holds for the rest of that download.
+//! The first pull of a user, or of another mirror, waits while the [`crate::Mirror`] checks the
+//! worker's policy, and the verdict then holds for the rest of that download.
 
 use super::{catalog::Catalog, lock};
 use crate::Download;
 use sealrun_protocol::{
+    Identity,
     policy::Clearance,
     route::Route,
     timers::{CHECK_PATIENCE, REFUSAL_LASTS},
@@ -27,8 +28,8 @@ const MAX_WAITING_PULLS: usize = 16;
 /// The reader names the download, and could otherwise make one last for ever.
 const LONGEST_DOWNLOAD: Duration = Duration::from_secs(30);
 
-#[derive(Default)]
 pub struct Downloads {
+    identity: Arc<Identity>,
     /// Of whoever polls for questions.
     pub checker: Option<Waker>,
     pulls: Pulls,
@@ -45,6 +46,11 @@ enum Stage {
 }
 
 impl Downloads {
+    pub fn new(identity: Arc<Identity>) -> Self {
+        let (checker, pulls, known, questions, answers, tidy_at) = Default::default();
+        Self { identity, checker, pulls, known, questions, answers, tidy_at }
+    }
+
     pub fn handle_pull(&mut self, from: Route, pull: Pull, catalog: &Mutex<Catalog>) {
         if let Some(read) = self.pulls.admit(from, pull) {
             self.judge(read, catalog);
@@ -79,17 +85,23 @@ impl Downloads {
         self.answers.pop_front()
     }
 
-    /// A blob is for its worker, and for whoever is in one of its audiences.
+    /// A blob is for its worker, for the worker's members, and for whoever is in one of its audiences.
     fn judge(&mut self, read: Read, catalog: &Mutex<Catalog>) {
         let Pull { worker, blob, ticket, .. } = read.pull;
         let Some((reader, held)) = read.reader(worker).zip(lock(catalog).get(worker, blob)) else {
             return self.answers.push_back(read.answer(None));
         };
+        let Some(worker) = lock(catalog).worker_of(worker) else {
+            return self.answers.push_back(read.answer(None));
+        };
         let download = Download { worker, blob, reader, transfer: ticket.transfer };
         let has_room = self.known.len() < MAX_DOWNLOADS;
         let is_allowed = match (&held.readers, self.known.get_mut(&download)) {
-            _ if lock(catalog).worker_of(worker) == Some(reader) => true,
-            (None, _) => false,
+            _ if worker == reader => true,
+            (_, Some((Stage::Checked(Some(it)), _))) if it.may_copy(held.reader_list()) => {
+                return self.answers.push_back(read.answer_as(self.identity.clone(), held.stored));
+            }
+            (None, Some((Stage::Checked(_), _))) => false,
             (Some(audiences), Some((Stage::Checked(clearance), _))) => {
                 clearance.as_ref().is_some_and(|it| it.covers(audiences.list()))
             }

@@ -3,22 +3,23 @@
 //! The files are all the state there is. A partial one is as long as its whole blob, so the room
 //! that was promised to it survives a restart.
 
-use super::{Gate, Limits, readers};
+use super::{Gate, Limits, lock, readers};
 use sealrun_protocol::{
     Address, BlobId,
     left::{is_tray, tray},
+    policy::date_of,
 };
 use sealrun_storage::{Capacity, folder::Folder};
 use sealrun_transfer::{
     piece_file::{PieceFile, SLOT_BYTES},
-    pieces::Pieces,
+    pieces::{Pieces, covers, pieces},
     stored::{self, Stored},
     wire::{Item, Readers},
 };
 use std::{
     collections::{BTreeMap, HashSet},
     io,
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -29,7 +30,8 @@ const MEASURE_EVERY: Duration = Duration::from_millis(100);
 /// A blob that gets no piece for so long gives up the disk's room for the rest. It keeps its quota.
 const PROMISE_LASTS: Duration = Duration::from_secs(20);
 
-type Key = (Address, BlobId);
+/// A worker or a tray, and one of its blobs.
+pub type Key = (Address, BlobId);
 
 pub struct Catalog {
     pub over_quota: HashSet<Address>,
@@ -56,6 +58,18 @@ pub struct Held {
     pub readers: Option<Readers>,
     pub folder: Arc<dyn Folder>,
     pub blob: BlobId,
+    /// As `stored` last knew them, for callers that must not wait for the disk.
+    pieces: Arc<Mutex<Pieces>>,
+    /// Locked while the file of its readers changes.
+    pub naming: Arc<Mutex<()>>,
+}
+
+/// A blob in a list of those that a mirror has.
+pub struct Stock<'a> {
+    pub held: &'a Held,
+    /// Pieces in the whole blob.
+    pub count: u32,
+    pub is_whole: bool,
 }
 
 struct Entry {
@@ -95,6 +109,9 @@ impl Catalog {
                 catalog.change((worker, blob), |entry| {
                     (entry.promised, entry.written) = (promised, written);
                     entry.held.readers = readers.remove(&blob);
+                    if !stored::is_partial(&file) {
+                        *lock(&entry.held.pieces) = pieces(0..PieceFile::count(file.len));
+                    }
                 });
             }
             // A crash left these without their blobs.
@@ -115,6 +132,28 @@ impl Catalog {
     pub fn list(&self, worker: Address, from: BlobId) -> impl Iterator<Item = BlobId> {
         let keys = self.entries.range((worker, from)..).map(|(key, _)| key);
         keys.map_while(move |&(owner, blob)| (owner == worker).then_some(blob))
+    }
+
+    /// The same, with what is known of each without asking the disk.
+    pub fn stock(&self, owner: Address, from: BlobId) -> impl Iterator<Item = Stock<'_>> {
+        let own = self.entries.range((owner, from)..).take_while(move |(key, _)| key.0 == owner);
+        own.map(|(_, Entry { held, promised, .. })| {
+            let count = PieceFile::count(*promised);
+            Stock { held, count, is_whole: count > 0 && covers(&lock(&held.pieces), 0..count) }
+        })
+    }
+
+    /// In order: the worker's trays, and the worker.
+    pub fn owners(&self, worker: Address) -> impl Iterator<Item = Address> {
+        let trays = self.trays.iter().filter(move |(_, tray)| tray.0 == worker);
+        trays.map(|(&tray, _)| tray).chain([worker])
+    }
+
+    /// Whether the worker's blobs, and everybody's, would still take under half of their room.
+    pub fn has_room_to_spare(&mut self, worker: Address, count: u32, now: Duration) -> bool {
+        let own = self.usage.get(&worker).copied().unwrap_or(0);
+        own + 2 * bytes(count) <= self.room(worker, now).min(self.gate.room(worker))
+            && self.usage.values().sum::<u64>() + 2 * bytes(count) <= self.spare_bytes(now)
     }
 
     pub fn usage(&self) -> Vec<(Address, u64)> {
@@ -239,8 +278,10 @@ impl Catalog {
     fn insert(&mut self, (worker, blob): Key) {
         let folder = self.folder_of(worker);
         self.entries.entry((worker, blob)).or_insert_with(|| {
-            let stored = Stored::in_folder(folder.clone(), blob, |_| {});
-            let held = Held { stored, readers: None, folder, blob };
+            let (pieces, naming) = <(Arc<Mutex<Pieces>>, _)>::default();
+            let known = pieces.clone();
+            let stored = Stored::in_folder(folder.clone(), blob, move |it| *lock(&known) = it.held);
+            let held = Held { stored, readers: None, folder, blob, pieces, naming };
             Entry { held, promised: 0, written: 0, is_idle: false }
         });
     }
@@ -264,6 +305,19 @@ impl Catalog {
 }
 
 impl Held {
+    /// Of a partial file, none until that has been read.
+    pub fn pieces(&self) -> Pieces {
+        lock(&self.pieces).clone()
+    }
+
+    pub fn reader_list(&self) -> &[Address] {
+        self.readers.as_ref().map_or(&[], Readers::list)
+    }
+
+    pub fn has_older_readers_than(&self, new: &Readers) -> bool {
+        self.reader_list().first().map(date_of) < new.list().first().map(date_of)
+    }
+
     /// It needs no room. It is durable once the folder has been synced.
     pub fn remove(&self) -> io::Result<()> {
         self.stored.try_remove()?;

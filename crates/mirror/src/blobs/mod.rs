@@ -6,11 +6,14 @@
 
 mod access;
 mod catalog;
+mod copier;
+mod copies;
 mod gate;
 mod readers;
 mod server;
 mod writer;
 
+pub use copier::{Copying, Fetched, Want};
 pub use gate::Gate;
 pub use server::{BlobServer, BlobServerConfig};
 pub use writer::{Call, Writer, Written};
@@ -18,11 +21,16 @@ pub use writer::{Call, Writer, Written};
 use crate::Download;
 use access::Downloads;
 use catalog::Catalog;
+use copier::Copier;
 use sealrun_protocol::{
     Address, BlobId, Envelope, Identity, codec, policy::Clearance, route::Delivery,
 };
 use sealrun_storage::folder::{Folder, unless_missing};
-use sealrun_transfer::{answer::Answer, wire::Message};
+use sealrun_transfer::{
+    answer::Answer,
+    download::Arrival,
+    wire::{Message, Readers},
+};
 use std::{
     collections::{BTreeMap, HashSet},
     io,
@@ -42,13 +50,14 @@ pub struct Limits {
 /// One mirror's blobs. Clones share them, so that many threads can write and read at once.
 ///
 /// Give it each datagram of the bulk lane, pass any [`Call`] to its session's [`Writer`], and
-/// then drain [`Blobs::poll_question`] and [`Blobs::poll_answer`].
+/// then drain [`Blobs::poll_question`] and [`Blobs::poll_answer`], and call [`Blobs::poll_copying`].
 #[derive(Clone)]
 pub struct Blobs {
     identity: Arc<Identity>,
     catalog: Arc<Mutex<Catalog>>,
-    /// Locked before the catalog.
+    /// Each of these is locked before the catalog.
     downloads: Arc<Mutex<Downloads>>,
+    copier: Arc<Mutex<Copier>>,
 }
 
 impl Default for Limits {
@@ -64,18 +73,26 @@ impl Blobs {
         identity: Arc<Identity>,
     ) -> io::Result<Self> {
         let catalog = Arc::new(Mutex::new(Catalog::open(folder, limits)?));
-        Ok(Self { identity, catalog, downloads: Arc::default() })
+        let downloads = Arc::new(Mutex::new(Downloads::new(identity.clone())));
+        let copier = Arc::new(Mutex::new(Copier::new(identity.clone())));
+        Ok(Self { identity, catalog, downloads, copier })
     }
 
     /// It never blocks.
     pub fn handle_delivery(&self, Delivery { from, head, data }: Delivery) -> Option<Call> {
         match Envelope::decode(&head).ok()? {
             Envelope::Call(sealed, opening) => return Some(Call { from, sealed, opening, data }),
-            Envelope::Bulk(bytes) => {
-                if let Ok(Message::Pull(pull)) = codec::decode(&bytes) {
-                    lock(&self.downloads).handle_pull(from, pull, &self.catalog);
+            Envelope::Bulk(bytes) => match codec::decode(&bytes).ok()? {
+                Message::Pull(pull) => lock(&self.downloads).handle_pull(from, pull, &self.catalog),
+                Message::Piece(ticket, index) => {
+                    let piece = Arrival::Piece(ticket, index, data);
+                    lock(&self.copier).handle_arrival(ticket.transfer, piece);
                 }
-            }
+                Message::Has(ticket, spans) => {
+                    lock(&self.copier).handle_arrival(ticket.transfer, Arrival::Has(ticket, spans));
+                }
+                _ => {}
+            },
             _ => {}
         }
         None
@@ -104,6 +121,7 @@ impl Blobs {
 
     /// Drops all of a worker's blobs, for a [`Plan`](crate::Plan) that is confirmed. It blocks.
     pub fn reclaim(&self, worker: Address) -> io::Result<()> {
+        lock(&self.copier).cancel_all(worker);
         let all = Vec::from_iter(self.catalog().list(worker, BlobId::default()));
         all.into_iter().try_for_each(|blob| self.remove(worker, blob).map(drop))?;
         let folder = self.catalog().folder_of(worker);
@@ -151,10 +169,30 @@ impl Blobs {
 
     /// It blocks. Returns whether the blob was here.
     fn remove(&self, worker: Address, blob: BlobId) -> io::Result<bool> {
+        lock(&self.copier).cancel((worker, blob));
         let Some(held) = self.catalog().get(worker, blob) else { return Ok(false) };
         held.remove()?;
         self.catalog().remove(worker, blob);
         Ok(true)
+    }
+
+    /// It blocks. `is_due` is asked once no other thread can change them.
+    fn change_readers(
+        &self,
+        (worker, blob): catalog::Key,
+        new: &Readers,
+        is_due: impl FnOnce(&catalog::Held) -> bool,
+    ) -> io::Result<()> {
+        let get = || self.catalog().get(worker, blob);
+        let Some(naming) = get().map(|held| held.naming) else { return Ok(()) };
+        let _naming = lock(&naming);
+        let Some(held) = get().filter(is_due) else { return Ok(()) };
+        // A reader who is left out loses access at once, and not after the disk's syncs.
+        let set = |readers| self.catalog().set_readers(worker, held.blob, readers);
+        set(Some(new.clone()));
+        readers::replace(&held, new).inspect_err(|_| set(held.readers.clone()))?;
+        // A new blob's first write syncs the folder anyway.
+        if held.stored.try_held()?.is_empty() { Ok(()) } else { held.folder.sync_names() }
     }
 
     fn catalog(&self) -> MutexGuard<'_, Catalog> {

@@ -1,6 +1,6 @@
 //! Runs a mirror's [`Blobs`] on a real folder, threads and a link.
 
-use super::{Blobs, Call, Limits, Writer};
+use super::{Blobs, Call, Copying, Limits, Writer, lock};
 use sealrun_link::{Link, LinkSender};
 use sealrun_protocol::{
     Identity, Rng,
@@ -8,9 +8,9 @@ use sealrun_protocol::{
 };
 use sealrun_storage::{create_private_dir, folder::RealFolder, on_disk};
 use sealrun_transfer::{
-    Task, now, piece_file::MAX_SEALED_BYTES, scrub::scrub_daily, server::Server,
+    Task, now, piece_file::MAX_SEALED_BYTES, scrub::scrub_daily, server::Server, sleep_until,
 };
-use std::{io, ops::Deref, path::PathBuf, sync::Arc, time::Duration};
+use std::{io, ops::Deref, path::PathBuf, sync::Arc, task::Wake, time::Duration};
 use tokio::{
     sync::{Notify, mpsc},
     task::JoinSet,
@@ -38,8 +38,11 @@ pub struct BlobServerConfig {
 #[derive(Clone)]
 pub struct BlobServer {
     blobs: Blobs,
-    answers: Arc<Notify>,
+    news: Arc<News>,
 }
+
+#[derive(Default)]
+struct News(Notify);
 
 impl BlobServerConfig {
     pub fn new(dir: PathBuf) -> Self {
@@ -54,7 +57,7 @@ impl BlobServer {
         create_private_dir(&dir)?;
         let limits = Limits { quota_bytes, min_free_bytes };
         let blobs = Blobs::open(RealFolder::at(dir), limits, identity)?;
-        Ok(Self { blobs, answers: Arc::default() })
+        Ok(Self { blobs, news: Arc::default() })
     }
 
     /// Answers on `link`, which must serve the mirror's address on the bulk lane, until a sync fails.
@@ -74,7 +77,15 @@ impl BlobServer {
         let folder = blobs.catalog().folder.clone();
         let _scrub = Task::spawn(scrub_daily(folder, move || blobs.catalog().all()));
         let _tidy = Task::spawn(drop_unnamed(self.blobs.clone()));
+        lock(&self.blobs.copier).waker = Some(self.news.clone().into());
+        let mut storing = JoinSet::new();
         loop {
+            let Copying { commands, fetched, wake_at } = self.blobs.poll_copying(now());
+            commands.into_iter().for_each(|command| _ = link.send(command));
+            for fetched in fetched {
+                let blobs = self.blobs.clone();
+                storing.spawn(on_disk(move || blobs.store(fetched, now())));
+            }
             tokio::select! {
                 event = link.recv() => {
                     if let LinkEvent::Delivery(delivery) = event
@@ -83,7 +94,13 @@ impl BlobServer {
                         let _ = writers[call.sealed.session.0[0] as usize % WRITERS].send(call).await;
                     }
                 }
-                () = self.answers.notified() => {}
+                () = self.news.0.notified() => {}
+                () = sleep_until(wake_at) => {}
+                Some(stored) = storing.join_next() => {
+                    if let Err(error) = stored.map_err(io::Error::from).flatten() {
+                        return error;
+                    }
+                }
                 Some(ended) = writing.join_next() => return ended.unwrap_or_else(io::Error::from),
             }
             std::iter::from_fn(|| self.blobs.poll_answer()).for_each(|answer| server.send(answer));
@@ -92,7 +109,13 @@ impl BlobServer {
 
     /// For any thread that has given [`Blobs::poll_answer`] something to return.
     pub fn wake(&self) {
-        self.answers.notify_one();
+        self.news.0.notify_one();
+    }
+}
+
+impl Wake for News {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
     }
 }
 

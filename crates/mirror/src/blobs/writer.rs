@@ -1,7 +1,7 @@
 //! Carries out workers' orders. All that is waiting is written before any of it is synced, and
 //! each worker gets one report.
 
-use super::{Blobs, catalog::Held, readers};
+use super::{Blobs, Want, lock};
 use bytes::Bytes;
 use sealrun_protocol::{
     Address, BlobId, Envelope, Rng, SessionId,
@@ -18,7 +18,8 @@ use sealrun_transfer::{
     pieces::{Piece, Pieces, covers},
     stored::{Stored, Unsynced},
     wire::{
-        Holding, Item, MAX_ORDER_ITEMS, MAX_SPANS, Moment, Order, Readers, Report, Retention, Spans,
+        self, Fetch, Holding, Item, MAX_FETCHES, MAX_ORDER_ITEMS, MAX_SPANS, Moment, Order,
+        Readers, Report, Retention, Spans,
     },
 };
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
@@ -71,6 +72,8 @@ struct Work {
     list: Option<BlobId>,
     changes: BTreeMap<BlobId, Change>,
     begun: Vec<Begun>,
+    unfetched: Option<Vec<BlobId>>,
+    wants_digest: bool,
 }
 
 /// What those orders ask for one blob.
@@ -80,6 +83,7 @@ struct Change {
     /// The list that `item` names.
     readers: Option<Readers>,
     pieces: Vec<Piece>,
+    fetch: Option<Fetch>,
 }
 
 /// What is left to do for one blob.
@@ -106,17 +110,21 @@ impl Writer {
         let mut batch = Written::default();
         calls.into_iter().for_each(|call| self.read(call, &mut batch, now));
         self.waiting.retain(|waiting| now < waiting.since + UNPLACED_FOR);
-        for Work { worker, changes, begun, .. } in batch.sessions.values_mut() {
+        for Work { worker, changes, begun, unfetched, .. } in batch.sessions.values_mut() {
             // Room that a batch frees serves the rest of it.
             let is_drop = |change: &Change| change.item.retention == Retention::Drop;
             let (drops, rest): (Vec<_>, _) =
                 std::mem::take(changes).into_values().partition(is_drop);
-            for change in drops.into_iter().chain(rest) {
+            for mut change in drops.into_iter().chain(rest) {
                 let key = (*worker, change.item.blob);
                 // Left out of the report, it is asked about again by a worker that still means it.
                 let takes_away = is_drop(&change) || self.is_backdated(key, &change);
                 if takes_away && !self.is_current(key, change.knows_of) {
                     continue;
+                }
+                if change.fetch.take_if(|_| lock(&self.blobs.copier).has_failed(key, now)).is_some()
+                {
+                    unfetched.get_or_insert_default().push(key.1);
                 }
                 let failed = (!is_drop(&change)).then_some(Begun::Failed(key.1));
                 let outcome = unless_sync_failed(*worker, self.begin(*worker, change, now))?;
@@ -137,7 +145,8 @@ impl Writer {
     /// Each worker's report is passed to `send` as soon as what it says is durable.
     pub fn sync(&mut self, batch: Written, mut send: impl FnMut(Datagram)) -> io::Result<()> {
         batch.refusals.into_iter().for_each(&mut send);
-        for (id, Work { from, worker, stamp, list: list_from, begun, .. }) in batch.sessions {
+        for (id, work) in batch.sessions {
+            let Work { from, worker, stamp, list: list_from, begun, unfetched, .. } = work;
             if begun.iter().any(|begun| matches!(begun, Begun::Dropped(_))) {
                 let folder = self.blobs.catalog().folder_of(worker);
                 unless_sync_failed(worker, folder.sync_names())?;
@@ -146,8 +155,8 @@ impl Writer {
                 |from| self.blobs.catalog().list(worker, from).take(MAX_ORDER_ITEMS).collect();
             let listed = list_from.map(|from| (from, list(from)));
             let (mut reports, mut spans) = (Vec::new(), 0);
-            let (holdings, failed) = Default::default();
-            let mut report = Report { stamp, holdings, listed, moment: self.moment, failed };
+            let blank = Report { stamp, moment: self.moment, unfetched, ..Report::default() };
+            let mut report = Report { listed, ..blank.clone() };
             for begun in begun {
                 let holding = match self.finish(worker, begun)? {
                     Ok(holding) => holding,
@@ -160,13 +169,16 @@ impl Writer {
                 // Each report must fit in a message.
                 spans += holding.pieces.0.len();
                 if report.holdings.len() == MAX_ORDER_ITEMS || spans > MAX_SPANS {
-                    let (holdings, failed) = Default::default();
-                    let next = Report { holdings, listed: None, failed, ..report };
-                    reports.push(std::mem::replace(&mut report, next));
+                    reports.push(std::mem::replace(&mut report, blank.clone()));
                     spans = holding.pieces.0.len();
                 }
                 report.holdings.push(holding);
             }
+            report.digest = work.wants_digest.then(|| {
+                let catalog = self.blobs.catalog();
+                let whole = catalog.stock(worker, BlobId::default()).filter(|it| it.is_whole);
+                wire::digest(whole.map(|it| (it.held.blob, it.count)))
+            });
             let Some(session) = self.sessions.get_mut(&id) else { continue };
             for report in reports.into_iter().chain([report]) {
                 send(Datagram::new(from, session.seal(&report, DataDigest::NONE, &mut self.rng)));
@@ -214,8 +226,8 @@ impl Writer {
         if order.more && self.waiting.len() < MAX_WAITING {
             return self.waiting.push(Waiting { session: id, since: now, order, data });
         }
-        let (stamp, list, changes, begun) = Default::default();
-        let new = Work { from, worker, stamp, list, changes, begun };
+        let (stamp, list, changes, begun, unfetched, wants_digest) = Default::default();
+        let new = Work { from, worker, stamp, list, changes, begun, unfetched, wants_digest };
         let work = batch.sessions.entry(id).or_insert(new);
         work.from = from;
         let earlier = self.waiting.extract_if(.., |waiting| waiting.session == id);
@@ -224,7 +236,7 @@ impl Writer {
     }
 
     fn begin(&self, worker: Address, change: Change, now: Duration) -> io::Result<Begun> {
-        let Change { item, readers, mut pieces, .. } = change;
+        let Change { item, readers, mut pieces, fetch, .. } = change;
         let done = |held: &Pieces, full| Ok(Begun::Done(holding(item, held, full)));
         if item.retention == Retention::Drop {
             // Its user may only stop sending a left input.
@@ -233,15 +245,23 @@ impl Writer {
                 false => done(&Pieces::new(), false),
             };
         }
+        if let Some(readers) = &readers {
+            lock(&self.blobs.copier).set_readers((worker, item.blob), readers);
+        }
         let mut catalog = self.blobs.catalog();
         let fits = item.count <= MAX_PIECES
             && (pieces.is_empty() || catalog.may_write(pieces.len() as u32))
             && catalog.admit(worker, item, !pieces.is_empty(), now);
         let held = catalog.get(worker, item.blob);
         drop(catalog);
+        if let Some(Fetch { sources, pieces, urgency, .. }) = fetch.filter(|_| fits) {
+            let (mut pieces, readers) = (pieces.pieces(), readers.clone());
+            pieces.remove(item.count..u32::MAX);
+            self.blobs.want(Want { owner: worker, item, pieces, sources, readers, urgency });
+        }
         let Some(held) = held else { return done(&Pieces::new(), !fits) };
         if let Some(readers) = readers.filter(|new| held.readers.as_ref() != Some(new)) {
-            self.change_readers(worker, &held, readers)?;
+            self.blobs.change_readers((worker, item.blob), &readers, |_| true)?;
         }
         let stored = held.stored;
         if !fits || pieces.is_empty() {
@@ -269,15 +289,6 @@ impl Writer {
             }
         })
     }
-
-    fn change_readers(&self, worker: Address, held: &Held, new: Readers) -> io::Result<()> {
-        // A reader who is left out loses access at once, and not after the disk's syncs.
-        let set = |readers| self.blobs.catalog().set_readers(worker, held.blob, readers);
-        set(Some(new.clone()));
-        readers::replace(held, &new).inspect_err(|_| set(held.readers.clone()))?;
-        // A new blob's first write syncs the folder anyway.
-        if held.stored.try_held()?.is_empty() { Ok(()) } else { held.folder.sync_names() }
-    }
 }
 
 impl Work {
@@ -288,13 +299,18 @@ impl Work {
         let lists =
             order.readers.iter().take(MAX_ORDER_ITEMS).filter_map(|list| Readers::new(list));
         let lists = BTreeMap::from_iter(lists.map(|readers| (readers.digest(), readers)));
+        self.wants_digest |= order.wants_digest == Some(true);
+        let fetches = order.fetches.into_iter().flatten().take(MAX_FETCHES);
+        let mut fetches = BTreeMap::from_iter(fetches.map(|fetch| (fetch.blob, fetch)));
         for item in order.items.into_iter().take(MAX_ORDER_ITEMS) {
-            let new = Change { item, knows_of: None, readers: None, pieces: Vec::new() };
+            let (knows_of, readers, pieces, fetch) = Default::default();
+            let new = Change { item, knows_of, readers, pieces, fetch };
             let change = self.changes.entry(item.blob).or_insert(new);
             let named = item.readers.and_then(|digest| lists.get(&digest)).cloned();
             change.readers = named.or(change.readers.take());
             change.item = Item { readers: change.readers.as_ref().map(Readers::digest), ..item };
             change.knows_of = order.knows_of;
+            change.fetch = fetches.remove(&item.blob).or(change.fetch.take());
             change.pieces.extend(piece.take());
         }
     }
@@ -307,7 +323,10 @@ fn holding(item: Item, held: &Pieces, full: bool) -> Holding {
 
 /// Any other failure may pass. A blob that it concerns gets no holding, and so is asked about
 /// again: a disk that cannot say what it holds must not be reported as holding nothing.
-fn unless_sync_failed<T>(worker: Address, result: io::Result<T>) -> io::Result<Option<T>> {
+pub(super) fn unless_sync_failed<T>(
+    worker: Address,
+    result: io::Result<T>,
+) -> io::Result<Option<T>> {
     match result {
         Err(error) if !is_failed_sync(&error) => {
             tracing::warn!(%worker, %error, "cannot store a blob");

@@ -1,7 +1,13 @@
 //! Holds each read until its worker's policy has been checked, and then serves it by that policy.
 
 use super::{Mirror, has_gone_back};
-use crate::{Error, checks::Checked, mailbox, registers, store::Worker};
+use crate::{
+    Error,
+    checks::Checked,
+    mailbox, registers,
+    store::Worker,
+    survey::{Ask, Topic},
+};
 use bytes::Bytes;
 use sealrun_protocol::{
     Address, BlobId, Envelope, Now, SessionId,
@@ -25,6 +31,8 @@ pub struct Download {
 pub(super) enum Read {
     Search(Box<Search>, Route),
     Download(Download),
+    /// Another mirror's, for its survey.
+    Copy(Address, Box<Ask>),
     /// Nobody's: it shows whether this mirror's policy is the newest after a reboot.
     Audit(Address),
     Backup {
@@ -53,7 +61,7 @@ impl<D: Disk> Mirror<D> {
         let worker = read.worker();
         let is_worthwhile = match &read {
             Read::Search(search, _) => mailbox::may_find(&self.store, search),
-            Read::Download(_) | Read::Backup { .. } | Read::Audit(_) => true,
+            Read::Download(_) | Read::Backup { .. } | Read::Audit(_) | Read::Copy(..) => true,
         };
         let policy = if is_worthwhile { self.policy_to_serve_by(&read)? } else { None };
         let Some(policy) = policy else { return self.serve(read, None, now) };
@@ -107,6 +115,15 @@ impl<D: Disk> Mirror<D> {
                 self.downloads.push_back((download, clearance));
                 continue;
             }
+            if let Read::Copy(asker, ask) = &read {
+                let is_allowed = checked.zip(own).is_some_and(|(Checked { policy, .. }, own)| {
+                    let newest = if own.version >= policy.version { &own } else { &policy };
+                    let is_behind = newest.rules.last_deletion != own.rules.last_deletion;
+                    newest.names(*asker) && !(is_behind && matches!(ask.topic, Topic::Results(_)))
+                });
+                self.serve_ask(*asker, ask, is_allowed, now)?;
+                continue;
+            }
             let is_member =
                 |it: &Policy| it.members.is_empty() || it.names(self.identity.address());
             let checked = checked.map(|it| it.policy).filter(is_member);
@@ -131,6 +148,7 @@ impl<D: Disk> Mirror<D> {
                 self.commands.extend(datagrams.into_iter().map(LinkCommand::Send));
             }
             Read::Audit(_) => {}
+            Read::Copy(asker, ask) => self.serve_ask(asker, &ask, false, now)?,
             Read::Download(download) => self.downloads.push_back((download, None)),
             Read::Backup { worker, holder, session, call, from } => {
                 let Some(session) = self.sessions.get_mut(&session) else { return Ok(()) };
@@ -161,7 +179,10 @@ impl<D: Disk> Mirror<D> {
             true => here,
             false => here.and(checked.undeleted_since),
         };
-        let clearance = self.clearance(Some(&newest.rules), download.reader, now)?;
+        let clearance = match newest.names(download.reader) {
+            true => Some(Clearance::of_member(download.reader)),
+            false => self.clearance(Some(&newest.rules), download.reader, now)?,
+        };
         Ok(clearance.zip(log_start).map(|(it, seq)| it.with_log_start(seq)))
     }
 
@@ -190,8 +211,8 @@ impl<D: Disk> Mirror<D> {
     }
 
     /// `None` unless this mirror is a member, as far as it knows, or a former one that is asked for
-    /// a blob. A log that is older than policies gets one with no members and no readers, so that
-    /// its worker can still be rebuilt.
+    /// a blob or a copy. A log that is older than policies gets one with no members and no readers,
+    /// so that its worker can still be rebuilt.
     fn policy_to_serve_by(&mut self, read: &Read) -> Result<Option<Policy>, Error> {
         let (worker, own) = (read.worker(), self.identity.address());
         let held = self.held_policy(worker)?;
@@ -199,7 +220,7 @@ impl<D: Disk> Mirror<D> {
             return Ok(None);
         };
         Ok(match held {
-            Some((policy, _)) if read.blob().is_some() => {
+            Some((policy, _)) if matches!(read, Read::Download(_) | Read::Copy(..)) => {
                 Some(policy).filter(|it| it.relies_on(own))
             }
             Some((policy, _)) => Some(policy).filter(|it| it.names(own)),
@@ -258,6 +279,7 @@ impl Read {
     fn worker(&self) -> Address {
         match self {
             Self::Search(search, _) => search.worker,
+            Self::Copy(_, ask) => ask.worker,
             Self::Download(Download { worker, .. })
             | Self::Backup { worker, .. }
             | Self::Audit(worker) => *worker,

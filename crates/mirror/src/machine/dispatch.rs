@@ -29,6 +29,7 @@ impl<D: Disk> Mirror<D> {
             Ok(Envelope::Mailbox(Message::Locate(worker, nonce, user))) => {
                 return self.handle_locate(worker, nonce, user, delivery.from);
             }
+            Ok(Envelope::Copies) => return self.handle_copies(&delivery.data, now),
             Ok(Envelope::Leave) => return self.handle_leave(delivery, now),
             Ok(Envelope::Policy(message)) => return self.handle_policy(*message, &delivery.data),
             Ok(Envelope::FleetQuery(number)) if let Ok(query) = codec::decode(&delivery.data) => {
@@ -96,6 +97,7 @@ impl<D: Disk> Mirror<D> {
             }
             _ => None,
         };
+        let policy_entry = self.policy_entry(caller);
         let mut context = Call {
             store: &mut self.store,
             gate: &self.gate,
@@ -117,6 +119,9 @@ impl<D: Disk> Mirror<D> {
             (is_full || self.space.is_nearly_full(&self.store, &caller)).then_some(true);
         let state = MirrorState { is_nearly_full, wall_ms, left: self.left.mark(caller), ..state };
         let reply = MirrorReply { call: number, state, answer };
+        if self.policy_entry(caller) != policy_entry {
+            self.note_new_policy(caller, now)?;
+        }
         self.stats.calls += 1;
         self.stats.full_replies += u64::from(is_full);
         if let Some(worker) = self.store.index.workers.get_mut(&caller) {

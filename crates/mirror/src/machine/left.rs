@@ -41,7 +41,7 @@ impl<D: Disk> Mirror<D> {
         let policy = self.held_policy(worker)?.filter(|_| successors.is_none());
         let (answer, version, members) = match policy {
             Some((policy, _)) => {
-                (self.take(item, &policy, now)?, policy.version, members_in(&policy))
+                (self.take(item, u64::MAX, &policy, now)?, policy.version, members_in(&policy))
             }
             None => (Answer::Elsewhere, Default::default(), Vec::from_iter(successors)),
         };
@@ -100,7 +100,32 @@ impl<D: Disk> Mirror<D> {
         }
     }
 
-    fn take(&mut self, item: Item, policy: &Policy, now: Now) -> Result<Answer, Error> {
+    /// Takes another mirror's items on the same terms as a user's, each for the time that it has left.
+    pub(super) fn take_copies(
+        &mut self,
+        worker: Address,
+        items: Vec<(Item, u64)>,
+        now: Now,
+    ) -> Result<(), Error> {
+        let Some((policy, _)) = self.held_policy(worker)? else { return Ok(()) };
+        for (item, left_ms) in items {
+            if item.cover.worker == worker
+                && item.cover.blobs.len() <= MAX_BLOBS
+                && item.is_genuine()
+            {
+                self.take(item, left_ms, &policy, now)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn take(
+        &mut self,
+        item: Item,
+        most_ms: u64,
+        policy: &Policy,
+        now: Now,
+    ) -> Result<Answer, Error> {
         let worker = item.cover.worker;
         if !policy.names(self.identity.address()) {
             return Ok(Answer::Elsewhere);
@@ -127,7 +152,7 @@ impl<D: Disk> Mirror<D> {
         if let Some(limit) = self.left.obstacle(&item, quota, spare_bytes, room).or(short) {
             return Ok(Answer::Full(limit));
         }
-        self.left.keep(&mut self.store, item, members_in(policy))?;
+        self.left.keep(&mut self.store, item, most_ms, members_in(policy))?;
         self.rely_on(policy);
         self.name_left_inputs();
         Ok(Answer::Kept)

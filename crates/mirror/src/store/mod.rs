@@ -5,6 +5,7 @@
 //! is in it, the identity cannot outlive the votes.
 
 mod cleaner;
+mod copies;
 mod index;
 mod log;
 mod record;

@@ -145,7 +145,7 @@ impl<D: Disk> Store<D> {
     }
 
     /// A cell that the entry shares stays the only one, so that one release still erases the result.
-    fn store_again(&mut self, worker: Address, mut parcel: Parcel) -> Result<(), Error> {
+    pub(super) fn store_again(&mut self, worker: Address, mut parcel: Parcel) -> Result<(), Error> {
         let (seq, mut bytes, mut kept) = (parcel.entry.seq, Vec::new(), Vec::new());
         let at = self.locate(&worker, seq).expect("it lacks results");
         let (_, rows) = self.rows(at, &mut bytes)?;
@@ -160,7 +160,7 @@ impl<D: Disk> Store<D> {
         self.add_cells(worker, Placement::Moved, &parcel, &kept).map(drop)
     }
 
-    fn lacks_results(&mut self, worker: &Address, seq: u64) -> Result<bool, Error> {
+    pub(super) fn lacks_results(&mut self, worker: &Address, seq: u64) -> Result<bool, Error> {
         let may_lack = self.results(worker).is_some_and(|it| it.may_lack(seq));
         let Some(at) = self.locate(worker, seq).filter(|_| may_lack) else { return Ok(false) };
         let mut bytes = Vec::new();
@@ -172,7 +172,7 @@ impl<D: Disk> Store<D> {
         self.results(worker).is_some_and(|it| it.erased.contains_key(&result))
     }
 
-    fn results(&self, worker: &Address) -> Option<&Results> {
+    pub(super) fn results(&self, worker: &Address) -> Option<&Results> {
         self.worker(worker)?.results.as_deref()
     }
 
@@ -235,7 +235,7 @@ impl<D: Disk> Store<D> {
         Ok(self.log.eraser.advance(&mut self.log.disk)?)
     }
 
-    fn locate(&self, worker: &Address, seq: u64) -> Option<Location> {
+    pub(super) fn locate(&self, worker: &Address, seq: u64) -> Option<Location> {
         self.worker(worker)?.locate(seq)
     }
 

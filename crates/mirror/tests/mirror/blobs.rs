@@ -51,6 +51,8 @@ impl Shelf {
     ) -> io::Result<Report> {
         let order = Order {
             left_for: None,
+            fetches: None,
+            wants_digest: None,
             stamp: 1,
             items,
             piece,
@@ -158,6 +160,8 @@ fn a_run_of_pieces_gets_one_report_even_if_its_last_is_lost() {
         let items = vec![item(1, 3, Retention::Keep)];
         let order = Order {
             left_for: None,
+            fetches: None,
+            wants_digest: None,
             stamp: 1,
             items,
             piece,

@@ -35,6 +35,7 @@ impl Replicator {
         for mirror in &mut self.mirrors {
             mirror.copies.remove(&blob);
             mirror.refused.remove(&blob);
+            mirror.fetches.end(blob);
             mirror.unsent.remove(&self.blobs[&blob].rank);
         }
         self.survey(blob, now);

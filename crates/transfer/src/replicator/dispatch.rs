@@ -72,16 +72,7 @@ impl Outgoing {
                     let lists = lists.filter(|it| it.len() == 1 || position == 0);
                     let (readers, piece) = (lists.map(<[_]>::to_vec).collect(), Some(index));
                     let (items, more) = (vec![item], position + 1 < joined);
-                    let order = Order {
-                        stamp,
-                        items,
-                        piece,
-                        readers,
-                        list: None,
-                        more,
-                        knows_of: None,
-                        left_for: None,
-                    };
+                    let order = Order { stamp, items, piece, readers, more, ..Order::default() };
                     let orders = to.iter().map(|&mirror| (mirror, order.clone())).collect();
                     let push = client.map(|to| (to, Message::Push(item.blob, index).head()));
                     let (digest, sessions) = (DataDigest::of(&data), sessions.clone());

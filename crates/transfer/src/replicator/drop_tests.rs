@@ -26,7 +26,7 @@ fn an_order_that_comes_during_a_probe_leaves_with_the_next_report() {
     assert!(replicator.poll_step(now).is_none());
     // As for each piece of another blob, for as long as that takes.
     let (holdings, listed, moment) = Default::default();
-    let report = Report { stamp: stamp(now), holdings, listed, moment, failed: Vec::new() };
+    let report = Report { stamp: stamp(now), holdings, listed, moment, ..Report::default() };
     replicator.handle_report(mirror, &report, now);
     let Some(Step::Probe(orders)) = replicator.poll_step(now) else { panic!("no order") };
     assert_eq!(orders[0].1.items[0].blob, blob);

@@ -5,9 +5,14 @@
 
 use super::{
     Replicator,
+    fetches::Offer,
     mirror::{Health, Mirror},
 };
-use crate::window::stamp;
+use crate::{
+    pieces::{Pieces, count, subtract},
+    window::stamp,
+    wire::Urgency,
+};
 use sealrun_protocol::{Address, BlobId, Hash, quorum, route::MirrorInfo};
 use std::{
     cmp::Reverse,
@@ -16,11 +21,13 @@ use std::{
     time::Duration,
 };
 
-/// To replace a holder is to send again all that it has, so the more that is, the longer it may lag.
+/// To replace a holder is to copy again all that it has, so the more that is, the longer it may lag.
 const WAIT_PER_PIECE: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 /// A holder that is down is seldom back before so few pieces, 8 MiB, could be sent again.
-const FEW_PIECES: usize = 64;
+pub(super) const FEW_PIECES: usize = 64;
+/// For one fetch, so that an order stays small.
+const MAX_SOURCES: usize = 4;
 
 /// What the relay says of where everybody is. It is only a hint.
 #[derive(Default)]
@@ -30,7 +37,18 @@ pub struct Map {
     pub(super) mirrors: BTreeMap<Address, (Option<u64>, bool)>,
 }
 
+/// Spreads blobs evenly. Workers and mirrors both go by it, and so repair a blob on the same member.
+pub fn holder_rank(blob: BlobId, mirror: Address) -> Hash {
+    Hash::labelled("holder", &[&blob.0, &mirror.0])
+}
+
 impl Replicator {
+    /// Lets mirrors fetch from each other. These do so only from one another, since a mirror cannot
+    /// check a piece, and the relay's could give them false ones.
+    pub fn set_labs_own(&mut self, mirrors: Vec<Address>) {
+        self.labs_own = Some(mirrors);
+    }
+
     pub fn set_own_node(&mut self, node: u64) {
         self.map.own_node = Some(node);
         self.reconsider();
@@ -94,18 +112,22 @@ impl Replicator {
         let lacking = quorum::size(self.members().count()).saturating_sub(self.holders(blob).len());
         let is_due = lacking > 0;
         let chosen = if is_due { self.candidates(blob, lacking, now) } else { Vec::new() };
+        let offers =
+            Vec::from_iter(self.mirrors.iter().map(|mirror| {
+                self.offer(blob, mirror, self.urgency(blob, mirror, &chosen, is_due)?)
+            }));
         let Some(tracked) = self.blobs.get_mut(&blob) else { return };
         match lacking {
             0 => self.short.remove(&blob),
             _ => self.short.insert(blob),
         };
-        for mirror in &mut self.mirrors {
+        for (mirror, offer) in self.mirrors.iter_mut().zip(offers) {
             let is_chosen = chosen.contains(&mirror.address);
             let was_chosen = tracked.chosen.contains(&mirror.address);
             if was_chosen && !is_chosen && mirror.health == Health::Slow {
                 tracked.too_slow.push(mirror.address);
             }
-            mirror.assign(tracked, is_chosen);
+            mirror.assign(tracked, is_chosen, offer);
             if is_due && chosen.is_empty() && mirror.absent {
                 mirror.ask([blob], now);
             }
@@ -114,6 +136,48 @@ impl Replicator {
             }
         }
         tracked.chosen = chosen;
+    }
+
+    /// `None` if the mirror is to fetch none of the blob.
+    fn urgency(
+        &self,
+        blob: BlobId,
+        mirror: &Mirror,
+        chosen: &[Address],
+        is_short: bool,
+    ) -> Option<Urgency> {
+        let tracked = self.blobs.get(&blob)?;
+        if !chosen.contains(&mirror.address) {
+            (tracked.wants_spare && !is_short && !mirror.former).then_some(Urgency::Spare)
+        } else if tracked.is_awaited {
+            (tracked.item.count as usize > FEW_PIECES).then_some(Urgency::Awaited)
+        } else {
+            Some(Urgency::Repair)
+        }
+    }
+
+    /// What the other mirrors that are well could give this one.
+    fn offer(&self, blob: BlobId, to: &Mirror, urgency: Urgency) -> Option<Offer> {
+        let labs_own = self.labs_own.as_ref()?;
+        let is_trusted =
+            |it: &Mirror| labs_own.contains(&it.address) || !labs_own.contains(&to.address);
+        let others = self.mirrors.iter().filter(|it| it.address != to.address && is_trusted(it));
+        let well = others.filter(|it| it.health < Health::Failing && it.pieces_of(blob) > 0);
+        let mut sources = Vec::from_iter(well);
+        sources.sort_by_key(|it| Reverse(it.pieces_of(blob)));
+        sources.truncate(MAX_SOURCES);
+        let pieces = sources.iter().flat_map(|it| it.will_have(blob)).collect();
+        Some(Offer { sources: sources.iter().map(|it| it.address).collect(), pieces, urgency })
+    }
+
+    /// Whether it is down, and another member could fetch most of what it is known to have.
+    fn is_replaceable(&self, blob: BlobId, mirror: &Mirror) -> bool {
+        let offer = mirror.is_down.then(|| self.offer(blob, mirror, Urgency::Awaited)).flatten();
+        offer.is_some_and(|offer| {
+            let mut alone: Pieces = mirror.copies.get(&blob).cloned().unwrap_or_default();
+            subtract(&mut alone, &offer.pieces);
+            count(&alone) < count(&offer.pieces)
+        })
     }
 
     /// The `lacking` best members that lack some of it. None while one may yet say that it has it.
@@ -133,6 +197,7 @@ impl Replicator {
         };
         let is_worth_waiting_for = |mirror: &Mirror, pieces: usize| {
             (!mirror.is_down || pieces > FEW_PIECES)
+                && !self.is_replaceable(blob, mirror)
                 && mirror.lag(now) < (WAIT_PER_PIECE * pieces as u32).min(LONGEST_WAIT)
         };
         let mut silent = self
@@ -142,6 +207,8 @@ impl Replicator {
             return Vec::new();
         }
         let on_the_way = [self.map.own_node, self.pushes.node_of(blob)];
+        // A repair does not come from here.
+        let on_the_way = on_the_way.map(|node| node.filter(|_| tracked.is_awaited));
         let mut members = Vec::from_iter(self.members());
         members.retain(|mirror| !mirror.has_all(blob, tracked.item.count));
         members.sort_by_cached_key(|mirror| {
@@ -155,8 +222,7 @@ impl Replicator {
                 !(tracked.chosen.contains(&mirror.address) && mirror.may_hold(blob)),
                 Reverse(held),
                 on_the_way.map(|it| it.is_none() || it != node),
-                // Spreads the rest evenly.
-                Hash::labelled("holder", &[&blob.0, &mirror.address.0]),
+                holder_rank(blob, mirror.address),
             )
         });
         members.truncate(lacking);

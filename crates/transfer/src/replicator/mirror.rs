@@ -1,10 +1,16 @@
 //! What the worker knows of one mirror's copies, and has under way to it.
 
-use super::{Rank, Tracked};
+use super::{
+    Rank, Tracked,
+    fetches::{Fetches, Offer},
+    holders::FEW_PIECES,
+};
 use crate::{
-    pieces::{Pieces, covers, pieces, subtract},
+    pieces::{Pieces, count, covers, pieces, subtract},
     window::{Window, stamp},
-    wire::{Item, MAX_ORDER_ITEMS, MAX_READERS, Moment, Order, Readers, Report, Retention},
+    wire::{
+        Item, MAX_ORDER_ITEMS, MAX_READERS, Moment, Order, Readers, Report, Retention, Urgency,
+    },
 };
 use sealrun_protocol::{Address, BlobId};
 use std::{
@@ -55,8 +61,10 @@ pub(super) struct Mirror {
     pub is_down: bool,
     /// A stamp that another member has answered while this one has not, and since when.
     pub behind: Option<(u64, Duration)>,
-    /// What it lacks of the blobs that it is chosen for, and is not in flight. No set is empty.
+    /// What it lacks of the blobs that it is chosen for, and is yet to be sent. No set is empty.
     pub unsent: BTreeMap<Rank, Pieces>,
+    pub fetches: Fetches,
+    pub wants_digest: bool,
     /// Blobs to name in each probe until a report does. One that is not tracked is to be dropped.
     pub questions: BTreeSet<BlobId>,
     /// One has come since the last probe. Each report puts the next probe off, which must not delay it.
@@ -84,6 +92,8 @@ impl Mirror {
             latest_stamp: 0,
             moment: None,
             unsent: BTreeMap::new(),
+            fetches: Fetches::default(),
+            wants_digest: false,
             questions,
             has_unsent_questions: false,
             refused: BTreeSet::new(),
@@ -157,6 +167,8 @@ impl Mirror {
             list: self.listing,
             knows_of: self.moment,
             left_for: None,
+            fetches: self.fetches.ordered(),
+            wants_digest: self.wants_digest.then_some(true),
         }
     }
 
@@ -171,11 +183,13 @@ impl Mirror {
         self.unsent.get(&rank).is_some_and(|unsent| covers(unsent, run.clone()))
     }
 
-    /// Works out what it is to be sent of a blob.
-    pub fn assign(&mut self, Tracked { item, rank, .. }: &Tracked, is_chosen: bool) {
+    /// Works out what it is to be sent of a blob, and what it is to fetch of the `offer`.
+    pub fn assign(&mut self, tracked: &Tracked, is_chosen: bool, offer: Option<Offer>) {
+        let Tracked { item, rank, .. } = tracked;
+        let is_spare = offer.as_ref().is_some_and(|offer| offer.urgency == Urgency::Spare);
         let mut unsent = Pieces::new();
         if let Some(copy) = self.copies.get(&item.blob)
-            && is_chosen
+            && (is_chosen || is_spare)
             && !self.refused.contains(&item.blob)
         {
             unsent = pieces(0..item.count);
@@ -184,7 +198,16 @@ impl Mirror {
                 unsent.remove(piece..piece + 1);
             }
         }
-        self.set_unsent(*rank, unsent);
+        // A job's few missing pieces come sooner from here, with no check of the policy.
+        let least = if tracked.is_awaited { FEW_PIECES + 1 } else { 1 };
+        match offer {
+            Some(offer) => {
+                let fetched = self.fetches.assign(item.blob, &unsent, offer, least);
+                subtract(&mut unsent, &fetched);
+            }
+            None => self.fetches.end(item.blob),
+        }
+        self.set_unsent(*rank, if is_chosen { unsent } else { Pieces::new() });
     }
 
     pub fn has_all(&self, blob: BlobId, count: u32) -> bool {
@@ -192,11 +215,19 @@ impl Mirror {
     }
 
     pub fn pieces_of(&self, blob: BlobId) -> usize {
-        self.copies.get(&blob).map_or(0, |copy| copy.iter().map(|range| range.len()).sum())
+        self.copies.get(&blob).map_or(0, count)
+    }
+
+    /// What it has, and what is on its way to it.
+    pub fn will_have(&self, blob: BlobId) -> impl Iterator<Item = Range<u32>> {
+        let flying = self.window.in_flight().filter(move |key| key.0 == blob);
+        let held = self.copies.get(&blob).into_iter().flat_map(Pieces::iter).cloned();
+        held.chain(flying.map(|(_, piece)| piece..piece + 1))
     }
 
     pub fn may_hold(&self, blob: BlobId) -> bool {
         self.copies.get(&blob).is_none_or(|copy| !copy.is_empty())
+            || self.fetches.contains(blob)
             || self.window.in_flight().any(|key| key.0 == blob)
     }
 
@@ -244,6 +275,7 @@ impl Mirror {
     pub fn wants_answer(&self) -> bool {
         !self.questions.is_empty()
             || self.listing.is_some()
+            || self.wants_digest
             || (self.window.size() == 0 && !self.unsent.is_empty())
     }
 }

@@ -79,8 +79,7 @@ fn send(
                                 stamp,
                                 holdings: vec![holding],
                                 listed: None,
-                                moment: Default::default(),
-                                failed: Vec::new(),
+                                ..Report::default()
                             },
                         );
                     }
@@ -165,13 +164,8 @@ fn a_retained_result_is_copied_again_only_once_its_holder_is_long_gone() {
             for (mirror, order) in orders.into_iter().filter(|it| it.0.0[0] != 1) {
                 let pieces = Spans::of(&pieces(0..if mirror.0[0] == 0 { 4 } else { 0 }));
                 let holdings = vec![Holding { blob: BLOB, pieces, full: false, readers: None }];
-                let report = Report {
-                    stamp: order.stamp,
-                    holdings,
-                    listed: None,
-                    moment: Default::default(),
-                    failed: Vec::new(),
-                };
+                let report =
+                    Report { stamp: order.stamp, holdings, listed: None, ..Report::default() };
                 replicator.handle_report(mirror, &report, now);
             }
         }
@@ -211,13 +205,7 @@ fn a_mirror_that_is_down_is_waited_for_only_if_much_would_be_sent_again() {
 fn report(now: Duration, held: u32) -> Report {
     let pieces = Spans::of(&pieces(0..held));
     let holdings = vec![Holding { blob: BLOB, pieces, full: false, readers: None }];
-    Report {
-        stamp: stamp(now),
-        holdings,
-        listed: None,
-        moment: Default::default(),
-        failed: Vec::new(),
-    }
+    Report { stamp: stamp(now), holdings, listed: None, ..Report::default() }
 }
 
 #[test]
@@ -278,4 +266,54 @@ fn the_smallest_blob_goes_first_and_equals_in_their_order() {
         other => panic!("{other:?}"),
     });
     assert_eq!(names, [5, 4, 3, 1]);
+}
+
+/// A retained blob is on former mirror 1 alone. Returns the step that follows the reports.
+fn after_a_move(labs_own: &[u8]) -> (Replicator, Option<Step>) {
+    let (mut replicator, now) = (Replicator::default(), Duration::from_secs(1));
+    let [new, old] = [0, 1].map(|n| Address([n; 32]));
+    replicator.set_labs_own(labs_own.iter().map(|&n| Address([n; 32])).collect());
+    replicator.set_mirrors(&[new], &[old], now);
+    replicator.track(BLOB, 4, false, now);
+    replicator.set_local(BLOB, pieces(0..4));
+    replicator.handle_report(new, &report(now, 0), now);
+    replicator.handle_report(old, &report(now, 4), now);
+    let step = replicator.poll_step(now);
+    (replicator, step)
+}
+
+#[test]
+fn a_labs_own_mirror_fetches_only_from_another_of_the_labs() {
+    for (labs_own, fetches) in [(&[][..], true), (&[1], true), (&[0, 1], true), (&[0], false)] {
+        match after_a_move(labs_own).1.expect("it lacks a copy") {
+            Step::Probe(orders) => assert!(fetches && orders[0].1.fetches.is_some()),
+            Step::Write { .. } => assert!(!fetches),
+        }
+    }
+}
+
+#[test]
+fn what_a_mirror_cannot_fetch_is_sent_to_it() {
+    let ((mut replicator, _), now) = (after_a_move(&[]), Duration::from_secs(2));
+    let failure = Report { unfetched: Some(vec![BLOB]), ..report(now, 0) };
+    replicator.handle_report(Address([0; 32]), &failure, now);
+    let mut steps = std::iter::from_fn(|| replicator.poll_step(now));
+    assert!(steps.any(|step| matches!(step, Step::Write { run, .. } if run == (0..4))));
+}
+
+#[test]
+fn an_audit_names_blobs_only_to_a_mirror_whose_digest_is_a_surprise() {
+    for (held, named) in [(Some((BLOB, 4)), 0), (None, 1)] {
+        let (mut replicator, now) = (Replicator::default(), Duration::from_secs(1));
+        let mirror = Address([0; 32]);
+        replicator.set_mirrors(&[mirror], &[], now);
+        replicator.track(BLOB, 4, false, now);
+        replicator.handle_report(mirror, &report(now, 4), now);
+        replicator.audit(now);
+        let Some(Step::Probe(orders)) = replicator.poll_step(now) else { panic!() };
+        assert_eq!((orders[0].1.wants_digest, orders[0].1.items.len()), (Some(true), 0));
+        let digest = Some(wire::digest(held.into_iter()));
+        replicator.handle_report(mirror, &Report { digest, ..Report::default() }, now);
+        assert_eq!(replicator.mirrors[0].questions.len(), named);
+    }
 }

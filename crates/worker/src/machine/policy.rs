@@ -117,6 +117,9 @@ impl<D: Disk> Worker<D> {
         let others = self.state.sharing.of(&job).iter().map(|reader| self.audience(reader));
         let list = [user].into_iter().chain(others).collect();
         self.effects.push_back(Effect::Blobs(Call::SetReaders(blob, list)));
+        if known.is_uncollected() {
+            self.effects.push_back(Effect::Blobs(Call::Uncollected(blob)));
+        }
     }
 
     /// A revoked identity loses the results at once, whether or not that can be committed.

@@ -34,6 +34,9 @@ impl<D: Disk> Worker<D> {
                 [journal.mirrors().cloned().collect(), journal.former_mirrors().cloned().collect()];
             *mirror_addresses = mirrors.iter().flatten().map(PublicKeys::address).collect();
             let [members, former] = mirrors.clone();
+            let labs_own = journal.status().mirrors.into_iter().filter(|it| it.node.is_none());
+            let labs_own = labs_own.map(|it| it.address).collect();
+            self.effects.push_back(Effect::Blobs(Call::SetLabsOwn(labs_own)));
             self.effects.push_back(Effect::Blobs(Call::SetMirrors(members, former)));
         }
     }

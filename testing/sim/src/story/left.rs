@@ -215,11 +215,14 @@ impl Story {
         }
         self.world.leap(8 * DAY);
         self.world.run_for(Duration::from_secs(5))?;
-        if let Some(what) = self.left_bytes() {
-            return fail(Promise::Progress, format!("after 8 days, {what}"));
+        // The relay may have delivered a cancel late, and that stays until its worker has read it.
+        for (at, node) in self.world.nodes.iter().enumerate() {
+            if node.left_bytes() > node.left_cancel_bytes() || self.world.left_pieces(at) > 0 {
+                return fail(Promise::Progress, format!("after 8 days, node {at} keeps a request"));
+            }
         }
         self.world.switch_on(WORKER);
-        Ok(())
+        self.wait_for(|story| story.left_bytes())
     }
 
     fn left_on_mirrors(&mut self) -> Option<String> {

@@ -5,6 +5,7 @@ mod holders;
 mod homes;
 mod moves;
 mod outputs;
+mod repairs;
 mod settings;
 mod snapshots;
 mod stops;

@@ -4,7 +4,7 @@
 use super::{Input, Who, World, bulk::BulkInput};
 use sealrun_mirror::{
     Download, Error, Mirror,
-    blobs::{Blobs, Call, Limits, Writer, Written},
+    blobs::{Blobs, Call, Copying, Fetched, Limits, Writer, Written},
 };
 use sealrun_protocol::{
     Now, Rng,
@@ -31,6 +31,7 @@ pub enum Step {
     Write,
     Sync(Written),
     Read,
+    Store(Fetched),
 }
 
 impl BlobServer {
@@ -76,8 +77,9 @@ impl World {
         }
     }
 
-    /// Takes the answers that the store has released.
+    /// Takes the answers that the store has released, and goes on with its fetches.
     pub(super) fn poll_blobs(&mut self, node: usize) {
+        self.poll_copying(node);
         let Some(server) = self.nodes[node].blobs() else { return };
         // After a failure it is tried again.
         let _ = server.blobs.drop_unnamed();
@@ -86,6 +88,15 @@ impl World {
         if was_idle && !server.answers.is_empty() {
             self.on_disk(node, Step::Read);
         }
+    }
+
+    fn poll_copying(&mut self, node: usize) {
+        let now = self.clock(Who::Node(node)).tick;
+        let Some(server) = self.nodes[node].blobs() else { return };
+        let Copying { commands, fetched, wake_at } = server.blobs.poll_copying(now);
+        fetched.into_iter().for_each(|fetched| self.on_disk(node, Step::Store(fetched)));
+        self.wake_at(Who::Node(node), wake_at);
+        self.send_from_mirror(node, Lane::Bulk, commands);
     }
 
     pub(super) fn step_blobs(&mut self, node: usize, step: Step) {
@@ -108,6 +119,10 @@ impl World {
                 server.is_writing = false;
                 self.write_soon(node);
             }
+            Step::Store(fetched) => {
+                server.blobs.store(fetched, now)?;
+                self.report.count("state: a mirror fetched pieces from another");
+            }
             Step::Read => {
                 commands.extend(
                     server.answers.front_mut().and_then(Answer::next).into_iter().flatten(),
@@ -119,6 +134,7 @@ impl World {
             }
         }
         self.send_from_mirror(node, Lane::Bulk, commands);
+        self.poll_copying(node);
         Ok(())
     }
 

@@ -58,6 +58,7 @@ pub const COPIES: usize = 3;
 pub const CLIENTS: usize = 3;
 const MACHINES: usize = MAX_NODES + COPIES + CLIENTS + LAPTOPS + instruments::INSTRUMENTS + 1;
 const WALL_ORIGIN_MS: u64 = 1_800_000_000_000;
+pub const PIECE_SENT: &str = "state: a worker sent a piece to its mirrors";
 /// Far above what any run needs. A state machine that spins ends here.
 const MAX_EVENTS: u64 = 3_000_000;
 

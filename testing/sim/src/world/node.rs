@@ -162,6 +162,15 @@ impl Node {
         self.process.as_ref().map_or(0, |process| process.mirror.stats().left_bytes)
     }
 
+    pub fn left_cancel_bytes(&self) -> u64 {
+        self.process.as_ref().map_or(0, |process| process.mirror.stats().left_cancel_bytes)
+    }
+
+    #[cfg(test)]
+    pub fn short_of_copies(&self) -> u64 {
+        self.process.iter().flat_map(|it| it.mirror.short_of_copies()).map(|it| it.1).sum()
+    }
+
     pub(super) fn mirror_keys(&self) -> Option<PublicKeys> {
         Some(self.process.as_ref()?.mirror.identity().public().clone())
     }

@@ -187,7 +187,14 @@ impl World {
                 return self.schedule_work(who, delay, Work::Unpack(unpack, stored));
             }
             Output::Send(command) => vec![command],
-            Output::Dispatch(outgoing) => outgoing.read().into_iter().map(|it| it.seal()).collect(),
+            Output::Dispatch(outgoing) => {
+                let (has_pieces, datagrams) = (outgoing.has_pieces(), outgoing.read());
+                datagrams
+                    .iter()
+                    .filter(|_| has_pieces)
+                    .for_each(|_| self.report.count(super::PIECE_SENT));
+                datagrams.into_iter().map(|it| it.seal()).collect()
+            }
             Output::Answer(answer) => answer.flatten().collect(),
         };
         commands.into_iter().for_each(|command| self.send_bulk(who, command));

@@ -22,6 +22,8 @@ use std::{collections::HashSet, path::PathBuf, sync::Arc};
 pub enum Call {
     /// The members, and those that have left the set. These are read from, and never written to.
     SetMirrors(Vec<PublicKeys>, Vec<PublicKeys>),
+    /// Which of them the lab runs itself. No mirror is told to fetch from another before this.
+    SetLabsOwn(Vec<Address>),
     /// Where the relay says that its mirrors are, and which are up.
     SetNodes(Vec<MirrorInfo>),
     /// The journal has seen a mirror restart, and its disk may be older than it was.
@@ -58,6 +60,8 @@ pub enum Call {
     /// A client waits there for a result that is about to be sealed. If that is small, the
     /// datagrams that take it to the mirrors take it to the client too.
     Push(BlobId, Route),
+    /// A keyed result awaits its user. Unless it is delivered soon, every member gets a copy.
+    Uncollected(BlobId),
     Delivered(BlobId),
     /// Deletes a blob, here and on the mirrors.
     Forget(BlobId),

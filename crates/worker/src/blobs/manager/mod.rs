@@ -247,6 +247,7 @@ impl Manager {
         }
         match call {
             Call::SetMirrors(members, former) => self.set_mirrors(members, former),
+            Call::SetLabsOwn(mirrors) => self.replicator.set_labs_own(mirrors),
             Call::Ping => self.ping(),
             Call::Doubt(_) if self.entries.is_empty() => {}
             Call::Doubt(mirror) => self.handle_restart(mirror),
@@ -291,7 +292,12 @@ impl Manager {
             }
             Call::SetAccess(access) => self.access = access,
             Call::Push(id, client) => self.replicator.pushes.add(id, client, self.now),
-            Call::Delivered(id) => self.replicator.pushes.remove(id),
+            Call::Uncollected(id) => _ = self.upkeep.uncollected.entry(id).or_insert(self.now),
+            Call::Delivered(id) => {
+                self.replicator.pushes.remove(id);
+                self.upkeep.uncollected.remove(&id);
+                self.replicator.set_spare(id, false);
+            }
             Call::Forget(id) => self.forget(id),
             Call::Sweep(live) => {
                 (self.swept, self.live) = (true, live);
@@ -408,6 +414,7 @@ impl Manager {
     fn forget(&mut self, id: BlobId) {
         self.park(id);
         self.readers.remove(&id);
+        self.upkeep.uncollected.remove(&id);
         for unpack in self.entries.remove(&id).into_iter().flat_map(|entry| entry.unpacks) {
             self.emit(not_unpacked(unpack.job));
         }

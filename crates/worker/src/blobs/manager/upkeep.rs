@@ -3,19 +3,24 @@
 use super::{Manager, Operation, Output, Purpose};
 use sealrun_link::timing::backoff;
 use sealrun_protocol::{BlobId, timers::REVIEW_EVERY};
-use std::{mem, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Each mirror is asked about one blob now and then, which shows whether it has restarted.
 const FIRST_PING_GAP: Duration = Duration::from_secs(15);
 const LONGEST_PING_GAP: Duration = Duration::from_secs(120);
-/// How often every mirror is asked about every blob, since its scrub may have found rot.
+/// How often every mirror is asked what it has, since its scrub may have found rot.
 const AUDIT_EVERY: Duration = Duration::from_secs(600);
 /// How often the mirrors list their blobs: at least, and at most.
 const LIST_EVERY: Duration = Duration::from_secs(24 * 3600);
 const LEAST_LIST_GAP: Duration = Duration::from_secs(30);
+/// A user who is waiting collects a result in this time, and so much more for each piece, at 10 MB/s.
+const COLLECTED_WITHIN: Duration = Duration::from_secs(5);
+const PIECE_COLLECTED_WITHIN: Duration = Duration::from_millis(13);
 
 pub struct Upkeep {
+    /// The keyed results that get a spare copy unless they are collected, and since when each waits.
+    pub uncollected: BTreeMap<BlobId, Duration>,
     retry_at: Option<Duration>,
     review_at: Duration,
     audit_at: Duration,
@@ -28,6 +33,7 @@ pub struct Upkeep {
 impl Upkeep {
     pub fn new(now: Duration) -> Self {
         Self {
+            uncollected: BTreeMap::new(),
             retry_at: None,
             review_at: now,
             audit_at: now + AUDIT_EVERY,
@@ -106,6 +112,14 @@ impl Manager {
         let audit = now >= upkeep.audit_at;
         if audit {
             upkeep.audit_at = now + AUDIT_EVERY;
+            self.replicator.audit(now);
+        }
+        let is_late = |id: &BlobId, since: &mut Duration| {
+            let count = self.entries.get(id).map_or(0, |entry| entry.count);
+            now >= *since + COLLECTED_WITHIN + PIECE_COLLECTED_WITHIN * count
+        };
+        for (id, _) in upkeep.uncollected.extract_if(.., is_late) {
+            self.replicator.set_spare(id, true);
         }
         let is_due =
             now >= upkeep.pinged_at + backoff(FIRST_PING_GAP, upkeep.pings, LONGEST_PING_GAP);
@@ -127,9 +141,12 @@ impl Manager {
             let is_awaited = !entry.waiting.is_empty() || !entry.unpacks.is_empty();
             !entry.upload && (is_awaited || self.fills.contains(**id))
         });
-        for id in if audit { self.ids() } else { troubled.map(|(&id, _)| id).collect() } {
+        for id in Vec::from_iter(troubled.map(|(&id, _)| id)) {
             self.go_on(id);
             self.replicator.survey(id, now);
+        }
+        if audit {
+            self.ids().into_iter().for_each(|id| self.go_on(id));
         }
     }
 }

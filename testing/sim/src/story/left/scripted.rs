@@ -221,3 +221,30 @@ fn a_job_that_is_left_after_the_preview_of_a_reclaim_voids_its_code() -> Told {
     story.world.switch_on(WORKER);
     story.ensure_accepted(job)
 }
+
+#[test]
+fn a_left_job_and_its_inputs_are_copied_again_and_still_expire() -> Told {
+    for seed in 0..3 {
+        let (mut story, _) = begin(seed, 3)?;
+        story.world.nodes[0].deaf_until = Duration::MAX;
+        let inputs = Some(blob_of(Secret(story.world.dice.rng().bytes()), 5));
+        let draft = Draft { leave: true, inputs, ..story.draft("quick") };
+        let job = story.world.submit(0, vec![draft])[0];
+        story.go_on_until(|story| story.entry_at(0, job).is_some_and(|it| it.left))?;
+        story.world.switch_off(Who::Client(0));
+        story.world.leap(4 * DAY);
+        story.world.run_for(Duration::from_secs(5))?;
+        let held = |story: &Story, node: usize| {
+            (story.world.nodes[node].left_bytes(), story.world.left_pieces(node))
+        };
+        assert_eq!((held(&story, 0), held(&story, 2).1), ((0, 0), 5));
+        story.world.nodes[0].deaf_until = Duration::ZERO;
+        story.world.swap_mirror_disk(1, &FakeDisk::new());
+        story.world.run_for(Duration::from_secs(15))?;
+        assert_eq!(held(&story, 0), held(&story, 2));
+        story.world.leap(4 * DAY);
+        story.world.run_for(Duration::from_secs(15))?;
+        assert_eq!(story.left_bytes(), None);
+    }
+    Ok(())
+}

@@ -153,7 +153,7 @@ fn holders_with_most_of_a_result_are_waited_for_through_a_stall() -> Result<(), 
 
 /// Once, the holder whose node came back last was replaced, and the whole result was sent again.
 #[test]
-fn a_result_goes_on_to_the_same_holders_after_the_relay_restarts() -> Result<(), Violation> {
+fn a_result_is_not_sent_again_after_the_relay_restarts() -> Result<(), Violation> {
     let cases = [(0, false), (0, true), (5, true), (10, true), (20, true), (100, true)];
     for (seed, (behind_ms, comes_back)) in (0..3).flat_map(|seed| cases.map(|it| (seed, it))) {
         let mut story = Story::settled(seed)?;
@@ -176,15 +176,17 @@ fn a_result_goes_on_to_the_same_holders_after_the_relay_restarts() -> Result<(),
             story.world.stop(Who::Node(node), Stop::Kill);
             story.world[Who::Node(node)].paused_until = story.world.now + Duration::from_secs(away);
         }
-        let at_restart = gained(&story, prompt);
+        // What is sent before the nodes are back is lost.
+        story.world.run_for(Duration::from_millis(900))?;
+        let (missing, sent) = (1500 - gained(&story, prompt).min(1500), story.pieces_sent());
         story.world.run_for(Duration::from_secs(8))?;
-        assert!(gained(&story, prompt) < at_restart + 20, "a holder went on without the other");
         if comes_back {
             story.world.resume(Who::Node(late));
         }
         story.world.run_for(Duration::from_secs(if comes_back { 5 } else { 60 }))?;
         assert_eq!(story.open_work(), None);
-        assert_eq!(gained(&story, third) < 10, comes_back);
+        let sent = story.pieces_sent() - sent;
+        assert!(sent < missing + 20, "{sent} pieces were sent, of which {missing} were missing");
     }
     Ok(())
 }

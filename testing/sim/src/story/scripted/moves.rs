@@ -151,7 +151,7 @@ fn a_holder_that_returns_weeks_after_a_deletion_does_not_serve_it() -> Result<()
 
 impl Story {
     /// The nodes, with the one that lacks the result first.
-    fn with_holders(seed: u64) -> Result<(Self, Owed, [usize; 3]), Violation> {
+    pub(super) fn with_holders(seed: u64) -> Result<(Self, Owed, [usize; 3]), Violation> {
         let ((story, owed), mut nodes) = (Self::with_a_large_result(seed)?, [0, 1, 2]);
         nodes.sort_by_key(|node| story.holders(&owed).contains(node));
         Ok((story, owed, nodes))
@@ -165,7 +165,7 @@ impl Story {
         require(is_held, Promise::Custody, "no mirror that the worker knows has the result")
     }
 
-    fn holders(&self, owed: &Owed) -> Vec<usize> {
+    pub(super) fn holders(&self, owed: &Owed) -> Vec<usize> {
         let has_it =
             |&node: &usize| !self.world.durable_on_mirror(node, owed.blob.id).held().is_empty();
         (0..self.world.nodes.len()).filter(has_it).collect()

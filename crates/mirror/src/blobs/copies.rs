@@ -1,0 +1,71 @@
+//! Joins the [`Copier`](super::Copier) to the blobs' files.
+
+use super::{Blobs, Copying, Fetched, Want, catalog::Stock, lock, writer::unless_sync_failed};
+use crate::survey::{Holding, Name};
+use sealrun_protocol::{Address, BlobId};
+use sealrun_transfer::pieces::Piece;
+use std::{io, time::Duration};
+
+impl Blobs {
+    /// Has the pieces fetched from other mirrors. It never blocks.
+    pub fn want(&self, want: Want) {
+        lock(&self.copier).want(want);
+    }
+
+    /// It never blocks.
+    pub fn poll_copying(&self, now: Duration) -> Copying {
+        let mut copier = lock(&self.copier);
+        if copier.is_idle() { Copying::default() } else { copier.advance(&mut self.catalog(), now) }
+    }
+
+    /// It blocks. It fails only if a sync does, and the mirror must then stop.
+    pub fn store(&self, fetched: Fetched, now: Duration) -> io::Result<()> {
+        let (good, bad) = fetched.verify();
+        let stored = unless_sync_failed(fetched.owner(), self.write(&fetched, &good, now))?;
+        let bad = (stored == Some(true)).then_some(&bad[..]);
+        lock(&self.copier).handle_stored(fetched, bad, now);
+        Ok(())
+    }
+
+    /// The first `most` of the blobs of a worker and its trays that follow `after`, in order.
+    pub(crate) fn holdings(
+        &self,
+        worker: Address,
+        after: Option<Name>,
+        most: usize,
+    ) -> Vec<Holding> {
+        let catalog = self.catalog();
+        let of_owner = |owner| {
+            let from = match after {
+                Some(Name::Blob(last, blob)) if last == owner => blob,
+                _ => BlobId::default(),
+            };
+            catalog.stock(owner, from).map(move |Stock { held, count, is_whole }| {
+                let (name, readers) = (Name::Blob(owner, held.blob), held.reader_list().to_vec());
+                Holding { name, count, is_whole, readers }
+            })
+        };
+        let all = catalog.owners(worker).flat_map(of_owner);
+        all.filter(|it| Some(it.name) > after).take(most).collect()
+    }
+
+    /// Returns whether there was room.
+    fn write(&self, fetched: &Fetched, pieces: &[Piece], now: Duration) -> io::Result<bool> {
+        // While this is locked, no order to drop the blob can come before it has its entry.
+        let copier = lock(&self.copier);
+        let Some(want) = copier.want_of(fetched).filter(|_| !pieces.is_empty()) else {
+            return Ok(true);
+        };
+        let (owner, item, readers) = (want.owner, want.item, want.readers.clone());
+        let mut catalog = self.catalog();
+        let fits = catalog.may_write(pieces.len() as u32) && catalog.admit(owner, item, true, now);
+        let Some(held) = catalog.get(owner, item.blob).filter(|_| fits) else { return Ok(false) };
+        drop((catalog, copier));
+        if let Some(new) = &readers {
+            self.change_readers((owner, item.blob), new, |it| it.has_older_readers_than(new))?;
+        }
+        let all = held.stored.write(item.count, pieces)?;
+        self.catalog().written(owner, item.blob, &all);
+        Ok(true)
+    }
+}

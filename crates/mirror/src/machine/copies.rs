@@ -1,0 +1,200 @@
+//! Shows the store to the [surveys](crate::survey) of this mirror and of others, and stores the left
+//! items and small results that they bring.
+
+use super::{Mirror, access::Read};
+use crate::{
+    Error,
+    survey::{Answer, Ask, Holding, Message, Name, Page, Topic},
+};
+use sealrun_protocol::{
+    Address, Hash, Now, codec,
+    limits::MAX_ENTRY_PAYLOAD_BYTES,
+    policy::{Policy, is_vouched_for},
+    route::LinkCommand,
+};
+use sealrun_storage::Disk;
+
+const PAGE_HOLDINGS: usize = 512;
+
+impl<D: Disk> Mirror<D> {
+    /// How many of each worker's blobs and left items are on fewer than a quorum of its members. A
+    /// worker counts 1 from any news of its members or their nodes until they have been compared.
+    pub fn short_of_copies(&self) -> impl Iterator<Item = (Address, u64)> {
+        self.surveyor.short()
+    }
+
+    pub(super) fn doubt_all_copies(&mut self, now: Now) {
+        for &worker in self.store.index.workers.keys() {
+            if self.policy_entry(worker).is_some() {
+                self.surveyor.doubt(worker, now.tick);
+            }
+        }
+    }
+
+    /// Changes whenever the worker's members may have.
+    pub(super) fn policy_entry(&self, worker: Address) -> Option<(u64, u64)> {
+        let log = self.store.worker(&worker).filter(|log| log.successors.is_none())?;
+        Some((log.last.term, log.slip_entry(&Policy::tag())?))
+    }
+
+    pub(super) fn note_new_policy(&mut self, worker: Address, now: Now) -> Result<(), Error> {
+        match self.live_policy(worker)? {
+            Some(policy) => self.surveyor.handle_policy(worker, &policy, now.tick),
+            None => self.surveyor.forget(worker),
+        }
+        Ok(())
+    }
+
+    pub(super) fn advance_surveys(&mut self, now: Now) -> Result<(), Error> {
+        if let Some(worker) = self.surveyor.poll_due(now.tick) {
+            match self.live_policy(worker)? {
+                Some(policy) => self.surveyor.begin(worker, &policy, now.tick),
+                None => self.surveyor.forget(worker),
+            }
+        }
+        let output = self.surveyor.advance(now.tick);
+        if let Some(blobs) = &self.blobs {
+            output.blobs.into_iter().for_each(|want| blobs.want(want));
+        }
+        for (to, ask) in output.asks {
+            if to == self.identity.address() {
+                let answer = self.answer(&ask, now)?;
+                self.surveyor.handle_answer(to, ask.worker, answer, now.tick);
+            } else {
+                self.commands
+                    .push_back(LinkCommand::Send(Message::Ask(ask).to(to, &self.identity)));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_copies(&mut self, data: &[u8], now: Now) -> Result<(), Error> {
+        match Message::open(data, self.identity.address()) {
+            Some((asker, Message::Ask(ask))) => self.handle_ask(asker, ask, now),
+            Some((from, Message::Tell(worker, nonce, answer))) => {
+                match self.surveyor.expects(from, worker, nonce) {
+                    true => self.handle_tell(from, worker, answer, now),
+                    false => Ok(()),
+                }
+            }
+            None => self.reject(),
+        }
+    }
+
+    pub(super) fn serve_ask(
+        &mut self,
+        asker: Address,
+        ask: &Ask,
+        is_allowed: bool,
+        now: Now,
+    ) -> Result<(), Error> {
+        let answer = if is_allowed { self.answer(ask, now)? } else { Answer::Nothing };
+        self.tell(asker, ask, answer);
+        Ok(())
+    }
+
+    /// A list needs no check of the policy, since each copy that follows from it gets one.
+    fn handle_ask(&mut self, asker: Address, ask: Ask, now: Now) -> Result<(), Error> {
+        let has_moved = match self.live_policy(ask.worker)? {
+            Some(it) if it.relies_on(asker) && !ask.topic.is_data() => {
+                return self.serve_ask(asker, &ask, true, now);
+            }
+            Some(it) => it.version > ask.version && !it.relies_on(asker),
+            None => self.store.worker(&ask.worker).is_some_and(|log| {
+                log.retired_in.zip(log.retired_at) > Some(ask.version)
+                    && log.successors.as_ref().is_some_and(|it| !it.contains(&asker))
+            }),
+        };
+        if has_moved {
+            self.tell(asker, &ask, Answer::Moved);
+            return Ok(());
+        }
+        self.handle_read(Read::Copy(asker, ask.into()), now)
+    }
+
+    fn handle_tell(
+        &mut self,
+        from: Address,
+        worker: Address,
+        mut answer: Answer,
+        now: Now,
+    ) -> Result<(), Error> {
+        match &mut answer {
+            Answer::Page(page) => self.discount_deleted(worker, &mut page.holdings),
+            Answer::Items(_, items) => self.take_copies(worker, std::mem::take(items), now)?,
+            Answer::Results(..) if self.space.is_disk_short(&self.store) => {
+                answer = Answer::Nothing
+            }
+            Answer::Results(_, parcels) => self.store.take_results(worker, parcels)?,
+            _ => {}
+        }
+        self.surveyor.handle_answer(from, worker, answer, now.tick);
+        self.store.spill()
+    }
+
+    fn answer(&mut self, &Ask { worker, ref topic, .. }: &Ask, now: Now) -> Result<Answer, Error> {
+        Ok(match topic {
+            Topic::Digest => {
+                let withheld = self.store.worker(&worker).and_then(|it| it.results.as_ref()?.lacks);
+                let all = (self.holdings(worker, None, usize::MAX), withheld);
+                Answer::Digest(Hash::of(&codec::encode(&all)))
+            }
+            &Topic::Page(after) => {
+                let (mut holdings, mut bytes) = (self.holdings(worker, after, PAGE_HOLDINGS), 0);
+                let found = holdings.len();
+                holdings.retain(|holding| {
+                    bytes += codec::encoded_len(holding);
+                    bytes <= MAX_ENTRY_PAYLOAD_BYTES / 2
+                });
+                let is_last = found < PAGE_HOLDINGS && holdings.len() == found;
+                let room = self.blobs.as_ref().map_or(0, |blobs| blobs.room(worker, now.tick));
+                Answer::Page(Page { holdings, is_last, room })
+            }
+            Topic::Items(ids) => {
+                let (tried, items) = self.left.read_copies(&mut self.store, worker, ids)?;
+                Answer::Items(tried, items)
+            }
+            &Topic::Lacking(from) => {
+                let (seqs, next) = self.store.withheld(&worker, from)?;
+                Answer::Lacking(seqs, next)
+            }
+            Topic::Results(seqs) => {
+                let (tried, parcels) = self.store.read_results(&worker, seqs)?;
+                Answer::Results(tried, parcels)
+            }
+        })
+    }
+
+    fn holdings(&self, worker: Address, after: Option<Name>, most: usize) -> Vec<Holding> {
+        let names = self.left.all_ids(worker).into_iter().map(Name::Item);
+        let item = |name| Holding { name, count: 0, is_whole: true, readers: Vec::new() };
+        let mut all = Vec::from_iter(names.filter(|&name| Some(name) > after).take(most).map(item));
+        if let Some(blobs) = &self.blobs {
+            all.extend(blobs.holdings(worker, after, most - all.len()));
+        }
+        self.discount_deleted(worker, &mut all);
+        all
+    }
+
+    /// A blob that this mirror would not serve is no copy to count on, or to make another from.
+    fn discount_deleted(&self, worker: Address, holdings: &mut [Holding]) {
+        for holding in holdings {
+            if let Name::Blob(_, blob) = holding.name {
+                let log_start = self.undeleted_since(worker, blob);
+                holding.is_whole &=
+                    log_start.is_some_and(|it| is_vouched_for(&holding.readers, it));
+            }
+        }
+    }
+
+    /// `None` unless the worker relies on this mirror, as far as this knows.
+    fn live_policy(&mut self, worker: Address) -> Result<Option<Policy>, Error> {
+        let policy = self.held_policy(worker)?.filter(|_| self.policy_entry(worker).is_some());
+        Ok(policy.map(|(it, _)| it).filter(|it| it.relies_on(self.identity.address())))
+    }
+
+    fn tell(&mut self, asker: Address, ask: &Ask, answer: Answer) {
+        let datagram = Message::Tell(ask.worker, ask.nonce, answer).to(asker, &self.identity);
+        self.commands.push_back(LinkCommand::Send(datagram));
+    }
+}

@@ -1,0 +1,72 @@
+//! Small results on their way from one mirror to another that was given their entries without them.
+
+use super::Store;
+use crate::Error;
+use sealrun_parcel::{Parcel, Part};
+use sealrun_protocol::{Address, Hash, limits::MAX_ENTRY_PAYLOAD_BYTES};
+use sealrun_storage::Disk;
+
+/// Bounds the reading that one question costs.
+const MAX_ENTRIES: usize = 64;
+
+impl<D: Disk> Store<D> {
+    /// Some entries from this one on that lack results, and the one from which to look for more.
+    pub fn withheld(
+        &mut self,
+        worker: &Address,
+        from: u64,
+    ) -> Result<(Vec<u64>, Option<u64>), Error> {
+        let (first, last) = self.results(worker).and_then(|it| it.lacks).unwrap_or((1, 0));
+        let (mut seqs, mut lacking) = (first.max(from)..=last, Vec::new());
+        for seq in seqs.by_ref().take(MAX_ENTRIES) {
+            if self.lacks_results(worker, seq)? {
+                lacking.push(seq);
+            }
+        }
+        Ok((lacking, seqs.next()))
+    }
+
+    /// As many of these entries as one datagram holds, and their parcels.
+    pub fn read_results(
+        &mut self,
+        worker: &Address,
+        seqs: &[u64],
+    ) -> Result<(u32, Vec<u8>), Error> {
+        let (mut tried, mut data) = (0, Vec::new());
+        for &seq in seqs.iter().take(MAX_ENTRIES) {
+            let before = data.len();
+            if let Some(at) = self.locate(worker, seq) {
+                self.send(at, None, &mut data)?;
+            }
+            if before > 0 && data.len() > MAX_ENTRY_PAYLOAD_BYTES {
+                data.truncate(before);
+                break;
+            }
+            tried += 1;
+        }
+        Ok((tried, data))
+    }
+
+    /// Takes each withheld result that matches its digest in this mirror's own entry.
+    pub fn take_results(&mut self, worker: Address, mut data: &[u8]) -> Result<(), Error> {
+        while let Some((theirs, rest)) = Parcel::parse(data) {
+            data = rest;
+            let Some(at) = self.locate(&worker, theirs.entry.seq) else { continue };
+            let (mut bytes, mut has_gained) = (Vec::new(), false);
+            self.send(at, None, &mut bytes)?;
+            let Some((mut own, _)) = Parcel::parse(&bytes) else { continue };
+            let offers = theirs.parts.into_iter().zip(own.entry.digests());
+            for (part, (offer, digest)) in own.parts.iter_mut().zip(offers) {
+                if let (Part::Withheld, Part::Bytes(result)) = (*part, offer)
+                    && Hash::of(result).0.starts_with(digest)
+                {
+                    (*part, has_gained) = (offer, true);
+                }
+            }
+            if has_gained {
+                self.store_again(worker, own)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,182 @@
+//! Finds what is short of copies, and has this mirror make its share again, with no help from the
+//! worker.
+//!
+//! A [`Round`] compares what one worker's mirrors hold. The [`Surveyor`] decides when each worker gets
+//! one: after a start, after news of its members or their nodes, and hourly, since a scrub may have
+//! found rot. Neither has any I/O. They put their questions to this mirror as to any other.
+
+mod message;
+mod peers;
+mod plan;
+mod round;
+
+pub use message::{Answer, Ask, Holding, Message, Name, Page, Topic};
+pub use round::{Outcome, Parties, Round};
+
+use crate::blobs::Want;
+use peers::{Peers, Seats};
+use sealrun_protocol::{Address, Hash, Rng, backoff, policy::Policy, route::LinkEvent};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+const EVERY: Duration = Duration::from_secs(3600);
+/// A running worker replaces a lost member in this time, and then orders the repairs itself.
+const GRACE: Duration = Duration::from_secs(2);
+const FIRST_RETRY: Duration = Duration::from_secs(1);
+const LONGEST_RETRY: Duration = Duration::from_secs(120);
+const MAX_ROUNDS: usize = 32;
+/// Between the beginnings of two rounds, whose signatures share a thread with the commits.
+const PACE: Duration = Duration::from_millis(5);
+
+pub struct Surveyor {
+    own: Address,
+    peers: Peers,
+    workers: BTreeMap<Address, Watched>,
+    /// The workers that have no round under way.
+    due: BTreeSet<(Duration, Address)>,
+    rounds: BTreeMap<Address, Round>,
+    begin_at: Duration,
+    rng: Rng,
+}
+
+#[derive(Default)]
+struct Watched {
+    seats: Seats,
+    /// `None` until a round has ended since the last news.
+    short: Option<u64>,
+    settled: Option<Hash>,
+    due_at: Duration,
+    /// Rounds in a row that have found things no better.
+    retries: u32,
+}
+
+/// What the rounds want done.
+#[derive(Default)]
+pub struct Output {
+    /// Each with the mirror to ask, which may be this one.
+    pub asks: Vec<(Address, Ask)>,
+    pub blobs: Vec<Want>,
+}
+
+impl Surveyor {
+    pub fn new(own: Address, lost: Vec<Address>, rng: Rng) -> Self {
+        let (workers, due, rounds, begin_at) = Default::default();
+        Self { own, peers: Peers::new(lost), workers, due, rounds, begin_at, rng }
+    }
+
+    /// What was known of the worker's copies no longer holds.
+    pub fn doubt(&mut self, worker: Address, now: Duration) {
+        self.rounds.remove(&worker);
+        let watched = self.workers.entry(worker).or_default();
+        (watched.short, watched.retries) = (None, 0);
+        self.schedule(worker, now + GRACE);
+    }
+
+    pub fn handle_policy(&mut self, worker: Address, policy: &Policy, now: Duration) {
+        let seats = Seats::of(policy);
+        if self.workers.get(&worker).is_none_or(|it| it.seats != seats) {
+            self.workers.entry(worker).or_default().seats = seats;
+            self.doubt(worker, now);
+        }
+    }
+
+    /// This mirror no longer has its log.
+    pub fn forget(&mut self, worker: Address) {
+        self.rounds.remove(&worker);
+        self.workers.remove(&worker).inspect(|it| _ = self.due.remove(&(it.due_at, worker)));
+    }
+
+    pub fn handle_link(&mut self, event: &LinkEvent, now: Duration) {
+        let nodes = self.peers.handle_link(event);
+        if !nodes.is_empty() {
+            let touched = self.workers.iter().filter(|(_, it)| it.seats.is_on_any(&nodes));
+            let touched = Vec::from_iter(touched.map(|(&worker, _)| worker));
+            touched.into_iter().for_each(|worker| self.doubt(worker, now));
+        }
+    }
+
+    /// A worker whose turn it is. Call [`Self::begin`] or [`Self::forget`] for it.
+    pub fn poll_due(&mut self, now: Duration) -> Option<Address> {
+        self.next_begins_at().filter(|&at| at <= now)?;
+        self.begin_at = now + PACE;
+        self.due.pop_first().map(|(_, worker)| worker)
+    }
+
+    pub fn begin(&mut self, worker: Address, policy: &Policy, now: Duration) {
+        let watched = self.workers.entry(worker).or_default();
+        watched.seats = Seats::of(policy);
+        let Some(parties) = self.peers.parties(self.own, &watched.seats, now) else {
+            return self.end(worker, Outcome::Unanswered, now);
+        };
+        let (names, rng) = ([self.own, worker], &mut self.rng);
+        self.rounds
+            .insert(worker, Round::new(names, policy.version, parties, watched.settled, rng));
+    }
+
+    pub fn expects(&self, from: Address, worker: Address, nonce: u64) -> bool {
+        self.rounds.get(&worker).is_some_and(|round| round.expects(from, nonce))
+    }
+
+    /// As for [`Round::handle_answer`].
+    pub fn handle_answer(&mut self, from: Address, worker: Address, answer: Answer, now: Duration) {
+        self.peers.note_answer(from);
+        self.rounds.entry(worker).and_modify(|round| round.handle_answer(from, answer, now));
+    }
+
+    pub fn advance(&mut self, now: Duration) -> Output {
+        let mut output = Output::default();
+        for round in self.rounds.values_mut() {
+            if let Some(ask) = round.poll_ask(&mut output.blobs, now) {
+                output.asks.extend(round.waiting().iter().map(|&to| (to, ask.clone())));
+            }
+        }
+        let ended = Vec::from_iter(self.rounds.extract_if(.., |_, it| it.outcome.is_some()));
+        for (worker, round) in ended {
+            if round.outcome == Some(Outcome::Unanswered) {
+                round.waiting().iter().for_each(|&mirror| self.peers.note_silence(mirror, now));
+            }
+            round.outcome.into_iter().for_each(|outcome| self.end(worker, outcome, now));
+        }
+        output
+    }
+
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        self.rounds.values().map(Round::poll_timeout).chain(self.next_begins_at()).min()
+    }
+
+    /// How many blobs and left items of each worker lack a copy. One that is in doubt counts 1.
+    pub fn short(&self) -> impl Iterator<Item = (Address, u64)> {
+        let all = self.workers.iter().map(|(&worker, it)| (worker, it.short.unwrap_or(1)));
+        all.filter(|&(_, short)| short > 0)
+    }
+
+    fn end(&mut self, worker: Address, outcome: Outcome, now: Duration) {
+        let watched = self.workers.entry(worker).or_default();
+        let (short, settled) = match outcome {
+            Outcome::Settled(digest) => (Some(0), Some(digest)),
+            Outcome::Moved => (Some(0), None),
+            Outcome::Short(count) => (Some(count), None),
+            Outcome::Unanswered => (None, watched.settled),
+        };
+        if short.is_some() && short < watched.short {
+            watched.retries = 0;
+        }
+        let retry = backoff(FIRST_RETRY, watched.retries, LONGEST_RETRY);
+        (watched.short, watched.settled) = (short, settled);
+        watched.retries = if short == Some(0) { 0 } else { watched.retries.saturating_add(1) };
+        self.schedule(worker, now + if short == Some(0) { EVERY } else { retry });
+    }
+
+    fn schedule(&mut self, worker: Address, at: Duration) {
+        let due_at = &mut self.workers.entry(worker).or_default().due_at;
+        self.due.remove(&(std::mem::replace(due_at, at), worker));
+        self.due.insert((at, worker));
+    }
+
+    fn next_begins_at(&self) -> Option<Duration> {
+        let (at, _) = self.due.first().filter(|_| self.rounds.len() < MAX_ROUNDS)?;
+        Some(self.begin_at.max(*at))
+    }
+}
