@@ -20,6 +20,8 @@ which in a flood is nearly every blob. The relay's list now has the nodes' IDs i
 
 ## When a holder is replaced
 
+Since [mirrors copy to each other](mirrors-copy-to-each-other.md), a holder that is down is waited for only if no other has most of its pieces.
+
 The third mirror gets no pieces, so nothing shows that it would be faster. These limits come from reasoning and from
 tests in virtual time, and were not tuned on a flood.
 

@@ -9,4 +9,7 @@ worker begins a new epoch, in which the request gets `unknown` and never runs.
 mirrors. The worker and the third mirror hold the same bytes in both. To run it in the first is to run it twice in the second,
 whereas its user is now told, and can send it again.
 
+Copies between mirrors do not help: the request survives, and what is lost is the proof that it has not run. Only a change of members between the
+two losses could keep that.
+
 **Test.** `testing/regressions/connectors/left-job-is-lost-with-two-disks.py` is expected to fail.

@@ -1,17 +1,16 @@
-# A result is lost with its worker's disk and both holders'
+# A result was lost with its worker's disk and both holders'
 
 **Found by** the developers, and reproduced on real processes by a model.
 
-**How it shows.** A job succeeded with three mirrors up. Later the worker and the two mirrors that held the result lost
+**How it showed.** A job succeeded with three mirrors up. Later the worker and the two mirrors that held the result lost
 their disks. The third rebuilt the worker, and had no result.
 
-**Cause.** A result is stored on [two of the three mirrors](../blob-holders.md), so those three disks held every copy.
+**Cause.** A result was stored on [two of the three mirrors](../blob-holders.md), and only a running worker made a lost copy again.
 
-**Open, and no full fix exists.** A job must be able to end while one node is down, and then its result is confirmed on
-just those three disks. No protocol brings back bytes whose every copy is gone, so only waiting for all three mirrors
-would close this, and one dead node would then stop all results. The test's own case could be narrowed: a third copy
-made later would have saved it, for half as much again in relay traffic and disk. That was not tried.
+**Fix.** [Mirrors copy to each other](../mirrors-copy-to-each-other.md). A large keyed result that nobody collects goes to the third member too, and any
+result goes there once a holder is lost.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
+**The limit that remains.** A job must be able to end while one node is down, so a result is confirmed on three disks. It is lost if all three
+go before another copy is made.
 
-- `core/result-lost-with-the-worker-and-both-holders.py`
+**Tests.** `testing/regressions/core/result-lost-with-the-worker-and-both-holders.py`, and the stories in `repairs.rs` of the simulator.
