@@ -1,5 +1,6 @@
 mod blobs;
 mod calls;
+mod copies;
 mod crashes;
 mod host;
 mod policy;

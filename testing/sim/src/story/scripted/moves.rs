@@ -59,11 +59,15 @@ fn former_members_serve_a_result_until_it_is_deleted() -> Result<(), Violation> 
     for (seed, deletes) in (0..3).flat_map(|seed| [(seed, false), (seed, true)]) {
         let (mut story, owed, [left, ..]) = Story::with_holders(seed)?;
         story.world.access.bulk_is_cut_at = Some(left);
+        // A second result keeps the former members from being retired.
+        story.send_job_of(3);
+        story.wait_for(Story::open_work)?;
         story.drain_all_but(left);
         story.world.run_for(20 * SECOND)?;
         assert_eq!(story.mirrors(true), [story.world.nodes[left].address]);
+        let disk = &story.world.nodes[left].disk;
+        disk.set_capacity(Some(disk.used_bytes() + 200_000));
         // No order to drop it reaches this holder.
-        story.world.refuse_blobs(left, true);
         story.world.access.bulk_is_cut_at = Some(story.holders(&owed)[0]);
         if deletes {
             story.world.checker.note_release(owed.job, true);

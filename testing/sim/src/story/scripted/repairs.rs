@@ -17,7 +17,7 @@ fn a_result_outlasts_both_its_holders_while_the_worker_is_off() -> Result<(), Vi
     for (seed, is_wiped) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
         let (mut story, owed, [other, first, second]) = Story::with_holders(seed)?;
         story.world.switch_off(WORKER);
-        story.world.weather.alter = 10;
+        story.world.weather.lose = 20;
         if is_wiped {
             story.world.swap_mirror_disk(first, &FakeDisk::new());
         } else {
@@ -27,7 +27,7 @@ fn a_result_outlasts_both_its_holders_while_the_worker_is_off() -> Result<(), Vi
             story.world.leap(HOUR / 4);
         }
         story.world.run_for(20 * SECOND)?;
-        story.world.weather.alter = 0;
+        story.world.weather.lose = 0;
         story.world.run_for(60 * SECOND)?;
         story.world.swap_mirror_disk(first, &FakeDisk::new());
         story.world.switch_on(Who::Node(first));
