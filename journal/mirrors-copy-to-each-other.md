@@ -4,7 +4,7 @@
 
 - A result had two holders among the mirrors, and was lost with them and the worker's disk, although a third member survived.
 - Every repair went up the lab's line, and was billed to it.
-- When a holder died at 80 MB of a 120 MB upload, the upload stood for a minute and began again. A transfer of 15 s took 82 to 97.
+- When a holder died at 80 MB of a 120 MB upload, the upload stood for a minute and began again.
 
 **Choice.** There are two parts, and neither has any I/O.
 
@@ -39,7 +39,7 @@ One run each, on a machine that was busy with other work.
 |---|---|---|
 | Twelve idle workers with 96 MB stored. Bytes that the labs send when a disk is replaced | Every lost copy | 1 MB |
 | The same, when three nodes are added | Every moved copy | 2 MB |
-| A node dies at 80 MB of 120, on a line of 10 MB/s | 82 to 97 s | 17, 15 and 15 s for the three nodes, with 120 MB sent |
+| A node dies at 80 MB of 120, on a line of 10 MB/s | 87, 84 and 89 s, with 201 to 203 MB sent | 17, 15 and 15 s for the three nodes, with 120 MB sent |
 
 ## What went wrong
 

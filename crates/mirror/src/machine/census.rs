@@ -81,7 +81,7 @@ impl<D: Disk> Mirror<D> {
     pub(super) fn review(&mut self, worker: Address) -> Result<usize, Error> {
         let held = self.journal_of(worker)?;
         let has_read = matches!(held, Held::Journal { members: Some(_), .. });
-        self.census.handle_worker(worker, held, false);
+        self.census.handle_worker(worker, held, self.is_short_of_copies(worker));
         Ok(if has_read { POLICY_COST } else { 1 })
     }
 

@@ -17,10 +17,10 @@ use sealrun_storage::Disk;
 const PAGE_HOLDINGS: usize = 512;
 
 impl<D: Disk> Mirror<D> {
-    /// How many of each worker's blobs and left items are on fewer than a quorum of its members. A
-    /// worker counts 1 from any news of its members or their nodes until they have been compared.
-    pub fn short_of_copies(&self) -> impl Iterator<Item = (Address, u64)> {
-        self.surveyor.short()
+    /// Whether any of the worker's blobs or left items is on fewer than a quorum of its members. That
+    /// is assumed from any news of the members or their nodes until they have been compared.
+    pub fn is_short_of_copies(&self, worker: Address) -> bool {
+        self.policy_entry(worker).is_some() && self.surveyor.is_short(worker)
     }
 
     pub(super) fn doubt_all_copies(&mut self, now: Now) {
@@ -37,7 +37,19 @@ impl<D: Disk> Mirror<D> {
         Some((log.last.term, log.slip_entry(&Policy::tag())?))
     }
 
-    pub(super) fn note_new_policy(&mut self, worker: Address, now: Now) -> Result<(), Error> {
+    /// `before` is the [`Self::policy_entry`] that the worker's call found.
+    pub(super) fn note_policy(
+        &mut self,
+        worker: Address,
+        before: Option<(u64, u64)>,
+        now: Now,
+    ) -> Result<(), Error> {
+        if self.policy_entry(worker) == before {
+            return Ok(());
+        } else if before.is_none() {
+            // The host may have reclaimed its blobs with its log.
+            self.surveyor.forget(worker);
+        }
         match self.live_policy(worker)? {
             Some(policy) => self.surveyor.handle_policy(worker, &policy, now.tick),
             None => self.surveyor.forget(worker),

@@ -119,9 +119,7 @@ impl<D: Disk> Mirror<D> {
             (is_full || self.space.is_nearly_full(&self.store, &caller)).then_some(true);
         let state = MirrorState { is_nearly_full, wall_ms, left: self.left.mark(caller), ..state };
         let reply = MirrorReply { call: number, state, answer };
-        if self.policy_entry(caller) != policy_entry {
-            self.note_new_policy(caller, now)?;
-        }
+        self.note_policy(caller, policy_entry, now)?;
         self.stats.calls += 1;
         self.stats.full_replies += u64::from(is_full);
         if let Some(worker) = self.store.index.workers.get_mut(&caller) {

@@ -44,7 +44,7 @@ pub struct Surveyor {
 #[derive(Default)]
 struct Watched {
     seats: Seats,
-    /// `None` until a round has ended since the last news.
+    /// How many blobs and left items lack a copy. `None` until a round has ended since the last news.
     short: Option<u64>,
     settled: Option<Hash>,
     due_at: Duration,
@@ -146,10 +146,9 @@ impl Surveyor {
         self.rounds.values().map(Round::poll_timeout).chain(self.next_begins_at()).min()
     }
 
-    /// How many blobs and left items of each worker lack a copy. One that is in doubt counts 1.
-    pub fn short(&self) -> impl Iterator<Item = (Address, u64)> {
-        let all = self.workers.iter().map(|(&worker, it)| (worker, it.short.unwrap_or(1)));
-        all.filter(|&(_, short)| short > 0)
+    /// Whether it lacks a copy, or may.
+    pub fn is_short(&self, worker: Address) -> bool {
+        self.workers.get(&worker).is_some_and(|it| it.short != Some(0))
     }
 
     fn end(&mut self, worker: Address, outcome: Outcome, now: Duration) {

@@ -60,7 +60,7 @@ pub fn tell(mut dice: Dice) -> Told<Report> {
 }
 
 impl Story {
-    fn withheld_all_clear(&mut self) -> Option<String> {
+    pub(super) fn withheld_all_clear(&mut self) -> Option<String> {
         let mut verdicts = (0..self.world.nodes.len()).map(|node| self.world.verdict(node));
         verdicts.find(|it| !it.is_clear()).map(|it| format!("no all-clear: {}", it.details()))
     }

@@ -167,8 +167,8 @@ impl Node {
     }
 
     #[cfg(test)]
-    pub fn short_of_copies(&self) -> u64 {
-        self.process.iter().flat_map(|it| it.mirror.short_of_copies()).map(|it| it.1).sum()
+    pub fn is_short_of_copies(&self, worker: Address) -> bool {
+        self.process.iter().any(|it| it.mirror.is_short_of_copies(worker))
     }
 
     pub(super) fn mirror_keys(&self) -> Option<PublicKeys> {

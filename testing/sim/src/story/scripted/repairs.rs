@@ -5,7 +5,7 @@ use crate::{
     Promise, Violation,
     checker::Owed,
     story::{Story, questions::require},
-    world::{PIECE_SENT, Sizes, Who},
+    world::{PIECE_SENT, Sizes, Stop, Who},
 };
 use sealrun_client::core::Draft;
 use sealrun_protocol::message::ClientMessage;
@@ -81,7 +81,8 @@ fn a_deleted_result_is_not_copied_from_a_holder_that_missed_the_order() -> Resul
         story.world.leap(HOUR);
         story.world.run_for(30 * SECOND)?;
         assert_eq!(story.holders(&owed), [deaf]);
-        assert!(story.world.nodes.iter().all(|node| node.short_of_copies() == 0));
+        let worker = story.world.worker.address();
+        assert!(!story.world.nodes.iter().any(|node| node.is_short_of_copies(worker)));
     }
     Ok(())
 }
@@ -112,6 +113,26 @@ fn a_running_worker_sends_nothing_to_repair_a_lost_disk() -> Result<(), Violatio
         story.world.swap_mirror_disk(lost, &FakeDisk::new());
         story.world.run_for(20 * SECOND)?;
         assert_eq!((story.holders(&owed).len(), story.pieces_sent()), (2, sent));
+    }
+    Ok(())
+}
+
+#[test]
+fn no_disk_may_go_until_a_lost_copy_has_been_made_again() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, owed, [other, lost, _]) = Story::with_holders(seed)?;
+        let is_clear = |story: &mut Story| story.withheld_all_clear().is_none();
+        let quota = std::mem::take(&mut story.world.blob_quota);
+        story.world.stop(Who::Node(other), Stop::Kill);
+        story.world.run_for(10 * SECOND)?;
+        story.world.swap_mirror_disk(lost, &FakeDisk::new());
+        story.world.run_for(30 * SECOND)?;
+        assert_eq!((story.lagging_mirrors(), story.holders(&owed).len()), (None, 1));
+        require(!is_clear(&mut story), Promise::Custody, "the last copy's disk may go")?;
+        story.world.blob_quota = quota;
+        story.world.stop(Who::Node(other), Stop::Kill);
+        story.step_until(is_clear)?;
+        assert_eq!(story.holders(&owed).len(), 2);
     }
     Ok(())
 }
