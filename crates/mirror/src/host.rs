@@ -9,7 +9,7 @@ pub use control::reclaim;
 pub use halt::refuse_after_failed_sync;
 
 use crate::{
-    Error, Mirror, Occupancy, Plan, Reclaim, Settings, Stats,
+    Error, Memos, Mirror, Occupancy, Plan, Reclaim, Settings, Stats,
     blobs::{BlobServer, BlobServerConfig, Gate},
     census,
     origin::Origin,
@@ -17,7 +17,7 @@ use crate::{
 use halt::halt_after_failed_sync;
 use sealrun_link::{Lane, Link, LinkConfig};
 use sealrun_protocol::{
-    Address, Identity, Now, Rng,
+    Address, Hash, Identity, Now, Rng,
     route::{LinkCommand, LinkEvent},
 };
 use sealrun_storage::{
@@ -57,6 +57,8 @@ pub struct Config {
     pub blob_quota_bytes: u64,
     /// See [`Memo::place`].
     pub memo_place: PathBuf,
+    /// The URL of the relay node that runs it, unless a lab does.
+    pub node: Option<String>,
 }
 
 /// A mirror that has been opened and is not yet serving.
@@ -132,6 +134,7 @@ impl Config {
             settings: Settings::default(),
             blob_quota_bytes: quota_bytes,
             memo_place: Memo::place(),
+            node: None,
         }
     }
 }
@@ -144,7 +147,8 @@ impl Host {
         Self::read(config).map_err(|error| halt_after_failed_sync(&dir, error))
     }
 
-    fn read(Config { dir, settings, blob_quota_bytes, memo_place }: Config) -> Result<Self, Error> {
+    fn read(config: Config) -> Result<Self, Error> {
+        let Config { dir, settings, blob_quota_bytes, memo_place, node } = config;
         create_private_dir(&dir)?;
         let lock = lock_dir(&dir)?.ok_or_else(|| Error::Locked(dir.clone()))?;
         let shared = Arc::new(Shared::default());
@@ -163,12 +167,14 @@ impl Host {
             Err(Error::Damaged(why)) => set_aside(&dir, &why).and_then(|()| open())?,
             other => other?,
         };
-        let memo = Memo::open(&memo_place, &dir, "mirror");
-        if let Err(error) = memo.supersede(mirror.identity().address()) {
-            tracing::warn!(%error, "an earlier folder of this mirror may still pass for current");
-        }
+        let place = dir.join(memo_place);
+        let node = node.map(|url| format!("node-{}", Hash::of(url.as_bytes())));
+        let memos = Memos {
+            mirror: Memo::open(&place, &format!("mirror-{}", mirror.identity().address())),
+            node: node.map(|name| Memo::open_for_folder(&place, &name, &dir)).unwrap_or_default(),
+        };
         let origin = Origin::open(&dir.join(STORE), |saved, is_copy| {
-            mirror.judge_store(memo, saved, is_copy)
+            mirror.judge_store(memos, saved, is_copy)
         })?;
         // Written only when it changes, so that a full disk does not prevent a restart.
         let address = format!("{}\n", mirror.identity().address());

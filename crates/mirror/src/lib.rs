@@ -20,7 +20,7 @@ mod survey;
 
 pub use host::{Config, Handle, Host, reclaim, refuse_after_failed_sync, run};
 pub use left::LeftQuota;
-pub use machine::{Download, Mirror, Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
+pub use machine::{Download, Memos, Mirror, Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
 
 use std::{io, path::PathBuf, time::Duration};
 

@@ -14,6 +14,7 @@ mod reclaim;
 pub use reclaim::{Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
 
 pub use access::Download;
+pub use doubt::Memos;
 pub(crate) use doubt::has_gone_back;
 
 use crate::{
@@ -34,7 +35,7 @@ use sealrun_protocol::{
     route::{Datagram, LinkCommand, LinkEvent},
     session::Responder,
 };
-use sealrun_storage::{Disk, Memo};
+use sealrun_storage::Disk;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// Past this many unsynced bytes, or bytes of replies, the shell should stop reading.
@@ -69,7 +70,7 @@ pub struct Mirror<D> {
     gate: Gate,
     blobs: Option<Blobs>,
     restore: Option<u64>,
-    memo: Memo,
+    memos: Memos,
     stats: Stats,
     /// The tick and the store's uptime at opening.
     opened: (Duration, u64),
@@ -104,7 +105,7 @@ impl<D: Disk> Mirror<D> {
             gate: Gate::default(),
             blobs: None,
             restore: None,
-            memo: Memo::default(),
+            memos: Memos::default(),
             space: Space::new(settings.clone(), &store)?,
             stats: Stats::default(),
             opened: (now.tick, store.index.uptime_ms),
@@ -178,6 +179,7 @@ impl<D: Disk> Mirror<D> {
         self.audit(now)?;
         self.serve_checked(now)?;
         self.advance_census(now)?;
+        self.memos.keep();
         if self.maintenance_at <= now.tick {
             self.maintain(now)?;
         }

@@ -41,6 +41,7 @@ impl<D: Disk> Journal<D> {
         self.mirrors.pauses.check(now, &mut self.mirrors.peers);
         self.mirrors.peers.expire();
         self.log.save_dead()?;
+        self.log.memo.keep();
         if let Role::Candidate(election) = &mut self.role {
             match election.advance(&mut self.log, &mut self.mirrors)? {
                 Outcome::Undecided => {}

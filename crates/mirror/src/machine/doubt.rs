@@ -6,17 +6,34 @@
 use super::Mirror;
 use sealrun_storage::{Disk, Memo};
 
+/// What the machine's memory holds for a mirror.
+#[derive(Clone, Default)]
+pub struct Memos {
+    /// Its doubt, and how far it has synced. It is the same memo wherever the mirror's folder lies.
+    pub mirror: Memo,
+    /// Which mirror its node ran last. Workers count a mirror as lost once another has stood in for
+    /// it, as when its volume was not mounted.
+    pub node: Memo,
+}
+
+impl Memos {
+    pub(super) fn keep(&self) {
+        self.mirror.keep();
+        self.node.keep();
+    }
+}
+
 impl<D: Disk> Mirror<D> {
     /// Call it at every start, before any event. `saved` is what it last returned, which must be
     /// kept with the store. `is_copy` says that the store's files are not the ones that it wrote.
-    pub fn judge_store(&mut self, memo: Memo, saved: Option<u64>, is_copy: bool) -> Option<u64> {
-        let (number, noted) = (saved.unwrap_or(0), memo.read());
-        let is_old = |[doubt, synced, name]: [u64; 3]| {
-            name != self.name()
-                || synced > self.synced()
-                || last_restore(Some(doubt)) != last_restore(saved)
+    pub fn judge_store(&mut self, memos: Memos, saved: Option<u64>, is_copy: bool) -> Option<u64> {
+        let (number, noted) = (saved.unwrap_or(0), memos.mirror.read());
+        let was_replaced = memos.node.read().is_some_and(|[name, ..]| name != self.name());
+        let is_old = |[doubt, synced, _]: [u64; 3]| {
+            synced > self.synced() || last_restore(Some(doubt)) != last_restore(saved)
         };
-        let doubt = if is_copy || !self.store.is_new && noted.is_some_and(is_old) {
+        let doubt = if is_copy || !self.store.is_new && (was_replaced || noted.is_some_and(is_old))
+        {
             tracing::warn!("the mirror's store was copied or restored. {UNTIL}");
             Some(self.rng.u64())
         } else if self.store.is_new || noted.is_some_and(|[doubt, ..]| doubt == number) {
@@ -27,9 +44,10 @@ impl<D: Disk> Mirror<D> {
             );
             Some(self.rng.u64() << 32 | u64::from(last_restore(saved)))
         };
-        self.memo = memo;
+        self.memos = memos;
         self.set_restore(doubt);
         self.write_memo();
+        self.memos.node.write([self.name(), 0, 0]);
         doubt
     }
 
@@ -47,10 +65,9 @@ impl<D: Disk> Mirror<D> {
     }
 
     pub(super) fn write_memo(&self) {
-        self.memo.write([self.restore.unwrap_or(0), self.synced(), self.name()]);
+        self.memos.mirror.write([self.restore.unwrap_or(0), self.synced(), 0]);
     }
 
-    /// Another store may have stood in for this one, as when its volume was not mounted.
     fn name(&self) -> u64 {
         u64::from_be_bytes(*self.identity.address().0.first_chunk().expect("an address is longer"))
     }

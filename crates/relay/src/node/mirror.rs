@@ -12,7 +12,7 @@ use std::{
 
 /// Ends only if the mirror's disk fails. A damaged store is replaced, under a new identity.
 pub async fn host(shared: Arc<Shared>, dir: PathBuf) -> Error {
-    let mut config = Config::new(dir);
+    let mut config = Config { node: Some(shared.me.url.clone()), ..Config::new(dir) };
     if let Some(quota) = shared.config.journal_quota {
         config.settings.quota_bytes = quota.as_u64();
     }

@@ -157,8 +157,14 @@ pub async fn serve<L: Launcher + 'static>(
     let synced = forward(&sender, |()| Event::Synced);
     let disk = open_disk(&dir.join(setup::JOURNAL), Box::new(move || synced(())))?;
     let owner = setup::first_owner(&dir)?;
-    let journal =
-        Settings { memo: Memo::open(&Memo::place(), &dir, identity.address()), ..journal };
+    let journal = Settings {
+        memo: Memo::open_for_folder(
+            &dir.join(Memo::place()),
+            &identity.address().to_string(),
+            &dir,
+        ),
+        ..journal
+    };
     let mut worker = Worker::open(
         disk,
         journal,

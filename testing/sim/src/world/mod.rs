@@ -300,13 +300,14 @@ impl World {
 
     /// Ends the machine's process. Something restarts it a little later.
     pub fn stop(&mut self, who: Who, how: Stop) {
-        let memo = match who {
-            Who::Node(node) => Some(&mut self.nodes[node].memo),
-            Who::Copy(copy) => self.copies[copy].as_mut().map(|copy| &mut copy.memo),
-            _ => None,
-        };
-        if let (Some(memo), Stop::PowerLoss) = (memo, how) {
-            *memo = Default::default();
+        match (who, how) {
+            (Who::Node(node), Stop::PowerLoss) => {
+                (self.nodes[node].memo, self.nodes[node].node_memo) = Default::default();
+            }
+            (Who::Copy(copy), Stop::PowerLoss) => {
+                self.copies[copy].iter_mut().for_each(|copy| copy.memo = Default::default());
+            }
+            _ => {}
         }
         if self[who].process != 0 {
             tracing::debug!("{who:?} stops: {how:?}");

@@ -8,7 +8,7 @@ use super::{Input, Liar, MAX_NODES, Stop, Who, World, mirror_blobs::BlobServer, 
 use crate::Promise;
 use greetings::Greeting;
 use sealrun_link::frame::Frame;
-use sealrun_mirror::{Error, Mirror, census};
+use sealrun_mirror::{Error, Memos, Mirror, census};
 use sealrun_protocol::{
     Address, Now, PublicKeys, Rng,
     route::{Lane, LinkCommand, LinkEvent},
@@ -51,6 +51,7 @@ pub struct Node {
     pub address: Address,
     /// Blank after a power cut.
     pub memo: Memo,
+    pub node_memo: Memo,
     /// What the mirror last made of its store.
     pub doubt: Option<u64>,
     /// Its next start finds that its files are not the ones that it wrote.
@@ -270,8 +271,9 @@ impl World {
             Ok(opened) => opened,
             Err(error) => return self.fail_node(node, error),
         };
-        let Node { memo, doubt, is_copy, .. } = &mut self.nodes[node];
-        *doubt = mirror.judge_store(memo.clone(), *doubt, std::mem::take(is_copy));
+        let Node { memo, node_memo, doubt, is_copy, .. } = &mut self.nodes[node];
+        let memos = Memos { mirror: memo.clone(), node: node_memo.clone() };
+        *doubt = mirror.judge_store(memos, *doubt, std::mem::take(is_copy));
         let peers = (0..self.nodes.len()).filter(|&peer| peer != node).map(url_of).collect();
         let membership = self.nodes[node].membership.clone();
         let settings = Settings { access: self.relay_access, ..Settings::new(url_of(node), peers) };
