@@ -1,16 +1,20 @@
-# Forgotten mirrors serve an outcome that a new epoch replaced (open)
+# Forgotten mirrors serve an outcome that a new epoch replaced
 
-**Found by** a model that checked the promises. It was known from [deposits](../deposits.md#not-covered).
+**Found by** a model that checked the promises. It was known from [deposits](../deposits.md#not-covered). Release 0.4.0 has it.
 
 **How it shows.** A job succeeds on mirrors A and B. The worker's disk is lost, A and B are forgotten, and the worker
-that is recovered from C signs `interrupted`. Later the worker and C are off, and A and B start on their old disks. They
-serve `succeeded`.
+that is recovered from C signs `interrupted`. Later A and B start on their old disks, and serve `succeeded`.
 
-**Why the mirrors cannot mend it.** A and B have heard nothing since they stopped. To them this is the same as a restart
-while C and the worker are merely off, in which they must serve. No rule of theirs tells the two apart.
+**Cause.** A and B are a majority, and have heard nothing since they stopped. While C is off, no rule of theirs can tell this from
+an ordinary restart. That was once taken for proof that no fix exists, but it only means that they must wait in both cases.
 
-**So no fix keeps both promises.** A home that has seen nothing cannot tell either. Only the recovered worker could avoid
-it, by signing no outcome for a job that may have ended. But if A and B are really gone, as their host declared, that job
-would never end, and every accepted job must. A reviewer upheld this argument.
+**Fix.** A node that starts serves no deposit until it has the rules of every other node, or of one that has had them. It serves none
+either if those rules forget it. A worker that appends to the mirror lifts both for its own log.
 
-**Test.** `testing/regressions/promises/forgotten-mirrors-serve-a-replaced-outcome.py` shows it.
+**Cost.** If one node is down and all the others restart together, outcomes of workers that are off wait until it returns or is
+forgotten. Restarts in turn cost nothing.
+
+**Not covered.** Nodes that were only cut off or frozen while they were forgotten go on serving until they hear of it. So do a lab's own
+mirrors that were declared dead.
+
+**Tests.** `testing/regressions/promises/forgotten-mirrors-serve-a-replaced-outcome.py`, and the simulator's `scripted/forgotten.rs`.

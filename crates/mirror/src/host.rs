@@ -9,7 +9,7 @@ pub use control::reclaim;
 pub use halt::refuse_after_failed_sync;
 
 use crate::{
-    Error, Memos, Mirror, Occupancy, Plan, Reclaim, Settings, Stats,
+    Error, Memos, Mirror, Occupancy, Plan, Reclaim, Settings, Standing, Stats,
     blobs::{BlobServer, BlobServerConfig, Gate},
     census,
     origin::Origin,
@@ -94,6 +94,7 @@ struct Exchange {
     /// With the tick at which it was taken.
     census: (census::Report, Duration),
     over_quota: Option<HashSet<Address>>,
+    standing: Standing,
     institutes: Option<BTreeMap<Address, String>>,
     /// A new doubt of the store, which its origin has yet to hold.
     doubt: Option<u64>,
@@ -251,6 +252,11 @@ impl Handle {
         if is_fresh { report.clone() } else { census::Report::default() }
     }
 
+    /// See [`Mirror::set_standing`].
+    pub fn set_standing(&self, standing: Standing) {
+        self.shared.exchange().standing = standing;
+    }
+
     /// See [`Mirror::set_institutes`].
     pub fn set_institutes(&self, institutes: BTreeMap<Address, String>) {
         self.shared.exchange().institutes = Some(institutes);
@@ -352,6 +358,7 @@ fn drive(
             shared.report(&mut mirror, now);
             report_at = now.tick + REPORT_INTERVAL;
         }
+        mirror.set_standing(shared.exchange().standing);
         let order = shared.exchange().reclaim.take();
         if let Some((order, sender)) = order {
             let _ = sender.send(mirror.reclaim(&order, now)?);

@@ -15,12 +15,14 @@ mod mailbox;
 mod origin;
 mod registers;
 mod space;
+mod standing;
 mod store;
 mod survey;
 
 pub use host::{Config, Handle, Host, reclaim, refuse_after_failed_sync, run};
 pub use left::LeftQuota;
 pub use machine::{Download, Memos, Mirror, Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
+pub use standing::Standing;
 
 use std::{io, path::PathBuf, time::Duration};
 

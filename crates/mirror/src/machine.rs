@@ -25,6 +25,7 @@ use crate::{
     left::Left,
     registers::{self, Keeper},
     space::Space,
+    standing::{Standing, Trust},
     store::{Cleaner, Place, Store, Worker},
     survey::Surveyor,
 };
@@ -71,6 +72,7 @@ pub struct Mirror<D> {
     blobs: Option<Blobs>,
     restore: Option<u64>,
     memos: Memos,
+    trust: Trust,
     stats: Stats,
     /// The tick and the store's uptime at opening.
     opened: (Duration, u64),
@@ -106,6 +108,7 @@ impl<D: Disk> Mirror<D> {
             blobs: None,
             restore: None,
             memos: Memos::default(),
+            trust: Trust::default(),
             space: Space::new(settings.clone(), &store)?,
             stats: Stats::default(),
             opened: (now.tick, store.index.uptime_ms),
@@ -213,6 +216,11 @@ impl<D: Disk> Mirror<D> {
     /// Treats these workers, and no others, as having reached their quota.
     pub fn set_over_quota(&mut self, workers: impl IntoIterator<Item = Address>) {
         self.space.set_over_quota(&self.store, workers);
+    }
+
+    /// A relay node calls it before any event, and whenever the answer may have changed.
+    pub fn set_standing(&mut self, standing: Standing) {
+        self.trust.set_standing(standing);
     }
 
     /// It decides only who gets a place. No worker loses one.

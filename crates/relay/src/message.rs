@@ -164,6 +164,9 @@ pub enum News {
     Offers(#[n(0)] Vec<Offer>),
     #[n(3)]
     Rules(#[n(0)] Vec<Entry>),
+    /// The sender has caught up with every `relay forget` from before its start, and has passed them on.
+    #[n(4)]
+    Informed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -200,6 +200,18 @@ impl Policy {
         self.set(Rule::Forget { url, mirror }, wall_ms);
     }
 
+    /// The rule that forgets this node, if it does not name the node's mirror.
+    pub fn unaddressed_forget(&self, url: &str) -> Option<&Entry> {
+        let entry = self.entries.get(&Subject::Node(url.into()));
+        entry.filter(|entry| matches!(entry.rule, Rule::Forget { mirror: None, .. }))
+    }
+
+    /// The entry that would fill in that rule's mirror, and override no later rule.
+    pub fn address_forget(&self, url: &str, mirror: Address) -> Option<Entry> {
+        let stamp = self.unaddressed_forget(url)?.stamp.saturating_add(1);
+        Some(Entry { stamp, rule: Rule::Forget { url: url.into(), mirror: Some(mirror) } })
+    }
+
     pub fn is_forgotten(&self, url: &str, mirror: Option<Address>) -> bool {
         match self.entries.get(&Subject::Node(url.into())).map(|entry| &entry.rule) {
             Some(Rule::Forget { mirror: gone, .. }) => mirror.is_none() || mirror == *gone,

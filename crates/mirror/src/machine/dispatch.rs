@@ -5,7 +5,7 @@ use crate::{
     Error,
     blobs::Gate,
     calls::Call,
-    registers,
+    mailbox, registers,
     space::Space,
     store::{Store, Worker},
 };
@@ -24,6 +24,12 @@ impl<D: Disk> Mirror<D> {
         let (sealed, opening) = match Envelope::decode(&delivery.head) {
             Ok(Envelope::Call(sealed, opening)) => (sealed, opening),
             Ok(Envelope::Mailbox(Message::Search(search))) => {
+                // The reader asks again, as of a mirror that is down.
+                if !self.trust.may_serve_deposits_of(search.worker)
+                    && mailbox::may_find(&self.store, &search)
+                {
+                    return Ok(());
+                }
                 return self.handle_read(Read::Search(search.into(), delivery.from), now);
             }
             Ok(Envelope::Mailbox(Message::Locate(worker, nonce, user))) => {
@@ -115,6 +121,9 @@ impl<D: Disk> Mirror<D> {
         }
         let blob_room = self.blobs.as_ref().map(|blobs| blobs.room(caller, now.tick));
         let state = context.state(short_of_space || is_full, blob_room);
+        if matches!(answer, Answer::Appended(end) if end.term == state.ballot.term) {
+            self.trust.note_writer(caller);
+        }
         let is_nearly_full =
             (is_full || self.space.is_nearly_full(&self.store, &caller)).then_some(true);
         let state = MirrorState { is_nearly_full, wall_ms, left: self.left.mark(caller), ..state };

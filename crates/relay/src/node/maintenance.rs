@@ -9,6 +9,7 @@ use crate::{
     router::{RuleCopies, TICK},
     store::Store,
 };
+use sealrun_mirror::Standing;
 use sealrun_protocol::PublicKeys;
 use sealrun_storage::on_thread;
 use std::{
@@ -41,6 +42,7 @@ struct Persister {
     membership_version: Option<u64>,
     unsaved_keys: BTreeMap<usize, PublicKeys>,
     accounts_version: u64,
+    standing: Standing,
 }
 
 impl Maintenance {
@@ -49,6 +51,7 @@ impl Maintenance {
         let (stop, stopped) = mpsc::channel();
         let persister = Persister {
             accounts_version: 0,
+            standing: Standing::Unknown,
             shared,
             store,
             policy: Policy::default(),
@@ -76,6 +79,7 @@ impl Persister {
         for round in 0.. {
             let draining = self.store.is_draining();
             self.shared.hub.with(|router, _| router.set_draining(draining));
+            self.pass_on_standing();
             let results = [
                 self.store.set_no_secret(self.shared.key.is_none()),
                 self.sync_policy(),
@@ -97,6 +101,19 @@ impl Persister {
                 return;
             }
             last = stopped.recv_timeout(TICK) == Err(mpsc::RecvTimeoutError::Disconnected);
+        }
+    }
+
+    fn pass_on_standing(&mut self) {
+        let standing = self.shared.hub.with(|router, _| router.standing());
+        lock(&self.shared.mirror).iter().for_each(|mirror| mirror.set_standing(standing));
+        if std::mem::replace(&mut self.standing, standing) != standing
+            && standing == Standing::Forgotten
+        {
+            tracing::warn!(
+                "this node was forgotten, so it serves a worker's outcomes only once that worker \
+                 has written to it again. Replace its disk once `relay status` allows that"
+            );
         }
     }
 

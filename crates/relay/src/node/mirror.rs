@@ -45,6 +45,7 @@ async fn serve(shared: &Arc<Shared>, config: Config) -> Result<(), sealrun_mirro
             |lane| Attached { hub: &shared.hub, id: router.attach_mirror(&keys, lane, now) };
         [Lane::Bulk, Lane::Control].map(attach)
     });
+    host.handle().set_standing(shared.hub.with(|router, _| router.standing()));
     let pumps = async {
         // They end when the mirror drops its links, and it is the mirror that knows why.
         let _ =

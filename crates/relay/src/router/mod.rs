@@ -245,7 +245,7 @@ impl Router {
         for rules in news.chunks(RULES_PER_FRAME) {
             self.cluster.broadcast(&News::Rules(rules.to_vec()), &mut self.connections);
         }
-        self.cluster.forget_peers(self.admission.policy());
+        self.cluster.forget_peers(self.admission.policy(), &mut self.connections);
     }
 
     /// The rules with this digest are on the node's disk.
@@ -448,6 +448,7 @@ impl Router {
                     &mut self.connections,
                 );
             }
+            News::Informed => self.cluster.review_informed(true, &mut self.connections),
             News::Rules(entries) => self.handle_rules(entries, now),
             News::Offers(offers) => {
                 offers.into_iter().for_each(|offer| self.forwarder(now).handle_offer(*node, offer));
@@ -467,6 +468,9 @@ impl Router {
             self.connections.gossip(id, News::Offers(vec![offer]));
         }
         self.connections.gossip(id, News::Nodes(self.cluster.nodes()));
+        if self.cluster.is_informed() {
+            self.connections.gossip(id, News::Informed);
+        }
     }
 
     fn review_logins(&mut self, now: Now) {
@@ -489,6 +493,8 @@ impl Router {
         for id in self.cluster.control_links() {
             self.connections.hint(id, self.directory.digests(), now);
         }
-        self.cluster.forget_peers(self.admission.policy());
+        let addressed = self.cluster.address_forgets(self.admission.policy());
+        self.handle_rules(addressed, now);
+        self.cluster.forget_peers(self.admission.policy(), &mut self.connections);
     }
 }

@@ -5,6 +5,7 @@ use super::{
 };
 use crate::{message::Member, policy::Policy};
 use sealrun_link::frame::Status;
+use sealrun_mirror::Standing;
 use sealrun_protocol::{
     Address, Now,
     route::{Lane, MirrorInfo},
@@ -96,6 +97,11 @@ impl Router {
 
     pub fn status(&self) -> Status {
         self.cluster.status()
+    }
+
+    /// For this node's mirror.
+    pub fn standing(&self) -> Standing {
+        self.cluster.standing(self.policy())
     }
 
     pub fn reach(&self) -> Reach {

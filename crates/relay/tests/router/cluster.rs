@@ -258,6 +258,28 @@ fn a_blank_node_takes_no_old_rule_for_proof_that_a_peer_is_gone() {
 }
 
 #[test]
+fn a_forget_on_a_blank_node_gets_its_address_unless_a_node_answers_there() {
+    for is_gone in [true, false] {
+        let mut net = Net::new(3);
+        [0, 2].into_iter().for_each(|node| net.nodes[node].frozen = true);
+        (0..3).for_each(|node| net.cut(node));
+        let (now, settings) = (net.now, Settings::new(url(1), vec![url(0), url(2)]));
+        let blank = Membership { blank_since_ms: Some(now.wall_ms), ..Default::default() };
+        net.start(1, settings, blank);
+        let rule = Rule::Forget { url: url(2), mirror: None };
+        net.router(1).handle_rules(vec![Entry { stamp: now.wall_ms, rule }], now);
+        net.nodes[0].frozen = false;
+        net.run(SECOND);
+        net.nodes[2].frozen = is_gone;
+        net.run(10 * SECOND);
+        for node in [0, 1] {
+            assert_eq!(net.router(node).policy().unaddressed_forget(&url(2)).is_none(), is_gone);
+            assert_eq!(peers(&net, node).len(), if is_gone { 2 } else { 3 });
+        }
+    }
+}
+
+#[test]
 fn of_two_nodes_with_one_mirror_the_later_stops_and_the_mirror_is_listed_once() {
     let mut net = Net::new(2);
     net.start(2, Settings::new(url(2), vec![url(0)]), Membership::default());

@@ -1,6 +1,7 @@
 //! Stories that chance would seldom tell in full.
 
 mod erasures;
+mod forgotten;
 mod holders;
 mod homes;
 mod moves;

@@ -90,6 +90,11 @@ impl Process {
     fn router(&self) -> MutexGuard<'_, Router> {
         lock(&self.router)
     }
+
+    fn pass_on_standing(&mut self) {
+        let standing = self.router().standing();
+        self.mirror.set_standing(standing);
+    }
 }
 
 impl Node {
@@ -212,6 +217,13 @@ impl World {
         self.step_router(node, |router, _, now| router.handle_rules(entries, now));
     }
 
+    /// `sealrun relay forget`, run on `node`.
+    #[cfg(test)]
+    pub fn forget(&mut self, node: usize, gone: usize) {
+        let (mirror, wall_ms) = (self.nodes[gone].address, self.clock(Who::Node(node)).wall_ms);
+        self.change_rules(node, |rules| rules.forget(url_of(gone), Some(mirror), wall_ms));
+    }
+
     /// Whether a command that has changed this node's rules would now succeed.
     pub fn are_rules_confirmed(&self, node: usize) -> bool {
         let (who, process) = (Who::Node(node), self.nodes[node].process.as_ref());
@@ -300,6 +312,7 @@ impl World {
             held_wake: None,
         };
         process.set_gate();
+        process.pass_on_standing();
         self.nodes[node].process = Some(process);
         self.step_mirror(node, |mirror, now| mirror.handle_link(&LinkEvent::Up, now));
         self.tick_node(node);
@@ -316,6 +329,7 @@ impl World {
         }
         if now.tick >= process.next_tick {
             process.next_tick = now.tick + TICK;
+            process.pass_on_standing();
             self.step_router(node, |router, _, now| router.handle_tick(now));
         }
         let next_tick = self.nodes[node].process.as_ref().map(|process| process.next_tick);

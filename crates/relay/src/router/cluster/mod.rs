@@ -1,6 +1,7 @@
 //! This node among the others: their links and mirrors, and which of them are fit to serve.
 
 mod detector;
+mod forgetting;
 mod peers;
 mod reach;
 mod rules;
@@ -16,12 +17,14 @@ use super::{
 };
 use crate::{
     message::{Member, Message, News, NodeInfo, PeerFrame, Report},
-    policy::Policy,
+    policy::{Entry, Policy},
 };
 use detector::Load;
+use forgetting::Forgetting;
 use peers::{Peer, Peers};
 use reach::Connectivity;
 use sealrun_link::frame::{Frame, Status};
+use sealrun_mirror::Standing;
 use sealrun_protocol::{
     Address, Now, PublicKeys, Rng,
     route::{Cargo, Lane, MirrorInfo},
@@ -53,6 +56,7 @@ pub struct Cluster {
     /// The node that passes on what this one has no way for, during a cut.
     detour: Option<u64>,
     peers: Peers,
+    forgetting: Forgetting,
     /// The mirror of each node that started before this one, by that node's own word.
     elders: BTreeMap<String, Address>,
     /// Parties that have asked for the list of mirrors, and the list that they were last sent.
@@ -83,6 +87,7 @@ impl Cluster {
             load: Load::default(),
             connectivity: Connectivity::default(),
             detour: None,
+            forgetting: Forgetting::new(membership.blank_since_ms),
             peers: Peers::new(settings, membership),
             elders: BTreeMap::new(),
             subscribers: BTreeSet::new(),
@@ -324,9 +329,38 @@ impl Cluster {
                     self.broadcast(&News::Nodes(vec![info]), connections);
                 }
             } else if !policy.is_forgotten(&info.url, Some(info.mirror.address())) {
+                self.forgetting.note_hearsay(&info.url, policy);
                 self.peers.introduce(info);
             }
         }
+        self.forgetting.note_rules_of(&speaker.url);
+        self.review_informed(false, connections);
+    }
+
+    /// `by_peer` says that a peer has sent [`News::Informed`].
+    pub fn review_informed(&mut self, by_peer: bool, connections: &mut Connections) {
+        if self.forgetting.review(&self.peers, by_peer) {
+            self.broadcast(&News::Informed, connections);
+        }
+    }
+
+    pub fn is_informed(&self) -> bool {
+        self.forgetting.is_informed()
+    }
+
+    pub fn standing(&self, policy: &Policy) -> Standing {
+        match &self.mirror.keys {
+            Some(keys) if policy.is_forgotten(&self.me.url, Some(keys.address())) => {
+                Standing::Forgotten
+            }
+            Some(_) if self.is_informed() || self.peers.iter().next().is_none() => Standing::Good,
+            _ => Standing::Unknown,
+        }
+    }
+
+    /// Call it at each sweep. Returns rules to take in.
+    pub fn address_forgets(&mut self, policy: &Policy) -> Vec<Entry> {
+        self.forgetting.sweep(&self.peers, policy)
     }
 
     pub fn twin(&self) -> Option<&str> {
@@ -334,8 +368,9 @@ impl Cluster {
         self.elders.iter().find(|(_, mirror)| **mirror == own).map(|(url, _)| url.as_str())
     }
 
-    pub fn forget_peers(&mut self, policy: &Policy) {
+    pub fn forget_peers(&mut self, policy: &Policy, connections: &mut Connections) {
         self.peers.forget(policy);
+        self.review_informed(false, connections);
     }
 
     pub fn mirrors(&self, connections: &Connections, now: Now) -> Vec<MirrorInfo> {

@@ -1,0 +1,70 @@
+//! Nodes that return with their disks, after their host has forgotten them.
+
+use super::{WORKER, witnesses::SECOND};
+use crate::{
+    Violation,
+    story::Story,
+    world::{CLIENTS, Site, Stop, Who},
+};
+
+const SERVED: &str = "heard: an outcome from a mirror";
+
+/// The worker went on in a new epoch, and may have signed other outcomes than they hold.
+#[test]
+fn forgotten_nodes_that_return_serve_no_outcome() -> Result<(), Violation> {
+    for hear_of_it in [false, true] {
+        let mut story = Story::with_deposits()?;
+        let world = &mut story.world;
+        world.epoch_may_change = true;
+        for gone in [0, 1] {
+            world.switch_off(Who::Node(gone));
+            world.forget(2, gone);
+        }
+        world.install(0, Site::empty());
+        world.switch_on(WORKER);
+        world.run_for(30 * SECOND)?;
+        assert!(world.report.counts.contains_key("state: a new epoch"));
+        world.switch_off(WORKER);
+        [0, 1].into_iter().for_each(|gone| world.switch_on(Who::Node(gone)));
+        world.run_for(5 * SECOND * u32::from(hear_of_it))?;
+        world.switch_off(Who::Node(2));
+        assert!(!story.are_outcomes_served()?);
+    }
+    Ok(())
+}
+
+#[test]
+fn nodes_that_restart_in_turn_serve_outcomes_while_a_third_is_down() -> Result<(), Violation> {
+    let mut story = Story::with_deposits()?;
+    story.world.switch_off(Who::Node(2));
+    for node in [0, 1] {
+        story.world.stop(Who::Node(node), Stop::Kill);
+        assert!(story.are_outcomes_served()?);
+    }
+    [0, 1].into_iter().for_each(|node| story.world.stop(Who::Node(node), Stop::Kill));
+    assert!(!story.are_outcomes_served()?);
+    story.world.forget(0, 2);
+    assert!(story.are_outcomes_served()?);
+    Ok(())
+}
+
+impl Story {
+    /// The worker and the clients are off.
+    fn with_deposits() -> Result<Self, Violation> {
+        let mut story = Self::settled(0)?;
+        story.leave_small_results(3)?;
+        story.world.run_for(20 * SECOND)?;
+        story.world.switch_off(WORKER);
+        (0..CLIENTS).for_each(|client| story.world.switch_off(Who::Client(client)));
+        assert!(story.are_outcomes_served()?);
+        Ok(story)
+    }
+
+    fn are_outcomes_served(&mut self) -> Result<bool, Violation> {
+        self.world.run_for(15 * SECOND)?;
+        self.world.report.counts.remove(SERVED);
+        self.world.search_mirrors();
+        self.world.run_for(6 * SECOND)?;
+        Ok(self.world.report.counts.contains_key(SERVED))
+    }
+}
