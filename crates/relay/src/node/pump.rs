@@ -114,6 +114,9 @@ fn turn(
         if active {
             router.handle_activity(id, now);
         }
+        if matches!(drained, Ok(true)) {
+            router.handle_read(id);
+        }
         let linger = router.lingers_until(id, now);
         while matches!(drained, Ok(true))
             && linger.is_none()
@@ -132,9 +135,12 @@ fn turn(
 
     let mut again = more_to_read && after == State::Open;
     if !outgoing.messages.is_empty() {
-        let more_to_write = outgoing.is_full();
+        let (more_to_write, bytes) = (outgoing.is_full(), outgoing.bytes);
         outgoing.messages.into_iter().for_each(|message| port.write(message));
-        again |= port.poll_drained(cx)?.is_ready() && more_to_write;
+        match port.poll_drained(cx)? {
+            Poll::Ready(()) => again |= more_to_write,
+            Poll::Pending => attached.with(|router, now| router.handle_unread(id, bytes, now)),
+        }
     }
     *state = after;
     Ok(again)

@@ -12,6 +12,7 @@
 //! | `admission`   | who may log in, and how fast an institute may send           |
 //! | `arrivals`    | which half-sent messages are dropped for want of memory      |
 //! | `connections` | what each connection sends next, and who is paused           |
+//! | `departures`  | which party is cut off when too much is left unread          |
 //! | `forward`     | where a datagram goes                                        |
 //! | `cluster`     | which nodes to dial, and which are frozen, slow or cut off   |
 //! | `directory`   | which public keys are kept                                   |
@@ -21,6 +22,7 @@ mod admission;
 mod arrivals;
 mod cluster;
 mod connections;
+mod departures;
 mod directory;
 mod forward;
 mod pacing;
@@ -39,6 +41,7 @@ use admission::{Admission, Login};
 use arrivals::Arrivals;
 use cluster::Cluster;
 use connections::{Connection, Connections, Kind, PartyState, Sender};
+use departures::Departures;
 use directory::Directory;
 use forward::{Forwarder, RoutingTable};
 use pacing::Pacer;
@@ -60,7 +63,8 @@ pub struct Settings {
     /// URLs of other nodes. This node's own may be among them.
     pub peers: Vec<String>,
     pub access: Access,
-    /// The bound on all queued and held datagrams together. Half-sent messages get as much again.
+    /// The bound on all queued and held datagrams together. Half-sent messages get as much again,
+    /// and so do unread ones.
     pub memory_bytes: usize,
 }
 
@@ -83,6 +87,7 @@ pub struct Router {
     connections: Connections,
     admission: Admission,
     arrivals: Arrivals,
+    departures: Departures,
     cluster: Cluster,
     table: RoutingTable,
     directory: Directory,
@@ -108,6 +113,7 @@ impl Router {
             connections,
             admission: Admission::new(settings.access),
             arrivals: Arrivals::new(settings.memory_bytes),
+            departures: Departures::new(settings.memory_bytes),
             cluster,
             table: RoutingTable::default(),
             directory: Directory::default(),
@@ -212,11 +218,28 @@ impl Router {
         self.arrivals.take_dropped(id)
     }
 
+    /// Its connection has not taken all of the messages that were last polled, which have so many bytes.
+    pub fn handle_unread(&mut self, id: ConnectionId, bytes: usize, now: Now) {
+        if self.state(id) != State::Closed && !self.is_shared(id) {
+            self.departures.insert(id, bytes, now);
+        }
+        while let Some(slowest) = self.departures.shed() {
+            self.count_drop(DropReason::Memory);
+            self.handle_closed(slowest, now);
+        }
+    }
+
+    /// Now it has.
+    pub fn handle_read(&mut self, id: ConnectionId) {
+        self.departures.remove(id);
+    }
+
     pub fn handle_closed(&mut self, id: ConnectionId, now: Now) {
         let Some((kind, lane, queued)) = self.connections.remove(id) else { return };
         match kind {
             Kind::Party(party) => {
                 self.arrivals.remove(id);
+                self.departures.remove(id);
                 self.pacer.remove(id);
                 self.cluster.unsubscribe(id);
                 self.forwarder(now).remove_party(id, party.login());

@@ -42,3 +42,19 @@ fn a_message_that_only_trickles_is_dropped_once_another_needs_its_room() {
     let dropped = trickling.map(|end| is_dropped(&mut net, end, 250_010));
     assert_eq!(dropped, [true, false, false, false]);
 }
+
+#[test]
+fn the_party_that_has_gone_longest_without_reading_makes_room_for_the_others() {
+    let (mut net, clients @ [reading, .., late]) = node_with_five_clients();
+    for end @ End(node, id) in clients[..4].iter().copied().chain([reading, late]) {
+        assert_eq!(clients.map(|end| net.state(end)), [State::Open; 5]);
+        net.run(SECOND / 10);
+        let now = net.now;
+        if end == reading {
+            net.router(node).handle_read(id);
+        }
+        net.router(node).handle_unread(id, MESSAGE, now);
+    }
+    let closed = clients.map(|end| net.state(end) == State::Closed);
+    assert_eq!(closed, [false, true, false, false, false]);
+}
