@@ -52,6 +52,7 @@ enum MirrorCommand {
 
 pub async fn relay(args: sealrun_relay::Args, format: Format) -> Result<()> {
     start_log(format)?;
+    crate::os::survive_file_limit();
     Ok(sealrun_relay::run(args).await?)
 }
 
@@ -61,6 +62,7 @@ pub async fn mirror(args: Mirror, format: Format) -> Result<()> {
         return Ok(reclaim::run(&args, &args.dir)?);
     }
     node::raise_file_limit();
+    crate::os::survive_file_limit();
     let mut config = Config::new(args.dir.context("give --dir D")?);
     config.settings.lost_mirrors = args.lost;
     if let Some(quota) = args.left_quota {

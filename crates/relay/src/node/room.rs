@@ -26,11 +26,13 @@ impl Room {
     }
 }
 
-/// Raises the soft limit on open files to the hard one, and returns it.
+/// Raises the soft limits on a file's size and on open files to the hard ones. Returns the latter.
 pub fn raise_file_limit() -> usize {
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
+    for resource in [Resource::Fsize, Resource::Nofile] {
+        let Rlimit { maximum, .. } = getrlimit(resource);
+        if let Err(error) = setrlimit(resource, Rlimit { current: maximum, maximum }) {
+            tracing::warn!(%error, ?resource, "cannot raise a limit");
+        }
     }
     getrlimit(Resource::Nofile).current.unwrap_or(UNLIMITED) as usize
 }
