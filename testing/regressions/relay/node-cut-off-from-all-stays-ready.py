@@ -1,20 +1,22 @@
-"""One of three nodes loses its links to both others, which still reach each other. A load balancer still reaches all three."""
+"""One of three nodes loses its links to both others, which still reach each other. It may be the last node alive, so `/readyz` goes on
+answering 200. `/readyz/quorum` must tell it from the others, and take it back once the cut is mended."""
 
 from cuts import *
 
 
-def case_a_node_that_is_cut_off_from_the_others_is_not_ready():
+def case_only_the_quorum_check_drops_a_node_that_is_cut_off_from_all():
     with CutRig(3) as rig:
+        answers = lambda path: [rig.get(index, path)[0] for index in range(3)]
         rig.wait_for_the_cluster()
         rig.split({0})
-        if os.environ.get("CONTROL"):
-            rig.cuts.remove(frozenset((0, 2)))
         time.sleep(20)
-        up, ready = [rig.gauge(index, "peers_up") for index in range(3)], rig.get(0, "/readyz")[0]
+        ready, with_quorum = answers("/readyz"), answers("/readyz/quorum")
         need(
-            ready == 503,
-            f"20 s after the cut the nodes have {up} peers up, and the first one's /readyz answers {ready}",
+            (ready, with_quorum) == ([200, 200, 200], [503, 200, 200]),
+            f"20 s after the cut /readyz answers {ready}, and /readyz/quorum {with_quorum}",
         )
+        rig.cuts.clear()
+        until(lambda: answers("/readyz/quorum") == [200] * 3, "the node to be taken back")
 
 
 main(globals())

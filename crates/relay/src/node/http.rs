@@ -122,10 +122,13 @@ async fn respond(shared: &Shared, request: &Request<Incoming>, path: Path) -> Re
     match request.uri().path() {
         "/healthz" => text(StatusCode::OK, "ok\n"),
         "/healthz/disks" => disks(shared, request, path),
-        "/readyz" if shared.hub.with(|router, now| router.is_ready(now)) => {
+        "/readyz/quorum" if !shared.hub.with(|router, now| router.has_quorum(now)) => {
+            text(StatusCode::SERVICE_UNAVAILABLE, "it does not hear a majority of the nodes\n")
+        }
+        "/readyz" | "/readyz/quorum" if shared.hub.with(|router, now| router.is_ready(now)) => {
             text(StatusCode::OK, "ready\n")
         }
-        "/readyz" => {
+        "/readyz" | "/readyz/quorum" => {
             text(StatusCode::SERVICE_UNAVAILABLE, "starting, cut off, slow, draining or stopping\n")
         }
         "/metrics" => scrape(shared, request, path).await,

@@ -7,7 +7,7 @@ use crate::{message::Member, policy::Policy};
 use sealrun_link::frame::Status;
 use sealrun_mirror::Standing;
 use sealrun_protocol::{
-    Address, Now,
+    Address, Now, quorum,
     route::{Lane, MirrorInfo},
 };
 use std::{collections::BTreeMap, time::Duration};
@@ -111,6 +111,12 @@ impl Router {
     /// Whether a load balancer should send parties here.
     pub fn is_ready(&self, now: Now) -> bool {
         self.cluster.is_ready(&self.connections, now)
+    }
+
+    /// Whether it hears most of the cluster's nodes, itself included.
+    pub fn has_quorum(&self, now: Now) -> bool {
+        let (peers, peers_up, _) = self.cluster.levels(&self.connections, now);
+        peers_up + 1 >= quorum::size(peers + 1)
     }
 
     /// Whether new parties should prefer another node.
