@@ -28,6 +28,8 @@ pub struct Call<'a, D> {
     pub number: u64,
     /// How many bytes of entries the caller may add. `None` if it may change nothing at all.
     pub room: Option<u64>,
+    /// The caller needs a place here because it has lost another, so the gate is not asked.
+    pub is_repair: bool,
     /// The store's latest restore.
     pub restore: Option<u64>,
 }
@@ -146,6 +148,7 @@ impl<D: Disk> Call<'_, D> {
     fn has_place(&self) -> bool {
         self.room.is_some()
             && (self.store.worker(&self.caller).is_some_and(Worker::has_place)
+                || self.is_repair
                 || self.gate.admits(self.caller, 0))
     }
 

@@ -12,6 +12,8 @@ pub struct Space {
     settings: Settings,
     /// Hard limits of workers whom the host has put over their quota.
     over_quota: BTreeMap<Address, u64>,
+    /// Workers that fill this mirror to make up for a lost one, and the bytes up to which no quota holds them.
+    repairs: BTreeMap<Address, u64>,
     measured_free_bytes: u64,
     /// The log's written bytes at that measurement.
     measured_at_bytes: u64,
@@ -19,8 +21,9 @@ pub struct Space {
 
 impl Space {
     pub fn new<D: Disk>(settings: Settings, store: &Store<D>) -> io::Result<Self> {
-        let (over_quota, measured_free_bytes, measured_at_bytes) = Default::default();
-        let mut space = Self { settings, over_quota, measured_free_bytes, measured_at_bytes };
+        let (over_quota, repairs, measured_free_bytes, measured_at_bytes) = Default::default();
+        let mut space =
+            Self { settings, over_quota, repairs, measured_free_bytes, measured_at_bytes };
         space.measure(store).map(|()| space)
     }
 
@@ -43,7 +46,23 @@ impl Space {
             let old = self.over_quota.get(&address).copied();
             (address, old.unwrap_or_else(|| 2 * bytes_of(store, &address) + GRACE_BYTES))
         };
-        self.over_quota = workers.into_iter().map(limit).collect();
+        let is_repair = |it: &Address| self.repairs.get(it) > Some(&bytes_of(store, it));
+        let workers = workers.into_iter().filter(|worker| !is_repair(worker));
+        self.over_quota = workers.map(limit).collect();
+    }
+
+    /// Its journal has so many bytes elsewhere.
+    pub fn allow_repair(&mut self, worker: Address, bytes: u64) {
+        self.over_quota.remove(&worker);
+        self.repairs.insert(worker, bytes.saturating_add(GRACE_BYTES));
+    }
+
+    pub fn keep_repairs(&mut self, goes_on: impl Fn(Address) -> bool) {
+        self.repairs.retain(|&worker, _| goes_on(worker));
+    }
+
+    pub fn is_repairing(&self, worker: &Address) -> bool {
+        self.repairs.contains_key(worker)
     }
 
     /// How many bytes of entries a worker may add. `None` if it may change nothing at all.

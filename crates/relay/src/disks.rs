@@ -69,7 +69,7 @@ impl Verdict {
     /// On a relay that needs no tokens, workers have no institute.
     pub fn by_institute(&self) -> BTreeMap<Option<&str>, Vec<(Address, Shortage)>> {
         let mut all = BTreeMap::<_, Vec<_>>::new();
-        for (&worker, Short { shortage, institute }) in &self.short {
+        for (&worker, Short { shortage, institute, .. }) in &self.short {
             all.entry(institute.as_deref()).or_default().push((worker, *shortage));
         }
         all

@@ -25,6 +25,7 @@ pub struct Members {
 
 #[derive(Default)]
 pub struct Journal {
+    pub bytes: u64,
     members: Members,
     end: Version,
     is_restored: bool,

@@ -18,6 +18,7 @@ pub use report::{Report, Short, Shortage};
 
 pub(crate) use journal::Members;
 
+use crate::MIB;
 use journal::Journal;
 use peer::{List, Peer};
 use sealrun_protocol::{
@@ -57,7 +58,7 @@ enum Review {
 /// What the store has of one worker's journal.
 pub(crate) enum Held {
     /// `members` is given whenever the policy may have changed.
-    Journal { members: Option<Members>, end: Version, is_restored: bool },
+    Journal { members: Option<Members>, end: Version, bytes: u64, is_restored: bool },
     /// It was never here, or its worker has moved it.
     Nothing,
     /// It has gone without its worker's word.
@@ -109,10 +110,11 @@ impl Census {
 
     pub fn handle_worker(&mut self, worker: Address, held: Held, is_short_of_results: bool) {
         match held {
-            Held::Journal { members, end, is_restored } => {
+            Held::Journal { members, end, bytes, is_restored } => {
                 let journal = self.journals.entry(worker).or_default();
                 members.into_iter().for_each(|members| journal.set_members(members));
                 journal.set_state(end, is_restored);
+                journal.bytes = bytes;
             }
             Held::Nothing => drop(self.journals.remove(&worker)),
             Held::Dropped => {
@@ -157,6 +159,14 @@ impl Census {
 
     pub fn poll_timeout(&self) -> Option<Duration> {
         self.peers.values().map(|peer| peer.due_at).min()
+    }
+
+    /// The size of the worker's journal, if another mirror says that this needs a new member.
+    pub fn repair_bytes(&self, worker: Address) -> Option<u64> {
+        let listed = self.peers.values().filter_map(|peer| peer.short.workers().get(&worker));
+        let lacks_a_member =
+            |it: &&Short| matches!(it.shortage, Shortage::LostMirror | Shortage::FewMirrors);
+        listed.filter(lacks_a_member).map(|it| it.journal_mib.saturating_mul(MIB)).max()
     }
 
     /// `with_left_items` are the workers for which users have left something here.
@@ -226,7 +236,8 @@ impl Census {
     }
 
     fn name(&self, worker: Address, shortage: Shortage) -> Short {
-        Short { shortage, institute: self.institutes.get(&worker).cloned() }
+        let journal_mib = self.journals.get(&worker).map_or(0, |it| it.bytes.div_ceil(MIB));
+        Short { shortage, institute: self.institutes.get(&worker).cloned(), journal_mib }
     }
 
     fn view(&self) -> Hash {

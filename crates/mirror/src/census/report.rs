@@ -23,6 +23,9 @@ pub struct Short {
     pub shortage: Shortage,
     #[n(1)]
     pub institute: Option<String>,
+    /// The size of its journal, rounded up so that it seldom changes.
+    #[n(2)]
+    pub journal_mib: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

@@ -100,7 +100,7 @@ impl Cluster {
         census.begin_review();
         for (worker, policy) in &self.journals[index] {
             let members = (!census.journals.contains_key(worker)).then(|| Members::of(policy));
-            let held = Held::Journal { members, end: policy.version, is_restored: false };
+            let held = Held::Journal { members, end: policy.version, bytes: 1, is_restored: false };
             census.handle_worker(*worker, held, false);
         }
         census.end_review();

@@ -38,6 +38,15 @@ impl<D: Disk> Mirror<D> {
         self.census.set_institutes(institutes);
     }
 
+    /// Call it before a worker's call. A repair is not new work, so no institute's quota stops it.
+    pub(super) fn admit_repair(&mut self, worker: Address) {
+        if self.store.worker(&worker).is_none_or(|log| log.bytes == 0)
+            && let Some(bytes) = self.census.repair_bytes(worker)
+        {
+            self.space.allow_repair(worker, bytes);
+        }
+    }
+
     pub(super) fn census_timeout(&self) -> Option<Duration> {
         let review_at =
             if self.census.needs_review() { Duration::ZERO } else { self.reviews.due_at };
@@ -62,6 +71,7 @@ impl<D: Disk> Mirror<D> {
     fn review_some(&mut self) -> Result<(), Error> {
         if self.reviews.from.is_none() {
             self.census.begin_review();
+            self.space.keep_repairs(|worker| self.census.repair_bytes(worker).is_some());
         }
         let logs = self.store.index.workers.range(self.reviews.from.take().unwrap_or_default()..);
         let journals = logs.filter(|(at, log)| !is_tray(at) && !registers::is_register(log));
@@ -93,12 +103,12 @@ impl<D: Disk> Mirror<D> {
             return Ok(if is_dropped { Held::Dropped } else { Held::Nothing });
         }
         let (end, place) = ((log.last.term, log.last.seq), log.slip_entry(&Policy::tag()));
-        let is_restored = has_gone_back(self.restore, log.level_since);
+        let (bytes, is_restored) = (log.used_bytes(), has_gone_back(self.restore, log.level_since));
         let mut members = None;
         if self.reviews.read.insert(worker, (place, end.0)) != Some((place, end.0)) {
             let policy = self.held_policy(worker)?;
             members = Some(policy.map(|(policy, _)| Members::of(&policy)).unwrap_or_default());
         }
-        Ok(Held::Journal { members, end, is_restored })
+        Ok(Held::Journal { members, end, bytes, is_restored })
     }
 }

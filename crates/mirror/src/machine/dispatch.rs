@@ -93,6 +93,7 @@ impl<D: Disk> Mirror<D> {
         if self.space.is_disk_short(&self.store) {
             self.space.measure(&self.store)?;
         }
+        self.admit_repair(caller);
         let (room, short_of_space) =
             (self.space.room_for(&self.store, &caller), self.space.is_short(&self.store, &caller));
         let is_redirect = matches!(call, ToMirror::Redirect(_));
@@ -110,6 +111,7 @@ impl<D: Disk> Mirror<D> {
             caller,
             number,
             room,
+            is_repair: self.space.is_repairing(&caller),
             restore: self.restore,
         };
         let Some((answer, data)) = left.or(context.serve(call, &delivery.data)?) else {
