@@ -96,6 +96,8 @@ pub struct World {
     pub tampering_percent: usize,
     /// How often a worker's supervisors outlive a kill of its process. At 100, none dies alone either.
     pub supervisors_survive_percent: usize,
+    /// Every task starts and ends well, for a story that needs its result whatever the dice say.
+    pub are_tasks_sure: bool,
     /// Whether so many mirrors have been lost that a worker may begin a new epoch.
     pub epoch_may_change: bool,
     /// The mirrors that the lab wants in place of the relay's choice.
@@ -208,6 +210,7 @@ impl World {
             large_output_bytes: 80_000,
             tampering_percent: 4,
             supervisors_survive_percent: 75,
+            are_tasks_sure: false,
             epoch_may_change: false,
             own_mirrors: Vec::new(),
             wiped_mirrors: Vec::new(),

@@ -25,14 +25,12 @@ fn a_delete_succeeds_on_mirrors_that_filled_under_a_promised_result() -> Result<
             Vec::from_iter(story.world.nodes.iter().map(|node| node.disk.used_bytes()))
         };
         let before = used(&story);
+        // Output that is changed fails its job, which then waits for no room.
+        story.world.tampering_percent = 0;
         story.send_job_of(32);
         let has_begun = |(now, before): &(u64, &u64)| *now > *before + 100_000;
         while used(&story).into_iter().zip(&before).filter(has_begun).count() < 2 {
             story.world.run_for(MOMENT)?;
-            // A simulated task now and then fails to start, and so has no result.
-            if story.open_work().is_none() {
-                story.send_job_of(32);
-            }
         }
         story.fill_mirrors();
         story.world.run_for(Duration::from_secs(3))?;
@@ -351,6 +349,7 @@ impl Story {
     }
 
     pub(super) fn send_job_of(&mut self, pieces: u32) {
+        self.world.are_tasks_sure = true;
         self.world.set_output_sizes(Sizes { percent: 100, pieces: vec![pieces] });
         let draft = self.draft("quick");
         self.world.submit(0, vec![draft]);

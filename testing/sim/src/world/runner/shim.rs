@@ -300,7 +300,7 @@ impl World {
         let (copy, process, job) = (*copy, *process, self.job(id).id);
         // Its story is about time, and requires it to succeed whatever the dice say.
         let is_sure = self.task_name(id) == Some("marathon");
-        if !is_sure && self.dice.percent(3) {
+        if !is_sure && self.dice.percent(3) && !self.are_tasks_sure {
             self.job(id).verdict.handle_exit(Err("no such program".into()));
             return self.end_task(id);
         }
@@ -329,6 +329,7 @@ impl World {
     fn exit(&mut self, id: ShimId) -> bool {
         let (copy, job) = (self.shim(id).copy, self.job(id).id);
         let luck = if self.task_name(id) == Some("marathon") { 0 } else { self.dice.below(30) };
+        let luck = if self.are_tasks_sure { 0 } else { luck };
         if luck == 1 && self.supervisors_survive_percent < 100 {
             self.kill_shim(id);
             return false;
