@@ -537,7 +537,10 @@ impl<D: Disk> Worker<D> {
                 Wait::Busy
             })
         } else {
-            self.scheduler.is_full_for(&grant.name, request.sources.is_some()).then_some(Wait::Busy)
+            let task = request.task().unwrap_or_default();
+            self.scheduler
+                .is_full_for(&grant.name, task, request.sources.is_some())
+                .then_some(Wait::Busy)
         }
     }
 }

@@ -25,6 +25,8 @@ pub struct Status {
     pub version: &'static str,
     pub state: Activity,
     pub queued: usize,
+    /// Only a few more jobs of each user and task are accepted.
+    pub queue_full: bool,
     /// From replaced identities, and not yet released.
     pub suspended: usize,
     pub running: usize,
@@ -88,6 +90,7 @@ impl<D: Disk> Worker<D> {
                 Mode::Stopping => Activity::Stopping,
             },
             queued: self.scheduler.queued(),
+            queue_full: self.scheduler.is_full(),
             suspended: self.scheduler.suspended(),
             running: self.scheduler.running(),
             storing: self.scheduler.storing(),

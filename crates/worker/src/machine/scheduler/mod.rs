@@ -96,8 +96,12 @@ impl Scheduler {
         self.queued_tasks().chain(self.awaiting.by_task().map(|(task, _)| task))
     }
 
-    pub fn is_full_for(&self, user: &str, has_sources: bool) -> bool {
-        self.queue.is_full_for(user) || has_sources && self.awaiting.is_full_for(user)
+    pub fn is_full(&self) -> bool {
+        self.queue.is_full() || self.awaiting.is_full()
+    }
+
+    pub fn is_full_for(&self, user: &str, task: &str, has_sources: bool) -> bool {
+        self.queue.is_full_for(user, task) || has_sources && self.awaiting.is_full_for(user, task)
     }
 
     /// Jobs that await their sources, or were started ahead of a slot, count too.

@@ -5,6 +5,10 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 /// Memory for waiting jobs. One user may take three quarters of it.
 const MAX_BYTES: usize = 96 << 20;
+/// Beyond those limits each user may still queue a few jobs of each task, in this much more. So a
+/// task that is at its slots shuts out no other.
+const RESERVE_BYTES: usize = 32 << 20;
+const FEW_JOBS: usize = 8;
 const BYTES_PER_JOB: usize = 1024;
 /// A turn is one job, or this many short ones, whose outcomes then share a message.
 const SHORT_JOBS_PER_TURN: u32 = 32;
@@ -50,8 +54,16 @@ impl Queue {
         self.by_task.iter().map(|(task, &count)| (task.as_str(), count))
     }
 
-    pub fn is_full_for(&self, user: &str) -> bool {
-        self.bytes > MAX_BYTES || self.users.get(user).is_some_and(|u| u.bytes > MAX_BYTES / 4 * 3)
+    pub fn is_full(&self) -> bool {
+        self.bytes > MAX_BYTES
+    }
+
+    pub fn is_full_for(&self, user: &str, task: &str) -> bool {
+        let has_many = |it: &&User| it.tasks.get(task).is_some_and(|jobs| jobs.len() >= FEW_JOBS);
+        match self.users.get(user).filter(has_many) {
+            Some(user) => self.is_full() || user.bytes > MAX_BYTES / 4 * 3,
+            None => self.bytes > MAX_BYTES + RESERVE_BYTES,
+        }
     }
 
     pub fn push(&mut self, job: JobId, place: &Place) {
@@ -150,5 +162,33 @@ impl Queue {
 impl Place {
     fn bytes(&self) -> usize {
         self.request_bytes + BYTES_PER_JOB
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const REQUEST_BYTES: usize = 100_000;
+
+    /// Returns how many jobs it took.
+    fn fill(queue: &mut Queue, user: &str, task: &str) -> usize {
+        let before = queue.len();
+        while !queue.is_full_for(user, task) {
+            let (user, task, order) = (user.into(), task.into(), queue.len() as u64);
+            queue
+                .push(JobId::default(), &Place { user, task, order, request_bytes: REQUEST_BYTES });
+        }
+        queue.len() - before
+    }
+
+    #[test]
+    fn a_full_queue_takes_a_few_jobs_of_other_users_and_tasks_in_bounded_memory() {
+        let mut queue = Queue::default();
+        assert!(fill(&mut queue, "ann", "slow") > 2 * fill(&mut queue, "bob", "slow"));
+        assert!(queue.is_full());
+        assert_eq!([fill(&mut queue, "ann", "pcr"), fill(&mut queue, "cy", "slow")], [FEW_JOBS; 2]);
+        (0..100).for_each(|user| _ = fill(&mut queue, &user.to_string(), "slow"));
+        assert!(queue.bytes <= MAX_BYTES + RESERVE_BYTES + REQUEST_BYTES + BYTES_PER_JOB);
     }
 }
