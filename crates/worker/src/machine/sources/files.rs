@@ -107,11 +107,16 @@ impl<D: Disk> Worker<D> {
         {
             return false;
         }
-        if self.sit_out(job, self.inputs_room(job).disk + bytes) {
+        // While no room is promised, none is about to come back.
+        let is_stuck = line.as_ref().is_some_and(|it| turns.holds_last_usable_turn(it, job))
+            && self.space.owed() == 0;
+        let result = self.space.need(self.scheduler[&job].task(), &self.config.tasks).least;
+        let for_result = result.room.disk;
+        let needed = self.inputs_room(job).disk + bytes;
+        if (is_stuck || self.exceeds_disk(needed)) && self.sit_out(job, needed + for_result) {
             return false;
         }
-        let result = self.space.need(self.scheduler[&job].task(), &self.config.tasks).least;
-        let room = self.inputs_room(job) + Room::on_disk(result.room.disk);
+        let room = self.inputs_room(job) + Room::on_disk(for_result);
         self.sources.jobs.entry(job).and_modify(|it| it.room = Some(room));
         let found = self.room_left().take(self.sources.promise(&job));
         let Sources { jobs, turns, due, .. } = &mut self.sources;

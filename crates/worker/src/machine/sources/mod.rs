@@ -56,7 +56,7 @@ struct Borrower {
     line: Option<Line>,
     /// Promised for the files and the result, while pieces are fetched and kept for it.
     room: Option<Room>,
-    /// What its pieces and files need, if that was more than the whole disk.
+    /// What its pieces and files need, if it has given up its turn for lack of that.
     oversize: Option<u64>,
     /// How many sources have been unpacked for this start.
     unpacked: usize,

@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{
     blobs::Call,
-    machine::{Effect, Result, Worker, gate::Obstacle, scheduler::Stage},
+    machine::{Effect, Result, Worker, gate::Obstacle, scheduler::Stage, space::Room},
 };
 use bytesize::ByteSize;
 use sealrun_protocol::JobId;
@@ -106,20 +106,26 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    /// A job that needs more than the whole disk gives up its turn and its pieces, until the
-    /// owner enlarges that. Returns whether it does.
+    /// A job that needs more than the disk has left gives up its turn and its pieces, until that
+    /// changes. Returns whether it does.
     pub(super) fn sit_out(&mut self, job: JobId, bytes: u64) -> bool {
-        let size = self.journal.capacity().unwrap_or_default().size;
-        let oversize = Some(bytes).filter(|_| (1..bytes).contains(&size));
+        let shortfall = self.room_left().take(Room::on_disk(bytes)).err();
         let borrower = self.sources.jobs.get_mut(&job).expect("it has sources");
-        let before = mem::replace(&mut borrower.oversize, oversize);
-        if oversize.is_some() {
-            if before.is_none() {
-                self.release_sources(job);
-            }
-            self.sources.stuck.insert(job, Obstacle::DiskTooSmall(ByteSize(bytes)));
+        let before = mem::replace(&mut borrower.oversize, shortfall.map(|_| bytes));
+        let Some(shortfall) = shortfall else { return false };
+        if before.is_none() {
+            self.release_sources(job);
         }
-        oversize.is_some()
+        let obstacle = match self.exceeds_disk(bytes) {
+            true => Obstacle::DiskTooSmall(ByteSize(bytes)),
+            false => Obstacle::Room(shortfall),
+        };
+        self.sources.stuck.insert(job, obstacle);
+        true
+    }
+
+    pub(super) fn exceeds_disk(&self, bytes: u64) -> bool {
+        self.journal.capacity().is_ok_and(|disk| (1..bytes).contains(&disk.size))
     }
 
     fn has_turn(&mut self, job: JobId) -> bool {

@@ -45,6 +45,15 @@ impl Turns {
         self.0.get(line).into_iter().flatten().take(TURNS).map(|it| it.job)
     }
 
+    /// Whether others wait for a turn, this job has the last, and all before it lack room.
+    pub fn holds_last_usable_turn(&self, line: &Line, job: JobId) -> bool {
+        self.0.get(line).is_some_and(|jobs| {
+            jobs.len() > TURNS
+                && jobs[TURNS - 1].job == job
+                && jobs.range(..TURNS - 1).all(|it| it.lacks_room)
+        })
+    }
+
     /// The first `slots` may fetch whatever their size.
     pub fn may_fetch(&mut self, line: &Line, job: JobId, bytes: u64, slots: usize) -> bool {
         let Some(jobs) = self.0.get_mut(line) else { return false };
