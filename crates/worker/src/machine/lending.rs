@@ -83,8 +83,11 @@ impl<D: Disk> Worker<D> {
         if user == signer {
             self.note_borrowers(user, &[caller.user])?;
         } else {
-            // It may be a thief's. A refusal would fail an honest job, so it waits to be named.
+            // It may be a thief's. A refusal would fail an honest job, so it waits a week to be named.
             let is_named = self.is_borrower_of(user, caller.user);
+            if !is_named && self.is_long_rotated(user, signer) {
+                return self.refuse_permit(caller.session, ticket, permit);
+            }
             let why = if is_named { format!("job {job:.12} to end") } else { UNRELEASED.into() };
             self.sessions.send(caller.session, WorkerMessage::Waiting(ticket, why));
             if !is_named {
@@ -146,6 +149,12 @@ impl<D: Disk> Worker<D> {
         let Some(((heir, until_ms), &known)) = heir.zip(known) else { return Ok(None) };
         let receipt: Statement = codec::decode(&self.accepted(job, known)?.receipt.body)?;
         Ok((receipt.time_ms <= until_ms).then_some(heir))
+    }
+
+    fn is_long_rotated(&self, user: Address, former: Address) -> bool {
+        let permits = self.state.grant_of(user).and_then(|grant| grant.permits.as_ref());
+        let rotation = permits.and_then(|it| it.former_keys.iter().rfind(|it| it.0 == former));
+        rotation.is_some_and(|&(_, at_ms)| self.state.clock.time_ms() > at_ms + RETENTION_MS)
     }
 
     /// A replaced key reads nothing, but a refusal would fail a job that the new one may yet release.
