@@ -123,8 +123,8 @@ pub fn reason(pause: &Pause) -> String {
     if pause.is_after_gap() {
         return format!(
             "the worker's owner, since its journal may have lost spent keys and revocations. Check \
-             the grants, and cancel any job whose key has run, here or on a copy of this worker. \
-             Then run `sealrun worker resume {}`",
+             the grants, and cancel any job that has run, or whose key has, here or on a copy of \
+             this worker. Then run `sealrun worker resume {}`",
             pause.id
         );
     }

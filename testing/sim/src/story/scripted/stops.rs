@@ -1,7 +1,13 @@
 //! Stories of a stop that is to show that the worker's folder can go.
 
 use super::witnesses::SECOND;
-use crate::{Violation, checker::Owed, story::Story, world::Who};
+use crate::{
+    Violation,
+    checker::Owed,
+    dice::Dice,
+    story::{Story, TASKS},
+    world::{Sizes, Who, World},
+};
 use sealrun_storage::fake::FakeDisk;
 use sealrun_transfer::answer::ReadPieces;
 use sealrun_worker::machine::Unproved;
@@ -9,7 +15,10 @@ use std::time::Duration;
 
 #[test]
 fn a_stop_takes_no_earlier_commit_for_proof() -> Result<(), Violation> {
-    let mut story = Story::settled(0)?;
+    let mut world = World::new(Dice::new(0), 3, TASKS.into());
+    world.set_output_sizes(Sizes { percent: 0, pieces: Vec::new() });
+    let mut story = Story::new(world, false);
+    story.calm()?;
     story.leave_small_results(3)?;
     assert_eq!(story.stop_verdict()?, Ok(()));
     story.calm()?;
