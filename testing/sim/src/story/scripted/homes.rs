@@ -131,9 +131,15 @@ fn a_home_with_an_old_card_finds_the_new_members() -> Result<(), Violation> {
         let (mut story, [_, holders @ ..]) = Story::with_a_witness(seed)?;
         story.world.large_outputs_percent = 100;
         story.world.large_output_bytes = 4000;
-        let draft = Draft { key: Some("FC1".into()), ..story.draft("quick") };
-        let job = story.world.submit(0, vec![draft])[0];
-        story.step_until(|story| story.world.checker.has_run(job))?;
+        // A simulated task now and then fails to start.
+        let job = loop {
+            let draft = Draft { key: Some(format!("FC{}", story.drafts)), ..story.draft("quick") };
+            let job = story.world.submit(0, vec![draft])[0];
+            story.step_until(|it| it.world.checker.has_run(job) || it.state(job).is_some())?;
+            if story.world.checker.has_run(job) {
+                break job;
+            }
+        };
         story.world.switch_off(Who::Client(0));
         story.world.run_for(Duration::from_secs(30))?;
         for node in holders {
