@@ -8,10 +8,8 @@ use crate::{
     story::{Story, TASKS},
     world::{Sizes, Who, World},
 };
-use sealrun_storage::fake::FakeDisk;
 use sealrun_transfer::answer::ReadPieces;
 use sealrun_worker::machine::Unproved;
-use std::time::Duration;
 
 #[test]
 fn a_stop_takes_no_earlier_commit_for_proof() -> Result<(), Violation> {
@@ -22,10 +20,8 @@ fn a_stop_takes_no_earlier_commit_for_proof() -> Result<(), Violation> {
     story.leave_small_results(3)?;
     assert_eq!(story.stop_verdict()?, Ok(()));
     story.calm()?;
-    for node in 0..3 {
-        story.world.nodes[node].deaf_until = Duration::MAX;
-        story.world.swap_mirror_disk(node, &FakeDisk::new());
-    }
+    // For all that the worker knows, their disks are gone.
+    (0..3).for_each(|node| story.world.switch_off(Who::Node(node)));
     assert_eq!(story.stop_verdict()?, Err(Unproved::Journal));
     Ok(())
 }
